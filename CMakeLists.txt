@@ -1,0 +1,22 @@
+cmake_minimum_required(VERSION 3.25)
+
+if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
+  set(CMAKE_C_COMPILER clang-19)
+  set(CMAKE_CXX_COMPILER clang++-19)
+endif()
+
+project(ldfs VERSION 0.1.0 LANGUAGES C CXX
+        DESCRIPTION "Cluster file system for shared-file checkpoints")
+
+include(GNUInstallDirs)
+include(CTest)
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+ldfs_add_subdirectories(src)
+if(BUILD_TESTING)
+  find_package(GTest REQUIRED)
+  ldfs_add_subdirectories(tests)
+  ldfs_add_subdirectories(tests/unit)
+endif()

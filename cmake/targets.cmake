@@ -1,0 +1,26 @@
+# Adds each directory directly under `parent` that has a CMakeLists.txt.
+function(ldfs_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  foreach(list_file IN LISTS list_files)
+    cmake_path(GET list_file PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# ldfs_add_library(NAME DEPENDENCY...): a static library of the current directory's sources.
+function(ldfs_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_library(${name} STATIC ${sources})
+  target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(${name} PUBLIC ${ARGN})
+endfunction()
+
+# ldfs_add_test(NAME DEPENDENCY...): a GoogleTest program of the current directory's *_test.cpp.
+function(ldfs_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
+  add_executable(${name} ${sources})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()

@@ -1,0 +1,31 @@
+#include "common/buffer.h"
+
+#include <algorithm>
+
+#include "common/status.h"
+
+namespace ldfs {
+
+Buffer Buffer::allocate(size_t size) {
+  const auto storage = std::make_shared_for_overwrite<char[]>(size);
+  return {std::shared_ptr<char>(storage, storage.get()), size};
+}
+
+Buffer Buffer::allocate_aligned(size_t size) {
+  const Buffer padded = allocate(size + kBlockSize);
+  return padded.slice(-reinterpret_cast<uintptr_t>(padded.data()) % kBlockSize, size);
+}
+
+Buffer Buffer::copy_from(std::string_view bytes) {
+  Buffer buffer = allocate(bytes.size());
+  std::ranges::copy(bytes, buffer.data());
+  return buffer;
+}
+
+Buffer Buffer::slice(size_t offset, size_t length) const {
+  LDFS_CHECK(offset <= size() && length <= size() - offset, "offset={} length={} size={}", offset,
+             length, size());
+  return {std::shared_ptr<char>(data_, data_.get() + offset), length};
+}
+
+}  // namespace ldfs

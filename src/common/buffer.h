@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+namespace ldfs {
+
+// The alignment of memory, offsets and lengths that O_DIRECT needs.
+inline constexpr size_t kBlockSize = 4096;
+
+// A reference-counted view of bytes. Copies and slices share the storage, so fill a buffer before
+// sharing it. The last reference may be dropped on any thread.
+class Buffer {
+ public:
+  Buffer() = default;
+
+  // The contents are uninitialized.
+  static Buffer allocate(size_t size);
+  // As allocate(), at an address that is a multiple of kBlockSize.
+  static Buffer allocate_aligned(size_t size);
+  static Buffer copy_from(std::string_view bytes);
+
+  char* data() { return data_.get(); }
+  const char* data() const { return data_.get(); }
+  size_t size() const { return data_ ? size_ : 0; }
+  bool empty() const { return size() == 0; }
+  std::string_view view() const { return {data(), size()}; }
+  std::span<char> span() { return {data(), size()}; }
+
+  Buffer slice(size_t offset, size_t length) const;
+
+  bool operator==(const Buffer& other) const { return view() == other.view(); }
+
+ private:
+  Buffer(std::shared_ptr<char> data, size_t size) : data_(std::move(data)), size_(size) {}
+
+  std::shared_ptr<char> data_;
+  size_t size_ = 0;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "common/buffer.h"
+
+namespace ldfs {
+
+// Returns the CRC32C of `bytes`, continuing from the CRC32C `previous` of the preceding bytes.
+uint32_t compute_crc32c(std::string_view bytes, uint32_t previous = 0);
+
+// File data with the checksum that accompanies it from the writer to the reader.
+struct Payload {
+  uint32_t checksum = 0;
+  Buffer data;
+
+  bool has_valid_checksum() const { return compute_crc32c(data.view()) == checksum; }
+};
+
+Payload make_payload(Buffer data);
+
+}  // namespace ldfs

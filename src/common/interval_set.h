@@ -1,0 +1,89 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "common/types.h"
+
+namespace ldfs {
+
+// A set of values, stored as intervals. It is an aggregate so that common/codec.h encodes it.
+template <typename T>
+struct IntervalSet {
+  // Sorted, non-empty, and neither overlapping nor adjacent. Modify only through the methods.
+  std::vector<Interval<T>> intervals;
+
+  bool operator==(const IntervalSet&) const = default;
+  bool empty() const { return intervals.empty(); }
+
+  // Checks the invariant of `intervals`; the decoder calls it.
+  bool is_valid() const {
+    const auto is_unordered = [](const auto& left, const auto& right) {
+      return right.begin <= left.end;
+    };
+    return std::ranges::none_of(intervals, &Interval<T>::empty) &&
+           std::ranges::adjacent_find(intervals, is_unordered) == intervals.end();
+  }
+
+  bool contains(const Interval<T>& interval) const {
+    const auto found = find_first_ending_after(interval.begin);
+    return interval.empty() || (found != intervals.end() && found->contains(interval));
+  }
+
+  bool overlaps(const Interval<T>& interval) const {
+    const auto found = find_first_ending_after(interval.begin);
+    return found != intervals.end() && found->overlaps(interval);
+  }
+
+  bool contains_value(const T& value) const {
+    const auto found = find_first_ending_after(value);
+    return found != intervals.end() && found->begin <= value;
+  }
+
+  void insert(Interval<T> interval) {
+    if (interval.empty()) return;
+    const auto first = std::ranges::lower_bound(intervals, interval.begin, {}, &Interval<T>::end);
+    const auto last = std::ranges::upper_bound(intervals, interval.end, {}, &Interval<T>::begin);
+    if (first == last) {
+      intervals.insert(first, interval);
+      return;
+    }
+    *first = {std::min(interval.begin, first->begin), std::max(interval.end, (last - 1)->end)};
+    intervals.erase(first + 1, last);
+  }
+
+  void erase(const Interval<T>& interval) {
+    if (!overlaps(interval)) return;
+    const auto first = find_first_ending_after(interval.begin);
+    const auto last = std::ranges::lower_bound(intervals, interval.end, {}, &Interval<T>::begin);
+    const Interval<T> head{first->begin, interval.begin};
+    const Interval<T> tail{interval.end, (last - 1)->end};
+    intervals.erase(first, last);
+    insert(head);
+    insert(tail);
+  }
+
+  void insert_all(const IntervalSet& other) {
+    for (const auto& interval : other.intervals) insert(interval);
+  }
+
+  [[nodiscard]] IntervalSet subtract(const IntervalSet& other) const {
+    IntervalSet difference = *this;
+    for (const auto& interval : other.intervals) difference.erase(interval);
+    return difference;
+  }
+
+  [[nodiscard]] IntervalSet intersect(const IntervalSet& other) const {
+    return subtract(subtract(other));
+  }
+
+ private:
+  auto find_first_ending_after(const T& value) const {
+    return std::ranges::upper_bound(intervals, value, {}, &Interval<T>::end);
+  }
+};
+
+using VersionSet = IntervalSet<Version>;
+using InodeSet = IntervalSet<InodeId>;
+
+}  // namespace ldfs

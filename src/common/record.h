@@ -1,0 +1,57 @@
+// The units of data that servers store and exchange. They are part of the disk and wire formats.
+#pragma once
+
+#include <vector>
+
+#include "common/checksum.h"
+#include "common/types.h"
+
+namespace ldfs {
+
+enum class ExtentKind : uint8_t {
+  kData,       // The payload holds the bytes of the range.
+  kTombstone,  // A truncate to `range.begin`. `range.end` is kMaxFileSize; there is no payload.
+  kDamaged,    // Data of which this server has no valid copy. There is no payload.
+};
+
+// A byte range of one file in one group, at one version. For each byte the highest version wins.
+struct Extent {
+  InodeId inode = 0;
+  ByteRange range;
+  Version version;
+  ExtentKind kind = ExtentKind::kData;
+  Payload payload;
+};
+
+// One entry of a group's log: a piece or a truncate. Its position is `extent.version`.
+struct Record {
+  GroupId group = 0;
+  // The highest index of the same epoch that was committed when this record was ordered.
+  uint64_t commit_index = 0;
+  WriteId write_id;
+  // The session has finished all requests with a lower number.
+  uint64_t low_water_mark = 0;
+  Extent extent;
+};
+
+struct AppliedWrite {
+  WriteId write_id;
+  Version version;
+};
+
+// The position of a scan over a group's extents, which runs in (inode, offset) order.
+struct ScanCursor {
+  InodeId inode = 0;
+  uint64_t offset = 0;
+
+  auto operator<=>(const ScanCursor&) const = default;
+};
+
+// What one group knows about a file's size.
+struct FileSize {
+  // The end of the last data extent or the size set by the newest tombstone, whichever is higher.
+  uint64_t size = 0;
+  Version newest_tombstone;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,46 @@
+#include "common/status.h"
+
+#include <absl/strings/cord.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <system_error>
+
+namespace ldfs {
+namespace {
+
+constexpr const char* kErrnoPayloadKey = "errno";
+
+}  // namespace
+
+Status make_status(int error_number, const std::string& message) {
+  Status status(absl::StatusCode::kUnknown, message);
+  status.SetPayload(kErrnoPayloadKey, absl::Cord(std::to_string(error_number)));
+  return status;
+}
+
+int get_errno(const Status& status) {
+  if (status.ok()) return 0;
+  const auto payload = status.GetPayload(kErrnoPayloadKey);
+  return payload ? std::stoi(std::string(*payload)) : EIO;
+}
+
+std::string get_message(const Status& status) { return std::string(status.message()); }
+
+Status add_context(const Status& status, const std::string& context) {
+  if (status.ok()) return status;
+  return make_error(get_errno(status), "{}: {}", context, get_message(status));
+}
+
+Status make_system_error(const std::string& context) {
+  const int error_number = errno;
+  return make_error(error_number, "{}: {}", context, std::generic_category().message(error_number));
+}
+
+void abort_on_failed_check(const char* file, int line, const char* condition,
+                           const std::string& message) {
+  fmt::print(stderr, "{}:{}: check failed: {} {}\n", file, line, condition, message);
+  std::abort();
+}
+
+}  // namespace ldfs

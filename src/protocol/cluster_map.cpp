@@ -1,0 +1,53 @@
+#include "protocol/cluster_map.h"
+
+#include <iterator>
+
+namespace ldfs {
+namespace {
+
+template <typename Entry>
+bool store_if_newer(std::vector<Entry>& entries, const Entry& entry) {
+  while (entries.size() <= entry.id)
+    entries.push_back({.id = static_cast<uint32_t>(entries.size())});
+  if (entry.revision <= entries[entry.id].revision) return false;
+  entries[entry.id] = entry;
+  return true;
+}
+
+template <typename Entry>
+std::vector<Entry> select_newer(const std::vector<Entry>& entries, Revision base_revision) {
+  std::vector<Entry> selected;
+  std::ranges::copy_if(entries, std::back_inserter(selected),
+                       [&](const Entry& entry) { return entry.revision > base_revision; });
+  return selected;
+}
+
+}  // namespace
+
+std::vector<GroupId> ClusterMap::apply_delta(const MapDelta& delta) {
+  for (const ServerEntry& server : delta.servers) store_if_newer(servers_, server);
+  std::vector<GroupId> changed_groups;
+  for (const GroupEntry& group : delta.groups) {
+    if (store_if_newer(groups_, group)) changed_groups.push_back(group.id);
+  }
+  if (delta.base_revision <= revision_) revision_ = std::max(revision_, delta.revision);
+  return changed_groups;
+}
+
+MapDelta ClusterMap::get_delta(Revision base_revision) const {
+  return {base_revision, revision_, select_newer(servers_, base_revision),
+          select_newer(groups_, base_revision)};
+}
+
+RouteDelta ClusterMap::get_routes(Revision base_revision) const {
+  RouteDelta delta{revision_, select_newer(servers_, base_revision)};
+  for (const GroupEntry& group : groups_) {
+    if (group.revision <= base_revision) continue;
+    GroupRoute route{group.id, group.revision, group.write_epoch, group.is_lost};
+    for (const Member& member : group.members) route.servers.push_back(member.server);
+    delta.groups.push_back(std::move(route));
+  }
+  return delta;
+}
+
+}  // namespace ldfs

@@ -1,0 +1,103 @@
+// The cluster map as managers and servers hold it, and the routes that clients get from it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/types.h"
+
+namespace ldfs {
+
+struct ServerEntry {
+  ServerId id = 0;
+  Revision revision = 0;  // Of the entry's last change.
+  std::string name;
+  std::string address;
+  std::string failure_domain;
+};
+
+struct Member {
+  ServerId server = 0;
+  BootId boot_id = 0;
+  DiskId disk_id = 0;
+
+  bool operator==(const Member&) const = default;
+};
+
+struct GroupEntry {
+  GroupId id = 0;
+  Revision revision = 0;  // Of the entry's last change, which need not change the epoch.
+
+  // The current epoch, or 0 before the first. Its primary is members[0], which serves once it is
+  // complete. A read-only epoch has one member and no records.
+  Epoch epoch = 0;
+  std::vector<Member> members;
+  // The latest writable epoch and its members. Only the next writable epoch fixes its end index.
+  Epoch write_epoch = 0;
+  std::vector<Member> write_members;
+  // The (epoch, end index) of consecutive writable epochs before `write_epoch`, oldest first. The
+  // epochs between two of them, and between the last and `write_epoch`, were read-only.
+  std::vector<Version> epoch_ends;
+
+  // Former members that must keep their copy. Any other server that is not a member deletes it.
+  std::vector<ServerId> holders;
+  // Whether incomplete members wait with backfill, because an absent server may return soon.
+  bool is_backfill_deferred = false;
+  // Whether the disks of all `write_members` are lost, so that I/O fails with EIO.
+  bool is_lost = false;
+  // Raised when an administrator accepts the loss of the group's data: completeness then starts at
+  // `first_epoch`, and I/O on inodes below `first_inode` fails with EIO.
+  Epoch first_epoch = 1;
+  InodeId first_inode = 0;
+
+  bool operator==(const GroupEntry&) const = default;
+  bool is_writable() const { return epoch != 0 && epoch == write_epoch; }
+};
+
+// The entries that changed after `base_revision`, up to `revision`. Base 0 gives the whole map.
+struct MapDelta {
+  Revision base_revision = 0;
+  Revision revision = 0;
+  std::vector<ServerEntry> servers;
+  std::vector<GroupEntry> groups;
+};
+
+struct GroupRoute {
+  GroupId id = 0;
+  Revision revision = 0;
+  // Every record of an earlier epoch is already ordered, so (write_epoch, 0) is a valid fence.
+  Epoch write_epoch = 0;
+  bool is_lost = false;
+  std::vector<ServerId> servers;  // The primary first.
+};
+
+// As MapDelta, for clients.
+struct RouteDelta {
+  Revision revision = 0;
+  std::vector<ServerEntry> servers;
+  std::vector<GroupRoute> groups;
+};
+
+// A copy of the map in which no entry ever goes back to a lower revision.
+class ClusterMap {
+ public:
+  // The map has every change up to this revision. Single entries may be newer.
+  Revision get_revision() const { return revision_; }
+  // Indexed by id. An entry that has not arrived yet has revision 0.
+  const std::vector<ServerEntry>& get_servers() const { return servers_; }
+  const std::vector<GroupEntry>& get_groups() const { return groups_; }
+
+  // Takes the newer entries of `delta`, and returns the ids of the groups that changed. The map's
+  // revision advances only if `delta.base_revision` is not above it.
+  std::vector<GroupId> apply_delta(const MapDelta& delta);
+  MapDelta get_delta(Revision base_revision) const;
+  RouteDelta get_routes(Revision base_revision) const;
+
+ private:
+  Revision revision_ = 0;
+  std::vector<ServerEntry> servers_;
+  std::vector<GroupEntry> groups_;
+};
+
+}  // namespace ldfs

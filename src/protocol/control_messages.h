@@ -1,0 +1,172 @@
+// Messages between managers and storage servers. They need Role::kServer unless noted.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/interval_set.h"
+#include "protocol/cluster_map.h"
+#include "protocol/message_type.h"
+
+namespace ldfs {
+
+struct RegisterServerReply {
+  ServerId server = 0;
+  // The whole map, with every change that was committed before the request arrived. Its `revision`
+  // is not below that of any delta sent earlier by any manager.
+  MapDelta map;
+};
+
+// A starting server sends this to each manager in turn until one succeeds, and answers all requests
+// with EAGAIN until then (clients' with EREMOTE). EPERM is final; other errors are retried.
+struct RegisterServerRequest {
+  static constexpr MessageType kType = MessageType::kRegisterServer;
+  using Reply = RegisterServerReply;
+
+  std::string name;
+  std::string address;
+  std::string failure_domain;
+  BootId boot_id = 0;
+  DiskId disk_id = 0;
+};
+
+// The state of a group of which the server is a member (with any boot id) or a holder.
+struct GroupReport {
+  GroupId group = 0;
+  Epoch epoch = 0;  // The current epoch in the server's map.
+  bool is_sealed = false;
+  // The disk durably covers all epochs before the entry's `write_epoch`, and that epoch as far as
+  // this server knows it to be committed.
+  bool is_complete = false;
+  // Some extent has no valid copy on this server, so the holders must keep theirs.
+  bool has_damage = false;
+  // Backfill needs versions that no reachable member or holder has.
+  bool is_backfill_blocked = false;
+  uint64_t live_bytes = 0;
+};
+
+// What a primary observes of one of its backups.
+struct PeerReport {
+  ServerId server = 0;
+  // Totals since the primary started: acknowledged records, and their times from send to
+  // acknowledgement.
+  uint64_t record_count = 0;
+  Duration total_latency{};
+  // How long the primary has been waiting for the peer without any answer; 0 if it is not waiting.
+  Duration stall_time{};
+};
+
+struct HeartbeatReply {
+  Member sender;
+  Revision map_revision = 0;
+  // The server got SIGTERM. It exits once it is a member of no group, or after a few seconds.
+  bool is_stopping = false;
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t available_bytes = 0;
+  std::vector<GroupReport> groups;
+  std::vector<PeerReport> peers;
+};
+
+// The leading manager polls each server. Any role may send it, for `ldfs status`.
+struct HeartbeatRequest {
+  static constexpr MessageType kType = MessageType::kHeartbeat;
+  using Reply = HeartbeatReply;
+};
+
+struct UpdateMapReply {
+  Revision map_revision = 0;
+};
+
+// Carries only entries that are committed in etcd.
+struct UpdateMapRequest {
+  static constexpr MessageType kType = MessageType::kUpdateMap;
+  using Reply = UpdateMapReply;
+
+  MapDelta delta;
+};
+
+struct SealResult {
+  // The server knows a later epoch, and the other fields are not set.
+  bool is_superseded = false;
+  // Of the entry's `write_epoch`: the server knows that `commit_index` is committed, and durably
+  // holds the records in (commit_index, last_index].
+  uint64_t commit_index = 0;
+  uint64_t last_index = 0;
+  bool is_complete = false;  // As in GroupReport.
+};
+
+struct SealReply {
+  Member sender;
+  std::vector<SealResult> results;  // In the order of the request's `groups`.
+};
+
+// The server adopts each entry, and then never orders, accepts, commits or confirms anything in its
+// `epoch`.
+struct SealRequest {
+  static constexpr MessageType kType = MessageType::kSeal;
+  using Reply = SealReply;
+
+  std::vector<GroupEntry> groups;
+};
+
+// The records in (commit_index, end_index] of `group.write_epoch`, which sealed `source` holds.
+struct TailCopy {
+  GroupEntry group;  // The entry that is being replaced.
+  uint64_t commit_index = 0;
+  uint64_t end_index = 0;
+  ServerId source = 0;
+};
+
+struct PrepareResult {
+  bool is_prepared = false;
+  // Whether the server will be complete in an epoch that follows this end index.
+  bool is_complete = false;
+};
+
+struct PrepareReply {
+  Member sender;
+  std::vector<PrepareResult> results;  // In the order of the request's `tails`.
+};
+
+// Sent to every member of a proposed writable epoch, which seals the old epoch and makes the tail
+// durable on its own disk. The new entry must name the reply's `sender`.
+struct PrepareRequest {
+  static constexpr MessageType kType = MessageType::kPrepare;
+  using Reply = PrepareReply;
+
+  std::vector<TailCopy> tails;
+};
+
+struct DeleteInodesReply {
+  BootId boot_id = 0;
+};
+
+// Adds to the server's set of deleted inodes. The server keeps that set in memory only, so the
+// manager sends all of it, in pages, to each new boot id before it makes that process a member.
+struct DeleteInodesRequest {
+  static constexpr MessageType kType = MessageType::kDeleteInodes;
+  using Reply = DeleteInodesReply;
+
+  InodeSet inodes;
+};
+
+struct ScrubReply {
+  uint64_t checked_bytes = 0;
+  uint64_t repaired_bytes = 0;
+  // Damaged here, with no valid copy on any reachable server.
+  uint64_t unrecoverable_bytes = 0;
+  // Valid here and on another member at the same version, with different contents.
+  uint64_t mismatched_bytes = 0;
+};
+
+// Verifies and repairs this server's copy of `group`, and compares it with the other members'.
+// Role::kAdmin may send it too.
+struct ScrubRequest {
+  static constexpr MessageType kType = MessageType::kScrub;
+  using Reply = ScrubReply;
+
+  GroupId group = 0;
+};
+
+}  // namespace ldfs

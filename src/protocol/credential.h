@@ -1,0 +1,61 @@
+// Credentials identify the two ends of a connection; capabilities grant access to one file.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "common/types.h"
+#include "protocol/layout.h"
+
+namespace ldfs {
+
+using Key = std::array<uint8_t, 32>;
+
+enum class Role : uint8_t {
+  kUser,    // Acts as its uid and gids.
+  kNode,    // A mount: acts for any local user.
+  kAdmin,   // As kNode, and may change the cluster.
+  kServer,  // A storage server or manager.
+};
+
+struct Identity {
+  ClusterId cluster_id = 0;
+  uint64_t credential_id = 0;
+  Role role = Role::kUser;
+  uint32_t uid = 0;
+  std::vector<uint32_t> gids;  // The primary group first.
+
+  bool operator==(const Identity&) const = default;
+};
+
+struct Credential {
+  Identity identity;
+  Key secret{};  // HMAC of `identity` under the cluster key.
+};
+
+// Only servers and managers hold it.
+struct ClusterKey {
+  ClusterId cluster_id = 0;
+  Key key{};
+};
+
+struct Capability {
+  FileLayout layout;
+  bool can_read = false;
+  bool can_write = false;  // With neither permission, the holder may only query the size.
+  Key signature{};
+
+  bool operator==(const Capability&) const = default;
+};
+
+// Sets `identity.cluster_id` from `cluster_key`.
+Credential issue_credential(const ClusterKey& cluster_key, Identity identity);
+// Returns `capability` with a signature that binds it to `holder` and the cluster.
+Capability sign_capability(const ClusterKey& cluster_key, const Identity& holder,
+                           Capability capability);
+bool verify_capability(const ClusterKey& cluster_key, const Identity& holder,
+                       const Capability& capability);
+
+}  // namespace ldfs

@@ -1,0 +1,147 @@
+// Messages from clients to storage servers.
+//
+// A primary holds a request while its group changes epoch, is read-only (for a write) or lacks
+// credit, for as long as the connection stays open and the request's `timeout` has not passed.
+// An error reply means that this attempt appended nothing that can commit, except as noted:
+//   EREMOTE    The server is not the group's primary. Refresh the routes and resend. The attempt
+//              counts as unanswered: a record that it appended may have been committed.
+//   EAGAIN     The group is unavailable and the server needs the memory. Resend after a delay.
+//   EBADMSG    The payload does not match its checksum.
+//   ESTALE     The piece conflicts, and its write id may have expired from the applied table.
+//   ETIMEDOUT  The request's `timeout` passed before it was ordered.
+//   EACCES, EINVAL, ENOENT (deleted file), ENOSPC, EIO (no valid copy): final.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/record.h"
+#include "protocol/cluster_map.h"
+#include "protocol/credential.h"
+#include "protocol/message_type.h"
+
+namespace ldfs {
+
+inline constexpr Duration kTicketLifetime = 500ms;
+
+struct GroupVersion {
+  GroupId group = 0;
+  Version version;
+};
+
+struct GetFencesReply {
+  Revision map_revision = 0;
+  // One for each group of which the server is the active primary.
+  std::vector<GroupVersion> fences;
+};
+
+struct GetFencesRequest {
+  static constexpr MessageType kType = MessageType::kGetFences;
+  using Reply = GetFencesReply;
+};
+
+// Servers answer once their map is newer than `known_revision`, or after `max_wait`. Managers
+// answer at once.
+struct GetRoutesRequest {
+  static constexpr MessageType kType = MessageType::kGetRoutes;
+  using Reply = RouteDelta;
+
+  Revision known_revision = 0;
+  Duration max_wait{};
+};
+
+// Ages are lower bounds on the time since the youngest conflicting call started.
+struct Conflict {
+  uint64_t ticket = 0;
+  // Whether the next attempt may leave out the payload.
+  bool is_payload_retained = false;
+  // Over the tickets, and the records that this process received as a member. Empty if none.
+  std::optional<Duration> age;
+  // Over the records that this process recovered or backfilled. Empty if none.
+  std::optional<Duration> recovered_age;
+};
+
+struct WriteReply {
+  Revision map_revision = 0;
+  // The fence of the piece's group, and now and then those of the server's other active groups.
+  std::vector<GroupVersion> fences;
+  // Empty if the piece is committed.
+  std::optional<Conflict> conflict;
+};
+
+enum class PayloadSource : uint8_t {
+  kRequest,  // In this request; the primary forwards it.
+  kStaged,   // In this request, and the client has sent StagePayload to the other members.
+  kTicket,   // Retained with `ticket`. If it is gone, the reply is another conflict.
+};
+
+// One attempt of a piece, or of a truncate on one group.
+struct WriteRequest {
+  static constexpr MessageType kType = MessageType::kWrite;
+  using Reply = WriteReply;
+
+  Capability capability;
+  GroupId group = 0;
+  // Non-empty and inside one stripe; for a truncate, [size, kMaxFileSize).
+  ByteRange range;
+  bool is_truncate = false;
+  // With the connection's session, the write id. An earlier call has lower numbers.
+  uint64_t request_number = 0;
+  // The session has finished, and will never resend, all requests with a lower number.
+  uint64_t low_water_mark = 0;
+  Version fence;
+  uint64_t ticket = 0;  // 0 means none.
+  uint32_t conflict_count = 0;
+  bool has_unanswered_attempt = false;
+  Duration elapsed{};  // Since the call started.
+  Duration timeout{};  // Until the call fails.
+  PayloadSource payload_source = PayloadSource::kRequest;
+  Payload payload;
+};
+
+// Gives a backup the payload of a piece ahead of the primary's order. It has no reply; a backup
+// that lacks the payload gets it from the primary.
+struct StagePayload {
+  static constexpr MessageType kType = MessageType::kStagePayload;
+
+  Capability capability;
+  uint64_t request_number = 0;
+  Payload payload;
+};
+
+struct ReadFragment {
+  uint64_t offset = 0;
+  Payload payload;
+};
+
+struct ReadReply {
+  Revision map_revision = 0;
+  Version fence;
+  FileSize file_size;
+  std::vector<ReadFragment> fragments;  // Sorted. The gaps are holes.
+};
+
+struct ReadRequest {
+  static constexpr MessageType kType = MessageType::kRead;
+  using Reply = ReadReply;
+
+  Capability capability;
+  ByteRange range;  // Non-empty and inside one stripe.
+  Duration timeout{};
+};
+
+struct GetSizeReply {
+  std::vector<FileSize> sizes;  // In the order of the request's `groups`.
+};
+
+// Fails as a whole if it fails for one group.
+struct GetSizeRequest {
+  static constexpr MessageType kType = MessageType::kGetSize;
+  using Reply = GetSizeReply;
+
+  Capability capability;
+  std::vector<GroupId> groups;
+  Duration timeout{};
+};
+
+}  // namespace ldfs

@@ -1,0 +1,27 @@
+#include "protocol/layout.h"
+
+namespace ldfs {
+namespace {
+
+// The SplitMix64 finalizer. Library hashes are not stable across versions, and this one must be.
+uint64_t mix_bits(uint64_t value) {
+  value = (value ^ (value >> 30U)) * 0xbf58476d1ce4e5b9U;
+  value = (value ^ (value >> 27U)) * 0x94d049bb133111ebU;
+  return value ^ (value >> 31U);
+}
+
+}  // namespace
+
+GroupId locate_group(const FileLayout& layout, uint64_t offset) {
+  const uint64_t stripe = offset / layout.stripe_size;
+  const uint64_t rotation =
+      mix_bits(mix_bits(layout.inode) + (stripe / layout.group_count)) % layout.group_count;
+  return static_cast<GroupId>((stripe + rotation) % layout.group_count);
+}
+
+ByteRange get_first_piece(const FileLayout& layout, ByteRange range) {
+  const uint64_t stripe_remainder = layout.stripe_size - (range.begin % layout.stripe_size);
+  return {range.begin, range.begin + std::min(range.size(), stripe_remainder)};
+}
+
+}  // namespace ldfs

@@ -1,0 +1,22 @@
+// The mapping from file offsets to groups. It is part of the stored format.
+#pragma once
+
+#include "common/types.h"
+
+namespace ldfs {
+
+// How a file's stripes map to groups. It never changes.
+struct FileLayout {
+  InodeId inode = 0;
+  uint32_t stripe_size = kDefaultStripeSize;
+  uint32_t group_count = 0;
+
+  bool operator==(const FileLayout&) const = default;
+};
+
+// Returns the group that stores the byte at `offset`.
+GroupId locate_group(const FileLayout& layout, uint64_t offset);
+// Returns the part of `range` that lies in the stripe of `range.begin`.
+ByteRange get_first_piece(const FileLayout& layout, ByteRange range);
+
+}  // namespace ldfs

@@ -1,0 +1,52 @@
+// A message is an aggregate with a `kType` constant. A request also names its `Reply` type.
+#pragma once
+
+#include <cstdint>
+
+namespace ldfs {
+
+inline constexpr uint16_t kWireFormatVersion = 1;
+
+enum class MessageType : uint16_t {
+  // Values below 100 belong to the transport.
+
+  // Client to server: data_messages.h.
+  kGetFences = 100,
+  kGetRoutes = 101,
+  kWrite = 102,
+  kStagePayload = 103,
+  kRead = 104,
+  kGetSize = 105,
+
+  // Server to server: peer_messages.h.
+  kOpenReplication = 200,
+  kAppend = 201,
+  kAcknowledge = 202,
+  kCommit = 203,
+  kConfirmEpochs = 204,
+  kFetchTail = 205,
+  kScan = 206,
+  kFetchApplied = 207,
+  kFetchRange = 208,
+  kAnnounceEpoch = 209,
+  kRequestPayloads = 210,
+
+  // Between managers and servers: control_messages.h.
+  kRegisterServer = 300,
+  kHeartbeat = 301,
+  kUpdateMap = 302,
+  kSeal = 303,
+  kPrepare = 304,
+  kDeleteInodes = 305,
+  kScrub = 306,
+
+  // Administrator to manager: admin_messages.h.
+  kGetStatus = 400,
+
+  // Client to manager: namespace_messages.h.
+  kLookup = 500,
+};
+
+struct EmptyReply {};
+
+}  // namespace ldfs

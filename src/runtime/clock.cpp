@@ -1,0 +1,32 @@
+#include "runtime/clock.h"
+
+#include <utility>
+
+namespace ldfs {
+
+void Timer::start(Duration delay, Callback callback) {
+  cancel();
+  id_ = clock_.start_timer(delay, [this, callback = std::move(callback)]() mutable {
+    id_.reset();
+    callback();
+  });
+}
+
+void Timer::cancel() {
+  if (const auto id = std::exchange(id_, std::nullopt)) clock_.cancel_timer(*id);
+}
+
+DeferredCall::DeferredCall(Clock& clock, Callback callback)
+    : clock_(clock), state_(std::make_shared<State>(State{std::move(callback)})) {}
+
+void DeferredCall::schedule() {
+  if (std::exchange(state_->is_scheduled, true)) return;
+  clock_.post([weak_state = std::weak_ptr(state_)] {
+    if (const auto state = weak_state.lock()) {
+      state->is_scheduled = false;
+      state->callback();
+    }
+  });
+}
+
+}  // namespace ldfs

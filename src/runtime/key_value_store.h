@@ -1,0 +1,63 @@
+// The subset of etcd that the managers use: linearizable transactions. Keys and values are bytes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "common/types.h"
+#include "runtime/task.h"
+
+namespace ldfs {
+
+// The limit on the comparisons of a transaction, and on its reads, puts and removals together.
+inline constexpr size_t kMaxTransactionOperations = 1024;
+// The limit on the total size of a transaction's keys and values.
+inline constexpr size_t kMaxTransactionBytes = kMiB;
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+  Revision revision = 0;  // Of the key's last modification.
+};
+
+struct Transaction {
+  // Holds if `key` was last modified at `revision`; 0 means that the key does not exist.
+  struct Comparison {
+    std::string key;
+    Revision revision = 0;
+  };
+  // Reads `key` alone if `end_key` is empty, else [key, end_key) in key order.
+  struct Read {
+    std::string key;
+    std::string end_key;
+    uint32_t limit = 0;  // 0 means no limit.
+  };
+  struct Put {
+    std::string key;
+    std::string value;
+  };
+
+  // The operations run, reads first, only if all comparisons hold. A key may appear only once among
+  // the puts and removals.
+  std::vector<Comparison> comparisons;
+  std::vector<Read> reads;
+  std::vector<Put> puts;
+  std::vector<std::string> removals;
+};
+
+struct TransactionResult {
+  bool succeeded = false;
+  Revision revision = 0;  // Of the store after the transaction, and so of each key that it put.
+  std::vector<std::vector<KeyValue>> reads;
+};
+
+class KeyValueStore {
+ public:
+  virtual ~KeyValueStore() = default;
+
+  // Completes within a few seconds. After an error the transaction may have run, or may run later.
+  virtual Task<StatusOr<TransactionResult>> execute(Transaction transaction) = 0;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,55 @@
+// Non-blocking byte streams. An address is "HOST:PORT".
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+#include "runtime/clock.h"
+
+namespace ldfs {
+
+// One end of a TCP connection. Destroying it resets the connection and discards unsent bytes, and
+// so does the death of its process. A handler may destroy the stream.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // `on_readable` is level-triggered: it runs in each loop iteration in which reading is enabled
+  // and read() would return bytes or an error. `on_writable` runs once after a short write(), when
+  // write() can make progress or would fail.
+  virtual void set_handlers(Callback on_readable, Callback on_writable) = 0;
+  // Reading is initially enabled. While it is disabled, `on_readable` still runs after a reset.
+  virtual void set_reading_enabled(bool is_enabled) = 0;
+
+  // Returns 0 if no bytes are available, and ECONNRESET at the end of the stream. Bytes that
+  // arrived before a reset are still returned.
+  virtual StatusOr<size_t> read(std::span<char> destination) = 0;
+  // Returns the number of bytes accepted, which is 0 while the connection is being established.
+  virtual StatusOr<size_t> write(std::span<const std::string_view> sources) = 0;
+  // Whether the peer's close or reset has arrived (POLLRDHUP), even with bytes left to read.
+  virtual bool is_closed_by_peer() = 0;
+};
+
+// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  virtual uint16_t get_port() const = 0;
+};
+
+class Network {
+ public:
+  using AcceptHandler = absl::AnyInvocable<void(std::unique_ptr<Stream>)>;
+
+  virtual ~Network() = default;
+
+  virtual StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
+                                                     AcceptHandler on_accept) = 0;
+  // Returns at once. A failure such as ECONNREFUSED is reported by read() or write().
+  virtual std::unique_ptr<Stream> connect(const std::string& address) = 0;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/credential.h"
+#include "storage/store_options.h"
+
+namespace ldfs {
+
+struct ServerOptions {
+  ClusterKey cluster_key;
+  std::string name;
+  std::string failure_domain;
+  std::string listen_address;
+  std::string advertised_address;
+  std::vector<std::string> manager_addresses;
+  // The server sets `cluster_id` and `server_name`.
+  StoreOptions store;
+  // The limit on the payload of client requests in progress. Past it, connections are not read.
+  uint64_t request_memory_bytes = 128 * kMiB;
+  // The limit on the records that all primaries together may have in flight to this server.
+  uint64_t replication_window_bytes = 128 * kMiB;
+  // The time in which the background scrub visits every group once.
+  Duration scrub_interval = 24h;
+  // How long a stopping server waits for the handover of its groups.
+  Duration handover_timeout = 3s;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,157 @@
+// One server's durable state: the logs, extent indexes and applied tables of its groups.
+//
+// For each group the store holds:
+// - Pending records: appended, but not known to be committed. They are invisible to reads and free
+//   no space. Their payloads stay in memory, also after recovery.
+// - Extents: the committed data. For each byte the highest version wins, in any order of arrival.
+// - The coverage: the versions v such that, for each byte of record v, either the extents include
+//   that byte at v, or a committed record with a higher version exists in the cluster. The coverage
+//   never overstates: a store that loses metadata, at recovery or later, shrinks it. Lost payload
+//   leaves the coverage as it is and makes the extent kDamaged.
+//
+// A mutation takes effect in memory at once. It is durable after a later sync(), and without one
+// within about a second. Recovery never yields coverage without the extents that it stands for.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/interval_set.h"
+#include "common/record.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+#include "storage/store_options.h"
+
+namespace ldfs {
+
+struct StoreSpace {
+  uint64_t capacity_bytes = 0;
+  // Includes garbage; excludes preallocated free space.
+  uint64_t used_bytes = 0;
+  // What new data may still take, in units of get_record_cost(). Excludes a reserve for tombstones,
+  // tail copies, metadata and compaction.
+  uint64_t available_bytes = 0;
+  // Whether deletion or compaction under way will raise `available_bytes`.
+  bool is_reclaiming = false;
+};
+
+struct RangeContents {
+  // The kData and kDamaged extents, clipped to the range and sorted. The gaps are holes.
+  std::vector<Extent> extents;
+  FileSize file_size;
+};
+
+struct ScanPage {
+  // Of all kinds. A file's tombstones are whole, and on the page that has their `range.begin`.
+  std::vector<Extent> extents;
+  std::optional<ScanCursor> next_cursor;  // Empty on the last page.
+};
+
+// An upper bound on the amount by which a record lowers StoreSpace::available_bytes.
+constexpr uint64_t get_record_cost(uint64_t payload_size) {
+  return payload_size + (payload_size / 1024) + 256;
+}
+
+class Store {
+ public:
+  // Handlers run from the event loop, never inside a call to the store.
+  struct Handlers {
+    // All records up to this result of append() are durable.
+    absl::AnyInvocable<void(uint64_t sequence)> on_durable;
+    // A write or sync failed. Nothing becomes durable afterwards.
+    absl::AnyInvocable<void(Status)> on_failure;
+  };
+
+  // Recovers `disk`, or formats it if it is empty. Fails without changing it if it belongs to
+  // another cluster or server, or has an unknown format version.
+  static Task<StatusOr<std::unique_ptr<Store>>> open(Runtime runtime, Disk& disk,
+                                                     StoreOptions options, Handlers handlers);
+
+  // Equivalent to a crash of the process.
+  virtual ~Store() = default;
+
+  virtual DiskId get_disk_id() const = 0;
+  // Takes constant time.
+  virtual StoreSpace get_space() const = 0;
+  // The highest cluster map revision that this server has seen.
+  virtual Revision get_map_revision() const = 0;
+  virtual void set_map_revision(Revision revision) = 0;
+  // Makes all earlier mutations durable.
+  virtual Task<Status> sync() = 0;
+
+  // Adds a pending record, starts to write it, and returns an increasing sequence number. The
+  // caller has verified its checksum and accounted for its space; it may dip into the reserve. Its
+  // version is not pending already. A group's pending records may have gaps and span several
+  // epochs.
+  virtual uint64_t append(Record record) = 0;
+  // Whether the reserve can take records of this total cost when `available_bytes` is 0.
+  virtual bool has_reserve(uint64_t cost) const = 0;
+  // The result is null if there is none, and valid until the next mutation.
+  virtual const Record* find_pending(GroupId group, Version version) const = 0;
+  // In version order; valid until the next mutation.
+  virtual std::vector<const Record*> list_pending(GroupId group) const = 0;
+  // Moves the pending records of `version.epoch` up to `version.index`, which are durable, into the
+  // extents, the applied table and the coverage. Record (e, i) covers [(e, i), (e, i + 1)), and
+  // (e, 1) also covers (e, 0). Recovery does the same for each surviving Record::commit_index.
+  virtual void commit(GroupId group, Version version) = 0;
+  // The highest index of `epoch` that commit() or recovery has shown to be committed, even if the
+  // record is missing. Defined until the epoch is closed; drop_group() does not reset it.
+  virtual uint64_t get_commit_index(GroupId group, Epoch epoch) const = 0;
+  // Commits the durable pending records of `epoch` up to `end_index` and discards its other pending
+  // records. If the coverage then has indexes 1 to `end_index`, it gains [(epoch, 0), (epoch + 1,
+  // 0)). Without `end_index`, only discards. Writes nothing if it changes nothing.
+  virtual void close_epoch(GroupId group, Epoch epoch, std::optional<uint64_t> end_index) = 0;
+
+  // Returns the versions above `fence` of the extents, tombstones included, that overlap `range`.
+  // Returns nothing if that needs a part of the index that is on disk: call load_index(), and
+  // retry. For a range that ends at kMaxFileSize it may return only the highest such version.
+  virtual std::optional<std::vector<Version>> find_newer_versions(GroupId group, InodeId inode,
+                                                                  ByteRange range,
+                                                                  Version fence) = 0;
+  virtual Task<Status> load_index(GroupId group, InodeId inode, ByteRange range) = 0;
+  // Returns the contents of `range`, at most kMaxStripeSize bytes, at one instant during the call.
+  // Payloads are verified against the stored checksums; an extent that fails becomes kDamaged.
+  virtual Task<StatusOr<RangeContents>> read(GroupId group, InodeId inode, ByteRange range) = 0;
+  virtual Task<StatusOr<FileSize>> get_file_size(GroupId group, InodeId inode) = 0;
+
+  // The applied table holds the write ids of committed records. An entry is dropped when its
+  // session's low-water mark passes it, and expires after an hour or when the table is full.
+  virtual std::optional<Version> find_applied(GroupId group, const WriteId& write_id) const = 0;
+  // The highest version whose entry has expired.
+  virtual Version get_expired_version(GroupId group) const = 0;
+  // At most 100,000 entries, which is the limit of a group's table.
+  virtual std::vector<AppliedWrite> list_applied(GroupId group) const = 0;
+  virtual void merge_applied(GroupId group, std::vector<AppliedWrite> writes,
+                             Version expired_version) = 0;
+
+  virtual const VersionSet& get_coverage(GroupId group) const = 0;
+  // Increases whenever the coverage of `group` shrinks, or would have if it had not been empty: the
+  // extents installed before then may be gone.
+  virtual uint64_t get_loss_count(GroupId group) const = 0;
+  virtual void add_coverage(GroupId group, const VersionSet& versions) = 0;
+  // Returns extents from `cursor` on whose version is in `versions`, verified as by read() but
+  // never from a cache. A page ends once its get_record_cost() reaches `max_bytes`, and may be
+  // empty.
+  virtual Task<StatusOr<ScanPage>> scan(GroupId group, VersionSet versions, ScanCursor cursor,
+                                        uint64_t max_bytes) = 0;
+  // Merges committed extents from another server. At equal versions kData replaces kDamaged; an
+  // extent that changes nothing takes no space. Fails with ENOSPC if they do not fit.
+  virtual Task<Status> install(GroupId group, std::vector<Extent> extents) = 0;
+  // Whether `group` has an extent that is known to be kDamaged. Cheap.
+  virtual bool has_damage(GroupId group) const = 0;
+
+  // The groups that have extents, coverage or pending records.
+  virtual std::vector<GroupId> list_groups() const = 0;
+  // The payload bytes of the group's extents.
+  virtual uint64_t get_live_bytes(GroupId group) const = 0;
+  // Deletes the group's extents, applied table and coverage, and keeps its pending records.
+  virtual void drop_group(GroupId group) = 0;
+  // Deletes the extents of `inodes` in all groups. Until the store is reopened, later commits and
+  // installs add no extent to them.
+  virtual void delete_inodes(const InodeSet& inodes) = 0;
+  virtual bool is_deleted(InodeId inode) const = 0;
+};
+
+}  // namespace ldfs

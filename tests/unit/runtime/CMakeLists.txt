@@ -1,0 +1,1 @@
+ldfs_add_test(runtime_test ldfs_runtime)
