@@ -28,6 +28,9 @@ struct RegisterServerRequest {
   std::string failure_domain;
   BootId boot_id = 0;
   DiskId disk_id = 0;
+  // The highest map revision on the server's disk. A manager whose stored map is older has lost
+  // state, and must neither answer nor change the map.
+  Revision map_revision = 0;
 };
 
 // The state of a group of which the server is a member (with any boot id) or a holder.
