@@ -45,6 +45,13 @@ enum class MessageType : uint16_t {
 
   // Client to manager: namespace_messages.h.
   kLookup = 500,
+  kReadDirectory = 501,
+  kOpen = 502,
+  kCreateEntry = 503,
+  kRemoveEntry = 504,
+  kRename = 505,
+  kSetAttributes = 506,
+  kMarkModified = 507,
 };
 
 struct EmptyReply {};

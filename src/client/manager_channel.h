@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "transport/connection.h"
+
+namespace ldfs {
+
+struct ManagerChannelOptions {
+  std::vector<std::string> addresses;  // Not empty.
+  Credential credential;
+  // A manager that answers no keepalive for this long is abandoned for the next one. The timeout
+  // doubles whenever all managers have exceeded it, up to 8 times this value.
+  Duration silence_timeout = 500ms;
+};
+
+// Sends requests to whichever manager answers. All clients try the managers in the same order, so
+// that concurrent requests normally share one manager's transactions. It connects on first use,
+// and must outlive the tasks that it returns.
+class ManagerChannel {
+ public:
+  ManagerChannel(Runtime runtime, ManagerChannelOptions options);
+
+  // Resends `request` to the next manager after a connection failure, silence or EAGAIN, and fails
+  // with ETIMEDOUT after `timeout`.
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> call(Request request, Duration timeout) {
+    const TimePoint deadline = runtime_.clock.now() + timeout;
+    const std::shared_ptr<void> call_token = start_monitoring();
+    for (size_t attempt_count = 1; runtime_.clock.now() < deadline; ++attempt_count) {
+      const std::shared_ptr<Connection> connection = get_connection();
+      auto reply = co_await connection->call(request, deadline - runtime_.clock.now());
+      if (finish_attempt(*connection, reply.status())) co_return reply;
+      if constexpr (requires { request.id.is_resend; }) request.id.is_resend = true;
+      co_await wait_before_resend(attempt_count, deadline);
+    }
+    co_return make_timeout_error(timeout);
+  }
+
+ private:
+  // The connection is checked for silence while any returned token exists.
+  std::shared_ptr<void> start_monitoring();
+  void check_silence();
+  std::shared_ptr<Connection> get_connection();
+  void abandon_connection(const Status& reason);
+  // Returns whether `status` is the result of the call.
+  bool finish_attempt(const Connection& connection, const Status& status);
+  Task<> wait_before_resend(size_t attempt_count, TimePoint deadline);
+  Status make_timeout_error(Duration timeout) const;
+
+  Runtime runtime_;
+  ManagerChannelOptions options_;
+  SessionId session_nonce_;
+  size_t address_index_ = 0;
+  std::shared_ptr<Connection> connection_;
+  Status last_failure_;
+  size_t silent_check_count_ = 0;    // Consecutive checks that found `connection_` idle.
+  size_t silent_manager_count_ = 0;  // Managers abandoned for silence since the last reply.
+  std::weak_ptr<void> call_token_;
+  Timer silence_timer_;
+};
+
+}  // namespace ldfs

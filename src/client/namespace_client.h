@@ -1,0 +1,71 @@
+#pragma once
+
+#include <set>
+
+#include "client/manager_channel.h"
+#include "protocol/namespace_messages.h"
+
+namespace ldfs {
+
+struct CallContext {
+  Duration timeout = 60s;
+  // A node or admin credential may act for any user. Empty means the credential's own user.
+  std::optional<User> user;
+};
+
+// Converts the O_* `flags` of open(2). O_TRUNC is left to the caller. Fails with EINVAL on an
+// invalid access mode.
+StatusOr<OpenParameters> make_open_parameters(int flags, uint32_t mode);
+
+// The client side of the namespace. A Location is `{path}`, `{name, parent}` or `{.base = inode}`.
+// Errors are those of the corresponding system call. After ETIMEDOUT a modification may have been
+// applied, or may be applied later, but a removal or rename never affects a file that has been
+// opened for writing since. The object must outlive the tasks that it returns.
+class NamespaceClient {
+ public:
+  NamespaceClient(Runtime runtime, ManagerChannelOptions options);
+
+  // For other requests to the managers, such as GetRoutesRequest.
+  ManagerChannel& get_channel() { return channel_; }
+
+  // As stat(2), or as lstat(2) without `follows_last_link`.
+  Task<StatusOr<LookupReply>> look_up(CallContext context, Location location,
+                                      bool follows_last_link = true);
+  Task<Status> check_access(CallContext context, Location location, uint32_t access_mask);
+  // Returns the page of entries after the name `start_after`, which is empty for the first page.
+  Task<StatusOr<ReadDirectoryReply>> read_directory(CallContext context, Location location,
+                                                    std::string start_after);
+
+  // The managers keep no state for an open file, so there is no call to close it.
+  Task<StatusOr<OpenReply>> open_file(CallContext context, Location location,
+                                      OpenParameters parameters);
+  // Updates the modification time. Call it when closing a file that was written or truncated, with
+  // a short timeout, and ignore a failure: closing must work while the managers are down.
+  Task<StatusOr<Attributes>> mark_modified(Capability capability, Duration timeout);
+
+  Task<StatusOr<Attributes>> make_directory(CallContext context, Location location, uint32_t mode);
+  Task<StatusOr<Attributes>> make_symbolic_link(CallContext context, Location location,
+                                                std::string link_target);
+  Task<StatusOr<Attributes>> set_attributes(CallContext context, Location location,
+                                            AttributeChanges changes);
+
+  Task<Status> unlink_file(CallContext context, Location location);
+  Task<Status> remove_directory(CallContext context, Location location);
+  // Atomic. Without `replaces`, fails with EEXIST if `target` exists.
+  Task<Status> rename_entry(CallContext context, Location source, Location target,
+                            bool replaces = true);
+
+ private:
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> send_mutation(Request request, Duration timeout);
+  Task<StatusOr<EntryVersion>> read_version(CallContext context, Location location);
+  Task<Status> remove_entry(CallContext context, Location location, bool is_directory);
+
+  Clock& clock_;
+  ManagerChannel channel_;
+  uint64_t next_request_number_ = 1;
+  std::set<uint64_t> pending_request_numbers_;
+  Condition mutation_finished_;
+};
+
+}  // namespace ldfs

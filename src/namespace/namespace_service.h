@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+
+#include "common/interval_set.h"
+#include "runtime/key_value_store.h"
+#include "transport/connection.h"
+
+namespace ldfs {
+
+struct NamespaceHooks {
+  // The group count for new files. While it is 0, creating a file fails with EAGAIN.
+  absl::AnyInvocable<uint32_t()> get_group_count;
+  // Called once for each committed transaction that wrote deletion records. The requests that
+  // deleted `inodes` are answered when the task ends, so it must end soon. Calls may overlap.
+  absl::AnyInvocable<Task<>(InodeSet inodes)> on_inodes_deleted;
+};
+
+struct NamespaceOptions {
+  // The results of an idle session are removed after one to two times this duration.
+  Duration session_retention = 10min;
+  size_t max_cached_keys = 65536;
+};
+
+// Serves protocol/namespace_messages.h. All state is in the store, so every manager runs one.
+class NamespaceService {
+ public:
+  NamespaceService(Runtime runtime, KeyValueStore& store, const ClusterKey& cluster_key,
+                   NamespaceHooks hooks, const NamespaceOptions& options = {});
+  NamespaceService(const NamespaceService&) = delete;
+  NamespaceService& operator=(const NamespaceService&) = delete;
+  ~NamespaceService();
+
+  // Takes every frame whose type is MessageType::kLookup or higher, and replies to it.
+  void handle_frame(std::shared_ptr<Connection> connection, Frame frame);
+
+  // Returns a number above the inode of every file that was created before this call, and below
+  // that of every file that is created after it returns.
+  Task<StatusOr<InodeId>> allocate_inode_boundary();
+
+ private:
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,213 @@
+// Messages from clients to managers about names and attributes. Any manager serves them.
+//
+// Errors are those of the corresponding system call, and:
+//   EAGAIN  This manager cannot serve the request now, and may have applied it. Resend it to
+//           another one.
+//   ESTALE  A resent removal or rename found an entry changed, and did nothing.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/credential.h"
+#include "protocol/message_type.h"
+
+namespace ldfs {
+
+inline constexpr InodeId kRootInode = 1;
+inline constexpr size_t kMaxNameLength = 255;
+inline constexpr size_t kMaxPathLength = 4095;  // Also of a symbolic link's target.
+inline constexpr size_t kMaxDirectoryDepth = 128;
+inline constexpr size_t kMaxSymbolicLinks = 40;  // Followed in one path.
+inline constexpr size_t kDirectoryPageSize = 256;
+// The limit on `request_number - low_water_mark`.
+inline constexpr uint64_t kMaxPendingMutations = 256;
+
+// A user for whom a request acts.
+struct User {
+  uint32_t uid = 0;
+  std::vector<uint32_t> gids;  // The primary group first.
+
+  bool operator==(const User&) const = default;
+};
+
+// `path` is relative to the directory `base` unless it starts with a slash. An empty `path` names
+// `base` itself, which may then be of any type.
+struct Location {
+  std::string path;
+  InodeId base = kRootInode;
+};
+
+// Times are since the Unix epoch. A regular file's size is on the storage servers.
+struct Attributes {
+  FileLayout layout;  // Only `layout.inode` applies to directories and symbolic links.
+  uint32_t mode = 0;  // As st_mode: the type and the permission bits.
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  Duration access_time{};
+  Duration modification_time{};
+  Duration change_time{};
+  std::string link_target;
+
+  bool is_regular_file() const { return S_ISREG(mode); }
+  bool is_directory() const { return S_ISDIR(mode); }
+  bool is_symbolic_link() const { return S_ISLNK(mode); }
+};
+
+// The state of a name as a client read it. The default value means that the name does not exist.
+struct EntryVersion {
+  InodeId inode = 0;
+  Revision revision = 0;
+
+  bool operator==(const EntryVersion&) const = default;
+};
+
+// With the connection's session, identifies a modifying request across its attempts.
+struct MutationId {
+  uint64_t request_number = 0;  // From 1.
+  // The session has finished, and will never resend, all requests with a lower number.
+  uint64_t low_water_mark = 0;
+  bool is_resend = false;
+};
+
+struct LookupReply {
+  Attributes attributes;
+  Revision revision = 0;
+  Capability capability;  // Of a regular file. It only allows querying the size.
+};
+
+struct LookupRequest {
+  static constexpr MessageType kType = MessageType::kLookup;
+  using Reply = LookupReply;
+
+  std::optional<User> user;  // In every request, empty means the credential's own user.
+  Location location;
+  bool follows_last_link = true;
+  uint32_t access_mask = 0;  // As in access(2): fails with EACCES unless the user has these rights.
+};
+
+struct DirectoryEntry {
+  std::string name;
+  Attributes attributes;  // The times of a directory here ignore changes of its entries.
+};
+
+struct ReadDirectoryReply {
+  InodeId parent = 0;
+  std::vector<DirectoryEntry> entries;  // In byte order, without "." and "..".
+  bool has_more = false;
+};
+
+struct ReadDirectoryRequest {
+  static constexpr MessageType kType = MessageType::kReadDirectory;
+  using Reply = ReadDirectoryReply;
+
+  std::optional<User> user;
+  Location location;
+  std::string start_after;  // The last name of the previous page, or empty.
+};
+
+struct OpenParameters {
+  bool can_read = false;
+  bool can_write = false;
+  bool creates = false;           // O_CREAT
+  bool is_exclusive = false;      // O_EXCL
+  bool follows_last_link = true;  // Not O_NOFOLLOW
+  // These two apply to a new file. The caller applies the umask.
+  uint32_t mode = 0644;
+  uint32_t stripe_size = kDefaultStripeSize;
+};
+
+struct OpenReply {
+  Attributes attributes;
+  Capability capability;
+  bool is_created = false;
+};
+
+// Opens a regular file. Opening for writing raises the revision of its entry.
+struct OpenRequest {
+  static constexpr MessageType kType = MessageType::kOpen;
+  using Reply = OpenReply;
+
+  MutationId id;
+  std::optional<User> user;
+  Location location;
+  OpenParameters parameters;
+};
+
+// Creates a symbolic link if `link_target` is set, else a directory.
+struct CreateEntryRequest {
+  static constexpr MessageType kType = MessageType::kCreateEntry;
+  using Reply = Attributes;
+
+  MutationId id;
+  std::optional<User> user;
+  Location location;
+  uint32_t mode = 0;
+  std::optional<std::string> link_target;
+};
+
+struct ConditionalReply {
+  // False if an entry differs from its expected version. The client may read it and try again.
+  bool is_applied = false;
+};
+
+struct RemoveEntryRequest {
+  static constexpr MessageType kType = MessageType::kRemoveEntry;
+  using Reply = ConditionalReply;
+
+  MutationId id;
+  std::optional<User> user;
+  Location location;
+  EntryVersion expected;
+  bool is_directory = false;
+};
+
+struct RenameRequest {
+  static constexpr MessageType kType = MessageType::kRename;
+  using Reply = ConditionalReply;
+
+  MutationId id;
+  std::optional<User> user;
+  Location source;
+  Location target;
+  EntryVersion expected_source;
+  EntryVersion expected_target;
+};
+
+struct TimeChange {
+  bool is_now = true;  // Use the manager's clock instead of `time`.
+  Duration time{};
+};
+
+// Empty fields stay as they are.
+struct AttributeChanges {
+  std::optional<uint32_t> mode;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<TimeChange> access_time;
+  std::optional<TimeChange> modification_time;
+};
+
+struct SetAttributesRequest {
+  static constexpr MessageType kType = MessageType::kSetAttributes;
+  using Reply = Attributes;
+
+  MutationId id;
+  std::optional<User> user;
+  Location location;  // A last symbolic link is not followed.
+  AttributeChanges changes;
+};
+
+// Sets the modification time of a file that was written through `capability` to the current time.
+struct MarkModifiedRequest {
+  static constexpr MessageType kType = MessageType::kMarkModified;
+  using Reply = Attributes;
+
+  MutationId id;
+  Capability capability;
+};
+
+}  // namespace ldfs
