@@ -1,0 +1,51 @@
+// Checks a history against the promises P1-P8. It reports only what no correct file system could
+// have returned. docs/checking.md describes the model and the algorithm.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "check/history.h"
+
+namespace ldfs::check {
+
+enum class ViolationKind : uint8_t {
+  kLostWrite,        // P1, P4, P7, P8: a hole or the end of the file in acknowledged data.
+  kCorruptData,      // P1: bytes that no write stored.
+  kOutOfRange,       // P2: a write's bytes outside its range.
+  kForeignData,      // P2: bytes of another file.
+  kStaleRead,        // P3: bytes that an acknowledged write had replaced.
+  kResurrectedData,  // P3: truncated bytes, or an unlinked file.
+  kRejectedWrite,    // P4: bytes of a write whose error promises that nothing was written.
+  kTimeoutExceeded,  // P4: a call that outlasted its timeout.
+  kLateWrite,        // P5: a failed write replaced one that started after the failure.
+  kNotLinearizable,  // P6: no order of a stripe's pieces explains the reads.
+  kWrongSize,        // P1, P3: a size or read length that no write or truncate explains.
+  kUnreadableData,   // P7: EIO from a read, or ENOENT for a file that was not unlinked.
+};
+
+struct Violation {
+  ViolationKind kind{};
+  // Several lines: the file, the byte range, and the calls that contradict each other.
+  std::string explanation;
+};
+
+struct CheckOptions {
+  // Whether more than `replicas - 1` disks of a group may have failed, so that EIO is correct.
+  bool is_eio_allowed = false;
+  // By how much Operation::elapsed may exceed Operation::timeout.
+  Duration timeout_tolerance = 1s;
+  // The check stops after this many violations.
+  size_t max_violations = 20;
+};
+
+// Returns no violations if the history keeps the promises. The result is deterministic.
+std::vector<Violation> check_history(const History& history, const CheckOptions& options = {});
+
+// For example "stale read (P3)".
+std::string_view get_violation_name(ViolationKind kind);
+// The name and explanation of each violation; empty if there are none.
+std::string describe_violations(const std::vector<Violation>& violations);
+
+}  // namespace ldfs::check

@@ -1,0 +1,66 @@
+// What clients asked for and what they got back: the input of the checker.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "check/content.h"
+#include "common/types.h"
+
+namespace ldfs::check {
+
+// The `error` of a call that never returned, because its client died or the history ended first.
+inline constexpr int32_t kNoResult = -1;
+// The `end` of a call that never returned and whose client is not known to be dead.
+inline constexpr Duration kNever = Duration::max();
+
+enum class OperationKind : uint8_t {
+  kWrite,
+  kRead,
+  kTruncate,
+  kGetSize,
+  kOpen,    // A successful open for writing that returned `inode`. Recording it is optional.
+  kUnlink,  // An unlink of `inode`, or a rename over it.
+};
+
+// One call, or one range of a list call.
+struct Operation {
+  OperationKind kind = OperationKind::kWrite;
+  uint32_t client = 0;  // Only for messages.
+  InodeId inode = 0;    // Any key of History::stripe_sizes.
+  ByteRange range;      // Write and read: the requested range.
+  uint64_t size = 0;    // Truncate: the argument. Get size: the result.
+  uint64_t tag = 0;     // Write: the argument of fill_content(), unique in the history.
+  // Read: summarize_content() of the bytes returned, which are fewer than `range` if it was short.
+  std::vector<ContentRun> content;
+
+  // On a time axis that all clients share, `start` is no later than the call and `end` no earlier
+  // than its return or its client's death. A precedes B only if A.end < B.start.
+  Duration start{};
+  Duration end = kNever;
+  int32_t error = kNoResult;  // 0, a positive errno or kNoResult.
+
+  // The call's timeout, or 0 to skip the check, and its duration less any pause of its client.
+  Duration timeout{};
+  Duration elapsed{};
+
+  bool is_mutation() const {
+    return kind == OperationKind::kWrite || kind == OperationKind::kTruncate;
+  }
+  // Whether `error` promises that the call changed nothing.
+  bool is_rejected() const;
+  // Of a read: the offset after the last byte returned.
+  uint64_t get_content_end() const;
+};
+
+// Every file starts empty, and `operations` has all of its mutations, in any order.
+struct History {
+  std::map<InodeId, uint32_t> stripe_sizes;
+  std::vector<Operation> operations;
+};
+
+// One line that names the client, the arguments, the times and the result.
+std::string describe_operation(const Operation& operation);
+
+}  // namespace ldfs::check
