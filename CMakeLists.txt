@@ -15,6 +15,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 ldfs_add_subdirectories(src)
+ldfs_add_aggregate_target(product)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
   ldfs_add_subdirectories(tests)

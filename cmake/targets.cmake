@@ -24,3 +24,13 @@ function(ldfs_add_test name)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 endfunction()
+
+# Adds the target `name`, which builds every target of the directories added so far.
+function(ldfs_add_aggregate_target name)
+  add_custom_target(${name})
+  get_directory_property(directories SUBDIRECTORIES)
+  foreach(directory IN LISTS directories)
+    get_directory_property(targets DIRECTORY ${directory} BUILDSYSTEM_TARGETS)
+    add_dependencies(${name} ${targets})
+  endforeach()
+endfunction()

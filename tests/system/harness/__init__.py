@@ -1,0 +1,1 @@
+"""Helpers that start, break and use real ldfs clusters on this machine."""
