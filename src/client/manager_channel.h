@@ -33,7 +33,9 @@ class ManagerChannel {
       const std::shared_ptr<Connection> connection = get_connection();
       auto reply = co_await connection->call(request, deadline - runtime_.clock.now());
       if (finish_attempt(*connection, reply.status())) co_return reply;
-      if constexpr (requires { request.id.is_resend; }) request.id.is_resend = true;
+      if constexpr (requires { request.id.is_resend; }) {
+        if (get_errno(reply.status()) != ECONNREFUSED) request.id.is_resend = true;
+      }
       co_await wait_before_resend(attempt_count, deadline);
     }
     co_return make_timeout_error(timeout);
@@ -42,12 +44,13 @@ class ManagerChannel {
  private:
   // The connection is checked for silence while any returned token exists.
   std::shared_ptr<void> start_monitoring();
+  void schedule_silence_check();
   void check_silence();
   std::shared_ptr<Connection> get_connection();
   void abandon_connection(const Status& reason);
   // Returns whether `status` is the result of the call.
   bool finish_attempt(const Connection& connection, const Status& status);
-  Task<> wait_before_resend(size_t attempt_count, TimePoint deadline);
+  Task<> wait_before_resend(size_t attempt_count, TimePoint deadline) const;
   Status make_timeout_error(Duration timeout) const;
 
   Runtime runtime_;

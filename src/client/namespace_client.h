@@ -49,7 +49,8 @@ class NamespaceClient {
   Task<StatusOr<Attributes>> set_attributes(CallContext context, Location location,
                                             AttributeChanges changes);
 
-  Task<Status> unlink_file(CallContext context, Location location);
+  // A `known_version` from a recent look_up() saves a round trip.
+  Task<Status> unlink_file(CallContext context, Location location, EntryVersion known_version = {});
   Task<Status> remove_directory(CallContext context, Location location);
   // Atomic. Without `replaces`, fails with EEXIST if `target` exists.
   Task<Status> rename_entry(CallContext context, Location source, Location target,
@@ -58,14 +59,16 @@ class NamespaceClient {
  private:
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> send_mutation(Request request, Duration timeout);
-  Task<StatusOr<EntryVersion>> read_version(CallContext context, Location location);
-  Task<Status> remove_entry(CallContext context, Location location, bool is_directory);
+  Task<StatusOr<EntryVersion>> read_version(std::optional<User> user, Location location,
+                                            TimePoint deadline);
+  Task<Status> remove_entry(CallContext context, Location location, bool is_directory,
+                            EntryVersion known_version);
 
   Clock& clock_;
   ManagerChannel channel_;
   uint64_t next_request_number_ = 1;
   std::set<uint64_t> pending_request_numbers_;
-  Condition mutation_finished_;
+  Condition window_advanced_;
 };
 
 }  // namespace ldfs

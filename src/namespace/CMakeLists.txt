@@ -1,1 +1,1 @@
-ldfs_add_library(ldfs_namespace ldfs_protocol ldfs_runtime)
+ldfs_add_library(ldfs_namespace ldfs_transport absl::flat_hash_map absl::strings)

@@ -32,7 +32,7 @@ class NamespaceService {
   ~NamespaceService();
 
   // Takes every frame whose type is MessageType::kLookup or higher, and replies to it.
-  void handle_frame(std::shared_ptr<Connection> connection, Frame frame);
+  void handle_frame(const std::shared_ptr<Connection>& connection, const Frame& frame);
 
   // Returns a number above the inode of every file that was created before this call, and below
   // that of every file that is created after it returns.

@@ -77,6 +77,8 @@ struct LookupReply {
   Attributes attributes;
   Revision revision = 0;
   Capability capability;  // Of a regular file. It only allows querying the size.
+
+  EntryVersion get_version() const { return {attributes.layout.inode, revision}; }
 };
 
 struct LookupRequest {
@@ -206,7 +208,6 @@ struct MarkModifiedRequest {
   static constexpr MessageType kType = MessageType::kMarkModified;
   using Reply = Attributes;
 
-  MutationId id;
   Capability capability;
 };
 

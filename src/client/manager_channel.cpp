@@ -1,0 +1,102 @@
+#include "client/manager_channel.h"
+
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+// Silence is counted in checks, not in elapsed time, so a pause of this process adds only one.
+constexpr size_t kChecksPerSilenceTimeout = 4;
+constexpr size_t kMaxSilenceDoublings = 3;
+constexpr Duration kResendDelayStep = 10ms;
+constexpr Duration kMaxResendDelay = 250ms;
+
+}  // namespace
+
+ManagerChannel::ManagerChannel(Runtime runtime, ManagerChannelOptions options)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      session_nonce_{runtime.random.generate_uint64(), runtime.random.generate_uint64()},
+      silence_timer_(runtime.clock) {
+  LDFS_CHECK(!options_.addresses.empty());
+}
+
+std::shared_ptr<void> ManagerChannel::start_monitoring() {
+  std::shared_ptr<void> token = call_token_.lock();
+  if (!token) call_token_ = token = std::make_shared<bool>();
+  if (!silence_timer_.is_pending()) schedule_silence_check();
+  return token;
+}
+
+void ManagerChannel::schedule_silence_check() {
+  silence_timer_.start(options_.silence_timeout / kChecksPerSilenceTimeout,
+                       [this] { check_silence(); });
+}
+
+void ManagerChannel::check_silence() {
+  const bool is_waiting = !call_token_.expired();
+  if (is_waiting) schedule_silence_check();
+  const Duration check_interval = options_.silence_timeout / kChecksPerSilenceTimeout;
+  if (!is_waiting || !connection_) {
+    silent_check_count_ = 0;
+    return;
+  }
+  silent_check_count_ = std::min(
+      silent_check_count_ + 1, static_cast<size_t>(connection_->get_idle_time() / check_interval));
+  const size_t doubling_count =
+      std::min(silent_manager_count_ / options_.addresses.size(), kMaxSilenceDoublings);
+  if (silent_check_count_ >= kChecksPerSilenceTimeout << doubling_count) {
+    hit_probe<"client.silent_manager">();
+    ++silent_manager_count_;
+    abandon_connection(make_error(ETIMEDOUT, "no answer to keepalives"));
+  } else if (silent_check_count_ > 0) {
+    connection_->send_keepalive();
+  }
+}
+
+std::shared_ptr<Connection> ManagerChannel::get_connection() {
+  if (!connection_ || connection_->is_closed()) {
+    silent_check_count_ = 0;
+    connection_ =
+        Connection::connect(runtime_, options_.addresses[address_index_], options_.credential,
+                            session_nonce_, {[](const Frame&) {}, [](const Status&) {}});
+  }
+  return connection_;
+}
+
+void ManagerChannel::abandon_connection(const Status& reason) {
+  last_failure_ = add_context(reason, "manager " + options_.addresses[address_index_]);
+  address_index_ = (address_index_ + 1) % options_.addresses.size();
+  std::exchange(connection_, nullptr)->close();
+}
+
+bool ManagerChannel::finish_attempt(const Connection& connection, const Status& status) {
+  const int error_number = get_errno(status);
+  // The call's own timeout says nothing about the manager; silence is detected separately.
+  if (error_number == ETIMEDOUT && !connection.is_closed()) return false;
+  // EACCES is final also from the handshake: all managers have the same cluster key.
+  if (status.ok() || error_number == EACCES ||
+      (error_number != EAGAIN && !connection.is_closed())) {
+    silent_manager_count_ = 0;
+    last_failure_ = OkStatus();
+    return true;
+  }
+  if (&connection == connection_.get()) abandon_connection(status);
+  return false;
+}
+
+Task<> ManagerChannel::wait_before_resend(size_t attempt_count, TimePoint deadline) const {
+  if (attempt_count % options_.addresses.size() != 0) co_return;
+  const auto cycle_count = static_cast<int64_t>(attempt_count / options_.addresses.size());
+  const Duration delay =
+      std::min({kResendDelayStep * cycle_count, kMaxResendDelay, deadline - runtime_.clock.now()});
+  if (delay > 0s) co_await sleep_for(runtime_.clock, delay);
+}
+
+Status ManagerChannel::make_timeout_error(Duration timeout) const {
+  return make_error(ETIMEDOUT, "no manager answered within {} ms{}",
+                    std::chrono::ceil<std::chrono::milliseconds>(timeout).count(),
+                    last_failure_.ok() ? "" : "; last failure: " + get_message(last_failure_));
+}
+
+}  // namespace ldfs

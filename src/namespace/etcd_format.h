@@ -1,0 +1,101 @@
+// The keys and values of the namespace; see docs/etcd-format.md. A value is the format version
+// followed by the encoding of one struct, so changing these structs or Attributes needs a new one.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/codec.h"
+#include "namespace/store_view.h"
+
+namespace ldfs {
+
+inline constexpr char kNamespaceFormatVersion = 1;
+inline constexpr uint32_t kInodeBlockCount = 8;
+
+// The only name of an inode. That of the root directory is {0, "/"}.
+struct EntryName {
+  InodeId parent = 0;
+  std::string name;
+};
+
+struct DirectoryTimes {
+  Duration modification_time{};
+  Duration change_time{};
+};
+
+struct StoredResult {
+  uint64_t request_number = 0;
+  int32_t error_number = 0;
+  std::string body;  // The encoded reply, or the error message.
+};
+
+struct SessionRecord {
+  uint64_t low_water_mark = 0;
+  std::vector<StoredResult> results;
+};
+
+// Holds Attributes.
+inline std::string make_entry_key(const EntryName& entry) {
+  return fmt::format("namespace/entry/{:016x}/{}", entry.parent, entry.name);
+}
+
+// Holds EntryName.
+inline std::string make_name_key(InodeId inode) {
+  return fmt::format("namespace/name/{:016x}", inode);
+}
+
+// Holds DirectoryTimes. Every change of the directory's entries writes it without reading it.
+inline std::string make_times_key(InodeId directory) {
+  return fmt::format("namespace/times/{:016x}", directory);
+}
+
+// Holds the lowest InodeId that no block has contained.
+inline std::string make_inode_counter_key() { return "namespace/inode_counter"; }
+
+// Holds an Interval<InodeId> of unused numbers.
+inline std::string make_inode_block_key(uint32_t block_index) {
+  return fmt::format("namespace/inode_block/{}", block_index);
+}
+
+inline constexpr std::string_view kSessionKeyPrefix = "namespace/session/";
+inline constexpr std::string_view kSessionKeyEnd = "namespace/session0";
+
+// Holds SessionRecord.
+inline std::string make_session_key(const SessionId& session) {
+  return fmt::format("{}{:016x}{:016x}", kSessionKeyPrefix, session[0], session[1]);
+}
+
+template <typename T>
+std::string encode_stored_value(const T& value) {
+  return kNamespaceFormatVersion + encode(value);
+}
+
+template <typename T>
+StatusOr<T> decode_stored_value(const std::string& key, std::string_view bytes) {
+  if (bytes.starts_with(kNamespaceFormatVersion)) {
+    if (StatusOr<T> value = decode<T>(bytes.substr(1)); value.ok()) return value;
+  }
+  return make_error(EIO, "the value of etcd key {:?} is not in namespace format version {:d}", key,
+                    kNamespaceFormatVersion);
+}
+
+template <typename T>
+struct StoredValue {
+  T value{};
+  Revision revision = 0;
+
+  bool exists() const { return revision != 0; }
+};
+
+template <typename T>
+StatusOr<StoredValue<T>> read_stored_value(StoreView& view, const std::string& key) {
+  const StatusOr<VersionedValue> contents = view.read_key(key);
+  LDFS_RETURN_IF_ERROR(contents.status());
+  if (contents->revision == 0) return StoredValue<T>{};
+  StatusOr<T> value = decode_stored_value<T>(key, contents->value);
+  LDFS_RETURN_IF_ERROR(value.status());
+  return StoredValue<T>{*std::move(value), contents->revision};
+}
+
+}  // namespace ldfs

@@ -1,0 +1,43 @@
+#include "namespace/inode_allocator.h"
+
+#include "namespace/etcd_format.h"
+#include "protocol/namespace_messages.h"
+
+namespace ldfs {
+namespace {
+
+constexpr uint64_t kInodesPerBlock = 65536;
+
+StatusOr<InodeId> advance_counter(StoreView& view, uint64_t inode_count) {
+  const auto counter = read_stored_value<InodeId>(view, make_inode_counter_key());
+  LDFS_RETURN_IF_ERROR(counter.status());
+  const InodeId first = std::max(counter->value, kRootInode + 1);
+  view.put_key(make_inode_counter_key(), encode_stored_value(first + inode_count));
+  return first;
+}
+
+}  // namespace
+
+StatusOr<InodeId> allocate_inode(StoreView& view, uint32_t block_index) {
+  const std::string key = make_inode_block_key(block_index);
+  const auto stored_block = read_stored_value<Interval<InodeId>>(view, key);
+  LDFS_RETURN_IF_ERROR(stored_block.status());
+  Interval<InodeId> block = stored_block->value;
+  if (block.empty()) {
+    const StatusOr<InodeId> first = advance_counter(view, kInodesPerBlock);
+    LDFS_RETURN_IF_ERROR(first.status());
+    block = {*first, *first + kInodesPerBlock};
+  }
+  const InodeId inode = block.begin++;
+  view.put_key(key, encode_stored_value(block));
+  return inode;
+}
+
+StatusOr<InodeId> discard_inode_blocks(StoreView& view) {
+  for (uint32_t index = 0; index < kInodeBlockCount; ++index) {
+    view.remove_key(make_inode_block_key(index));
+  }
+  return advance_counter(view, 1);
+}
+
+}  // namespace ldfs

@@ -1,0 +1,160 @@
+#include "namespace/namespace_service.h"
+
+#include "namespace/inode_allocator.h"
+#include "namespace/permissions.h"
+#include "namespace/request_executor.h"
+#include "namespace/session_results.h"
+
+namespace ldfs {
+namespace {
+
+// Whether the result must be stored. A first attempt that is safe to repeat needs no record, which
+// keeps concurrent opens of one file to a single put. A resend always needs one, so that an earlier
+// attempt that is still in flight has no effect.
+template <typename Request>
+bool needs_stored_result(const Request& request, const StatusOr<typename Request::Reply>& reply) {
+  if (get_errno(reply.status()) == EAGAIN) return false;
+  if constexpr (std::is_same_v<Request, OpenRequest>) {
+    return request.parameters.creates &&
+           (request.id.is_resend || (reply.ok() && reply->is_created));
+  }
+  return request.id.is_resend || reply.ok();
+}
+
+// These return the inode that an applied request deleted, or 0.
+InodeId get_deleted_inode(const RemoveEntryRequest& request) { return request.expected.inode; }
+
+InodeId get_deleted_inode(const RenameRequest& request) {
+  return request.expected_target == request.expected_source ? 0 : request.expected_target.inode;
+}
+
+}  // namespace
+
+class NamespaceService::Implementation {
+ public:
+  Implementation(Runtime runtime, KeyValueStore& store, const ClusterKey& cluster_key,
+                 NamespaceHooks hooks, const NamespaceOptions& options)
+      : clock_(runtime.clock),
+        cluster_key_(cluster_key),
+        hooks_(std::move(hooks)),
+        inode_block_seed_(runtime.random.generate_uint64()),
+        batcher_(runtime.clock, store, options.max_cached_keys),
+        deletion_flush_(runtime.clock, [this] { tasks_.spawn(notify_deletions()); }) {
+    tasks_.spawn(expire_sessions(clock_, batcher_, options.session_retention));
+  }
+
+  // Returns false if `frame` is none of `Requests`.
+  template <typename... Requests>
+  bool dispatch_frame(const std::shared_ptr<Connection>& connection, const Frame& frame) {
+    return (start_request<Requests>(connection, frame) || ...);
+  }
+
+  Task<StatusOr<InodeId>> allocate_inode_boundary() {
+    return batcher_.execute(discard_inode_blocks);
+  }
+
+ private:
+  template <typename Request>
+  bool start_request(const std::shared_ptr<Connection>& connection, const Frame& frame) {
+    if (frame.type != Request::kType) return false;
+    tasks_.spawn(serve_request<Request>(connection, frame));
+    return true;
+  }
+
+  template <typename Request>
+  Task<> serve_request(std::shared_ptr<Connection> connection, Frame frame) {
+    const auto reply = co_await compute_reply<Request>(*connection, frame.body);
+    if (reply.ok()) {
+      connection->send_reply(frame.request_id, *reply);
+    } else {
+      connection->send_error(frame.request_id, reply.status());
+    }
+  }
+
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> compute_reply(const Connection& connection, Buffer body) {
+    const StatusOr<Request> request = decode<Request>(body);
+    LDFS_CO_RETURN_IF_ERROR(request.status());
+    StatusOr<typename Request::Reply> reply = co_await batcher_.execute(
+        [&](StoreView& view) { return run_request(view, connection, *request); });
+    if constexpr (std::is_same_v<typename Request::Reply, ConditionalReply>) {
+      const InodeId inode = get_deleted_inode(*request);
+      if (reply.ok() && reply->is_applied && inode != 0) co_await queue_deletion(inode);
+    }
+    co_return reply;
+  }
+
+  template <typename Request>
+  StatusOr<typename Request::Reply> run_request(StoreView& view, const Connection& connection,
+                                                const Request& request) {
+    if (connection.is_closed()) return make_error(ECONNRESET, "the client has disconnected");
+    const Identity& identity = connection.get_peer_identity();
+    StatusOr<User> user = User{identity.uid, identity.gids};
+    if constexpr (requires { request.user; }) user = authorize_user(identity, request.user);
+    LDFS_RETURN_IF_ERROR(user.status());
+
+    // A failed transaction may mean that another manager uses the same block: choose anew.
+    const auto inode_block_index = static_cast<uint32_t>(
+        (inode_block_seed_ + batcher_.get_last_failed_round()) % kInodeBlockCount);
+    RequestExecutor executor(
+        view, {cluster_key_, identity, *user, clock_.get_wall_time().time_since_epoch(),
+               hooks_.get_group_count(), inode_block_index});
+    StatusOr<typename Request::Reply> reply = executor.execute(request);
+    if (!reply.ok()) view.discard_writes();
+    if constexpr (requires { request.id; }) {
+      if (needs_stored_result(request, reply)) {
+        return store_first_reply(view, connection.get_session(), request.id, reply);
+      }
+    }
+    return reply;
+  }
+
+  // The future is set once the hook has processed `inode`.
+  Future<bool> queue_deletion(InodeId inode) {
+    deleted_inodes_.insert({inode, inode + 1});
+    deletion_flush_.schedule();
+    return deletion_waiters_.emplace_back(clock_);
+  }
+
+  Task<> notify_deletions() {
+    const std::vector<Future<bool>> waiters = std::exchange(deletion_waiters_, {});
+    co_await hooks_.on_inodes_deleted(std::exchange(deleted_inodes_, {}));
+    for (const Future<bool>& waiter : waiters) waiter.set_value(true);
+  }
+
+  Clock& clock_;
+  ClusterKey cluster_key_;
+  NamespaceHooks hooks_;
+  uint64_t inode_block_seed_;
+  TransactionBatcher batcher_;
+  InodeSet deleted_inodes_;
+  std::vector<Future<bool>> deletion_waiters_;
+  DeferredCall deletion_flush_;
+  TaskGroup tasks_;
+};
+
+NamespaceService::NamespaceService(Runtime runtime, KeyValueStore& store,
+                                   const ClusterKey& cluster_key, NamespaceHooks hooks,
+                                   const NamespaceOptions& options)
+    : implementation_(std::make_unique<Implementation>(runtime, store, cluster_key,
+                                                       std::move(hooks), options)) {}
+
+NamespaceService::~NamespaceService() = default;
+
+void NamespaceService::handle_frame(const std::shared_ptr<Connection>& connection,
+                                    const Frame& frame) {
+  if (implementation_->dispatch_frame<LookupRequest, ReadDirectoryRequest, OpenRequest,
+                                      CreateEntryRequest, RemoveEntryRequest, RenameRequest,
+                                      SetAttributesRequest, MarkModifiedRequest>(connection,
+                                                                                 frame)) {
+    return;
+  }
+  connection->send_error(frame.request_id, make_error(ENOSYS, "unknown message type {}",
+                                                      static_cast<int>(frame.type)));
+}
+
+Task<StatusOr<InodeId>> NamespaceService::allocate_inode_boundary() {
+  return implementation_->allocate_inode_boundary();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,159 @@
+#include "namespace/path_resolver.h"
+
+#include <absl/strings/str_split.h>
+#include <unistd.h>
+
+#include "namespace/permissions.h"
+
+namespace ldfs {
+namespace {
+
+// The root directory has these attributes until they are first changed.
+constexpr uint32_t kInitialRootMode = S_IFDIR | S_ISVTX | ACCESSPERMS;
+
+// Pushes the components of `path` so that the first is on top. A leading slash is one of them.
+void push_components(const std::string& path, std::vector<std::string>& stack) {
+  const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
+  stack.insert(stack.end(), components.rbegin(), components.rend());
+  if (path.starts_with('/')) stack.emplace_back("/");
+}
+
+bool is_entry_name(const std::string& component) {
+  return component != "/" && component != "." && component != "..";
+}
+
+}  // namespace
+
+Status validate_path(std::string_view path) {
+  if (path.size() > kMaxPathLength) {
+    return make_error(ENAMETOOLONG, "the path has {} bytes; the limit is {}", path.size(),
+                      kMaxPathLength);
+  }
+  if (path.find('\0') == std::string_view::npos) return OkStatus();
+  return make_error(EINVAL, "the path contains a NUL byte");
+}
+
+Status check_existence(const NamespaceEntry& entry) {
+  if (entry.exists()) return OkStatus();
+  return make_error(ENOENT, "no such file or directory: {:?}", entry.name.name);
+}
+
+Status check_entry_type(const NamespaceEntry& entry, bool is_directory) {
+  if (entry.attributes.is_directory() == is_directory) return OkStatus();
+  if (is_directory) return make_error(ENOTDIR, "{:?} is not a directory", entry.name.name);
+  return make_error(EISDIR, "{:?} is a directory", entry.name.name);
+}
+
+StatusOr<ResolvedPath> PathResolver::resolve_path(const Location& location,
+                                                  bool follows_last_link) {
+  LDFS_RETURN_IF_ERROR(validate_path(location.path));
+  StatusOr<NamespaceEntry> base = read_base(location);
+  LDFS_RETURN_IF_ERROR(base.status());
+  ResolvedPath path{.entry = *std::move(base), .has_trailing_slash = location.path.ends_with('/')};
+  std::vector<std::string> components;
+  push_components(location.path, components);
+
+  for (size_t link_count = 0; !components.empty();) {
+    const std::string component = std::move(components.back());
+    components.pop_back();
+    StatusOr<NamespaceEntry> child = read_component(path.entry, component);
+    LDFS_RETURN_IF_ERROR(child.status());
+    if (!child->attributes.is_symbolic_link() || (components.empty() && !follows_last_link)) {
+      path.parent = std::exchange(path.entry, *std::move(child));
+      if (!is_entry_name(component)) path.parent = {};
+    } else if (++link_count > kMaxSymbolicLinks) {
+      return make_error(ELOOP, "the path has more than {} symbolic links", kMaxSymbolicLinks);
+    } else {
+      push_components(child->attributes.link_target, components);
+    }
+  }
+  if (path.has_trailing_slash && path.entry.exists()) {
+    LDFS_RETURN_IF_ERROR(check_entry_type(path.entry, /*is_directory=*/true));
+  }
+  return path;
+}
+
+StatusOr<NamespaceEntry> PathResolver::find_entry(const Location& location,
+                                                  bool follows_last_link) {
+  StatusOr<ResolvedPath> path = resolve_path(location, follows_last_link);
+  LDFS_RETURN_IF_ERROR(path.status());
+  LDFS_RETURN_IF_ERROR(check_existence(path->entry));
+  return std::move(path->entry);
+}
+
+StatusOr<std::vector<NamespaceEntry>> PathResolver::read_ancestors(const NamespaceEntry& entry) {
+  std::vector<NamespaceEntry> ancestors;
+  for (InodeId inode = entry.name.parent; inode != 0; inode = ancestors.back().name.parent) {
+    // The bound also ends a cycle among cached keys of different ages.
+    if (ancestors.size() == kMaxDirectoryDepth) {
+      return make_error(ENAMETOOLONG, "the entry is more than {} levels below the root",
+                        kMaxDirectoryDepth);
+    }
+    StatusOr<NamespaceEntry> ancestor = read_inode(inode);
+    LDFS_RETURN_IF_ERROR(ancestor.status());
+    ancestors.push_back(*std::move(ancestor));
+  }
+  return ancestors;
+}
+
+Status PathResolver::check_access(const NamespaceEntry& entry, uint32_t access_mask) const {
+  const Attributes& attributes = entry.attributes;
+  if (has_access(user_, attributes, access_mask)) return OkStatus();
+  return make_error(EACCES, "permission denied for uid {} on {:?} (mode {:04o}, uid {}, gid {})",
+                    user_.uid, entry.name.name, attributes.mode & ALLPERMS, attributes.uid,
+                    attributes.gid);
+}
+
+StatusOr<NamespaceEntry> PathResolver::read_entry(const EntryName& name) {
+  auto stored = read_stored_value<Attributes>(view_, make_entry_key(name));
+  LDFS_RETURN_IF_ERROR(stored.status());
+  return NamespaceEntry{name, std::move(stored->value), stored->revision};
+}
+
+StatusOr<NamespaceEntry> PathResolver::read_inode(InodeId inode) {
+  if (inode == kRootInode) {
+    StatusOr<NamespaceEntry> root = read_entry({0, "/"});
+    if (root.ok() && !root->exists()) {
+      root->attributes = {.layout = {.inode = kRootInode}, .mode = kInitialRootMode};
+      root->revision = 1;
+    }
+    return root;
+  }
+  const auto name = read_stored_value<EntryName>(view_, make_name_key(inode));
+  LDFS_RETURN_IF_ERROR(name.status());
+  if (name->exists()) {
+    StatusOr<NamespaceEntry> entry = read_entry(name->value);
+    // The two keys disagree only in an outdated cache, whose results are never confirmed.
+    if (!entry.ok() || entry->get_inode() == inode) return entry;
+  }
+  return make_error(ENOENT, "inode {} does not exist", inode);
+}
+
+StatusOr<NamespaceEntry> PathResolver::read_base(const Location& location) {
+  StatusOr<NamespaceEntry> base = read_inode(location.base);
+  if (!base.ok() || trusts_base_) return base;
+  const auto ancestors = read_ancestors(*base);
+  LDFS_RETURN_IF_ERROR(ancestors.status());
+  // From the root down, so that the error names no entry that the user may not see.
+  for (auto ancestor = ancestors->rbegin(); ancestor != ancestors->rend(); ++ancestor) {
+    LDFS_RETURN_IF_ERROR(check_access(*ancestor, X_OK));
+  }
+  return base;
+}
+
+StatusOr<NamespaceEntry> PathResolver::read_component(const NamespaceEntry& directory,
+                                                      const std::string& name) {
+  if (name == "/") return read_inode(kRootInode);
+  LDFS_RETURN_IF_ERROR(check_existence(directory));
+  LDFS_RETURN_IF_ERROR(check_entry_type(directory, /*is_directory=*/true));
+  LDFS_RETURN_IF_ERROR(check_access(directory, X_OK));
+  if (name == ".") return directory;
+  if (name == "..") return read_inode(std::max(directory.name.parent, kRootInode));
+  if (name.size() > kMaxNameLength) {
+    return make_error(ENAMETOOLONG, "a name has {} bytes; the limit is {}", name.size(),
+                      kMaxNameLength);
+  }
+  return read_entry({directory.get_inode(), name});
+}
+
+}  // namespace ldfs

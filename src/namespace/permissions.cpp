@@ -1,0 +1,117 @@
+#include "namespace/permissions.h"
+
+#include <unistd.h>
+
+namespace ldfs {
+namespace {
+
+constexpr uint32_t kNoGroup = 65534;
+
+bool is_superuser(const User& user) { return user.uid == 0; }
+
+bool is_group_member(const User& user, uint32_t gid) {
+  return std::ranges::find(user.gids, gid) != user.gids.end();
+}
+
+bool has_owner_rights(const User& user, const Attributes& attributes) {
+  return is_superuser(user) || user.uid == attributes.uid;
+}
+
+Status check_attribute_changes(const User& user, const Attributes& attributes,
+                               const AttributeChanges& changes) {
+  if (is_superuser(user)) return OkStatus();
+  if (changes.uid.value_or(attributes.uid) != attributes.uid) {
+    return make_error(EPERM, "only uid 0 may change the owner");
+  }
+  const uint32_t gid = changes.gid.value_or(attributes.gid);
+  if (gid != attributes.gid && !is_group_member(user, gid)) {
+    return make_error(EPERM, "uid {} is not a member of group {}", user.uid, gid);
+  }
+  if (user.uid == attributes.uid) return OkStatus();
+  const bool sets_explicit_time = !changes.access_time.value_or(TimeChange{}).is_now ||
+                                  !changes.modification_time.value_or(TimeChange{}).is_now;
+  if (changes.mode || changes.uid || changes.gid || sets_explicit_time) {
+    return make_error(EPERM, "uid {} is not the owner (uid {})", user.uid, attributes.uid);
+  }
+  if (has_access(user, attributes, W_OK)) return OkStatus();
+  return make_error(EACCES, "uid {} lacks write permission", user.uid);
+}
+
+Duration compute_time(const TimeChange& change, Duration now) {
+  return change.is_now ? now : change.time;
+}
+
+void clear_unauthorized_setgid(const User& user, Attributes& attributes) {
+  if (!is_superuser(user) && !is_group_member(user, attributes.gid)) attributes.mode &= ~S_ISGID;
+}
+
+}  // namespace
+
+StatusOr<User> authorize_user(const Identity& identity, const std::optional<User>& requested_user) {
+  const User own_user{identity.uid, identity.gids};
+  User user = requested_user.value_or(own_user);
+  if (identity.role == Role::kUser && user != own_user) {
+    return make_error(EACCES, "the user credential of uid {} cannot act for another uid or gids",
+                      identity.uid);
+  }
+  return user;
+}
+
+bool has_access(const User& user, const Attributes& attributes, uint32_t access_mask) {
+  if (is_superuser(user)) {
+    return (access_mask & X_OK) == 0 || attributes.is_directory() ||
+           (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+  }
+  uint32_t granted = attributes.mode;
+  if (user.uid == attributes.uid) {
+    granted >>= 6;
+  } else if (is_group_member(user, attributes.gid)) {
+    granted >>= 3;
+  }
+  return (granted & access_mask & S_IRWXO) == access_mask;
+}
+
+bool is_protected_by_sticky_bit(const User& user, const Attributes& directory,
+                                const Attributes& entry) {
+  return (directory.mode & S_ISVTX) != 0 && !has_owner_rights(user, directory) &&
+         !has_owner_rights(user, entry);
+}
+
+Attributes make_initial_attributes(const User& user, const Attributes& directory, uint32_t mode,
+                                   Duration now) {
+  Attributes attributes{.mode = mode,
+                        .uid = user.uid,
+                        .gid = user.gids.empty() ? kNoGroup : user.gids.front(),
+                        .access_time = now,
+                        .modification_time = now,
+                        .change_time = now};
+  if ((directory.mode & S_ISGID) != 0) {
+    attributes.gid = directory.gid;
+    clear_unauthorized_setgid(user, attributes);
+    if (attributes.is_directory()) attributes.mode |= S_ISGID;
+  }
+  return attributes;
+}
+
+StatusOr<Attributes> apply_attribute_changes(const User& user, Attributes attributes,
+                                             const AttributeChanges& changes, Duration now) {
+  LDFS_RETURN_IF_ERROR(check_attribute_changes(user, attributes, changes));
+  attributes.uid = changes.uid.value_or(attributes.uid);
+  attributes.gid = changes.gid.value_or(attributes.gid);
+  if ((changes.uid || changes.gid) && attributes.is_regular_file()) {
+    attributes.mode &= ~(S_ISUID | S_ISGID);
+  }
+  if (changes.mode) {
+    if (attributes.is_symbolic_link()) return make_error(ENOTSUP, "a symbolic link has no mode");
+    attributes.mode = (attributes.mode & S_IFMT) | (*changes.mode & ALLPERMS);
+    clear_unauthorized_setgid(user, attributes);
+  }
+  if (changes.access_time) attributes.access_time = compute_time(*changes.access_time, now);
+  if (changes.modification_time) {
+    attributes.modification_time = compute_time(*changes.modification_time, now);
+  }
+  attributes.change_time = now;
+  return attributes;
+}
+
+}  // namespace ldfs

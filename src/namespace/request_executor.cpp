@@ -1,0 +1,294 @@
+#include "namespace/request_executor.h"
+
+#include <unistd.h>
+
+#include "common/probe.h"
+#include "namespace/deletion_record.h"
+#include "namespace/inode_allocator.h"
+#include "namespace/permissions.h"
+
+namespace ldfs {
+namespace {
+
+Status make_exists_error(const NamespaceEntry& entry) {
+  return make_error(EEXIST, "{:?} already exists", entry.name.name);
+}
+
+// A first attempt lets the client read the entries again. A resend may be much older than the
+// change, so it fails like a stale write.
+StatusOr<ConditionalReply> refuse_changed_entry(const MutationId& id) {
+  hit_probe<"namespace.entry_changed">();
+  if (!id.is_resend) return ConditionalReply{.is_applied = false};
+  return make_error(ESTALE, "the entry was opened for writing or changed during a retry");
+}
+
+}  // namespace
+
+RequestExecutor::RequestExecutor(StoreView& view, const RequestEnvironment& environment)
+    : view_(view),
+      environment_(environment),
+      resolver_(view, environment.user, environment.identity.role != Role::kUser) {}
+
+StatusOr<LookupReply> RequestExecutor::execute(const LookupRequest& request) {
+  const auto entry = resolver_.find_entry(request.location, request.follows_last_link);
+  LDFS_RETURN_IF_ERROR(entry.status());
+  LDFS_RETURN_IF_ERROR(resolver_.check_access(*entry, request.access_mask));
+  const StatusOr<Attributes> attributes = read_attributes(*entry);
+  LDFS_RETURN_IF_ERROR(attributes.status());
+  LookupReply reply{*attributes, entry->revision};
+  if (attributes->is_regular_file()) {
+    reply.capability =
+        sign_capability(environment_.cluster_key, environment_.identity, {attributes->layout});
+  }
+  return reply;
+}
+
+StatusOr<ReadDirectoryReply> RequestExecutor::execute(const ReadDirectoryRequest& request) {
+  LDFS_RETURN_IF_ERROR(validate_path(request.start_after));
+  const auto directory = resolver_.find_entry(request.location, /*follows_last_link=*/true);
+  LDFS_RETURN_IF_ERROR(directory.status());
+  LDFS_RETURN_IF_ERROR(check_entry_type(*directory, /*is_directory=*/true));
+  LDFS_RETURN_IF_ERROR(resolver_.check_access(*directory, R_OK));
+
+  const std::string prefix = make_entry_key({directory->get_inode()});
+  const auto page =
+      view_.read_range({prefix + request.start_after + '\0',
+                        make_entry_key({directory->get_inode() + 1}), kDirectoryPageSize});
+  LDFS_RETURN_IF_ERROR(page.status());
+  ReadDirectoryReply reply{.parent = std::max(directory->name.parent, kRootInode),
+                           .has_more = page->entries.size() == kDirectoryPageSize};
+  for (const KeyValue& stored : page->entries) {
+    auto attributes = decode_stored_value<Attributes>(stored.key, stored.value);
+    LDFS_RETURN_IF_ERROR(attributes.status());
+    reply.entries.push_back({stored.key.substr(prefix.size()), *std::move(attributes)});
+  }
+  return reply;
+}
+
+StatusOr<OpenReply> RequestExecutor::execute(const OpenRequest& request) {
+  const OpenParameters& parameters = request.parameters;
+  const bool is_exclusive = parameters.creates && parameters.is_exclusive;
+  const auto path =
+      resolver_.resolve_path(request.location, parameters.follows_last_link && !is_exclusive);
+  LDFS_RETURN_IF_ERROR(path.status());
+  if (is_exclusive && path->entry.exists()) return make_exists_error(path->entry);
+
+  const bool is_created = parameters.creates && !path->entry.exists();
+  const StatusOr<Attributes> attributes =
+      is_created ? create_file(*path, parameters) : open_existing_file(path->entry, parameters);
+  LDFS_RETURN_IF_ERROR(attributes.status());
+  const Capability capability{attributes->layout, parameters.can_read, parameters.can_write};
+  return OpenReply{*attributes,
+                   sign_capability(environment_.cluster_key, environment_.identity, capability),
+                   is_created};
+}
+
+StatusOr<Attributes> RequestExecutor::execute(const CreateEntryRequest& request) {
+  const auto path = resolver_.resolve_path(request.location, /*follows_last_link=*/false);
+  LDFS_RETURN_IF_ERROR(path.status());
+  if (path->entry.exists()) return make_exists_error(path->entry);
+  if (!request.link_target) {
+    LDFS_RETURN_IF_ERROR(resolver_.read_ancestors(path->entry).status());  // Checks the depth.
+    return create_entry(*path, {.mode = S_IFDIR | (request.mode & (S_ISVTX | ACCESSPERMS))});
+  }
+  const std::string& link_target = *request.link_target;
+  LDFS_RETURN_IF_ERROR(validate_path(link_target));
+  if (link_target.empty()) return make_error(ENOENT, "the link target is empty");
+  return create_entry(*path, {.mode = S_IFLNK | ACCESSPERMS, .link_target = link_target});
+}
+
+StatusOr<ConditionalReply> RequestExecutor::execute(const RemoveEntryRequest& request) {
+  const auto path = resolver_.resolve_path(request.location, /*follows_last_link=*/false);
+  LDFS_RETURN_IF_ERROR(path.status());
+  LDFS_RETURN_IF_ERROR(check_removal_permission(*path));
+  LDFS_RETURN_IF_ERROR(check_entry_type(path->entry, request.is_directory));
+  if (path->entry.get_version() != request.expected) return refuse_changed_entry(request.id);
+  LDFS_RETURN_IF_ERROR(delete_inode(path->entry));
+  write_directory_times(path->parent.get_inode(), environment_.now);
+  return ConditionalReply{.is_applied = true};
+}
+
+StatusOr<ConditionalReply> RequestExecutor::execute(const RenameRequest& request) {
+  const auto source = resolver_.resolve_path(request.source, /*follows_last_link=*/false);
+  const auto target = resolver_.resolve_path(request.target, /*follows_last_link=*/false);
+  LDFS_RETURN_IF_ERROR(source.status());
+  LDFS_RETURN_IF_ERROR(target.status());
+  LDFS_RETURN_IF_ERROR(check_removal_permission(*source));
+  if (source->entry.get_version() != request.expected_source ||
+      target->entry.get_version() != request.expected_target) {
+    return refuse_changed_entry(request.id);
+  }
+  if (source->entry.get_inode() == target->entry.get_inode()) {
+    return ConditionalReply{.is_applied = true};
+  }
+  LDFS_RETURN_IF_ERROR(check_rename(*source, *target));
+  if (target->entry.exists()) LDFS_RETURN_IF_ERROR(delete_inode(target->entry));
+
+  Attributes attributes = source->entry.attributes;
+  attributes.change_time = environment_.now;
+  view_.remove_key(make_entry_key(source->entry.name));
+  write_directory_times(source->parent.get_inode(), environment_.now);
+  link_entry(target->entry.name, attributes);
+  return ConditionalReply{.is_applied = true};
+}
+
+StatusOr<Attributes> RequestExecutor::execute(const SetAttributesRequest& request) {
+  const auto entry = resolver_.find_entry(request.location, /*follows_last_link=*/false);
+  LDFS_RETURN_IF_ERROR(entry.status());
+  const StatusOr<Attributes> current = read_attributes(*entry);
+  LDFS_RETURN_IF_ERROR(current.status());
+  StatusOr<Attributes> changed =
+      apply_attribute_changes(environment_.user, *current, request.changes, environment_.now);
+  LDFS_RETURN_IF_ERROR(changed.status());
+  write_attributes(entry->name, *changed);
+  if (changed->is_directory())
+    write_directory_times(entry->get_inode(), changed->modification_time);
+  return changed;
+}
+
+StatusOr<Attributes> RequestExecutor::execute(const MarkModifiedRequest& request) {
+  const Capability& capability = request.capability;
+  if (!capability.can_write ||
+      !verify_capability(environment_.cluster_key, environment_.identity, capability)) {
+    return make_error(EACCES, "no valid write capability for inode {}", capability.layout.inode);
+  }
+  auto entry = PathResolver(view_, environment_.user, /*trusts_base=*/true)
+                   .find_entry({.base = capability.layout.inode}, /*follows_last_link=*/false);
+  LDFS_RETURN_IF_ERROR(entry.status());
+  entry->attributes.modification_time = environment_.now;
+  entry->attributes.change_time = environment_.now;
+  write_attributes(entry->name, entry->attributes);
+  return entry->attributes;
+}
+
+StatusOr<Attributes> RequestExecutor::read_attributes(const NamespaceEntry& entry) {
+  Attributes attributes = entry.attributes;
+  if (!attributes.is_directory()) return attributes;
+  const auto times = read_stored_value<DirectoryTimes>(view_, make_times_key(entry.get_inode()));
+  LDFS_RETURN_IF_ERROR(times.status());
+  if (times->exists()) {
+    attributes.modification_time = times->value.modification_time;
+    attributes.change_time = std::max(attributes.change_time, times->value.change_time);
+  }
+  return attributes;
+}
+
+StatusOr<Attributes> RequestExecutor::create_file(const ResolvedPath& path,
+                                                  const OpenParameters& parameters) {
+  if (parameters.stripe_size < kMinStripeSize || parameters.stripe_size > kMaxStripeSize) {
+    return make_error(EINVAL, "stripe size {} is not between {} and {}", parameters.stripe_size,
+                      kMinStripeSize, kMaxStripeSize);
+  }
+  if (environment_.group_count == 0) {
+    return make_error(EAGAIN, "the cluster has no placement groups yet");
+  }
+  return create_entry(path, {.layout = {0, parameters.stripe_size, environment_.group_count},
+                             .mode = S_IFREG | (parameters.mode & ALLPERMS)});
+}
+
+StatusOr<Attributes> RequestExecutor::open_existing_file(const NamespaceEntry& entry,
+                                                         const OpenParameters& parameters) {
+  LDFS_RETURN_IF_ERROR(check_existence(entry));
+  LDFS_RETURN_IF_ERROR(check_entry_type(entry, /*is_directory=*/false));
+  if (entry.attributes.is_symbolic_link()) {
+    return make_error(ELOOP, "{:?} is a symbolic link", entry.name.name);
+  }
+  LDFS_RETURN_IF_ERROR(resolver_.check_access(
+      entry, (parameters.can_read ? R_OK : 0) | (parameters.can_write ? W_OK : 0)));
+  // The new revision invalidates every delayed removal or rename of this entry.
+  if (parameters.can_write) write_attributes(entry.name, entry.attributes);
+  return entry.attributes;
+}
+
+StatusOr<Attributes> RequestExecutor::create_entry(const ResolvedPath& path,
+                                                   const Attributes& prototype) {
+  if (path.has_trailing_slash && !prototype.is_directory()) {
+    return make_error(EISDIR, "only the path of a directory may end in a slash");
+  }
+  LDFS_RETURN_IF_ERROR(resolver_.check_access(path.parent, W_OK));
+  const StatusOr<InodeId> inode = allocate_inode(view_, environment_.inode_block_index);
+  LDFS_RETURN_IF_ERROR(inode.status());
+  Attributes attributes = make_initial_attributes(environment_.user, path.parent.attributes,
+                                                  prototype.mode, environment_.now);
+  attributes.layout = prototype.layout;
+  attributes.layout.inode = *inode;
+  attributes.link_target = prototype.link_target;
+  link_entry(path.entry.name, attributes);
+  return attributes;
+}
+
+Status RequestExecutor::check_removal_permission(const ResolvedPath& path) const {
+  LDFS_RETURN_IF_ERROR(check_existence(path.entry));
+  if (!path.parent.exists()) {
+    return make_error(EINVAL, R"(cannot remove or rename "/", "." or "..")");
+  }
+  LDFS_RETURN_IF_ERROR(resolver_.check_access(path.parent, W_OK));
+  if (is_protected_by_sticky_bit(environment_.user, path.parent.attributes,
+                                 path.entry.attributes)) {
+    return make_error(EPERM, "{:?} belongs to uid {} and its directory has the sticky bit",
+                      path.entry.name.name, path.entry.attributes.uid);
+  }
+  return OkStatus();
+}
+
+Status RequestExecutor::check_rename(const ResolvedPath& source, const ResolvedPath& target) {
+  const bool is_directory = source.entry.attributes.is_directory();
+  LDFS_RETURN_IF_ERROR(resolver_.check_access(target.parent, W_OK));
+  if (target.entry.exists()) {
+    LDFS_RETURN_IF_ERROR(check_removal_permission(target));
+    LDFS_RETURN_IF_ERROR(check_entry_type(target.entry, is_directory));
+  }
+  if (target.has_trailing_slash) {
+    LDFS_RETURN_IF_ERROR(check_entry_type(source.entry, /*is_directory=*/true));
+  }
+  if (!is_directory || source.parent.get_inode() == target.parent.get_inode()) return OkStatus();
+  return check_directory_move(source.entry, target.entry);
+}
+
+// The commit validates the ancestors, so concurrent moves cannot form a cycle either.
+Status RequestExecutor::check_directory_move(const NamespaceEntry& directory,
+                                             const NamespaceEntry& target) {
+  const auto ancestors = resolver_.read_ancestors(target);
+  LDFS_RETURN_IF_ERROR(ancestors.status());
+  if (std::ranges::count(*ancestors, directory.get_inode(), &NamespaceEntry::get_inode) != 0) {
+    return make_error(EINVAL, "cannot move directory {:?} into itself", directory.name.name);
+  }
+  return resolver_.check_access(directory, W_OK);
+}
+
+Status RequestExecutor::delete_inode(const NamespaceEntry& entry) {
+  const InodeId inode = entry.get_inode();
+  if (entry.attributes.is_directory()) {
+    // The commit validates the times key, which stands for the range: a new entry changes both.
+    const StatusOr<VersionedValue> times = view_.read_key(make_times_key(inode));
+    LDFS_RETURN_IF_ERROR(times.status());
+    const auto children = view_.read_range(
+        {make_entry_key({inode}), make_entry_key({inode + 1}), 1}, times->revision);
+    LDFS_RETURN_IF_ERROR(children.status());
+    if (!children->entries.empty()) {
+      return make_error(ENOTEMPTY, "directory {:?} is not empty", entry.name.name);
+    }
+    view_.remove_key(make_times_key(inode));
+  }
+  view_.remove_key(make_entry_key(entry.name));
+  view_.remove_key(make_name_key(inode));
+  view_.put_key(make_deletion_record_key(inode), "");
+  return OkStatus();
+}
+
+void RequestExecutor::link_entry(const EntryName& name, const Attributes& attributes) {
+  write_attributes(name, attributes);
+  view_.put_key(make_name_key(attributes.layout.inode), encode_stored_value(name));
+  write_directory_times(name.parent, environment_.now);
+}
+
+void RequestExecutor::write_attributes(const EntryName& name, const Attributes& attributes) {
+  view_.put_key(make_entry_key(name), encode_stored_value(attributes));
+}
+
+void RequestExecutor::write_directory_times(InodeId directory, Duration modification_time) {
+  view_.put_key(make_times_key(directory),
+                encode_stored_value(DirectoryTimes{modification_time, environment_.now}));
+}
+
+}  // namespace ldfs

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "namespace/path_resolver.h"
+
+namespace ldfs {
+
+// The inputs of a request other than its message and the store.
+struct RequestEnvironment {
+  const ClusterKey& cluster_key;
+  const Identity& identity;
+  const User& user;
+  Duration now{};  // Since the Unix epoch.
+  uint32_t group_count = 0;
+  uint32_t inode_block_index = 0;
+};
+
+// Runs one request against a view. The caller discards the view's writes after an error.
+class RequestExecutor {
+ public:
+  RequestExecutor(StoreView& view, const RequestEnvironment& environment);
+
+  StatusOr<LookupReply> execute(const LookupRequest& request);
+  StatusOr<ReadDirectoryReply> execute(const ReadDirectoryRequest& request);
+  StatusOr<OpenReply> execute(const OpenRequest& request);
+  StatusOr<Attributes> execute(const CreateEntryRequest& request);
+  StatusOr<ConditionalReply> execute(const RemoveEntryRequest& request);
+  StatusOr<ConditionalReply> execute(const RenameRequest& request);
+  StatusOr<Attributes> execute(const SetAttributesRequest& request);
+  StatusOr<Attributes> execute(const MarkModifiedRequest& request);
+
+ private:
+  // Returns the attributes of `entry`, with the current times if it is a directory.
+  StatusOr<Attributes> read_attributes(const NamespaceEntry& entry);
+  StatusOr<Attributes> create_file(const ResolvedPath& path, const OpenParameters& parameters);
+  StatusOr<Attributes> open_existing_file(const NamespaceEntry& entry,
+                                          const OpenParameters& parameters);
+  // Takes the mode, layout and link target from `prototype`.
+  StatusOr<Attributes> create_entry(const ResolvedPath& path, const Attributes& prototype);
+  Status check_removal_permission(const ResolvedPath& path) const;
+  Status check_rename(const ResolvedPath& source, const ResolvedPath& target);
+  Status check_directory_move(const NamespaceEntry& directory, const NamespaceEntry& target);
+  // Deletes all keys of the inode. A directory must be empty.
+  Status delete_inode(const NamespaceEntry& entry);
+  void link_entry(const EntryName& name, const Attributes& attributes);
+  void write_attributes(const EntryName& name, const Attributes& attributes);
+  void write_directory_times(InodeId directory, Duration modification_time);
+
+  StoreView& view_;
+  RequestEnvironment environment_;
+  PathResolver resolver_;
+};
+
+}  // namespace ldfs

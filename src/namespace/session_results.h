@@ -1,0 +1,35 @@
+// Makes modifying requests take effect at most once. Each session has one key, which is written in
+// the transaction of the modification and holds the results that the client may still ask for.
+#pragma once
+
+#include "namespace/etcd_format.h"
+#include "namespace/transaction_batcher.h"
+#include "protocol/namespace_messages.h"
+
+namespace ldfs {
+
+// Stores and returns `result`, unless the request already has one: then it discards the writes of
+// `view` and returns the first result.
+StatusOr<StoredResult> store_first_result(StoreView& view, const SessionId& session,
+                                          const MutationId& id, StoredResult result);
+
+// As store_first_result(), for a reply or an error.
+template <typename Reply>
+StatusOr<Reply> store_first_reply(StoreView& view, const SessionId& session, const MutationId& id,
+                                  const StatusOr<Reply>& reply) {
+  const StatusOr<StoredResult> first =
+      store_first_result(view, session, id,
+                         {id.request_number, get_errno(reply.status()),
+                          reply.ok() ? encode(*reply) : get_message(reply.status())});
+  if (!first.ok()) {
+    view.discard_writes();
+    return first.status();
+  }
+  if (first->error_number != 0) return make_status(first->error_number, first->body);
+  return decode<Reply>(first->body);
+}
+
+// Every `retention`, removes the sessions that did not change in that period. It never ends.
+Task<> expire_sessions(Clock& clock, TransactionBatcher& batcher, Duration retention);
+
+}  // namespace ldfs
