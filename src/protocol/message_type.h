@@ -42,6 +42,8 @@ enum class MessageType : uint16_t {
 
   // Administrator to manager: admin_messages.h.
   kGetStatus = 400,
+  kSetServerMode = 401,
+  kAcceptDataLoss = 402,
 
   // Client to manager: namespace_messages.h.
   kLookup = 500,

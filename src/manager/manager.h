@@ -1,0 +1,30 @@
+// A manager: serves the namespace and the cluster map, and places groups while it is the leader.
+#pragma once
+
+#include <memory>
+
+#include "manager/manager_metrics.h"
+#include "manager/manager_options.h"
+#include "runtime/key_value_store.h"
+#include "runtime/runtime.h"
+
+namespace ldfs {
+
+class Manager {
+ public:
+  Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options);
+  // Equivalent to a crash of the process. Cancel the task of run() first.
+  ~Manager();
+
+  // Serves until it is cancelled. Returns an error if it cannot listen, or if the store belongs to
+  // another cluster or has an unknown format.
+  Task<Status> run();
+
+  ManagerMetrics get_metrics() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ldfs

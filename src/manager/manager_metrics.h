@@ -1,0 +1,22 @@
+#pragma once
+
+#include "protocol/admin_messages.h"
+
+namespace ldfs {
+
+// Counters of what this process did as the leader.
+struct PlacementCounters {
+  uint64_t epoch_change_count = 0;
+  // Epoch changes that replaced a member that was down, restarted or evicted.
+  uint64_t failover_count = 0;
+  uint64_t eviction_count = 0;
+};
+
+struct ManagerMetrics {
+  PlacementCounters counters;
+  uint64_t request_count = 0;
+  uint64_t connection_count = 0;
+  ClusterStatus status;  // As of the latest heartbeats.
+};
+
+}  // namespace ldfs

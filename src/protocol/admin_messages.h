@@ -1,0 +1,117 @@
+// Messages from the command line to managers. Changes need Role::kAdmin.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/types.h"
+#include "protocol/message_type.h"
+
+namespace ldfs {
+
+enum class Health : uint8_t {
+  kOk,           // All data has all of its copies.
+  kDegraded,     // Every group serves reads and writes, but some data lacks a copy.
+  kUnavailable,  // Some group does not serve reads, or does not serve writes.
+};
+
+// What the administrator has decided about a server.
+enum class ServerMode : uint8_t {
+  kActive,
+  kDraining,  // Its groups move to other servers.
+  kRemoved,   // As kDraining, and its disk counts as lost while the server is down.
+};
+
+enum class ServerState : uint8_t {
+  kUnknown,  // The manager has just begun, or resumed, polling it.
+  kUp,
+  kDown,
+  kStopping,
+  kSlow,     // Evicted for its replication latency.
+  kStalled,  // Evicted because replication to or from it made no progress.
+};
+
+struct ServerStatus {
+  std::string name;
+  std::string address;
+  std::string failure_domain;
+  ServerMode mode = ServerMode::kActive;
+  ServerState state = ServerState::kUnknown;
+  uint32_t primary_count = 0;
+  uint32_t member_count = 0;  // Includes `primary_count`.
+  uint32_t holder_count = 0;
+  // From the last heartbeat that it answered.
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+// Each group counts in `total` and in at most one other field.
+struct GroupCounts {
+  uint32_t total = 0;
+  uint32_t moving = 0;  // Has all copies, but not yet on its target servers alone.
+  uint32_t degraded = 0;
+  uint32_t read_only = 0;
+  uint32_t unavailable = 0;
+  uint32_t lost = 0;  // No known disk has its data.
+};
+
+struct Problem {
+  std::string description;
+  std::string remedy;
+};
+
+struct ClusterStatus {
+  std::string manager_name;
+  bool is_leader = false;
+  Health health = Health::kUnavailable;
+  Revision map_revision = 0;
+  uint32_t replicas = 0;
+  // Sums over the servers that answer. They count every copy.
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t available_bytes = 0;
+  // An estimate of what incomplete members have yet to copy.
+  uint64_t backfill_remaining_bytes = 0;
+  uint64_t failover_count = 0;  // Groups that this manager process has failed over.
+  GroupCounts groups;
+  std::vector<ServerStatus> servers;  // Indexed by ServerId.
+  std::vector<Problem> problems;
+};
+
+// Every manager answers, from heartbeats that it sends after the request arrives. Only the leader
+// knows about evictions.
+struct GetStatusRequest {
+  static constexpr MessageType kType = MessageType::kGetStatus;
+  using Reply = ClusterStatus;
+};
+
+// Fails with EBUSY if the other servers cannot take the data of a draining server, or if a removed
+// server may hold the only copy of some data and `accepts_data_loss` is false.
+struct SetServerModeRequest {
+  static constexpr MessageType kType = MessageType::kSetServerMode;
+  using Reply = EmptyReply;
+
+  std::string name;
+  ServerMode mode = ServerMode::kActive;
+  bool accepts_data_loss = false;
+
+  bool is_valid() const { return mode <= ServerMode::kRemoved; }
+};
+
+struct AcceptDataLossReply {
+  uint32_t group_count = 0;
+};
+
+// Restarts the lost groups empty. Their stripes of existing files then read as EIO for good.
+// Managers other than the leader answer EAGAIN.
+struct AcceptDataLossRequest {
+  static constexpr MessageType kType = MessageType::kAcceptDataLoss;
+  using Reply = AcceptDataLossReply;
+
+  // If set, only the groups of which this server is a member or a holder.
+  std::optional<std::string> server_name;
+};
+
+}  // namespace ldfs
