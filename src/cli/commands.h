@@ -1,0 +1,11 @@
+// Each function declares the commands of one source file. main.cpp calls them in help order.
+#pragma once
+
+#include "cli/command.h"
+
+namespace ldfs::cli {
+
+// Also declares the groups "server" and "manager", which other files extend with get_command().
+void add_node_commands(Command root);
+
+}  // namespace ldfs::cli

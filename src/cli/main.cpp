@@ -1,0 +1,27 @@
+#include <sys/resource.h>
+
+#include "cli/commands.h"
+
+namespace ldfs::cli {
+namespace {
+
+void add_commands(Command root) {
+  // One line for each source file.
+  add_node_commands(root);
+}
+
+// A server has a connection for each client, far more than the usual soft limit of 1,024.
+void raise_open_file_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+}  // namespace ldfs::cli
+
+int main(int argc, char** argv) {
+  ldfs::cli::raise_open_file_limit();
+  return ldfs::cli::Command::run_program(argc, argv, ldfs::cli::add_commands);
+}
