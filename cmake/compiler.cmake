@@ -11,6 +11,8 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG")
 
 add_compile_options(-g1 -fno-omit-frame-pointer -Wall -Wextra -Werror
                     -Wno-missing-field-initializers)
+# Clang 18 changed the mangling of some templates that Debian's Abseil, built with GCC 12, exports.
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,Clang>:-fclang-abi-compat=17>)
 add_link_options(-fuse-ld=lld-19 LINKER:--as-needed)
 
 if(LDFS_SANITIZERS)
