@@ -101,6 +101,19 @@ std::unique_ptr<Stream> SimulatedHost::connect(const std::string& address) {
   return SimulatedSocket::connect(*this, *binding.host, binding);
 }
 
+std::vector<NetworkFlow> SimulatedHost::list_flows() const {
+  std::vector<NetworkFlow> flows;
+  flows.reserve(sockets_.size());
+  for (const SimulatedSocket* socket : sockets_) flows.push_back(socket->get_outgoing_flow());
+  return flows;
+}
+
+std::vector<NetworkFlow> SimulatedHost::list_flows_to(const SimulatedHost& destination) const {
+  std::vector<NetworkFlow> flows = list_flows();
+  std::erase_if(flows, [&](const auto& flow) { return &flow.get_destination() != &destination; });
+  return flows;
+}
+
 void SimulatedHost::close_sockets() {
   for (SimulatedNetwork::Binding* binding : std::exchange(bindings_, {})) {
     if (binding->host == this) binding->on_accept.reset();

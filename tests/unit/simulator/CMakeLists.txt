@@ -1,0 +1,1 @@
+ldfs_add_test(simulator_test ldfs_simulator)
