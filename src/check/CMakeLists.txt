@@ -1,1 +1,1 @@
-ldfs_add_library(ldfs_check ldfs_common)
+ldfs_add_library(ldfs_check ldfs_common absl::inlined_vector Threads::Threads)

@@ -36,8 +36,10 @@ struct CheckOptions {
   bool is_eio_allowed = false;
   // By how much Operation::elapsed may exceed Operation::timeout.
   Duration timeout_tolerance = 1s;
-  // The check stops after this many violations.
+  // The limit on the violations returned. Each stripe yields at most one.
   size_t max_violations = 20;
+  // Stripes are checked in parallel. With 1, no thread is started.
+  unsigned thread_count = 1;
 };
 
 // Returns no violations if the history keeps the promises. The result is deterministic.

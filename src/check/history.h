@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -58,8 +59,18 @@ struct Operation {
 struct History {
   std::map<InodeId, uint32_t> stripe_sizes;
   std::vector<Operation> operations;
+  // Optional: the files that opens of each path returned. A path that is renamed is not reused.
+  std::map<std::string, std::set<InodeId>> inodes_by_path;
 };
 
+// The implicit first operation on every file: a truncate to 0 that precedes all others.
+const Operation& get_creation();
+
+// The files that some call tried to unlink.
+std::set<InodeId> find_unlinked_inodes(const History& history);
+
+// For example "ETIMEDOUT".
+std::string get_error_name(int32_t error);
 // One line that names the client, the arguments, the times and the result.
 std::string describe_operation(const Operation& operation);
 

@@ -1,0 +1,110 @@
+#include "check/checker.h"
+
+#include <fmt/core.h>
+
+#include <atomic>
+#include <thread>
+
+#include "check/diagnosis.h"
+#include "check/order_check.h"
+#include "check/result_check.h"
+#include "check/size_check.h"
+#include "common/status.h"
+
+namespace ldfs::check {
+namespace {
+
+// A mismatch is diagnosed only if it is reported, because that scans the whole history.
+struct StripeResult {
+  std::optional<Mismatch> mismatch;
+  std::optional<Violation> order_violation;
+};
+
+StripeResult check_stripe(const StripeHistory& stripe) {
+  auto [attributions, mismatch] = attribute_observations(stripe);
+  if (mismatch) return {.mismatch = std::move(mismatch)};
+  return {.order_violation = check_order(stripe, attributions)};
+}
+
+std::vector<StripeResult> check_stripes(const std::vector<StripeHistory>& stripes,
+                                        unsigned thread_count) {
+  std::vector<StripeResult> results(stripes.size());
+  std::atomic<size_t> next_index = 0;
+  const auto run_worker = [&] {
+    for (size_t index = next_index++; index < stripes.size(); index = next_index++) {
+      results[index] = check_stripe(stripes[index]);
+    }
+  };
+  std::vector<std::thread> threads;
+  while (threads.size() + 1 < thread_count) threads.emplace_back(run_worker);
+  run_worker();
+  for (std::thread& thread : threads) thread.join();
+  return results;
+}
+
+}  // namespace
+
+std::vector<Violation> check_history(const History& history, const CheckOptions& options) {
+  std::map<InodeId, std::vector<const Operation*>> files;
+  for (const Operation& operation : history.operations) {
+    LDFS_CHECK(operation.start <= operation.end, "{}", describe_operation(operation));
+    files[operation.inode].push_back(&operation);
+  }
+
+  std::vector<Violation> violations = check_paths(history);
+  std::vector<StripeHistory> stripes;
+  for (const auto& [inode, operations] : files) {
+    check_results(operations, options, violations);
+    const uint32_t stripe_size = history.stripe_sizes.at(inode);
+    const auto piece_end_calls = check_sizes(operations, stripe_size, violations);
+    std::ranges::move(split_into_stripes(operations, piece_end_calls, stripe_size),
+                      std::back_inserter(stripes));
+  }
+  for (const auto& [mismatch, order_violation] : check_stripes(stripes, options.thread_count)) {
+    if (violations.size() >= options.max_violations) break;
+    if (mismatch) violations.push_back(diagnose_mismatch(history, *mismatch));
+    if (order_violation) violations.push_back(*order_violation);
+  }
+  violations.resize(std::min(violations.size(), options.max_violations));
+  return violations;
+}
+
+std::string_view get_violation_name(ViolationKind kind) {
+  switch (kind) {
+    case ViolationKind::kLostWrite:
+      return "lost write (P1)";
+    case ViolationKind::kCorruptData:
+      return "corrupt data (P1)";
+    case ViolationKind::kOutOfRange:
+      return "write outside its range (P2)";
+    case ViolationKind::kForeignData:
+      return "data of another file (P2)";
+    case ViolationKind::kStaleRead:
+      return "stale read (P3)";
+    case ViolationKind::kResurrectedData:
+      return "resurrected data (P3)";
+    case ViolationKind::kRejectedWrite:
+      return "rejected write applied (P4)";
+    case ViolationKind::kTimeoutExceeded:
+      return "timeout exceeded (P4)";
+    case ViolationKind::kLateWrite:
+      return "late write (P5)";
+    case ViolationKind::kNotLinearizable:
+      return "not linearizable (P6)";
+    case ViolationKind::kWrongSize:
+      return "wrong size (P3)";
+    case ViolationKind::kUnreadableData:
+      break;
+  }
+  return "unreadable data (P7)";
+}
+
+std::string describe_violations(const std::vector<Violation>& violations) {
+  std::string text;
+  for (const Violation& violation : violations) {
+    text += fmt::format("{}: {}\n", get_violation_name(violation.kind), violation.explanation);
+  }
+  return text;
+}
+
+}  // namespace ldfs::check

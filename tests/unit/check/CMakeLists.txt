@@ -1,0 +1,1 @@
+ldfs_add_test(check_test ldfs_check)

@@ -1,0 +1,307 @@
+// Hand-built histories: one that breaks each promise, and the nearest one that does not.
+#include "check/checker.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace ldfs::check {
+namespace {
+
+using enum ViolationKind;
+using Times = Interval<int>;
+
+constexpr uint32_t kStripeSize = 1000;
+constexpr uint64_t kHole = 0;
+constexpr uint64_t kA = 1;
+constexpr uint64_t kB = 2;
+constexpr uint64_t kC = 3;
+
+// The bytes of the write `tag`, or zeros, up to the offset `end`.
+struct Fragment {
+  uint64_t tag = kHole;
+  uint64_t end = 0;
+};
+
+std::string make_bytes(uint64_t offset, const std::vector<Fragment>& fragments) {
+  std::string bytes;
+  for (const auto& [tag, end] : fragments) {
+    const size_t index = bytes.size();
+    bytes.resize(end - offset);
+    if (tag != kHole) fill_content(tag, offset + index, std::span(bytes).subspan(index));
+  }
+  return bytes;
+}
+
+class CheckerTest : public testing::Test {
+ protected:
+  Operation& add_call(OperationKind kind, Times times, int error = 0) {
+    return history_.operations.emplace_back(Operation{.kind = kind,
+                                                      .inode = 1,
+                                                      .start = times.begin * 1s,
+                                                      .end = times.end * 1s,
+                                                      .error = error});
+  }
+
+  Operation& add_write(Times times, uint64_t tag, ByteRange range, int error = 0) {
+    Operation& write = add_call(OperationKind::kWrite, times, error);
+    write.tag = tag;
+    write.range = range;
+    return write;
+  }
+
+  Operation& add_read(Times times, ByteRange range, const std::vector<Fragment>& fragments) {
+    Operation& read = add_call(OperationKind::kRead, times);
+    read.range = range;
+    read.content = summarize_content(range.begin, make_bytes(range.begin, fragments));
+    return read;
+  }
+
+  void add_truncate(Times times, uint64_t size, int error = 0) {
+    add_call(OperationKind::kTruncate, times, error).size = size;
+  }
+
+  void add_size(Times times, uint64_t size) {
+    add_call(OperationKind::kGetSize, times).size = size;
+  }
+
+  std::string get_report() const { return describe_violations(check_history(history_, options_)); }
+
+  // Expects that the last call, and only it, causes a violation. Then removes that call.
+  void expect_violation(ViolationKind expected) {
+    EXPECT_THAT(check_history(history_, options_),
+                testing::ElementsAre(testing::Field(&Violation::kind, expected)))
+        << "expected " << get_violation_name(expected) << ", got:\n"
+        << get_report();
+    history_.operations.pop_back();
+    EXPECT_EQ(get_report(), "");
+  }
+
+  History history_{.stripe_sizes = {{1, kStripeSize}, {2, kStripeSize}}};
+  CheckOptions options_;
+};
+
+TEST_F(CheckerTest, P1AcknowledgedBytesMustNotBeMissing) {
+  add_write({1, 2}, kA, {0, 2500});
+  add_read({3, 4}, {0, 2500}, {{kA, 1000}, {kHole, 2000}, {kA, 2500}});
+  expect_violation(kLostWrite);
+  add_read({3, 4}, {0, 2500}, {{kA, 2000}});
+  expect_violation(kLostWrite);
+  add_size({3, 4}, 2000);
+  expect_violation(kLostWrite);
+}
+
+TEST_F(CheckerTest, P1EveryFlippedBitIsDetected) {
+  add_write({1, 2}, kA, {3, 43});
+  for (size_t bit = 0; bit < 320; ++bit) {
+    std::string bytes = make_bytes(3, {{kA, 43}});
+    bytes[bit / 8] ^= 1 << (bit % 8);
+    add_read({3, 4}, {3, 43}, {}).content = summarize_content(3, bytes);
+    expect_violation(kCorruptData);
+  }
+}
+
+TEST_F(CheckerTest, P2WriteMustStayInItsRange) {
+  add_truncate({0, 0}, 200);
+  add_write({1, 2}, kA, {0, 100}, ETIMEDOUT);
+  add_read({3, 4}, {0, 200}, {{kA, 101}, {kHole, 200}});
+  expect_violation(kOutOfRange);
+}
+
+TEST_F(CheckerTest, P2PageReadModifyWriteIsDetected) {
+  add_write({1, 2}, kA, {0, 200});
+  add_write({3, 6}, kB, {0, 100});
+  add_write({4, 5}, kC, {100, 200});
+  add_read({7, 8}, {0, 200}, {{kB, 100}, {kA, 200}});
+  expect_violation(kStaleRead);
+}
+
+TEST_F(CheckerTest, P2BytesMustNotComeFromAnotherFile) {
+  add_write({1, 2}, kA, {0, 100}).inode = 2;
+  add_truncate({3, 4}, 100);
+  add_read({5, 6}, {0, 100}, {{kA, 100}});
+  expect_violation(kForeignData);
+}
+
+TEST_F(CheckerTest, P3ReadAfterAcknowledgementMustNotReturnOlderBytes) {
+  add_write({1, 2}, kA, {0, 100});
+  add_write({3, 4}, kB, {40, 60});
+  add_read({4, 5}, {0, 100}, {{kA, 100}});
+  add_read({5, 6}, {0, 100}, {{kA, 100}});
+  EXPECT_EQ(get_report(),
+            "stale read (P3): bytes [40, 60) come from client 0, inode 1: write [0, 100) with tag "
+            "0x1 from 1.000000 s to 2.000000 s: success\n"
+            "  observed by client 0, inode 1: read [0, 100) from 5.000000 s to 6.000000 s: 100 "
+            "bytes\n"
+            "  allowed source: client 0, inode 1: write [40, 60) with tag 0x2 from 3.000000 s to "
+            "4.000000 s: success\n");
+  expect_violation(kStaleRead);
+}
+
+TEST_F(CheckerTest, P3RetryMustNotBringBackOlderBytes) {
+  add_write({1, 10}, kA, {0, 100});
+  add_read({2, 3}, {0, 100}, {{kA, 100}});
+  add_write({4, 5}, kB, {0, 100});
+  add_read({11, 12}, {0, 100}, {{kA, 100}});
+  expect_violation(kNotLinearizable);
+}
+
+TEST_F(CheckerTest, P3TruncatedBytesMustNotReturn) {
+  add_write({1, 2}, kA, {0, 100});
+  add_truncate({3, 4}, 50);
+  add_truncate({5, 6}, 100);
+  add_read({7, 8}, {0, 100}, {{kA, 50}, {kHole, 100}});
+  add_read({7, 8}, {0, 100}, {{kA, 100}});
+  expect_violation(kResurrectedData);
+}
+
+TEST_F(CheckerTest, P4FailedWriteMayApplyAnyOfItsPiecesLate) {
+  add_write({1, 2}, kA, {0, 2000});
+  add_write({3, 4}, kB, {500, 1500}, ETIMEDOUT);
+  add_read({5, 6}, {0, 2000}, {{kA, 2000}});
+  add_read({7, 8}, {0, 2000}, {{kA, 1000}, {kB, 1500}, {kA, 2000}});
+  add_read({9, 10}, {0, 2000}, {{kA, 2000}});
+  expect_violation(kNotLinearizable);
+}
+
+TEST_F(CheckerTest, P4RejectedWriteMustNotApply) {
+  for (const int error : {EINVAL, EBADF, EFBIG, EACCES}) {
+    add_write({1, 2}, error, {0, 100}, error);
+    add_read({3, 4}, {0, 100}, {{static_cast<uint64_t>(error), 100}});
+    expect_violation(kRejectedWrite);
+  }
+}
+
+TEST_F(CheckerTest, P4CallMustReturnByItsTimeout) {
+  for (const Duration elapsed : {6000ms, 6001ms}) {
+    Operation& write = add_write({1, 9}, elapsed.count(), {0, 100}, ETIMEDOUT);
+    write.timeout = 5s;
+    write.elapsed = elapsed;
+  }
+  expect_violation(kTimeoutExceeded);
+}
+
+TEST_F(CheckerTest, P5FailedWriteMustNotReplaceALaterOne) {
+  add_write({1, 2}, kA, {0, 100}, ETIMEDOUT);
+  add_write({3, 4}, kB, {0, 100});
+  add_read({5, 6}, {0, 100}, {{kA, 100}});
+  expect_violation(kLateWrite);
+}
+
+TEST_F(CheckerTest, P5AppliesOnlyIfTheClientIsKnownToBeDead) {
+  add_write({1, 2}, kA, {0, 100}, kNoResult).end = kNever;
+  add_write({1, 2}, kC, {100, 200}, kNoResult);
+  add_write({3, 4}, kB, {0, 200});
+  add_read({5, 6}, {0, 100}, {{kA, 100}});
+  add_read({5, 6}, {100, 200}, {{kC, 200}});
+  expect_violation(kLateWrite);
+}
+
+TEST_F(CheckerTest, P5LateWriteIsDetectedOutsideTheOverlap) {
+  add_truncate({0, 0}, 200);
+  add_write({1, 2}, kA, {0, 200}, ESTALE);
+  add_write({3, 4}, kB, {0, 100});
+  add_read({5, 6}, {100, 200}, {{kHole, 200}});
+  add_read({7, 8}, {100, 200}, {{kA, 200}});
+  EXPECT_THAT(get_report(), testing::HasSubstr("#0 failed before #1 started"));
+  expect_violation(kLateWrite);
+}
+
+TEST_F(CheckerTest, P5FailedTruncateMustNotRemoveALaterWrite) {
+  add_truncate({1, 2}, 0, ETIMEDOUT);
+  add_write({3, 4}, kA, {0, 100});
+  add_read({5, 6}, {0, 100}, {});
+  expect_violation(kLostWrite);
+}
+
+TEST_F(CheckerTest, P6PieceMustNotBeTorn) {
+  add_write({1, 2}, kA, {0, 50});
+  add_write({1, 2}, kB, {50, 100});
+  add_write({3, 9}, kC, {0, 100});
+  add_read({4, 5}, {0, 100}, {{kC, 70}, {kB, 100}});
+  expect_violation(kNotLinearizable);
+  add_read({4, 5}, {0, 100}, {{kC, 50}, {kB, 100}});
+  expect_violation(kNotLinearizable);
+}
+
+TEST_F(CheckerTest, P6PieceMustBeVisibleToLaterReadersOfOtherBytes) {
+  add_write({1, 2}, kA, {0, 2000});
+  add_write({3, 20}, kB, {0, 2000});
+  add_read({4, 5}, {0, 50}, {{kB, 50}});
+  add_read({6, 7}, {1000, 1050}, {{kA, 1050}});
+  add_read({6, 7}, {950, 1000}, {{kA, 1000}});
+  expect_violation(kNotLinearizable);
+}
+
+TEST_F(CheckerTest, P6ConcurrentReadersMustAgreeOnTheOrderOfPieces) {
+  add_truncate({0, 0}, 100);
+  add_write({1, 9}, kA, {0, 50});
+  add_write({1, 9}, kB, {50, 100});
+  add_read({1, 9}, {0, 100}, {{kA, 50}, {kHole, 100}});
+  add_read({1, 9}, {0, 100}, {{kHole, 50}, {kB, 100}});
+  expect_violation(kNotLinearizable);
+}
+
+TEST_F(CheckerTest, P7AndP8LostDataMustReadAsEio) {
+  add_truncate({0, 0}, 100);
+  add_write({1, 2}, kA, {0, 100});
+  add_read({3, 4}, {0, 100}, {}).error = EIO;
+  expect_violation(kUnreadableData);
+  options_.is_eio_allowed = true;
+  add_read({3, 4}, {0, 100}, {}).error = EIO;
+  add_read({5, 6}, {0, 100}, {{kHole, 100}});
+  expect_violation(kLostWrite);
+}
+
+TEST_F(CheckerTest, SizeMustComeFromACurrentWriteOrTruncate) {
+  add_write({1, 2}, kA, {0, 100});
+  add_truncate({3, 4}, 5000);
+  add_size({5, 6}, 5000);
+  add_size({5, 6}, 100);
+  expect_violation(kWrongSize);
+  add_truncate({7, 8}, 50);
+  for (const uint64_t size : {70, 100, 5000}) {
+    add_size({9, 10}, size);
+    expect_violation(kWrongSize);
+  }
+  add_read({9, 10}, {0, 100}, {{kA, 50}, {kHole, 100}});
+  expect_violation(kWrongSize);
+}
+
+TEST_F(CheckerTest, SizeMustNotShrinkDuringAnAppend) {
+  add_write({1, 9}, kA, {0, 1500});
+  add_size({2, 3}, 1000);
+  add_size({4, 5}, 0);
+  expect_violation(kNotLinearizable);
+}
+
+TEST_F(CheckerTest, ReadDuringAnAppendMustNotReturnZeros) {
+  add_write({1, 2}, kA, {0, 100});
+  add_write({3, 6}, kB, {100, 200});
+  add_read({4, 5}, {0, 200}, {{kA, 100}});
+  add_read({4, 5}, {0, 200}, {{kA, 100}, {kB, 200}});
+  for (const uint64_t end : {150, 200, 300}) {
+    add_read({4, 5}, {0, end}, {{kA, 100}, {kHole, std::min<uint64_t>(end, 200)}});
+    expect_violation(kWrongSize);
+  }
+}
+
+TEST_F(CheckerTest, FileMustExistExactlyUntilItsUnlink) {
+  add_call(OperationKind::kUnlink, {1, 2}, ETIMEDOUT);
+  add_call(OperationKind::kOpen, {3, 4});
+  add_write({5, 6}, kA, {0, 100}, ENOENT);
+  expect_violation(kUnreadableData);
+  add_call(OperationKind::kUnlink, {6, 7});
+  add_write({5, 6}, kA, {0, 100}, ENOENT);
+  add_call(OperationKind::kOpen, {8, 9});
+  expect_violation(kResurrectedData);
+}
+
+TEST_F(CheckerTest, P8PathMustKeepItsFileUntilAnUnlink) {
+  history_.inodes_by_path["/checkpoint"] = {1, 2};
+  EXPECT_THAT(get_report(), testing::HasSubstr("\"/checkpoint\" led to inodes 1 and 2"));
+  add_call(OperationKind::kUnlink, {1, 2}, ETIMEDOUT);
+  EXPECT_EQ(get_report(), "");
+}
+
+}  // namespace
+}  // namespace ldfs::check
