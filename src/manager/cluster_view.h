@@ -1,0 +1,51 @@
+// What a manager knows about the servers. It may be out of date, which costs time but not safety.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/admin_messages.h"
+#include "protocol/control_messages.h"
+
+namespace ldfs {
+
+struct ServerView {
+  std::string name;
+  std::string failure_domain;
+  ServerMode mode = ServerMode::kActive;
+
+  ServerState liveness = ServerState::kUnknown;  // kUnknown, kUp or kDown.
+  std::optional<ServerState> eviction;           // kSlow or kStalled.
+  // It answers heartbeats, but left a map update unanswered.
+  bool is_map_overdue = false;
+  // Whether `heartbeat` is set. It stays set while the server is down; its `groups` are sorted.
+  bool has_answered = false;
+  HeartbeatReply heartbeat;
+  // The process that has received all deleted inodes from this manager.
+  std::optional<BootId> boot_id_with_deletions;
+  TimePoint last_healthy_time;
+
+  ServerState get_state() const;
+  bool is_answering() const { return liveness == ServerState::kUp; }
+  bool is_healthy() const { return get_state() == ServerState::kUp; }
+  // Whether the very process that `member` names answers.
+  bool is_running(const Member& member) const;
+  // Whether some process answers with the disk of `member`.
+  bool has_disk(const Member& member) const;
+  bool has_lost_disk(const Member& member) const;
+  // Returns null unless the server has reported on the epoch of `group` or a later one.
+  const GroupReport* find_report(const GroupEntry& group) const;
+  bool is_complete(const GroupEntry& group) const;
+};
+
+// Indexed by ServerId.
+using ClusterView = std::vector<ServerView>;
+
+bool contains_server(const std::vector<Member>& members, ServerId server);
+// Returns the write members and the holders of `group`: the servers that may have its data.
+std::vector<ServerId> list_data_servers(const GroupEntry& group);
+// Returns the size of the largest reported copy of `group`.
+uint64_t estimate_group_bytes(const GroupEntry& group, const ClusterView& view);
+
+}  // namespace ldfs

@@ -1,0 +1,40 @@
+// The stored set of deleted inodes, one key for each interval. Inodes are never reused, so there is
+// at most one interval for each gap between live inodes.
+#pragma once
+
+#include "common/interval_set.h"
+#include "runtime/key_value_store.h"
+
+namespace ldfs {
+
+// Calls must not overlap.
+class DeletionLog {
+ public:
+  explicit DeletionLog(KeyValueStore& store) : store_(store) {}
+
+  // Every deletion that this object has read.
+  const InodeSet& get_inodes() const { return inodes_; }
+  // Returns the inodes that were added to get_inodes() since the last call.
+  InodeSet take_new_inodes() { return std::exchange(new_inodes_, {}); }
+
+  // Reads every deletion that was committed before the call.
+  Task<Status> read_deletions();
+  // Replaces deletion records that read_deletions() found with intervals, in one transaction.
+  Task<Status> fold_records();
+  bool has_records() const { return !records_.empty(); }
+
+ private:
+  Task<StatusOr<std::vector<KeyValue>>> read_range(std::string key, std::string end_key);
+  Task<Status> read_intervals();
+  void add_inodes(Interval<InodeId> interval);
+
+  KeyValueStore& store_;
+  InodeSet inodes_;
+  InodeSet new_inodes_;
+  std::vector<InodeId> records_;
+  // The stored intervals, provided that the guard key still has `guard_revision_`.
+  InodeSet stored_;
+  Revision guard_revision_ = 0;
+};
+
+}  // namespace ldfs

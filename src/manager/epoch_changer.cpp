@@ -1,0 +1,134 @@
+#include "manager/epoch_changer.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+
+namespace ldfs {
+
+EpochChanger::EpochChanger(Clock& clock, PlacementStore& store, ServerMonitor& monitor,
+                           NamespaceService& namespace_service)
+    : clock_(clock),
+      store_(store),
+      monitor_(monitor),
+      namespace_service_(namespace_service),
+      send_call_(clock, [this] { send_batches(); }) {}
+
+Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, EpochPlan plan) {
+  Change change{context, std::move(plan)};
+  Status status = co_await seal_epoch(change);
+  if (status.ok()) {
+    status = co_await (change.plan.members.empty() ? start_read_only_epoch(change)
+                                                   : start_writable_epoch(change));
+  }
+  co_return Outcome{status, std::move(change.failed_servers)};
+}
+
+Task<Status> EpochChanger::seal_epoch(Change& change) {
+  const GroupEntry& group = change.context.group;
+  std::vector<Future<Answer<SealResult>>> answers;
+  for (const Member& member : change.plan.servers_to_seal) {
+    auto& batch = seal_batches_[member.server];
+    batch.request.groups.push_back(group);
+    answers.push_back(batch.answers.emplace_back(clock_));
+  }
+  send_call_.schedule();
+  for (size_t index = 0; index < answers.size(); ++index) {
+    const Answer<SealResult> answer = co_await answers[index];
+    // Another process than the planned one has not received the deleted inodes.
+    if (!answer || answer->first != change.plan.servers_to_seal[index]) {
+      change.failed_servers.push_back(change.plan.servers_to_seal[index].server);
+    } else if (answer->second.is_superseded) {
+      hit_probe<"manager.seal_superseded">();
+      LDFS_CO_RETURN_IF_ERROR(co_await store_.refresh());
+      co_return make_error(ESTALE, "epoch {} already has a successor", group.epoch);
+    } else {
+      change.seals.push_back({answer->first, answer->second});
+    }
+  }
+  if (is_epoch_sealed(group, list_senders(change.seals), change.context.view)) co_return OkStatus();
+  co_return make_error(EHOSTDOWN, "too few members sealed epoch {}", group.epoch);
+}
+
+Task<Status> EpochChanger::start_read_only_epoch(Change& change) {
+  const GroupEntry& group = change.context.group;
+  const std::optional<Member> member =
+      choose_read_only_member(group, change.seals, change.context.view);
+  if (!member) {
+    co_return make_error(EHOSTDOWN, "no member of epoch {} is complete and provably current",
+                         group.write_epoch);
+  }
+  hit_probe<"manager.read_only_epoch">();
+  co_return co_await store_.commit({.group = make_read_only_successor(group, *member)});
+}
+
+Task<Status> EpochChanger::start_writable_epoch(Change& change) {
+  const GroupEntry& group = change.context.group;
+  if (!change.plan.discards_data &&
+      !can_fix_end_index(group, list_senders(change.seals), change.context.view)) {
+    co_return make_error(EHOSTDOWN, "too few members of epoch {} answered", group.write_epoch);
+  }
+  StatusOr<GroupEntry> successor = co_await prepare_members(change);
+  if (!successor.ok()) co_return successor.status();
+  if (change.plan.discards_data) {
+    // After the seal, so that the discarded epochs have no data of an inode above the boundary.
+    const StatusOr<InodeId> boundary = co_await namespace_service_.allocate_inode_boundary();
+    if (!boundary.ok()) co_return boundary.status();
+    hit_probe<"manager.data_loss_accepted">();
+    log_warning("group {} discards its data of inodes below {}", group.id, *boundary);
+    successor->first_epoch = successor->epoch;
+    successor->first_inode = *boundary;
+  }
+  co_return co_await store_.commit({.group = *std::move(successor)});
+}
+
+Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
+  const TailCopy tail = choose_tail(change.context.group, change.seals);
+  std::vector<Future<Answer<PrepareResult>>> answers;
+  for (const Member& member : change.plan.members) {
+    const bool is_empty = tail.commit_index == tail.end_index;
+    auto& batch = prepare_batches_[{member.server, is_empty ? member.server : tail.source}];
+    batch.request.tails.push_back(tail);
+    answers.push_back(batch.answers.emplace_back(clock_));
+  }
+  send_call_.schedule();
+  std::vector<Member> members;  // The complete ones first.
+  std::vector<Member> incomplete;
+  for (size_t index = 0; index < answers.size(); ++index) {
+    const Member& member = change.plan.members[index];
+    const Answer<PrepareResult> answer = co_await answers[index];
+    if (!answer || answer->first != member || !answer->second.is_prepared) {
+      hit_probe<"manager.prepare_failed">();
+      change.failed_servers.push_back(member.server);
+      co_return make_error(EHOSTDOWN, "server {:?} did not copy records ({}, {}] of epoch {}",
+                           change.context.view[member.server].name, tail.commit_index,
+                           tail.end_index, tail.group.write_epoch);
+    }
+    (answer->second.is_complete ? members : incomplete).push_back(member);
+  }
+  const bool is_deferred = should_defer_backfill(change.context, members, incomplete);
+  members.insert(members.end(), incomplete.begin(), incomplete.end());
+  GroupEntry successor = make_writable_successor(tail.group, members, tail.end_index);
+  successor.is_backfill_deferred = is_deferred;
+  co_return successor;
+}
+
+void EpochChanger::send_batches() {
+  for (auto& [server, batch] : std::exchange(seal_batches_, {})) {
+    tasks_.spawn(send_batch(server, std::move(batch)));
+  }
+  for (auto& [servers, batch] : std::exchange(prepare_batches_, {})) {
+    tasks_.spawn(send_batch(servers.first, std::move(batch)));
+  }
+}
+
+template <typename Request, typename Result>
+Task<> EpochChanger::send_batch(ServerId server, Batch<Request, Result> batch) {
+  const auto reply = co_await monitor_.call(server, std::move(batch.request));
+  const bool is_valid = reply.ok() && reply->results.size() == batch.answers.size();
+  for (size_t index = 0; index < batch.answers.size(); ++index) {
+    batch.answers[index].set_value(is_valid ? Answer<Result>({reply->sender, reply->results[index]})
+                                            : std::nullopt);
+  }
+}
+
+}  // namespace ldfs

@@ -1,0 +1,63 @@
+// Carries out epoch changes: seal, prepare, commit. Each group proceeds by itself, and the requests
+// that groups make of one server in one loop iteration travel together.
+#pragma once
+
+#include <map>
+
+#include "manager/epoch_rules.h"
+#include "manager/group_planner.h"
+#include "manager/server_monitor.h"
+
+namespace ldfs {
+
+class EpochChanger {
+ public:
+  struct Outcome {
+    Status status;
+    std::vector<ServerId> failed_servers;  // Those that did not seal or prepare.
+  };
+
+  EpochChanger(Clock& clock, PlacementStore& store, ServerMonitor& monitor,
+               NamespaceService& namespace_service);
+
+  // What `context` refers to must not change or go away, except for its view.
+  Task<Outcome> change_epoch(PlanningContext context, EpochPlan plan);
+
+ private:
+  template <typename Result>
+  using Answer = std::optional<std::pair<Member, Result>>;  // Empty if the request failed.
+
+  template <typename Request, typename Result>
+  struct Batch {
+    Request request;
+    std::vector<Future<Answer<Result>>> answers;
+  };
+
+  struct Change {
+    PlanningContext context;
+    EpochPlan plan;
+    std::vector<SealAnswer> seals;
+    std::vector<ServerId> failed_servers;
+  };
+
+  Task<Status> seal_epoch(Change& change);
+  Task<Status> start_read_only_epoch(Change& change);
+  Task<Status> start_writable_epoch(Change& change);
+  Task<StatusOr<GroupEntry>> prepare_members(Change& change);
+
+  void send_batches();
+  template <typename Request, typename Result>
+  Task<> send_batch(ServerId server, Batch<Request, Result> batch);
+
+  Clock& clock_;
+  PlacementStore& store_;
+  ServerMonitor& monitor_;
+  NamespaceService& namespace_service_;
+  std::map<ServerId, Batch<SealRequest, SealResult>> seal_batches_;
+  // By member and source, so that a source that hangs delays only its own groups.
+  std::map<std::pair<ServerId, ServerId>, Batch<PrepareRequest, PrepareResult>> prepare_batches_;
+  DeferredCall send_call_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,104 @@
+#include "manager/epoch_rules.h"
+
+#include <absl/algorithm/container.h>
+
+namespace ldfs {
+namespace {
+
+bool contains_disk(const std::vector<Member>& members, const Member& expected) {
+  return std::ranges::any_of(members, [&](const Member& member) {
+    return member.server == expected.server && member.disk_id == expected.disk_id;
+  });
+}
+
+// A restarted server cannot prove that its disk is current, but one of all remaining disks is.
+bool covers_remaining_disks(const std::vector<Member>& members, const std::vector<Member>& senders,
+                            const ClusterView& view) {
+  return std::ranges::all_of(members, [&](const Member& member) {
+    return contains_disk(senders, member) || view[member.server].has_lost_disk(member);
+  });
+}
+
+uint64_t get_end_index(const SealResult& result) {
+  return std::max(result.commit_index, result.last_index);
+}
+
+void start_next_epoch(GroupEntry& group, const std::vector<Member>& members) {
+  group.holders = list_data_servers(group);
+  std::erase_if(group.holders, [&](ServerId server) { return contains_server(members, server); });
+  ++group.epoch;
+  group.members = members;
+  group.is_backfill_deferred = false;
+  group.is_lost = false;
+}
+
+}  // namespace
+
+bool is_epoch_sealed(const GroupEntry& group, const std::vector<Member>& senders,
+                     const ClusterView& view) {
+  return std::ranges::find_first_of(senders, group.members) != senders.end() ||
+         covers_remaining_disks(group.members, senders, view);
+}
+
+bool can_fix_end_index(const GroupEntry& group, const std::vector<Member>& senders,
+                       const ClusterView& view) {
+  const std::vector<Member>& members = group.write_members;
+  if (members.empty() || std::ranges::find_first_of(senders, members) != senders.end()) return true;
+  return covers_remaining_disks(members, senders, view) &&
+         std::ranges::any_of(senders,
+                             [&](const Member& sender) { return contains_disk(members, sender); });
+}
+
+TailCopy choose_tail(const GroupEntry& group, const std::vector<SealAnswer>& answers) {
+  TailCopy tail{.group = group};
+  bool has_source = false;
+  for (const auto& [sender, result] : answers) {
+    if (!contains_disk(group.write_members, sender)) continue;
+    tail.commit_index = std::max(tail.commit_index, result.commit_index);
+    if (!has_source || get_end_index(result) > tail.end_index) {
+      has_source = true;
+      tail.end_index = get_end_index(result);
+      tail.source = sender.server;
+    }
+  }
+  return tail;
+}
+
+std::optional<Member> choose_read_only_member(const GroupEntry& group,
+                                              const std::vector<SealAnswer>& answers,
+                                              const ClusterView& view) {
+  const bool has_all_answers =
+      covers_remaining_disks(group.write_members, list_senders(answers), view);
+  const uint64_t end_index = choose_tail(group, answers).end_index;
+  for (const auto& [sender, result] : answers) {
+    if (!result.is_complete || !contains_disk(group.write_members, sender)) continue;
+    if (absl::c_linear_search(group.write_members, sender) ||
+        absl::c_linear_search(group.members, sender) ||
+        (has_all_answers && get_end_index(result) == end_index)) {
+      return sender;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Member> list_senders(const std::vector<SealAnswer>& answers) {
+  std::vector<Member> senders(answers.size());
+  std::ranges::transform(answers, senders.begin(), &SealAnswer::sender);
+  return senders;
+}
+
+GroupEntry make_read_only_successor(GroupEntry group, const Member& member) {
+  start_next_epoch(group, {member});
+  return group;
+}
+
+GroupEntry make_writable_successor(GroupEntry group, const std::vector<Member>& members,
+                                   uint64_t end_index) {
+  if (group.write_epoch != 0) group.epoch_ends.push_back({group.write_epoch, end_index});
+  start_next_epoch(group, members);
+  group.write_epoch = group.epoch;
+  group.write_members = members;
+  return group;
+}
+
+}  // namespace ldfs

@@ -1,0 +1,35 @@
+// The safety rules of an epoch change. They hold however many managers apply them at once.
+#pragma once
+
+#include "manager/cluster_view.h"
+
+namespace ldfs {
+
+struct SealAnswer {
+  Member sender;
+  SealResult result;
+};
+
+// Whether `group.epoch` can commit and confirm nothing more once `senders` have sealed it.
+bool is_epoch_sealed(const GroupEntry& group, const std::vector<Member>& senders,
+                     const ClusterView& view);
+// Whether one of `senders` is sure to hold every committed record of `group.write_epoch`.
+bool can_fix_end_index(const GroupEntry& group, const std::vector<Member>& senders,
+                       const ClusterView& view);
+
+// Returns the end index of `group.write_epoch` and the records that the new members must copy.
+// Answers from other disks than those of `group.write_members` do not count.
+TailCopy choose_tail(const GroupEntry& group, const std::vector<SealAnswer>& answers);
+// Returns the first sender that is complete and provably has every committed record.
+std::optional<Member> choose_read_only_member(const GroupEntry& group,
+                                              const std::vector<SealAnswer>& answers,
+                                              const ClusterView& view);
+
+std::vector<Member> list_senders(const std::vector<SealAnswer>& answers);
+
+// Both keep `group.revision`, on which the change is conditional.
+GroupEntry make_read_only_successor(GroupEntry group, const Member& member);
+GroupEntry make_writable_successor(GroupEntry group, const std::vector<Member>& members,
+                                   uint64_t end_index);
+
+}  // namespace ldfs

@@ -1,0 +1,185 @@
+#include "manager/eviction_policy.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+// With fewer records in a window, a server's latency is not judged.
+constexpr uint64_t kMinRecordCount = 8;
+// In a cluster that is slow as a whole, a stall must also be this many times the median latency.
+constexpr int kStallLatencyRatio = 8;
+
+// What the primaries observed of one backup in one window.
+struct WindowSummary {
+  ServerId server = 0;
+  uint64_t record_count = 0;
+  Duration latency{};
+};
+
+// Returns the lower median, which one slow reporter out of two does not raise.
+template <typename T>
+T compute_median(std::vector<T> values) {
+  const auto middle = values.begin() + ((std::ssize(values) - 1) / 2);
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+template <typename T>
+T compute_median(const std::vector<WindowSummary>& summaries, T WindowSummary::* field) {
+  std::vector<T> values(summaries.size());
+  std::ranges::transform(summaries, values.begin(), field);
+  return compute_median(std::move(values));
+}
+
+// Returns 1/`divisor` of the servers that answer, and at least 1.
+size_t get_server_quota(const ClusterView& view, size_t divisor) {
+  return std::max<size_t>(1, std::ranges::count_if(view, &ServerView::is_answering) / divisor);
+}
+
+size_t count_evicted(const ClusterView& view) {
+  return std::ranges::count_if(
+      view, [](const ServerView& server) { return server.is_answering() && server.eviction; });
+}
+
+struct StalledLink {
+  ServerId primary = 0;
+  ServerId backup = 0;
+  bool has_timed_out = false;
+};
+
+// Returns the server that is not evicted and has the most of `links`, at least one of them timed
+// out. A tie goes to the backup, since a hung disk looks like a broken link from the primary.
+std::optional<ServerId> find_most_stalled(const std::vector<StalledLink>& links,
+                                          const ClusterView& view) {
+  std::map<ServerId, std::pair<int, int>> counts;
+  std::vector<ServerId> candidates;
+  for (const StalledLink& link : links) {
+    ++counts[link.backup].second;
+    for (const ServerId server : {link.primary, link.backup}) {
+      ++counts[server].first;
+      if (link.has_timed_out && !view[server].eviction) candidates.push_back(server);
+    }
+  }
+  if (candidates.empty()) return std::nullopt;
+  return std::ranges::max(candidates, {}, [&](ServerId server) { return counts[server]; });
+}
+
+}  // namespace
+
+size_t EvictionPolicy::update_evictions(ClusterView& view, TimePoint now) {
+  histories_.resize(view.size(), {.stall_base_time = now});
+  for (ServerId id = 0; id < view.size(); ++id) refresh_history(view[id], histories_[id], now);
+  const size_t previous_count = count_evicted(view);
+
+  for (const ServerId server : find_stalled_servers(view, now)) {
+    if (count_evicted(view) >= get_server_quota(view, 2)) break;
+    hit_probe<"manager.stalled_server_evicted">();
+    evict_server(view[server], ServerState::kStalled, now);
+  }
+  if (now >= window_end_) {
+    window_end_ = now + options_.latency_window;
+    const std::optional<ServerId> slow_server = find_slow_server(view);
+    if (slow_server && count_evicted(view) < get_server_quota(view, 8) &&
+        std::ranges::count_if(view, &ServerView::is_healthy) > replicas_) {
+      hit_probe<"manager.slow_server_evicted">();
+      evict_server(view[*slow_server], ServerState::kSlow, now);
+    }
+  }
+  return count_evicted(view) - previous_count;
+}
+
+void EvictionPolicy::refresh_history(ServerView& server, History& history, TimePoint now) const {
+  if (history.boot_id != server.heartbeat.sender.boot_id) {
+    history = {.boot_id = server.heartbeat.sender.boot_id, .stall_base_time = now};
+    server.eviction.reset();
+  }
+  if (!server.is_answering()) history.stall_base_time = now;
+  if (server.eviction && now >= history.eviction_end) {
+    log_info("the eviction of server {:?} has ended", server.name);
+    server.eviction.reset();
+    history.stall_base_time = now;
+  }
+  if (now >= history.eviction_end + 2 * options_.max_duration) history.eviction_duration = {};
+}
+
+// Covers the stalled links greedily with servers. If that takes many servers, the cause is common
+// to all of them, and no eviction would help.
+std::vector<ServerId> EvictionPolicy::find_stalled_servers(const ClusterView& view,
+                                                           TimePoint now) const {
+  const Duration timeout = std::clamp(kStallLatencyRatio * median_latency_, options_.stall_timeout,
+                                      4 * options_.stall_timeout);
+  std::vector<StalledLink> links;
+  for (ServerId primary = 0; primary < view.size(); ++primary) {
+    for (const PeerReport& peer : view[primary].heartbeat.peers) {
+      if (peer.server >= view.size()) continue;
+      const Duration stall_time =
+          std::min({peer.stall_time, now - histories_[primary].stall_base_time,
+                    now - histories_[peer.server].stall_base_time});
+      if (stall_time >= timeout / 2) links.push_back({primary, peer.server, stall_time >= timeout});
+    }
+  }
+  std::vector<ServerId> cover;
+  while (const std::optional<ServerId> server = find_most_stalled(links, view)) {
+    if (cover.size() == get_server_quota(view, 4)) return {};
+    cover.push_back(*server);
+    std::erase_if(links, [&](const StalledLink& link) {
+      return link.primary == server || link.backup == server;
+    });
+  }
+  return cover;
+}
+
+std::optional<ServerId> EvictionPolicy::find_slow_server(const ClusterView& view) {
+  std::map<ServerId, std::vector<WindowSummary>> links;
+  for (ServerId primary = 0; primary < view.size(); ++primary) {
+    for (const PeerReport& peer : view[primary].heartbeat.peers) {
+      const PeerReport start =
+          std::exchange(histories_[primary].reports_at_window_start[peer.server], peer);
+      if (peer.server >= view.size() || peer.record_count <= start.record_count) continue;
+      const uint64_t count = peer.record_count - start.record_count;
+      links[peer.server].push_back(
+          {peer.server, count, (peer.total_latency - start.total_latency) / count});
+    }
+  }
+  std::vector<WindowSummary> summaries;
+  for (const auto& [server, observations] : links) {
+    WindowSummary summary{server, 0, compute_median(observations, &WindowSummary::latency)};
+    for (const WindowSummary& link : observations) summary.record_count += link.record_count;
+    if (summary.record_count >= kMinRecordCount && view[server].is_healthy()) {
+      summaries.push_back(summary);
+    }
+  }
+  if (summaries.empty()) return std::nullopt;
+
+  median_latency_ = compute_median(summaries, &WindowSummary::latency);
+  const Duration latency_limit = std::max(median_latency_ * options_.slow_latency_ratio,
+                                          median_latency_ + options_.slow_latency_margin);
+  // A server that takes far more records than the others is busy, not slow.
+  const uint64_t count_limit = 2 * compute_median(summaries, &WindowSummary::record_count);
+  std::ranges::sort(summaries, {}, &WindowSummary::latency);
+  std::optional<ServerId> slowest;
+  for (const auto& [server, record_count, latency] : summaries) {
+    uint32_t& window_count = histories_[server].slow_window_count;
+    window_count = latency > latency_limit && record_count <= count_limit ? window_count + 1 : 0;
+    if (window_count >= options_.slow_window_count) slowest = server;
+  }
+  return slowest;
+}
+
+void EvictionPolicy::evict_server(ServerView& server, ServerState reason, TimePoint now) {
+  const bool is_slow = reason == ServerState::kSlow;
+  History& history = histories_[server.heartbeat.sender.server];
+  history.eviction_duration =
+      std::max(is_slow ? options_.slow_duration : options_.stall_duration,
+               std::min(2 * history.eviction_duration, options_.max_duration));
+  history.eviction_end = now + history.eviction_duration;
+  history.stall_base_time = now;
+  history.slow_window_count = 0;
+  server.eviction = reason;
+  log_warning("evicting server {:?} for {} s: its replication is {}", server.name,
+              history.eviction_duration / 1s, is_slow ? "slow" : "stalled");
+}
+
+}  // namespace ldfs

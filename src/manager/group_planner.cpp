@@ -1,0 +1,342 @@
+#include "manager/group_planner.h"
+
+#include <absl/algorithm/container.h>
+
+#include <tuple>
+
+#include "manager/epoch_rules.h"
+
+namespace ldfs {
+namespace {
+
+constexpr size_t kRetainedEpochEndCount = 16;
+
+// The order in which servers become members. Every rank before kDraining is healthy.
+enum class Rank : uint8_t {
+  kCompleteTarget,
+  kCompleteMember,
+  kIncompleteTarget,
+  kNewTarget,
+  kIncompleteMember,
+  kSpare,
+  kDraining,
+  kSuspectedMember,
+  kFullSpare,
+  kSuspectedSpare,
+  kIneligible,
+};
+
+// Whether `server` answers and knows every deleted inode, as a running member already does.
+bool is_ready(const PlanningContext& context, ServerId server) {
+  const ServerView& view = context.view[server];
+  return view.is_answering() &&
+         (view.boot_id_with_deletions == view.heartbeat.sender.boot_id ||
+          absl::c_linear_search(context.group.members, view.heartbeat.sender));
+}
+
+bool is_trusted(const PlanningContext& context, ServerId server) {
+  return context.view[server].is_healthy() &&
+         !absl::c_linear_search(context.avoided_servers, server);
+}
+
+// Chooses the members of a writable epoch.
+class MemberSelector {
+ public:
+  MemberSelector(const PlanningContext& context, std::span<const ServerLoad> loads)
+      : context_(context),
+        view_(context.view),
+        loads_(loads),
+        group_bytes_(estimate_group_bytes(context.group, context.view)),
+        candidates_(list_data_servers(context.group)) {
+    candidates_.insert(candidates_.end(), context.target.begin(), context.target.end());
+    std::ranges::sort(candidates_, {},
+                      [&](ServerId server) { return std::pair(get_rank(server), server); });
+  }
+
+  // Returns an empty list if too few failure domains have an eligible server.
+  std::vector<Member> select_members() {
+    add_complete_server();
+    for (const ServerId server : candidates_) {
+      if (!is_full() && get_rank(server) < Rank::kSpare && has_new_domain(server)) {
+        selected_.push_back(server);
+      }
+    }
+    while (!is_full()) {
+      if (!add_spare()) return {};
+    }
+    add_incoming_target();
+    std::ranges::sort(selected_, {}, [&](ServerId server) {
+      return std::tuple(!is_complete(server), !is_trusted(context_, server),
+                        server != context_.target.front(), !is_primary(server),
+                        loads_[server].primary_count, server);
+    });
+    std::vector<Member> members;
+    members.reserve(selected_.size());
+    for (const ServerId server : selected_) members.push_back(view_[server].heartbeat.sender);
+    return members;
+  }
+
+ private:
+  // The group serves only with a complete member, so even a suspected one or a holder will do.
+  void add_complete_server() {
+    for (const bool needs_member : {true, false}) {
+      const auto found = std::ranges::find_if(candidates_, [&](ServerId server) {
+        return is_member(server) == needs_member && view_[server].is_complete(context_.group) &&
+               get_rank(server) != Rank::kIneligible;
+      });
+      if (found == candidates_.end()) continue;
+      selected_.push_back(*found);
+      complete_server_ = *found;
+      return;
+    }
+  }
+
+  bool add_spare() {
+    std::optional<std::tuple<Rank, int, uint64_t, ServerId>> best;
+    for (ServerId server = 0; server < view_.size(); ++server) {
+      const std::tuple key(get_rank(server), loads_[server].member_count,
+                           ~view_[server].heartbeat.available_bytes, server);
+      if (std::get<Rank>(key) == Rank::kIneligible || !has_new_domain(server)) continue;
+      if (!best || key < *best) best = key;
+    }
+    if (best) selected_.push_back(std::get<3>(*best));
+    return best.has_value();
+  }
+
+  // A move adds one target at a time, and drops a member only once that target is complete.
+  void add_incoming_target() {
+    const auto found = std::ranges::find_if(candidates_, [&](ServerId server) {
+      const Rank rank = get_rank(server);
+      return (rank == Rank::kIncompleteTarget || rank == Rank::kNewTarget) &&
+             !absl::c_linear_search(selected_, server);
+    });
+    if (found != candidates_.end()) selected_.push_back(*found);
+  }
+
+  Rank get_rank(ServerId server) const {
+    if (!is_ready(context_, server) || view_[server].heartbeat.is_stopping) {
+      return Rank::kIneligible;
+    }
+    const bool is_target = absl::c_linear_search(context_.target, server);
+    if (is_member(server)) {
+      if (!is_trusted(context_, server)) return Rank::kSuspectedMember;
+      if (is_complete(server)) return is_target ? Rank::kCompleteTarget : Rank::kCompleteMember;
+      return is_target ? Rank::kIncompleteTarget : Rank::kIncompleteMember;
+    }
+    if (!is_trusted(context_, server)) return Rank::kSuspectedSpare;
+    if (!has_space(server)) return Rank::kFullSpare;
+    if (is_target) return Rank::kNewTarget;
+    return view_[server].mode == ServerMode::kActive ? Rank::kSpare : Rank::kDraining;
+  }
+
+  bool has_space(ServerId server) const {
+    const GroupReport* report = view_[server].find_report(context_.group);
+    const uint64_t held_bytes = report == nullptr ? 0 : report->live_bytes;
+    return view_[server].heartbeat.available_bytes + held_bytes >= group_bytes_;
+  }
+
+  bool is_member(ServerId server) const {
+    return std::ranges::any_of(context_.group.write_members, [&](const Member& member) {
+      return member.server == server && view_[server].has_disk(member);
+    });
+  }
+
+  // A holder's report leaves out what it missed of the current epoch, so it is the last resort.
+  bool is_complete(ServerId server) const {
+    return server == complete_server_ ||
+           (is_member(server) && view_[server].is_complete(context_.group));
+  }
+
+  bool is_primary(ServerId server) const {
+    return !context_.group.members.empty() && context_.group.members.front().server == server;
+  }
+
+  bool is_full() const { return selected_.size() >= context_.replicas; }
+
+  bool has_new_domain(ServerId server) const {
+    return std::ranges::none_of(selected_, [&](ServerId other) {
+      return view_[other].failure_domain == view_[server].failure_domain;
+    });
+  }
+
+  const PlanningContext& context_;
+  const ClusterView& view_;
+  std::span<const ServerLoad> loads_;
+  uint64_t group_bytes_;
+  std::vector<ServerId> candidates_;  // Members, holders and targets, by rank.
+  std::vector<ServerId> selected_;
+  std::optional<ServerId> complete_server_;
+};
+
+// Whether a heartbeat that is due within moments could change the plan.
+bool is_awaiting_heartbeat(const PlanningContext& context) {
+  const auto is_unknown = [&](const Member& member) {
+    return context.view[member.server].liveness == ServerState::kUnknown;
+  };
+  const auto lacks_report = [&](const Member& member) {
+    const ServerView& server = context.view[member.server];
+    return server.is_healthy() && server.heartbeat.map_revision < context.group.revision &&
+           server.find_report(context.group) == nullptr;
+  };
+  return std::ranges::any_of(context.group.members, is_unknown) ||
+         std::ranges::any_of(context.group.write_members, lacks_report);
+}
+
+bool is_epoch_running(const GroupEntry& group, const ClusterView& view) {
+  return std::ranges::all_of(group.members, [&](const Member& member) {
+    const GroupReport* report = view[member.server].find_report(group);
+    return view[member.server].is_running(member) && (report == nullptr || !report->is_sealed);
+  });
+}
+
+bool needs_writable_epoch(const PlanningContext& context, const std::vector<Member>& members) {
+  const auto& [view, group] = std::tie(context.view, context.group);
+  if (!group.is_writable() || !is_epoch_running(group, view)) return true;
+  // A stopping server with the only complete copy serves until it exits.
+  const auto is_complete = [&](const Member& member) {
+    return view[member.server].is_complete(group);
+  };
+  if (is_complete(group.members.front()) && std::ranges::none_of(members, is_complete)) {
+    return false;
+  }
+  return members.front() != group.members.front() ||
+         !std::ranges::is_permutation(members, group.members);
+}
+
+bool needs_read_only_epoch(const PlanningContext& context) {
+  const GroupEntry& group = context.group;
+  if (!group.is_writable() && is_epoch_running(group, context.view)) return false;
+  return std::ranges::any_of(group.write_members, [&](const Member& member) {
+    const ServerView& server = context.view[member.server];
+    return is_ready(context, member.server) && server.has_disk(member) &&
+           server.is_complete(group) && !server.heartbeat.is_stopping;
+  });
+}
+
+// Leaves out suspected and stopping servers, which may never answer, if the others suffice.
+bool choose_servers_to_seal(const PlanningContext& context, EpochPlan& plan) {
+  const auto& [view, group] = std::tie(context.view, context.group);
+  std::vector<Member>& senders = plan.servers_to_seal;
+  for (const bool needs_trusted : {true, false}) {
+    for (const Member& member : group.write_members) {
+      if (is_ready(context, member.server) && is_trusted(context, member.server) == needs_trusted) {
+        senders.push_back(view[member.server].heartbeat.sender);
+      }
+    }
+    std::vector<SealAnswer> expected_answers;
+    expected_answers.reserve(senders.size());
+    for (const Member& sender : senders) {
+      expected_answers.push_back({sender, {.is_complete = view[sender.server].is_complete(group)}});
+    }
+    const bool has_successor =
+        plan.members.empty() ? choose_read_only_member(group, expected_answers, view).has_value()
+                             : plan.discards_data || can_fix_end_index(group, senders, view);
+    if (has_successor && is_epoch_sealed(group, senders, view)) return true;
+  }
+  return false;
+}
+
+// A group stays lost while the servers that lost its disks are merely unknown to this manager.
+bool are_all_disks_lost(const GroupEntry& group, const ClusterView& view) {
+  return group.epoch != 0 && std::ranges::all_of(group.write_members, [&](const Member& member) {
+           const ServerView& server = view[member.server];
+           return server.has_lost_disk(member) || (group.is_lost && !server.has_answered);
+         });
+}
+
+bool are_holders_needed(const GroupEntry& group, const ClusterView& view) {
+  return !group.is_writable() || std::ranges::any_of(group.members, [&](const Member& member) {
+    const GroupReport* report = view[member.server].find_report(group);
+    return !view[member.server].is_running(member) || report == nullptr ||
+           report->epoch != group.epoch || !report->is_complete || report->has_damage;
+  });
+}
+
+bool can_keep_deferring(const PlanningContext& context) {
+  std::vector<Member> complete;
+  std::vector<Member> incomplete;
+  for (const Member& member : context.group.members) {
+    const bool is_complete = context.view[member.server].is_complete(context.group);
+    (is_complete ? complete : incomplete).push_back(member);
+  }
+  return should_defer_backfill(context, complete, incomplete);
+}
+
+}  // namespace
+
+std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
+                                    std::span<const ServerLoad> loads) {
+  if (is_awaiting_heartbeat(context)) return std::nullopt;
+  EpochPlan plan{.members = MemberSelector(context, loads).select_members()};
+  if (plan.members.empty()) {
+    if (!needs_read_only_epoch(context)) return std::nullopt;
+  } else {
+    plan.discards_data = context.accepts_data_loss && is_data_lost(context.group, context.view);
+    if (!plan.discards_data && !needs_writable_epoch(context, plan.members)) return std::nullopt;
+  }
+  if (!choose_servers_to_seal(context, plan)) return std::nullopt;
+  plan.is_failover = std::ranges::any_of(context.group.members, [&](const Member& member) {
+    const ServerView& server = context.view[member.server];
+    return !server.is_running(member) || server.eviction.has_value();
+  });
+  return plan;
+}
+
+std::optional<GroupEntry> plan_entry_update(const PlanningContext& context) {
+  const GroupEntry& group = context.group;
+  if (is_awaiting_heartbeat(context)) return std::nullopt;
+  const bool is_lost = are_all_disks_lost(group, context.view);
+  const bool is_deferred = group.is_backfill_deferred && can_keep_deferring(context);
+  const size_t retained_count = std::min(group.epoch_ends.size(), kRetainedEpochEndCount);
+  const bool drops_history = (!group.holders.empty() || retained_count < group.epoch_ends.size()) &&
+                             !are_holders_needed(group, context.view);
+  if (is_lost == group.is_lost && is_deferred == group.is_backfill_deferred && !drops_history) {
+    return std::nullopt;
+  }
+  GroupEntry updated = group;
+  updated.is_lost = is_lost;
+  updated.is_backfill_deferred = is_deferred;
+  if (drops_history) {
+    updated.holders.clear();
+    const auto retained = std::span(group.epoch_ends).last(retained_count);
+    updated.epoch_ends.assign(retained.begin(), retained.end());
+  }
+  return updated;
+}
+
+bool should_defer_backfill(const PlanningContext& context, std::span<const Member> complete,
+                           std::span<const Member> incomplete) {
+  const ClusterView& view = context.view;
+  const auto is_healthy = [&](const Member& member) { return view[member.server].is_healthy(); };
+  const auto is_target = [&](const Member& member) {
+    return absl::c_linear_search(context.target, member.server);
+  };
+  const auto is_lost = [&](const Member& member) {
+    return view[member.server].has_lost_disk(member);
+  };
+  const auto is_absent = [&](ServerId server) { return !view[server].is_healthy(); };
+  const auto is_overdue = [&](ServerId server) {
+    return is_absent(server) && view[server].last_healthy_time <= context.grace_period_start;
+  };
+  return !incomplete.empty() && std::ranges::any_of(complete, is_healthy) &&
+         std::ranges::none_of(incomplete, is_target) &&
+         std::ranges::none_of(context.group.write_members, is_lost) &&
+         std::ranges::any_of(context.target, is_absent) &&
+         std::ranges::none_of(context.target, is_overdue);
+}
+
+bool is_data_lost(const GroupEntry& group, const ClusterView& view) {
+  if (are_all_disks_lost(group, view)) return true;
+  const auto is_blocked = [&](const Member& member) {
+    const GroupReport* report = view[member.server].find_report(group);
+    return view[member.server].is_running(member) && report != nullptr && !report->is_complete &&
+           report->is_backfill_blocked;
+  };
+  const auto may_return = [&](ServerId server) {
+    return !view[server].is_answering() && view[server].mode != ServerMode::kRemoved;
+  };
+  return group.is_writable() && std::ranges::all_of(group.members, is_blocked) &&
+         std::ranges::none_of(group.holders, may_return);
+}
+
+}  // namespace ldfs

@@ -1,0 +1,51 @@
+// Decides the next step of one group towards its target. No safety rule depends on the choice of
+// members; see epoch_rules.h.
+#pragma once
+
+#include <span>
+
+#include "manager/cluster_view.h"
+
+namespace ldfs {
+
+struct ServerLoad {
+  int member_count = 0;
+  int primary_count = 0;
+};
+
+struct PlanningContext {
+  const ClusterView& view;
+  const GroupEntry& group;
+  std::span<const ServerId> target;
+  uint32_t replicas = 0;
+  // A server that was last healthy after this time is still in its grace period.
+  TimePoint grace_period_start;
+  // Servers that failed a recent change of this group. They rank as if they were evicted.
+  std::span<const ServerId> avoided_servers;
+  // An administrator asked to restart the group if its data is lost.
+  bool accepts_data_loss = false;
+};
+
+struct EpochPlan {
+  // The members of a writable epoch, in order of preference as the primary. Empty for a read-only
+  // epoch, whose member follows from the answers to the seals.
+  std::vector<Member> members;
+  std::vector<Member> servers_to_seal;
+  bool is_failover = false;
+  bool discards_data = false;
+};
+
+// Returns nothing if the current epoch is right, or if no other is possible yet. `loads` is indexed
+// by ServerId and includes the changes in progress.
+std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
+                                    std::span<const ServerLoad> loads);
+// Returns the group's entry, in the same epoch, if its flags, holders or history should change.
+std::optional<GroupEntry> plan_entry_update(const PlanningContext& context);
+
+// Whether the `incomplete` members only stand in for servers that may return soon.
+bool should_defer_backfill(const PlanningContext& context, std::span<const Member> complete,
+                           std::span<const Member> incomplete);
+// Whether some of the group's data is on no disk that is expected to return.
+bool is_data_lost(const GroupEntry& group, const ClusterView& view);
+
+}  // namespace ldfs

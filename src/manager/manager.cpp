@@ -1,0 +1,238 @@
+#include "manager/manager.h"
+
+#include <absl/algorithm/container.h>
+
+#include <list>
+
+#include "common/log.h"
+#include "manager/placement_controller.h"
+#include "manager/server_registry.h"
+#include "manager/status_report.h"
+#include "protocol/data_messages.h"
+#include "transport/acceptor.h"
+
+namespace ldfs {
+
+class Manager::Implementation {
+ public:
+  Implementation(Runtime runtime, KeyValueStore& store, ManagerOptions options)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        key_value_store_(store),
+        store_(runtime.clock, store, options_.cluster_key.cluster_id,
+               [this] { monitor_.handle_state_change(); }),
+        monitor_(runtime, options_, store_.get_state(), [this] { schedule_planning(); }),
+        registry_(store_, monitor_),
+        election_(runtime.clock, store, options_),
+        namespace_service_(runtime, store, options_.cluster_key, make_namespace_hooks(),
+                           options_.namespace_service) {}
+
+  Task<Status> run() {
+    auto acceptor = Acceptor::listen(
+        runtime_, {options_.listen_address, options_.cluster_key},
+        [this](std::shared_ptr<Connection> connection) { accept(std::move(connection)); });
+    if (!acceptor.ok()) co_return acceptor.status();
+    acceptor_ = *std::move(acceptor);
+    while (true) {
+      store_status_ = co_await verify_store();
+      if (get_errno(store_status_) == EPROTO) co_return store_status_;
+      if (store_status_.ok()) {
+        co_await election_.run_round(
+            std::ranges::count_if(monitor_.get_view(), &ServerView::is_answering));
+      }
+      update_role();
+      co_await sleep_for(runtime_.clock, election_.get_round_interval());
+    }
+  }
+
+  ManagerMetrics get_metrics() const {
+    return {counters_, request_count_, connections_.size(),
+            build_status(store_.get_state(), store_status_)};
+  }
+
+ private:
+  NamespaceHooks make_namespace_hooks() {
+    return {.get_group_count = [this] { return store_.get_state().get_started_group_count(); },
+            .on_inodes_deleted =
+                [this](InodeSet inodes) {
+                  return announce_deletions(runtime_.clock, monitor_, std::move(inodes),
+                                            options_.failure_timeout / 2);
+                }};
+  }
+
+  // Nothing is served until the known servers have had the chance to show a newer map (P8).
+  Task<Status> verify_store() {
+    if (!is_serving_) {
+      LDFS_CO_RETURN_IF_ERROR(co_await store_.refresh());
+      co_await monitor_.poll_all_servers();
+    }
+    LDFS_CO_RETURN_IF_ERROR(co_await store_.verify_revision(monitor_.get_highest_revision()));
+    is_serving_ = true;
+    co_return OkStatus();
+  }
+
+  void update_role() {
+    const bool should_lead = election_.is_leader() && !store_.get_state().is_rolled_back;
+    if (should_lead && !controller_) {
+      log_info("manager {:?} leads placement", options_.name);
+      controller_.emplace(
+          PlacementController::Dependencies{runtime_.clock, options_, key_value_store_, store_,
+                                            monitor_, election_, namespace_service_, counters_});
+    } else if (!should_lead && controller_) {
+      log_info("manager {:?} no longer leads placement", options_.name);
+      controller_.reset();
+    }
+    schedule_planning();
+  }
+
+  void schedule_planning() {
+    if (controller_) controller_->schedule_planning();
+  }
+
+  void accept(std::shared_ptr<Connection> connection) {
+    const auto position = connections_.insert(connections_.end(), std::move(connection));
+    (*position)->set_handlers(
+        {.on_message = [this, position](Frame frame) { dispatch(*position, std::move(frame)); },
+         .on_close = [this, position](const Status& /*error*/) { connections_.erase(position); }});
+  }
+
+  void dispatch(const std::shared_ptr<Connection>& connection, Frame frame) {
+    ++request_count_;
+    if (const Status status = check_request(connection->get_peer_identity().role, frame.type);
+        !status.ok()) {
+      connection->send_error(frame.request_id, status);
+    } else if (frame.type >= MessageType::kLookup) {
+      namespace_service_.handle_frame(connection, std::move(frame));
+    } else if (!try_serve<GetRoutesRequest>(connection, frame) &&
+               !try_serve<RegisterServerRequest>(connection, frame) &&
+               !try_serve<GetStatusRequest>(connection, frame) &&
+               !try_serve<SetServerModeRequest>(connection, frame) &&
+               !try_serve<AcceptDataLossRequest>(connection, frame)) {
+      connection->send_error(frame.request_id,
+                             make_error(ENOSYS, "a manager does not serve message type {}",
+                                        static_cast<uint16_t>(frame.type)));
+    }
+  }
+
+  Status check_request(Role role, MessageType type) const {
+    if (type == MessageType::kGetStatus) return OkStatus();
+    if (type == MessageType::kRegisterServer && role != Role::kServer) {
+      return make_error(EPERM, "only a server credential may register a server");
+    }
+    if ((type == MessageType::kSetServerMode || type == MessageType::kAcceptDataLoss) &&
+        role != Role::kAdmin) {
+      return make_error(EPERM, "only an admin credential may change the cluster");
+    }
+    if (store_.get_state().is_rolled_back) return make_rollback_error();
+    return is_serving_ ? OkStatus() : make_error(EAGAIN, "manager {:?} is starting", options_.name);
+  }
+
+  template <typename Request>
+  bool try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame) {
+    if (frame.type != Request::kType) return false;
+    tasks_.spawn(serve<Request>(connection, frame));
+    return true;
+  }
+
+  template <typename Request>
+  Task<> serve(std::shared_ptr<Connection> connection, Frame frame) {
+    StatusOr<Request> request = decode<Request>(frame.body);
+    if (!request.ok()) {
+      connection->send_error(frame.request_id, request.status());
+    } else if (const auto reply = co_await handle_request(*std::move(request)); reply.ok()) {
+      connection->send_reply(frame.request_id, *reply);
+    } else {
+      connection->send_error(frame.request_id, reply.status());
+    }
+  }
+
+  // The copy may be a round old, and it still serves while etcd is down. Servers have newer routes.
+  Task<StatusOr<RouteDelta>> handle_request(GetRoutesRequest request) {
+    co_return store_.get_state().map.get_routes(request.known_revision);
+  }
+
+  Task<StatusOr<RegisterServerReply>> handle_request(RegisterServerRequest request) {
+    return registry_.register_server(std::move(request));
+  }
+
+  Task<StatusOr<EmptyReply>> handle_request(SetServerModeRequest request) {
+    return registry_.set_server_mode(std::move(request));
+  }
+
+  Task<StatusOr<ClusterStatus>> handle_request(GetStatusRequest /*request*/) {
+    const Duration timeout = 2 * options_.failure_timeout;
+    Status store_status =
+        co_await run_with_timeout(runtime_.clock, store_.refresh(), timeout,
+                                  make_error(ETIMEDOUT, "no reply in {} ms", timeout / 1ms));
+    if (!is_serving_) store_status.Update(store_status_);
+    // A copy, so that the heartbeats are at least as new as the entries that they are held against.
+    const PlacementState state = store_.get_state();
+    co_await monitor_.poll_all_servers();
+    co_return build_status(state, store_status);
+  }
+
+  Task<StatusOr<AcceptDataLossReply>> handle_request(AcceptDataLossRequest request) {
+    LDFS_CO_RETURN_IF_ERROR(co_await store_.refresh());
+    co_await monitor_.poll_all_servers();
+    if (!controller_) co_return make_error(EAGAIN, "manager {:?} is not the leader", options_.name);
+    const TimePoint deadline = runtime_.clock.now() + options_.request_timeout;
+    const std::vector<GroupEntry> lost_groups = find_lost_groups(request.server_name);
+    for (const GroupEntry& group : lost_groups) controller_->accept_data_loss(group.id, deadline);
+    for (const GroupEntry& group : lost_groups) {
+      while (store_.get_state().map.get_groups()[group.id].first_epoch == group.first_epoch) {
+        if (runtime_.clock.now() >= deadline) {
+          co_return make_error(EBUSY, "group {} did not restart; see `ldfs status`", group.id);
+        }
+        co_await sleep_for(runtime_.clock, options_.heartbeat_interval);
+      }
+    }
+    co_return AcceptDataLossReply{static_cast<uint32_t>(lost_groups.size())};
+  }
+
+  std::vector<GroupEntry> find_lost_groups(const std::optional<std::string>& server_name) const {
+    const ClusterView& view = monitor_.get_view();
+    const auto is_named = [&](ServerId id) { return !server_name || view[id].name == server_name; };
+    std::vector<GroupEntry> groups;
+    for (const GroupEntry& group : store_.get_state().map.get_groups()) {
+      if (is_data_lost(group, view) && absl::c_any_of(list_data_servers(group), is_named)) {
+        groups.push_back(group);
+      }
+    }
+    return groups;
+  }
+
+  ClusterStatus build_status(const PlacementState& state, const Status& store_status) const {
+    ClusterStatus status = build_cluster_status(state, monitor_.get_view(), options_, store_status);
+    status.is_leader = controller_.has_value() && store_status.ok();
+    status.failover_count = counters_.failover_count;
+    return status;
+  }
+
+  Runtime runtime_;
+  ManagerOptions options_;
+  KeyValueStore& key_value_store_;
+  PlacementCounters counters_;
+  uint64_t request_count_ = 0;
+  bool is_serving_ = false;
+  Status store_status_ = make_error(EAGAIN, "the manager is starting");
+  PlacementStore store_;
+  ServerMonitor monitor_;
+  ServerRegistry registry_;
+  LeaderElection election_;
+  NamespaceService namespace_service_;
+  std::optional<PlacementController> controller_;
+  std::list<std::shared_ptr<Connection>> connections_;
+  std::unique_ptr<Acceptor> acceptor_;
+  TaskGroup tasks_;
+};
+
+Manager::Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options)
+    : implementation_(std::make_unique<Implementation>(runtime, store, std::move(options))) {}
+
+Manager::~Manager() = default;
+
+Task<Status> Manager::run() { return implementation_->run(); }
+
+ManagerMetrics Manager::get_metrics() const { return implementation_->get_metrics(); }
+
+}  // namespace ldfs

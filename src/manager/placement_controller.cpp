@@ -1,0 +1,188 @@
+#include "manager/placement_controller.h"
+
+#include "common/log.h"
+
+namespace ldfs {
+namespace {
+
+// After consecutive failures of one group, the delays grow up to this many times their base.
+constexpr uint32_t kMaxBackoffFactor = 10;
+
+void add_load(std::vector<ServerLoad>& loads, const std::vector<Member>& members, int difference) {
+  for (const Member& member : members) loads[member.server].member_count += difference;
+  if (!members.empty()) loads[members.front().server].primary_count += difference;
+}
+
+}  // namespace
+
+PlacementController::PlacementController(const Dependencies& dependencies)
+    : clock_(dependencies.clock),
+      options_(dependencies.options),
+      store_(dependencies.store),
+      state_(store_.get_state()),
+      view_(dependencies.monitor.get_view()),
+      monitor_(dependencies.monitor),
+      election_(dependencies.election),
+      counters_(dependencies.counters),
+      eviction_policy_(options_.eviction, options_.replicas),
+      planning_call_(clock_, [this] { plan_groups(); }),
+      deletions_(clock_, dependencies.key_value_store, dependencies.monitor,
+                 options_.failure_timeout / 2, [this] { schedule_planning(); }),
+      epoch_changer_(clock_, store_, dependencies.monitor, dependencies.namespace_service),
+      tick_timer_(clock_) {
+  handle_tick();
+}
+
+PlacementController::~PlacementController() {
+  for (ServerView& server : view_) {
+    server.eviction.reset();
+    server.boot_id_with_deletions.reset();
+  }
+}
+
+void PlacementController::accept_data_loss(GroupId group, TimePoint deadline) {
+  progress_.resize(state_.map.get_groups().size());
+  progress_[group].discardable_epoch = state_.map.get_groups()[group].epoch;
+  progress_[group].discard_deadline = deadline;
+  schedule_planning();
+}
+
+void PlacementController::handle_tick() {
+  tick_timer_.start(options_.heartbeat_interval, [this] { handle_tick(); });
+  counters_.eviction_count += eviction_policy_.update_evictions(view_, clock_.now());
+  schedule_planning();
+}
+
+void PlacementController::plan_groups() {
+  deletions_.check_servers();
+  // A server with a newer map shows that the state is outdated, or even rolled back.
+  if (!election_.has_recent_renewal() || !deletions_.is_initialized() || state_.is_rolled_back ||
+      monitor_.get_highest_revision() > state_.map.get_revision()) {
+    return;
+  }
+  if (const TargetParameters parameters = get_target_parameters(); is_rebalancing_due(parameters)) {
+    const bool has_changed = parameters != state_.targets.parameters;
+    tasks_.spawn(
+        store_targets(has_changed ? balance_targets(state_.targets, parameters) : state_.targets));
+  }
+  const std::vector<GroupEntry>& groups = state_.map.get_groups();
+  progress_.resize(groups.size());
+  std::vector<ServerLoad> loads(view_.size());
+  for (const GroupEntry& group : groups) {
+    const std::vector<Member>& planned = progress_[group.id].planned_members;
+    add_load(loads, planned.empty() ? group.members : planned, 1);
+  }
+  for (const GroupEntry& group : groups) plan_group(group, loads);
+}
+
+void PlacementController::plan_group(const GroupEntry& group, std::vector<ServerLoad>& loads) {
+  GroupProgress& progress = progress_[group.id];
+  const TimePoint now = clock_.now();
+  if (progress.is_changing || now < progress.retry_time) return;
+  if (now >= progress.avoidance_end) progress.avoided_servers.clear();
+  PlanningContext context = make_context(group, state_.targets.groups[group.id]);
+  context.avoided_servers = progress.avoided_servers;
+  context.accepts_data_loss =
+      progress.discardable_epoch == group.epoch && now < progress.discard_deadline;
+
+  if (std::optional<EpochPlan> plan = plan_epoch(context, loads)) {
+    add_load(loads, group.members, -1);
+    add_load(loads, plan->members, 1);
+    tasks_.spawn(change_epoch(group, state_.targets.groups[group.id], *std::move(plan)));
+    return;
+  }
+  if (progress.avoided_servers.empty()) progress.failure_count = 0;
+  if (std::optional<GroupEntry> updated = plan_entry_update(context)) {
+    tasks_.spawn(update_entry(*std::move(updated)));
+  }
+}
+
+PlanningContext PlacementController::make_context(const GroupEntry& group,
+                                                  std::span<const ServerId> target) const {
+  return {view_, group, target, options_.replicas, clock_.now() - options_.backfill_grace_period};
+}
+
+Task<> PlacementController::change_epoch(GroupEntry group, std::vector<ServerId> target,
+                                         EpochPlan plan) {
+  progress_[group.id].is_changing = true;
+  progress_[group.id].planned_members = plan.members;
+  const auto [status, failed_servers] =
+      co_await epoch_changer_.change_epoch(make_context(group, target), plan);
+  progress_[group.id].is_changing = false;
+  progress_[group.id].planned_members.clear();
+  if (status.ok()) {
+    ++counters_.epoch_change_count;
+    if (plan.is_failover) ++counters_.failover_count;
+    co_return;
+  }
+  log_warning("cannot replace epoch {} of group {}: {}", group.epoch, group.id,
+              get_message(status));
+  record_failure(group.id, failed_servers);
+  schedule_planning();
+}
+
+// The group may be sealed, so the first retry is immediate, without the servers that failed.
+void PlacementController::record_failure(GroupId group,
+                                         const std::vector<ServerId>& failed_servers) {
+  GroupProgress& progress = progress_[group];
+  progress.retry_time = clock_.now() + progress.failure_count * options_.heartbeat_interval;
+  progress.failure_count = std::min(progress.failure_count + 1, kMaxBackoffFactor);
+  for (const ServerId server : failed_servers) {
+    if (std::ranges::count(progress.avoided_servers, server) != 0) continue;
+    progress.avoided_servers.push_back(server);
+    progress.avoidance_end = clock_.now() + progress.failure_count * options_.request_timeout;
+  }
+}
+
+Task<> PlacementController::update_entry(GroupEntry group) {
+  const GroupId id = group.id;
+  progress_[id].is_changing = true;
+  const Status status = co_await store_.commit({.group = std::move(group)});
+  progress_[id].is_changing = false;
+  if (!status.ok()) record_failure(id, {});
+}
+
+TargetParameters PlacementController::get_target_parameters() const {
+  TargetParameters parameters{.replicas = options_.replicas,
+                              .groups_per_server = options_.groups_per_server};
+  for (const ServerRecord& server : state_.servers) {
+    if (server.mode != ServerMode::kActive) continue;
+    parameters.servers.push_back({server.entry.id, server.entry.failure_domain});
+  }
+  return parameters;
+}
+
+bool PlacementController::is_rebalancing_due(const TargetParameters& parameters) {
+  if (parameters != pending_parameters_) {
+    pending_parameters_ = parameters;
+    parameter_change_time_ = clock_.now();
+  }
+  const auto is_ready = [&](const TargetServer& server) {
+    return view_[server.id].boot_id_with_deletions.has_value();
+  };
+  if (is_storing_targets_ || std::ranges::none_of(parameters.servers, is_ready)) return false;
+  // Each leader stores the table once. That raises the map revision, so that the servers can tell
+  // a copy of etcd's data from before this leader to be old.
+  if (parameters == state_.targets.parameters) return !has_stored_targets_;
+
+  const bool has_settled = clock_.now() - parameter_change_time_ >= options_.rebalance_delay;
+  if (state_.targets.groups.empty()) {
+    return parameters.servers.size() >= options_.initial_server_count &&
+           parameters.count_failure_domains() >= options_.replicas &&
+           (has_settled || std::ranges::all_of(parameters.servers, is_ready));
+  }
+  return has_settled || parameters.servers.size() < state_.targets.parameters.servers.size();
+}
+
+Task<> PlacementController::store_targets(TargetTable targets) {
+  is_storing_targets_ = true;
+  const Status status = co_await store_.commit({.targets = std::move(targets)});
+  is_storing_targets_ = false;
+  if (!status.ok()) co_return;
+  has_stored_targets_ = true;
+  log_info("the target table has {} groups on {} servers", state_.targets.groups.size(),
+           state_.targets.parameters.servers.size());
+  schedule_planning();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,82 @@
+// The work of the leader. It exists only while its manager leads, and may be destroyed at any time.
+#pragma once
+
+#include "manager/deletion_distributor.h"
+#include "manager/epoch_changer.h"
+#include "manager/eviction_policy.h"
+#include "manager/leader_election.h"
+#include "manager/manager_metrics.h"
+
+namespace ldfs {
+
+class PlacementController {
+ public:
+  // All of these outlive the controller.
+  struct Dependencies {
+    Clock& clock;
+    const ManagerOptions& options;
+    KeyValueStore& key_value_store;
+    PlacementStore& store;
+    ServerMonitor& monitor;
+    const LeaderElection& election;
+    NamespaceService& namespace_service;
+    PlacementCounters& counters;
+  };
+
+  explicit PlacementController(const Dependencies& dependencies);
+  PlacementController(const PlacementController&) = delete;
+  PlacementController& operator=(const PlacementController&) = delete;
+  ~PlacementController();
+
+  // Plans all groups at the end of this loop iteration, ahead of the next heartbeat interval.
+  void schedule_planning() { planning_call_.schedule(); }
+  // Until `deadline`, restarts `group` empty if its data is lost in its current epoch.
+  void accept_data_loss(GroupId group, TimePoint deadline);
+
+ private:
+  struct GroupProgress {
+    bool is_changing = false;
+    std::vector<Member> planned_members;  // Of the epoch change in progress.
+    uint32_t failure_count = 0;
+    TimePoint retry_time;
+    std::vector<ServerId> avoided_servers;
+    TimePoint avoidance_end;
+    Epoch discardable_epoch = 0;
+    TimePoint discard_deadline;
+  };
+
+  void handle_tick();
+  void plan_groups();
+  void plan_group(const GroupEntry& group, std::vector<ServerLoad>& loads);
+  PlanningContext make_context(const GroupEntry& group, std::span<const ServerId> target) const;
+  Task<> change_epoch(GroupEntry group, std::vector<ServerId> target, EpochPlan plan);
+  void record_failure(GroupId group, const std::vector<ServerId>& failed_servers);
+  Task<> update_entry(GroupEntry group);
+
+  TargetParameters get_target_parameters() const;
+  bool is_rebalancing_due(const TargetParameters& parameters);
+  Task<> store_targets(TargetTable targets);
+
+  Clock& clock_;
+  const ManagerOptions& options_;
+  PlacementStore& store_;
+  const PlacementState& state_;
+  ClusterView& view_;
+  const ServerMonitor& monitor_;
+  const LeaderElection& election_;
+  PlacementCounters& counters_;
+
+  std::vector<GroupProgress> progress_;  // Indexed by GroupId.
+  TargetParameters pending_parameters_;
+  TimePoint parameter_change_time_;
+  bool is_storing_targets_ = false;
+  bool has_stored_targets_ = false;
+  EvictionPolicy eviction_policy_;
+  DeferredCall planning_call_;
+  DeletionDistributor deletions_;
+  EpochChanger epoch_changer_;
+  Timer tick_timer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,288 @@
+#include "manager/placement_store.h"
+
+#include <set>
+
+#include "common/codec.h"
+#include "common/log.h"
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+// Covers every key under "placement/".
+constexpr uint32_t kFormatVersion = 1;
+
+constexpr const char* kHeadKey = "placement/head";
+constexpr const char* kTargetsKey = "placement/targets";
+constexpr const char* kServerDirectory = "placement/servers";
+constexpr const char* kGroupDirectory = "placement/groups";
+
+// The version is the first field in every format.
+struct Head {
+  uint32_t format_version = kFormatVersion;
+  ClusterId cluster_id = 0;
+  Revision map_revision = 0;
+  bool is_rolled_back = false;
+};
+
+Transaction::Read make_directory_read(const std::string& directory) {
+  return {directory + "/", directory + "0"};
+}
+
+std::string make_key(const char* directory, uint32_t id) {
+  return fmt::format("{}/{:08x}", directory, id);
+}
+
+template <typename T>
+Status decode_values(const std::vector<KeyValue>& pairs, std::vector<T>& values) {
+  for (const KeyValue& pair : pairs) {
+    StatusOr<T> value = decode<T>(pair.value);
+    if (!value.ok()) {
+      return make_error(EPROTO, "etcd key {:?} is not in placement format version {}: {}", pair.key,
+                        kFormatVersion, get_message(value.status()));
+    }
+    values.push_back(*std::move(value));
+  }
+  return OkStatus();
+}
+
+StatusOr<Head> decode_head(const std::vector<KeyValue>& pairs, ClusterId cluster_id) {
+  std::vector<Head> heads;
+  LDFS_RETURN_IF_ERROR(decode_values(pairs, heads));
+  const Head head = heads.empty() ? Head{.cluster_id = cluster_id} : heads.front();
+  if (head.format_version != kFormatVersion) {
+    return make_error(EPROTO, "etcd has placement format version {}; this program reads version {}",
+                      head.format_version, kFormatVersion);
+  }
+  if (head.cluster_id != cluster_id) {
+    return make_error(EPROTO, "etcd has the state of cluster {:016x}, not of cluster {:016x}",
+                      head.cluster_id, cluster_id);
+  }
+  return head;
+}
+
+void apply_to_map(PlacementState& state, MapDelta delta) {
+  // An entry of revision 0 only extends the map.
+  if (!state.targets.groups.empty()) {
+    delta.groups.push_back({.id = state.targets.group_counts.back() - 1});
+  }
+  state.map.apply_delta(delta);
+}
+
+std::vector<Transaction::Put> make_puts(const StateChange& change) {
+  std::vector<Transaction::Put> puts;
+  if (change.server) {
+    puts.push_back({make_key(kServerDirectory, change.server->entry.id), encode(*change.server)});
+  }
+  if (change.group) {
+    puts.push_back({make_key(kGroupDirectory, change.group->id), encode(*change.group)});
+  }
+  if (change.targets) puts.push_back({kTargetsKey, encode(*change.targets)});
+  return puts;
+}
+
+// The entries that one transaction changes, each at most once.
+struct ChangedEntries {
+  std::set<std::string> server_names;
+  std::set<GroupId> groups;
+  bool has_targets = false;
+
+  bool try_insert(const StateChange& change) {
+    return (!change.server || server_names.insert(change.server->entry.name).second) &&
+           (!change.group || groups.insert(change.group->id).second) &&
+           (!change.targets || !std::exchange(has_targets, true));
+  }
+};
+
+}  // namespace
+
+const ServerRecord* PlacementState::find_server(const std::string& name) const {
+  const auto found = std::ranges::find_if(
+      servers, [&](const ServerRecord& server) { return server.entry.name == name; });
+  return found == servers.end() ? nullptr : &*found;
+}
+
+uint32_t PlacementState::get_started_group_count() const {
+  const std::vector<GroupEntry>& groups = map.get_groups();
+  const auto started_count = std::ranges::find(groups, 0U, &GroupEntry::epoch) - groups.begin();
+  const auto end = std::ranges::upper_bound(targets.group_counts, started_count);
+  return end == targets.group_counts.begin() ? 0 : *(end - 1);
+}
+
+Status make_rollback_error() {
+  return make_error(EIO,
+                    "the managers' data is older than the servers': a manager's data directory "
+                    "was emptied or restored from an old copy");
+}
+
+PlacementStore::PlacementStore(Clock& clock, KeyValueStore& store, ClusterId cluster_id,
+                               Callback on_change)
+    : clock_(clock),
+      store_(store),
+      cluster_id_(cluster_id),
+      on_change_(std::move(on_change)),
+      has_requests_(clock) {
+  tasks_.spawn(process_requests());
+}
+
+Task<Status> PlacementStore::refresh() {
+  has_requests_.notify_all();
+  co_return co_await pending_refreshes_.emplace_back(clock_);
+}
+
+Task<Status> PlacementStore::commit(StateChange change) {
+  const Future<Status> result(clock_);
+  pending_changes_.push_back({std::move(change), result});
+  has_requests_.notify_all();
+  co_return co_await result;
+}
+
+Task<Status> PlacementStore::verify_revision(Revision seen_revision) {
+  LDFS_CO_RETURN_IF_ERROR(co_await refresh());
+  if (seen_revision > state_.map.get_revision() && !state_.is_rolled_back) {
+    hit_probe<"manager.rollback_detected">();
+    log_error("a server has seen map revision {}, but etcd has revision {}: {}", seen_revision,
+              state_.map.get_revision(), get_message(make_rollback_error()));
+    state_.is_rolled_back = true;
+    on_change_();
+  }
+  if (!state_.is_rolled_back) co_return OkStatus();
+  if (!is_rollback_stored_) (co_await commit({})).IgnoreError();  // The next call tries again.
+  co_return make_rollback_error();
+}
+
+Task<> PlacementStore::process_requests() {
+  while (true) {
+    if (pending_changes_.empty() && pending_refreshes_.empty()) co_await has_requests_.wait();
+    if (!pending_changes_.empty()) co_await commit_batch();
+    if (pending_refreshes_.empty()) continue;
+    const std::vector<Future<Status>> results = std::exchange(pending_refreshes_, {});
+    const Status status = co_await load_if_changed();
+    for (const Future<Status>& result : results) result.set_value(status);
+  }
+}
+
+Task<Status> PlacementStore::load_if_changed() {
+  const StatusOr<TransactionResult> head = co_await store_.execute({.reads = {{kHeadKey}}});
+  if (!head.ok()) co_return head.status();
+  if (head_revision_ == (head->reads[0].empty() ? 0 : head->reads[0][0].revision)) {
+    co_return OkStatus();
+  }
+  const StatusOr<TransactionResult> snapshot =
+      co_await store_.execute({.reads = {{kHeadKey},
+                                         {kTargetsKey},
+                                         make_directory_read(kServerDirectory),
+                                         make_directory_read(kGroupDirectory)}});
+  co_return snapshot.ok() ? adopt_snapshot(*snapshot) : snapshot.status();
+}
+
+Status PlacementStore::adopt_snapshot(const TransactionResult& snapshot) {
+  const StatusOr<Head> head = decode_head(snapshot.reads[0], cluster_id_);
+  if (!head.ok()) return head.status();
+  std::vector<TargetTable> tables;
+  std::vector<ServerRecord> servers;
+  MapDelta delta{.revision = head->map_revision};
+  LDFS_RETURN_IF_ERROR(decode_values(snapshot.reads[1], tables));
+  LDFS_RETURN_IF_ERROR(decode_values(snapshot.reads[2], servers));
+  LDFS_RETURN_IF_ERROR(decode_values(snapshot.reads[3], delta.groups));
+
+  head_revision_ = snapshot.reads[0].empty() ? 0 : snapshot.reads[0][0].revision;
+  is_rollback_stored_ = head->is_rolled_back;
+  const bool is_older =
+      head->map_revision < state_.map.get_revision() || servers.size() < state_.servers.size();
+  state_.is_rolled_back |= head->is_rolled_back || is_older;
+  if (!is_older) {
+    for (const ServerRecord& server : servers) delta.servers.push_back(server.entry);
+    state_.servers = std::move(servers);
+    if (!tables.empty()) state_.targets = std::move(tables.front());
+    apply_to_map(state_, std::move(delta));
+  }
+  on_change_();
+  return OkStatus();
+}
+
+Task<> PlacementStore::commit_batch() {
+  const Head head{.cluster_id = cluster_id_,
+                  .map_revision = state_.map.get_revision() + 1,
+                  .is_rolled_back = state_.is_rolled_back};
+  Transaction transaction{.comparisons = {{kHeadKey, head_revision_}},
+                          .puts = {{kHeadKey, encode(head)}}};
+  const std::vector<PendingChange> batch = take_batch(transaction);
+  if (batch.empty()) co_return;
+
+  const StatusOr<TransactionResult> result = co_await store_.execute(std::move(transaction));
+  Status status = result.status();
+  if (result.ok() && result->succeeded) {
+    head_revision_ = result->revision;
+    is_rollback_stored_ = head.is_rolled_back;
+    apply_batch(batch);
+  } else {
+    hit_probe<"manager.map_transaction_failed">();
+    status.Update(co_await load_if_changed());
+    if (status.ok()) {  // Another manager came first; its changes need not conflict with these.
+      pending_changes_.insert(pending_changes_.begin(), batch.begin(), batch.end());
+      co_return;
+    }
+  }
+  for (const PendingChange& pending : batch) pending.result.set_value(status);
+}
+
+std::vector<PlacementStore::PendingChange> PlacementStore::take_batch(Transaction& transaction) {
+  const Revision revision = state_.map.get_revision() + 1;
+  auto next_server = static_cast<ServerId>(state_.servers.size());
+  std::vector<PendingChange> batch;
+  ChangedEntries changed_entries;
+  size_t byte_count = 0;
+  // Half of each limit leaves room for the change that passes it.
+  while (!pending_changes_.empty() && transaction.puts.size() < kMaxTransactionOperations / 2 &&
+         byte_count < kMaxTransactionBytes / 2) {
+    auto [change, result] = std::move(pending_changes_.front());
+    pending_changes_.pop_front();
+    if (!is_current(change) || !changed_entries.try_insert(change)) {
+      result.set_value(make_error(ESTALE, "the change conflicts with map revision {}", revision));
+      continue;
+    }
+    if (change.group) change.group->revision = revision;
+    if (change.targets) change.targets->revision = revision;
+    if (change.server && std::exchange(change.server->entry.revision, revision) == 0) {
+      change.server->entry.id = next_server++;
+    }
+    for (Transaction::Put& put : make_puts(change)) {
+      byte_count += put.key.size() + put.value.size();
+      transaction.puts.push_back(std::move(put));
+    }
+    batch.push_back({std::move(change), result});
+  }
+  return batch;
+}
+
+bool PlacementStore::is_current(const StateChange& change) const {
+  if (state_.is_rolled_back) return make_puts(change).empty();
+  if (change.server) {
+    const ServerRecord* stored = state_.find_server(change.server->entry.name);
+    if (change.server->entry.revision != (stored == nullptr ? 0 : stored->entry.revision)) {
+      return false;
+    }
+  }
+  if (change.group &&
+      change.group->revision != state_.map.get_groups()[change.group->id].revision) {
+    return false;
+  }
+  return !change.targets || change.targets->revision == state_.targets.revision;
+}
+
+void PlacementStore::apply_batch(const std::vector<PendingChange>& batch) {
+  MapDelta delta{.revision = state_.map.get_revision() + 1};
+  for (const auto& [change, result] : batch) {
+    if (change.group) delta.groups.push_back(*change.group);
+    if (change.targets) state_.targets = *change.targets;
+    if (!change.server) continue;
+    const ServerEntry& entry = delta.servers.emplace_back(change.server->entry);
+    if (entry.id == state_.servers.size()) state_.servers.emplace_back();
+    state_.servers[entry.id] = *change.server;
+  }
+  apply_to_map(state_, std::move(delta));
+  on_change_();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,91 @@
+#include "manager/server_link.h"
+
+namespace ldfs {
+
+void ServerLink::set_address(const std::string& address) {
+  if (connection_ && address == address_) return;
+  address_ = address;
+  reconnect();
+}
+
+void ServerLink::reconnect() {
+  close_connection();
+  silent_ticks_ = 0;
+  send_heartbeat();
+}
+
+uint64_t ServerLink::request_heartbeat() {
+  const uint64_t sequence = sent_sequence_ + 1;
+  is_heartbeat_requested_ = true;
+  if (!is_heartbeat_outstanding()) send_heartbeat();
+  return sequence;
+}
+
+void ServerLink::handle_tick(uint32_t timeout_ticks) {
+  if (map_update_ticks_) ++*map_update_ticks_;
+  if (is_heartbeat_outstanding() && ++silent_ticks_ >= timeout_ticks) {
+    close_connection();
+    finish_heartbeat(make_error(ETIMEDOUT, "no answer in {} heartbeat intervals", silent_ticks_));
+  }
+  if (!is_heartbeat_outstanding()) send_heartbeat();
+}
+
+void ServerLink::send_map_update(const ClusterMap& map, Revision server_revision) {
+  if (map_update_ticks_ || server_revision >= map.get_revision()) return;
+  map_update_ticks_ = 0;
+  connection_->start_call(UpdateMapRequest{map.get_delta(server_revision)},
+                          [this](const StatusOr<UpdateMapReply>& reply) {
+                            map_update_ticks_.reset();
+                            if (reply.ok()) request_heartbeat();
+                          });
+}
+
+void ServerLink::close_connection() {
+  if (connection_) connection_->close();
+  has_connection_answered_ = false;
+  map_update_ticks_.reset();
+}
+
+void ServerLink::send_heartbeat() {
+  if (!connection_ || connection_->is_closed()) {
+    close_connection();
+    const auto on_close = [this](const Status& /*error*/) {
+      if (has_connection_answered_) reconnect();
+    };
+    connection_ =
+        Connection::connect(runtime_, address_, credential_, {runtime_.random.generate_uint64(), 0},
+                            {.on_message = [](const Frame& /*frame*/) {}, .on_close = on_close});
+  }
+  is_heartbeat_requested_ = false;
+  ++sent_sequence_;
+  connection_->start_call(HeartbeatRequest{}, [this](StatusOr<HeartbeatReply> reply) {
+    handle_reply(std::move(reply));
+  });
+}
+
+void ServerLink::handle_reply(StatusOr<HeartbeatReply> reply) {
+  // A broken connection proves nothing about the server; the failure of the next one does.
+  if (connection_->is_closed() && has_connection_answered_) {
+    reconnect();
+    return;
+  }
+  if (reply.ok() && reply->sender.server != server_) {
+    reply = make_error(EHOSTDOWN, "another server listens on {:?}", address_);
+  }
+  has_connection_answered_ = reply.ok();
+  if (!reply.ok()) close_connection();
+  finish_heartbeat(std::move(reply));
+}
+
+void ServerLink::finish_heartbeat(StatusOr<HeartbeatReply> result) {
+  finished_sequence_ = sent_sequence_;
+  if (result.ok()) {
+    observer_.handle_heartbeat(server_, *std::move(result));
+  } else {
+    observer_.handle_failure(server_, result.status());
+  }
+  silent_ticks_ = 0;
+  if (is_heartbeat_requested_) request_heartbeat();
+}
+
+}  // namespace ldfs

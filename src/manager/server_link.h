@@ -1,0 +1,72 @@
+// A manager's connection to one server: heartbeats, map updates and other requests.
+#pragma once
+
+#include "protocol/control_messages.h"
+#include "transport/connection.h"
+
+namespace ldfs {
+
+class ServerLink {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+
+    virtual void handle_heartbeat(ServerId server, HeartbeatReply heartbeat) = 0;
+    // The server refuses connections, has not registered, or was silent for too long.
+    virtual void handle_failure(ServerId server, const Status& error) = 0;
+  };
+
+  ServerLink(Runtime runtime, const Credential& credential, ServerId server, Observer& observer)
+      : runtime_(runtime), credential_(credential), server_(server), observer_(observer) {}
+  ServerLink(const ServerLink&) = delete;
+  ServerLink& operator=(const ServerLink&) = delete;
+  ~ServerLink() { close_connection(); }
+
+  // Call it before any other method.
+  void set_address(const std::string& address);
+  // Abandons the connection with its requests, and sends a heartbeat on a new one.
+  void reconnect();
+  // Sends a heartbeat now, or right after the outstanding one. Returns its sequence number.
+  uint64_t request_heartbeat();
+  // Whether that heartbeat or a later one has been answered or has failed.
+  bool has_finished_heartbeat(uint64_t sequence) const { return finished_sequence_ >= sequence; }
+
+  // Call it once in each heartbeat interval. Silence is counted in these calls and not in time, so
+  // that a pause of the manager does not count against the server.
+  void handle_tick(uint32_t timeout_ticks);
+  uint32_t get_silent_ticks() const { return silent_ticks_; }
+
+  // Does nothing while another update is outstanding. A heartbeat follows the reply.
+  void send_map_update(const ClusterMap& map, Revision server_revision);
+  // How many ticks the outstanding map update has taken.
+  uint32_t get_map_update_ticks() const { return map_update_ticks_.value_or(0); }
+
+  // Fails as soon as the server is found to be down.
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> call(Request request, Duration timeout) {
+    return connection_->call(std::move(request), timeout);
+  }
+
+ private:
+  bool is_heartbeat_outstanding() const { return finished_sequence_ < sent_sequence_; }
+  void close_connection();
+  void send_heartbeat();
+  void handle_reply(StatusOr<HeartbeatReply> reply);
+  void finish_heartbeat(StatusOr<HeartbeatReply> result);
+
+  Runtime runtime_;
+  const Credential& credential_;
+  ServerId server_;
+  Observer& observer_;
+  std::string address_;
+  std::shared_ptr<Connection> connection_;
+  bool has_connection_answered_ = false;
+  uint64_t sent_sequence_ = 0;
+  uint64_t finished_sequence_ = 0;
+  bool is_heartbeat_requested_ = false;
+  uint32_t silent_ticks_ = 0;
+  std::optional<uint32_t> map_update_ticks_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,141 @@
+#include "manager/server_monitor.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+// A removed server that is down is polled only in every so many intervals.
+constexpr uint64_t kRemovedServerPollDivisor = 10;
+// A late answer extends the failure timeout for this many failure timeouts.
+constexpr int kLateAnswerMemory = 10;
+
+}  // namespace
+
+ServerMonitor::ServerMonitor(Runtime runtime, const ManagerOptions& options,
+                             const PlacementState& state, Callback on_change)
+    : runtime_(runtime),
+      options_(options),
+      state_(state),
+      on_change_(std::move(on_change)),
+      credential_(issue_credential(options.cluster_key, {.role = Role::kServer})),
+      tick_timer_(runtime.clock),
+      heartbeat_finished_(runtime.clock) {
+  handle_tick();
+}
+
+void ServerMonitor::handle_state_change() {
+  for (const auto& [entry, mode, disk_id] : state_.servers) {
+    if (entry.id == servers_.size()) {
+      servers_.emplace_back(*this, entry.id);
+      view_.push_back({.name = entry.name, .last_healthy_time = runtime_.clock.now()});
+    }
+    view_[entry.id].failure_domain = entry.failure_domain;
+    view_[entry.id].mode = mode;
+    servers_[entry.id].link.set_address(entry.address);
+  }
+  // The members of changed groups come first, since writes are waiting for them.
+  for (const GroupEntry& group : state_.map.get_groups()) {
+    if (group.revision <= announced_revision_) continue;
+    for (const Member& member : group.members) update_map(member.server);
+  }
+  announced_revision_ = state_.map.get_revision();
+  for (ServerId server = 0; server < servers_.size(); ++server) update_map(server);
+}
+
+Task<> ServerMonitor::poll_all_servers() {
+  std::vector<uint64_t> sequences;
+  sequences.reserve(servers_.size());
+  for (MonitoredServer& server : servers_) sequences.push_back(server.link.request_heartbeat());
+  for (ServerId id = 0; id < sequences.size(); ++id) {
+    while (!servers_[id].is_silent && !servers_[id].link.has_finished_heartbeat(sequences[id])) {
+      co_await heartbeat_finished_.wait();
+    }
+  }
+}
+
+void ServerMonitor::handle_heartbeat(ServerId server, HeartbeatReply heartbeat) {
+  ServerView& view = view_[server];
+  MonitoredServer& monitored = servers_[server];
+  const bool is_same_process = view.has_answered && view.heartbeat.sender == heartbeat.sender;
+  const bool has_changed = !view.is_answering() || !is_same_process ||
+                           view.heartbeat.is_stopping != heartbeat.is_stopping;
+  if (view.is_answering() && monitored.link.get_silent_ticks() >= late_answer_ticks_) {
+    late_answer_ticks_ = monitored.link.get_silent_ticks();
+    late_answer_expiry_ = runtime_.clock.now() + kLateAnswerMemory * options_.failure_timeout;
+  }
+  highest_revision_ = std::max(highest_revision_, heartbeat.map_revision);
+  std::ranges::sort(heartbeat.groups, {}, &GroupReport::group);
+  view.heartbeat = std::move(heartbeat);
+  view.has_answered = true;
+  view.liveness = ServerState::kUp;
+  monitored.was_retried = false;
+  if (std::exchange(monitored.is_silent, false) && is_same_process) retry_silent_servers();
+  update_map(server);
+  heartbeat_finished_.notify_all();
+  if (!has_changed) return;
+  log_info("server {:?} is {}", view.name, view.heartbeat.is_stopping ? "stopping" : "up");
+  on_change_();
+}
+
+void ServerMonitor::handle_failure(ServerId server, const Status& error) {
+  servers_[server].is_silent = get_errno(error) == ETIMEDOUT;
+  heartbeat_finished_.notify_all();
+  if (std::exchange(view_[server].liveness, ServerState::kDown) == ServerState::kDown) return;
+  log_warning("server {:?} is down: {}", view_[server].name, get_message(error));
+  on_change_();
+}
+
+void ServerMonitor::handle_tick() {
+  tick_timer_.start(options_.heartbeat_interval, [this] { handle_tick(); });
+  const TimePoint now = runtime_.clock.now();
+  if (now >= late_answer_expiry_) late_answer_ticks_ = 0;
+  const uint32_t timeout_ticks = get_timeout_ticks();
+  const bool polls_removed_servers = ++tick_count_ % kRemovedServerPollDivisor == 0;
+  for (ServerId id = 0; id < servers_.size(); ++id) {
+    ServerView& view = view_[id];
+    ServerLink& link = servers_[id].link;
+    const bool is_down = view.liveness == ServerState::kDown;
+    if (is_down && view.mode == ServerMode::kRemoved && !polls_removed_servers) continue;
+    link.handle_tick(is_down ? 2 * count_ticks(options_.failure_timeout) : timeout_ticks);
+    view.is_map_overdue = link.get_map_update_ticks() >= count_ticks(options_.request_timeout);
+    if (view.is_healthy()) view.last_healthy_time = now;
+  }
+}
+
+uint32_t ServerMonitor::count_ticks(Duration duration) const {
+  return std::max<uint32_t>(2, duration / options_.heartbeat_interval);
+}
+
+// Late answers, and silence of many servers at once, point to overload rather than to a failure.
+uint32_t ServerMonitor::get_timeout_ticks() const {
+  const uint32_t base_ticks = count_ticks(options_.failure_timeout);
+  size_t late_count = 0;
+  for (ServerId id = 0; id < servers_.size(); ++id) {
+    if (view_[id].is_answering() && 2 * servers_[id].link.get_silent_ticks() >= base_ticks) {
+      ++late_count;
+    }
+  }
+  if (late_count > std::max<size_t>(1, servers_.size() / 4)) return 2 * base_ticks;
+  return std::clamp(4 * late_answer_ticks_, base_ticks, 2 * base_ticks);
+}
+
+// When a silent server answers again, it may be this manager that was cut off. The others then get
+// one more timeout in which to answer, so that their groups are not failed over in the meantime.
+void ServerMonitor::retry_silent_servers() {
+  for (ServerId id = 0; id < servers_.size(); ++id) {
+    MonitoredServer& server = servers_[id];
+    if (!server.is_silent || std::exchange(server.was_retried, true)) continue;
+    hit_probe<"manager.silent_server_retried">();
+    view_[id].liveness = ServerState::kUnknown;
+    server.link.reconnect();
+  }
+}
+
+void ServerMonitor::update_map(ServerId server) {
+  if (!view_[server].is_answering() || state_.is_rolled_back) return;
+  servers_[server].link.send_map_update(state_.map, view_[server].heartbeat.map_revision);
+}
+
+}  // namespace ldfs

@@ -1,0 +1,70 @@
+// Polls every server, keeps the ClusterView, and brings the servers' maps up to date. Every manager
+// runs one, so that a new leader can act at once.
+#pragma once
+
+#include <deque>
+
+#include "manager/cluster_view.h"
+#include "manager/manager_options.h"
+#include "manager/placement_store.h"
+#include "manager/server_link.h"
+
+namespace ldfs {
+
+class ServerMonitor : private ServerLink::Observer {
+ public:
+  // `on_change` runs when a server goes down, comes up, restarts or begins to stop.
+  ServerMonitor(Runtime runtime, const ManagerOptions& options, const PlacementState& state,
+                Callback on_change);
+
+  ClusterView& get_view() { return view_; }
+  const ClusterView& get_view() const { return view_; }
+  // The highest map revision that any server has reported.
+  Revision get_highest_revision() const { return highest_revision_; }
+
+  // Call it after each change of the placement state.
+  void handle_state_change();
+  // Returns once each server has answered a heartbeat sent after this call, or is down.
+  Task<> poll_all_servers();
+
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> call(ServerId server, Request request) {
+    return servers_[server].link.call(std::move(request), options_.request_timeout);
+  }
+
+ private:
+  struct MonitoredServer {
+    MonitoredServer(ServerMonitor& monitor, ServerId id)
+        : link(monitor.runtime_, monitor.credential_, id, monitor) {}
+
+    ServerLink link;
+    bool is_silent = false;  // It is down for not answering, as opposed to refusing.
+    bool was_retried = false;
+  };
+
+  void handle_heartbeat(ServerId server, HeartbeatReply heartbeat) override;
+  void handle_failure(ServerId server, const Status& error) override;
+  void handle_tick();
+  uint32_t count_ticks(Duration duration) const;
+  uint32_t get_timeout_ticks() const;
+  void retry_silent_servers();
+  void update_map(ServerId server);
+
+  Runtime runtime_;
+  const ManagerOptions& options_;
+  const PlacementState& state_;
+  Callback on_change_;
+  Credential credential_;
+  ClusterView view_;
+  std::deque<MonitoredServer> servers_;  // Indexed by ServerId.
+  Revision highest_revision_ = 0;
+  Revision announced_revision_ = 0;
+  uint64_t tick_count_ = 0;
+  // The longest recent wait for a heartbeat that was answered in the end.
+  uint32_t late_answer_ticks_ = 0;
+  TimePoint late_answer_expiry_;
+  Timer tick_timer_;
+  Condition heartbeat_finished_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,144 @@
+#include "manager/server_registry.h"
+
+#include <absl/algorithm/container.h>
+
+#include <set>
+
+#include "common/log.h"
+
+namespace ldfs {
+namespace {
+
+constexpr size_t kMaxTextLength = 300;
+
+Status check_registration(const RegisterServerRequest& request) {
+  for (const std::string* text : {&request.name, &request.address, &request.failure_domain}) {
+    if (!text->empty() && text->size() <= kMaxTextLength) continue;
+    return make_error(EPERM, "name, address and failure_domain must have 1 to {} bytes, not {}",
+                      kMaxTextLength, text->size());
+  }
+  return OkStatus();
+}
+
+bool matches_record(const RegisterServerRequest& request, const ServerRecord& record) {
+  return request.address == record.entry.address && request.disk_id == record.disk_id &&
+         request.failure_domain == record.entry.failure_domain;
+}
+
+ServerRecord update_record(ServerRecord record, const RegisterServerRequest& request) {
+  // A new disk under a removed server's name is its replacement.
+  if (record.mode == ServerMode::kRemoved && record.disk_id != request.disk_id) {
+    record.mode = ServerMode::kActive;
+  }
+  record.entry.name = request.name;
+  record.entry.address = request.address;
+  record.entry.failure_domain = request.failure_domain;
+  record.disk_id = request.disk_id;
+  return record;
+}
+
+bool may_hold_only_copy(const GroupEntry& group, const ClusterView& view, ServerId server) {
+  return absl::c_linear_search(list_data_servers(group), server) &&
+         std::ranges::none_of(group.write_members, [&](const Member& member) {
+           const GroupReport* report = view[member.server].find_report(group);
+           return member.server != server && view[member.server].has_disk(member) &&
+                  report != nullptr && report->is_complete && !report->has_damage;
+         });
+}
+
+Status check_drain(const PlacementState& state, const ClusterView& view, ServerId server) {
+  std::set<std::string_view> domains;
+  uint64_t available_bytes = 0;
+  uint64_t moving_bytes = 0;
+  for (ServerId id = 0; id < view.size(); ++id) {
+    if (id != server && view[id].mode == ServerMode::kActive) {
+      domains.insert(view[id].failure_domain);
+      available_bytes += view[id].heartbeat.available_bytes;
+    } else if (view[id].is_answering()) {
+      for (const GroupReport& report : view[id].heartbeat.groups) moving_bytes += report.live_bytes;
+    }
+  }
+  if (domains.size() < state.targets.parameters.replicas) {
+    return make_error(EBUSY, "without server {:?}, {} failure domains remain for {} replicas",
+                      view[server].name, domains.size(), state.targets.parameters.replicas);
+  }
+  if (moving_bytes > available_bytes) {
+    return make_error(EBUSY, "draining server {:?} needs {} bytes; the other servers have {} free",
+                      view[server].name, moving_bytes, available_bytes);
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+Status check_mode_change(const PlacementState& state, const ClusterView& view, ServerId server,
+                         const SetServerModeRequest& request) {
+  if (request.mode == ServerMode::kActive) return OkStatus();
+  if (request.mode == ServerMode::kDraining) return check_drain(state, view, server);
+  if (request.accepts_data_loss) return OkStatus();
+  const auto count = std::ranges::count_if(state.map.get_groups(), [&](const GroupEntry& group) {
+    return may_hold_only_copy(group, view, server);
+  });
+  if (count != 0) {
+    return make_error(EBUSY,
+                      "server {0:?} may hold the only copy of {1} groups; start the servers that "
+                      "are down and run `ldfs server drain {0}`, or pass --accept-data-loss",
+                      request.name, count);
+  }
+  return view[server].is_answering() ? check_drain(state, view, server) : OkStatus();
+}
+
+Task<StatusOr<RegisterServerReply>> ServerRegistry::register_server(RegisterServerRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(check_registration(request));
+  const PlacementState& state = store_.get_state();
+  while (true) {
+    LDFS_CO_RETURN_IF_ERROR(co_await store_.verify_revision(request.map_revision));
+    LDFS_CO_RETURN_IF_ERROR(co_await check_name_is_free(request));
+    const ServerRecord* stored = state.find_server(request.name);
+    if (stored != nullptr && matches_record(request, *stored)) {
+      co_return RegisterServerReply{stored->entry.id, state.map.get_delta(0)};
+    }
+    if (stored == nullptr && state.servers.size() >= kMaxServerCount) {
+      co_return make_error(EPERM, "the cluster has its limit of {} servers", kMaxServerCount);
+    }
+    log_info("registering server {:?} at {:?} with disk {:016x}", request.name, request.address,
+             request.disk_id);
+    const Status status = co_await store_.commit(
+        {.server = update_record(stored == nullptr ? ServerRecord{} : *stored, request)});
+    if (!status.ok() && get_errno(status) != ESTALE) co_return status;
+  }
+}
+
+// A second process under the name of a running server would make that server's disk count as lost.
+Task<Status> ServerRegistry::check_name_is_free(const RegisterServerRequest& request) {
+  const ServerRecord* stored = store_.get_state().find_server(request.name);
+  if (stored == nullptr || stored->entry.address == request.address) co_return OkStatus();
+  const ServerEntry entry = stored->entry;
+  co_await monitor_.poll_all_servers();
+  const ServerView& view = monitor_.get_view()[entry.id];
+  if (!view.is_answering() || view.heartbeat.sender.boot_id == request.boot_id)
+    co_return OkStatus();
+  co_return make_error(EEXIST, "server {:?} is already running at {:?}", entry.name, entry.address);
+}
+
+Task<StatusOr<EmptyReply>> ServerRegistry::set_server_mode(SetServerModeRequest request) {
+  while (true) {
+    LDFS_CO_RETURN_IF_ERROR(co_await store_.verify_revision(0));
+    // A copy, so that the heartbeats are at least as new as the entries that they are held against.
+    const PlacementState state = store_.get_state();
+    const ServerRecord* stored = state.find_server(request.name);
+    if (stored == nullptr) {
+      co_return make_error(ENOENT, "no server is named {:?}; see `ldfs status`", request.name);
+    }
+    if (stored->mode == request.mode) co_return EmptyReply{};
+    co_await monitor_.poll_all_servers();
+    LDFS_CO_RETURN_IF_ERROR(
+        check_mode_change(state, monitor_.get_view(), stored->entry.id, request));
+    const Status status = co_await store_.commit(
+        {.server = ServerRecord{stored->entry, request.mode, stored->disk_id}});
+    if (status.ok()) co_return EmptyReply{};
+    if (get_errno(status) != ESTALE) co_return status;
+  }
+}
+
+}  // namespace ldfs

@@ -1,0 +1,216 @@
+#include "manager/status_report.h"
+
+#include <set>
+
+#include "manager/epoch_rules.h"
+#include "manager/group_planner.h"
+
+namespace ldfs {
+namespace {
+
+class StatusBuilder {
+ public:
+  StatusBuilder(const PlacementState& state, const ClusterView& view, const ManagerOptions& options)
+      : state_(state), view_(view), options_(options), waiting_group_counts_(view.size()) {}
+
+  ClusterStatus build_status(const Status& store_status) && {
+    status_.manager_name = options_.name;
+    status_.map_revision = state_.map.get_revision();
+    status_.replicas = options_.replicas;
+    for (const ServerRecord& server : state_.servers) add_server(server);
+    for (const GroupEntry& group : state_.map.get_groups()) add_group(group);
+    describe_store(store_status);
+    if (store_status.ok() && !state_.is_rolled_back) describe_groups();
+    for (const ServerRecord& server : state_.servers) describe_server(server.entry.id);
+
+    const GroupCounts& counts = status_.groups;
+    if (store_status.ok() && !state_.is_rolled_back && started_group_count_ != 0 &&
+        counts.read_only + counts.unavailable + counts.lost == 0) {
+      status_.health = counts.degraded == 0 ? Health::kOk : Health::kDegraded;
+    }
+    return std::move(status_);
+  }
+
+ private:
+  void add_server(const ServerRecord& record) {
+    const ServerView& view = view_[record.entry.id];
+    const HeartbeatReply& heartbeat = view.heartbeat;
+    status_.servers.push_back({.name = record.entry.name,
+                               .address = record.entry.address,
+                               .failure_domain = record.entry.failure_domain,
+                               .mode = record.mode,
+                               .state = view.get_state(),
+                               .capacity_bytes = heartbeat.capacity_bytes,
+                               .used_bytes = heartbeat.used_bytes,
+                               .available_bytes = heartbeat.available_bytes});
+    if (!view.is_answering()) return;
+    live_domains_.insert(view.failure_domain);
+    status_.used_bytes += heartbeat.used_bytes;
+    if (record.mode != ServerMode::kActive) return;
+    status_.capacity_bytes += heartbeat.capacity_bytes;
+    status_.available_bytes += heartbeat.available_bytes;
+  }
+
+  void add_group(const GroupEntry& group) {
+    const uint64_t group_bytes = estimate_group_bytes(group, view_);
+    bool has_damage = false;
+    for (const Member& member : group.members) {
+      ++status_.servers[member.server].member_count;
+      const GroupReport* report = view_[member.server].find_report(group);
+      if (report == nullptr) continue;
+      has_damage |= report->has_damage;
+      if (!report->is_complete)
+        status_.backfill_remaining_bytes += group_bytes - report->live_bytes;
+    }
+    if (has_damage) ++damaged_group_count_;
+    if (!group.members.empty()) ++status_.servers[group.members.front().server].primary_count;
+    for (const ServerId holder : group.holders) ++status_.servers[holder].holder_count;
+    classify_group(group);
+  }
+
+  void classify_group(const GroupEntry& group) {
+    GroupCounts& counts = status_.groups;
+    ++counts.total;
+    if (group.id >= started_group_count_) {  // No file uses it yet.
+      ++counts.moving;
+      return;
+    }
+    if (is_data_lost(group, view_)) {
+      ++counts.lost;
+    } else if (!can_serve_reads(group)) {
+      ++counts.unavailable;
+      for (const ServerId server : list_data_servers(group)) ++waiting_group_counts_[server];
+    } else if (!group.is_writable() || live_domains_.size() < options_.replicas) {
+      ++counts.read_only;
+    } else if (!has_all_copies(group)) {
+      ++counts.degraded;
+    } else if (!is_on_target(group)) {
+      ++counts.moving;
+    }
+  }
+
+  // Also true for a group that is about to fail over.
+  bool can_serve_reads(const GroupEntry& group) const {
+    std::vector<Member> senders;
+    bool may_be_complete = false;
+    for (const Member& member : group.write_members) {
+      const ServerView& server = view_[member.server];
+      if (!server.has_disk(member)) continue;
+      senders.push_back(server.heartbeat.sender);
+      may_be_complete |= server.find_report(group) == nullptr || server.is_complete(group);
+    }
+    const Member& primary = group.members.front();
+    return may_be_complete && is_epoch_sealed(group, senders, view_) &&
+           (view_[primary.server].is_running(primary) || can_fix_end_index(group, senders, view_));
+  }
+
+  bool has_all_copies(const GroupEntry& group) const {
+    std::set<std::string_view> domains;
+    for (const Member& member : group.members) {
+      const ServerView& server = view_[member.server];
+      if (!server.is_running(member) || server.heartbeat.is_stopping) return false;
+      const GroupReport* report = server.find_report(group);
+      if (report != nullptr && report->is_complete && !report->has_damage) {
+        domains.insert(server.failure_domain);
+      }
+    }
+    return domains.size() >= options_.replicas;
+  }
+
+  bool is_on_target(const GroupEntry& group) const {
+    const std::vector<ServerId>& target = state_.targets.groups[group.id];
+    return group.members.front().server == target.front() &&
+           std::ranges::is_permutation(list_data_servers(group), target);
+  }
+
+  void add_problem(std::string description, std::string remedy) {
+    status_.problems.push_back({std::move(description), std::move(remedy)});
+  }
+
+  void describe_store(const Status& store_status) {
+    if (state_.is_rolled_back) {
+      add_problem(get_message(make_rollback_error()),
+                  "stop the manager, put its current data directory back, and start it again");
+    } else if (!store_status.ok()) {
+      add_problem(fmt::format("etcd does not answer, so only open files work and no group can "
+                              "fail over: {}",
+                              get_message(store_status)),
+                  "start the managers that are down (`ldfs manager run`)");
+    }
+  }
+
+  void describe_groups() {
+    const GroupCounts& counts = status_.groups;
+    if (state_.targets.groups.empty() && state_.servers.size() < options_.initial_server_count) {
+      add_problem(fmt::format("only {} of the first {} servers have registered",
+                              state_.servers.size(), options_.initial_server_count),
+                  "start the other servers (`ldfs server run`)");
+    } else if (live_domains_.size() < options_.replicas) {
+      add_problem(fmt::format("writes need servers in {} failure domains, and {} have one",
+                              options_.replicas, live_domains_.size()),
+                  "start or add a server in another failure domain (`ldfs server run`)");
+    }
+    if (counts.lost != 0) {
+      add_problem(fmt::format("{} groups have data that is on no known disk", counts.lost),
+                  "start a server on one of the original disks, or give the data up with "
+                  "`ldfs server accept-data-loss`");
+    }
+    if (counts.unavailable != 0) {
+      add_problem(fmt::format("{} groups have no copy that is complete and known to be current",
+                              counts.unavailable),
+                  "start the servers that are down; backfill then completes the copies");
+    }
+    if (counts.degraded != 0) {
+      add_problem(fmt::format("{} groups have fewer than {} complete copies", counts.degraded,
+                              options_.replicas),
+                  fmt::format("none needed: backfill starts when the absent server returns, or "
+                              "after {} s",
+                              options_.backfill_grace_period / 1s));
+    }
+    if (damaged_group_count_ != 0) {
+      add_problem(fmt::format("{} groups have a damaged copy", damaged_group_count_),
+                  "run `ldfs scrub`");
+    }
+  }
+
+  void describe_server(ServerId id) {
+    const ServerStatus& server = status_.servers[id];
+    const std::string& name = server.name;
+    if (server.mode == ServerMode::kRemoved) return;
+    if (server.state == ServerState::kDown) {
+      const uint32_t count = waiting_group_counts_[id];
+      add_problem(fmt::format("server {} at {} is down{}", name, server.address,
+                              count == 0 ? "" : fmt::format(", and {} groups wait for it", count)),
+                  fmt::format("start it (`ldfs server run`); if its disk is gone for good, run "
+                              "`ldfs server remove {}`",
+                              name));
+    } else if (server.state == ServerState::kSlow || server.state == ServerState::kStalled) {
+      add_problem(fmt::format("server {} is evicted because its replication was {}", name,
+                              server.state == ServerState::kSlow ? "slow" : "stalled"),
+                  fmt::format("check its disk, CPU and network; it is readmitted by itself unless "
+                              "you run `ldfs server drain {}`",
+                              name));
+    } else if (view_[id].is_answering() && server.available_bytes < server.capacity_bytes / 20) {
+      add_problem(fmt::format("server {} has less than 5% of its space left", name),
+                  "delete files (`ldfs rm`) or add servers");
+    }
+  }
+
+  const PlacementState& state_;
+  const ClusterView& view_;
+  const ManagerOptions& options_;
+  uint32_t started_group_count_ = state_.get_started_group_count();
+  ClusterStatus status_;
+  std::set<std::string_view> live_domains_;
+  std::vector<uint32_t> waiting_group_counts_;  // Indexed by ServerId.
+  uint32_t damaged_group_count_ = 0;
+};
+
+}  // namespace
+
+ClusterStatus build_cluster_status(const PlacementState& state, const ClusterView& view,
+                                   const ManagerOptions& options, const Status& store_status) {
+  return StatusBuilder(state, view, options).build_status(store_status);
+}
+
+}  // namespace ldfs

@@ -1,0 +1,269 @@
+#include "manager/target_table.h"
+
+#include <absl/algorithm/container.h>
+
+#include <map>
+#include <optional>
+#include <set>
+#include <tuple>
+
+namespace ldfs {
+namespace {
+
+using Groups = std::vector<std::vector<ServerId>>;
+// The groups that one prefix adds to the previous one. Tiers are balanced in order, on cumulative
+// counts, so that each makes up for the remainders of the earlier ones.
+using Tier = Interval<GroupId>;
+using PairCounts = std::vector<std::vector<int>>;
+
+size_t get_id_limit(const TargetParameters& parameters) { return parameters.servers.back().id + 1; }
+
+// Chooses the servers of each group.
+class MemberBalancer {
+ public:
+  MemberBalancer(Groups& groups, const TargetParameters& parameters)
+      : groups_(groups),
+        group_size_(std::min<size_t>(parameters.replicas, parameters.count_failure_domains())),
+        domains_(get_id_limit(parameters)),
+        member_counts_(domains_.size()),
+        pair_counts_(domains_.size(), std::vector<int>(domains_.size())) {
+    std::map<std::string, size_t> domain_indexes;
+    for (const auto& [id, domain] : parameters.servers) {
+      servers_.push_back(id);
+      domains_[id] = domain_indexes.try_emplace(domain, domain_indexes.size()).first->second;
+    }
+  }
+
+  void balance_tier(Tier tier) {
+    tier_groups_.assign(domains_.size(), {});
+    for (GroupId group = tier.begin; group < tier.end; ++group) keep_valid_members(group);
+    for (GroupId group = tier.begin; group < tier.end; ++group) fill_group(group);
+    std::vector<ServerId> donors = servers_;
+    while (!donors.empty()) {
+      const auto donor =
+          std::ranges::max_element(donors, {}, [&](ServerId id) { return member_counts_[id]; });
+      if (!move_one_member(*donor)) donors.erase(donor);
+    }
+  }
+
+ private:
+  // The member count, the groups shared with the other members, and the adjacent groups joined.
+  using Cost = std::tuple<int, int, int>;
+
+  void keep_valid_members(GroupId group) {
+    for (const ServerId server : std::exchange(groups_[group], {})) {
+      if (groups_[group].size() < group_size_ && std::ranges::binary_search(servers_, server) &&
+          can_join(group, server)) {
+        add_member(group, server);
+      }
+    }
+  }
+
+  void fill_group(GroupId group) {
+    while (groups_[group].size() < group_size_) {
+      add_member(group, std::ranges::min(servers_, {}, [&](ServerId server) {
+                   return std::pair(!can_join(group, server), get_cost(group, server));
+                 }));
+    }
+  }
+
+  // Moves one of `donor`'s groups to a server that has at least two groups less, if it can.
+  bool move_one_member(ServerId donor) {
+    std::optional<std::tuple<Cost, GroupId, ServerId>> best;
+    for (const ServerId receiver : servers_) {
+      if (member_counts_[receiver] + 2 > member_counts_[donor]) continue;
+      for (const GroupId group : tier_groups_[donor]) {
+        if (!can_join(group, receiver, donor)) continue;
+        Cost cost = get_cost(group, receiver, donor);
+        std::get<1>(cost) -= count_shared_groups(group, donor, donor);
+        const std::tuple move(cost, group, receiver);
+        if (!best || move < *best) best = move;
+      }
+    }
+    if (!best) return false;
+    const auto [cost, group, receiver] = *best;
+    remove_member(group, donor);
+    add_member(group, receiver);
+    return true;
+  }
+
+  bool can_join(GroupId group, ServerId server, std::optional<ServerId> replaced = {}) const {
+    return std::ranges::none_of(groups_[group], [&](ServerId member) {
+      return member != replaced && domains_[member] == domains_[server];
+    });
+  }
+
+  int count_shared_groups(GroupId group, ServerId server, std::optional<ServerId> replaced) const {
+    int count = 0;
+    for (const ServerId member : groups_[group]) {
+      if (member != replaced) count += pair_counts_[member][server];
+    }
+    return count;
+  }
+
+  Cost get_cost(GroupId group, ServerId server, std::optional<ServerId> replaced = {}) const {
+    const auto count_in = [&](GroupId other) {
+      return other < groups_.size() && absl::c_linear_search(groups_[other], server) ? 1 : 0;
+    };
+    return {member_counts_[server], count_shared_groups(group, server, replaced),
+            count_in(group - 1) + count_in(group + 1)};
+  }
+
+  void add_member(GroupId group, ServerId server) {
+    update_counts(group, server, 1);
+    groups_[group].push_back(server);
+    tier_groups_[server].push_back(group);
+  }
+
+  void remove_member(GroupId group, ServerId server) {
+    std::erase(groups_[group], server);
+    std::erase(tier_groups_[server], group);
+    update_counts(group, server, -1);
+  }
+
+  void update_counts(GroupId group, ServerId server, int difference) {
+    member_counts_[server] += difference;
+    for (const ServerId partner : groups_[group]) {
+      pair_counts_[server][partner] += difference;
+      pair_counts_[partner][server] += difference;
+    }
+  }
+
+  Groups& groups_;
+  size_t group_size_;
+  std::vector<ServerId> servers_;
+  // Indexed by ServerId.
+  std::vector<size_t> domains_;
+  std::vector<int> member_counts_;
+  PairCounts pair_counts_;
+  std::vector<std::vector<GroupId>> tier_groups_;
+};
+
+// Chooses which of a group's servers comes first. That moves no data, so it starts afresh.
+class PrimaryBalancer {
+ public:
+  PrimaryBalancer(Groups& groups, size_t id_limit)
+      : groups_(groups),
+        primary_counts_(id_limit),
+        backup_counts_(id_limit, std::vector<int>(id_limit)) {}
+
+  void balance_tier(Tier tier) {
+    tier_groups_.assign(primary_counts_.size(), {});
+    for (GroupId group = tier.begin; group < tier.end; ++group) {
+      assigned_count_ = group + 1;
+      assign_primary(group, std::ranges::min(groups_[group], {}, [&](ServerId server) {
+                       return std::tuple(leads_adjacent_group(group, server),
+                                         count_groups_with_same_backups(group, server),
+                                         primary_counts_[server]);
+                     }));
+    }
+    equalize_counts(false);
+    equalize_counts(true);
+  }
+
+ private:
+  void equalize_counts(bool allows_adjacent_groups) {
+    for (bool has_changed = true; std::exchange(has_changed, false);) {
+      for (ServerId server = 0; server < primary_counts_.size(); ++server) {
+        has_changed |= shift_one_role(server, allows_adjacent_groups);
+      }
+    }
+  }
+
+  // Searches breadth-first for a chain of groups along which one role of `donor` can pass to a
+  // server that has at least two roles less. The counts of the servers in between stay the same.
+  bool shift_one_role(ServerId donor, bool allows_adjacent_groups) {
+    std::vector<bool> is_visited(primary_counts_.size());
+    std::vector<GroupId> incoming_groups(primary_counts_.size());
+    std::vector<ServerId> queue{donor};
+    is_visited[donor] = true;
+    for (size_t index = 0; index < queue.size(); ++index) {
+      if (primary_counts_[queue[index]] + 2 <= primary_counts_[donor]) {
+        reassign_chain(donor, queue[index], incoming_groups);
+        return true;
+      }
+      for (const GroupId group : tier_groups_[queue[index]]) {
+        for (const ServerId backup : groups_[group]) {
+          if (is_visited[backup]) continue;
+          if (!allows_adjacent_groups && leads_adjacent_group(group, backup)) continue;
+          is_visited[backup] = true;
+          incoming_groups[backup] = group;
+          queue.push_back(backup);
+        }
+      }
+    }
+    return false;
+  }
+
+  void reassign_chain(ServerId donor, ServerId receiver, const std::vector<GroupId>& chain) {
+    while (receiver != donor) {
+      const GroupId group = chain[receiver];
+      const ServerId previous_primary = groups_[group].front();
+      update_counts(group, -1);
+      std::erase(tier_groups_[previous_primary], group);
+      assign_primary(group, receiver);
+      receiver = previous_primary;
+    }
+  }
+
+  bool leads_adjacent_group(GroupId group, ServerId server) const {
+    return (group > 0 && groups_[group - 1].front() == server) ||
+           (group + 1 < assigned_count_ && groups_[group + 1].front() == server);
+  }
+
+  int count_groups_with_same_backups(GroupId group, ServerId primary) const {
+    int count = 0;
+    for (const ServerId backup : groups_[group]) count += backup_counts_[primary][backup];
+    return count;
+  }
+
+  void assign_primary(GroupId group, ServerId server) {
+    std::iter_swap(groups_[group].begin(), std::ranges::find(groups_[group], server));
+    tier_groups_[server].push_back(group);
+    update_counts(group, 1);
+  }
+
+  void update_counts(GroupId group, int difference) {
+    const ServerId primary = groups_[group].front();
+    primary_counts_[primary] += difference;
+    for (const ServerId backup : groups_[group]) {
+      if (backup != primary) backup_counts_[primary][backup] += difference;
+    }
+  }
+
+  Groups& groups_;
+  GroupId assigned_count_ = 0;
+  // Indexed by ServerId.
+  std::vector<int> primary_counts_;
+  PairCounts backup_counts_;
+  std::vector<std::vector<GroupId>> tier_groups_;
+};
+
+}  // namespace
+
+size_t TargetParameters::count_failure_domains() const {
+  std::set<std::string_view> domains;
+  for (const TargetServer& server : servers) domains.insert(server.failure_domain);
+  return domains.size();
+}
+
+TargetTable balance_targets(TargetTable table, const TargetParameters& parameters) {
+  table.parameters = parameters;
+  const auto group_count = static_cast<uint32_t>(
+      std::min<size_t>(kMaxGroupCount, parameters.servers.size() * parameters.groups_per_server));
+  if (group_count > table.groups.size()) {
+    table.group_counts.push_back(group_count);
+    table.groups.resize(group_count);
+  }
+  MemberBalancer members(table.groups, parameters);
+  PrimaryBalancer primaries(table.groups, get_id_limit(parameters));
+  Tier tier;
+  for (const uint32_t end : table.group_counts) {
+    tier = {tier.end, end};
+    members.balance_tier(tier);
+    primaries.balance_tier(tier);
+  }
+  return table;
+}
+
+}  // namespace ldfs
