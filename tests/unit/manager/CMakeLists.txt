@@ -1,0 +1,1 @@
+ldfs_add_test(manager_test ldfs_manager ldfs_simulator)

@@ -1,0 +1,81 @@
+#include "manager/epoch_rules.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/manager/view_builder.h"
+
+namespace ldfs {
+namespace {
+
+SealAnswer make_answer(const Member& sender, uint64_t commit_index, uint64_t last_index) {
+  return {sender, {.commit_index = commit_index, .last_index = last_index, .is_complete = true}};
+}
+
+struct EpochRulesTest : testing::Test {
+  ClusterView view = make_view(3);
+  GroupEntry group = make_group({0, 1});
+};
+
+TEST_F(EpochRulesTest, OneMemberWithItsBootIdSuffices) {
+  EXPECT_TRUE(is_epoch_sealed(group, {make_member(1)}, view));
+  EXPECT_TRUE(can_fix_end_index(group, {make_member(1)}, view));
+  EXPECT_FALSE(is_epoch_sealed(group, {make_member(2)}, view));
+}
+
+TEST_F(EpochRulesTest, RestartedMemberNeedsEveryDiskThatIsNotLost) {
+  const Member restarted = restart_server(view[0]);
+  view[1].liveness = ServerState::kDown;
+  EXPECT_FALSE(is_epoch_sealed(group, {restarted}, view));
+  EXPECT_FALSE(can_fix_end_index(group, {restarted}, view));
+
+  view[1].mode = ServerMode::kRemoved;
+  EXPECT_TRUE(can_fix_end_index(group, {restarted}, view));
+
+  const Member returned = restart_server(view[1]);
+  EXPECT_FALSE(can_fix_end_index(group, {restarted}, view));
+  EXPECT_TRUE(can_fix_end_index(group, {restarted, returned}, view));
+}
+
+TEST_F(EpochRulesTest, EmptyDisksFixNoEndIndex) {
+  const std::vector senders{wipe_server(view[0]), wipe_server(view[1])};
+  EXPECT_FALSE(can_fix_end_index(group, senders, view));
+}
+
+TEST_F(EpochRulesTest, TailRunsFromHighestCommitToLongestLog) {
+  const TailCopy tail = choose_tail(
+      group, {make_answer(make_member(0), 7, 8), make_answer(make_member(1), 5, 9),
+              make_answer(wipe_server(view[0]), 20, 30)});
+  EXPECT_EQ(std::tuple(tail.commit_index, tail.end_index, tail.source), std::tuple(7, 9, 1));
+}
+
+TEST_F(EpochRulesTest, EndIndexIsNeverBelowACommitIndex) {
+  const TailCopy tail =
+      choose_tail(group, {make_answer(make_member(0), 3, 4), make_answer(make_member(1), 6, 0)});
+  EXPECT_EQ(std::pair(tail.commit_index, tail.end_index), std::pair(6UL, 6UL));
+}
+
+TEST_F(EpochRulesTest, ReadOnlyMemberMustBeProvablyCurrent) {
+  const SealAnswer shorter = make_answer(restart_server(view[0]), 1, 1);
+  SealAnswer longer = make_answer(restart_server(view[1]), 1, 2);
+  EXPECT_EQ(choose_read_only_member(group, {shorter}, view), std::nullopt);
+  EXPECT_EQ(choose_read_only_member(group, {shorter, longer}, view), longer.sender);
+  longer.result.is_complete = false;
+  EXPECT_EQ(choose_read_only_member(group, {shorter, longer}, view), std::nullopt);
+}
+
+TEST_F(EpochRulesTest, ReadOnlyEpochLeavesTheEndIndexOpen) {
+  const GroupEntry read_only = make_read_only_successor(group, make_member(1));
+  EXPECT_FALSE(read_only.is_writable());
+  EXPECT_EQ(read_only.write_members, group.members);
+  EXPECT_TRUE(read_only.epoch_ends.empty());
+  EXPECT_FALSE(is_epoch_sealed(read_only, {make_member(0)}, view));
+
+  const GroupEntry writable =
+      make_writable_successor(read_only, {make_member(1), make_member(2)}, 9);
+  EXPECT_EQ(writable.write_epoch, 3);
+  EXPECT_EQ(writable.epoch_ends, (std::vector<Version>{{1, 9}}));
+  EXPECT_EQ(writable.holders, std::vector<ServerId>{0});
+}
+
+}  // namespace
+}  // namespace ldfs
