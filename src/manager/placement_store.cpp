@@ -69,6 +69,15 @@ void apply_to_map(PlacementState& state, MapDelta delta) {
   state.map.apply_delta(delta);
 }
 
+StateChange assign_revision(StateChange change, Revision revision, ServerId& next_server) {
+  if (change.group) change.group->revision = revision;
+  if (change.targets) change.targets->revision = revision;
+  if (change.server && std::exchange(change.server->entry.revision, revision) == 0) {
+    change.server->entry.id = next_server++;
+  }
+  return change;
+}
+
 std::vector<Transaction::Put> make_puts(const StateChange& change) {
   std::vector<Transaction::Put> puts;
   if (change.server) {
@@ -236,22 +245,19 @@ std::vector<PlacementStore::PendingChange> PlacementStore::take_batch(Transactio
   // Half of each limit leaves room for the change that passes it.
   while (!pending_changes_.empty() && transaction.puts.size() < kMaxTransactionOperations / 2 &&
          byte_count < kMaxTransactionBytes / 2) {
-    auto [change, result] = std::move(pending_changes_.front());
+    PendingChange pending = std::move(pending_changes_.front());
     pending_changes_.pop_front();
-    if (!is_current(change) || !changed_entries.try_insert(change)) {
-      result.set_value(make_error(ESTALE, "the change conflicts with map revision {}", revision));
+    if (!is_current(pending.change) || !changed_entries.try_insert(pending.change)) {
+      pending.result.set_value(
+          make_error(ESTALE, "the change conflicts with map revision {}", revision));
       continue;
     }
-    if (change.group) change.group->revision = revision;
-    if (change.targets) change.targets->revision = revision;
-    if (change.server && std::exchange(change.server->entry.revision, revision) == 0) {
-      change.server->entry.id = next_server++;
-    }
-    for (Transaction::Put& put : make_puts(change)) {
+    pending.written = assign_revision(pending.change, revision, next_server);
+    for (Transaction::Put& put : make_puts(pending.written)) {
       byte_count += put.key.size() + put.value.size();
       transaction.puts.push_back(std::move(put));
     }
-    batch.push_back({std::move(change), result});
+    batch.push_back(std::move(pending));
   }
   return batch;
 }
@@ -273,7 +279,8 @@ bool PlacementStore::is_current(const StateChange& change) const {
 
 void PlacementStore::apply_batch(const std::vector<PendingChange>& batch) {
   MapDelta delta{.revision = state_.map.get_revision() + 1};
-  for (const auto& [change, result] : batch) {
+  for (const PendingChange& pending : batch) {
+    const StateChange& change = pending.written;
     if (change.group) delta.groups.push_back(*change.group);
     if (change.targets) state_.targets = *change.targets;
     if (!change.server) continue;

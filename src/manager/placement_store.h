@@ -62,6 +62,8 @@ class PlacementStore {
   struct PendingChange {
     StateChange change;
     Future<Status> result;
+    // As written by the transaction in progress. A retry starts again from `change`.
+    StateChange written;
   };
 
   Task<> process_requests();

@@ -139,11 +139,14 @@ class MemberBalancer {
   std::vector<std::vector<GroupId>> tier_groups_;
 };
 
-// Chooses which of a group's servers comes first. That moves no data, so it starts afresh.
+// Chooses which of a group's servers comes first. A group with unchanged servers prefers to keep
+// it.
 class PrimaryBalancer {
  public:
+  // Construct it before `groups` changes.
   PrimaryBalancer(Groups& groups, size_t id_limit)
       : groups_(groups),
+        previous_groups_(groups),
         primary_counts_(id_limit),
         backup_counts_(id_limit, std::vector<int>(id_limit)) {}
 
@@ -151,8 +154,11 @@ class PrimaryBalancer {
     tier_groups_.assign(primary_counts_.size(), {});
     for (GroupId group = tier.begin; group < tier.end; ++group) {
       assigned_count_ = group + 1;
+      const std::vector<ServerId>& previous = previous_groups_[group];
+      const bool is_unchanged = std::ranges::is_permutation(groups_[group], previous);
       assign_primary(group, std::ranges::min(groups_[group], {}, [&](ServerId server) {
                        return std::tuple(leads_adjacent_group(group, server),
+                                         is_unchanged && server != previous.front(),
                                          count_groups_with_same_backups(group, server),
                                          primary_counts_[server]);
                      }));
@@ -232,6 +238,7 @@ class PrimaryBalancer {
   }
 
   Groups& groups_;
+  Groups previous_groups_;
   GroupId assigned_count_ = 0;
   // Indexed by ServerId.
   std::vector<int> primary_counts_;

@@ -42,9 +42,9 @@ TEST_F(EpochRulesTest, EmptyDisksFixNoEndIndex) {
 }
 
 TEST_F(EpochRulesTest, TailRunsFromHighestCommitToLongestLog) {
-  const TailCopy tail = choose_tail(
-      group, {make_answer(make_member(0), 7, 8), make_answer(make_member(1), 5, 9),
-              make_answer(wipe_server(view[0]), 20, 30)});
+  const TailCopy tail =
+      choose_tail(group, {make_answer(make_member(0), 7, 8), make_answer(make_member(1), 5, 9),
+                          make_answer(wipe_server(view[0]), 20, 30)});
   EXPECT_EQ(std::tuple(tail.commit_index, tail.end_index, tail.source), std::tuple(7, 9, 1));
 }
 

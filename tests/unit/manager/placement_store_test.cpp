@@ -31,7 +31,8 @@ TEST_F(PlacementStoreTest, ConcurrentRegistrationsGetDenseIds) {
   std::vector<Task<Status>> commits;
   commits.reserve(100);
   for (int index = 0; index < 100; ++index) {
-    commits.push_back((index % 2 == 0 ? first : second).commit(make_new_server(std::to_string(index))));
+    commits.push_back(
+        (index % 2 == 0 ? first : second).commit(make_new_server(std::to_string(index))));
   }
   EXPECT_EQ(simulator.run_task(wait_for_all(clock, std::move(commits))), std::vector<Status>(100));
   ASSERT_EQ(run_task(first.refresh()), 0);

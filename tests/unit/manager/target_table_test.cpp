@@ -35,7 +35,9 @@ void expect_balanced_prefixes(const TargetTable& table) {
       ++primary_counts[table.groups[group].front()];
     }
     EXPECT_LE(compute_spread(member_counts), 1) << "prefix " << group_count;
-    EXPECT_LE(compute_spread(primary_counts), 1) << "prefix " << group_count;
+    // A few added groups may not include the servers that lack a primary role.
+    EXPECT_LE(compute_spread(primary_counts), group_count == table.group_counts.front() ? 1 : 2)
+        << "prefix " << group_count;
   }
 }
 

@@ -32,9 +32,8 @@ inline GroupEntry make_group(const std::vector<ServerId>& servers) {
 
 inline GroupReport& set_report(ServerView& server, const GroupEntry& group, bool is_complete) {
   server.heartbeat.map_revision = group.revision;
-  server.heartbeat.groups = {{.epoch = group.epoch,
-                              .is_complete = is_complete,
-                              .live_bytes = is_complete ? kMiB : 0}};
+  server.heartbeat.groups = {
+      {.epoch = group.epoch, .is_complete = is_complete, .live_bytes = is_complete ? kMiB : 0}};
   return server.heartbeat.groups.front();
 }
 
