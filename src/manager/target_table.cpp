@@ -69,19 +69,21 @@ class MemberBalancer {
 
   // Moves one of `donor`'s groups to a server that has at least two groups less, if it can.
   bool move_one_member(ServerId donor) {
-    std::optional<std::tuple<Cost, GroupId, ServerId>> best;
+    std::optional<std::tuple<int, int, GroupId, ServerId>> best;
     for (const ServerId receiver : servers_) {
       if (member_counts_[receiver] + 2 > member_counts_[donor]) continue;
       for (const GroupId group : tier_groups_[donor]) {
         if (!can_join(group, receiver, donor)) continue;
-        Cost cost = get_cost(group, receiver, donor);
-        std::get<1>(cost) -= count_shared_groups(group, donor, donor);
-        const std::tuple move(cost, group, receiver);
+        const auto [member_count, shared_count, adjacent_count] = get_cost(group, receiver, donor);
+        // A receiver that takes a run of consecutive groups cannot be the primary of half of them.
+        const int penalty =
+            shared_count - count_shared_groups(group, donor, donor) + (2 * adjacent_count);
+        const std::tuple move(member_count, penalty, group, receiver);
         if (!best || move < *best) best = move;
       }
     }
     if (!best) return false;
-    const auto [cost, group, receiver] = *best;
+    const auto [member_count, penalty, group, receiver] = *best;
     remove_member(group, donor);
     add_member(group, receiver);
     return true;
