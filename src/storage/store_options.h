@@ -16,13 +16,13 @@ struct StoreOptions {
 
   // The remaining options exist so that tests can reach rare states with little data.
 
-  // The size of a segment file: a multiple of 4 KiB, at least 16 KiB. A larger record gets a larger
-  // segment. 0 derives it from the capacity. The capacity should be at least 32 segments.
+  // The size of a segment file: a multiple of 4 KiB, at least 16 KiB. 0 derives it from the
+  // capacity. About 12 segments are reserved or partly filled, so the capacity should be many more.
   uint64_t segment_bytes = 0;
   // The size at which a batch of records is written without waiting for more.
   uint64_t max_batch_bytes = kMiB;
   // The number of extents at which an index page is split; at least 4.
-  uint32_t max_page_extents = 2048;
+  uint32_t max_page_extents = 1024;
   // The amount of log after which a checkpoint starts. It bounds what recovery reads.
   uint64_t checkpoint_interval_bytes = 256 * kMiB;
   // The longest time between a mutation and the start of the checkpoint that makes it durable.

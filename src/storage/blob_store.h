@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "storage/chunk_reader.h"
+#include "storage/chunk_writer.h"
+
+namespace ldfs::storage {
+
+// An immutable piece of metadata, stored twice in different files.
+struct Blob {
+  std::array<std::vector<Chunk>, 2> copies;
+
+  bool operator==(const Blob&) const = default;
+  bool empty() const { return copies[0].empty(); }
+  bool uses_any(const SegmentSet& segments) const;
+};
+
+struct BlobContents {
+  std::optional<Buffer> bytes;  // Empty if no copy is valid.
+  bool has_damaged_copy = false;
+};
+
+enum class BlobCheck : uint8_t { kFirstValidCopy, kAllCopies };
+
+class BlobStore {
+ public:
+  BlobStore(Clock& clock, SegmentFiles& files, SegmentTable& segments, ChunkReader& reader);
+
+  // The result is referenced, and can be read after the next flush().
+  Blob write_blob(std::string_view bytes);
+  Task<Status> flush();
+  Task<StatusOr<BlobContents>> read_blob(Blob blob, BlobCheck check);
+  // References a blob that recovery found.
+  void retain_blob(const Blob& blob);
+  // Drops the reference and empties `blob`.
+  void release_blob(Blob& blob);
+
+ private:
+  Task<StatusOr<std::optional<Buffer>>> read_copy(std::vector<Chunk> chunks);
+
+  Clock& clock_;
+  SegmentTable& segments_;
+  ChunkReader& reader_;
+  std::array<ChunkWriter, 2> writers_;
+};
+
+}  // namespace ldfs::storage

@@ -1,0 +1,74 @@
+#include "storage/checkpointer.h"
+
+#include "common/codec.h"
+#include "storage/packed_rows.h"
+
+namespace ldfs::storage {
+namespace {
+
+// Encodes most dirty pages in short slices, so that the snapshot barely delays the event loop. The
+// last pages of each group are left out: they are the most likely to change again.
+Task<> write_pages_incrementally(Clock& clock, GroupMap& groups) {
+  constexpr size_t kPagesPerSlice = 8;
+  constexpr size_t kDeferredPageCount = 2;
+  for (auto& [id, group] : groups) {
+    ExtentIndex& index = group.get_index();
+    size_t remaining_count = subtract_saturating(index.get_dirty_page_count(), kDeferredPageCount);
+    while (remaining_count > 0) {
+      const size_t count = std::min(remaining_count, kPagesPerSlice);
+      index.write_dirty_pages(count);
+      remaining_count -= count;
+      co_await sleep_for(clock, 1us);
+    }
+  }
+}
+
+struct Snapshot {
+  Buffer envelope;
+  std::vector<SegmentId> unreferenced_segments;
+};
+
+Snapshot take_snapshot(StoreContext& context, GroupMap& groups, const LogWriter& log) {
+  Checkpoint checkpoint{.identity = context.identity,
+                        .map_revision = context.map_revision,
+                        .replay_position = log.get_replay_position(),
+                        .last_sequence = log.get_last_sequence()};
+  for (auto& [id, group] : groups) {
+    GroupSnapshot snapshot = group.take_snapshot(id);
+    if (!group.empty() || !snapshot.commit_versions.empty() || !snapshot.applied.blobs.empty() ||
+        snapshot.applied.expired_version != Version{}) {
+      checkpoint.groups.push_back(std::move(snapshot));
+    }
+  }
+  std::vector<SegmentId> unreferenced_segments;
+  RowPacker<3> packer;
+  for (const auto& [id, segment] : context.segments.get_segments()) {
+    if (segment.is_unreferenced()) {
+      unreferenced_segments.push_back(id);
+    } else {
+      packer.add_row({id, segment.size, segment.written_bytes});
+    }
+  }
+  checkpoint.packed_segments = packer.get_bytes();
+  checkpoint.next_segment_number = context.files.get_next_number();
+  checkpoint.generation = context.schedule.start_generation();
+  return {encode_envelope(encode(checkpoint)), std::move(unreferenced_segments)};
+}
+
+}  // namespace
+
+Task<> run_checkpoints(StoreContext& context, GroupMap& groups, const LogWriter& log,
+                       RootFiles& root_files) {
+  while (true) {
+    co_await context.schedule.wait_for_request();
+    co_await write_pages_incrementally(context.clock, groups);
+    const Snapshot snapshot = take_snapshot(context, groups, log);
+    if (!(co_await context.blobs.flush()).ok()) break;
+    if (!(co_await root_files.write_checkpoint(context.health, snapshot.envelope)).ok()) break;
+    for (const SegmentId id : snapshot.unreferenced_segments) context.segments.free_segment(id);
+    context.schedule.finish_generation();
+    context.segments.report_change();
+  }
+}
+
+}  // namespace ldfs::storage

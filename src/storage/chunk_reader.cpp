@@ -1,0 +1,78 @@
+#include "storage/chunk_reader.h"
+
+#include "common/checksum.h"
+
+namespace ldfs::storage {
+namespace {
+
+constexpr size_t kMaxReadsInFlight = 16;
+constexpr uint64_t kMaxReadSize = kMiB;
+// Reading a gap of this size costs about as much as a separate request.
+constexpr uint64_t kMaxGapSize = 16 * kKiB;
+
+}  // namespace
+
+ChunkReader::ChunkReader(Clock& clock, SegmentFiles& files, SegmentTable& segments)
+    : clock_(clock),
+      files_(files),
+      segments_(segments),
+      start_reads_(clock, [this] { start_reads(); }) {}
+
+Task<StatusOr<std::vector<ChunkBytes>>> ChunkReader::read_chunks(std::vector<Chunk> chunks) {
+  const auto call =
+      std::make_shared<Call>(std::vector<ChunkBytes>(chunks.size()), 0, Future<Status>(clock_));
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    const Chunk& chunk = chunks[index];
+    if (chunk.size == 0 || !segments_.is_referenced(chunk.segment)) continue;
+    segments_.add_read_pin(chunk.segment);
+    queue_.emplace(SegmentPosition{chunk.segment, chunk.offset}, Request{chunk, call, index});
+    ++call->remaining_count;
+  }
+  if (call->remaining_count > 0) {
+    start_reads_.schedule();
+    LDFS_CO_RETURN_IF_ERROR(co_await call->completion);
+  }
+  co_return std::move(call->results);
+}
+
+void ChunkReader::start_reads() {
+  while (!queue_.empty() && in_flight_count_ < kMaxReadsInFlight) {
+    tasks_.spawn(run_read(take_next_read()));
+  }
+}
+
+ChunkReader::MergedRead ChunkReader::take_next_read() {
+  auto next = queue_.upper_bound(sweep_position_);
+  if (next == queue_.end()) next = queue_.begin();
+  const uint64_t begin = round_down_to_block(next->first.offset);
+  MergedRead read{.segment = next->first.segment, .range = {begin, begin}};
+  while (next != queue_.end() && next->first.segment == read.segment &&
+         next->first.offset <= read.range.end + kMaxGapSize &&
+         next->first.offset < begin + kMaxReadSize) {
+    read.range.end = std::max(read.range.end, round_up_to_block(next->second.chunk.get_end()));
+    read.requests.push_back(std::move(next->second));
+    sweep_position_ = next->first;
+    next = queue_.erase(next);
+  }
+  return read;
+}
+
+Task<> ChunkReader::run_read(MergedRead read) {
+  ++in_flight_count_;
+  const StatusOr<Buffer> data =
+      co_await files_.read(read.segment, read.range.begin, read.range.size());
+  --in_flight_count_;
+  start_reads_.schedule();
+  for (const auto& [chunk, call, result_index] : read.requests) {
+    segments_.remove_read_pin(chunk.segment);
+    if (data.ok()) {
+      Buffer bytes = data->slice(chunk.offset - read.range.begin, chunk.size);
+      if (compute_crc32c(bytes.view()) == chunk.checksum) {
+        call->results[result_index] = std::move(bytes);
+      }
+    }
+    if (!data.ok() || --call->remaining_count == 0) call->completion.set_value(data.status());
+  }
+}
+
+}  // namespace ldfs::storage

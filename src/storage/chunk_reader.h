@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "storage/segment_table.h"
+
+namespace ldfs::storage {
+
+// The bytes of a chunk, or nothing if they do not match its checksum.
+using ChunkBytes = std::optional<Buffer>;
+
+// Reads and verifies chunks. It serves requests in disk order, with a bounded number of reads in
+// flight, and merges neighbouring requests into one read.
+class ChunkReader {
+ public:
+  ChunkReader(Clock& clock, SegmentFiles& files, SegmentTable& segments);
+
+  // Returns the results in the order of `chunks`. Pins their segments before it first suspends.
+  Task<StatusOr<std::vector<ChunkBytes>>> read_chunks(std::vector<Chunk> chunks);
+
+ private:
+  struct Call {
+    std::vector<ChunkBytes> results;
+    size_t remaining_count = 0;
+    Future<Status> completion;
+  };
+  struct Request {
+    Chunk chunk;
+    std::shared_ptr<Call> call;
+    size_t result_index = 0;
+  };
+  struct MergedRead {
+    SegmentId segment = 0;
+    ByteRange range;
+    std::vector<Request> requests;
+  };
+
+  void start_reads();
+  MergedRead take_next_read();
+  Task<> run_read(MergedRead read);
+
+  Clock& clock_;
+  SegmentFiles& files_;
+  SegmentTable& segments_;
+  std::multimap<SegmentPosition, Request> queue_;
+  SegmentPosition sweep_position_;
+  size_t in_flight_count_ = 0;
+  DeferredCall start_reads_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs::storage

@@ -1,0 +1,20 @@
+// Reads of committed payload. The functions that Store also has follow its contract.
+#pragma once
+
+#include "storage/extent_index.h"
+#include "storage/store.h"
+
+namespace ldfs::storage {
+
+// Returns one verified extent for each of `entries`, which are in `index` at the time of the call.
+// Updates the entries whose damage state turns out to differ.
+Task<StatusOr<std::vector<Extent>>> read_entries(StoreContext& context, ExtentIndex& index,
+                                                 std::vector<IndexEntry> entries);
+
+Task<StatusOr<RangeContents>> read_range(StoreContext& context, ExtentIndex& index, InodeId inode,
+                                         ByteRange range);
+
+Task<StatusOr<ScanPage>> scan_extents(StoreContext& context, ExtentIndex& index,
+                                      VersionSet versions, ScanCursor cursor, uint64_t max_bytes);
+
+}  // namespace ldfs::storage

@@ -1,0 +1,149 @@
+#include "storage/log_writer.h"
+
+#include "common/probe.h"
+#include "storage/store.h"
+
+namespace ldfs::storage {
+namespace {
+
+// With this many writes in flight, records wait for a completion or for a full batch.
+constexpr size_t kMaxPartialBatchesInFlight = 2;
+constexpr size_t kMaxBatchesInFlight = 16;
+
+}  // namespace
+
+LogWriter::LogWriter(StoreContext& context, uint64_t last_sequence, Callback on_durable)
+    : context_(context),
+      last_sequence_(last_sequence),
+      durable_sequence_(last_sequence),
+      submit_batches_(context.clock, [this] { submit_batches(); }),
+      report_durable_(context.clock, std::move(on_durable)) {
+  refill_segments();
+}
+
+void LogWriter::append(std::shared_ptr<PendingRecord> pending) {
+  pending->sequence = ++last_sequence_;
+  queued_cost_ += get_record_cost(pending->record.extent.payload.data.size());
+  queue_.push_back(std::move(pending));
+  submit_batches_.schedule();
+}
+
+SegmentPosition LogWriter::get_replay_position() const {
+  if (!batches_.empty()) return batches_.front().position;
+  for (const SegmentId id : segments_) {
+    if (is_writable(id)) return {id, context_.segments.get_segment(id).written_bytes};
+  }
+  return {make_segment_id(context_.files.get_next_number(), SegmentKind::kLog), 0};
+}
+
+void LogWriter::submit_batches() {
+  refill_segments();
+  while (should_submit_batch()) {
+    if (segments_.empty()) {
+      hit_probe<"storage.log_waits_for_space">();
+      return;
+    }
+    // An idle server preallocates one segment; a busy one as many as it needs to never wait.
+    if (lookahead_count_ == 0 || !context_.files.is_ready(segments_.front())) {
+      lookahead_count_ = std::min(lookahead_count_ + 1, context_.limits.max_lookahead_segments);
+    }
+    tasks_.spawn(write_batch(&batches_.emplace_back(take_batch(segments_.front()))));
+    refill_segments();
+  }
+}
+
+bool LogWriter::should_submit_batch() const {
+  const bool is_full = queued_cost_ >= context_.options.max_batch_bytes;
+  return !queue_.empty() && context_.health.get_status().ok() &&
+         in_flight_count_ < (is_full ? kMaxBatchesInFlight : kMaxPartialBatchesInFlight);
+}
+
+bool LogWriter::is_writable(SegmentId id) const {
+  return context_.segments.contains(id) && !context_.segments.get_segment(id).is_sealed;
+}
+
+void LogWriter::refill_segments() {
+  while (!segments_.empty() && !is_writable(segments_.front())) segments_.pop_front();
+  while (segments_.size() <= lookahead_count_ && context_.segments.can_allocate_log_segment()) {
+    segments_.push_back(context_.segments.allocate_segment(SegmentKind::kLog));
+  }
+}
+
+LogWriter::Batch LogWriter::take_batch(SegmentId segment) {
+  const uint64_t remaining_bytes = context_.segments.get_segment(segment).get_remaining_bytes();
+  Batch batch{.position = {segment, context_.segments.get_segment(segment).written_bytes}};
+  while (!queue_.empty() && batch.size + kLogHeaderSize < remaining_bytes) {
+    if (batch.size >= context_.options.max_batch_bytes && front_payload_offset_ == 0) break;
+    const uint64_t payload_size = queue_.front()->record.extent.payload.data.size();
+    batch.size += kLogHeaderSize;
+    const uint64_t size = std::min(
+        {payload_size - front_payload_offset_, kMaxChunkSize, remaining_bytes - batch.size});
+    const Chunk chunk{segment, static_cast<uint32_t>(batch.position.offset + batch.size),
+                      static_cast<uint32_t>(size)};
+    batch.entries.push_back(
+        {queue_.front(), {static_cast<uint32_t>(front_payload_offset_), chunk}});
+    batch.size += size;
+    front_payload_offset_ += size;
+    if (front_payload_offset_ == payload_size) {
+      front_payload_offset_ = 0;
+      queued_cost_ -= get_record_cost(payload_size);
+      queue_.pop_front();
+    }
+  }
+  context_.segments.add_write_pin(segment);
+  context_.segments.advance_segment(segment, round_up_to_block(batch.size));
+  return batch;
+}
+
+Buffer LogWriter::encode_batch(Batch& batch) const {
+  Buffer buffer = Buffer::allocate_aligned(round_up_to_block(batch.size));
+  char* output = buffer.data();
+  for (auto& [pending, part] : batch.entries) {
+    const Payload& payload = pending->record.extent.payload;
+    const std::string_view bytes = payload.data.view().substr(part.payload_offset, part.chunk.size);
+    part.chunk.checksum =
+        bytes.size() == payload.data.size() ? payload.checksum : compute_crc32c(bytes);
+    encode_log_header({make_record_header(pending->record, pending->sequence), part},
+                      context_.identity.log_secret, output);
+    output = std::copy_n(bytes.data(), bytes.size(), output + kLogHeaderSize);
+  }
+  std::fill(output, buffer.data() + buffer.size(), 0);
+  return buffer;
+}
+
+Task<> LogWriter::write_batch(Batch* batch) {
+  ++in_flight_count_;
+  const Status status = co_await context_.files.write(batch->position.segment,
+                                                      batch->position.offset, encode_batch(*batch));
+  --in_flight_count_;
+  if (!status.ok()) co_return;
+  batch->is_written = true;
+  for (; !batches_.empty() && batches_.front().is_written; batches_.pop_front()) {
+    retire_batch(batches_.front());
+  }
+  submit_batches_.schedule();
+}
+
+void LogWriter::retire_batch(const Batch& batch) {
+  for (const auto& [pending, part] : batch.entries) {
+    if (!pending->is_discarded && part.chunk.size > 0) {
+      context_.segments.add_write_pin(part.chunk.segment);
+      pending->parts.push_back(part);
+    }
+    if (part.get_payload_end() == pending->record.extent.payload.data.size()) {
+      pending->is_durable = true;
+      durable_sequence_ = pending->sequence;
+      report_durable_.schedule();
+    }
+  }
+  context_.segments.remove_write_pin(batch.position.segment);
+
+  const uint64_t generation = context_.schedule.get_next_generation();
+  if (std::exchange(checkpoint_generation_, generation) != generation) bytes_since_checkpoint_ = 0;
+  bytes_since_checkpoint_ += round_up_to_block(batch.size);
+  if (bytes_since_checkpoint_ >= context_.limits.checkpoint_interval_bytes) {
+    context_.schedule.request_checkpoint();
+  }
+}
+
+}  // namespace ldfs::storage

@@ -1,0 +1,137 @@
+#include "storage/root_files.h"
+
+#include "common/codec.h"
+#include "common/log.h"
+#include "common/probe.h"
+
+namespace ldfs::storage {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {'l', 'd', 'f', 's', 'd', 'i', 's', 'k'};
+
+// The same in every format version, so that an unknown version is distinct from corruption.
+struct Envelope {
+  std::array<char, 8> magic{};
+  uint32_t format_version = 0;
+  uint32_t checksum = 0;  // Of `body`, seeded with `format_version`.
+  Buffer body;
+
+  bool is_valid() const {
+    return magic == kMagic && checksum == compute_crc32c(body.view(), format_version);
+  }
+};
+
+Status check_identity(const DiskIdentity& identity, const StoreOptions& options) {
+  if (identity.cluster_id != options.cluster_id) {
+    return make_error(EINVAL, "the data directory belongs to another cluster: {:016x}, not {:016x}",
+                      identity.cluster_id, options.cluster_id);
+  }
+  if (identity.server_name != options.server_name) {
+    return make_error(EINVAL, "the data directory belongs to another server: {:?}, not {:?}",
+                      identity.server_name, options.server_name);
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+Buffer encode_envelope(std::string_view body, uint32_t format_version) {
+  const std::string bytes = encode(Envelope{
+      kMagic, format_version, compute_crc32c(body, format_version), Buffer::copy_from(body)});
+  Buffer buffer = Buffer::allocate_aligned(round_up_to_block(bytes.size()));
+  std::fill(std::copy_n(bytes.data(), bytes.size(), buffer.data()), buffer.data() + buffer.size(),
+            0);
+  return buffer;
+}
+
+Task<StatusOr<std::optional<Checkpoint>>> RootFiles::read_checkpoint(std::vector<FileEntry> listing,
+                                                                     StoreOptions options) {
+  std::vector<Task<Status>> reads;
+  reads.push_back(read_file(identity_, listing));
+  for (RootFile& copy : copies_) reads.push_back(read_file(copy, listing));
+  Status read_error;
+  for (const Status& status : co_await wait_for_all(clock_, std::move(reads))) {
+    if (!status.ok() && get_errno(status) != EIO) co_return status;
+    read_error.Update(status);
+  }
+
+  const StatusOr<DiskIdentity> identity = decode<DiskIdentity>(identity_.body);
+  if (identity.ok()) LDFS_CO_RETURN_IF_ERROR(check_identity(*identity, options));
+  std::optional<Checkpoint> newest;
+  for (const RootFile& copy : copies_) {
+    StatusOr<Checkpoint> checkpoint = decode<Checkpoint>(copy.body);
+    if (!checkpoint.ok()) continue;
+    LDFS_CO_RETURN_IF_ERROR(check_identity(checkpoint->identity, options));
+    if (!newest || checkpoint->generation > newest->generation) newest = *std::move(checkpoint);
+  }
+  // A read error may be transient, so it never causes the disk to be formatted.
+  if (!newest) LDFS_CO_RETURN_IF_ERROR(read_error);
+  if (!newest && identity.ok()) {
+    log_error("disk {:016x} has no valid checkpoint; formatting it as a new disk",
+              identity->disk_id);
+  }
+  co_return newest;
+}
+
+Task<Status> RootFiles::repair_files(DiskHealth& health, const Checkpoint& checkpoint,
+                                     uint64_t checkpoint_file_bytes) {
+  const std::string checkpoint_body = encode(checkpoint);
+  const std::string identity_body = encode(checkpoint.identity);
+  std::vector<Task<Status>> syncs;
+  std::vector<Task<Status>> rewrites;
+  const auto plan_repair = [&](RootFile& root, std::string_view body, uint64_t file_bytes) {
+    if (std::exchange(root.body, {}).view() == body) {
+      syncs.push_back(root.file->sync());
+    } else {
+      rewrites.push_back(rewrite_file(health, root, body, file_bytes));
+    }
+  };
+  for (RootFile& copy : copies_) plan_repair(copy, checkpoint_body, checkpoint_file_bytes);
+  plan_repair(identity_, identity_body, kBlockSize);
+  if (!syncs.empty() && !rewrites.empty()) hit_probe<"storage.root_file_repaired">();
+
+  // The valid copies become durable before any other is overwritten.
+  LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(syncs)));
+  LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(rewrites)));
+  co_return co_await disk_.sync_directory();
+}
+
+Task<Status> RootFiles::write_checkpoint(DiskHealth& health, Buffer envelope) {
+  for (size_t first = 0; first < copies_.size(); first += 2) {
+    std::vector<Task<Status>> writes;
+    writes.push_back(health.write_durably(copies_.at(first).file, 0, envelope));
+    writes.push_back(health.write_durably(copies_.at(first + 1).file, 0, envelope));
+    LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(writes)));
+  }
+  co_return OkStatus();
+}
+
+Task<Status> RootFiles::read_file(RootFile& root, const std::vector<FileEntry>& listing) {
+  const auto entry = std::ranges::find(listing, root.name, &FileEntry::name);
+  if (entry == listing.end() || entry->size == 0) co_return OkStatus();
+  auto file = co_await disk_.open_file(root.name, OpenMode::kExisting);
+  if (!file.ok()) co_return file.status();
+  root.file = *std::move(file);
+  const StatusOr<Buffer> bytes =
+      co_await root.file->read(0, round_up_to_block(std::min(entry->size, kGiB)));
+  if (!bytes.ok()) co_return bytes.status();
+  Envelope envelope;
+  if (!Decoder(*bytes).read(envelope)) co_return OkStatus();
+  if (envelope.format_version != kFormatVersion) {
+    co_return make_error(ENOTSUP, "{} has disk format version {}; this program supports version {}",
+                         root.name, envelope.format_version, kFormatVersion);
+  }
+  root.body = envelope.body;
+  co_return OkStatus();
+}
+
+Task<Status> RootFiles::rewrite_file(DiskHealth& health, RootFile& root, std::string_view body,
+                                     uint64_t file_bytes) {
+  auto file = co_await disk_.open_file(root.name, OpenMode::kCreateIfMissing);
+  if (!file.ok()) co_return file.status();
+  root.file = *std::move(file);
+  LDFS_CO_RETURN_IF_ERROR(co_await root.file->allocate(file_bytes));
+  co_return co_await health.write_durably(root.file, 0, encode_envelope(body));
+}
+
+}  // namespace ldfs::storage

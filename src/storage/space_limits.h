@@ -1,0 +1,29 @@
+#pragma once
+
+#include "storage/store_options.h"
+
+namespace ldfs::storage {
+
+// The sizes and thresholds that follow from a store's capacity.
+struct SpaceLimits {
+  uint64_t segment_bytes = 0;
+  uint64_t checkpoint_interval_bytes = 0;
+  // The preallocated size of each checkpoint file.
+  uint64_t checkpoint_file_bytes = 0;
+  // The limit on the log segments that are prepared ahead of the current one.
+  uint64_t max_lookahead_segments = 0;
+  // The limit on the live bytes that one compaction round copies.
+  uint64_t compaction_round_bytes = 0;
+  // Space that the log never takes: for checkpoint files, index pages and one compaction round.
+  uint64_t internal_reserve_bytes = 0;
+  // Space that the log may take although StoreSpace::available_bytes is 0.
+  uint64_t log_reserve_bytes = 0;
+  // With less space available, segments that are at least half garbage are compacted.
+  uint64_t low_space_bytes = 0;
+  // With less space available, every segment with measurable garbage is compacted.
+  uint64_t critical_space_bytes = 0;
+};
+
+SpaceLimits derive_space_limits(const StoreOptions& options, uint64_t capacity_bytes);
+
+}  // namespace ldfs::storage

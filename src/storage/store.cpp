@@ -1,0 +1,341 @@
+#include "storage/store.h"
+
+#include "storage/checkpointer.h"
+#include "storage/compactor.h"
+#include "storage/extent_reader.h"
+#include "storage/index_queries.h"
+#include "storage/installer.h"
+#include "storage/recovery.h"
+
+namespace ldfs {
+namespace storage {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 1s;
+
+Status validate_options(const StoreOptions& options) {
+  const uint64_t segment_bytes = options.segment_bytes;
+  if (segment_bytes != 0 && (segment_bytes % kBlockSize != 0 || segment_bytes < 4 * kBlockSize ||
+                             segment_bytes > kMaxSegmentSize)) {
+    return make_error(EINVAL, "segment_bytes={} is not a multiple of 4 KiB from 16 KiB to 1 GiB",
+                      segment_bytes);
+  }
+  if (options.max_page_extents < 4 || options.max_batch_bytes == 0) {
+    return make_error(EINVAL, "max_page_extents={} is below 4, or max_batch_bytes={} is 0",
+                      options.max_page_extents, options.max_batch_bytes);
+  }
+  return OkStatus();
+}
+
+// The segments in `listing` are left from a store that lost all copies of its checkpoint.
+Checkpoint make_initial_checkpoint(const StoreOptions& options, Random& random,
+                                   const std::vector<FileEntry>& listing) {
+  uint64_t next_number = 1;
+  for (const FileEntry& file : listing) {
+    const SegmentId id = parse_segment_name(file.name).value_or(0);
+    next_number = std::max(next_number, get_segment_number(id) + 1);
+  }
+  return {.identity = {.cluster_id = options.cluster_id,
+                       .server_name = options.server_name,
+                       .disk_id = random.generate_uint64(),
+                       .log_secret = random.generate_uint64()},
+          .next_segment_number = next_number,
+          .replay_position = {make_segment_id(next_number, SegmentKind::kLog), 0}};
+}
+
+// Awaits `task`, and fails if `group` loses metadata meanwhile: a lost page looks like a hole.
+template <typename T>
+Task<StatusOr<T>> fail_on_loss(const GroupState& group, Task<StatusOr<T>> task) {
+  const uint64_t loss_count = group.get_loss_count();
+  StatusOr<T> result = co_await task;
+  if (group.get_loss_count() == loss_count) co_return result;
+  co_return make_error(EIO, "the group was dropped or lost a part of its index during the read");
+}
+
+class LogStore final : public Store {
+ public:
+  LogStore(Clock& clock, Disk& disk, StoreOptions options, const SpaceLimits& limits,
+           const Checkpoint& checkpoint, RootFiles root_files, Handlers handlers)
+      : handlers_(std::move(handlers)),
+        root_files_(std::move(root_files)),
+        context_(clock, disk, std::move(options), limits, checkpoint,
+                 {.on_failure = [this] { handle_failure(); },
+                  .on_space_change = [this] { handle_space_change(); }}) {}
+
+  Task<Status> recover(Checkpoint checkpoint, std::vector<FileEntry> listing) {
+    LDFS_CO_RETURN_IF_ERROR(co_await root_files_.repair_files(
+        context_.health, checkpoint, context_.limits.checkpoint_file_bytes));
+    const StatusOr<uint64_t> last_sequence =
+        co_await recover_state(context_, groups_, std::move(checkpoint), std::move(listing));
+    LDFS_CO_RETURN_IF_ERROR(last_sequence.status());
+    co_await context_.files.refresh_free_bytes();
+    log_ = std::make_unique<LogWriter>(context_, *last_sequence, [this] { handle_durable(); });
+    compactor_ = std::make_unique<Compactor>(context_, groups_);
+    tasks_.spawn(run_checkpoints(context_, groups_, *log_, root_files_));
+    tasks_.spawn(maintain_files());
+    tasks_.spawn(expire_applied_entries());
+    context_.segments.report_change();
+    co_return OkStatus();
+  }
+
+  DiskId get_disk_id() const override { return context_.identity.disk_id; }
+
+  StoreSpace get_space() const override {
+    const SegmentTable& segments = context_.segments;
+    return {.capacity_bytes = segments.get_capacity_bytes(),
+            .used_bytes = segments.get_used_bytes(),
+            .available_bytes = deduct_queued_records(segments.get_available_bytes()),
+            .is_reclaiming = is_reclaiming()};
+  }
+
+  Revision get_map_revision() const override { return context_.map_revision; }
+
+  void set_map_revision(Revision revision) override {
+    if (revision <= context_.map_revision) return;
+    context_.map_revision = revision;
+    context_.schedule.mark_dirty();
+  }
+
+  Task<Status> sync() override {
+    const uint64_t sequence = log_->get_last_sequence();
+    co_await context_.schedule.flush_mutations();
+    while (log_->get_durable_sequence() < sequence && context_.health.get_status().ok()) {
+      co_await log_progress_.wait();
+    }
+    co_return context_.health.get_status();
+  }
+
+  uint64_t append(Record record) override {
+    const RecordHeader header = make_record_header(record, 0);
+    LDFS_CHECK(header.is_valid() && header.get_payload_size() == record.extent.payload.data.size(),
+               "range=[{}, {})", header.range.begin, header.range.end);
+    const auto pending = std::make_shared<PendingRecord>(std::move(record));
+    get_group(header.group).add_pending(pending);
+    log_->append(pending);
+    compactor_->note_write();
+    return pending->sequence;
+  }
+
+  bool has_reserve(uint64_t cost) const override {
+    return cost <= deduct_queued_records(context_.segments.get_writable_bytes());
+  }
+
+  const Record* find_pending(GroupId group, Version version) const override {
+    const PendingRecord* pending = get_group(group).find_pending(version);
+    return pending == nullptr ? nullptr : &pending->record;
+  }
+
+  std::vector<const Record*> list_pending(GroupId group) const override {
+    std::vector<const Record*> records;
+    for (const PendingRecord* pending : get_group(group).list_pending()) {
+      records.push_back(&pending->record);
+    }
+    return records;
+  }
+
+  void commit(GroupId group, Version version) override { get_group(group).commit(version); }
+
+  uint64_t get_commit_index(GroupId group, Epoch epoch) const override {
+    return get_group(group).get_commit_index(epoch);
+  }
+
+  void close_epoch(GroupId group, Epoch epoch, std::optional<uint64_t> end_index) override {
+    get_group(group).close_epoch(epoch, end_index);
+  }
+
+  std::optional<std::vector<Version>> find_newer_versions(GroupId group, InodeId inode,
+                                                          ByteRange range, Version fence) override {
+    return storage::find_newer_versions(get_group(group).get_index(), inode, range, fence);
+  }
+
+  Task<Status> load_index(GroupId group, InodeId inode, ByteRange range) override {
+    return load_version_pages(get_group(group).get_index(), inode, range);
+  }
+
+  Task<StatusOr<RangeContents>> read(GroupId group, InodeId inode, ByteRange range) override {
+    GroupState& state = get_group(group);
+    return fail_on_loss(state, read_range(context_, state.get_index(), inode, range));
+  }
+
+  Task<StatusOr<FileSize>> get_file_size(GroupId group, InodeId inode) override {
+    GroupState& state = get_group(group);
+    return fail_on_loss(state, load_file_size(state.get_index(), inode, {}));
+  }
+
+  std::optional<Version> find_applied(GroupId group, const WriteId& write_id) const override {
+    return get_group(group).get_applied().find_version(write_id);
+  }
+
+  Version get_expired_version(GroupId group) const override {
+    return get_group(group).get_applied().get_expired_version();
+  }
+
+  std::vector<AppliedWrite> list_applied(GroupId group) const override {
+    return get_group(group).get_applied().list_writes();
+  }
+
+  void merge_applied(GroupId group, std::vector<AppliedWrite> writes,
+                     Version expired_version) override {
+    AppliedTable& applied = get_group(group).get_applied();
+    for (const AppliedWrite& write : writes) applied.insert_write(write, 0);
+    applied.raise_expired_version(expired_version);
+  }
+
+  const VersionSet& get_coverage(GroupId group) const override {
+    return get_group(group).get_coverage();
+  }
+
+  uint64_t get_loss_count(GroupId group) const override {
+    return get_group(group).get_loss_count();
+  }
+
+  void add_coverage(GroupId group, const VersionSet& versions) override {
+    for (const auto& interval : versions.intervals) get_group(group).add_coverage(interval);
+  }
+
+  Task<StatusOr<ScanPage>> scan(GroupId group, VersionSet versions, ScanCursor cursor,
+                                uint64_t max_bytes) override {
+    GroupState& state = get_group(group);
+    return fail_on_loss(
+        state, scan_extents(context_, state.get_index(), std::move(versions), cursor, max_bytes));
+  }
+
+  Task<Status> install(GroupId group, std::vector<Extent> extents) override {
+    compactor_->note_write();
+    return installer_.install_extents(get_group(group), std::move(extents));
+  }
+
+  bool has_damage(GroupId group) const override {
+    return get_group(group).get_index().has_damage();
+  }
+
+  std::vector<GroupId> list_groups() const override {
+    std::vector<GroupId> ids;
+    for (const auto& [id, group] : groups_) {
+      if (!group.empty()) ids.push_back(id);
+    }
+    return ids;
+  }
+
+  uint64_t get_live_bytes(GroupId group) const override {
+    return get_group(group).get_index().get_live_bytes();
+  }
+
+  void drop_group(GroupId group) override { get_group(group).drop_committed_state(); }
+
+  void delete_inodes(const InodeSet& inodes) override {
+    for (const Interval<InodeId>& interval : inodes.intervals) {
+      if (context_.deleted_inodes.contains(interval)) continue;
+      context_.deleted_inodes.insert(interval);
+      for (auto& [id, group] : groups_) group.get_index().delete_inodes(interval);
+    }
+  }
+
+  bool is_deleted(InodeId inode) const override {
+    return context_.deleted_inodes.contains_value(inode);
+  }
+
+ private:
+  GroupState& get_group(GroupId id) { return groups_.try_emplace(id, context_).first->second; }
+
+  const GroupState& get_group(GroupId id) const {
+    const auto found = groups_.find(id);
+    return found == groups_.end() ? empty_group_ : found->second;
+  }
+
+  uint64_t deduct_queued_records(uint64_t free_bytes) const {
+    if (context_.health.has_blocked_write()) return 0;
+    return subtract_saturating(free_bytes, log_->get_queued_cost());
+  }
+
+  bool is_reclaiming() const {
+    if (!context_.health.get_status().ok()) return false;
+    // A recent pending record may be an overwrite that frees space when it is committed.
+    return context_.segments.has_unreferenced_segments() || context_.buffered_page_count > 0 ||
+           compactor_->is_active() || (context_.pending_record_count > 0 && !compactor_->is_idle());
+  }
+
+  void handle_durable() {
+    log_progress_.notify_all();
+    if (handlers_.on_durable) handlers_.on_durable(log_->get_durable_sequence());
+  }
+
+  void handle_failure() {
+    context_.schedule.stop();
+    log_progress_.notify_all();
+    // A failure during recovery is the result of open().
+    if (log_ && handlers_.on_failure) handlers_.on_failure(context_.health.get_status());
+  }
+
+  void handle_space_change() {
+    if (!log_) return;
+    if (log_->get_queued_cost() > 0) log_->resume_writing();
+    compactor_->check_segments();
+    if (!context_.segments.has_unreferenced_segments() || context_.schedule.is_in_progress())
+      return;
+    if (context_.segments.get_available_bytes() < 2 * context_.limits.low_space_bytes) {
+      context_.schedule.request_checkpoint();
+    } else {
+      context_.schedule.mark_dirty();
+    }
+  }
+
+  Task<> maintain_files() {
+    while (context_.health.get_status().ok()) {
+      co_await context_.files.adjust_free_files();
+      context_.segments.report_change();
+      co_await sleep_for(context_.clock, kMaintenanceInterval);
+    }
+  }
+
+  Task<> expire_applied_entries() {
+    while (true) {
+      co_await sleep_for(context_.clock,
+                         std::max<Duration>(context_.options.applied_entry_lifetime / 8, 10ms));
+      for (auto& [id, group] : groups_) group.get_applied().expire_old_entries();
+    }
+  }
+
+  Handlers handlers_;
+  RootFiles root_files_;
+  StoreContext context_;
+  GroupMap groups_;
+  GroupState empty_group_{context_};
+  Installer installer_{context_};
+  Condition log_progress_{context_.clock};
+  // Both are null until recovery has ended.
+  std::unique_ptr<LogWriter> log_;
+  std::unique_ptr<Compactor> compactor_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+}  // namespace storage
+
+Task<StatusOr<std::unique_ptr<Store>>> Store::open(Runtime runtime, Disk& disk,
+                                                   StoreOptions options, Handlers handlers) {
+  LDFS_CO_RETURN_IF_ERROR(storage::validate_options(options));
+  StatusOr<std::vector<FileEntry>> listing = co_await disk.list_files();
+  LDFS_CO_RETURN_IF_ERROR(listing.status());
+  storage::RootFiles root_files(runtime.clock, disk);
+  auto stored = co_await root_files.read_checkpoint(*listing, options);
+  LDFS_CO_RETURN_IF_ERROR(stored.status());
+  storage::Checkpoint checkpoint = std::move(*stored).value_or(
+      storage::make_initial_checkpoint(options, runtime.random, *listing));
+
+  const StatusOr<uint64_t> free_bytes = co_await disk.get_free_bytes();
+  LDFS_CO_RETURN_IF_ERROR(free_bytes.status());
+  uint64_t capacity_bytes = *free_bytes;
+  for (const FileEntry& file : *listing) capacity_bytes += file.size;
+  if (options.capacity_bytes != 0)
+    capacity_bytes = std::min(capacity_bytes, options.capacity_bytes);
+  const storage::SpaceLimits limits = storage::derive_space_limits(options, capacity_bytes);
+
+  auto store =
+      std::make_unique<storage::LogStore>(runtime.clock, disk, std::move(options), limits,
+                                          checkpoint, std::move(root_files), std::move(handlers));
+  LDFS_CO_RETURN_IF_ERROR(co_await store->recover(std::move(checkpoint), *std::move(listing)));
+  co_return store;
+}
+
+}  // namespace ldfs

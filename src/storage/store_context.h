@@ -1,0 +1,52 @@
+#pragma once
+
+#include "storage/blob_store.h"
+#include "storage/checkpoint_format.h"
+#include "storage/checkpoint_schedule.h"
+#include "storage/page_cache.h"
+
+namespace ldfs::storage {
+
+// The components that all groups of a store share.
+struct StoreContext {
+  struct Handlers {
+    Callback on_failure;
+    Callback on_space_change;
+  };
+
+  StoreContext(Clock& event_clock, Disk& disk, StoreOptions store_options,
+               const SpaceLimits& space_limits, const Checkpoint& checkpoint, Handlers handlers)
+      : clock(event_clock),
+        options(std::move(store_options)),
+        limits(space_limits),
+        identity(checkpoint.identity),
+        map_revision(checkpoint.map_revision),
+        health(clock, std::move(handlers.on_failure)),
+        schedule(clock, options.checkpoint_interval, checkpoint.generation),
+        files(clock, disk, health, limits.segment_bytes),
+        segments(clock, files, limits, options.capacity_bytes, std::move(handlers.on_space_change)),
+        reader(clock, files, segments),
+        blobs(clock, files, segments, reader),
+        // The other half is for page descriptors, applied tables and allocator overhead.
+        page_cache(clock, schedule, options.memory_budget_bytes / 2) {}
+
+  Clock& clock;
+  const StoreOptions options;
+  const SpaceLimits limits;
+  const DiskIdentity identity;
+  Revision map_revision;
+  InodeSet deleted_inodes;
+  // Sums over all groups.
+  size_t pending_record_count = 0;
+  size_t buffered_page_count = 0;
+
+  DiskHealth health;
+  CheckpointSchedule schedule;
+  SegmentFiles files;
+  SegmentTable segments;
+  ChunkReader reader;
+  BlobStore blobs;
+  PageCache page_cache;
+};
+
+}  // namespace ldfs::storage
