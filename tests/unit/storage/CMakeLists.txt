@@ -1,0 +1,1 @@
+ldfs_add_test(storage_test ldfs_storage ldfs_simulator)
