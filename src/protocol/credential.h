@@ -3,6 +3,7 @@
 
 #include <array>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/status.h"
@@ -20,6 +21,11 @@ enum class Role : uint8_t {
   kServer,  // A storage server or manager.
 };
 
+// Indexed by Role.
+inline constexpr std::array<std::string_view, 4> kRoleNames{"user", "node", "admin", "server"};
+
+inline constexpr size_t kMaxCredentialGids = 512;
+
 struct Identity {
   ClusterId cluster_id = 0;
   uint64_t credential_id = 0;
@@ -28,11 +34,14 @@ struct Identity {
   std::vector<uint32_t> gids;  // The primary group first.
 
   bool operator==(const Identity&) const = default;
+  bool is_valid() const { return role <= Role::kServer && gids.size() <= kMaxCredentialGids; }
 };
 
 struct Credential {
   Identity identity;
   Key secret{};  // HMAC of `identity` under the cluster key.
+  // Identifies servers and managers, which `secret` cannot: many clients may share a credential.
+  Key cluster_public_key{};
 };
 
 // Only servers and managers hold it.

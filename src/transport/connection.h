@@ -60,6 +60,8 @@ class Connection {
   // Resets the connection and discards unsent frames.
   void close();
   bool is_closed() const;
+  bool is_established() const;
+  size_t get_unsent_bytes() const;
 
   // Of an accepted connection.
   const Identity& get_peer_identity() const;

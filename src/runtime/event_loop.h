@@ -1,0 +1,75 @@
+// The production runtime: an epoll loop with TCP sockets, CLOCK_BOOTTIME and kernel randomness.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace ldfs {
+
+// Watches a descriptor until it is destroyed, which its handler may do. Destroy it before closing
+// the descriptor.
+class Watch {
+ public:
+  virtual ~Watch() = default;
+
+  virtual void set_events(uint32_t events) = 0;
+  // Polls the descriptor in every iteration, however many other descriptors are ready.
+  virtual void raise_priority() = 0;
+};
+
+// One thread at a time uses a loop, except where noted. It outlives everything created from it.
+// An iteration runs I/O handlers, then submitted callbacks, timers and posted callbacks.
+class EventLoop {
+ public:
+  // Gets the ready epoll events.
+  using WatchHandler = absl::AnyInvocable<void(uint32_t)>;
+  using Submitter = std::function<void(Callback)>;
+
+  // Fails if the process is out of descriptors.
+  static StatusOr<std::unique_ptr<EventLoop>> create();
+  virtual ~EventLoop() = default;
+
+  virtual Runtime get_runtime() = 0;
+
+  // Runs until stop(), and may then be called again. Not reentrant.
+  virtual void run() = 0;
+  // Thread-safe. Ends the current run(), or else the next one, after its current iteration.
+  virtual void stop() = 0;
+
+  // Runs the loop until `task` completes, regardless of stop().
+  template <typename T>
+  T run_task(Task<T> task) {
+    TaskResult<T> result;
+    TaskGroup group;
+    group.spawn(store_result_and_stop(std::move(task), result));
+    do {
+      run();
+    } while (!group.empty());
+    return result.take_result();
+  }
+
+  // Thread-safe. Runs `callback` on the loop's thread, in submission order.
+  virtual void submit(Callback callback) = 0;
+  // Returns a submit() for threads that may outlive the loop. It then drops the callback.
+  virtual Submitter get_submitter() = 0;
+
+  // Level-triggered. `events` is a mask such as EPOLLIN; EPOLLERR and EPOLLHUP are always reported.
+  virtual StatusOr<std::unique_ptr<Watch>> watch_descriptor(int descriptor, uint32_t events,
+                                                            WatchHandler handler) = 0;
+
+ private:
+  template <typename T>
+  Task<> store_result_and_stop(Task<T> task, TaskResult<T>& result) {
+    if constexpr (std::is_void_v<T>) {
+      co_await task;
+    } else {
+      result.return_value(co_await task);
+    }
+    stop();
+  }
+};
+
+}  // namespace ldfs

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "transport/connection.h"
+
+namespace ldfs {
+
+// Calls one address over a connection that is opened on demand and replaced after a failure. All of
+// its connections have the same session. It never resends a request.
+class Channel {
+ public:
+  Channel(Runtime runtime, std::string address, Credential credential);
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+  ~Channel() { close(); }
+
+  // As Connection::call(). If no byte arrived during a call that timed out, the connection is
+  // reset. The task may outlive the channel.
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> call(Request request, Duration timeout) {
+    return call_on(runtime_.clock, get_connection(), std::move(request), timeout);
+  }
+
+  // Returns the current connection, or a new one if that is closed.
+  std::shared_ptr<Connection> get_connection();
+  const std::string& get_address() const { return address_; }
+  // Resets the connection, which fails the calls in progress with ECONNRESET.
+  void close();
+
+ private:
+  template <typename Request>
+  static Task<StatusOr<typename Request::Reply>> call_on(Clock& clock,
+                                                         std::shared_ptr<Connection> connection,
+                                                         Request request, Duration timeout) {
+    // The keepalive distinguishes a slow request from a dead connection.
+    Timer keepalive_timer(clock);
+    keepalive_timer.start(timeout / 2, [&connection] { connection->send_keepalive(); });
+    auto reply = co_await connection->call(std::move(request), timeout);
+    if (get_errno(reply.status()) == ETIMEDOUT && connection->get_idle_time() >= timeout) {
+      connection->close();
+    }
+    co_return reply;
+  }
+
+  Runtime runtime_;
+  std::string address_;
+  Credential credential_;
+  SessionId session_nonce_;
+  std::shared_ptr<Connection> connection_;
+};
+
+}  // namespace ldfs
