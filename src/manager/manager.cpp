@@ -92,17 +92,17 @@ class Manager::Implementation {
   void accept(std::shared_ptr<Connection> connection) {
     const auto position = connections_.insert(connections_.end(), std::move(connection));
     (*position)->set_handlers(
-        {.on_message = [this, position](Frame frame) { dispatch(*position, std::move(frame)); },
+        {.on_message = [this, position](const Frame& frame) { dispatch(*position, frame); },
          .on_close = [this, position](const Status& /*error*/) { connections_.erase(position); }});
   }
 
-  void dispatch(const std::shared_ptr<Connection>& connection, Frame frame) {
+  void dispatch(const std::shared_ptr<Connection>& connection, const Frame& frame) {
     ++request_count_;
     if (const Status status = check_request(connection->get_peer_identity().role, frame.type);
         !status.ok()) {
       connection->send_error(frame.request_id, status);
     } else if (frame.type >= MessageType::kLookup) {
-      namespace_service_.handle_frame(connection, std::move(frame));
+      namespace_service_.handle_frame(connection, frame);
     } else if (!try_serve<GetRoutesRequest>(connection, frame) &&
                !try_serve<RegisterServerRequest>(connection, frame) &&
                !try_serve<GetStatusRequest>(connection, frame) &&

@@ -69,21 +69,19 @@ class MemberBalancer {
 
   // Moves one of `donor`'s groups to a server that has at least two groups less, if it can.
   bool move_one_member(ServerId donor) {
-    std::optional<std::tuple<int, int, GroupId, ServerId>> best;
+    std::optional<std::tuple<Cost, GroupId, ServerId>> best;
     for (const ServerId receiver : servers_) {
       if (member_counts_[receiver] + 2 > member_counts_[donor]) continue;
       for (const GroupId group : tier_groups_[donor]) {
         if (!can_join(group, receiver, donor)) continue;
-        const auto [member_count, shared_count, adjacent_count] = get_cost(group, receiver, donor);
-        // A receiver that takes a run of consecutive groups cannot be the primary of half of them.
-        const int penalty =
-            shared_count - count_shared_groups(group, donor, donor) + (2 * adjacent_count);
-        const std::tuple move(member_count, penalty, group, receiver);
+        Cost cost = get_cost(group, receiver, donor);
+        std::get<1>(cost) -= count_shared_groups(group, donor, donor);
+        const std::tuple move(cost, group, receiver);
         if (!best || move < *best) best = move;
       }
     }
     if (!best) return false;
-    const auto [member_count, penalty, group, receiver] = *best;
+    const auto [cost, group, receiver] = *best;
     remove_member(group, donor);
     add_member(group, receiver);
     return true;
@@ -165,11 +163,25 @@ class PrimaryBalancer {
                                          primary_counts_[server]);
                      }));
     }
-    equalize_counts(false);
-    equalize_counts(true);
+    // Equal counts matter more than different neighbours, so each round ends with them.
+    for (int round = 0; round < kRoundCount; ++round) {
+      separate_adjacent_groups(tier);
+      equalize_counts(false);
+      equalize_counts(true);
+    }
   }
 
  private:
+  static constexpr int kRoundCount = 4;
+
+  void separate_adjacent_groups(Tier tier) {
+    for (GroupId group = tier.begin; group < tier.end; ++group) {
+      const auto found = std::ranges::find_if(
+          groups_[group], [&](ServerId server) { return !leads_adjacent_group(group, server); });
+      if (found != groups_[group].end()) replace_primary(group, *found);
+    }
+  }
+
   void equalize_counts(bool allows_adjacent_groups) {
     for (bool has_changed = true; std::exchange(has_changed, false);) {
       for (ServerId server = 0; server < primary_counts_.size(); ++server) {
@@ -207,9 +219,7 @@ class PrimaryBalancer {
     while (receiver != donor) {
       const GroupId group = chain[receiver];
       const ServerId previous_primary = groups_[group].front();
-      update_counts(group, -1);
-      std::erase(tier_groups_[previous_primary], group);
-      assign_primary(group, receiver);
+      replace_primary(group, receiver);
       receiver = previous_primary;
     }
   }
@@ -223,6 +233,12 @@ class PrimaryBalancer {
     int count = 0;
     for (const ServerId backup : groups_[group]) count += backup_counts_[primary][backup];
     return count;
+  }
+
+  void replace_primary(GroupId group, ServerId server) {
+    update_counts(group, -1);
+    std::erase(tier_groups_[groups_[group].front()], group);
+    assign_primary(group, server);
   }
 
   void assign_primary(GroupId group, ServerId server) {
