@@ -1,0 +1,11 @@
+find_package(CLI11 REQUIRED)
+
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+add_executable(ldfs_cli ${sources})
+set_target_properties(ldfs_cli PROPERTIES OUTPUT_NAME ldfs)
+target_compile_definitions(ldfs_cli PRIVATE LDFS_VERSION="${PROJECT_VERSION}")
+target_link_libraries(ldfs_cli PRIVATE
+  CLI11::CLI11
+  ldfs_common
+  nlohmann_json::nlohmann_json
+)
