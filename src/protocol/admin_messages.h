@@ -32,6 +32,11 @@ enum class ServerState : uint8_t {
   kStalled,  // Evicted because replication to or from it made no progress.
 };
 
+// The names in `ldfs status` and in metric labels.
+const char* get_name(Health health);
+const char* get_name(ServerMode mode);
+const char* get_name(ServerState state);
+
 struct ServerStatus {
   std::string name;
   std::string address;
@@ -55,6 +60,9 @@ struct GroupCounts {
   uint32_t read_only = 0;
   uint32_t unavailable = 0;
   uint32_t lost = 0;  // No known disk has its data.
+
+  // Leaves out `total`.
+  std::vector<std::pair<const char*, uint32_t>> list_by_name() const;
 };
 
 struct Problem {
