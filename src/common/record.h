@@ -21,6 +21,12 @@ struct Extent {
   Version version;
   ExtentKind kind = ExtentKind::kData;
   Payload payload;
+
+  uint64_t get_data_size() const { return kind == ExtentKind::kData ? range.size() : 0; }
+  bool has_valid_payload() const {
+    return payload.data.size() == get_data_size() &&
+           (kind != ExtentKind::kData || payload.has_valid_checksum());
+  }
 };
 
 // One entry of a group's log: a piece or a truncate. Its position is `extent.version`.

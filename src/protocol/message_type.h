@@ -26,10 +26,11 @@ enum class MessageType : uint16_t {
   kConfirmEpochs = 204,
   kFetchTail = 205,
   kScan = 206,
-  kFetchApplied = 207,
   kFetchRange = 208,
   kAnnounceEpoch = 209,
-  kRequestPayloads = 210,
+  kRequestPayload = 210,
+  kRequestCredit = 211,
+  kCompareExtents = 212,
 
   // Between managers and servers: control_messages.h.
   kRegisterServer = 300,

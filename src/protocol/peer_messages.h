@@ -1,0 +1,163 @@
+// Messages between storage servers. They need Role::kServer.
+//
+// A primary has one replication connection to each of its backups, which carries the one-way
+// messages from OpenReplication to RequestPayload. The requests use other connections.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/interval_set.h"
+#include "common/record.h"
+#include "protocol/cluster_map.h"
+#include "protocol/data_messages.h"
+#include "protocol/message_type.h"
+
+namespace ldfs {
+
+// The first message of a replication connection. The backup answers with Acknowledge.
+struct OpenReplication {
+  static constexpr MessageType kType = MessageType::kOpenReplication;
+};
+
+// Precedes an epoch's first record on a connection, since the backup's map may be older.
+struct AnnounceEpoch {
+  static constexpr MessageType kType = MessageType::kAnnounceEpoch;
+
+  GroupEntry group;
+};
+
+// A new connection repeats the unacknowledged records, so a backup sees duplicates but no gaps.
+struct Append {
+  static constexpr MessageType kType = MessageType::kAppend;
+
+  // A lower bound on the time since the writer's call started.
+  Duration age{};
+  // The payload has only its checksum; the client has sent the data with StagePayload.
+  bool is_staged = false;
+  Record record;
+};
+
+struct Commit {
+  static constexpr MessageType kType = MessageType::kCommit;
+
+  GroupId group = 0;
+  Version version;
+};
+
+// Credit is disk space and memory that a backup has set aside for one connection. It is counted in
+// units of get_record_cost(), cumulatively since the connection opened.
+struct CreditGrant {
+  // The total cost of the records that the primary may send.
+  uint64_t limit = 0;
+  // The most that a RequestCredit could obtain now.
+  uint64_t obtainable_bytes = 0;
+  // Whether `obtainable_bytes` will rise without a further deletion.
+  bool is_reclaiming = false;
+  // Space is short, so the primary should return its unused credit.
+  bool is_recalled = false;
+
+  bool operator==(const CreditGrant&) const = default;
+};
+
+struct Acknowledge {
+  static constexpr MessageType kType = MessageType::kAcknowledge;
+
+  // Each group's records of that epoch are durable up to this version.
+  std::vector<GroupVersion> versions;
+  CreditGrant credit;
+};
+
+// Returns unused credit and asks for at least `needed_bytes`. The backup answers with Acknowledge.
+struct RequestCredit {
+  static constexpr MessageType kType = MessageType::kRequestCredit;
+
+  uint64_t returned_bytes = 0;
+  uint64_t needed_bytes = 0;
+};
+
+// From a backup whose staged payload has not arrived. The primary repeats the record with its data.
+struct RequestPayload {
+  static constexpr MessageType kType = MessageType::kRequestPayload;
+
+  GroupId group = 0;
+  Version version;
+};
+
+struct EpochConfirmation {
+  GroupId group = 0;
+  Epoch epoch = 0;
+  BootId boot_id = 0;  // Of the member that is asked.
+
+  bool operator==(const EpochConfirmation&) const = default;
+};
+
+struct ConfirmEpochsReply {
+  std::vector<GroupId> refused_groups;
+};
+
+// A member confirms an epoch unless it has restarted, sealed it, or learned of a later one.
+struct ConfirmEpochsRequest {
+  static constexpr MessageType kType = MessageType::kConfirmEpochs;
+  using Reply = ConfirmEpochsReply;
+
+  std::vector<EpochConfirmation> epochs;
+};
+
+struct FetchTailReply {
+  std::vector<Record> records;  // Consecutive from the first requested one; at least one.
+};
+
+struct FetchTailRequest {
+  static constexpr MessageType kType = MessageType::kFetchTail;
+  using Reply = FetchTailReply;
+
+  GroupId group = 0;
+  Version first;
+  uint64_t last_index = 0;
+};
+
+struct ScanReply {
+  // The requested versions that the source covered throughout this page.
+  VersionSet versions;
+  std::vector<Extent> extents;
+  std::optional<ScanCursor> next_cursor;
+  // The applied table, on the last page only.
+  std::vector<AppliedWrite> applied_writes;
+  Version expired_version;
+};
+
+struct ScanRequest {
+  static constexpr MessageType kType = MessageType::kScan;
+  using Reply = ScanReply;
+
+  GroupEntry group;
+  VersionSet versions;
+  ScanCursor cursor;
+};
+
+struct FetchRangeReply {
+  std::vector<Extent> extents;  // The valid parts at the requested version.
+};
+
+struct FetchRangeRequest {
+  static constexpr MessageType kType = MessageType::kFetchRange;
+  using Reply = FetchRangeReply;
+
+  GroupId group = 0;
+  Extent damaged;
+};
+
+struct CompareExtentsReply {
+  uint64_t mismatched_bytes = 0;
+};
+
+struct CompareExtentsRequest {
+  static constexpr MessageType kType = MessageType::kCompareExtents;
+  using Reply = CompareExtentsReply;
+
+  GroupId group = 0;
+  std::vector<Extent> extents;  // With checksums and without data.
+};
+
+}  // namespace ldfs

@@ -1,0 +1,76 @@
+// The two ends of the credit protocol of one replication connection (protocol/peer_messages.h).
+#pragma once
+
+#include <optional>
+
+#include "protocol/peer_messages.h"
+
+namespace ldfs {
+
+enum class Admission : uint8_t {
+  kAdmitted,
+  kWaiting,  // Credit or space is on its way.
+  kFull,
+};
+
+// The primary's end.
+class CreditBalance {
+ public:
+  bool has_grant() const { return grant_.has_value(); }
+  Admission check_admission(uint64_t cost) const;
+  // Tombstones and repeated records may overdraw the balance.
+  void spend(uint64_t cost) { spent_ += cost; }
+
+  // Each of these returns a message to send, if one is due.
+  std::optional<RequestCredit> apply_grant(const CreditGrant& grant);
+  std::optional<RequestCredit> request_credit(uint64_t cost);
+
+ private:
+  uint64_t get_unused_bytes() const;
+  RequestCredit return_unused(uint64_t needed_bytes);
+
+  std::optional<CreditGrant> grant_;
+  uint64_t spent_ = 0;
+  bool is_request_pending_ = false;
+};
+
+// What a backup has granted to all of its connections.
+struct CreditPool {
+  uint64_t window_bytes = 0;  // The limit on granted and not yet durable bytes.
+  uint64_t granted_bytes = 0;
+  uint64_t account_count = 0;
+
+  uint64_t get_ungranted_bytes(uint64_t available_bytes) const;
+};
+
+// The backup's end. Its unused credit returns to the pool on destruction.
+class CreditAccount {
+ public:
+  explicit CreditAccount(CreditPool& pool);
+  CreditAccount(const CreditAccount&) = delete;
+  CreditAccount& operator=(const CreditAccount&) = delete;
+  ~CreditAccount();
+
+  // A record has arrived, or the primary has returned credit.
+  void note_spent(uint64_t bytes);
+  // A record occupies memory from start_write() to finish_write().
+  void start_write(uint64_t cost) { unsynced_bytes_ += cost; }
+  void finish_write(uint64_t cost) { unsynced_bytes_ -= cost; }
+
+  // Raises the credit to this account's share of the store's `available_bytes` and of the window,
+  // or to `needed_bytes` if that is more.
+  CreditGrant grant(uint64_t available_bytes, bool is_reclaiming, uint64_t needed_bytes);
+  // Whether the account has far more than its share, which it got when there was more space.
+  bool has_excess(uint64_t available_bytes) const;
+
+ private:
+  uint64_t get_unused_bytes() const;
+  uint64_t get_space_share(uint64_t available_bytes) const;
+
+  CreditPool& pool_;
+  uint64_t limit_ = 0;
+  uint64_t spent_ = 0;
+  uint64_t unsynced_bytes_ = 0;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,28 @@
+// What a group's map entry says about its log.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/interval_set.h"
+#include "protocol/cluster_map.h"
+
+namespace ldfs {
+
+// Returns nothing if `epoch` is still open or has been pruned from the entry.
+std::optional<uint64_t> find_end_index(const GroupEntry& entry, Epoch epoch);
+
+// Returns the versions of the epochs before `write_epoch` that are known to have no records.
+VersionSet get_empty_versions(const GroupEntry& entry);
+
+// Returns the versions that a complete copy covers when `write_epoch` is committed up to
+// `commit_index`.
+Interval<Version> get_required_versions(const GroupEntry& entry, uint64_t commit_index);
+
+// Returns the coverage that the record at `version` contributes.
+Interval<Version> get_record_coverage(Version version);
+
+// Returns the servers that may have data of the group, without duplicates, members first.
+std::vector<ServerId> list_copy_servers(const GroupEntry& entry);
+
+}  // namespace ldfs

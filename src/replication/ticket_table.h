@@ -1,0 +1,68 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "protocol/data_messages.h"
+
+namespace ldfs {
+
+// The bytes that a piece or truncate covers.
+struct FileRange {
+  InodeId inode = 0;
+  ByteRange range;
+
+  bool operator==(const FileRange&) const = default;
+  bool overlaps(const FileRange& other) const {
+    return inode == other.inode && range.overlaps(other.range);
+  }
+};
+
+// A conflicting piece's permission to append, which only a caller that is still waiting can
+// present.
+struct Ticket {
+  uint64_t number = 0;
+  uint64_t connection_id = 0;
+  WriteId write_id;
+  FileRange target;
+  TimePoint start_time;  // An upper bound on the start of the call.
+  TimePoint issue_time;
+  // Until then, overlapping pieces with a later ticket wait, since their append would cancel it.
+  TimePoint priority_deadline;
+  std::optional<Payload> payload;
+};
+
+// The tickets of one group in one epoch. Call remove_expired() before each decision.
+class TicketTable {
+ public:
+  bool empty() const { return tickets_.empty(); }
+  void clear();
+
+  // Replaces the ticket of the same write id. Numbers must increase. Returns whether there was
+  // memory to retain the ticket's payload.
+  bool issue(Ticket ticket);
+  // Returns the number of tickets that expired unused.
+  size_t remove_expired(TimePoint now);
+
+  // Returns null unless ticket `number` is valid for this connection, write id and target.
+  const Ticket* find(uint64_t number, uint64_t connection_id, const WriteId& write_id,
+                     const FileRange& target) const;
+  // Returns the priority deadline of an overlapping ticket that precedes `ticket` and still has
+  // priority. Every ticket precedes a null `ticket`.
+  std::optional<TimePoint> find_priority_deadline(const FileRange& target, const Ticket* ticket,
+                                                  TimePoint now) const;
+  // Merges the ages of the overlapping tickets, except those of `caller` and its earlier calls.
+  void merge_into(Conflict& conflict, const FileRange& target, const WriteId& caller,
+                  TimePoint now) const;
+  // For an append: removes `ticket` and the overlapping tickets that precede it.
+  void consume(const FileRange& target, const Ticket* ticket);
+
+ private:
+  template <typename Predicate>
+  size_t remove_if(Predicate predicate);
+
+  std::list<Ticket> tickets_;  // In issue order.
+  size_t retained_bytes_ = 0;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,1 @@
+ldfs_add_test(replication_test ldfs_replication)
