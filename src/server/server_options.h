@@ -21,6 +21,8 @@ struct ServerOptions {
   uint64_t request_memory_bytes = 128 * kMiB;
   // The limit on the records that all primaries together may have in flight to this server.
   uint64_t replication_window_bytes = 128 * kMiB;
+  // The size of one page of a backfill, scrub or tail copy.
+  uint64_t copy_page_bytes = 4 * kMiB;
   // The time in which the background scrub visits every group once.
   Duration scrub_interval = 24h;
   // How long a stopping server waits for the handover of its groups.

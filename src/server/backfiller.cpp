@@ -1,0 +1,109 @@
+#include "server/backfiller.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "protocol/peer_messages.h"
+#include "replication/epoch_history.h"
+#include "server/pacer.h"
+
+namespace ldfs {
+namespace {
+
+constexpr uint64_t kMaxConcurrentPages = 4;
+// The store does not announce a loss of coverage.
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kReachabilityTimeout = 1s;
+constexpr Duration kPageTimeout = 10s;
+
+}  // namespace
+
+Backfiller::Backfiller(ServerContext& context, GroupTable& groups, PeerChannels& channels)
+    : context_(context),
+      groups_(groups),
+      channels_(channels),
+      page_slots_(context.runtime.clock, kMaxConcurrentPages),
+      starting_(context.runtime.clock, [this] { start_backfills(); }),
+      timer_(context.runtime.clock) {}
+
+bool Backfiller::needs_backfill(GroupId group) const {
+  return groups_.is_member(group) && !groups_.is_complete(group) &&
+         (!groups_.get_entry(group).is_backfill_deferred || groups_.is_primary(group));
+}
+
+void Backfiller::start_backfills() {
+  for (const GroupId group : groups_.get_held_groups()) {
+    if (needs_backfill(group) && running_groups_.insert(group).second) {
+      tasks_.spawn(backfill_group(group));
+    }
+  }
+  timer_.start(kPollInterval, [this] { start_backfills(); });
+}
+
+Task<> Backfiller::backfill_group(GroupId group) {
+  GroupState& state = groups_.get_state(group);
+  while (needs_backfill(group)) {
+    const GroupEntry entry = groups_.get_entry(group);
+    const VersionSet missing = groups_.get_missing_versions(group);
+    Status status;
+    for (const ServerId source : list_copy_servers(entry)) {
+      if (source != context_.self.server && needs_backfill(group)) {
+        status.Update(co_await copy_from(group, source));
+      }
+    }
+    const bool is_blocked = needs_backfill(group) && groups_.get_missing_versions(group) == missing;
+    if (is_blocked && !state.is_backfill_blocked) {
+      hit_probe<"server.backfill_blocked">();
+      log_warning("backfill of group {} is blocked: {}", group,
+                  status.ok() ? "no server has the missing versions" : get_message(status));
+    }
+    state.is_backfill_blocked = is_blocked;
+    state.is_unrecoverable = is_blocked && status.ok() && groups_.get_entry(group) == entry;
+    groups_.notify_change(group);
+    if (is_blocked) co_await sleep_for(context_.runtime.clock, kRetryDelay);
+  }
+  state.is_backfill_blocked = false;
+  state.is_unrecoverable = false;
+  running_groups_.erase(group);
+}
+
+Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
+  // An empty request first, so that an unresponsive source does not occupy the page slots.
+  LDFS_CO_RETURN_IF_ERROR(
+      (co_await channels_.call(source, ConfirmEpochsRequest{}, kReachabilityTimeout)).status());
+  Store& store = context_.store;
+  const uint64_t loss_count = store.get_loss_count(group);
+  ScanRequest request{groups_.get_entry(group), groups_.get_missing_versions(group)};
+  while (true) {
+    const Semaphore::Permit permit = co_await page_slots_.acquire(1);
+    Pacer pacer(context_);
+    StatusOr<ScanReply> page = co_await channels_.call(source, request, kPageTimeout);
+    if (!page.ok()) co_return page.status();
+    if (page->versions.empty()) co_return OkStatus();
+    if (!std::ranges::all_of(page->extents, &Extent::has_valid_payload)) {
+      co_return make_error(EBADMSG, "an extent from server {} does not match its checksum", source);
+    }
+    if (!groups_.is_member(group)) co_return make_error(ECANCELED, "no longer a member");
+
+    for (const Extent& extent : page->extents) {
+      context_.metrics.backfilled_bytes += extent.get_data_size();
+    }
+    groups_.get_state(group).ages.set_recovery_time(context_.now());
+    LDFS_CO_RETURN_IF_ERROR(co_await store.install(group, std::move(page->extents)));
+    if (store.get_loss_count(group) != loss_count || !groups_.holds_copy(group)) {
+      co_return make_error(ECANCELED, "the local copy lost extents during the backfill");
+    }
+    if (!page->next_cursor) {
+      hit_probe<"server.backfill_finished">();
+      store.merge_applied(group, std::move(page->applied_writes), page->expired_version);
+      store.add_coverage(group, page->versions);
+      co_return OkStatus();
+    }
+    request.versions = std::move(page->versions);
+    request.cursor = *page->next_cursor;
+    // An incomplete primary blocks its clients, so it does not yield to them.
+    if (!groups_.is_primary(group)) co_await pacer.finish_step();
+  }
+}
+
+}  // namespace ldfs

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+
+#include "runtime/semaphore.h"
+#include "server/peer_channels.h"
+
+namespace ldfs {
+
+// Makes this server complete in the groups of which it is a member: fetches the extents of the
+// versions that it lacks from members and holders. It needs no active primary.
+class Backfiller {
+ public:
+  Backfiller(ServerContext& context, GroupTable& groups, PeerChannels& channels);
+
+  void handle_group_change() { starting_.schedule(); }
+
+ private:
+  bool needs_backfill(GroupId group) const;
+  void start_backfills();
+  Task<> backfill_group(GroupId group);
+  Task<Status> copy_from(GroupId group, ServerId source);
+
+  ServerContext& context_;
+  GroupTable& groups_;
+  PeerChannels& channels_;
+  std::set<GroupId> running_groups_;
+  Semaphore page_slots_;
+  DeferredCall starting_;
+  Timer timer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs

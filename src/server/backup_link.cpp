@@ -1,0 +1,100 @@
+#include "server/backup_link.h"
+
+#include "common/probe.h"
+#include "server/peer_channels.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kReconnectDelay = 50ms;
+constexpr Duration kKeepaliveInterval = 1s;
+constexpr Duration kIdleTimeout = 5s;
+
+}  // namespace
+
+BackupLink::BackupLink(ServerContext& context, const GroupTable& groups, ServerId server,
+                       Handlers& handlers)
+    : context_(context),
+      groups_(groups),
+      server_(server),
+      handlers_(handlers),
+      progress_time_(context.now()),
+      timer_(context.runtime.clock) {
+  timer_.start(0s, [this] { connect(); });
+}
+
+void BackupLink::connect() {
+  const std::string address = find_server_address(groups_.get_map(), server_);
+  if (address.empty()) {
+    disconnect();
+    return;
+  }
+  connection_ = Connection::connect(context_.runtime, address, context_.credential, {},
+                                    {.on_message =
+                                         [this](const Frame& frame) {
+                                           if (!handle_frame(frame).ok()) disconnect();
+                                         },
+                                     .on_close = [this](const Status&) { disconnect(); }});
+  connection_->send(OpenReplication{});
+  timer_.start(kKeepaliveInterval, [this] { check_liveness(); });
+  handlers_.on_connect(*this);
+}
+
+void BackupLink::disconnect() {
+  if (connection_) connection_->close();
+  connection_.reset();
+  credit_ = {};
+  announced_epochs_.clear();
+  timer_.start(kReconnectDelay, [this] { connect(); });
+}
+
+void BackupLink::check_liveness() {
+  const Duration idle_time = connection_->get_idle_time();
+  if (idle_time >= kIdleTimeout) {
+    hit_probe<"server.backup_link_timeout">();
+    disconnect();
+    return;
+  }
+  if (idle_time >= kKeepaliveInterval) connection_->send_keepalive();
+  timer_.start(kKeepaliveInterval, [this] { check_liveness(); });
+}
+
+Status BackupLink::handle_frame(const Frame& frame) {
+  if (frame.type == RequestPayload::kType) {
+    const auto request = decode<RequestPayload>(frame.body);
+    if (request.ok()) handlers_.on_payload_request(*this, *request);
+    return request.status();
+  }
+  const auto message = decode<Acknowledge>(frame.body);
+  if (!message.ok()) return message.status();
+  if (const auto request = credit_.apply_grant(message->credit)) connection_->send(*request);
+  if (!message->versions.empty()) progress_time_ = context_.now();
+  handlers_.on_acknowledge(*this, message->versions);
+  return OkStatus();
+}
+
+Admission BackupLink::request_admission(uint64_t cost) {
+  const Admission admission = credit_.check_admission(cost);
+  if (admission == Admission::kWaiting) {
+    if (const auto request = credit_.request_credit(cost)) connection_->send(*request);
+  }
+  return admission;
+}
+
+void BackupLink::send_record(const Record& record, Duration age, bool is_staged) {
+  if (!connection_) return;
+  const Epoch epoch = record.extent.version.epoch;
+  if (std::exchange(announced_epochs_[record.group], epoch) != epoch) {
+    connection_->send(AnnounceEpoch{groups_.get_entry(record.group)});
+  }
+  credit_.spend(get_record_cost(record.extent.get_data_size()));
+  Append message{age, is_staged, record};
+  if (is_staged) message.record.extent.payload.data = {};
+  connection_->send(message);
+}
+
+void BackupLink::send_commit(GroupId group, Version version) {
+  if (connection_) connection_->send(Commit{group, version});
+}
+
+}  // namespace ldfs

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "protocol/peer_messages.h"
+#include "replication/credit.h"
+#include "server/group_table.h"
+#include "transport/connection.h"
+
+namespace ldfs {
+
+// A primary's replication connection to one backup, which all of their common groups share. It
+// reconnects for as long as it exists.
+class BackupLink {
+ public:
+  struct Handlers {
+    // The connection is new: send the unacknowledged records again.
+    absl::AnyInvocable<void(BackupLink&)> on_connect;
+    // The credit may have changed too.
+    absl::AnyInvocable<void(BackupLink&, const std::vector<GroupVersion>&)> on_acknowledge;
+    absl::AnyInvocable<void(BackupLink&, const RequestPayload&)> on_payload_request;
+  };
+
+  BackupLink(ServerContext& context, const GroupTable& groups, ServerId server, Handlers& handlers);
+
+  ServerId get_server() const { return server_; }
+  // Whether the backup has answered on the current connection.
+  bool is_established() const { return credit_.has_grant(); }
+  // When the backup last acknowledged a record, or the link was created.
+  TimePoint get_progress_time() const { return progress_time_; }
+
+  // Asks the backup for credit if a record of this cost is not admitted.
+  Admission request_admission(uint64_t cost);
+  // With `is_staged`, leaves out the payload's data.
+  void send_record(const Record& record, Duration age, bool is_staged);
+  void send_commit(GroupId group, Version version);
+
+ private:
+  void connect();
+  void disconnect();
+  void check_liveness();
+  Status handle_frame(const Frame& frame);
+
+  ServerContext& context_;
+  const GroupTable& groups_;
+  ServerId server_;
+  Handlers& handlers_;
+  std::shared_ptr<Connection> connection_;  // Null between connection attempts.
+  CreditBalance credit_;
+  absl::flat_hash_map<GroupId, Epoch> announced_epochs_;
+  TimePoint progress_time_;
+  Timer timer_;
+};
+
+}  // namespace ldfs

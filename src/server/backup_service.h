@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "protocol/peer_messages.h"
+#include "replication/staged_payloads.h"
+#include "server/group_table.h"
+#include "server/session.h"
+
+namespace ldfs {
+
+// The backup's side of the write path: stores the primaries' records in order, acknowledges them
+// once they are durable, and grants credit. After an error the caller closes the session.
+class BackupService {
+ public:
+  BackupService(ServerContext& context, GroupTable& groups);
+
+  Status handle(Session& session, const OpenReplication& message);
+  Status handle(Session& session, const AnnounceEpoch& message);
+  Status handle(Session& session, Append message);
+  Status handle(Session& session, const Commit& message);
+  Status handle(Session& session, const RequestCredit& message);
+  Status handle(Session& session, StagePayload message);
+  void handle_close(const Session& session);
+  void handle_durable(uint64_t sequence);
+
+ private:
+  // A record that waits for its staged payload, or behind one that does.
+  struct HeldRecord {
+    Append message;
+    TimePoint arrival_time;
+    bool is_payload_requested = false;
+  };
+  struct UnsyncedRecord {
+    GroupVersion position;
+    uint64_t store_sequence = 0;
+    uint64_t cost = 0;
+  };
+  // The replication connection of one primary.
+  struct PrimaryLink {
+    PrimaryLink(std::shared_ptr<Connection> primary_connection, CreditPool& pool)
+        : connection(std::move(primary_connection)), credit(pool) {}
+
+    std::shared_ptr<Connection> connection;
+    CreditAccount credit;
+    CreditGrant last_grant;
+    // A RequestCredit that is answered when `unsynced` has drained.
+    uint64_t needed_bytes = 0;
+    std::map<GroupId, std::map<Version, HeldRecord>> held;
+    std::deque<UnsyncedRecord> unsynced;
+  };
+  struct HeldPosition {
+    uint64_t session_id = 0;
+    GroupVersion position;
+  };
+
+  StatusOr<PrimaryLink*> find_link(uint64_t session_id);
+  void store_held_records(PrimaryLink& link, GroupId group);
+  void store_record(PrimaryLink& link, Append message);
+  CreditGrant grant_credit(PrimaryLink& link) const;
+  void send_acknowledge(PrimaryLink& link, std::vector<GroupVersion> versions = {});
+  void handle_timer();
+
+  ServerContext& context_;
+  GroupTable& groups_;
+  std::map<uint64_t, PrimaryLink> links_;  // By session id.
+  // The last record that each group has stored.
+  absl::flat_hash_map<GroupId, Version> last_versions_;
+  uint64_t last_sequence_ = 0;
+  uint64_t durable_sequence_ = 0;
+  StagedPayloads staged_payloads_;
+  std::map<WriteId, HeldPosition> awaited_payloads_;
+  Timer timer_;
+};
+
+}  // namespace ldfs

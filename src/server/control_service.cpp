@@ -1,0 +1,162 @@
+#include "server/control_service.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "protocol/peer_messages.h"
+#include "replication/epoch_history.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kFetchTailTimeout = 2s;
+
+}  // namespace
+
+ControlService::ControlService(ServerContext& context, GroupTable& groups)
+    : context_(context), groups_(groups), channels_(context, groups) {}
+
+Task<StatusOr<HeartbeatReply>> ControlService::handle(HeartbeatRequest /*request*/) {
+  Store& store = context_.store;
+  const StoreSpace space = store.get_space();
+  HeartbeatReply reply{.sender = context_.self,
+                       .map_revision = groups_.get_map().get_revision(),
+                       .capacity_bytes = space.capacity_bytes,
+                       .used_bytes = space.used_bytes,
+                       .available_bytes = space.available_bytes};
+  std::map<GroupId, SyncedState> unsynced_states;
+  for (const GroupId group : groups_.get_held_groups()) {
+    const GroupReport report{.group = group,
+                             .epoch = groups_.get_entry(group).epoch,
+                             .is_sealed = groups_.is_sealed(group),
+                             .is_complete = groups_.is_complete(group),
+                             .has_damage = store.has_damage(group),
+                             .is_backfill_blocked = groups_.get_state(group).is_backfill_blocked,
+                             .live_bytes = store.get_live_bytes(group)};
+    reply.groups.push_back(report);
+    const SyncedState state{report.epoch, store.get_loss_count(group)};
+    if (!report.is_complete || report.has_damage) {
+      synced_states_.erase(group);
+    } else if (synced_states_[group] != state) {
+      unsynced_states[group] = state;
+    }
+  }
+  // The holders delete their copies on the strength of this report.
+  if (!unsynced_states.empty()) {
+    LDFS_CO_RETURN_IF_ERROR(co_await store.sync());
+    for (const auto& [group, state] : unsynced_states) synced_states_[group] = state;
+  }
+  co_return reply;
+}
+
+Task<StatusOr<UpdateMapReply>> ControlService::handle(UpdateMapRequest request) {
+  for (const GroupEntry& entry : request.delta.groups) {
+    const GroupEntry& known = groups_.get_entry(entry.id);
+    if (entry.revision > known.revision && entry.epoch < known.epoch) {
+      co_return make_error(ESTALE, "the map takes group {} back from epoch {} to {}", entry.id,
+                           known.epoch, entry.epoch);
+    }
+  }
+  groups_.apply_delta(request.delta);
+  co_return UpdateMapReply{groups_.get_map().get_revision()};
+}
+
+Task<StatusOr<DeleteInodesReply>> ControlService::handle(DeleteInodesRequest request) {
+  context_.store.delete_inodes(request.inodes);
+  co_return DeleteInodesReply{context_.self.boot_id};
+}
+
+bool ControlService::is_current(const GroupEntry& entry) const {
+  return groups_.get_entry(entry.id).epoch == entry.epoch;
+}
+
+void ControlService::seal_entry(const GroupEntry& entry) {
+  groups_.apply_entry(entry);
+  if (is_current(entry)) groups_.seal(entry.id);
+}
+
+Task<StatusOr<SealReply>> ControlService::handle(SealRequest request) {
+  for (const GroupEntry& entry : request.groups) seal_entry(entry);
+  // Described before the sync, which makes only the records appended until now durable.
+  SealReply reply{context_.self};
+  for (const GroupEntry& entry : request.groups) reply.results.push_back(describe_log(entry));
+  LDFS_CO_RETURN_IF_ERROR(co_await context_.store.sync());
+  co_return reply;
+}
+
+SealResult ControlService::describe_log(const GroupEntry& entry) const {
+  if (!is_current(entry)) return {.is_superseded = true};
+  const uint64_t commit_index = context_.store.get_commit_index(entry.id, entry.write_epoch);
+  uint64_t last_index = commit_index;
+  while (context_.store.find_pending(entry.id, {entry.write_epoch, last_index + 1}) != nullptr) {
+    ++last_index;
+  }
+  return {.commit_index = commit_index,
+          .last_index = last_index,
+          .is_complete = groups_.is_complete(entry.id)};
+}
+
+Task<StatusOr<PrepareReply>> ControlService::handle(PrepareRequest request) {
+  std::vector<Task<Status>> copies;
+  for (const TailCopy& tail : request.tails) {
+    seal_entry(tail.group);
+    copies.push_back(copy_tail(tail));
+  }
+  const std::vector<Status> statuses =
+      co_await wait_for_all(context_.runtime.clock, std::move(copies));
+  LDFS_CO_RETURN_IF_ERROR(co_await context_.store.sync());
+  PrepareReply reply{context_.self};
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    const TailCopy& tail = request.tails[index];
+    if (!statuses[index].ok()) {
+      log_warning("tail copy of group {} failed: {}", tail.group.id, get_message(statuses[index]));
+    }
+    reply.results.push_back(
+        {statuses[index].ok() && is_current(tail.group), will_be_complete(tail)});
+  }
+  co_return reply;
+}
+
+bool ControlService::has_record(GroupId group, Version version) const {
+  return context_.store.find_pending(group, version) != nullptr ||
+         context_.store.get_coverage(group).contains_value(version);
+}
+
+Task<Status> ControlService::copy_tail(TailCopy tail) {
+  Store& store = context_.store;
+  const GroupId group = tail.group.id;
+  for (Version next{tail.group.write_epoch, tail.commit_index + 1}; next.index <= tail.end_index;
+       ++next.index) {
+    if (has_record(group, next)) continue;
+    const FetchTailRequest request{group, next, tail.end_index};
+    StatusOr<FetchTailReply> reply =
+        co_await channels_.call(tail.source, request, kFetchTailTimeout);
+    if (!reply.ok()) co_return reply.status();
+    // Another manager may have fixed a lower end index meanwhile.
+    if (!is_current(tail.group))
+      co_return make_error(ESTALE, "epoch {} has ended", tail.group.epoch);
+    groups_.get_state(group).ages.set_recovery_time(context_.now());
+    for (Record& record : reply->records) {
+      if (has_record(group, record.extent.version)) continue;
+      if (!record.extent.has_valid_payload()) {
+        co_return make_error(EBADMSG, "a record does not match its checksum");
+      }
+      if (!context_.has_space(get_record_cost(record.extent.get_data_size()))) {
+        co_return make_error(ENOSPC, "no space for the tail");
+      }
+      hit_probe<"server.tail_copied">();
+      store.append(std::move(record));
+    }
+  }
+  co_return OkStatus();
+}
+
+bool ControlService::will_be_complete(const TailCopy& tail) const {
+  VersionSet coverage = context_.store.get_coverage(tail.group.id);
+  coverage.insert_all(get_empty_versions(tail.group));
+  for (const Record* record : context_.store.list_pending(tail.group.id)) {
+    coverage.insert(get_record_coverage(record->extent.version));
+  }
+  return coverage.contains(get_required_versions(tail.group, tail.end_index));
+}
+
+}  // namespace ldfs

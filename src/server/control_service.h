@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/control_messages.h"
+#include "server/peer_channels.h"
+
+namespace ldfs {
+
+// Answers the managers: heartbeats, map updates, and the seal and tail copy of an epoch change.
+class ControlService {
+ public:
+  ControlService(ServerContext& context, GroupTable& groups);
+
+  // Leaves `is_stopping` and `peers` to the caller.
+  Task<StatusOr<HeartbeatReply>> handle(HeartbeatRequest request);
+  Task<StatusOr<UpdateMapReply>> handle(UpdateMapRequest request);
+  Task<StatusOr<SealReply>> handle(SealRequest request);
+  Task<StatusOr<PrepareReply>> handle(PrepareRequest request);
+  Task<StatusOr<DeleteInodesReply>> handle(DeleteInodesRequest request);
+
+ private:
+  // Identifies a state in which a group's completeness was made durable.
+  struct SyncedState {
+    Epoch epoch = 0;
+    uint64_t loss_count = 0;
+
+    bool operator==(const SyncedState&) const = default;
+  };
+
+  bool is_current(const GroupEntry& entry) const;
+  void seal_entry(const GroupEntry& entry);
+  SealResult describe_log(const GroupEntry& entry) const;
+  bool has_record(GroupId group, Version version) const;
+  Task<Status> copy_tail(TailCopy tail);
+  bool will_be_complete(const TailCopy& tail) const;
+
+  ServerContext& context_;
+  GroupTable& groups_;
+  PeerChannels channels_;
+  std::map<GroupId, SyncedState> synced_states_;
+};
+
+}  // namespace ldfs

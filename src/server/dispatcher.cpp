@@ -1,0 +1,194 @@
+#include "server/dispatcher.h"
+
+#include "protocol/layout.h"
+
+namespace ldfs {
+namespace {
+
+constexpr size_t kMaxRequestsPerSession = 8192;
+constexpr Duration kMaxRouteWait = 10s;
+// Lets the last replies leave before the connections are reset.
+constexpr Duration kFinalFlushDelay = 50ms;
+
+template <typename Reply>
+Task<> send_result(std::shared_ptr<Session> session, Frame frame, Task<StatusOr<Reply>> task) {
+  ++session->request_count;
+  const StatusOr<Reply> reply = co_await task;
+  --session->request_count;
+  if (reply.ok()) {
+    session->connection->send_reply(frame.request_id, *reply);
+  } else {
+    session->connection->send_error(frame.request_id, reply.status());
+  }
+}
+
+Status check_role(const Session& session, Role required_role, MessageType type) {
+  const Role role = session.connection->get_peer_identity().role;
+  if (role == required_role || role == Role::kServer) return OkStatus();
+  return make_error(EACCES, "the credential's role does not permit message type {}",
+                    static_cast<int>(type));
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(ServerContext context, const MapDelta& map)
+    : context_(context),
+      groups_(context_,
+              [this](GroupId group) {
+                writes_.handle_group_change(group);
+                backfiller_.handle_group_change();
+              }),
+      copy_channels_(context_, groups_),
+      writes_(context_, groups_),
+      backups_(context_, groups_),
+      confirmer_(context_, groups_),
+      repairer_(context_, groups_, copy_channels_),
+      reads_(context_, groups_, confirmer_, repairer_),
+      peers_(context_, groups_),
+      control_(context_, groups_),
+      backfiller_(context_, groups_, copy_channels_) {
+  groups_.apply_delta(map);
+}
+
+template <typename Request, typename Handler>
+Status Dispatcher::start_request(const std::shared_ptr<Session>& session, Frame frame,
+                                 Handler handler) {
+  StatusOr<Request> request = decode<Request>(frame.body);
+  if (!request.ok()) return request.status();
+  if (session->request_count >= kMaxRequestsPerSession) {
+    return make_error(EAGAIN, "the connection has {} requests in progress", session->request_count);
+  }
+  requests_.spawn(send_result(session, std::move(frame), handler(*std::move(request))));
+  return OkStatus();
+}
+
+template <typename Request, typename Service>
+Status Dispatcher::call_service(const std::shared_ptr<Session>& session, Frame frame,
+                                Service& service) {
+  return start_request<Request>(session, std::move(frame), [&](Request request) {
+    return service.handle(std::move(request));
+  });
+}
+
+template <typename Message>
+Status Dispatcher::pass_to_backups(Session& session, const Frame& frame) {
+  StatusOr<Message> message = decode<Message>(frame.body);
+  return message.ok() ? backups_.handle(session, *std::move(message)) : message.status();
+}
+
+Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame) {
+  switch (frame.type) {
+    case MessageType::kWrite: {
+      StatusOr<WriteRequest> request = decode<WriteRequest>(frame.body);
+      if (!request.ok()) return request.status();
+      return writes_.handle_write(session, std::move(frame), *std::move(request));
+    }
+    case MessageType::kStagePayload:
+      return pass_to_backups<StagePayload>(*session, frame);
+    case MessageType::kRead:
+      return start_request<ReadRequest>(
+          session, std::move(frame), [&](ReadRequest request) { return read(*session, request); });
+    case MessageType::kGetSize:
+      return start_request<GetSizeRequest>(session, std::move(frame), [&](GetSizeRequest request) {
+        return reads_.get_size(*session, std::move(request));
+      });
+    case MessageType::kGetFences:
+      return call_service<GetFencesRequest>(session, std::move(frame), *this);
+    case MessageType::kGetRoutes:
+      return call_service<GetRoutesRequest>(session, std::move(frame), *this);
+    case MessageType::kHeartbeat:
+      return call_service<HeartbeatRequest>(session, std::move(frame), *this);
+    case MessageType::kScrub:
+      LDFS_RETURN_IF_ERROR(check_role(*session, Role::kAdmin, frame.type));
+      return call_service<ScrubRequest>(session, std::move(frame), repairer_);
+    default:
+      LDFS_RETURN_IF_ERROR(check_role(*session, Role::kServer, frame.type));
+      return dispatch_server_message(session, std::move(frame));
+  }
+}
+
+Status Dispatcher::dispatch_server_message(const std::shared_ptr<Session>& session, Frame frame) {
+  switch (frame.type) {
+    case MessageType::kOpenReplication:
+      return pass_to_backups<OpenReplication>(*session, frame);
+    case MessageType::kAnnounceEpoch:
+      return pass_to_backups<AnnounceEpoch>(*session, frame);
+    case MessageType::kAppend:
+      return pass_to_backups<Append>(*session, frame);
+    case MessageType::kCommit:
+      return pass_to_backups<Commit>(*session, frame);
+    case MessageType::kRequestCredit:
+      return pass_to_backups<RequestCredit>(*session, frame);
+    case MessageType::kConfirmEpochs:
+      return call_service<ConfirmEpochsRequest>(session, std::move(frame), peers_);
+    case MessageType::kFetchTail:
+      return call_service<FetchTailRequest>(session, std::move(frame), peers_);
+    case MessageType::kScan:
+      return call_service<ScanRequest>(session, std::move(frame), peers_);
+    case MessageType::kFetchRange:
+      return call_service<FetchRangeRequest>(session, std::move(frame), peers_);
+    case MessageType::kCompareExtents:
+      return call_service<CompareExtentsRequest>(session, std::move(frame), peers_);
+    case MessageType::kUpdateMap:
+      return call_service<UpdateMapRequest>(session, std::move(frame), control_);
+    case MessageType::kSeal:
+      return call_service<SealRequest>(session, std::move(frame), control_);
+    case MessageType::kPrepare:
+      return call_service<PrepareRequest>(session, std::move(frame), control_);
+    case MessageType::kDeleteInodes:
+      return call_service<DeleteInodesRequest>(session, std::move(frame), control_);
+    default:
+      return make_error(EINVAL, "unexpected message type {}", static_cast<int>(frame.type));
+  }
+}
+
+Task<StatusOr<GetFencesReply>> Dispatcher::handle(GetFencesRequest /*request*/) {
+  co_return GetFencesReply{groups_.get_map().get_revision(), writes_.list_fences()};
+}
+
+Task<StatusOr<RouteDelta>> Dispatcher::handle(GetRoutesRequest request) {
+  const TimePoint deadline =
+      context_.now() + std::min(clamp_duration(request.max_wait), kMaxRouteWait);
+  while (groups_.get_map().get_revision() <= request.known_revision && context_.now() < deadline) {
+    co_await groups_.get_map_condition().wait_for(deadline - context_.now());
+  }
+  co_return groups_.get_map().get_routes(request.known_revision);
+}
+
+Task<StatusOr<HeartbeatReply>> Dispatcher::handle(HeartbeatRequest request) {
+  StatusOr<HeartbeatReply> reply = co_await control_.handle(request);
+  if (!reply.ok()) co_return reply;
+  reply->is_stopping = is_stopping_;
+  PeerReports reports = writes_.get_peer_reports();
+  confirmer_.report_stalls(reports);
+  for (auto& [server, report] : reports) {
+    report.server = server;
+    reply->peers.push_back(report);
+  }
+  co_return reply;
+}
+
+Task<StatusOr<ReadReply>> Dispatcher::read(Session& session, ReadRequest request) {
+  StatusOr<ReadReply> reply = co_await reads_.read(session, request);
+  if (reply.ok()) {
+    reply->fence = writes_.get_fence(locate_group(request.capability.layout, request.range.begin));
+  }
+  co_return reply;
+}
+
+void Dispatcher::handle_durable(uint64_t sequence) {
+  backups_.handle_durable(sequence);
+  writes_.handle_durable(sequence);
+}
+
+Task<> Dispatcher::hand_over() {
+  is_stopping_ = true;
+  const TimePoint deadline = context_.now() + context_.options.handover_timeout;
+  const auto is_member = [this](GroupId group) { return groups_.is_member(group); };
+  while (context_.now() < deadline && std::ranges::any_of(groups_.get_held_groups(), is_member)) {
+    co_await groups_.get_map_condition().wait_for(deadline - context_.now());
+  }
+  co_await sleep_for(context_.runtime.clock, kFinalFlushDelay);
+}
+
+}  // namespace ldfs

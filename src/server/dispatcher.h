@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+
+#include "server/backfiller.h"
+#include "server/backup_service.h"
+#include "server/control_service.h"
+#include "server/peer_service.h"
+#include "server/read_service.h"
+#include "server/write_service.h"
+
+namespace ldfs {
+
+// Owns the services of a registered server. Checks each frame's role, decodes it and passes it on.
+class Dispatcher {
+ public:
+  Dispatcher(ServerContext context, const MapDelta& map);
+
+  // After an error the caller answers with it, or closes the session if no reply is expected.
+  Status dispatch(const std::shared_ptr<Session>& session, Frame frame);
+  void handle_close(const Session& session) { backups_.handle_close(session); }
+  void handle_durable(uint64_t sequence);
+  void release_memory() { writes_.release_memory(); }
+  // Asks the managers to move this server's groups, and waits for that or for the timeout.
+  Task<> hand_over();
+
+ private:
+  Status dispatch_server_message(const std::shared_ptr<Session>& session, Frame frame);
+  template <typename Request, typename Handler>
+  Status start_request(const std::shared_ptr<Session>& session, Frame frame, Handler handler);
+  template <typename Request, typename Service>
+  Status call_service(const std::shared_ptr<Session>& session, Frame frame, Service& service);
+  template <typename Message>
+  Status pass_to_backups(Session& session, const Frame& frame);
+
+  Task<StatusOr<GetFencesReply>> handle(GetFencesRequest request);
+  Task<StatusOr<RouteDelta>> handle(GetRoutesRequest request);
+  Task<StatusOr<HeartbeatReply>> handle(HeartbeatRequest request);
+  Task<StatusOr<ReadReply>> read(Session& session, ReadRequest request);
+
+  ServerContext context_;
+  GroupTable groups_;
+  PeerChannels copy_channels_;
+  WriteService writes_;
+  BackupService backups_;
+  EpochConfirmer confirmer_;
+  Repairer repairer_;
+  ReadService reads_;
+  PeerService peers_;
+  ControlService control_;
+  Backfiller backfiller_;
+  bool is_stopping_ = false;
+  TaskGroup requests_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,130 @@
+#include "server/group_table.h"
+
+#include <absl/algorithm/container.h>
+
+#include <set>
+
+#include "common/probe.h"
+#include "replication/epoch_history.h"
+
+namespace ldfs {
+
+GroupTable::GroupTable(ServerContext& context, ChangeHandler on_change)
+    : context_(context),
+      on_change_(std::move(on_change)),
+      map_changed_(context.runtime.clock),
+      recovery_time_(context.now()) {
+  // The first map is whole, so it decides about each of these.
+  for (const GroupId group : context.store.list_groups()) held_groups_.insert(group);
+}
+
+const GroupEntry& GroupTable::get_entry(GroupId group) const {
+  static const GroupEntry unknown_group;
+  return group < map_.get_groups().size() ? map_.get_groups()[group] : unknown_group;
+}
+
+GroupState& GroupTable::get_state(GroupId group) {
+  const auto [position, is_new] = states_.try_emplace(group, context_.runtime.clock);
+  if (is_new) position->second.ages.set_recovery_time(recovery_time_);
+  return position->second;
+}
+
+void GroupTable::apply_delta(const MapDelta& delta) {
+  const Revision old_revision = map_.get_revision();
+  for (const GroupId group : map_.apply_delta(delta)) {
+    update_store(get_entry(group));
+    if (const auto state = states_.find(group); state != states_.end()) {
+      state->second.is_unrecoverable = false;
+    }
+    notify_change(group);
+  }
+  if (map_.get_revision() > context_.store.get_map_revision()) {
+    context_.store.set_map_revision(map_.get_revision());
+  }
+  if (map_.get_revision() > old_revision) map_changed_.notify_all();
+}
+
+void GroupTable::apply_entry(const GroupEntry& entry) { apply_delta({.groups = {entry}}); }
+
+void GroupTable::update_store(const GroupEntry& entry) {
+  Store& store = context_.store;
+  if (absl::c_linear_search(list_copy_servers(entry), context_.self.server)) {
+    held_groups_.insert(entry.id);
+    for (const Version& end : entry.epoch_ends) store.close_epoch(entry.id, end.epoch, end.index);
+    const VersionSet uncovered = get_empty_versions(entry).subtract(store.get_coverage(entry.id));
+    if (!uncovered.empty()) store.add_coverage(entry.id, uncovered);
+  } else if (held_groups_.erase(entry.id) != 0) {
+    hit_probe<"server.group_dropped">();
+    store.drop_group(entry.id);
+  }
+  // Pending records of the open epoch stay even without a copy: they may be the tail that a manager
+  // has copied here for an epoch that is not in the map yet.
+  std::set<Epoch> ended_epochs;
+  for (const Record* record : store.list_pending(entry.id)) {
+    const Epoch epoch = record->extent.version.epoch;
+    if (epoch < entry.write_epoch) ended_epochs.insert(epoch);
+  }
+  for (const Epoch epoch : ended_epochs) store.close_epoch(entry.id, epoch, std::nullopt);
+}
+
+void GroupTable::seal(GroupId group) {
+  if (is_sealed(group)) return;
+  get_state(group).sealed_epoch = get_entry(group).epoch;
+  notify_change(group);
+}
+
+void GroupTable::notify_change(GroupId group) {
+  if (const auto state = states_.find(group); state != states_.end()) {
+    state->second.changed.notify_all();
+  }
+  on_change_(group);
+}
+
+bool GroupTable::is_member(GroupId group) const {
+  return absl::c_linear_search(get_entry(group).members, context_.self);
+}
+
+bool GroupTable::is_primary(GroupId group) const {
+  const std::vector<Member>& members = get_entry(group).members;
+  return !members.empty() && members.front() == context_.self;
+}
+
+bool GroupTable::holds_copy(GroupId group) const { return held_groups_.contains(group); }
+
+bool GroupTable::is_sealed(GroupId group) const {
+  const auto state = states_.find(group);
+  return state != states_.end() && state->second.sealed_epoch != 0 &&
+         state->second.sealed_epoch == get_entry(group).epoch;
+}
+
+bool GroupTable::is_active(GroupId group, Epoch epoch) const {
+  return get_entry(group).epoch == epoch && is_member(group) && !is_sealed(group);
+}
+
+Interval<Version> GroupTable::get_required(GroupId group) const {
+  const GroupEntry& entry = get_entry(group);
+  return get_required_versions(entry, context_.store.get_commit_index(group, entry.write_epoch));
+}
+
+bool GroupTable::is_complete(GroupId group) const {
+  return context_.store.get_coverage(group).contains(get_required(group));
+}
+
+VersionSet GroupTable::get_missing_versions(GroupId group) const {
+  VersionSet required;
+  required.insert(get_required(group));
+  return required.subtract(context_.store.get_coverage(group));
+}
+
+StatusOr<bool> GroupTable::can_serve(GroupId group, InodeId inode) {
+  if (context_.store.is_deleted(inode)) return make_error(ENOENT, "inode {} is deleted", inode);
+  if (!is_primary(group)) return make_error(EREMOTE, "not the primary of group {}", group);
+  const bool has_all_versions = is_complete(group);
+  if (inode < get_entry(group).first_inode ||
+      (!has_all_versions && get_state(group).is_unrecoverable)) {
+    return make_error(EIO, "no server has a complete copy of group {}", group);
+  }
+  return has_all_versions && !is_sealed(group);
+}
+
+}  // namespace ldfs

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include "replication/write_ages.h"
+#include "runtime/future.h"
+#include "server/server_context.h"
+
+namespace ldfs {
+
+// The in-memory state of a group. A restarted process is a member of no earlier epoch, so a seal
+// need not be durable.
+struct GroupState {
+  explicit GroupState(Clock& clock) : changed(clock) {}
+
+  Epoch sealed_epoch = 0;
+  WriteAges ages;
+  // The last backfill pass left versions missing.
+  bool is_backfill_blocked = false;
+  // Moreover, every server that could have them answered.
+  bool is_unrecoverable = false;
+  // Wakes the requests that wait for the group.
+  Condition changed;
+};
+
+// This server's copy of the cluster map and its role in each group. Keeps the store in step with
+// the map: closes ended epochs, and deletes copies that are no longer needed.
+class GroupTable {
+ public:
+  using ChangeHandler = absl::AnyInvocable<void(GroupId)>;
+
+  // `on_change` runs whenever a group's entry, seal or completeness has changed.
+  GroupTable(ServerContext& context, ChangeHandler on_change);
+
+  const ClusterMap& get_map() const { return map_; }
+  Condition& get_map_condition() { return map_changed_; }
+  // Returns an entry with epoch 0 for an unknown group. Valid until the map changes.
+  const GroupEntry& get_entry(GroupId group) const;
+  // The address is stable.
+  GroupState& get_state(GroupId group);
+
+  void apply_delta(const MapDelta& delta);
+  void apply_entry(const GroupEntry& entry);
+  // Seals the group's current epoch.
+  void seal(GroupId group);
+  void notify_change(GroupId group);
+
+  // Whether this process is a member, or the primary, of the current epoch.
+  bool is_member(GroupId group) const;
+  bool is_primary(GroupId group) const;
+  // Whether the map lists this server, with any boot id, as a member or holder.
+  bool holds_copy(GroupId group) const;
+  bool is_sealed(GroupId group) const;
+  // Whether `epoch` is current and unsealed, and this process is one of its members.
+  bool is_active(GroupId group, Epoch epoch) const;
+  bool is_complete(GroupId group) const;
+  VersionSet get_missing_versions(GroupId group) const;
+  // The groups for which holds_copy() is true, in order.
+  const absl::btree_set<GroupId>& get_held_groups() const { return held_groups_; }
+
+  // Returns whether this process can serve `inode` in `group` now, or an error if waiting for that
+  // is pointless.
+  StatusOr<bool> can_serve(GroupId group, InodeId inode);
+
+ private:
+  void update_store(const GroupEntry& entry);
+  Interval<Version> get_required(GroupId group) const;
+
+  ServerContext& context_;
+  ChangeHandler on_change_;
+  ClusterMap map_;
+  Condition map_changed_;
+  TimePoint recovery_time_;
+  absl::node_hash_map<GroupId, GroupState> states_;
+  absl::btree_set<GroupId> held_groups_;
+};
+
+}  // namespace ldfs

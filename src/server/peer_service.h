@@ -1,0 +1,26 @@
+#pragma once
+
+#include "protocol/peer_messages.h"
+#include "server/group_table.h"
+
+namespace ldfs {
+
+// Answers other servers' requests for this server's copy of a group.
+class PeerService {
+ public:
+  PeerService(ServerContext& context, GroupTable& groups) : context_(context), groups_(groups) {}
+
+  Task<StatusOr<ConfirmEpochsReply>> handle(ConfirmEpochsRequest request);
+  Task<StatusOr<FetchTailReply>> handle(FetchTailRequest request) const;
+  Task<StatusOr<ScanReply>> handle(ScanRequest request);
+  Task<StatusOr<FetchRangeReply>> handle(FetchRangeRequest request);
+  Task<StatusOr<CompareExtentsReply>> handle(CompareExtentsRequest request);
+
+ private:
+  Task<uint64_t> count_mismatched_bytes(GroupId group, Extent expected);
+
+  ServerContext& context_;
+  GroupTable& groups_;
+};
+
+}  // namespace ldfs

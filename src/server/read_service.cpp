@@ -1,0 +1,149 @@
+#include "server/read_service.h"
+
+#include "common/probe.h"
+#include "protocol/layout.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kRetryInterval = 100ms;
+constexpr uint64_t kReadMemoryBytes = 64 * kMiB;
+// A connection with more unsent bytes than this starts no further read.
+constexpr uint64_t kMaxUnsentBytes = 8 * kMiB;
+constexpr Duration kUnsentPollInterval = 5ms;
+
+}  // namespace
+
+ReadService::ReadService(ServerContext& context, GroupTable& groups, EpochConfirmer& confirmer,
+                         Repairer& repairer)
+    : context_(context),
+      groups_(groups),
+      confirmer_(confirmer),
+      repairer_(repairer),
+      read_memory_(context.runtime.clock, kReadMemoryBytes) {}
+
+template <typename Result, typename Query>
+Task<StatusOr<Result>> ReadService::run_confirmed(Session& session, GroupId group, InodeId inode,
+                                                  Duration timeout, Query query) {
+  const TimePoint deadline = context_.now() + clamp_duration(timeout);
+  std::string cause;
+  do {
+    const StatusOr<bool> can_serve = groups_.can_serve(group, inode);
+    if (!can_serve.ok()) co_return can_serve.status();
+    const Epoch epoch = groups_.get_entry(group).epoch;
+    if (*can_serve) {
+      const uint64_t loss_count = context_.store.get_loss_count(group);
+      EpochConfirmer::Confirmation confirmation = confirmer_.start_confirmation(group);
+      StatusOr<Result> result = co_await query();
+      const bool is_confirmed = co_await confirmer_.wait_for_confirmation(std::move(confirmation));
+      // A deletion or a loss of metadata during the query would look like a hole.
+      if (context_.store.is_deleted(inode)) continue;
+      if (is_confirmed && loss_count == context_.store.get_loss_count(group)) {
+        if (get_errno(result.status()) != EAGAIN) co_return result;
+        cause = ": " + get_message(result.status());
+      }
+    }
+    if (groups_.get_entry(group).epoch == epoch) {
+      co_await groups_.get_state(group).changed.wait_for(kRetryInterval);
+    }
+  } while (context_.now() < deadline && !session.connection->is_closed());
+  co_return make_error(ETIMEDOUT, "group {} did not become readable{}", group, cause);
+}
+
+Task<StatusOr<ReadReply>> ReadService::read(Session& session, ReadRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(
+      check_access(context_.options.cluster_key, session, request.capability, Access::kRead));
+  const FileLayout& layout = request.capability.layout;
+  LDFS_CO_RETURN_IF_ERROR(check_piece_range(layout, request.range));
+  const GroupId group = locate_group(layout, request.range.begin);
+  const TimePoint start_time = context_.now();
+  StatusOr<ReadReply> reply = co_await run_confirmed<ReadReply>(
+      session, group, layout.inode, request.timeout,
+      [&] { return read_store(session, group, {layout.inode, request.range}); });
+  if (reply.ok()) {
+    reply->map_revision = groups_.get_map().get_revision();
+    for (const ReadFragment& fragment : reply->fragments) {
+      context_.metrics.read_bytes += fragment.payload.data.size();
+    }
+    context_.metrics.read_latency.add_sample(context_.now() - start_time);
+  }
+  co_return reply;
+}
+
+Task<StatusOr<ReadReply>> ReadService::read_store(Session& session, GroupId group,
+                                                  FileRange target) {
+  Semaphore::Permit permit = co_await read_memory_.acquire(target.range.size());
+  while (session.connection->get_unsent_bytes() > kMaxUnsentBytes &&
+         !session.connection->is_closed()) {
+    permit.reset();
+    co_await sleep_for(context_.runtime.clock, kUnsentPollInterval);
+    permit = co_await read_memory_.acquire(target.range.size());
+  }
+  LDFS_CO_RETURN_IF_ERROR(check_undecided_records(group, target));
+  StatusOr<RangeContents> contents =
+      co_await context_.store.read(group, target.inode, target.range);
+  if (!contents.ok()) co_return contents.status();
+
+  ReadReply reply{.file_size = contents->file_size};
+  for (Extent& extent : contents->extents) {
+    if (extent.kind == ExtentKind::kData) {
+      reply.fragments.push_back({extent.range.begin, std::move(extent.payload)});
+      continue;
+    }
+    hit_probe<"server.repair_on_read">();
+    StatusOr<std::vector<Extent>> parts = co_await repairer_.repair_extent(group, extent);
+    if (!parts.ok()) co_return parts.status();
+    for (Extent& part : *parts)
+      reply.fragments.push_back({part.range.begin, std::move(part.payload)});
+  }
+  co_return reply;
+}
+
+Task<StatusOr<GetSizeReply>> ReadService::get_size(Session& session, GetSizeRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(
+      check_access(context_.options.cluster_key, session, request.capability, Access::kSize));
+  const FileLayout& layout = request.capability.layout;
+  if (request.groups.size() > layout.group_count) {
+    co_return make_error(EINVAL, "the request names {} groups, but the file has {}",
+                         request.groups.size(), layout.group_count);
+  }
+  std::vector<Task<StatusOr<FileSize>>> queries;
+  queries.reserve(request.groups.size());
+  for (const GroupId group : request.groups) {
+    queries.push_back(run_confirmed<FileSize>(
+        session, group, layout.inode, request.timeout,
+        [this, group, &layout] { return get_stored_size(group, layout.inode); }));
+  }
+  GetSizeReply reply;
+  for (const auto& size : co_await wait_for_all(context_.runtime.clock, std::move(queries))) {
+    if (!size.ok()) co_return size.status();
+    reply.sizes.push_back(*size);
+  }
+  co_return reply;
+}
+
+Task<StatusOr<FileSize>> ReadService::get_stored_size(GroupId group, InodeId inode) {
+  const StatusOr<FileSize> size = co_await context_.store.get_file_size(group, inode);
+  if (!size.ok()) co_return size;
+  // This range overlaps each tombstone, and each write that would extend the file.
+  const ByteRange end_of_file{std::min(size->size, kMaxFileSize - 1), kMaxFileSize};
+  LDFS_CO_RETURN_IF_ERROR(check_undecided_records(group, {inode, end_of_file}));
+  co_return size;
+}
+
+// In a read-only epoch the previous epoch has no end index yet. Its primary knows that the pending
+// records were never acknowledged; any other member can neither return nor ignore them.
+Status ReadService::check_undecided_records(GroupId group, const FileRange& target) const {
+  const std::vector<Member>& write_members = groups_.get_entry(group).write_members;
+  if (write_members.empty() || write_members.front() == context_.self) return OkStatus();
+  for (const Record* record : context_.store.list_pending(group)) {
+    if (target.overlaps({record->extent.inode, record->extent.range})) {
+      hit_probe<"server.read_of_undecided_record">();
+      return make_error(EAGAIN, "the write at offset {} is undecided until the group is writable",
+                        record->extent.range.begin);
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,149 @@
+#include "server/repairer.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "protocol/peer_messages.h"
+#include "replication/epoch_history.h"
+#include "server/pacer.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kFetchTimeout = 3s;
+constexpr Duration kCompareTimeout = 30s;
+constexpr Duration kMinRepairInterval = 1s;
+
+}  // namespace
+
+Repairer::Repairer(ServerContext& context, GroupTable& groups, PeerChannels& channels)
+    : context_(context), groups_(groups), channels_(channels) {
+  tasks_.spawn(run_periodic_scrub());
+  tasks_.spawn(run_damage_repair());
+}
+
+Task<StatusOr<std::vector<Extent>>> Repairer::repair_extent(GroupId group, Extent damaged) {
+  IntervalSet<uint64_t> missing{{damaged.range}};
+  std::vector<Extent> parts;
+  bool have_all_answered = true;
+  for (const ServerId server : list_copy_servers(groups_.get_entry(group))) {
+    if (server == context_.self.server) continue;
+    for (const ByteRange range : std::vector(missing.intervals)) {
+      const FetchRangeRequest request{group, {damaged.inode, range, damaged.version, damaged.kind}};
+      StatusOr<FetchRangeReply> reply = co_await channels_.call(server, request, kFetchTimeout);
+      if (!reply.ok() || !std::ranges::all_of(reply->extents, &Extent::has_valid_payload)) {
+        have_all_answered = false;
+        break;
+      }
+      for (Extent& part : reply->extents) {
+        missing.erase(part.range);
+        parts.push_back(std::move(part));
+      }
+    }
+  }
+  std::ranges::sort(parts, {}, [](const Extent& part) { return part.range.begin; });
+  if (!parts.empty() && groups_.holds_copy(group) &&
+      (co_await context_.store.install(group, parts)).ok()) {
+    hit_probe<"server.extent_repaired">();
+    for (const Extent& part : parts) context_.metrics.repaired_bytes += part.range.size();
+  }
+  if (missing.empty()) co_return parts;
+  // An overwrite or truncate during the repair also removes the version from the other servers.
+  const bool is_lost =
+      have_all_answered && co_await count_damaged_bytes(group, damaged) == damaged.range.size();
+  co_return make_error(is_lost ? EIO : EAGAIN, "no reachable server has a valid copy of [{}, {})",
+                       missing.intervals.front().begin, missing.intervals.front().end);
+}
+
+Task<uint64_t> Repairer::count_damaged_bytes(GroupId group, Extent damaged) {
+  const StatusOr<RangeContents> contents =
+      co_await context_.store.read(group, damaged.inode, damaged.range);
+  if (!contents.ok()) co_return 0;
+  uint64_t damaged_bytes = 0;
+  for (const Extent& extent : contents->extents) {
+    if (extent.kind == ExtentKind::kDamaged && extent.version == damaged.version) {
+      damaged_bytes += extent.range.size();
+    }
+  }
+  co_return damaged_bytes;
+}
+
+Task<StatusOr<ScrubReply>> Repairer::handle(ScrubRequest request) {
+  if (!groups_.holds_copy(request.group)) co_return ScrubReply{};
+  co_return co_await scrub_group(request.group, ScrubMode::kRequested);
+}
+
+Task<StatusOr<ScrubReply>> Repairer::scrub_group(GroupId group, ScrubMode mode) {
+  const VersionSet all_versions{{{{0, 0}, {UINT32_MAX, 0}}}};
+  ScrubReply reply;
+  Pacer pacer(context_);
+  for (std::optional<ScanCursor> cursor = ScanCursor{}; cursor;) {
+    StatusOr<ScanPage> page = co_await context_.store.scan(group, all_versions, *cursor,
+                                                           context_.options.copy_page_bytes);
+    if (!page.ok()) co_return page.status();
+    for (const Extent& extent : page->extents) {
+      if (extent.kind == ExtentKind::kTombstone) continue;
+      reply.checked_bytes += extent.range.size();
+      context_.metrics.scrubbed_bytes += extent.range.size();
+      if (extent.kind != ExtentKind::kDamaged) continue;
+      if ((co_await repair_extent(group, extent)).ok()) {
+        reply.repaired_bytes += extent.range.size();
+      } else {
+        reply.unrecoverable_bytes += co_await count_damaged_bytes(group, extent);
+      }
+    }
+    cursor = page->next_cursor;
+    if (mode == ScrubMode::kRequested) {
+      reply.mismatched_bytes += co_await compare_with_members(group, std::move(page->extents));
+    } else {
+      co_await pacer.finish_step();
+    }
+  }
+  if (reply.repaired_bytes + reply.unrecoverable_bytes + reply.mismatched_bytes != 0) {
+    log_warning("scrub of group {}: repaired_bytes={} unrecoverable_bytes={} mismatched_bytes={}",
+                group, reply.repaired_bytes, reply.unrecoverable_bytes, reply.mismatched_bytes);
+    LDFS_CO_RETURN_IF_ERROR(co_await context_.store.sync());
+  }
+  co_return reply;
+}
+
+Task<uint64_t> Repairer::compare_with_members(GroupId group, std::vector<Extent> extents) {
+  std::erase_if(extents, [](const Extent& extent) { return extent.kind != ExtentKind::kData; });
+  for (Extent& extent : extents) extent.payload.data = {};
+  const CompareExtentsRequest request{group, std::move(extents)};
+  uint64_t mismatched_bytes = 0;
+  for (const Member& member : std::vector(groups_.get_entry(group).members)) {
+    if (member.server == context_.self.server || request.extents.empty()) continue;
+    // The caller scrubs that member too, and learns there that it is unreachable.
+    const auto reply = co_await channels_.call(member.server, request, kCompareTimeout);
+    if (reply.ok()) mismatched_bytes += reply->mismatched_bytes;
+  }
+  co_return mismatched_bytes;
+}
+
+Task<> Repairer::run_periodic_scrub() {
+  // A random start, so that a server that restarts often still reaches every group.
+  for (uint64_t turn = context_.runtime.random.generate_uint64();; ++turn) {
+    const auto& held_groups = groups_.get_held_groups();
+    const auto group_count = static_cast<int64_t>(std::max<size_t>(held_groups.size(), 16));
+    co_await sleep_for(context_.runtime.clock, context_.options.scrub_interval / group_count);
+    if (held_groups.empty()) continue;
+    const GroupId group =
+        *std::next(held_groups.begin(), static_cast<int64_t>(turn % held_groups.size()));
+    (co_await scrub_group(group, ScrubMode::kBackground)).IgnoreError();
+  }
+}
+
+// Damage seldom comes alone, so one known damaged extent causes a scrub of its whole group.
+Task<> Repairer::run_damage_repair() {
+  for (Duration delay = kMinRepairInterval;;) {
+    co_await sleep_for(context_.runtime.clock, delay);
+    const TimePoint start_time = context_.now();
+    for (const GroupId group : absl::btree_set<GroupId>(groups_.get_held_groups())) {
+      if (!context_.store.has_damage(group)) continue;
+      (co_await scrub_group(group, ScrubMode::kBackground)).IgnoreError();
+    }
+    delay = std::max(kMinRepairInterval, 2 * (context_.now() - start_time));
+  }
+}
+
+}  // namespace ldfs

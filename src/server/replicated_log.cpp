@@ -1,0 +1,127 @@
+#include "server/replicated_log.h"
+
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+// Bounds the linear conflict check and the tail that an epoch change copies.
+constexpr size_t kMaxUncommittedRecords = 1024;
+
+}  // namespace
+
+ReplicatedLog::ReplicatedLog(ServerContext& context, GroupId group, Epoch epoch,
+                             const std::vector<std::shared_ptr<BackupLink>>& links)
+    : context_(context), group_(group), epoch_(epoch) {
+  for (const auto& link : links) backups_.push_back({link});
+}
+
+ReplicatedLog::Backup* ReplicatedLog::find_backup(const BackupLink& link) {
+  for (Backup& backup : backups_) {
+    if (backup.link.get() == &link) return &backup;
+  }
+  return nullptr;
+}
+
+const UncommittedWrite& ReplicatedLog::get_write(uint64_t index) const {
+  return uncommitted_[index - commit_index_ - 1];
+}
+
+Admission ReplicatedLog::request_admission(const WriteAttempt& attempt) {
+  if (uncommitted_.size() >= kMaxUncommittedRecords) return Admission::kWaiting;
+  if (attempt.request.is_truncate) {
+    return context_.store.has_reserve(get_record_cost(0)) ? Admission::kAdmitted
+                                                          : Admission::kWaiting;
+  }
+  const uint64_t cost = get_record_cost(attempt.target.range.size());
+  const StoreSpace space = context_.store.get_space();
+  if (cost > context_.credit_pool.get_ungranted_bytes(space.available_bytes)) {
+    return space.is_reclaiming ? Admission::kWaiting : Admission::kFull;
+  }
+  Admission admission = Admission::kAdmitted;
+  for (const Backup& backup : backups_) {
+    admission = std::max(admission, backup.link->request_admission(cost));
+  }
+  return admission;
+}
+
+void ReplicatedLog::append(WriteAttempt attempt) {
+  const WriteRequest& request = attempt.request;
+  Record record{
+      .group = group_,
+      .commit_index = commit_index_,
+      .write_id = attempt.write_id,
+      .low_water_mark = request.low_water_mark,
+      .extent = {.inode = attempt.target.inode,
+                 .range = attempt.target.range,
+                 .version = {epoch_, get_last_version().index + 1},
+                 .kind = request.is_truncate ? ExtentKind::kTombstone : ExtentKind::kData,
+                 .payload = request.payload},
+  };
+  const TimePoint now = context_.now();
+  for (const Backup& backup : backups_) {
+    backup.link->send_record(record, now - attempt.get_start_time(),
+                             request.payload_source == PayloadSource::kStaged);
+  }
+  const uint64_t sequence = context_.store.append(record);
+  uncommitted_.push_back({std::move(attempt), std::move(record), sequence, now});
+}
+
+std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
+  uint64_t replicated_index = get_last_version().index;
+  for (const Backup& backup : backups_) {
+    replicated_index = std::min(replicated_index, backup.durable_index);
+  }
+  std::vector<WriteAttempt> committed;
+  while (commit_index_ < replicated_index &&
+         uncommitted_.front().store_sequence <= durable_sequence) {
+    committed.push_back(std::move(uncommitted_.front().attempt));
+    uncommitted_.pop_front();
+    ++commit_index_;
+  }
+  if (!committed.empty()) {
+    context_.store.commit(group_, {epoch_, commit_index_});
+    // Ahead of the replies, so that a backup that survives alone can serve what was acknowledged.
+    for (const Backup& backup : backups_) backup.link->send_commit(group_, {epoch_, commit_index_});
+  }
+  return committed;
+}
+
+void ReplicatedLog::acknowledge(const BackupLink& link, uint64_t index, PeerReport& report) {
+  Backup* backup = find_backup(link);
+  if (backup == nullptr || index > get_last_version().index) return;
+  const TimePoint now = context_.now();
+  while (backup->durable_index < index) {
+    ++report.record_count;
+    report.total_latency += now - get_write(++backup->durable_index).order_time;
+  }
+}
+
+void ReplicatedLog::resend_unacknowledged(BackupLink& link) {
+  const Backup* backup = find_backup(link);
+  if (backup == nullptr) return;
+  link.send_commit(group_, {epoch_, commit_index_});
+  for (uint64_t index = backup->durable_index + 1; index <= get_last_version().index; ++index) {
+    hit_probe<"server.record_resent">();
+    resend_record(link, index);
+  }
+}
+
+void ReplicatedLog::resend_record(BackupLink& link, uint64_t index) {
+  if (index <= commit_index_ || index > get_last_version().index) return;
+  const UncommittedWrite& write = get_write(index);
+  link.send_record(write.record, context_.now() - write.attempt.get_start_time(), false);
+}
+
+void ReplicatedLog::report_stalls(std::optional<TimePoint> waiting_since,
+                                  PeerReports& reports) const {
+  for (const auto& [link, durable_index] : backups_) {
+    std::optional<TimePoint> since = link->is_established() ? std::nullopt : waiting_since;
+    if (durable_index < get_last_version().index) since = get_write(durable_index + 1).order_time;
+    if (!since) continue;
+    Duration& stall_time = reports[link->get_server()].stall_time;
+    stall_time = std::max(stall_time, context_.now() - std::max(*since, link->get_progress_time()));
+  }
+}
+
+}  // namespace ldfs

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "protocol/cluster_map.h"
+#include "replication/credit.h"
+#include "runtime/runtime.h"
+#include "server/server_metrics.h"
+#include "server/server_options.h"
+#include "storage/store.h"
+
+namespace ldfs {
+
+// The state that the parts of a registered server share. It outlives all of them.
+struct ServerContext {
+  Runtime runtime;
+  const ServerOptions& options;
+  const Credential& credential;
+  Member self;
+  Store& store;
+  ServerMetrics& metrics;
+  CreditPool credit_pool;
+
+  TimePoint now() const { return runtime.clock.now(); }
+  // Whether a record that is already ordered fits, if necessary into the store's reserve.
+  bool has_space(uint64_t cost) const {
+    return cost <= store.get_space().available_bytes || store.has_reserve(cost);
+  }
+};
+
+}  // namespace ldfs

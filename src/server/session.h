@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "protocol/credential.h"
+#include "transport/connection.h"
+
+namespace ldfs {
+
+// An accepted connection. Requests in progress keep it alive after the connection has closed.
+struct Session {
+  uint64_t id = 0;
+  std::shared_ptr<Connection> connection;
+  // When a reply last carried the fences of all groups.
+  TimePoint fence_time;
+  // The requests that are running as coroutines.
+  size_t request_count = 0;
+  absl::flat_hash_map<InodeId, Capability> verified_capabilities;
+};
+
+enum class Access : uint8_t { kSize, kRead, kWrite };
+
+// Fails with EACCES unless `capability` is genuine, belongs to `session` and grants `access`.
+Status check_access(const ClusterKey& cluster_key, Session& session, const Capability& capability,
+                    Access access);
+// Fails with EINVAL unless `range` is non-empty and inside one stripe.
+Status check_piece_range(const FileLayout& layout, ByteRange range);
+// Limits a duration from a client, so that time arithmetic cannot overflow.
+Duration clamp_duration(Duration duration);
+
+}  // namespace ldfs

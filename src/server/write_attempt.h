@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/data_messages.h"
+#include "replication/ticket_table.h"
+#include "server/session.h"
+
+namespace ldfs {
+
+// A validated WriteRequest that has not been answered yet.
+struct WriteAttempt {
+  FileRange target;
+  WriteId write_id;
+  WriteRequest request;
+  std::shared_ptr<Session> session;
+  uint64_t request_id = 0;
+  std::shared_ptr<void> reservation;
+  TimePoint arrival_time;
+
+  // An upper bound on the start of the caller's call.
+  TimePoint get_start_time() const { return arrival_time - clamp_duration(request.elapsed); }
+  void send_error(const Status& error) const { session->connection->send_error(request_id, error); }
+
+  // Returns true, after answering if possible, if the caller is no longer waiting.
+  bool drop_if_abandoned(TimePoint now) const {
+    if (session->connection->is_closed()) return true;
+    if (now - arrival_time <= clamp_duration(request.timeout)) return false;
+    send_error(make_error(ETIMEDOUT, "group {} did not become writable", request.group));
+    return true;
+  }
+};
+
+}  // namespace ldfs

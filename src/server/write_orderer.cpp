@@ -1,0 +1,285 @@
+#include "server/write_orderer.h"
+
+#include "common/probe.h"
+#include "replication/epoch_history.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+// A deletion may be on its way from the managers, so ENOSPC is reported only after this delay.
+constexpr Duration kNoSpaceDelay = 500ms;
+// Longer than an epoch change takes.
+constexpr Duration kMinMemoryHoldTime = 500ms;
+constexpr Duration kMinPriorityTime = 2ms;
+constexpr Duration kMaxPriorityTime = kTicketLifetime * 4 / 5;
+
+// A few round trips, doubled for each conflict that the caller has already had.
+Duration compute_priority_time(Duration round_trip, uint32_t conflict_count) {
+  const int64_t factor = int64_t{1} << std::min(conflict_count, 8U);
+  return std::min(std::max(3 * round_trip, kMinPriorityTime) * factor, kMaxPriorityTime);
+}
+
+// A staged payload is on the members of the epoch in which the client sent it, and only briefly.
+void forward_payload(WriteRequest& request) {
+  if (request.payload_source == PayloadSource::kStaged) {
+    request.payload_source = PayloadSource::kRequest;
+  }
+}
+
+}  // namespace
+
+WriteOrderer::WriteOrderer(ServerContext& context, GroupTable& groups, Owner& owner, GroupId group)
+    : context_(context),
+      groups_(groups),
+      owner_(owner),
+      group_(group),
+      processing_(context.runtime.clock, [this] { process_waiting(); }),
+      timer_(context.runtime.clock) {}
+
+Version WriteOrderer::get_fence() const {
+  return log_ ? log_->get_last_version() : Version{groups_.get_entry(group_).write_epoch, 0};
+}
+
+void WriteOrderer::report_stalls(PeerReports& reports) const {
+  if (!is_active_) return;
+  log_->report_stalls(
+      waiting_.empty() ? std::nullopt : std::optional(waiting_.front().arrival_time), reports);
+}
+
+void WriteOrderer::submit(WriteAttempt attempt) {
+  if (const Ticket* ticket = tickets_.find(attempt.request.ticket, attempt.session->id,
+                                           attempt.write_id, attempt.target)) {
+    ticket_round_trip_ += (context_.now() - ticket->issue_time - ticket_round_trip_) / 8;
+  }
+  if (waiting_.empty() && try_order(attempt) == Outcome::kDone) return;
+  waiting_.push_back(std::move(attempt));
+  processing_.schedule();
+}
+
+void WriteOrderer::advance(uint64_t durable_sequence) {
+  if (!is_active_) return;
+  for (const WriteAttempt& attempt : log_->commit(durable_sequence)) {
+    owner_.send_reply(attempt, std::nullopt);
+  }
+  if (!waiting_.empty()) processing_.schedule();
+}
+
+void WriteOrderer::handle_group_change() {
+  const GroupEntry& entry = groups_.get_entry(group_);
+  const bool is_primary = groups_.is_primary(group_);
+  // Obtained before the old log is destroyed, so that links to remaining backups stay connected.
+  std::vector<std::shared_ptr<BackupLink>> links;
+  for (size_t index = 1; is_primary && index < entry.members.size(); ++index) {
+    links.push_back(owner_.get_link(entry.members[index].server));
+  }
+  if (log_ && (!is_primary || log_->get_epoch() != entry.write_epoch)) finish_epoch();
+  if (!log_ && is_primary && entry.is_writable()) {
+    log_ = std::make_unique<ReplicatedLog>(context_, group_, entry.epoch, links);
+    if (entry.epoch > 1) ++context_.metrics.epoch_change_count;
+    for (WriteAttempt& attempt : waiting_) forward_payload(attempt.request);
+  }
+  is_active_ = log_ && groups_.is_active(group_, log_->get_epoch());
+  if (log_ && !is_active_) {
+    // The sealed log no longer grows, and may wait indefinitely for a successor.
+    for (UncommittedWrite& write : log_->get_uncommitted()) write.attempt.reservation.reset();
+  }
+  if (!waiting_.empty()) processing_.schedule();
+}
+
+// Each member of the next writable epoch has the records up to the end index, so they are
+// committed.
+void WriteOrderer::finish_epoch() {
+  const std::unique_ptr<ReplicatedLog> log = std::move(log_);
+  tickets_.clear();
+  const uint64_t end_index =
+      find_end_index(groups_.get_entry(group_), log->get_epoch()).value_or(0);
+  const auto first_waiting = waiting_.begin();
+  for (UncommittedWrite& write : log->get_uncommitted()) {
+    if (write.record.extent.version.index <= end_index) {
+      hit_probe<"server.tail_acknowledged">();
+      owner_.send_reply(write.attempt, std::nullopt);
+    } else {
+      hit_probe<"server.tail_discarded">();
+      waiting_.insert(first_waiting, std::move(write.attempt));
+    }
+  }
+}
+
+void WriteOrderer::release_memory() {
+  if (is_active_ && groups_.is_complete(group_)) return;
+  const TimePoint now = context_.now();
+  waiting_.remove_if([&](const WriteAttempt& attempt) {
+    if (now - attempt.arrival_time < kMinMemoryHoldTime) return false;
+    hit_probe<"server.waiting_write_released">();
+    attempt.send_error(make_error(EAGAIN, "group {} is not writable", group_));
+    return true;
+  });
+}
+
+void WriteOrderer::process_waiting() {
+  const size_t initial_count = waiting_.size();
+  for (auto position = waiting_.begin(); position != waiting_.end();) {
+    const Outcome outcome = try_order(*position);
+    if (outcome == Outcome::kBlocked) break;
+    position = outcome == Outcome::kDone ? waiting_.erase(position) : std::next(position);
+  }
+  if (waiting_.empty()) return;
+  // An append may have consumed the ticket that an earlier attempt in the list was waiting behind.
+  if (waiting_.size() < initial_count) processing_.schedule();
+  schedule_timer(context_.now() + kPollInterval);
+}
+
+void WriteOrderer::schedule_timer(TimePoint deadline) {
+  if (timer_.is_pending() && timer_deadline_ <= deadline) return;
+  timer_deadline_ = deadline;
+  timer_.start(deadline - context_.now(), [this] { handle_timer(); });
+}
+
+void WriteOrderer::handle_timer() {
+  const TimePoint now = context_.now();
+  waiting_.remove_if([&](const WriteAttempt& attempt) { return attempt.drop_if_abandoned(now); });
+  process_waiting();
+  context_.metrics.refused_stale_write_count += tickets_.remove_expired(now);
+  if (!tickets_.empty()) schedule_timer(now + kTicketLifetime);
+}
+
+WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
+  if (attempt.drop_if_abandoned(context_.now())) return Outcome::kDone;
+  const StatusOr<bool> can_serve = groups_.can_serve(group_, attempt.target.inode);
+  if (!can_serve.ok()) {
+    attempt.send_error(can_serve.status());
+    return Outcome::kDone;
+  }
+  if (!*can_serve || !is_active_) return Outcome::kBlocked;
+
+  const std::optional<NewerRecords> newer = find_newer_records(attempt);
+  if (!newer) {
+    tasks_.spawn(load_index(std::move(attempt)));
+    return Outcome::kDone;
+  }
+  if (newer->has_own_uncommitted) return Outcome::kDeferred;
+  // A record's version is above its own fence, so an attempt without newer records is no duplicate.
+  if (newer->versions.empty()) return resolve_tickets(attempt, {});
+
+  if (context_.store.find_applied(group_, attempt.write_id)) {
+    hit_probe<"server.duplicate_write">();
+    ++context_.metrics.duplicate_write_count;
+    owner_.send_reply(attempt, std::nullopt);
+    return Outcome::kDone;
+  }
+  if (attempt.request.has_unanswered_attempt &&
+      attempt.request.fence < context_.store.get_expired_version(group_)) {
+    hit_probe<"server.write_id_expired">();
+    ++context_.metrics.refused_stale_write_count;
+    attempt.send_error(make_error(ESTALE, "the outcome of an earlier attempt is no longer known"));
+    return Outcome::kDone;
+  }
+  return resolve_tickets(attempt, newer->versions);
+}
+
+std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_newer_records(
+    const WriteAttempt& attempt) {
+  const Version fence = attempt.request.fence;
+  auto committed =
+      context_.store.find_newer_versions(group_, attempt.target.inode, attempt.target.range, fence);
+  if (!committed) return std::nullopt;
+  NewerRecords newer{std::move(*committed)};
+  for (const UncommittedWrite& write : log_->get_uncommitted()) {
+    if (!write.attempt.target.overlaps(attempt.target)) continue;
+    if (write.record.extent.version > fence) newer.versions.push_back(write.record.extent.version);
+    if (write.record.write_id == attempt.write_id) newer.has_own_uncommitted = true;
+  }
+  return newer;
+}
+
+WriteOrderer::Outcome WriteOrderer::resolve_tickets(WriteAttempt& attempt,
+                                                    const std::vector<Version>& newer_versions) {
+  const TimePoint now = context_.now();
+  context_.metrics.refused_stale_write_count += tickets_.remove_expired(now);
+  WriteRequest& request = attempt.request;
+  const Ticket* ticket =
+      tickets_.find(request.ticket, attempt.session->id, attempt.write_id, attempt.target);
+  if (request.payload_source == PayloadSource::kTicket && ticket != nullptr && ticket->payload) {
+    request.payload = *ticket->payload;
+    request.payload_source = PayloadSource::kRequest;
+  }
+  const std::optional<TimePoint> priority_deadline =
+      tickets_.find_priority_deadline(attempt.target, ticket, now);
+  const bool needs_ticket = !newer_versions.empty() || priority_deadline;
+  if (request.payload_source == PayloadSource::kTicket || (needs_ticket && ticket == nullptr)) {
+    send_conflict(attempt, newer_versions);
+    return Outcome::kDone;
+  }
+  if (priority_deadline) {
+    schedule_timer(*priority_deadline);
+    return Outcome::kDeferred;
+  }
+  return try_append(attempt, ticket);
+}
+
+WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Ticket* ticket) {
+  const Admission admission = log_->request_admission(attempt);
+  if (admission == Admission::kFull) return handle_full_member(attempt);
+  full_since_.reset();
+  if (admission == Admission::kWaiting) return Outcome::kBlocked;
+
+  tickets_.consume(attempt.target, ticket);
+  const WriteId write_id = attempt.write_id;
+  const TimePoint start_time = attempt.get_start_time();
+  log_->append(std::move(attempt));
+  groups_.get_state(group_).ages.add_record(log_->get_last_version(), write_id, start_time,
+                                            context_.now());
+  return Outcome::kDone;
+}
+
+WriteOrderer::Outcome WriteOrderer::handle_full_member(const WriteAttempt& attempt) {
+  const TimePoint now = context_.now();
+  if (!full_since_) full_since_ = now;
+  if (now - std::max(*full_since_, attempt.arrival_time) < kNoSpaceDelay) return Outcome::kBlocked;
+  hit_probe<"server.no_space">();
+  ++context_.metrics.no_space_count;
+  attempt.send_error(make_error(ENOSPC, "a server of group {} has no space for {} bytes", group_,
+                                attempt.target.range.size()));
+  return Outcome::kDone;
+}
+
+void WriteOrderer::send_conflict(const WriteAttempt& attempt,
+                                 const std::vector<Version>& newer_versions) {
+  hit_probe<"server.conflict">();
+  ++context_.metrics.conflict_count;
+  const TimePoint now = context_.now();
+  Conflict conflict{.ticket = ++last_ticket_number_};
+  const WriteAges& ages = groups_.get_state(group_).ages;
+  for (const Version version : newer_versions) {
+    ages.merge_into(conflict, version, attempt.write_id, now);
+  }
+  tickets_.merge_into(conflict, attempt.target, attempt.write_id, now);
+
+  const WriteRequest& request = attempt.request;
+  const bool has_payload = request.payload_source != PayloadSource::kTicket;
+  conflict.is_payload_retained = tickets_.issue({
+      .number = conflict.ticket,
+      .connection_id = attempt.session->id,
+      .write_id = attempt.write_id,
+      .target = attempt.target,
+      .start_time = attempt.get_start_time(),
+      .issue_time = now,
+      .priority_deadline = now + compute_priority_time(ticket_round_trip_, request.conflict_count),
+      .payload = has_payload ? std::optional(request.payload) : std::nullopt,
+  });
+  schedule_timer(now + kTicketLifetime);
+  owner_.send_reply(attempt, conflict);
+}
+
+Task<> WriteOrderer::load_index(WriteAttempt attempt) {
+  hit_probe<"server.index_load">();
+  const Status status =
+      co_await context_.store.load_index(group_, attempt.target.inode, attempt.target.range);
+  // An unreadable index shrinks the coverage, and the attempt then waits for the backfill.
+  if (!status.ok()) co_await sleep_for(context_.runtime.clock, kPollInterval);
+  waiting_.push_back(std::move(attempt));
+  processing_.schedule();
+}
+
+}  // namespace ldfs

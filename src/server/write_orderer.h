@@ -1,0 +1,92 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "replication/ticket_table.h"
+#include "server/replicated_log.h"
+
+namespace ldfs {
+
+// Orders the writes of one group on its primary, without locks. It decides about an attempt at the
+// moment at which it could append it:
+// 1. The write id is in the log already: success, once that record is committed.
+// 2. No byte in the range has a version above the attempt's fence: append.
+// 3. The attempt holds a valid ticket: append.
+// 4. Otherwise: a conflict, with a new ticket.
+class WriteOrderer {
+ public:
+  // What an orderer needs from the service that owns it.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual std::shared_ptr<BackupLink> get_link(ServerId server) = 0;
+    virtual void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict) = 0;
+  };
+
+  WriteOrderer(ServerContext& context, GroupTable& groups, Owner& owner, GroupId group);
+
+  void submit(WriteAttempt attempt);
+  void handle_group_change();
+  // Answers the attempts whose records have become durable everywhere, and retries the waiting
+  // ones.
+  void advance(uint64_t durable_sequence);
+  // Fails the attempts that have waited long for an unavailable group with EAGAIN.
+  void release_memory();
+
+  // Null unless this process is the primary of an unsealed, writable epoch.
+  ReplicatedLog* get_active_log() { return is_active_ ? log_.get() : nullptr; }
+  Version get_fence() const;
+  void report_stalls(PeerReports& reports) const;
+
+ private:
+  enum class Outcome : uint8_t {
+    kDone,
+    kDeferred,  // The attempt waits; later ones may pass it.
+    kBlocked,   // The attempt and all later ones wait.
+  };
+
+  // The records that overlap an attempt and have a version above its fence.
+  struct NewerRecords {
+    std::vector<Version> versions;
+    bool has_own_uncommitted = false;
+  };
+
+  void finish_epoch();
+  void process_waiting();
+  void handle_timer();
+  void schedule_timer(TimePoint deadline);
+
+  Outcome try_order(WriteAttempt& attempt);
+  std::optional<NewerRecords> find_newer_records(const WriteAttempt& attempt);
+  Outcome resolve_tickets(WriteAttempt& attempt, const std::vector<Version>& newer_versions);
+  Outcome try_append(WriteAttempt& attempt, const Ticket* ticket);
+  Outcome handle_full_member(const WriteAttempt& attempt);
+  void send_conflict(const WriteAttempt& attempt, const std::vector<Version>& newer_versions);
+  Task<> load_index(WriteAttempt attempt);
+
+  ServerContext& context_;
+  GroupTable& groups_;
+  Owner& owner_;
+  GroupId group_;
+
+  // Outlives its epoch's seal, until the map has the epoch's end index.
+  std::unique_ptr<ReplicatedLog> log_;
+  bool is_active_ = false;
+  std::list<WriteAttempt> waiting_;
+  // Since when a member has had neither space nor reclamation under way.
+  std::optional<TimePoint> full_since_;
+
+  TicketTable tickets_;
+  uint64_t last_ticket_number_ = 0;
+  // A moving average of the time from a conflict to the caller's answer.
+  Duration ticket_round_trip_{};
+
+  DeferredCall processing_;
+  Timer timer_;
+  TimePoint timer_deadline_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,163 @@
+#include "server/write_service.h"
+
+#include "protocol/layout.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kFenceInterval = 250ms;
+
+}  // namespace
+
+WriteService::WriteService(ServerContext& context, GroupTable& groups)
+    : context_(context),
+      groups_(groups),
+      link_handlers_{
+          .on_connect = [this](BackupLink& link) { handle_connect(link); },
+          .on_acknowledge = [this](BackupLink& link,
+                                   const auto& versions) { handle_acknowledge(link, versions); },
+          .on_payload_request =
+              [this](BackupLink& link, const RequestPayload& request) {
+                ReplicatedLog* log = find_active_log(request.group, request.version.epoch);
+                if (log != nullptr) log->resend_record(link, request.version.index);
+              },
+      },
+      advancing_(context.runtime.clock, [this] {
+        for (auto& [group, orderer] : orderers_) orderer.advance(durable_sequence_);
+      }) {}
+
+Status WriteService::validate_request(Session& session, const WriteRequest& request) const {
+  LDFS_RETURN_IF_ERROR(
+      check_access(context_.options.cluster_key, session, request.capability, Access::kWrite));
+  const FileLayout& layout = request.capability.layout;
+  const ByteRange range = request.range;
+  if (request.is_truncate) {
+    if (range.empty() || range.end != kMaxFileSize || request.group >= layout.group_count) {
+      return make_error(EINVAL, "invalid truncate of [{}, {}) in group {}", range.begin, range.end,
+                        request.group);
+    }
+    return OkStatus();
+  }
+  LDFS_RETURN_IF_ERROR(check_piece_range(layout, range));
+  if (request.group != locate_group(layout, range.begin)) {
+    return make_error(EINVAL, "offset {} is not in group {}", range.begin, request.group);
+  }
+  if (request.payload_source == PayloadSource::kTicket) return OkStatus();
+  if (request.payload.data.size() != range.size()) {
+    return make_error(EINVAL, "the payload has {} bytes, expected {}", request.payload.data.size(),
+                      range.size());
+  }
+  if (!request.payload.has_valid_checksum()) {
+    return make_error(EBADMSG, "the payload does not match its checksum");
+  }
+  return OkStatus();
+}
+
+Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame frame,
+                                  WriteRequest request) {
+  LDFS_RETURN_IF_ERROR(validate_request(*session, request));
+  const InodeId inode = request.capability.layout.inode;
+  if (!groups_.is_primary(request.group)) return groups_.can_serve(request.group, inode).status();
+  if (request.is_truncate) {
+    request.payload = {};
+    request.payload_source = PayloadSource::kRequest;
+  }
+  WriteOrderer& orderer = orderers_.at(request.group);
+  orderer.submit({
+      .target = {inode, request.range},
+      .write_id = {session->connection->get_session(), request.request_number},
+      .request = std::move(request),
+      .session = session,
+      .request_id = frame.request_id,
+      .reservation = std::move(frame.reservation),
+      .arrival_time = context_.now(),
+  });
+  return OkStatus();
+}
+
+void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict) {
+  const TimePoint now = context_.now();
+  Session& session = *attempt.session;
+  WriteReply reply{.map_revision = groups_.get_map().get_revision(), .conflict = conflict};
+  if (now - session.fence_time >= kFenceInterval) {
+    session.fence_time = now;
+    reply.fences = list_fences();
+  } else if (groups_.is_primary(attempt.request.group)) {
+    reply.fences = {{attempt.request.group, get_fence(attempt.request.group)}};
+  }
+  session.connection->send_reply(attempt.request_id, reply);
+  if (!conflict) {
+    context_.metrics.written_bytes += attempt.request.payload.data.size();
+    context_.metrics.write_latency.add_sample(now - attempt.arrival_time);
+  }
+}
+
+void WriteService::handle_group_change(GroupId group) {
+  if (groups_.is_primary(group)) {
+    orderers_.try_emplace(group, context_, groups_, static_cast<Owner&>(*this), group);
+  }
+  if (const auto found = orderers_.find(group); found != orderers_.end()) {
+    found->second.handle_group_change();
+  }
+}
+
+void WriteService::handle_durable(uint64_t sequence) {
+  durable_sequence_ = sequence;
+  advancing_.schedule();
+}
+
+void WriteService::release_memory() {
+  for (auto& [group, orderer] : orderers_) orderer.release_memory();
+}
+
+Version WriteService::get_fence(GroupId group) const { return orderers_.at(group).get_fence(); }
+
+std::vector<GroupVersion> WriteService::list_fences() const {
+  std::vector<GroupVersion> fences;
+  for (const auto& [group, orderer] : orderers_) {
+    // An unrecoverable group is listed so that clients send their writes and get EIO.
+    if (groups_.is_primary(group) &&
+        (groups_.is_complete(group) || groups_.get_state(group).is_unrecoverable)) {
+      fences.push_back({group, orderer.get_fence()});
+    }
+  }
+  return fences;
+}
+
+PeerReports WriteService::get_peer_reports() const {
+  PeerReports reports = peer_reports_;
+  for (const auto& [group, orderer] : orderers_) orderer.report_stalls(reports);
+  return reports;
+}
+
+std::shared_ptr<BackupLink> WriteService::get_link(ServerId server) {
+  std::shared_ptr<BackupLink> link = links_[server].lock();
+  if (!link) {
+    link = std::make_shared<BackupLink>(context_, groups_, server, link_handlers_);
+    links_[server] = link;
+  }
+  return link;
+}
+
+ReplicatedLog* WriteService::find_active_log(GroupId group, Epoch epoch) {
+  const auto found = orderers_.find(group);
+  ReplicatedLog* log = found == orderers_.end() ? nullptr : found->second.get_active_log();
+  return log != nullptr && log->get_epoch() == epoch ? log : nullptr;
+}
+
+void WriteService::handle_connect(BackupLink& link) {
+  for (auto& [group, orderer] : orderers_) {
+    if (ReplicatedLog* log = orderer.get_active_log()) log->resend_unacknowledged(link);
+  }
+}
+
+void WriteService::handle_acknowledge(BackupLink& link, const std::vector<GroupVersion>& versions) {
+  for (const auto& [group, version] : versions) {
+    if (ReplicatedLog* log = find_active_log(group, version.epoch)) {
+      log->acknowledge(link, version.index, peer_reports_[link.get_server()]);
+    }
+  }
+  advancing_.schedule();
+}
+
+}  // namespace ldfs
