@@ -32,23 +32,18 @@ bool ServerView::is_complete(const GroupEntry& group) const {
   return report != nullptr && report->is_complete;
 }
 
+bool ServerView::has_full_copy(const GroupEntry& group) const {
+  const GroupReport* report = find_report(group);
+  return report != nullptr && report->is_complete && !report->is_unsynced && !report->has_damage;
+}
+
 bool contains_server(const std::vector<Member>& members, ServerId server) {
   return std::ranges::find(members, server, &Member::server) != members.end();
 }
 
-std::vector<ServerId> list_data_servers(const GroupEntry& group) {
-  std::vector<ServerId> servers;
-  servers.reserve(group.write_members.size() + group.holders.size());
-  for (const Member& member : group.write_members) servers.push_back(member.server);
-  for (const ServerId holder : group.holders) {
-    if (!contains_server(group.write_members, holder)) servers.push_back(holder);
-  }
-  return servers;
-}
-
 uint64_t estimate_group_bytes(const GroupEntry& group, const ClusterView& view) {
   uint64_t bytes = 0;
-  for (const ServerId server : list_data_servers(group)) {
+  for (const ServerId server : list_copy_servers(group)) {
     if (const GroupReport* report = view[server].find_report(group)) {
       bytes = std::max(bytes, report->live_bytes);
     }

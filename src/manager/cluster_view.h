@@ -37,14 +37,14 @@ struct ServerView {
   // Returns null unless the server has reported on the epoch of `group` or a later one.
   const GroupReport* find_report(const GroupEntry& group) const;
   bool is_complete(const GroupEntry& group) const;
+  // Complete, durable and undamaged.
+  bool has_full_copy(const GroupEntry& group) const;
 };
 
 // Indexed by ServerId.
 using ClusterView = std::vector<ServerView>;
 
 bool contains_server(const std::vector<Member>& members, ServerId server);
-// Returns the write members and the holders of `group`: the servers that may have its data.
-std::vector<ServerId> list_data_servers(const GroupEntry& group);
 // Returns the size of the largest reported copy of `group`.
 uint64_t estimate_group_bytes(const GroupEntry& group, const ClusterView& view);
 

@@ -24,7 +24,7 @@ uint64_t get_end_index(const SealResult& result) {
 }
 
 void start_next_epoch(GroupEntry& group, const std::vector<Member>& members) {
-  group.holders = list_data_servers(group);
+  group.holders = list_copy_servers(group);
   std::erase_if(group.holders, [&](ServerId server) { return contains_server(members, server); });
   ++group.epoch;
   group.members = members;

@@ -47,7 +47,7 @@ class MemberSelector {
         view_(context.view),
         loads_(loads),
         group_bytes_(estimate_group_bytes(context.group, context.view)),
-        candidates_(list_data_servers(context.group)) {
+        candidates_(list_copy_servers(context.group)) {
     candidates_.insert(candidates_.end(), context.target.begin(), context.target.end());
     std::ranges::sort(candidates_, {},
                       [&](ServerId server) { return std::pair(get_rank(server), server); });
@@ -248,7 +248,7 @@ bool are_holders_needed(const GroupEntry& group, const ClusterView& view) {
   return !group.is_writable() || std::ranges::any_of(group.members, [&](const Member& member) {
     const GroupReport* report = view[member.server].find_report(group);
     return !view[member.server].is_running(member) || report == nullptr ||
-           report->epoch != group.epoch || !report->is_complete || report->has_damage;
+           report->epoch != group.epoch || !view[member.server].has_full_copy(group);
   });
 }
 
@@ -267,7 +267,12 @@ bool can_keep_deferring(const PlanningContext& context) {
 std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
                                     std::span<const ServerLoad> loads) {
   if (is_awaiting_heartbeat(context)) return std::nullopt;
-  EpochPlan plan{.members = MemberSelector(context, loads).select_members()};
+  EpochPlan plan;
+  if (!context.is_backing_off) {
+    plan.members = MemberSelector(context, loads).select_members();
+  } else if (is_epoch_running(context.group, context.view)) {
+    return std::nullopt;
+  }
   if (plan.members.empty()) {
     if (!needs_read_only_epoch(context)) return std::nullopt;
   } else {
@@ -327,16 +332,16 @@ bool should_defer_backfill(const PlanningContext& context, std::span<const Membe
 
 bool is_data_lost(const GroupEntry& group, const ClusterView& view) {
   if (are_all_disks_lost(group, view)) return true;
-  const auto is_blocked = [&](const Member& member) {
-    const GroupReport* report = view[member.server].find_report(group);
-    return view[member.server].is_running(member) && report != nullptr && !report->is_complete &&
-           report->is_backfill_blocked;
+  const auto is_gone = [&](ServerId server) {
+    return server < view.size() && view[server].mode == ServerMode::kRemoved &&
+           !view[server].is_answering();
   };
-  const auto may_return = [&](ServerId server) {
-    return !view[server].is_answering() && view[server].mode != ServerMode::kRemoved;
-  };
-  return group.is_writable() && std::ranges::all_of(group.members, is_blocked) &&
-         std::ranges::none_of(group.holders, may_return);
+  return group.is_writable() && std::ranges::all_of(group.members, [&](const Member& member) {
+           const GroupReport* report = view[member.server].find_report(group);
+           return view[member.server].is_running(member) && report != nullptr &&
+                  !report->is_complete && report->is_backfill_blocked &&
+                  std::ranges::all_of(report->failed_sources, is_gone);
+         });
 }
 
 }  // namespace ldfs

@@ -24,6 +24,8 @@ struct PlanningContext {
   std::span<const ServerId> avoided_servers;
   // An administrator asked to restart the group if its data is lost.
   bool accepts_data_loss = false;
+  // Writable epochs keep failing, for example on full disks. A stopped group becomes read-only.
+  bool is_backing_off = false;
 };
 
 struct EpochPlan {

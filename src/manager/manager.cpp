@@ -194,7 +194,7 @@ class Manager::Implementation {
     const auto is_named = [&](ServerId id) { return !server_name || view[id].name == server_name; };
     std::vector<GroupEntry> groups;
     for (const GroupEntry& group : store_.get_state().map.get_groups()) {
-      if (is_data_lost(group, view) && absl::c_any_of(list_data_servers(group), is_named)) {
+      if (is_data_lost(group, view) && absl::c_any_of(list_copy_servers(group), is_named)) {
         groups.push_back(group);
       }
     }

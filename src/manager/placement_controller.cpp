@@ -7,6 +7,8 @@ namespace {
 
 // After consecutive failures of one group, the delays grow up to this many times their base.
 constexpr uint32_t kMaxBackoffFactor = 10;
+// After this many, the group is read-only between the attempts at a writable epoch.
+constexpr uint32_t kFailureCountBeforeReadOnly = 3;
 
 void add_load(std::vector<ServerLoad>& loads, const std::vector<Member>& members, int difference) {
   for (const Member& member : members) loads[member.server].member_count += difference;
@@ -82,6 +84,7 @@ void PlacementController::plan_group(const GroupEntry& group, std::vector<Server
   if (now >= progress.avoidance_end) progress.avoided_servers.clear();
   PlanningContext context = make_context(group, state_.targets.groups[group.id]);
   context.avoided_servers = progress.avoided_servers;
+  context.is_backing_off = now < progress.writable_retry_time;
   context.accepts_data_loss =
       progress.discardable_epoch == group.epoch && now < progress.discard_deadline;
 
@@ -118,6 +121,10 @@ Task<> PlacementController::change_epoch(GroupEntry group, std::vector<ServerId>
   log_warning("cannot replace epoch {} of group {}: {}", group.epoch, group.id,
               get_message(status));
   record_failure(group.id, failed_servers);
+  if (!failed_servers.empty() && progress_[group.id].failure_count >= kFailureCountBeforeReadOnly) {
+    progress_[group.id].writable_retry_time =
+        progress_[group.id].retry_time + options_.failure_timeout;
+  }
   schedule_planning();
 }
 

@@ -39,6 +39,7 @@ class PlacementController {
     std::vector<Member> planned_members;  // Of the epoch change in progress.
     uint32_t failure_count = 0;
     TimePoint retry_time;
+    TimePoint writable_retry_time;
     std::vector<ServerId> avoided_servers;
     TimePoint avoidance_end;
     Epoch discardable_epoch = 0;

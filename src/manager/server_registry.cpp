@@ -38,11 +38,10 @@ ServerRecord update_record(ServerRecord record, const RegisterServerRequest& req
 }
 
 bool may_hold_only_copy(const GroupEntry& group, const ClusterView& view, ServerId server) {
-  return absl::c_linear_search(list_data_servers(group), server) &&
+  return absl::c_linear_search(list_copy_servers(group), server) &&
          std::ranges::none_of(group.write_members, [&](const Member& member) {
-           const GroupReport* report = view[member.server].find_report(group);
            return member.server != server && view[member.server].has_disk(member) &&
-                  report != nullptr && report->is_complete && !report->has_damage;
+                  view[member.server].has_full_copy(group);
          });
 }
 

@@ -79,7 +79,7 @@ class StatusBuilder {
       ++counts.lost;
     } else if (!can_serve_reads(group)) {
       ++counts.unavailable;
-      for (const ServerId server : list_data_servers(group)) ++waiting_group_counts_[server];
+      for (const ServerId server : list_copy_servers(group)) ++waiting_group_counts_[server];
     } else if (!group.is_writable() || live_domains_.size() < options_.replicas) {
       ++counts.read_only;
     } else if (!has_all_copies(group)) {
@@ -109,10 +109,7 @@ class StatusBuilder {
     for (const Member& member : group.members) {
       const ServerView& server = view_[member.server];
       if (!server.is_running(member) || server.heartbeat.is_stopping) return false;
-      const GroupReport* report = server.find_report(group);
-      if (report != nullptr && report->is_complete && !report->has_damage) {
-        domains.insert(server.failure_domain);
-      }
+      if (server.has_full_copy(group)) domains.insert(server.failure_domain);
     }
     return domains.size() >= options_.replicas;
   }
@@ -120,7 +117,7 @@ class StatusBuilder {
   bool is_on_target(const GroupEntry& group) const {
     const std::vector<ServerId>& target = state_.targets.groups[group.id];
     return group.members.front().server == target.front() &&
-           std::ranges::is_permutation(list_data_servers(group), target);
+           std::ranges::is_permutation(list_copy_servers(group), target);
   }
 
   void add_problem(std::string description, std::string remedy) {

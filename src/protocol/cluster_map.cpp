@@ -24,6 +24,17 @@ std::vector<Entry> select_newer(const std::vector<Entry>& entries, Revision base
 
 }  // namespace
 
+std::vector<ServerId> list_copy_servers(const GroupEntry& entry) {
+  std::vector<ServerId> servers;
+  const auto add_server = [&](ServerId server) {
+    if (std::ranges::find(servers, server) == servers.end()) servers.push_back(server);
+  };
+  for (const Member& member : entry.members) add_server(member.server);
+  for (const Member& member : entry.write_members) add_server(member.server);
+  for (const ServerId holder : entry.holders) add_server(holder);
+  return servers;
+}
+
 std::vector<GroupId> ClusterMap::apply_delta(const MapDelta& delta) {
   for (const ServerEntry& server : delta.servers) store_if_newer(servers_, server);
   std::vector<GroupId> changed_groups;

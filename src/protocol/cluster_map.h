@@ -55,6 +55,9 @@ struct GroupEntry {
   bool is_writable() const { return epoch != 0 && epoch == write_epoch; }
 };
 
+// Returns the servers that may have data of the group, without duplicates, members first.
+std::vector<ServerId> list_copy_servers(const GroupEntry& entry);
+
 // The entries that changed after `base_revision`, up to `revision`. Base 0 gives the whole map.
 struct MapDelta {
   Revision base_revision = 0;

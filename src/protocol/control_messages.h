@@ -43,8 +43,11 @@ struct GroupReport {
   bool is_complete = false;
   // Some extent has no valid copy on this server, so the holders must keep theirs.
   bool has_damage = false;
-  // Backfill needs versions that no reachable member or holder has.
+  // The sync that makes `is_complete` durable has not finished, so the holders must keep theirs.
+  bool is_unsynced = false;
+  // Backfill needs versions that no member or holder has, except perhaps `failed_sources`.
   bool is_backfill_blocked = false;
+  std::vector<ServerId> failed_sources;
   uint64_t live_bytes = 0;
 };
 

@@ -29,15 +29,4 @@ Interval<Version> get_record_coverage(Version version) {
           {version.epoch, version.index + 1}};
 }
 
-std::vector<ServerId> list_copy_servers(const GroupEntry& entry) {
-  std::vector<ServerId> servers;
-  const auto add_server = [&](ServerId server) {
-    if (std::ranges::find(servers, server) == servers.end()) servers.push_back(server);
-  };
-  for (const Member& member : entry.members) add_server(member.server);
-  for (const Member& member : entry.write_members) add_server(member.server);
-  for (const ServerId holder : entry.holders) add_server(holder);
-  return servers;
-}
-
 }  // namespace ldfs

@@ -22,7 +22,4 @@ Interval<Version> get_required_versions(const GroupEntry& entry, uint64_t commit
 // Returns the coverage that the record at `version` contributes.
 Interval<Version> get_record_coverage(Version version);
 
-// Returns the servers that may have data of the group, without duplicates, members first.
-std::vector<ServerId> list_copy_servers(const GroupEntry& entry);
-
 }  // namespace ldfs

@@ -46,9 +46,12 @@ Task<> Backfiller::backfill_group(GroupId group) {
     const GroupEntry entry = groups_.get_entry(group);
     const VersionSet missing = groups_.get_missing_versions(group);
     Status status;
+    std::vector<ServerId> failed_sources;
     for (const ServerId source : list_copy_servers(entry)) {
       if (source != context_.self.server && needs_backfill(group)) {
-        status.Update(co_await copy_from(group, source));
+        const Status copy_status = co_await copy_from(group, source);
+        if (!copy_status.ok()) failed_sources.push_back(source);
+        status.Update(copy_status);
       }
     }
     const bool is_blocked = needs_backfill(group) && groups_.get_missing_versions(group) == missing;
@@ -58,6 +61,7 @@ Task<> Backfiller::backfill_group(GroupId group) {
                   status.ok() ? "no server has the missing versions" : get_message(status));
     }
     state.is_backfill_blocked = is_blocked;
+    state.failed_sources = std::move(failed_sources);
     state.is_unrecoverable = is_blocked && status.ok() && groups_.get_entry(group) == entry;
     groups_.notify_change(group);
     if (is_blocked) co_await sleep_for(context_.runtime.clock, kRetryDelay);
@@ -88,7 +92,10 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
     for (const Extent& extent : page->extents) {
       context_.metrics.backfilled_bytes += extent.get_data_size();
     }
-    groups_.get_state(group).ages.set_recovery_time(context_.now());
+    GroupState& state = groups_.get_state(group);
+    state.is_backfill_blocked = false;
+    state.is_unrecoverable = false;
+    state.ages.set_recovery_time(context_.now());
     LDFS_CO_RETURN_IF_ERROR(co_await store.install(group, std::move(page->extents)));
     if (store.get_loss_count(group) != loss_count || !groups_.holds_copy(group)) {
       co_return make_error(ECANCELED, "the local copy lost extents during the backfill");

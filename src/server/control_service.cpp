@@ -9,13 +9,38 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kFetchTailTimeout = 2s;
+// A heartbeat that waited longer for a busy disk would make a live server look dead.
+constexpr Duration kHeartbeatSyncTimeout = 50ms;
 
 }  // namespace
 
 ControlService::ControlService(ServerContext& context, GroupTable& groups)
-    : context_(context), groups_(groups), channels_(context, groups) {}
+    : context_(context),
+      groups_(groups),
+      channels_(context, groups),
+      sync_finished_(context.runtime.clock) {}
 
 Task<StatusOr<HeartbeatReply>> ControlService::handle(HeartbeatRequest /*request*/) {
+  const TimePoint deadline = context_.now() + kHeartbeatSyncTimeout;
+  while (true) {
+    auto [reply, unsynced_states] = describe_server();
+    if (unsynced_states.empty() || context_.now() >= deadline) co_return std::move(reply);
+    if (sync_task_.empty()) sync_task_.spawn(sync_states(std::move(unsynced_states)));
+    co_await sync_finished_.wait_for(sync_task_.empty() ? 0s : deadline - context_.now());
+  }
+}
+
+// The holders delete their copies on the strength of a report of these states.
+Task<> ControlService::sync_states(SyncedStates states) {
+  if (!(co_await context_.store.sync()).ok()) {
+    co_await sleep_for(context_.runtime.clock, kHeartbeatSyncTimeout);
+    co_return;
+  }
+  for (const auto& [group, state] : states) synced_states_[group] = state;
+  sync_finished_.notify_all();
+}
+
+std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe_server() {
   Store& store = context_.store;
   const StoreSpace space = store.get_space();
   HeartbeatReply reply{.sender = context_.self,
@@ -23,7 +48,7 @@ Task<StatusOr<HeartbeatReply>> ControlService::handle(HeartbeatRequest /*request
                        .capacity_bytes = space.capacity_bytes,
                        .used_bytes = space.used_bytes,
                        .available_bytes = space.available_bytes};
-  std::map<GroupId, SyncedState> unsynced_states;
+  SyncedStates unsynced_states;
   for (const GroupId group : groups_.get_held_groups()) {
     const GroupReport report{.group = group,
                              .epoch = groups_.get_entry(group).epoch,
@@ -38,14 +63,10 @@ Task<StatusOr<HeartbeatReply>> ControlService::handle(HeartbeatRequest /*request
       synced_states_.erase(group);
     } else if (synced_states_[group] != state) {
       unsynced_states[group] = state;
+      reply.groups.back().is_unsynced = true;
     }
   }
-  // The holders delete their copies on the strength of this report.
-  if (!unsynced_states.empty()) {
-    LDFS_CO_RETURN_IF_ERROR(co_await store.sync());
-    for (const auto& [group, state] : unsynced_states) synced_states_[group] = state;
-  }
-  co_return reply;
+  return {std::move(reply), std::move(unsynced_states)};
 }
 
 Task<StatusOr<UpdateMapReply>> ControlService::handle(UpdateMapRequest request) {

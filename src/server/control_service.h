@@ -28,6 +28,11 @@ class ControlService {
     bool operator==(const SyncedState&) const = default;
   };
 
+  using SyncedStates = std::map<GroupId, SyncedState>;
+
+  // Also returns the states of the groups that it reports as unsynced.
+  std::pair<HeartbeatReply, SyncedStates> describe_server();
+  Task<> sync_states(SyncedStates states);
   bool is_current(const GroupEntry& entry) const;
   void seal_entry(const GroupEntry& entry);
   SealResult describe_log(const GroupEntry& entry) const;
@@ -38,7 +43,9 @@ class ControlService {
   ServerContext& context_;
   GroupTable& groups_;
   PeerChannels channels_;
-  std::map<GroupId, SyncedState> synced_states_;
+  SyncedStates synced_states_;
+  Condition sync_finished_;
+  TaskGroup sync_task_;
 };
 
 }  // namespace ldfs

@@ -18,6 +18,7 @@ struct GroupState {
   WriteAges ages;
   // The last backfill pass left versions missing.
   bool is_backfill_blocked = false;
+  std::vector<ServerId> failed_sources;  // Of that pass.
   // Moreover, every server that could have them answered.
   bool is_unrecoverable = false;
   // Wakes the requests that wait for the group.

@@ -77,6 +77,15 @@ TEST_F(GroupPlannerTest, SealedGroupGetsANewEpochWithTheSameMembers) {
   EXPECT_EQ(plan_members(), (Servers{0, 1}));
 }
 
+TEST_F(GroupPlannerTest, SealedGroupIsReadOnlyWhileWritableEpochsFail) {
+  PlanningContext context = get_context();
+  context.is_backing_off = true;
+  EXPECT_FALSE(plan_epoch(context, loads));
+  set_report(view[1], group, true).is_sealed = true;
+  const std::optional<EpochPlan> plan = plan_epoch(context, loads);
+  EXPECT_TRUE(plan && plan->members.empty());
+}
+
 TEST_F(GroupPlannerTest, SpareIsTheLeastLoadedServerWithSpace) {
   stop_servers({0});
   loads[2].member_count = 1;
@@ -119,6 +128,8 @@ TEST_F(GroupPlannerTest, BackfillStartsAfterTheGracePeriod) {
 TEST_F(GroupPlannerTest, HoldersStayWhileAMemberIsDamagedOrRestarted) {
   group.holders = {2};
   set_report(view[0], group, true).has_damage = true;
+  EXPECT_EQ(get_updated_entry().holders, Servers{2});
+  set_report(view[0], group, true).is_unsynced = true;
   EXPECT_EQ(get_updated_entry().holders, Servers{2});
   complete_backfill();
   restart_server(view[0]);
@@ -203,6 +214,7 @@ TEST_F(GroupPlannerTest, DataIsDiscardedOnlyIfNoHolderCanReturn) {
   stop_servers({3});
   set_report(view[0], group, false).is_backfill_blocked = true;
   set_report(view[1], group, false).is_backfill_blocked = true;
+  view[1].heartbeat.groups.front().failed_sources = {3};
   EXPECT_FALSE(get_plan().discards_data);
   view[3].mode = ServerMode::kRemoved;
   EXPECT_TRUE(get_plan().discards_data);
