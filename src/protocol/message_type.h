@@ -9,6 +9,13 @@ inline constexpr uint16_t kWireFormatVersion = 1;
 
 enum class MessageType : uint16_t {
   // Values below 100 belong to the transport.
+  kHello = 1,
+  kChallenge = 2,
+  kProof = 3,
+  kReply = 4,
+  kError = 5,
+  kKeepaliveRequest = 6,
+  kKeepalive = 7,
 
   // Client to server: data_messages.h.
   kGetFences = 100,

@@ -1,1 +1,1 @@
-ldfs_add_library(ldfs_runtime ldfs_common)
+ldfs_add_library(ldfs_runtime ldfs_common Threads::Threads)

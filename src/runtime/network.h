@@ -31,6 +31,8 @@ class Stream {
   virtual StatusOr<size_t> write(std::span<const std::string_view> sources) = 0;
   // Whether the peer's close or reset has arrived (POLLRDHUP), even with bytes left to read.
   virtual bool is_closed_by_peer() = 0;
+  // A hint that the handlers of this established stream must not wait for other ready streams.
+  virtual void raise_priority() {}
 };
 
 // Accepts connections until it is destroyed.

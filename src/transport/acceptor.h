@@ -8,12 +8,14 @@ struct AcceptorOptions {
   std::string address;
   ClusterKey cluster_key;
   // The limit on the reserved frames of peers other than Role::kServer. Past it their connections
-  // wait in arrival order, unread, and get keepalives.
+  // wait in arrival order, unread, and get keepalives. Frames of up to 1 KiB have a further
+  // allowance.
   uint64_t request_memory_bytes = 128 * kMiB;
+  Duration handshake_timeout = 30s;
 };
 
-// Listens, authenticates, and hands over each connection. Frames that are read after the peer has
-// closed the connection are dropped.
+// Listens, authenticates, and hands over each connection. Frames that are read after a peer other
+// than Role::kServer has closed the connection are dropped.
 class Acceptor {
  public:
   // The handler keeps the connection and sets its handlers.
@@ -23,7 +25,24 @@ class Acceptor {
                                                     AcceptHandler on_accept);
 
   // Whether a connection is waiting for request memory.
-  bool is_memory_exhausted() const;
+  bool is_memory_exhausted() const { return request_memory_->has_waiters(); }
+  uint16_t get_port() const { return listener_->get_port(); }
+
+ private:
+  Acceptor(Runtime runtime, AcceptorOptions options, AcceptHandler on_accept);
+
+  void start_handshake(std::unique_ptr<Stream> stream);
+  void hand_over_connection(uint64_t handshake_id);
+  void log_failed_handshake(const Status& error);
+
+  Runtime runtime_;
+  AcceptorOptions options_;
+  AcceptHandler on_accept_;
+  std::shared_ptr<RequestMemory> request_memory_;
+  std::map<uint64_t, std::shared_ptr<Connection>> handshakes_;
+  uint64_t next_handshake_id_ = 0;
+  TimePoint next_log_time_ = TimePoint::min();
+  std::unique_ptr<Listener> listener_;
 };
 
 }  // namespace ldfs

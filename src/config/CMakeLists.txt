@@ -1,0 +1,3 @@
+find_package(tomlplusplus REQUIRED)
+ldfs_add_library(ldfs_config ldfs_protocol)
+target_link_libraries(ldfs_config PRIVATE tomlplusplus::tomlplusplus)

@@ -1,0 +1,82 @@
+#include "config/client_config.h"
+
+#include <fmt/format.h>
+
+#include <cstdlib>
+
+#include "common/units.h"
+#include "config/config_table.h"
+
+namespace ldfs {
+namespace {
+
+// Indexed by PayloadRoute.
+constexpr std::array<std::string_view, 2> kPayloadRouteNames{"forward", "direct"};
+
+Credential read_credential(ConfigTable table) {
+  Credential credential{
+      .identity = {.cluster_id = table.get_id("cluster_id"),
+                   .credential_id = table.get_id("id"),
+                   .role = static_cast<Role>(table.get_choice("role", kRoleNames)),
+                   .uid = table.get_integer("uid", 0, UINT32_MAX),
+                   .gids = table.get_integers("gids")},
+      .secret = table.get_secret("secret"),
+      .cluster_public_key = table.get_secret("cluster_public_key")};
+  if (credential.identity.gids.size() > kMaxCredentialGids) {
+    table.reject_value("gids", fmt::format("expected at most {} groups", kMaxCredentialGids));
+  }
+  return credential;
+}
+
+}  // namespace
+
+std::string resolve_client_config_path(const std::string& path) {
+  if (!path.empty()) return path;
+  const char* variable = std::getenv("LDFS_CONFIG");
+  return variable && *variable != '\0' ? variable : "/etc/ldfs/client.toml";
+}
+
+StatusOr<ClientConfig> load_client_config(const std::string& path) {
+  ClientConfig config;
+  const auto read_root = [&config](ConfigTable root) {
+    config.manager_addresses = root.get_addresses("managers");
+    config.timeout = root.get_duration("timeout", config.timeout);
+    if (config.timeout < 1ms) root.reject_value("timeout", "expected at least 1ms");
+    config.payload_route = static_cast<PayloadRoute>(root.get_choice(
+        "payload_route", kPayloadRouteNames, static_cast<size_t>(config.payload_route)));
+    config.credential = read_credential(root.get_table("credential"));
+  };
+  const Status status = ConfigTable::read_file(resolve_client_config_path(path), read_root);
+  if (status.ok()) return config;
+  if (!path.empty() || get_errno(status) != ENOENT) return status;
+  return make_error(ENOENT, "{}; set LDFS_CONFIG to the path of the cluster's client.toml",
+                    get_message(status));
+}
+
+std::string format_client_config(const ClientConfig& config) {
+  const Identity& identity = config.credential.identity;
+  return fmt::format(
+      R"(# ldfs client configuration. Whoever can read this file has the access of its credential.
+managers = {}
+timeout = "{}"
+payload_route = "{}"
+
+# The secret signs the other values, so changing one makes the credential invalid.
+[credential]
+cluster_id = {}
+id = {}
+role = "{}"
+uid = {}
+gids = [{}]
+secret = {}
+cluster_public_key = {}
+)",
+      format_toml_strings(config.manager_addresses), format_duration(config.timeout),
+      kPayloadRouteNames.at(static_cast<size_t>(config.payload_route)),
+      format_toml_id(identity.cluster_id), format_toml_id(identity.credential_id),
+      kRoleNames.at(static_cast<size_t>(identity.role)), identity.uid,
+      fmt::join(identity.gids, ", "), format_toml_secret(config.credential.secret),
+      format_toml_secret(config.credential.cluster_public_key));
+}
+
+}  // namespace ldfs

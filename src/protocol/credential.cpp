@@ -1,0 +1,27 @@
+#include "protocol/credential.h"
+
+#include "protocol/cryptography.h"
+
+namespace ldfs {
+
+Credential issue_credential(const ClusterKey& cluster_key, Identity identity) {
+  identity.cluster_id = cluster_key.cluster_id;
+  const Key secret = sign_values(cluster_key.key, "credential", identity);
+  return {std::move(identity), secret, compute_public_key(derive_cluster_private_key(cluster_key))};
+}
+
+Capability sign_capability(const ClusterKey& cluster_key, const Identity& holder,
+                           Capability capability) {
+  capability.signature = {};
+  capability.signature =
+      sign_values(cluster_key.key, "capability", cluster_key.cluster_id, holder, capability);
+  return capability;
+}
+
+bool verify_capability(const ClusterKey& cluster_key, const Identity& holder,
+                       const Capability& capability) {
+  return are_keys_equal(capability.signature,
+                        sign_capability(cluster_key, holder, capability).signature);
+}
+
+}  // namespace ldfs

@@ -1,0 +1,224 @@
+#include "runtime/posix_disk.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+
+#include <filesystem>
+
+#include "common/file_descriptor.h"
+#include "runtime/worker_pool.h"
+
+namespace ldfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+Status make_path_error(std::string_view operation, const fs::path& path, int error_number = errno) {
+  return make_error(error_number, "cannot {} {:?}: {}", operation, path.string(),
+                    std::generic_category().message(error_number));
+}
+
+// A file or directory, with the blocking operations that workers run on it.
+struct OpenFile {
+  fs::path path;
+  FileDescriptor descriptor;
+
+  StatusOr<Buffer> read(uint64_t offset, size_t length) const {
+    Buffer buffer = Buffer::allocate_aligned(length);
+    size_t size = 0;
+    // An unaligned count means the end of the file, where O_DIRECT would refuse another read.
+    while (size < length && size % kBlockSize == 0) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          pread(descriptor.get(), buffer.data() + size, length - size, offset + size));
+      if (count < 0) return make_path_error("read", path);
+      if (count == 0) break;
+      size += count;
+    }
+    return buffer.slice(0, size);
+  }
+
+  Status write(uint64_t offset, std::span<char> data, int flags) const {
+    while (!data.empty()) {
+      const iovec vector{data.data(), data.size()};
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(pwritev2(descriptor.get(), &vector, 1, offset, flags));
+      if (count <= 0) return make_path_error("write", path, count == 0 ? EIO : errno);
+      data = data.subspan(count);
+      offset += count;
+    }
+    return OkStatus();
+  }
+
+  Status sync(int (*sync_function)(int)) const {
+    return sync_function(descriptor.get()) == 0 ? OkStatus() : make_path_error("sync", path);
+  }
+
+  Status allocate(uint64_t size) const {
+    const bool is_allocated =
+        size == 0 || TEMP_FAILURE_RETRY(fallocate(descriptor.get(), 0, 0, size)) == 0;
+    return is_allocated ? OkStatus() : make_path_error("allocate space for", path);
+  }
+};
+
+// Each kind of operation has its own threads, so that a write queues only behind other writes.
+struct DiskState {
+  DiskState(EventLoop& loop, OpenFile locked_directory)
+      : directory(std::move(locked_directory)),
+        write_workers(loop, 8),
+        read_workers(loop, 16),
+        metadata_workers(loop, 4),
+        removal_workers(loop, 1) {}
+
+  OpenFile directory;  // Declared first: jobs use it, and its lock must outlast them.
+  WorkerPool write_workers;
+  WorkerPool read_workers;
+  WorkerPool metadata_workers;
+  WorkerPool removal_workers;
+};
+
+class PosixFile final : public File {
+ public:
+  PosixFile(std::shared_ptr<DiskState> disk, OpenFile file)
+      : disk_(std::move(disk)), file_(std::make_shared<OpenFile>(std::move(file))) {}
+  PosixFile(const PosixFile&) = delete;
+  PosixFile& operator=(const PosixFile&) = delete;
+
+  // The last close() of a removed file frees its blocks, which is too slow for the loop.
+  ~PosixFile() override {
+    disk_->removal_workers.submit([file = std::move(file_)] {});
+  }
+
+  Task<StatusOr<Buffer>> read(uint64_t offset, size_t length) override {
+    return disk_->read_workers.run([=, file = file_] { return file->read(offset, length); });
+  }
+
+  Task<Status> write(uint64_t offset, Buffer data, Durability durability) override {
+    return disk_->write_workers.run([=, file = file_, data = std::move(data)]() mutable {
+      return file->write(offset, data.span(), durability == Durability::kSynced ? RWF_DSYNC : 0);
+    });
+  }
+
+  Task<Status> sync() override {
+    return disk_->metadata_workers.run([file = file_] { return file->sync(fdatasync); });
+  }
+
+  Task<Status> allocate(uint64_t size) override {
+    return disk_->metadata_workers.run([size, file = file_] { return file->allocate(size); });
+  }
+
+ private:
+  std::shared_ptr<DiskState> disk_;
+  std::shared_ptr<const OpenFile> file_;
+};
+
+StatusOr<OpenFile> open_for_direct_io(const OpenFile& directory, const std::string& name,
+                                      OpenMode mode) {
+  const fs::path path = directory.path / name;
+  const int flags = O_RDWR | O_CLOEXEC | (mode == OpenMode::kCreateIfMissing ? O_CREAT : 0);
+  FileDescriptor descriptor(openat(directory.descriptor.get(), name.c_str(), flags, 0600));
+  // Before Linux 6.6 tmpfs refuses O_DIRECT with EINVAL. Durability does not depend on the flag.
+  if (!descriptor.is_open() ||
+      (fcntl(descriptor.get(), F_SETFL, O_DIRECT) != 0 && errno != EINVAL)) {
+    return make_path_error("open", path);
+  }
+  return OpenFile{path, std::move(descriptor)};
+}
+
+StatusOr<std::vector<FileEntry>> list_regular_files(const fs::path& directory) {
+  std::vector<FileEntry> files;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator();
+       entry.increment(error)) {
+    struct stat status{};
+    if (stat(entry->path().c_str(), &status) != 0 && errno != ENOENT) {
+      return make_path_error("stat", entry->path());
+    }
+    if (S_ISREG(status.st_mode)) files.emplace_back(entry->path().filename(), status.st_size);
+  }
+  if (error) return make_path_error("list", directory, error.value());
+  std::ranges::sort(files, {}, &FileEntry::name);
+  return files;
+}
+
+class PosixDisk final : public Disk {
+ public:
+  explicit PosixDisk(std::shared_ptr<DiskState> state) : state_(std::move(state)) {}
+
+  Task<StatusOr<std::shared_ptr<File>>> open_file(std::string name, OpenMode mode) override {
+    auto file = co_await state_->metadata_workers.run(
+        [=, &directory = state_->directory] { return open_for_direct_io(directory, name, mode); });
+    if (!file.ok()) co_return file.status();
+    co_return std::make_shared<PosixFile>(state_, *std::move(file));
+  }
+
+  Task<Status> remove_file(std::string name) override {
+    return state_->removal_workers.run([name, &directory = state_->directory] {
+      if (unlinkat(directory.descriptor.get(), name.c_str(), 0) == 0) return OkStatus();
+      return make_path_error("remove", directory.path / name);
+    });
+  }
+
+  Task<Status> rename_file(std::string old_name, std::string new_name) override {
+    return state_->metadata_workers.run([=, &directory = state_->directory] {
+      const int parent = directory.descriptor.get();
+      if (renameat(parent, old_name.c_str(), parent, new_name.c_str()) == 0) return OkStatus();
+      return make_path_error("rename", directory.path / old_name);
+    });
+  }
+
+  Task<Status> sync_directory() override {
+    return state_->metadata_workers.run(
+        [&directory = state_->directory] { return directory.sync(fsync); });
+  }
+
+  Task<StatusOr<std::vector<FileEntry>>> list_files() override {
+    return state_->metadata_workers.run(
+        [&directory = state_->directory] { return list_regular_files(directory.path); });
+  }
+
+  Task<StatusOr<uint64_t>> get_free_bytes() override {
+    return state_->metadata_workers.run([&directory = state_->directory]() -> StatusOr<uint64_t> {
+      struct statvfs status{};
+      if (fstatvfs(directory.descriptor.get(), &status) != 0) {
+        return make_path_error("get the free space of", directory.path);
+      }
+      return status.f_bavail * status.f_frsize;
+    });
+  }
+
+ private:
+  std::shared_ptr<DiskState> state_;
+};
+
+// Creates the absolute `path` and its missing ancestors durably.
+StatusOr<OpenFile> open_or_create_directory(const fs::path& path) {
+  if (access(path.c_str(), F_OK) != 0 && errno == ENOENT && path.has_relative_path()) {
+    const auto parent = open_or_create_directory(path.parent_path());
+    if (!parent.ok()) return parent.status();
+    if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return make_path_error("create", path);
+    LDFS_RETURN_IF_ERROR(parent->sync(fsync));
+  }
+  FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_open()) return make_path_error("open directory", path);
+  return OpenFile{path, std::move(descriptor)};
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<Disk>> open_posix_disk(EventLoop& loop, const std::string& directory) {
+  std::error_code error;
+  const fs::path path = fs::absolute(directory, error);
+  if (error) return make_path_error("open directory", directory, error.value());
+  auto opened = open_or_create_directory(path);
+  if (!opened.ok()) return opened.status();
+  if (flock(opened->descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_path_error("lock", path);
+    return make_error(EBUSY, "data directory {:?} is in use by another process", directory);
+  }
+  return std::make_unique<PosixDisk>(std::make_shared<DiskState>(loop, *std::move(opened)));
+}
+
+}  // namespace ldfs

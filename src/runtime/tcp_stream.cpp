@@ -1,0 +1,114 @@
+#include "runtime/tcp_stream.h"
+
+#include <absl/container/inlined_vector.h>
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <climits>
+#include <system_error>
+
+namespace ldfs {
+
+TcpStream::TcpStream(EventLoop& loop) : loop_(loop), error_timer_(loop.get_runtime().clock) {}
+
+void TcpStream::attach_socket(StatusOr<FileDescriptor> socket) {
+  error_ = socket.status();
+  if (socket.ok()) {
+    socket_ = *std::move(socket);
+    auto watch = loop_.watch_descriptor(socket_.get(), get_requested_events(),
+                                        [this](uint32_t events) { handle_events(events); });
+    error_ = watch.status();
+    if (watch.ok()) watch_ = *std::move(watch);
+  }
+  update_events();
+}
+
+void TcpStream::set_handlers(Callback on_readable, Callback on_writable) {
+  handlers_ = std::make_shared<Handlers>(std::move(on_readable), std::move(on_writable));
+  update_events();
+}
+
+void TcpStream::set_reading_enabled(bool is_enabled) {
+  is_reading_enabled_ = is_enabled;
+  update_events();
+}
+
+StatusOr<size_t> TcpStream::read(std::span<char> destination) {
+  if (!watch_ || destination.empty()) return error_.ok() ? StatusOr<size_t>(0) : error_;
+  const ssize_t size = recv(socket_.get(), destination.data(), destination.size(), 0);
+  if (size > 0) return size;
+  if (size < 0 && errno == EAGAIN && error_.ok()) return 0;
+  return record_error(size == 0 ? ECONNRESET : errno);
+}
+
+StatusOr<size_t> TcpStream::write(std::span<const std::string_view> sources) {
+  if (!error_.ok()) return error_;
+  absl::InlinedVector<iovec, 64> vectors;
+  size_t total_size = 0;
+  for (const std::string_view source : sources) {
+    vectors.push_back({const_cast<char*>(source.data()), source.size()});
+    total_size += source.size();
+  }
+  const msghdr message{.msg_iov = vectors.data(),
+                       .msg_iovlen = std::min<size_t>(vectors.size(), IOV_MAX)};
+  const ssize_t result = watch_ ? sendmsg(socket_.get(), &message, MSG_NOSIGNAL) : 0;
+  if (result < 0 && errno != EAGAIN) {
+    const int error_number = errno == EPIPE ? ECONNRESET : errno;
+    // Makes the socket readable even after an error that is not fatal to it, such as ENOMEM.
+    shutdown(socket_.get(), SHUT_RD);
+    return record_error(error_number);
+  }
+  const size_t size = std::max<ssize_t>(result, 0);
+  if (size < total_size) {
+    is_waiting_to_write_ = true;
+    update_events();
+  }
+  return size;
+}
+
+bool TcpStream::is_closed_by_peer() {
+  if (!error_.ok()) return true;
+  pollfd request{socket_.get(), POLLRDHUP};
+  return TEMP_FAILURE_RETRY(poll(&request, 1, 0)) != 0;
+}
+
+void TcpStream::raise_priority() {
+  if (watch_) watch_->raise_priority();
+}
+
+uint32_t TcpStream::get_requested_events() const {
+  return EPOLLRDHUP | (is_reading_enabled_ ? EPOLLIN : 0) | (is_waiting_to_write_ ? EPOLLOUT : 0);
+}
+
+void TcpStream::update_events() {
+  if (watch_) {
+    watch_->set_events(get_requested_events());
+  } else if (!error_.ok()) {
+    error_timer_.start(0s, [this] { handle_events(EPOLLERR); });
+  }
+}
+
+void TcpStream::handle_events(uint32_t events) {
+  const std::shared_ptr<Handlers> handlers = handlers_;
+  if (!handlers) return;
+  const std::weak_ptr<void> lifetime_token = lifetime_token_;
+  const bool has_failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
+  if (is_waiting_to_write_ && (has_failed || (events & EPOLLOUT) != 0)) {
+    is_waiting_to_write_ = false;
+    if (handlers->on_writable) handlers->on_writable();
+    if (lifetime_token.expired()) return;
+  }
+  if (has_failed || (events & get_requested_events() & ~EPOLLOUT) != 0) {
+    if (handlers == handlers_ && handlers->on_readable) handlers->on_readable();
+    if (lifetime_token.expired()) return;
+  }
+  update_events();
+}
+
+Status TcpStream::record_error(int error_number) {
+  error_.Update(make_status(error_number, std::generic_category().message(error_number)));
+  return error_;
+}
+
+}  // namespace ldfs

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "common/file_descriptor.h"
+#include "runtime/event_loop.h"
+
+namespace ldfs {
+
+class TcpStream final : public Stream {
+ public:
+  // Until attach_socket(), the stream behaves like one that is being established.
+  explicit TcpStream(EventLoop& loop);
+
+  // Takes a connected or connecting socket, or the reason that there is none.
+  void attach_socket(StatusOr<FileDescriptor> socket);
+  // Expires when the stream is destroyed.
+  std::weak_ptr<void> get_lifetime_token() const { return lifetime_token_; }
+
+  void set_handlers(Callback on_readable, Callback on_writable) override;
+  void set_reading_enabled(bool is_enabled) override;
+  StatusOr<size_t> read(std::span<char> destination) override;
+  StatusOr<size_t> write(std::span<const std::string_view> sources) override;
+  bool is_closed_by_peer() override;
+  void raise_priority() override;
+
+ private:
+  struct Handlers {
+    Callback on_readable;
+    Callback on_writable;
+  };
+
+  uint32_t get_requested_events() const;
+  void update_events();
+  void handle_events(uint32_t events);
+  // Returns the first error, because the kernel reports a cause such as ECONNREFUSED only once.
+  Status record_error(int error_number);
+
+  EventLoop& loop_;
+  FileDescriptor socket_;
+  std::unique_ptr<Watch> watch_;  // Null without a socket.
+  std::shared_ptr<Handlers> handlers_;
+  Status error_;
+  Timer error_timer_;  // Reports an error that left the stream without a socket.
+  bool is_reading_enabled_ = true;
+  bool is_waiting_to_write_ = false;
+  std::shared_ptr<void> lifetime_token_ = std::make_shared<bool>();
+};
+
+}  // namespace ldfs

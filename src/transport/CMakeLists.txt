@@ -1,0 +1,1 @@
+ldfs_add_library(ldfs_transport ldfs_protocol ldfs_runtime)

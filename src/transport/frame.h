@@ -1,0 +1,60 @@
+// A frame is a FrameHeader, a body, and the UncheckedRanges of the body. See docs/formats.md.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/checksum.h"
+#include "common/types.h"
+#include "protocol/message_type.h"
+
+namespace ldfs {
+
+// Limits on whole frames, by sender.
+inline constexpr size_t kMaxHandshakeFrameSize = 4 * kKiB;
+inline constexpr size_t kMaxClientFrameSize = kMaxStripeSize + 64 * kKiB;
+inline constexpr size_t kMaxServerFrameSize = 64 * kMiB;
+
+// A part of the body that `body_checksum` leaves out: a large Buffer, which has its own checksum.
+struct UncheckedRange {
+  uint32_t offset = 0;
+  uint32_t size = 0;
+};
+
+struct FrameHeader {
+  uint32_t body_size = 0;
+  MessageType type{};
+  uint16_t unchecked_range_count = 0;
+  uint64_t request_id = 0;
+  uint32_t body_checksum = 0;  // Also covers the list of unchecked ranges.
+  uint32_t header_checksum = 0;
+
+  size_t get_frame_size() const {
+    return sizeof(FrameHeader) + body_size + unchecked_range_count * sizeof(UncheckedRange);
+  }
+  uint32_t compute_header_checksum() const {
+    return compute_crc32c(
+        {reinterpret_cast<const char*>(this), offsetof(FrameHeader, header_checksum)});
+  }
+};
+
+static_assert(std::has_unique_object_representations_v<FrameHeader>);
+
+// A received message or request.
+struct Frame {
+  MessageType type{};
+  uint64_t request_id = 0;  // 0 if the sender expects no reply.
+  Buffer body;              // Pass to decode<Message>().
+  // Counts against AcceptorOptions::request_memory_bytes until the last copy is dropped.
+  std::shared_ptr<void> reservation;
+};
+
+// The body of MessageType::kError. With request id 0 it says why the sender closes the connection.
+struct ErrorReply {
+  int32_t error_number = 0;
+  std::string message;
+
+  bool is_valid() const { return error_number > 0; }
+};
+
+}  // namespace ldfs

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "common/status.h"
+#include "transport/frame.h"
+
+namespace ldfs {
+
+// Cuts a byte stream into frames. It expects the next frame to be as large as the last large one,
+// so that a series of similar frames takes one read each, directly into their final buffers.
+class FrameReader {
+ public:
+  // Returns the destination of the next read, which is not empty. A new buffer exceeds
+  // `max_speculative_size` only to hold a frame whose header has arrived.
+  std::span<char> prepare_read(size_t max_speculative_size = SIZE_MAX);
+  void commit_read(size_t size) { end_ += size; }
+  // Returns nothing once no complete frame is left; call it until then after each read. Fails with
+  // EBADMSG or EMSGSIZE, after which the stream is unusable.
+  StatusOr<std::optional<Frame>> take_frame(size_t max_frame_size);
+
+  // 0 until the header of the next frame has arrived.
+  size_t get_incomplete_frame_size() const { return frame_size_; }
+  // Frees the memory beyond the bytes that have arrived.
+  void shrink_buffer() { reallocate_buffer(end_ - begin_); }
+
+ private:
+  static constexpr size_t kMinReadSize = 16 * kKiB;
+
+  void reallocate_buffer(size_t size);
+
+  Buffer buffer_;  // Empty between frames.
+  size_t begin_ = 0;
+  size_t end_ = 0;
+  size_t frame_size_ = 0;
+  size_t speculative_size_ = kMinReadSize;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,86 @@
+#include "transport/handshake.h"
+
+#include "protocol/cryptography.h"
+
+namespace ldfs {
+namespace {
+
+struct Proofs {
+  Key acceptor;
+  Key connector;
+};
+
+Proofs compute_proofs(const Key& credential_secret, const Key& shared_secret,
+                      const HelloMessage& hello, const Nonce& acceptor_nonce) {
+  return {sign_values(credential_secret, "acceptor proof", shared_secret, hello, acceptor_nonce),
+          sign_values(credential_secret, "connector proof", shared_secret, hello, acceptor_nonce)};
+}
+
+}  // namespace
+
+Nonce generate_nonce(Random& random) {
+  return {random.generate_uint64(), random.generate_uint64()};
+}
+
+ConnectorHandshake::ConnectorHandshake(const Credential& credential, SessionId session_nonce,
+                                       Random& random)
+    : hello_{.identity = credential.identity, .nonce = generate_nonce(random)},
+      credential_secret_(credential.secret) {
+  const Key private_key = sign_values(credential.secret, "session private key", session_nonce);
+  hello_.session_public_key = compute_public_key(private_key);
+  shared_secret_ = compute_shared_secret(private_key, credential.cluster_public_key);
+}
+
+StatusOr<ProofMessage> ConnectorHandshake::answer_challenge(const Buffer& challenge_body) const {
+  const auto challenge = decode<ChallengeMessage>(challenge_body);
+  if (!challenge.ok()) return challenge.status();
+  if (challenge->cluster_id != hello_.identity.cluster_id) {
+    return make_error(EACCES,
+                      "the credential is for cluster {:016x}, but the peer is in cluster {:016x}",
+                      hello_.identity.cluster_id, challenge->cluster_id);
+  }
+  if (shared_secret_) {
+    const Proofs proofs =
+        compute_proofs(credential_secret_, *shared_secret_, hello_, challenge->nonce);
+    if (are_keys_equal(proofs.acceptor, challenge->proof)) return ProofMessage{proofs.connector};
+  }
+  return make_error(EACCES,
+                    "authentication failed: the credential was modified, or was not issued with "
+                    "the peer's cluster key");
+}
+
+AcceptorHandshake::AcceptorHandshake(const ClusterKey& cluster_key, Random& random)
+    : cluster_key_(cluster_key), nonce_(generate_nonce(random)) {}
+
+StatusOr<ChallengeMessage> AcceptorHandshake::answer_hello(const Buffer& hello_body) {
+  uint16_t version = 0;
+  if (Decoder(hello_body).read(version) && version != kWireFormatVersion) {
+    return make_error(EPROTONOSUPPORT, "wire format version {} is not supported: expected {}",
+                      version, kWireFormatVersion);
+  }
+  const auto hello = decode<HelloMessage>(hello_body);
+  if (!hello.ok()) return hello.status();
+  const std::optional<Key> shared_secret =
+      compute_shared_secret(derive_cluster_private_key(cluster_key_), hello->session_public_key);
+  if (!shared_secret) return make_error(EACCES, "authentication failed: invalid session key");
+
+  // A connector of another cluster gets a challenge too, from which it learns the cause.
+  const Credential credential = issue_credential(cluster_key_, hello->identity);
+  const Key session_digest = sign_values(credential.secret, "session", hello->session_public_key);
+  claimed_peer_.identity = credential.identity;
+  std::memcpy(claimed_peer_.session.data(), session_digest.data(), sizeof(SessionId));
+  const Proofs proofs = compute_proofs(credential.secret, *shared_secret, *hello, nonce_);
+  expected_proof_ = proofs.connector;
+  return ChallengeMessage{cluster_key_.cluster_id, nonce_, proofs.acceptor};
+}
+
+StatusOr<AcceptorHandshake::Peer> AcceptorHandshake::verify_proof(const Buffer& proof_body) const {
+  const auto message = decode<ProofMessage>(proof_body);
+  if (!message.ok()) return message.status();
+  if (!expected_proof_ || !are_keys_equal(*expected_proof_, message->proof)) {
+    return make_error(EACCES, "authentication failed: the proof does not match the credential");
+  }
+  return claimed_peer_;
+}
+
+}  // namespace ldfs
