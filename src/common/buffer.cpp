@@ -2,18 +2,19 @@
 
 #include <algorithm>
 
+#include "common/buffer_pool.h"
 #include "common/status.h"
 
 namespace ldfs {
 
 Buffer Buffer::allocate(size_t size) {
+  if (is_pooled_size(size)) return allocate_aligned(size);
   const auto storage = std::make_shared_for_overwrite<char[]>(size);
   return {std::shared_ptr<char>(storage, storage.get()), size};
 }
 
 Buffer Buffer::allocate_aligned(size_t size) {
-  const Buffer padded = allocate(size + kBlockSize);
-  return padded.slice(-reinterpret_cast<uintptr_t>(padded.data()) % kBlockSize, size);
+  return {allocate_block(size), size};
 }
 
 Buffer Buffer::copy_from(std::string_view bytes) {

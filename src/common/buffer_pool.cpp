@@ -1,0 +1,100 @@
+#include "common/buffer_pool.h"
+
+#include <array>
+#include <atomic>
+#include <bit>
+#include <mutex>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/types.h"
+
+namespace ldfs {
+namespace {
+
+constexpr size_t kMaxUnpooledSize = 8 * kKiB;
+constexpr size_t kMaxPooledSize = 16 * kMiB;
+// The cache only holds what was once in use, so a client stays far below this.
+constexpr size_t kMaxCachedBytes = 192 * kMiB;
+// Each doubling of the size has 2^kPrecisionBits classes, which wastes at most an eighth.
+constexpr int kPrecisionBits = 3;
+constexpr std::align_val_t kAlignment{kBlockSize};
+
+struct SizeClass {
+  size_t index;
+  size_t block_size;
+};
+
+constexpr SizeClass get_size_class(size_t size) {
+  const size_t shift = std::bit_width(size - 1) - 1 - kPrecisionBits;
+  const size_t step_count = ((size - 1) >> shift) + 1;
+  return {(shift << kPrecisionBits) + step_count, step_count << shift};
+}
+
+// It never waits for a mutex, whose owner may not exist after fork(), and uses the heap instead.
+class BlockCache {
+ public:
+  void* take_block(size_t class_index) {
+    FreeList& list = lists_[class_index];
+    const std::unique_lock lock(list.mutex, std::try_to_lock);
+    if (!lock || list.blocks.empty()) return nullptr;
+    void* block = list.blocks.back();
+    list.blocks.pop_back();
+    cached_bytes_ -= list.block_size;
+    return block;
+  }
+
+  void release_block(SizeClass size_class, void* block) {
+    // Evicting from each class in turn removes the sizes that are no longer in use.
+    for (size_t count = 0; count < lists_.size() && cached_bytes_ > kMaxCachedBytes; ++count) {
+      operator delete(take_block(eviction_count_++ % lists_.size()), kAlignment);
+    }
+    FreeList& list = lists_[size_class.index];
+    const std::unique_lock lock(list.mutex, std::try_to_lock);
+    if (!lock) {
+      operator delete(block, kAlignment);
+      return;
+    }
+    list.block_size = size_class.block_size;
+    list.blocks.push_back(block);
+    cached_bytes_ += list.block_size;
+  }
+
+ private:
+  struct FreeList {
+    std::mutex mutex;
+    size_t block_size = 0;
+    std::vector<void*> blocks;
+  };
+
+  std::array<FreeList, get_size_class(kMaxPooledSize).index + 1> lists_;
+  std::atomic<size_t> cached_bytes_ = 0;
+  std::atomic<size_t> eviction_count_ = 0;
+};
+
+BlockCache& get_cache() {
+  // Never destroyed: a client thread may release a buffer while its process exits.
+  static auto* const cache = new BlockCache();
+  return *cache;
+}
+
+}  // namespace
+
+bool is_pooled_size(size_t size) {
+  // A cached block would hide overflows and use after free from AddressSanitizer.
+  constexpr bool kIsEnabled = __has_feature(address_sanitizer) == 0;
+  return kIsEnabled && size > kMaxUnpooledSize && size <= kMaxPooledSize;
+}
+
+std::shared_ptr<char> allocate_block(size_t size) {
+  if (!is_pooled_size(size)) {
+    return {static_cast<char*>(operator new(size, kAlignment)),
+            [](char* block) { operator delete(block, kAlignment); }};
+  }
+  const SizeClass size_class = get_size_class(size);
+  void* cached = get_cache().take_block(size_class.index);
+  return {static_cast<char*>(cached ? cached : operator new(size_class.block_size, kAlignment)),
+          [size_class](char* block) { get_cache().release_block(size_class, block); }};
+}
+
+}  // namespace ldfs

@@ -1,0 +1,15 @@
+// A process-wide cache of large blocks. Without it malloc() returns them to the kernel, and each
+// reuse costs page faults that take longer than filling the block. See journal/transport.md.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+namespace ldfs {
+
+// Whether allocate_block() takes `size` bytes from the cache.
+bool is_pooled_size(size_t size);
+// Returns uninitialized memory at a multiple of kBlockSize. Thread-safe, and safe after fork().
+std::shared_ptr<char> allocate_block(size_t size);
+
+}  // namespace ldfs

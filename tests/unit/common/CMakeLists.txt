@@ -1,0 +1,1 @@
+ldfs_add_test(common_test ldfs_common)

@@ -1,0 +1,1 @@
+ldfs_add_test(config_test ldfs_config)

@@ -1,0 +1,1 @@
+ldfs_add_test(transport_test ldfs_transport ldfs_simulator)
