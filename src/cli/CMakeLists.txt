@@ -7,5 +7,6 @@ target_compile_definitions(ldfs_cli PRIVATE LDFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(ldfs_cli PRIVATE
   CLI11::CLI11
   ldfs_common
+  ldfs_node
   nlohmann_json::nlohmann_json
 )

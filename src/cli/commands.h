@@ -5,6 +5,8 @@
 
 namespace ldfs::cli {
 
+void add_cluster_commands(Command root);
+void add_credential_commands(Command root);
 // Also declares the groups "server" and "manager", which other files extend with get_command().
 void add_node_commands(Command root);
 

@@ -7,7 +7,9 @@ namespace {
 
 void add_commands(Command root) {
   // One line for each source file.
+  add_cluster_commands(root);
   add_node_commands(root);
+  add_credential_commands(root);
 }
 
 // A server has a connection for each client, far more than the usual soft limit of 1,024.

@@ -26,4 +26,9 @@ StatusOr<HostAndPort> parse_address(const std::string& address) {
   return make_error(EINVAL, "invalid address {:?}: expected HOST:PORT or [IPV6]:PORT", address);
 }
 
+std::string format_address(const std::string& host, int port) {
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  return fmt::format("{}:{}", is_ipv6 ? "[" + host + "]" : host, port);
+}
+
 }  // namespace ldfs

@@ -14,5 +14,6 @@ struct HostAndPort {
 
 // Accepts "HOST:PORT" and "[IPV6]:PORT".
 StatusOr<HostAndPort> parse_address(const std::string& address);
+std::string format_address(const std::string& host, int port);
 
 }  // namespace ldfs

@@ -62,6 +62,10 @@ enum class MessageType : uint16_t {
   kRename = 505,
   kSetAttributes = 506,
   kMarkModified = 507,
+
+  // To the launchers of etcd members: etcd/launcher_messages.h.
+  kGetLauncherReport = 600,
+  kRemoveManager = 601,
 };
 
 struct EmptyReply {};

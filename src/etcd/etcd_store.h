@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "etcd/gateway.h"
+#include "runtime/future.h"
+#include "runtime/key_value_store.h"
+
+namespace ldfs::etcd {
+
+// Runs transactions on whichever member answers. A transaction that writes moves on to another
+// member only if it certainly had no effect.
+class EtcdStore final : public KeyValueStore {
+ public:
+  // `urls` are the members' client URLs, the nearest first.
+  EtcdStore(EventLoop& loop, const TlsFiles& tls_files, std::vector<std::string> urls);
+
+  Task<StatusOr<TransactionResult>> execute(Transaction transaction) override;
+
+ private:
+  Task<StatusOr<Json>> send_transaction(size_t url_index, Json request, Duration timeout);
+  Task<> fail_after_election(Future<StatusOr<Json>> response);
+  Task<> poll_term();
+  void record_term(const Json& response);
+
+  Clock& clock_;
+  Gateway gateway_;
+  Gateway status_gateway_;  // Separate, because stalled transactions can occupy all of `gateway_`.
+  std::vector<std::string> urls_;
+  size_t preferred_index_ = 0;
+  uint64_t term_ = 0;  // The highest raft term in any response.
+  Condition term_changed_{clock_};
+  TaskGroup polls_;
+};
+
+}  // namespace ldfs::etcd

@@ -1,0 +1,39 @@
+// Calls etcd's JSON gateway over mutual TLS.
+#pragma once
+
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "etcd/certificates.h"
+#include "runtime/worker_pool.h"
+
+namespace ldfs::etcd {
+
+using Json = nlohmann::json;
+
+// Requests run on worker threads, over connections that are kept alive.
+class Gateway {
+ public:
+  Gateway(EventLoop& loop, TlsFiles tls_files, size_t max_concurrent_requests);
+  // Cancel the tasks of call() first.
+  ~Gateway();
+
+  // Sends `request` at most once to `method`, such as "kv/txn", of the member at `url`. Fails with
+  // EAGAIN if the request certainly had no effect and another attempt may succeed, and with EINVAL
+  // if etcd rejects its contents. After any other error the outcome is unknown.
+  Task<StatusOr<Json>> call(std::string url, std::string method, Json request, Duration timeout);
+
+ private:
+  class SessionPool;
+
+  Clock& clock_;
+  std::unique_ptr<SessionPool> sessions_;
+  WorkerPool workers_;
+};
+
+// The gateway omits fields with a default value, and writes 64-bit integers as strings.
+const Json& get_field(const Json& object, const char* name);
+uint64_t get_uint64(const Json& object, const char* name);
+
+}  // namespace ldfs::etcd

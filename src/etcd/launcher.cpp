@@ -1,0 +1,344 @@
+#include "etcd/launcher.h"
+
+#include <unistd.h>
+
+#include "common/log.h"
+#include "etcd/recovery_rule.h"
+
+namespace ldfs::etcd {
+namespace {
+
+constexpr Duration kStartPollInterval = 20ms;
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kSupervisionInterval = 500ms;
+constexpr Duration kShutdownTimeout = 2s;
+// In election timeouts: how long a quorum must be absent before it counts as lost.
+constexpr int kQuorumLossFactor = 5;
+
+Status make_retryable(const Status& status) {
+  return status.ok() ? status : make_status(EAGAIN, get_message(status));
+}
+
+Status make_exit_error() { return make_error(EAGAIN, "the etcd process exited"); }
+
+size_t count_voters(const std::vector<MemberEntry>& members) {
+  return std::ranges::count(members, false, &MemberEntry::is_learner);
+}
+
+std::string format_initial_cluster(const std::vector<MemberEntry>& members,
+                                   const ManagerEndpoints& local) {
+  std::string text = fmt::format("--initial-cluster={}={}", local.name, local.get_peer_url());
+  for (const MemberEntry& member : members) {
+    if (member.peer_url == local.get_peer_url()) continue;
+    text += fmt::format(",{:x}={}", member.id, member.peer_url);
+  }
+  return text;
+}
+
+}  // namespace
+
+Launcher::Launcher(EventLoop& loop, LauncherOptions options, DataDirectory directory,
+                   ReadinessHandler on_readiness_change)
+    : runtime_(loop.get_runtime()),
+      options_(std::move(options)),
+      directory_(std::move(directory)),
+      on_readiness_change_(std::move(on_readiness_change)),
+      membership_(loop, options_.tls_files),
+      peers_(runtime_, options_.cluster_key, options_.peers) {}
+
+Task<Status> Launcher::run() {
+  stop_member();
+  const auto acceptor = Acceptor::listen(
+      runtime_, {options_.listen.launcher_address, options_.cluster_key},
+      [this](const std::shared_ptr<Connection>& connection) { accept_connection(connection); });
+  if (!acceptor.ok()) co_return acceptor.status();
+  for (Status logged_status;; co_await sleep_for(runtime_.clock, kRetryInterval)) {
+    Status status = co_await start_member();
+    if (status.ok()) {
+      logged_status = OkStatus();
+      status = co_await supervise_member();
+    }
+    if (get_errno(status) != EAGAIN) co_return status;
+    if (status != logged_status) log_warning("waiting for etcd: {}", get_message(status));
+    logged_status = status;
+    stop_member();
+  }
+}
+
+Task<> Launcher::shut_down() {
+  set_ready(false);
+  process_.request_stop();
+  const TimePoint deadline = runtime_.clock.now() + kShutdownTimeout;
+  while (process_.is_running() && runtime_.clock.now() < deadline) {
+    co_await sleep_for(runtime_.clock, kStartPollInterval);
+  }
+}
+
+Task<Status> Launcher::start_member() {
+  const Reports reports = co_await collect_reports();
+  for (const ManagerEndpoints& peer : options_.peers) {
+    const auto report = std::ranges::find(reports, peer.name, &LauncherReport::name);
+    if (report == reports.end() || report->phase != Phase::kRunning) continue;
+    const StatusOr<Members> members = co_await membership_.list_members(peer.get_client_url());
+    if (!members.ok()) continue;
+    LDFS_CO_RETURN_IF_ERROR(check_may_join(reports));
+    co_return co_await join_cluster(peer.get_client_url(), *members);
+  }
+  co_return co_await recover_cluster(reports);
+}
+
+Task<Status> Launcher::recover_cluster(Reports reports) {
+  const StatusOr<std::string> source = choose_recovery_source(reports);
+  if (!source.ok()) {
+    co_return options_.peers.empty() ? source.status() : make_retryable(source.status());
+  }
+  if (*source != options_.local.name) co_return make_error(EAGAIN, "{} starts first", *source);
+  // Equal second reports show that all members were stopped at one time. Changing the phase first
+  // keeps any other launcher from reaching the same conclusion.
+  set_phase(Phase::kRunning);
+  reports.front() = make_report();
+  if (co_await collect_reports() != reports) {
+    co_return make_error(EAGAIN, "the state of another manager changed");
+  }
+  co_return co_await start_first_member();
+}
+
+Task<Status> Launcher::start_first_member() {
+  const int lock = directory_.get_lock_descriptor();
+  if (position_.index == 0) {
+    log_info("creating the etcd cluster");
+    const StatusOr<std::filesystem::path> path = directory_.prepare_next_member();
+    if (!path.ok()) co_return path.status();
+    LDFS_CO_RETURN_IF_ERROR(process_.start(options_, *path, lock));
+    LDFS_CO_RETURN_IF_ERROR((co_await wait_until_serving()).status());
+    co_return directory_.commit_next_member();
+  }
+  log_info("starting etcd from the local log, at term {} and index {}", position_.term,
+           position_.index);
+  const std::filesystem::path path = *directory_.get_current_member();
+  if (options_.peers.empty()) {
+    LDFS_CO_RETURN_IF_ERROR(process_.start(options_, path, lock));
+    co_return (co_await wait_until_serving()).status();
+  }
+  LDFS_CO_RETURN_IF_ERROR(prepare_forced_start(path));
+  LDFS_CO_RETURN_IF_ERROR(process_.start(options_, path, lock, {"--force-new-cluster"}));
+  LDFS_CO_RETURN_IF_ERROR((co_await wait_until_serving()).status());
+  // The configured address may have changed since the member was added.
+  co_return make_retryable(co_await membership_.set_peer_url(
+      options_.local.get_client_url(), member_id_, options_.local.get_peer_url()));
+}
+
+Task<Status> Launcher::join_cluster(std::string url, Members members) {
+  LDFS_CO_RETURN_IF_ERROR(co_await remove_obsolete_members(url, std::move(members)));
+  set_phase(Phase::kJoining);
+  const StatusOr<std::filesystem::path> path = directory_.prepare_next_member();
+  if (!path.ok()) co_return path.status();
+  const StatusOr<Members> new_members =
+      co_await membership_.add_learner(url, options_.local.get_peer_url());
+  if (!new_members.ok()) co_return make_retryable(new_members.status());
+  log_info("joining the etcd cluster as a learner");
+  LDFS_CO_RETURN_IF_ERROR(process_.start(
+      options_, *path, directory_.get_lock_descriptor(),
+      {"--initial-cluster-state=existing", format_initial_cluster(*new_members, options_.local)}));
+
+  const Future<Status> result(runtime_.clock);
+  TaskGroup tasks;
+  tasks.spawn(forward_result(catch_up_and_promote(url, *path), result));
+  tasks.spawn(forward_result(wait_for_quorum_loss(url), result));
+  co_return co_await result;
+}
+
+// Removes this manager's previous member, and an abandoned learner, since etcd allows only one.
+Task<Status> Launcher::remove_obsolete_members(std::string url, Members members) {
+  for (const MemberEntry& member : members) {
+    if (member.name != options_.local.name && member.peer_url != options_.local.get_peer_url()) {
+      if (!member.is_learner) continue;
+      const auto owner =
+          std::ranges::find(options_.peers, member.peer_url, &ManagerEndpoints::get_peer_url);
+      for (const LauncherReport& report : co_await collect_reports()) {
+        if (owner != options_.peers.end() && report.name == owner->name &&
+            report.phase != Phase::kStopped) {
+          co_return make_error(EAGAIN, "{} joins first", report.name);
+        }
+      }
+    }
+    LDFS_CO_RETURN_IF_ERROR(make_retryable(co_await membership_.remove_member(url, member.id)));
+  }
+  co_return OkStatus();
+}
+
+Task<Status> Launcher::catch_up_and_promote(std::string url,
+                                            std::filesystem::path member_directory) {
+  StatusOr<MemberStatus> status = co_await wait_until_serving();
+  if (!status.ok()) co_return status.status();
+  // etcd applies entries while it is still writing them to its log.
+  while (read_log_position(member_directory).value_or(LogPosition{}).index < status->commit_index) {
+    if (!process_.is_running()) co_return make_exit_error();
+    co_await sleep_for(runtime_.clock, kStartPollInterval);
+  }
+  LDFS_CO_RETURN_IF_ERROR(directory_.commit_next_member());
+  while (status.ok() && status->is_learner) {
+    (co_await membership_.promote_member(url, member_id_)).IgnoreError();
+    co_await sleep_for(runtime_.clock, kStartPollInterval);
+    status = co_await wait_until_serving();
+  }
+  co_return status.status();
+}
+
+Task<Status> Launcher::wait_for_quorum_loss(std::string url) {
+  Clock& clock = runtime_.clock;
+  for (TimePoint quorum_time = clock.now();
+       clock.now() - quorum_time < kQuorumLossFactor * options_.election_timeout;) {
+    co_await sleep_for(clock, kRetryInterval);
+    if ((co_await membership_.check_quorum(url)).ok()) quorum_time = clock.now();
+  }
+  co_return make_error(EAGAIN, "the quorum was lost during the join");
+}
+
+Task<StatusOr<MemberStatus>> Launcher::wait_until_serving() {
+  while (process_.is_running()) {
+    StatusOr<MemberStatus> status =
+        co_await membership_.get_status(options_.local.get_client_url());
+    if (status.ok()) {
+      member_id_ = status->id;
+      co_return status;
+    }
+    co_await sleep_for(runtime_.clock, kStartPollInterval);
+  }
+  // Limits the rate of restarts if etcd cannot start at all.
+  co_await sleep_for(runtime_.clock, kSupervisionInterval);
+  co_return make_exit_error();
+}
+
+Task<Status> Launcher::supervise_member() {
+  set_phase(Phase::kRunning);
+  LDFS_CO_RETURN_IF_ERROR(delete_bootstrap_file());
+  Clock& clock = runtime_.clock;
+  for (TimePoint quorum_time = clock.now(); process_.is_running();) {
+    const StatusOr<Members> members =
+        co_await membership_.list_members(options_.local.get_client_url());
+    if (members.ok()) set_ready(has_enough_voters(*members));
+    const Reports reports = co_await collect_reports();
+    if (members.ok()) {
+      co_await remove_lost_voter(*members);
+      quorum_time = clock.now();
+    } else if (clock.now() - quorum_time >= kQuorumLossFactor * options_.election_timeout &&
+               co_await is_restart_needed(reports)) {
+      co_return make_error(EAGAIN, "the member was stopped because it cannot regain a quorum");
+    }
+    co_await sleep_for(clock, is_ready_ ? kSupervisionInterval : kRetryInterval);
+  }
+  co_return make_exit_error();
+}
+
+Task<> Launcher::remove_lost_voter(Members members) {
+  const auto lost = std::ranges::find_if(members, [this](const MemberEntry& member) {
+    return directory_.get_removed_names().contains(member.name);
+  });
+  if (lost == members.end() || count_voters(members) <= 2) co_return;
+  (co_await membership_.remove_member(options_.local.get_client_url(), lost->id)).IgnoreError();
+}
+
+// Returns whether the peers have a quorum of which the member is no part, or wait for it to stop.
+Task<bool> Launcher::is_restart_needed(Reports reports) {
+  for (const ManagerEndpoints& peer : options_.peers) {
+    const StatusOr<Members> members = co_await membership_.list_members(peer.get_client_url());
+    if (members.ok()) co_return std::ranges::count(*members, member_id_, &MemberEntry::id) == 0;
+  }
+  const bool is_peer_stopped =
+      std::ranges::count(reports, Phase::kStopped, &LauncherReport::phase) != 0;
+  co_return check_all_present(reports).ok() && is_peer_stopped;
+}
+
+Task<Launcher::Reports> Launcher::collect_reports() {
+  Reports reports = co_await peers_.collect_reports();
+  for (const LauncherReport& report : reports) {
+    const Status status = directory_.set_removed(report.name, false);
+    if (!status.ok()) log_error("{}", get_message(status));
+  }
+  reports.insert(reports.begin(), make_report());
+  co_return reports;
+}
+
+Status Launcher::delete_bootstrap_file() const {
+  const std::filesystem::path& path = options_.bootstrap_path;
+  if (access(path.c_str(), F_OK) != 0) return OkStatus();
+  if (unlink(path.c_str()) != 0)
+    return make_system_error(fmt::format("delete {:?}", path.string()));
+  return sync_path(path.parent_path());
+}
+
+void Launcher::stop_member() {
+  if (phase_ == Phase::kStopped) return;
+  set_ready(false);
+  process_.kill();
+  set_phase(Phase::kStopped);
+  const std::optional<std::filesystem::path> path = directory_.get_current_member();
+  const StatusOr<LogPosition> position = path ? read_log_position(*path) : LogPosition{};
+  if (!position.ok()) log_error("the etcd log counts as empty: {}", get_message(position.status()));
+  position_ = position.value_or(LogPosition{});
+}
+
+void Launcher::set_phase(Phase phase) {
+  phase_ = phase;
+  phase_id_ = runtime_.random.generate_uint64();
+}
+
+void Launcher::set_ready(bool is_ready) {
+  if (std::exchange(is_ready_, is_ready) == is_ready) return;
+  log_info("the etcd member is {}", is_ready ? "ready" : "no longer ready");
+  on_readiness_change_(is_ready);
+}
+
+bool Launcher::has_enough_voters(const Members& members) const {
+  return count_voters(members) >= 2 ||
+         std::ranges::all_of(options_.peers, [this](const ManagerEndpoints& peer) {
+           return directory_.get_removed_names().contains(peer.name);
+         });
+}
+
+LauncherReport Launcher::make_report() const {
+  const std::set<std::string>& removed_names = directory_.get_removed_names();
+  LauncherReport report{.name = options_.local.name,
+                        .phase = phase_,
+                        .phase_id = phase_id_,
+                        .position = position_,
+                        .may_bootstrap = access(options_.bootstrap_path.c_str(), F_OK) == 0,
+                        .manager_names = {options_.local.name},
+                        .removed_names = {removed_names.begin(), removed_names.end()}};
+  for (const ManagerEndpoints& peer : options_.peers) report.manager_names.push_back(peer.name);
+  std::ranges::sort(report.manager_names);
+  return report;
+}
+
+void Launcher::accept_connection(const std::shared_ptr<Connection>& connection) {
+  const auto entry = connections_.insert(connections_.end(), connection);
+  const auto on_message = [this, entry](const Frame& frame) {
+    const Status status = handle_request(**entry, frame);
+    if (!status.ok()) (*entry)->send_error(frame.request_id, status);
+  };
+  connection->set_handlers(
+      {on_message, [this, entry](const Status&) { connections_.erase(entry); }});
+}
+
+Status Launcher::handle_request(Connection& connection, const Frame& frame) {
+  if (connection.get_peer_identity().role != Role::kServer) {
+    return make_error(EPERM, "the request needs the cluster key");
+  }
+  if (frame.type == GetLauncherReportRequest::kType) {
+    connection.send_reply(frame.request_id, make_report());
+    return OkStatus();
+  }
+  if (frame.type != RemoveManagerRequest::kType) return make_error(ENOSYS, "unknown request");
+  const auto request = decode<RemoveManagerRequest>(frame.body);
+  if (!request.ok()) return request.status();
+  if (std::ranges::count(options_.peers, request->name, &ManagerEndpoints::name) == 0) {
+    return make_error(ENOENT, "{:?} is not a peer of {}", request->name, options_.local.name);
+  }
+  LDFS_RETURN_IF_ERROR(directory_.set_removed(request->name, true));
+  log_info("{} is removed", request->name);
+  connection.send_reply(frame.request_id, EmptyReply{});
+  return OkStatus();
+}
+
+}  // namespace ldfs::etcd

@@ -1,0 +1,73 @@
+// Keeps one manager's etcd member running.
+//
+// etcd lets a member with an old or empty disk vote, and then loses committed data. So a member
+// with peers never resumes from its own data. If the peers have a quorum, it joins them as a new
+// learner. Otherwise all members stop, the one with the best log restarts alone, and the others
+// join it.
+#pragma once
+
+#include "etcd/data_directory.h"
+#include "etcd/launcher_client.h"
+#include "etcd/member_process.h"
+#include "etcd/membership.h"
+#include "transport/acceptor.h"
+
+namespace ldfs::etcd {
+
+class Launcher {
+ public:
+  // The member is ready while it votes in a cluster that commits to at least two disks, or to one
+  // if it has no peers other than removed ones. The manager must use etcd only during that time.
+  using ReadinessHandler = absl::AnyInvocable<void(bool is_ready)>;
+
+  Launcher(EventLoop& loop, LauncherOptions options, DataDirectory directory,
+           ReadinessHandler on_readiness_change);
+
+  // Returns only if the launcher cannot listen or start etcd, or if its disk fails.
+  Task<Status> run();
+  // Lets the member transfer its leadership and exit. Cancel the task of run() first.
+  Task<> shut_down();
+
+ private:
+  using Reports = std::vector<LauncherReport>;
+  using Members = std::vector<MemberEntry>;
+
+  // Each fails with EAGAIN if run() should try again.
+  Task<Status> start_member();
+  Task<Status> recover_cluster(Reports reports);
+  Task<Status> start_first_member();
+  Task<Status> join_cluster(std::string url, Members members);
+  Task<Status> remove_obsolete_members(std::string url, Members members);
+  Task<Status> catch_up_and_promote(std::string url, std::filesystem::path member_directory);
+  Task<Status> wait_for_quorum_loss(std::string url);
+  Task<StatusOr<MemberStatus>> wait_until_serving();
+  Task<Status> supervise_member();
+
+  Task<> remove_lost_voter(Members members);
+  Task<bool> is_restart_needed(Reports reports);
+  Task<Reports> collect_reports();
+  Status delete_bootstrap_file() const;
+  void stop_member();
+  void set_phase(Phase phase);
+  void set_ready(bool is_ready);
+  bool has_enough_voters(const Members& members) const;
+  LauncherReport make_report() const;
+  void accept_connection(const std::shared_ptr<Connection>& connection);
+  Status handle_request(Connection& connection, const Frame& frame);
+
+  Runtime runtime_;
+  LauncherOptions options_;
+  DataDirectory directory_;
+  ReadinessHandler on_readiness_change_;
+  Membership membership_;
+  LauncherClient peers_;
+  MemberProcess process_;
+  Phase phase_ = Phase::kRunning;  // Until run() has read the log.
+  uint64_t phase_id_ = 0;
+  LogPosition position_;
+  uint64_t member_id_ = 0;
+  bool is_ready_ = false;
+  std::list<std::shared_ptr<Connection>> connections_;
+};
+
+}  // namespace ldfs::etcd

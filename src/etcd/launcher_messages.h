@@ -1,0 +1,43 @@
+// Messages to a manager's launcher. They need Role::kServer.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "etcd/raft_log.h"
+#include "protocol/message_type.h"
+
+namespace ldfs::etcd {
+
+enum class Phase : uint8_t {
+  kStopped,  // No member runs, and the log does not change.
+  kJoining,  // The member is being added to a quorum, or catches up as a learner.
+  kRunning,  // The member votes, or may be about to start a cluster of its own.
+};
+
+struct LauncherReport {
+  std::string name;
+  Phase phase = Phase::kStopped;
+  uint64_t phase_id = 0;  // Random for each change of `phase`.
+  LogPosition position;   // In Phase::kStopped.
+  bool may_bootstrap = false;
+  std::vector<std::string> manager_names;  // Of all configured managers, sorted.
+  std::vector<std::string> removed_names;  // Of those that an administrator has declared lost.
+
+  bool operator==(const LauncherReport&) const = default;
+};
+
+struct GetLauncherReportRequest {
+  static constexpr MessageType kType = MessageType::kGetLauncherReport;
+  using Reply = LauncherReport;
+};
+
+// Recoveries do not wait for manager `name` until it answers again.
+struct RemoveManagerRequest {
+  static constexpr MessageType kType = MessageType::kRemoveManager;
+  using Reply = EmptyReply;
+
+  std::string name;
+};
+
+}  // namespace ldfs::etcd

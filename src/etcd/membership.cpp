@@ -1,0 +1,75 @@
+#include "etcd/membership.h"
+
+#include "etcd/transaction_format.h"
+
+namespace ldfs::etcd {
+namespace {
+
+constexpr size_t kMaxConcurrentRequests = 4;
+constexpr Duration kRequestTimeout = 2s;
+
+StatusOr<std::vector<MemberEntry>> decode_members(const StatusOr<Json>& response) {
+  if (!response.ok()) return response.status();
+  std::vector<MemberEntry> members;
+  for (const Json& member : get_field(*response, "members")) {
+    members.push_back({.id = get_uint64(member, "ID"),
+                       .name = member.value("name", ""),
+                       .peer_url = member.at("peerURLs").at(0),
+                       .is_learner = member.value("isLearner", false)});
+  }
+  return members;
+}
+
+}  // namespace
+
+Membership::Membership(EventLoop& loop, const TlsFiles& tls_files)
+    : gateway_(loop, tls_files, kMaxConcurrentRequests) {}
+
+Task<Status> Membership::check_quorum(std::string url) {
+  return send_request(std::move(url), "kv/txn", encode_transaction({}));
+}
+
+Task<StatusOr<MemberStatus>> Membership::get_status(std::string url) {
+  const StatusOr<Json> response =
+      co_await gateway_.call(std::move(url), "maintenance/status", Json::object(), kRequestTimeout);
+  if (!response.ok()) co_return response.status();
+  co_return MemberStatus{.id = get_uint64(get_field(*response, "header"), "member_id"),
+                         .commit_index = get_uint64(*response, "raftIndex"),
+                         .is_learner = response->value("isLearner", false)};
+}
+
+Task<StatusOr<std::vector<MemberEntry>>> Membership::list_members(std::string url) {
+  // The list itself is read from the member's own copy.
+  LDFS_CO_RETURN_IF_ERROR(co_await check_quorum(url));
+  co_return decode_members(
+      co_await gateway_.call(url, "cluster/member/list", Json::object(), kRequestTimeout));
+}
+
+Task<StatusOr<std::vector<MemberEntry>>> Membership::add_learner(std::string url,
+                                                                 std::string peer_url) {
+  const Json request = {{"peerURLs", Json::array({std::move(peer_url)})}, {"isLearner", true}};
+  co_return decode_members(
+      co_await gateway_.call(std::move(url), "cluster/member/add", request, kRequestTimeout));
+}
+
+Task<Status> Membership::promote_member(std::string url, uint64_t id) {
+  return send_request(std::move(url), "cluster/member/promote", {{"ID", std::to_string(id)}});
+}
+
+Task<Status> Membership::remove_member(std::string url, uint64_t id) {
+  return send_request(std::move(url), "cluster/member/remove", {{"ID", std::to_string(id)}});
+}
+
+Task<Status> Membership::set_peer_url(std::string url, uint64_t id, std::string peer_url) {
+  return send_request(
+      std::move(url), "cluster/member/update",
+      {{"ID", std::to_string(id)}, {"peerURLs", Json::array({std::move(peer_url)})}});
+}
+
+Task<Status> Membership::send_request(std::string url, std::string method, Json request) {
+  const StatusOr<Json> response = co_await gateway_.call(std::move(url), std::move(method),
+                                                         std::move(request), kRequestTimeout);
+  co_return response.status();
+}
+
+}  // namespace ldfs::etcd

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "etcd/gateway.h"
+
+namespace ldfs::etcd {
+
+struct MemberEntry {
+  uint64_t id = 0;
+  std::string name;  // Empty until the member has started.
+  std::string peer_url;
+  bool is_learner = false;
+};
+
+struct MemberStatus {
+  uint64_t id = 0;
+  uint64_t commit_index = 0;
+  bool is_learner = false;
+};
+
+// etcd's membership API. Each call goes to the member with the client URL `url`.
+class Membership {
+ public:
+  Membership(EventLoop& loop, const TlsFiles& tls_files);
+
+  // Succeeds if the member completes a linearizable read.
+  Task<Status> check_quorum(std::string url);
+  // A member answers once it has applied an entry that it proposed after its start.
+  Task<StatusOr<MemberStatus>> get_status(std::string url);
+  // Includes every change that was committed before the call.
+  Task<StatusOr<std::vector<MemberEntry>>> list_members(std::string url);
+  // Returns all members, including the new one.
+  Task<StatusOr<std::vector<MemberEntry>>> add_learner(std::string url, std::string peer_url);
+  Task<Status> promote_member(std::string url, uint64_t id);
+  Task<Status> remove_member(std::string url, uint64_t id);
+  Task<Status> set_peer_url(std::string url, uint64_t id, std::string peer_url);
+
+ private:
+  Task<Status> send_request(std::string url, std::string method, Json request);
+
+  Gateway gateway_;
+};
+
+}  // namespace ldfs::etcd

@@ -1,0 +1,68 @@
+#include "etcd/recovery_rule.h"
+
+#include <absl/algorithm/container.h>
+
+#include <functional>
+
+namespace ldfs::etcd {
+namespace {
+
+Status check_same_managers(std::span<const LauncherReport> reports) {
+  for (const LauncherReport& report : reports) {
+    if (report.manager_names != reports.front().manager_names) {
+      return make_error(EAGAIN, "{} is configured with a different list of managers", report.name);
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+StatusOr<std::string> choose_recovery_source(std::span<const LauncherReport> reports) {
+  LDFS_RETURN_IF_ERROR(check_same_managers(reports));
+  // A majority is not enough: a committed entry may be on one absent disk and one old disk alone.
+  LDFS_RETURN_IF_ERROR(check_all_present(reports));
+  for (const LauncherReport& report : reports) {
+    if (report.phase != Phase::kStopped) {
+      return make_error(EAGAIN, "the etcd member of {} runs without a quorum", report.name);
+    }
+  }
+  const LauncherReport& source =
+      *absl::c_max_element(reports, [](const auto& left, const auto& right) {
+        return std::tie(left.position, right.name) < std::tie(right.position, left.name);
+      });
+  if (source.position.index == 0 &&
+      !absl::c_all_of(reports, std::mem_fn(&LauncherReport::may_bootstrap))) {
+    return make_error(ENODATA,
+                      "this cluster has run before, but no manager has any data; "
+                      "mount or restore a manager's data directory, and restart that manager");
+  }
+  return source.name;
+}
+
+Status check_may_join(std::span<const LauncherReport> reports) {
+  for (const LauncherReport& report : reports) {
+    if (absl::c_linear_search(report.removed_names, reports.front().name)) {
+      return make_error(EAGAIN, "{} has not reached this manager since its removal", report.name);
+    }
+  }
+  return check_same_managers(reports);
+}
+
+Status check_all_present(std::span<const LauncherReport> reports) {
+  for (const std::string& name : reports.front().manager_names) {
+    const auto is_sender = [&](const LauncherReport& report) { return report.name == name; };
+    const auto has_mark = [&](const LauncherReport& report) {
+      return absl::c_linear_search(report.removed_names, name);
+    };
+    if (absl::c_none_of(reports, is_sender) && !absl::c_all_of(reports, has_mark)) {
+      return make_error(EAGAIN,
+                        "{0} does not answer and may have the newest data; start it or, if its "
+                        "disk is lost, run `ldfs manager remove {0}`",
+                        name);
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace ldfs::etcd

@@ -1,0 +1,94 @@
+#include "node/daemon.h"
+
+#include "etcd/etcd_store.h"
+#include "etcd/launcher.h"
+#include "manager/manager.h"
+#include "node/metric_families.h"
+#include "runtime/posix_disk.h"
+#include "runtime/signal_watch.h"
+#include "server/server.h"
+
+namespace ldfs {
+namespace {
+
+std::vector<std::string> get_client_urls(const etcd::LauncherOptions& options) {
+  std::vector<std::string> urls = {options.local.get_client_url()};
+  for (const etcd::ManagerEndpoints& peer : options.peers) urls.push_back(peer.get_client_url());
+  return urls;
+}
+
+// Runs an etcd member, and a Manager while that member is ready.
+class ManagerNode {
+ public:
+  ManagerNode(EventLoop& loop, const ManagerConfig& config, etcd::DataDirectory directory)
+      : loop_(loop),
+        config_(config),
+        result_(loop.get_runtime().clock),
+        store_(loop, config.launcher.tls_files, get_client_urls(config.launcher)),
+        launcher_(loop, config.launcher, std::move(directory),
+                  [this](bool is_ready) { set_serving(is_ready); }) {}
+
+  Task<Status> run() {
+    TaskGroup launcher_task;
+    launcher_task.spawn(forward_result(launcher_.run(), result_));
+    Status status = co_await result_;
+    launcher_task.cancel_all();
+    co_await launcher_.shut_down();
+    co_return status;
+  }
+
+  void request_stop() { result_.set_value(OkStatus()); }
+
+  std::optional<ManagerMetrics> get_metrics() const {
+    if (!manager_) return std::nullopt;
+    return manager_->get_metrics();
+  }
+
+ private:
+  void set_serving(bool is_serving) {
+    manager_task_.cancel_all();
+    manager_.reset();
+    if (!is_serving) return;
+    manager_.emplace(loop_.get_runtime(), store_, config_.manager);
+    manager_task_.spawn(forward_result(manager_->run(), result_));
+  }
+
+  EventLoop& loop_;
+  const ManagerConfig& config_;
+  Future<Status> result_;
+  etcd::EtcdStore store_;
+  std::optional<Manager> manager_;
+  TaskGroup manager_task_;
+  etcd::Launcher launcher_;
+};
+
+Status run_node(EventLoop& loop, const NodeConfig& config, auto& node, auto export_metrics) {
+  const auto terminate_watch = SignalWatch::create(loop, SIGTERM, [&] { node.request_stop(); });
+  LDFS_RETURN_IF_ERROR(terminate_watch.status());
+  const auto interrupt_watch = SignalWatch::create(loop, SIGINT, [&] { node.request_stop(); });
+  LDFS_RETURN_IF_ERROR(interrupt_watch.status());
+  std::signal(SIGPIPE, SIG_IGN);
+  const auto metrics = MetricsEndpoint::listen(loop, config.metrics_address,
+                                               [&] { return export_metrics(node.get_metrics()); });
+  LDFS_RETURN_IF_ERROR(metrics.status());
+  return loop.run_task(node.run());
+}
+
+}  // namespace
+
+Status run_server(EventLoop& loop, const ServerConfig& config) {
+  const StatusOr<std::unique_ptr<Disk>> disk = open_posix_disk(loop, config.data_directory);
+  if (!disk.ok()) return disk.status();
+  Server server(loop.get_runtime(), **disk, config.server);
+  return run_node(loop, config, server, export_server_metrics);
+}
+
+Status run_manager(EventLoop& loop, const ManagerConfig& config) {
+  auto directory = etcd::DataDirectory::open(
+      config.data_directory, config.manager.cluster_key.cluster_id, config.manager.name);
+  if (!directory.ok()) return directory.status();
+  ManagerNode node(loop, config, std::move(*directory));
+  return run_node(loop, config, node, export_manager_metrics);
+}
+
+}  // namespace ldfs

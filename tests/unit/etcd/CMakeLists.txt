@@ -1,0 +1,1 @@
+ldfs_add_test(etcd_test ldfs_node)

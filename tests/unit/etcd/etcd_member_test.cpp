@@ -1,0 +1,221 @@
+// Tests of the store and the log reader against a real etcd process.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "common/local_file.h"
+#include "etcd/etcd_store.h"
+#include "etcd/member_process.h"
+#include "etcd/membership.h"
+#include "etcd/raft_log.h"
+#include "node/deployment.h"
+#include "node/port_allocator.h"
+
+namespace ldfs::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::string_literals;
+
+// Forwards TCP connections to `address`, and can reset one instead of delivering a response.
+class ResettingProxy {
+ public:
+  ResettingProxy(Network& network, const std::string& address)
+      : listener_(network
+                      .listen("127.0.0.1:0",
+                              [this, &network, address](std::unique_ptr<Stream> client) {
+                                add_link(std::move(client), network.connect(address));
+                              })
+                      .value()) {}
+
+  std::string get_url() const { return fmt::format("https://127.0.0.1:{}", listener_->get_port()); }
+  size_t get_connection_count() const { return links_.size(); }
+  void drop_next_response() { drops_next_response_ = true; }
+
+ private:
+  struct Link {
+    std::unique_ptr<Stream> client;
+    std::unique_ptr<Stream> server;
+  };
+
+  void add_link(std::unique_ptr<Stream> client, std::unique_ptr<Stream> server) {
+    Link& link = links_.emplace_back(Link{std::move(client), std::move(server)});
+    link.client->set_handlers(
+        [&link] {
+          if (!forward_bytes(*link.client, *link.server)) link = {};
+        },
+        [] {});
+    link.server->set_handlers(
+        [this, &link] {
+          if (std::exchange(drops_next_response_, false) ||
+              !forward_bytes(*link.server, *link.client)) {
+            link = {};
+          }
+        },
+        [] {});
+  }
+
+  static bool forward_bytes(Stream& source, Stream& destination) {
+    std::string bytes(4 * kKiB, '\0');
+    const StatusOr<size_t> size = source.read(bytes);
+    return size.ok() && destination.write({{{bytes.data(), *size}}}) == size;
+  }
+
+  std::unique_ptr<Listener> listener_;
+  std::list<Link> links_;
+  bool drops_next_response_ = false;
+};
+
+class EtcdMemberTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    options_ = create_deployment("cluster");
+    start_member();
+    store_.emplace(*loop_, options_.tls_files, std::vector{options_.local.get_client_url()});
+  }
+
+  void TearDown() override {
+    process_.kill();
+    fs::remove_all(directory_);
+  }
+
+  HostAndPort allocate_address() {
+    return {kLoopbackHost, allocate_loopback_ports(kManagerPortCount, runtime_.random).value()};
+  }
+
+  LauncherOptions create_deployment(const std::string& name) {
+    const DeploymentPlan plan{
+        .managers = {{allocate_address()}}, .servers = {{allocate_address()}}, .replicas = 1};
+    EXPECT_EQ(write_deployment(directory_ / name, plan, runtime_.random).status(), OkStatus());
+    return load_manager_config(directory_ / name / "manager-0" / kManagerConfigName)->launcher;
+  }
+
+  void start_member(const std::vector<std::string>& flags = {}) {
+    ASSERT_EQ(process_.start(options_, member_directory_, -1, flags), OkStatus());
+    Membership membership(*loop_, options_.tls_files);
+    while (!loop_->run_task(membership.check_quorum(options_.local.get_client_url())).ok()) {
+      ASSERT_TRUE(process_.is_running());
+      loop_->run_task(sleep_for(runtime_.clock, 10ms));
+    }
+  }
+
+  TransactionResult execute_transaction(Transaction transaction) {
+    return loop_->run_task(store_->execute(std::move(transaction))).value();
+  }
+
+  std::unique_ptr<EventLoop> loop_ = EventLoop::create().value();
+  Runtime runtime_ = loop_->get_runtime();
+  fs::path directory_ =
+      fs::temp_directory_path() / fmt::format("ldfs-etcd-{:x}", runtime_.random.generate_uint64());
+  fs::path member_directory_ = directory_ / "member";
+  LauncherOptions options_;
+  MemberProcess process_;
+  std::optional<EtcdStore> store_;
+};
+
+TEST_F(EtcdMemberTest, StoresArbitraryBytesAndReadsRangesBeforeWriting) {
+  const Revision revision =
+      execute_transaction({.puts = {{"a\0\xff\""s, "\0\n\xfe"s}, {"b", ""}, {"c", "3"}}}).revision;
+  const TransactionResult result = execute_transaction(
+      {.reads = {{"a", "z", 2}, {"missing"}, {"c"}}, .puts = {{"c", "4"}}, .removals = {"b"}});
+  using testing::ElementsAre;
+  using testing::FieldsAre;
+  EXPECT_THAT(result.reads, ElementsAre(ElementsAre(FieldsAre("a\0\xff\""s, "\0\n\xfe"s, revision),
+                                                    FieldsAre("b", "", revision)),
+                                        ElementsAre(), ElementsAre(FieldsAre("c", "3", revision))));
+  EXPECT_THAT(execute_transaction({.reads = {{"b", "z"}}}).reads[0],
+              ElementsAre(FieldsAre("c", "4", result.revision)));
+}
+
+TEST_F(EtcdMemberTest, RunsOperationsOnlyIfAllComparisonsHold) {
+  const Transaction create{.comparisons = {{"key", 0}}, .puts = {{"key", "value"}}};
+  const TransactionResult first = execute_transaction(create);
+  const TransactionResult second = execute_transaction(create);
+  EXPECT_TRUE(first.succeeded);
+  EXPECT_FALSE(second.succeeded);
+  EXPECT_EQ(second.revision, first.revision);
+  EXPECT_TRUE(execute_transaction({.comparisons = {{"key", first.revision}}}).succeeded);
+  EXPECT_FALSE(
+      execute_transaction({.comparisons = {{"key", first.revision}, {"other", 1}}}).succeeded);
+}
+
+TEST_F(EtcdMemberTest, AcceptsTheLargestTransactionsAndReturnsLargeRanges) {
+  constexpr size_t kTransactionCount = 6;
+  for (size_t number = 0; number < kTransactionCount; ++number) {
+    Transaction transaction;
+    for (size_t index = 0; index < kMaxTransactionOperations; ++index) {
+      const std::string key = fmt::format("k{}/{:04}", number, index);
+      transaction.comparisons.push_back({key, 0});
+      transaction.puts.push_back(
+          {key, std::string(kMaxTransactionBytes / kMaxTransactionOperations, 'v')});
+    }
+    EXPECT_TRUE(execute_transaction(transaction).succeeded);
+  }
+  EXPECT_EQ(execute_transaction({.reads = {{"k", "l"}}}).reads[0].size(),
+            kTransactionCount * kMaxTransactionOperations);
+}
+
+TEST_F(EtcdMemberTest, ExactlyOneOfManyConcurrentCreatesSucceeds) {
+  std::vector<Task<StatusOr<TransactionResult>>> tasks;
+  std::generate_n(std::back_inserter(tasks), 100, [this] {
+    return store_->execute({.comparisons = {{"key", 0}}, .puts = {{"key", "value"}}});
+  });
+  const auto results = loop_->run_task(wait_for_all(runtime_.clock, std::move(tasks)));
+  EXPECT_EQ(std::ranges::count_if(results, [](auto& result) { return result.value().succeeded; }),
+            1);
+}
+
+TEST_F(EtcdMemberTest, MovesPastAnEndpointThatRefusesConnections) {
+  const std::string unused_url = fmt::format("https://127.0.0.1:{}", allocate_address().port);
+  store_.emplace(*loop_, options_.tls_files,
+                 std::vector{unused_url, options_.local.get_client_url()});
+  EXPECT_TRUE(execute_transaction({.puts = {{"key", "value"}}}).succeeded);
+}
+
+TEST_F(EtcdMemberTest, ResendsAReadButNeverAWriteWhoseResponseWasLost) {
+  ResettingProxy proxy(runtime_.network, options_.local.client_address);
+  store_.emplace(*loop_, options_.tls_files, std::vector{proxy.get_url()});
+  execute_transaction({});
+  const size_t connection_count = proxy.get_connection_count();
+  const Revision revision = execute_transaction({}).revision;
+  EXPECT_EQ(proxy.get_connection_count(), connection_count);
+
+  proxy.drop_next_response();
+  EXPECT_EQ(get_errno(loop_->run_task(store_->execute({.puts = {{"key", "value"}}})).status()),
+            EIO);
+  EXPECT_EQ(execute_transaction({}).revision, revision + 1);
+  proxy.drop_next_response();
+  EXPECT_EQ(execute_transaction({.reads = {{"key"}}}).reads[0].size(), 1);
+}
+
+TEST_F(EtcdMemberTest, RefusesTheCertificateOfAnotherCluster) {
+  const TlsFiles other = create_deployment("other").tls_files;
+  fs::copy_file(options_.tls_files.get_authority_path(), other.get_authority_path(),
+                fs::copy_options::overwrite_existing);
+  Membership membership(*loop_, other);
+  EXPECT_FALSE(loop_->run_task(membership.check_quorum(options_.local.get_client_url())).ok());
+}
+
+// etcd stores a commit index without syncing it, so a power loss can cut it off the log.
+TEST_F(EtcdMemberTest, ForcedStartKeepsAnEntryWhoseCommitIndexWasLost) {
+  const std::string marker = "the last acknowledged value";
+  execute_transaction({.puts = {{"key", marker}}});
+  execute_transaction({});
+  process_.kill();
+  const LogPosition position = read_log_position(member_directory_).value();
+
+  const fs::path path = member_directory_ / "member/wal/0000000000000000-0000000000000000.wal";
+  const std::string log = read_local_file(path).value();
+  size_t size = log.rfind(marker);
+  do {
+    std::ofstream(path) << log.substr(0, ++size) << "torn";
+  } while (read_log_position(member_directory_).value() < position);
+
+  ASSERT_EQ(prepare_forced_start(member_directory_), OkStatus());
+  EXPECT_GT(read_log_position(member_directory_).value(), position);
+  start_member({"--force-new-cluster"});
+  EXPECT_EQ(execute_transaction({.reads = {{"key"}}}).reads[0].at(0).value, marker);
+}
+
+}  // namespace
+}  // namespace ldfs::etcd

@@ -1,0 +1,70 @@
+#include "etcd/recovery_rule.h"
+
+#include <gmock/gmock.h>
+
+namespace ldfs::etcd {
+namespace {
+
+using testing::HasSubstr;
+
+LauncherReport make_report(std::string name, LogPosition position = {}) {
+  return {.name = std::move(name), .position = position, .manager_names = {"a", "b", "c"}};
+}
+
+// Returns the source's name or the error message.
+std::string describe_choice(const std::vector<LauncherReport>& reports) {
+  const StatusOr<std::string> source = choose_recovery_source(reports);
+  return source.value_or(get_message(source.status()));
+}
+
+TEST(RecoveryRuleTest, PrefersTheHigherTermToTheLongerLog) {
+  EXPECT_EQ(describe_choice(
+                {make_report("a", {2, 90}), make_report("b", {3, 11}), make_report("c", {3, 10})}),
+            "b");
+}
+
+TEST(RecoveryRuleTest, BreaksATieEquallyInEveryOrder) {
+  std::vector reports{make_report("a"), make_report("b", {3, 10}), make_report("c", {3, 10})};
+  do {
+    EXPECT_EQ(describe_choice(reports), "b");
+  } while (std::ranges::next_permutation(reports, {}, &LauncherReport::name).found);
+}
+
+TEST(RecoveryRuleTest, WaitsForAnAbsentManagerUntilAllOthersMarkItRemoved) {
+  std::vector reports{make_report("a", {2, 9}), make_report("b", {2, 8})};
+  reports[0].removed_names = {"c"};
+  EXPECT_THAT(describe_choice(reports), HasSubstr("ldfs manager remove c"));
+  reports[1].removed_names = {"c"};
+  EXPECT_EQ(describe_choice(reports), "a");
+}
+
+TEST(RecoveryRuleTest, WaitsWhileAnyMemberRuns) {
+  std::vector reports{make_report("a", {2, 9}), make_report("b"), make_report("c")};
+  reports[2].phase = Phase::kJoining;
+  EXPECT_THAT(describe_choice(reports), HasSubstr("of c runs"));
+}
+
+TEST(RecoveryRuleTest, CreatesAClusterOnlyIfEveryManagerMayBootstrap) {
+  std::vector reports{make_report("a"), make_report("b"), make_report("c")};
+  reports[0].may_bootstrap = reports[1].may_bootstrap = true;
+  EXPECT_THAT(describe_choice(reports), HasSubstr("no manager has any data"));
+  reports[2].may_bootstrap = true;
+  EXPECT_EQ(describe_choice(reports), "a");
+}
+
+TEST(RecoveryRuleTest, RefusesDifferentManagerLists) {
+  std::vector reports{make_report("a", {2, 9}), make_report("b"), make_report("c")};
+  reports[1].manager_names = {"b"};
+  EXPECT_THAT(describe_choice(reports), HasSubstr("different list"));
+  EXPECT_FALSE(check_may_join(reports).ok());
+}
+
+TEST(RecoveryRuleTest, ARemovedManagerJoinsOnlyAfterItsMarksAreCleared) {
+  std::vector reports{make_report("a"), make_report("b"), make_report("c")};
+  EXPECT_TRUE(check_may_join(reports).ok());
+  reports[2].removed_names = {"a"};
+  EXPECT_FALSE(check_may_join(reports).ok());
+}
+
+}  // namespace
+}  // namespace ldfs::etcd
