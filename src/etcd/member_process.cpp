@@ -12,10 +12,13 @@ namespace ldfs::etcd {
 namespace {
 
 constexpr int kHeartbeatsPerElectionTimeout = 10;
+// Without peers the timeout only delays the start.
+constexpr Duration kSoleMemberElectionTimeout = 100ms;
 
 std::vector<std::string> make_arguments(const LauncherOptions& options,
                                         const std::filesystem::path& member_directory) {
-  const int64_t election_timeout_ms = options.election_timeout / 1ms;
+  const int64_t election_timeout_ms =
+      (options.peers.empty() ? kSoleMemberElectionTimeout : options.election_timeout) / 1ms;
   std::vector<std::string> arguments = {
       "etcd",
       "--name=" + options.local.name,
@@ -61,9 +64,11 @@ Status MemberProcess::start(const LauncherOptions& options,
   LDFS_CHECK(pid_ == 0);
   std::vector<std::string> arguments = make_arguments(options, member_directory);
   arguments.insert(arguments.end(), extra_flags.begin(), extra_flags.end());
-  // etcd would take settings and proxies from an inherited environment. On arm64 it starts only
-  // with this variable.
-  const std::vector<std::string> environment = {"ETCD_UNSUPPORTED_ARCH=arm64"};
+  // etcd would take settings and proxies from an inherited environment.
+  std::vector<std::string> environment;
+#ifdef __aarch64__
+  environment.emplace_back("ETCD_UNSUPPORTED_ARCH=arm64");
+#endif
   const StatusOr<pid_t> pid = spawn_process({.arguments = std::move(arguments),
                                              .environment = environment,
                                              .inherited_descriptor = lock_descriptor,
