@@ -13,6 +13,8 @@ struct Blob {
   std::array<std::vector<Chunk>, 2> copies;
 
   bool operator==(const Blob&) const = default;
+  // Only a blob that is not empty is ever stored.
+  bool is_valid() const { return !copies[0].empty() && !copies[1].empty(); }
   bool empty() const { return copies[0].empty(); }
   bool uses_any(const SegmentSet& segments) const;
 };
@@ -36,6 +38,15 @@ class BlobStore {
   void retain_blob(const Blob& blob);
   // Drops the reference and empties `blob`.
   void release_blob(Blob& blob);
+
+  // A restarted store continues in these, so that it can write a checkpoint without free space.
+  std::array<SegmentId, 2> get_open_segments() const {
+    return {writers_[0].get_open_segment(), writers_[1].get_open_segment()};
+  }
+  void resume_segments(const std::array<SegmentId, 2>& ids) {
+    writers_[0].resume_segment(ids[0]);
+    writers_[1].resume_segment(ids[1]);
+  }
 
  private:
   Task<StatusOr<std::optional<Buffer>>> read_copy(std::vector<Chunk> chunks);

@@ -27,6 +27,8 @@ struct DirectoryBlock {
 struct IndexSnapshot {
   std::vector<DirectoryBlock> directory;
   IndexUpdates updates;
+
+  bool is_valid() const;
 };
 
 struct AppliedSnapshot {
@@ -62,7 +64,10 @@ struct Checkpoint {
   uint64_t last_sequence = 0;
   // Rows of (id, size, written bytes) for the referenced segments; see packed_rows.h.
   std::string packed_segments;
+  std::array<SegmentId, 2> open_index_segments{};
   std::vector<GroupSnapshot> groups;
+
+  bool is_valid() const;
 };
 
 }  // namespace ldfs::storage

@@ -50,6 +50,7 @@ Snapshot take_snapshot(StoreContext& context, GroupMap& groups, const LogWriter&
     }
   }
   checkpoint.packed_segments = packer.get_bytes();
+  checkpoint.open_index_segments = context.blobs.get_open_segments();
   checkpoint.next_segment_number = context.files.get_next_number();
   checkpoint.generation = context.schedule.start_generation();
   return {encode_envelope(encode(checkpoint)), std::move(unreferenced_segments)};

@@ -27,6 +27,7 @@ constexpr SegmentKind get_segment_kind(SegmentId id) {
   return static_cast<SegmentKind>(id % kSegmentKindCount);
 }
 
+inline constexpr uint64_t kMaxSegmentNumber = uint64_t{1} << 60U;
 inline constexpr uint64_t kMaxSegmentSize = kGiB;
 inline constexpr uint64_t kMaxChunkSize = 128 * kKiB;
 

@@ -29,6 +29,14 @@ Task<Status> ChunkWriter::flush() {
   return run_concurrently(clock_, std::move(tasks));
 }
 
+SegmentId ChunkWriter::get_open_segment() const {
+  return segments_.is_writable(segment_) ? segment_ : 0;
+}
+
+void ChunkWriter::resume_segment(SegmentId id) {
+  if (get_segment_kind(id) == kind_ && segments_.try_unseal_segment(id)) segment_ = id;
+}
+
 ChunkWriter::Write& ChunkWriter::get_open_write() {
   constexpr uint64_t kMaxWriteSize = 2 * kMiB;
   if (!writes_.empty() && writes_.back().size < kMaxWriteSize) {
@@ -37,9 +45,7 @@ ChunkWriter::Write& ChunkWriter::get_open_write() {
       return writes_.back();
     }
   }
-  if (!segments_.contains(segment_) || segments_.get_segment(segment_).is_sealed) {
-    segment_ = segments_.allocate_segment(kind_);
-  }
+  if (get_open_segment() == 0) segment_ = segments_.allocate_segment(kind_);
   segments_.add_write_pin(segment_);
   return writes_.emplace_back(
       SegmentPosition{segment_, segments_.get_segment(segment_).written_bytes});

@@ -16,6 +16,10 @@ class ChunkWriter {
   std::vector<Chunk> append(const Buffer& data);
   // Durably writes what was appended since the previous flush started.
   Task<Status> flush();
+  // Returns 0 if the next append() needs a new segment.
+  SegmentId get_open_segment() const;
+  // Continues in a recovered segment, unless it is full or damaged.
+  void resume_segment(SegmentId id);
 
  private:
   struct Write {

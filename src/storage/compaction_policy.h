@@ -7,8 +7,8 @@ namespace ldfs::storage {
 // How much garbage makes a segment worth compacting. Each level includes the lower ones.
 enum class CompactionLevel : uint8_t {
   kNone,      // Only damaged segments: ongoing overwrites may free the others without copying.
-  kIdle,      // Three quarters.
-  kLowSpace,  // Half.
+  kIdle,      // 40% of the written bytes.
+  kLowSpace,  // 40% of the size, if the segment is sealed.
   kCritical,  // More than the padding that compaction itself adds.
 };
 

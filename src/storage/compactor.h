@@ -18,7 +18,9 @@ class Compactor {
   void note_write();
   bool is_idle() const;
   // Whether a round is in progress, or may be about to start.
-  bool is_active() const { return is_compacting_ || needs_selection(); }
+  bool is_active() const {
+    return !context_.files.is_blocked() && (is_compacting_ || needs_selection());
+  }
 
  private:
   struct Relocation {

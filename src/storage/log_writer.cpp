@@ -31,7 +31,8 @@ void LogWriter::append(std::shared_ptr<PendingRecord> pending) {
 SegmentPosition LogWriter::get_replay_position() const {
   if (!batches_.empty()) return batches_.front().position;
   for (const SegmentId id : segments_) {
-    if (is_writable(id)) return {id, context_.segments.get_segment(id).written_bytes};
+    if (context_.segments.is_writable(id))
+      return {id, context_.segments.get_segment(id).written_bytes};
   }
   return {make_segment_id(context_.files.get_next_number(), SegmentKind::kLog), 0};
 }
@@ -58,12 +59,9 @@ bool LogWriter::should_submit_batch() const {
          in_flight_count_ < (is_full ? kMaxBatchesInFlight : kMaxPartialBatchesInFlight);
 }
 
-bool LogWriter::is_writable(SegmentId id) const {
-  return context_.segments.contains(id) && !context_.segments.get_segment(id).is_sealed;
-}
-
 void LogWriter::refill_segments() {
-  while (!segments_.empty() && !is_writable(segments_.front())) segments_.pop_front();
+  while (!segments_.empty() && !context_.segments.is_writable(segments_.front()))
+    segments_.pop_front();
   while (segments_.size() <= lookahead_count_ && context_.segments.can_allocate_log_segment()) {
     segments_.push_back(context_.segments.allocate_segment(SegmentKind::kLog));
   }

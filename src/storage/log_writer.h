@@ -41,7 +41,7 @@ class LogWriter {
 
   void submit_batches();
   bool should_submit_batch() const;
-  bool is_writable(SegmentId id) const;
+
   void refill_segments();
   Batch take_batch(SegmentId segment);
   Buffer encode_batch(Batch& batch) const;

@@ -8,6 +8,15 @@ namespace {
 // A block is split when it has twice this many descriptors.
 constexpr ptrdiff_t kBlockDescriptorCount = 32;
 
+bool are_sorted_within(const std::vector<PageDescriptor>& descriptors, KeyRange keys) {
+  return std::ranges::all_of(descriptors, [&](const PageDescriptor& descriptor) {
+    const KeyRange first_key = make_key_range(descriptor.first_key);
+    const bool is_valid = descriptor.first_key.offset <= kMaxFileSize && keys.contains(first_key);
+    keys.begin = first_key.end;
+    return is_valid;
+  });
+}
+
 }  // namespace
 
 Task<StatusOr<PageDirectory::Contents>> PageDirectory::restore(std::vector<DirectoryBlock> blocks) {
@@ -23,8 +32,11 @@ Task<StatusOr<PageDirectory::Contents>> PageDirectory::restore(std::vector<Direc
     const StatusOr<BlobContents>& result = results[index];
     if (!result.ok()) co_return result.status();
     auto descriptors = decode<std::vector<PageDescriptor>>(result->bytes.value_or(Buffer()));
-    if (result->has_damaged_copy || !descriptors.ok()) invalidate_block(blocks[index].first_key);
-    if (descriptors.ok()) {
+    const KeyRange keys{blocks[index].first_key,
+                        index + 1 < blocks.size() ? blocks[index + 1].first_key : kEndKey};
+    const bool is_valid = descriptors.ok() && are_sorted_within(*descriptors, keys);
+    if (result->has_damaged_copy || !is_valid) invalidate_block(keys.begin);
+    if (is_valid) {
       std::ranges::move(*descriptors, std::back_inserter(contents.descriptors));
     } else {
       contents.is_complete = false;

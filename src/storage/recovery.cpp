@@ -29,6 +29,11 @@ class Recovery {
       }
     }
     LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(context_.clock, std::move(loads)));
+    if (context_.segments.has_dangling_reference()) {
+      co_return make_error(EBADMSG, "checkpoint {} references a segment that it does not list",
+                           checkpoint_.generation);
+    }
+    context_.blobs.resume_segments(checkpoint_.open_index_segments);
     co_return last_sequence_;
   }
 
@@ -57,7 +62,7 @@ class Recovery {
     for (const auto& [id, file_bytes] : file_sizes_) {
       if (context_.segments.contains(id)) continue;
       if (is_in_log_tail(id)) {
-        context_.segments.restore_segment(id, file_bytes, 0, false);
+        context_.segments.restore_segment(id, round_up_to_block(file_bytes), 0, false);
       } else {
         context_.files.recycle_segment(id, file_bytes);
       }
@@ -127,7 +132,9 @@ class Recovery {
   }
 
   void add_part(PendingRecord& pending, const RecordChunk& part) {
-    if (part.chunk.size == 0 || part.get_payload_end() > pending.record.extent.range.size()) return;
+    if (part.chunk.size == 0 || part.chunk.segment == 0 ||
+        part.get_payload_end() > pending.record.extent.range.size())
+      return;
     context_.segments.add_write_pin(part.chunk.segment);
     pending.parts.insert(std::ranges::upper_bound(pending.parts, part.payload_offset, {},
                                                   &RecordChunk::payload_offset),

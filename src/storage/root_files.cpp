@@ -59,8 +59,10 @@ Task<StatusOr<std::optional<Checkpoint>>> RootFiles::read_checkpoint(std::vector
   if (identity.ok()) LDFS_CO_RETURN_IF_ERROR(check_identity(*identity, options));
   std::optional<Checkpoint> newest;
   for (const RootFile& copy : copies_) {
+    if (copy.body.empty()) continue;
     StatusOr<Checkpoint> checkpoint = decode<Checkpoint>(copy.body);
-    if (!checkpoint.ok()) continue;
+    // With a valid checksum this is a program error, which must not cause the disk to be formatted.
+    LDFS_CO_RETURN_IF_ERROR(add_context(checkpoint.status(), copy.name));
     LDFS_CO_RETURN_IF_ERROR(check_identity(checkpoint->identity, options));
     if (!newest || checkpoint->generation > newest->generation) newest = *std::move(checkpoint);
   }

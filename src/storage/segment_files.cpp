@@ -29,7 +29,7 @@ std::optional<SegmentId> parse_segment_name(const std::string& name) {
   std::from_chars(name.data() + (name.find('-') + 1), name.data() + name.size(), number);
   for (uint64_t kind = 0; kind < kSegmentKindCount; ++kind) {
     const SegmentId id = make_segment_id(number, static_cast<SegmentKind>(kind));
-    if (number != 0 && format_segment_name(id) == name) return id;
+    if (number != 0 && number < kMaxSegmentNumber && format_segment_name(id) == name) return id;
   }
   return std::nullopt;
 }
@@ -46,7 +46,7 @@ void SegmentFiles::recycle_segment(SegmentId id, uint64_t file_bytes) {
   if (file_bytes == segment_bytes_) {
     free_files_.push_back({id, clock_.now()});
   } else {
-    tasks_.spawn(remove_file(id));
+    tasks_.spawn(remove_file(id, file_bytes));
   }
 }
 
@@ -78,7 +78,11 @@ Task<Status> SegmentFiles::sync(SegmentId id) {
 }
 
 uint64_t SegmentFiles::get_obtainable_bytes() const {
-  return file_system_free_bytes_ + (free_files_.size() * segment_bytes_);
+  return file_system_free_bytes_ + removing_bytes_ + (free_files_.size() * segment_bytes_);
+}
+
+bool SegmentFiles::is_blocked() const {
+  return blocked_count_ > 0 && free_files_.size() <= kSpareFileCount;
 }
 
 Task<> SegmentFiles::refresh_free_bytes() {
@@ -87,17 +91,19 @@ Task<> SegmentFiles::refresh_free_bytes() {
 }
 
 Task<> SegmentFiles::adjust_free_files() {
+  if (health_.has_blocked_write()) {
+    // A checkpoint file needs to grow.
+    if (!free_files_.empty()) co_await remove_oldest_free_file();
+    co_return;
+  }
   while (free_files_.size() > kSpareFileCount &&
          clock_.now() - free_files_.front().free_since >= kFreeFileRetention) {
-    const SegmentId id = free_files_.front().id;
-    free_files_.pop_front();
-    file_system_free_bytes_ += segment_bytes_;
-    co_await remove_file(id);
+    co_await remove_oldest_free_file();
   }
   while (free_files_.size() < kSpareFileCount && file_system_free_bytes_ >= segment_bytes_) {
     const SegmentId id = make_segment_id(next_number_++, SegmentKind::kSpare);
     if (!(co_await allocate_file(id)).ok()) {
-      co_await remove_file(id);
+      co_await remove_file(id, 0);
       break;
     }
     recycle_segment(id, segment_bytes_);
@@ -150,9 +156,18 @@ Task<Status> SegmentFiles::allocate_file(SegmentId id) {
   co_return co_await (*file)->allocate(segment_bytes_);
 }
 
-Task<> SegmentFiles::remove_file(SegmentId id) {
+Task<> SegmentFiles::remove_oldest_free_file() {
+  const SegmentId id = free_files_.front().id;
+  free_files_.pop_front();
+  return remove_file(id, segment_bytes_);
+}
+
+Task<> SegmentFiles::remove_file(SegmentId id, uint64_t file_bytes) {
   open_files_.erase(id);
+  removing_bytes_ += file_bytes;
   const Status status = co_await disk_.remove_file(format_segment_name(id));
+  co_await refresh_free_bytes();
+  removing_bytes_ -= file_bytes;
   if (!status.ok() && get_errno(status) != ENOENT) {
     log_warning("cannot remove {}: {}", format_segment_name(id), get_message(status));
   }

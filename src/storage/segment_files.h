@@ -39,7 +39,7 @@ class SegmentFiles {
   // The space that further segments can get from free files and from the file system.
   uint64_t get_obtainable_bytes() const;
   // Whether a segment is waiting for the file system to have space.
-  bool is_blocked() const { return blocked_count_ > 0; }
+  bool is_blocked() const;
   Task<> refresh_free_bytes();
   // Creates missing spare files, and removes the free files that have not been needed for a while.
   Task<> adjust_free_files();
@@ -54,7 +54,8 @@ class SegmentFiles {
   Task<Status> try_prepare_segment(SegmentId id);
   Task<Status> reuse_free_file(SegmentId id);
   Task<Status> allocate_file(SegmentId id);
-  Task<> remove_file(SegmentId id);
+  Task<> remove_oldest_free_file();
+  Task<> remove_file(SegmentId id, uint64_t file_bytes);
   Task<StatusOr<std::shared_ptr<File>>> open_file(SegmentId id, OpenMode mode);
 
   Clock& clock_;
@@ -63,6 +64,7 @@ class SegmentFiles {
   uint64_t segment_bytes_;
   uint64_t next_number_ = 1;
   uint64_t file_system_free_bytes_ = 0;
+  uint64_t removing_bytes_ = 0;
   size_t blocked_count_ = 0;
   absl::btree_set<SegmentId> preparing_;
   std::deque<FreeFile> free_files_;  // Oldest first.

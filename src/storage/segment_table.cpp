@@ -28,7 +28,10 @@ void SegmentTable::update_totals(SegmentId id, const Segment& segment, Operation
 template <typename Modifier>
 void SegmentTable::modify_segment(SegmentId id, Modifier modify) {
   const auto found = segments_.find(id);
-  if (found == segments_.end()) return;
+  if (found == segments_.end()) {
+    if (id != 0) has_dangling_reference_ = true;
+    return;
+  }
   update_totals(id, found->second, std::minus());
   modify(found->second);
   update_totals(id, found->second, std::plus());
@@ -62,6 +65,14 @@ void SegmentTable::advance_segment(SegmentId id, uint64_t size) {
 void SegmentTable::seal_segment(SegmentId id) {
   modify_segment(id, [](Segment& segment) { segment.is_sealed = true; });
   ++change_count_;
+}
+
+bool SegmentTable::try_unseal_segment(SegmentId id) {
+  if (!contains(id)) return false;
+  const Segment& stored = get_segment(id);
+  if (!stored.is_sealed || stored.is_damaged || stored.written_bytes >= stored.size) return false;
+  modify_segment(id, [](Segment& segment) { segment.is_sealed = false; });
+  return true;
 }
 
 void SegmentTable::add_live_bytes(SegmentId id, uint64_t size) {

@@ -42,6 +42,7 @@ class SegmentTable {
   const absl::btree_map<SegmentId, Segment>& get_segments() const { return segments_; }
   const Segment& get_segment(SegmentId id) const { return segments_.at(id); }
   bool contains(SegmentId id) const { return segments_.contains(id); }
+  bool is_writable(SegmentId id) const { return contains(id) && !get_segment(id).is_sealed; }
   bool is_referenced(SegmentId id) const {
     return contains(id) && !get_segment(id).is_unreferenced();
   }
@@ -54,6 +55,8 @@ class SegmentTable {
   // Assigns the next `size` bytes, a multiple of kBlockSize, to a write. Seals a full segment.
   void advance_segment(SegmentId id, uint64_t size);
   void seal_segment(SegmentId id);
+  // For recovery. Returns false if the segment is unknown, open, full or damaged.
+  bool try_unseal_segment(SegmentId id);
 
   // These do nothing if `id` is not in the table, as for a Chunk without stored bytes.
   void add_live_bytes(SegmentId id, uint64_t size);
@@ -62,6 +65,9 @@ class SegmentTable {
   void remove_write_pin(SegmentId id);
   void add_read_pin(SegmentId id);
   void remove_read_pin(SegmentId id);
+  // Whether one of the above got an unknown id other than 0, which only inconsistent metadata
+  // causes.
+  bool has_dangling_reference() const { return has_dangling_reference_; }
 
   // Recycles an unreferenced segment, once a checkpoint that omits it is durable.
   void free_segment(SegmentId id);
@@ -100,6 +106,7 @@ class SegmentTable {
   absl::btree_map<SegmentId, Segment> segments_;
   Totals totals_;
   uint64_t change_count_ = 0;
+  bool has_dangling_reference_ = false;
   DeferredCall report_change_;
 };
 

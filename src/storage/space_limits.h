@@ -18,7 +18,7 @@ struct SpaceLimits {
   uint64_t internal_reserve_bytes = 0;
   // Space that the log may take although StoreSpace::available_bytes is 0.
   uint64_t log_reserve_bytes = 0;
-  // With less space available, segments that are at least half garbage are compacted.
+  // With less space available, segments with much garbage are compacted also under load.
   uint64_t low_space_bytes = 0;
   // With less space available, every segment with measurable garbage is compacted.
   uint64_t critical_space_bytes = 0;
