@@ -1,0 +1,68 @@
+// Recovers a log tail that is built from the input. Entries get valid markers and checksums, so
+// that their fields reach the replay logic; raw bytes between and over them exercise the parser.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "fuzz/store_fuzzing.h"
+
+namespace ldfs::storage {
+namespace {
+
+// Mostly small values, so that entries collide with each other and with the checkpoint.
+uint64_t consume_number(FuzzedDataProvider& input) {
+  const auto value = input.ConsumeIntegral<uint8_t>();
+  return value < 250 ? value : input.ConsumeIntegral<uint64_t>();
+}
+
+RecordHeader consume_header(FuzzedDataProvider& input) {
+  RecordHeader header{.sequence = consume_number(input),
+                      .group = static_cast<GroupId>(consume_number(input)),
+                      .commit_index = consume_number(input),
+                      .write_id = {{1, consume_number(input)}, consume_number(input)},
+                      .low_water_mark = consume_number(input),
+                      .inode = consume_number(input),
+                      .range = {consume_number(input), consume_number(input)},
+                      .version = {static_cast<Epoch>(consume_number(input)), consume_number(input)},
+                      .kind = static_cast<ExtentKind>(input.ConsumeIntegralInRange<uint8_t>(0, 3))};
+  header.range.end =
+      header.kind == ExtentKind::kTombstone ? kMaxFileSize : header.range.begin + header.range.end;
+  return header;
+}
+
+void append_entry(FuzzedDataProvider& input, const Checkpoint& checkpoint, std::string& log) {
+  LogEntry entry{consume_header(input)};
+  const bool is_whole = input.ConsumeBool();
+  const std::string payload(
+      (is_whole ? entry.record.get_payload_size() : consume_number(input)) % 256, 'x');
+  const SegmentPosition start = checkpoint.replay_position;
+  entry.record.payload_checksum =
+      compute_crc32c(std::string(entry.record.get_payload_size() % 256, 'x'));
+  entry.part = {is_whole ? 0 : static_cast<uint32_t>(consume_number(input)),
+                {start.segment, static_cast<uint32_t>(start.offset + log.size() + kLogHeaderSize),
+                 static_cast<uint32_t>(payload.size()), compute_crc32c(payload)}};
+  std::string header(kLogHeaderSize, '\0');
+  encode_log_header(entry, checkpoint.identity.log_secret, header.data());
+  log += header + payload;
+}
+
+void fuzz_log(FuzzedDataProvider& input) {
+  FuzzedStore fuzzed;
+  std::string log;
+  while (input.remaining_bytes() > 0 && log.size() < 16 * kKiB) {
+    append_entry(input, fuzzed.checkpoint, log);
+    if (input.ConsumeIntegral<uint8_t>() < 224) continue;
+    const std::string bytes = input.ConsumeRandomLengthString(64);
+    log.replace(input.ConsumeIntegralInRange<size_t>(0, log.size()), bytes.size(), bytes);
+  }
+  fuzzed.write_segment(fuzzed.checkpoint.replay_position, log);
+  fuzzed.recover_and_use();
+  LDFS_CHECK(fuzzed.store != nullptr, "no log contents may prevent recovery");
+}
+
+}  // namespace
+}  // namespace ldfs::storage
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider input(data, size);
+  ldfs::storage::fuzz_log(input);
+  return 0;
+}

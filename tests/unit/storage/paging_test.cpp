@@ -1,0 +1,103 @@
+#include "unit/storage/store_fixture.h"
+
+namespace ldfs {
+namespace {
+
+class PagingTest : public StoreFixture {
+ public:
+  static constexpr uint64_t kExtentCount = 50'000;
+
+  PagingTest() { open_store(); }
+
+  void write_extents_and_reopen() {
+    while (last_index < kExtentCount) append_data(kInode, get_record_range(last_index, 10));
+    commit_all();
+    sync_store();
+    initial_statistics = disk.get_statistics();
+    reopen_store();
+  }
+  uint64_t take_read_bytes() {
+    return disk.get_statistics().read_bytes -
+           std::exchange(initial_statistics, disk.get_statistics()).read_bytes;
+  }
+
+  DiskStatistics initial_statistics;
+};
+
+TEST_F(PagingTest, RecoveryAndLookupsLoadOnlyWhatTheyNeed) {
+  write_extents_and_reopen();
+  EXPECT_LT(take_read_bytes(), kMiB);
+  EXPECT_EQ(store->find_newer_versions(kGroup, kInode, {0, 20}, {1, kExtentCount}),
+            std::vector<Version>());
+  EXPECT_EQ(store->find_newer_versions(kGroup, kInode, {0, 20}, {1, 1}), std::nullopt);
+  ASSERT_TRUE(simulator.run_task(store->load_index(kGroup, kInode, {0, kMaxFileSize})).ok());
+  EXPECT_EQ(store->find_newer_versions(kGroup, kInode, {0, 20}, {1, 1}),
+            (std::vector<Version>{{1, 2}}));
+  EXPECT_EQ(store->find_newer_versions(kGroup, kInode, {0, kMaxFileSize}, {}),
+            (std::vector<Version>{{1, kExtentCount}}));
+  EXPECT_LT(take_read_bytes(), 64 * kKiB);
+}
+
+TEST_F(PagingTest, TruncationDropsInteriorPagesWithoutReadingThem) {
+  write_extents_and_reopen();
+  take_read_bytes();
+  append_extent(make_tombstone(kInode, 15, {1, ++last_index}));
+  commit_all();
+  EXPECT_EQ(get_checked_value(simulator.run_task(store->get_file_size(kGroup, kInode))).size, 15);
+  EXPECT_EQ(store->get_live_bytes(kGroup), 15);
+  EXPECT_LT(take_read_bytes(), 64 * kKiB);
+}
+
+TEST_F(PagingTest, ManySmallFilesLeaveNothingAfterDeletion) {
+  InodeSet odd_inodes;
+  for (InodeId inode = 1; inode <= 100'000; ++inode) {
+    append_extent(make_tombstone(inode, 0, {1, ++last_index}));
+    append_data(inode, {0, 10});
+    if (inode % 2 == 1) odd_inodes.insert({inode, inode + 1});
+  }
+  commit_all();
+  sync_store();
+  reopen_store();
+  store->delete_inodes(odd_inodes);
+  EXPECT_EQ(count_intact_bytes(5001, {0, 10}), 0);
+  EXPECT_EQ(count_intact_bytes(5002, {0, 10}), 10);
+  store->delete_inodes({{{1, 100'001}}});
+  simulator.run_for(5s);
+  EXPECT_LT(store->get_space().used_bytes, kKiB);
+}
+
+TEST_F(PagingTest, SmallReadOfLargeRecordReadsOneChunk) {
+  write_data(kInode, {0, kMaxStripeSize});
+  take_read_bytes();
+  EXPECT_EQ(count_intact_bytes(kInode, {3'000'000, 3'000'001}), 1);
+  EXPECT_LE(take_read_bytes(), 132 * kKiB);
+}
+
+TEST_F(PagingTest, ConcurrentNeighbouringReadsAreMerged) {
+  write_file(kInode, 100 * kRecordSize);
+  const uint64_t read_count = disk.get_statistics().read_count;
+  std::vector<Task<StatusOr<RangeContents>>> reads;
+  while (reads.size() < 100) {
+    reads.push_back(store->read(kGroup, kInode, get_record_range(reads.size())));
+  }
+  for (const auto& contents :
+       simulator.run_task(wait_for_all(process.get_clock(), std::move(reads)))) {
+    EXPECT_TRUE(has_expected_payload(get_checked_value(contents).extents.at(0)));
+  }
+  EXPECT_LE(disk.get_statistics().read_count - read_count, 25);
+}
+
+TEST_F(PagingTest, SupportsTheMaximumFileSize) {
+  const ByteRange last_bytes{kMaxFileSize - 10, kMaxFileSize};
+  write_data(kInode, last_bytes);
+  append_extent(make_tombstone(kInode + 1, kMaxFileSize, {1, ++last_index}));
+  commit_all();
+  sync_store();
+  reopen_store();
+  EXPECT_EQ(count_intact_bytes(kInode, last_bytes), 10);
+  EXPECT_EQ(read_range(kGroup, kInode, {0, 1}).file_size.size, kMaxFileSize);
+  EXPECT_EQ(read_range(kGroup, kInode + 1, {0, 1}).file_size.size, kMaxFileSize);
+}
+
+}  // namespace
+}  // namespace ldfs

@@ -1,0 +1,138 @@
+#include <cmath>
+
+#include "unit/storage/store_fixture.h"
+
+namespace ldfs {
+namespace {
+
+class SpaceTest : public StoreFixture {
+ public:
+  double get_write_amplification(uint64_t payload_bytes) const {
+    return static_cast<double>(disk.get_statistics().written_bytes) /
+           static_cast<double>(payload_bytes);
+  }
+
+  void expect_deletion_makes_room(uint64_t file_size) {
+    EXPECT_FALSE(wait_for_space(get_record_cost(kRecordSize)));
+    EXPECT_EQ(count_intact_bytes(kInode, {0, file_size}), file_size);
+    delete_file(kInode);
+    EXPECT_EQ(write_file(kInode + 1, file_size / 2), file_size / 2);
+    EXPECT_TRUE(failure.ok());
+  }
+};
+
+TEST_F(SpaceTest, FullStoreKeepsItsReserveAndRecoversAfterDeletion) {
+  open_store();
+  const uint64_t file_size = write_file(kInode, kGiB);
+  EXPECT_GT(file_size, options.capacity_bytes * 9 / 10);
+  EXPECT_LE(disk.get_used_bytes(), options.capacity_bytes);
+  EXPECT_TRUE(store->has_reserve(get_record_cost(kRecordSize)));
+  EXPECT_EQ(get_errno(install_extents(kGroup, {make_data_extent(1, {0, kMiB}, {2, 1})})), ENOSPC);
+  EXPECT_TRUE(install_extents(kGroup, {make_data_extent(kInode, {0, kRecordSize}, {1, 1})}).ok());
+  expect_deletion_makes_room(file_size);
+}
+
+TEST_F(SpaceTest, CapacityZeroStopsBeforeTheFileSystemIsFull) {
+  options.capacity_bytes = 0;
+  disk.get_options().capacity = 32 * kMiB;
+  open_store();
+  const uint64_t file_size = write_file(kInode, kGiB);
+  EXPECT_GT(file_size, 28 * kMiB);
+  expect_deletion_makes_room(file_size);
+}
+
+TEST_F(SpaceTest, SurvivesFileSystemFilledByAnotherProgram) {
+  open_store();
+  write_file(kInode, 20 * kMiB);
+  disk.get_options().capacity = disk.get_used_bytes();
+  append_data(kInode + 2, {0, kMaxStripeSize});
+  simulator.run_for(5s);
+  EXPECT_LT(durable_sequence, last_sequence);
+  expect_deletion_makes_room(20 * kMiB);
+  EXPECT_EQ(count_intact_bytes(kInode + 2, {0, kMaxStripeSize}), kMaxStripeSize);
+}
+
+TEST_F(SpaceTest, RestartsRepeatedlyOnFullFileSystem) {
+  open_store();
+  write_file(kInode, 20 * kMiB);
+  sync_store();
+  for (uint64_t round = 0; round < 4; ++round) {
+    disk.get_options().capacity = disk.get_used_bytes();
+    reopen_store();
+    EXPECT_TRUE(install_extents(round, {make_tombstone(1, 0, {2, 1})}).ok());
+    sync_store();
+  }
+  expect_deletion_makes_room(20 * kMiB);
+}
+
+TEST_F(SpaceTest, RotatingCheckpointsAreNotCopied) {
+  open_store();
+  constexpr uint64_t kRoundCount = 24;
+  const uint64_t file_size = options.capacity_bytes / 10;
+  for (InodeId inode = 1; inode <= kRoundCount; ++inode) {
+    if (inode > 8) delete_file(inode - 8);
+    ASSERT_EQ(write_file(inode, file_size), file_size);
+  }
+  EXPECT_LT(get_write_amplification(kRoundCount * file_size), 1.1);
+}
+
+TEST_F(SpaceTest, OverwriteInPlaceIsNotCopied) {
+  options.capacity_bytes = 256 * kMiB;
+  open_store();
+  const uint64_t file_size = options.capacity_bytes * 8 / 10;
+  for (const uint64_t record_size : {47'008, 61'001, 39'999}) {
+    ASSERT_EQ(write_file(kInode, file_size, record_size), file_size);
+  }
+  EXPECT_LT(get_write_amplification(3 * file_size), 1.1);
+}
+
+TEST_F(SpaceTest, ZipfOverwritesAtSeventyPercentNeverRunOutOfSpace) {
+  options.capacity_bytes = 16 * kMiB;
+  open_store();
+  const uint64_t record_count = options.capacity_bytes * 7 / 10 / kRecordSize;
+  write_file(kInode, record_count * kRecordSize);
+  for (uint64_t bytes = 0; bytes < 20 * options.capacity_bytes; bytes += kRecordSize) {
+    const double exponent = static_cast<double>(simulator.get_random().draw_below(1000)) / 1000;
+    const auto rank = static_cast<uint64_t>(std::pow(record_count, exponent));
+    ASSERT_TRUE(append_when_space_allows(kInode, get_record_range(rank * 7919 % record_count)));
+    ASSERT_LE(disk.get_used_bytes(), options.capacity_bytes);
+  }
+  commit_all();
+  EXPECT_EQ(count_intact_bytes(kInode, {0, kGiB}), record_count * kRecordSize);
+  EXPECT_LT(get_write_amplification(20 * options.capacity_bytes), 3);
+}
+
+TEST_F(SpaceTest, UsedBytesFallAfterDeletionAndTruncationOfInterleavedFiles) {
+  open_store();
+  for (uint64_t record = 0; record < 400; ++record) {
+    write_data(kInode + (record % 2), get_record_range(record / 2));
+  }
+  const uint64_t full_bytes = store->get_space().used_bytes;
+  delete_file(kInode + 1);
+  simulator.run_for(5s);
+  EXPECT_LT(store->get_space().used_bytes, full_bytes * 6 / 10);
+
+  append_extent(make_tombstone(kInode, 10, {1, ++last_index}));
+  commit_all();
+  EXPECT_LT(store->get_space().used_bytes, full_bytes / 10);
+  simulator.run_for(30s);
+  EXPECT_LT(store->get_space().used_bytes, 16 * kKiB);
+  EXPECT_LT(disk.get_used_bytes(), 3 * kMiB);
+  EXPECT_EQ(count_intact_bytes(kInode, {0, kMiB}), 10);
+}
+
+TEST_F(SpaceTest, IdleStoreStopsWriting) {
+  open_store();
+  write_file(kInode, kMiB);
+  store->close_epoch(kGroup, 1, last_index);
+  simulator.run_for(30s);
+  const uint64_t write_count = disk.get_statistics().write_count;
+  store->close_epoch(kGroup, 1, last_index);
+  sync_store();
+  simulator.run_for(30s);
+  EXPECT_EQ(disk.get_statistics().write_count, write_count);
+  EXPECT_EQ(store->get_coverage(kGroup), (VersionSet{{{{1, 0}, {2, 0}}}}));
+}
+
+}  // namespace
+}  // namespace ldfs
