@@ -43,6 +43,7 @@ SegmentId SegmentFiles::create_segment(SegmentKind kind) {
 
 void SegmentFiles::recycle_segment(SegmentId id, uint64_t file_bytes) {
   open_files_.erase(id);
+  blocked_.clear();
   if (file_bytes == segment_bytes_) {
     free_files_.push_back({id, clock_.now()});
   } else {
@@ -81,10 +82,6 @@ uint64_t SegmentFiles::get_obtainable_bytes() const {
   return file_system_free_bytes_ + removing_bytes_ + (free_files_.size() * segment_bytes_);
 }
 
-bool SegmentFiles::is_blocked() const {
-  return blocked_count_ > 0 && free_files_.size() <= kSpareFileCount;
-}
-
 Task<> SegmentFiles::refresh_free_bytes() {
   const StatusOr<uint64_t> free_bytes = co_await disk_.get_free_bytes();
   if (free_bytes.ok()) file_system_free_bytes_ = *free_bytes;
@@ -116,11 +113,11 @@ Task<> SegmentFiles::prepare_segment(SegmentId id) {
   Status status = co_await try_prepare_segment(id);
   while (is_resource_shortage(status)) {
     hit_probe<"storage.file_system_full">();
-    ++blocked_count_;
+    blocked_.insert(id);
     co_await sleep_for(clock_, kResourceRetryDelay);
     status = co_await try_prepare_segment(id);
-    --blocked_count_;
   }
+  blocked_.erase(id);
   if (!status.ok()) health_.set_failed(status);
   preparing_.erase(id);
   prepared_.notify_all();

@@ -39,7 +39,7 @@ class SegmentFiles {
   // The space that further segments can get from free files and from the file system.
   uint64_t get_obtainable_bytes() const;
   // Whether a segment is waiting for the file system to have space.
-  bool is_blocked() const;
+  bool is_blocked() const { return !blocked_.empty(); }
   Task<> refresh_free_bytes();
   // Creates missing spare files, and removes the free files that have not been needed for a while.
   Task<> adjust_free_files();
@@ -65,7 +65,8 @@ class SegmentFiles {
   uint64_t next_number_ = 1;
   uint64_t file_system_free_bytes_ = 0;
   uint64_t removing_bytes_ = 0;
-  size_t blocked_count_ = 0;
+  // The segments whose last preparation failed, unless space was freed since.
+  absl::btree_set<SegmentId> blocked_;
   absl::btree_set<SegmentId> preparing_;
   std::deque<FreeFile> free_files_;  // Oldest first.
   absl::btree_map<SegmentId, std::shared_ptr<File>> open_files_;
