@@ -1,0 +1,1 @@
+ldfs_add_library(ldfs_client ldfs_config ldfs_transport)

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "client/client_options.h"
+#include "client/file.h"
+#include "client/namespace_client.h"
+
+namespace ldfs {
+
+// One session with a cluster, on one thread. It connects on first use, and runs any number of calls
+// at once.
+//
+// The client, `file` and the buffer must outlive a task. Buffers are not copied, and are not
+// accessed once the task has completed or been destroyed. Errors are those of ldfs/ldfs.h.
+class Client {
+ public:
+  Client(Runtime runtime, ClientOptions options);
+  ~Client();
+
+  NamespaceClient& get_namespace();
+
+  // NamespaceClient::open_file(), then prepare_file().
+  Task<StatusOr<File>> open_file(CallContext context, Location location, OpenParameters parameters,
+                                 bool truncates = false);
+  // Completes the opening of a file that already existed: refreshes the fences if it is writable,
+  // and applies O_TRUNC. Only the truncation can fail.
+  Task<Status> prepare_file(const File& file, bool truncates, IoOptions options);
+
+  Task<Status> write(const File& file, std::string_view data, uint64_t offset, IoOptions options);
+  // Returns the byte count, which is short only at the end of the file.
+  Task<StatusOr<size_t>> read(const File& file, std::span<char> destination, uint64_t offset,
+                              IoOptions options);
+  Task<Status> truncate(const File& file, uint64_t size, IoOptions options);
+  // Makes the size at least `size`, and never cuts or replaces the bytes of a concurrent write.
+  Task<Status> extend(const File& file, uint64_t size, IoOptions options);
+  Task<StatusOr<uint64_t>> get_size(const File& file, IoOptions options);
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace ldfs

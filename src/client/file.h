@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "protocol/credential.h"
+
+namespace ldfs {
+
+// An open file. No process keeps state for it, so it needs no closing.
+struct File {
+  Capability capability;
+  std::string path;  // For error messages, which name the inode if it is empty.
+};
+
+struct IoOptions {
+  Duration timeout = 60s;
+  // For a caller in another process. If it returns false, a write or truncate stops with ECANCELED.
+  // It is called after the fences are fixed and after each ticket, which gives P5.
+  std::function<bool()> is_caller_alive;
+};
+
+}  // namespace ldfs
