@@ -38,7 +38,7 @@ const Operation* find_origin(const History& history, const Operation& reader,
   const Operation* origin = nullptr;
   for (const Operation& operation : history.operations) {
     if (operation.kind == OperationKind::kWrite && matches_run(operation, run) &&
-        (!origin || get_rank(operation) > get_rank(*origin))) {
+        (origin == nullptr || get_rank(operation) > get_rank(*origin))) {
       origin = &operation;
     }
   }

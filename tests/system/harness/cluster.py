@@ -21,6 +21,12 @@ def copy_directory(source: Path, destination: Path) -> None:
     subprocess.run(["cp", "-aT", "--sparse=always", source, destination], check=True)
 
 
+def set_config_value(path: Path, key: str, value: str) -> None:
+    """Set the top-level string `key` of the TOML file `path`."""
+    other_lines = re.sub(rf"(?m)^{key} = .*\n", "", path.read_text())
+    path.write_text(f'{key} = "{value}"\n{other_lines}')
+
+
 class Cluster:
     """The nodes under `directory`. Node names are "server-0", ..., "manager-0", ...."""
 
