@@ -9,5 +9,8 @@ void add_cluster_commands(Command root);
 void add_credential_commands(Command root);
 // Also declares the groups "server" and "manager", which other files extend with get_command().
 void add_node_commands(Command root);
+void add_scrub_command(Command root);
+void add_server_commands(Command root);
+void add_status_commands(Command root);
 
 }  // namespace ldfs::cli

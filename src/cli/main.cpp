@@ -9,6 +9,9 @@ void add_commands(Command root) {
   // One line for each source file.
   add_cluster_commands(root);
   add_node_commands(root);
+  add_server_commands(root);
+  add_status_commands(root);
+  add_scrub_command(root);
   add_credential_commands(root);
 }
 

@@ -1,0 +1,90 @@
+#include "cli/admin/admin_session.h"
+
+#include <nlohmann/json.hpp>
+
+#include "cli/loop_action.h"
+
+namespace ldfs::cli {
+namespace {
+
+// A manager may wait 2 s for etcd, and 2 s more for a server that has just gone silent.
+constexpr Duration kStatusTimeout = 6s;
+// How long the other managers may take after the leader has answered.
+constexpr Duration kFollowerTimeout = 1s;
+
+Task<> fetch_answer(std::shared_ptr<Connection> connection, ManagerAnswer& answer,
+                    Condition& answered) {
+  answer.status = co_await connection->call(GetStatusRequest{}, kStatusTimeout);
+  answered.notify_all();
+}
+
+bool is_from_leader(const ManagerAnswer& answer) {
+  return answer.status.ok() && answer.status->is_leader;
+}
+
+void choose_status(ClusterReport& report) {
+  const auto best = std::ranges::min_element(report.managers, {}, [](const ManagerAnswer& answer) {
+    return std::tuple(!is_from_leader(answer), !answer.status.ok(),
+                      answer.status.ok() ? answer.status->health : Health::kUnavailable);
+  });
+  report.status = best->status.value_or(ClusterStatus{});
+  report.error = add_context(best->status.status(), "no manager answers");
+  if (!report.error.ok()) {
+    report.status.problems.push_back(
+        {"no manager answers, so only open files work and no group can fail over",
+         "check the client configuration, or start the managers"});
+  }
+  for (const auto& [address, status] : report.managers) {
+    if (status.ok()) continue;
+    report.status.problems.push_back(
+        {fmt::format("the manager at {} is down: {}", address, get_message(status.status())),
+         "start it (`ldfs manager run`, or `ldfs cluster start DIR NAME` in a local cluster)"});
+  }
+}
+
+}  // namespace
+
+AdminSession::AdminSession(Runtime runtime, ClientConfig config)
+    : runtime_(runtime),
+      config_(std::move(config)),
+      channel_(runtime, {config_.manager_addresses, config_.credential}) {}
+
+std::shared_ptr<Connection> AdminSession::connect(const std::string& address) const {
+  return Connection::connect(runtime_, address, config_.credential,
+                             {runtime_.random.generate_uint64(), 0}, {});
+}
+
+Task<ClusterReport> AdminSession::fetch_report() const {
+  ClusterReport report;
+  for (const std::string& address : config_.manager_addresses) {
+    report.managers.push_back({address, make_error(ETIMEDOUT, "no reply")});
+  }
+  Condition answered(runtime_.clock);
+  TaskGroup calls;
+  for (ManagerAnswer& answer : report.managers) {
+    calls.spawn(fetch_answer(connect(answer.address), answer, answered));
+  }
+  while (!calls.empty()) {
+    const bool has_leader = std::ranges::any_of(report.managers, is_from_leader);
+    if (!co_await answered.wait_for(has_leader ? kFollowerTimeout : kStatusTimeout)) break;
+  }
+  calls.cancel_all();
+  choose_status(report);
+  co_return report;
+}
+
+Action make_admin_action(std::function<Task<Status>(AdminSession&, bool is_json)> run_command) {
+  return make_loop_action([run_command = std::move(run_command)](
+                              EventLoop& loop, const GlobalOptions& options) -> Status {
+    StatusOr<ClientConfig> config = load_client_config(options.config_path);
+    if (!config.ok()) return config.status();
+    AdminSession session(loop.get_runtime(), *std::move(config));
+    return loop.run_task(run_command(session, options.is_json));
+  });
+}
+
+void print_json(const nlohmann::ordered_json& object) {
+  fmt::print("{}\n", object.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+}  // namespace ldfs::cli

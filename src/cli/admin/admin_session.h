@@ -1,0 +1,50 @@
+// What the commands that inspect or change a running cluster share.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "cli/command.h"
+#include "client/manager_channel.h"
+#include "config/client_config.h"
+#include "protocol/admin_messages.h"
+
+namespace ldfs::cli {
+
+struct ManagerAnswer {
+  std::string address;
+  StatusOr<ClusterStatus> status;
+};
+
+struct ClusterReport {
+  std::vector<ManagerAnswer> managers;
+  // The leader's status, or else another manager's, with a problem for each manager that is down.
+  ClusterStatus status;
+  Status error;  // Set if no manager answered.
+};
+
+class AdminSession {
+ public:
+  AdminSession(Runtime runtime, ClientConfig config);
+
+  Clock& get_clock() const { return runtime_.clock; }
+  std::shared_ptr<Connection> connect(const std::string& address) const;
+
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> call_manager(Request request) {
+    return channel_.call(std::move(request), config_.timeout);
+  }
+  // Asks all managers at once, and takes a few seconds at most.
+  Task<ClusterReport> fetch_report() const;
+
+ private:
+  Runtime runtime_;
+  ClientConfig config_;
+  ManagerChannel channel_;
+};
+
+// Returns an action that loads the client configuration and runs `run_command` to its end.
+Action make_admin_action(std::function<Task<Status>(AdminSession&, bool is_json)> run_command);
+
+void print_json(const nlohmann::ordered_json& object);
+
+}  // namespace ldfs::cli

@@ -1,0 +1,134 @@
+// `ldfs scrub`: every server verifies its groups one after another, and all servers at once.
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "cli/admin/admin_session.h"
+#include "cli/commands.h"
+#include "cli/progress_line.h"
+#include "common/units.h"
+#include "protocol/control_messages.h"
+#include "protocol/data_messages.h"
+
+namespace ldfs::cli {
+namespace {
+
+// One group can take hours, so it is silence that ends the wait for a server.
+constexpr Duration kGroupTimeout = 24h;
+constexpr Duration kSilenceTimeout = 10s;
+
+Task<> close_when_silent(Clock& clock, std::shared_ptr<Connection> connection) {
+  while (connection->get_idle_time() < kSilenceTimeout) {
+    connection->send_keepalive();
+    co_await sleep_for(clock, kSilenceTimeout / 10);
+  }
+  connection->close();
+}
+
+class ClusterScrub {
+ public:
+  explicit ClusterScrub(AdminSession& session) : session_(session) {}
+
+  Task<> scrub_groups(RouteDelta routes) {
+    std::map<ServerId, std::vector<GroupId>> groups_by_server;
+    for (const GroupRoute& route : routes.groups) {
+      unverified_groups_.insert(route.id);
+      for (const ServerId server : route.servers) groups_by_server[server].push_back(route.id);
+    }
+    std::vector<Task<Status>> tasks;
+    tasks.reserve(routes.servers.size());
+    for (const ServerEntry& server : routes.servers) {
+      tasks.push_back(scrub_server(server, groups_by_server[server.id]));
+    }
+    progress_.emplace("scrub");
+    const auto results = co_await wait_for_all(session_.get_clock(), std::move(tasks));
+    progress_.reset();
+    for (const Status& result : results) {
+      if (!result.ok()) fmt::print(stderr, "warning: {}\n", get_message(result));
+    }
+  }
+
+  void print_result(bool is_json) const {
+    if (is_json) {
+      print_json({{"checked_bytes", totals_.checked_bytes},
+                  {"repaired_bytes", totals_.repaired_bytes},
+                  {"unrecoverable_bytes", totals_.unrecoverable_bytes},
+                  {"mismatched_bytes", totals_.mismatched_bytes},
+                  {"skipped_copies", skipped_copy_count_}});
+      return;
+    }
+    fmt::print("{} checked, {} repaired, {} unrecoverable, {} mismatched, {} copies skipped\n",
+               format_size(totals_.checked_bytes), format_size(totals_.repaired_bytes),
+               format_size(totals_.unrecoverable_bytes), format_size(totals_.mismatched_bytes),
+               skipped_copy_count_);
+  }
+
+  Status get_result(const GroupCounts& groups) const {
+    if (totals_.unrecoverable_bytes != 0 || totals_.mismatched_bytes != 0) {
+      return make_error(EIO, "{} bytes have no valid copy, and {} bytes differ between copies",
+                        totals_.unrecoverable_bytes, totals_.mismatched_bytes);
+    }
+    const auto count =
+        std::max<size_t>(unverified_groups_.size(), groups.lost + groups.unavailable);
+    if (count == 0) return OkStatus();
+    return make_error(EIO, "{} groups have no copy that can be verified; see `ldfs status`", count);
+  }
+
+ private:
+  // Returns the first error.
+  Task<Status> scrub_server(ServerEntry server, std::vector<GroupId> groups) {
+    if (groups.empty()) co_return OkStatus();
+    const std::shared_ptr<Connection> connection = session_.connect(server.address);
+    TaskGroup watchdog;
+    watchdog.spawn(close_when_silent(session_.get_clock(), connection));
+    Status result;
+    for (const GroupId group : groups) {
+      const auto reply = co_await connection->call(ScrubRequest{group}, kGroupTimeout);
+      if (reply.ok()) {
+        add_reply(group, *reply);
+        continue;
+      }
+      ++skipped_copy_count_;
+      result.Update(add_context(
+          reply.status(), fmt::format("server {:?} did not scrub group {}", server.name, group)));
+    }
+    co_return result;
+  }
+
+  void add_reply(GroupId group, const ScrubReply& reply) {
+    unverified_groups_.erase(group);
+    totals_.checked_bytes += reply.checked_bytes;
+    totals_.repaired_bytes += reply.repaired_bytes;
+    totals_.unrecoverable_bytes += reply.unrecoverable_bytes;
+    totals_.mismatched_bytes += reply.mismatched_bytes;
+    if (progress_) progress_->show_bytes(totals_.checked_bytes, 0);
+  }
+
+  AdminSession& session_;
+  std::optional<ProgressLine> progress_;
+  ScrubReply totals_;
+  size_t skipped_copy_count_ = 0;
+  std::set<GroupId> unverified_groups_;
+};
+
+Task<Status> scrub_cluster(AdminSession& session, bool is_json) {
+  const ClusterReport report = co_await session.fetch_report();
+  LDFS_CO_RETURN_IF_ERROR(report.error);
+  StatusOr<RouteDelta> routes = co_await session.call_manager(GetRoutesRequest{});
+  if (!routes.ok()) co_return routes.status();
+  ClusterScrub scrub(session);
+  co_await scrub.scrub_groups(*std::move(routes));
+  scrub.print_result(is_json);
+  co_return scrub.get_result(report.status.groups);
+}
+
+}  // namespace
+
+void add_scrub_command(Command root) {
+  Command scrub = root.add_command(
+      "scrub", "Verify all checksums, compare the copies, and repair damaged ones", "ldfs scrub");
+  scrub.enable_json();
+  scrub.set_action(make_admin_action(scrub_cluster));
+}
+
+}  // namespace ldfs::cli

@@ -1,0 +1,113 @@
+// `ldfs server drain`, `remove`, `resume` and `accept-data-loss`.
+#include <absl/algorithm/container.h>
+
+#include "cli/admin/admin_session.h"
+#include "cli/commands.h"
+#include "cli/progress_line.h"
+#include "common/units.h"
+
+namespace ldfs::cli {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+
+struct ModeArguments {
+  std::vector<std::string> names;
+  ServerMode mode = ServerMode::kActive;
+  bool accepts_data_loss = false;
+  bool skips_wait = false;
+};
+
+// A removed server that is down has nothing to hand over.
+uint32_t count_remaining_groups(const ClusterStatus& status, const ModeArguments& arguments) {
+  uint32_t count = 0;
+  for (const ServerStatus& server : status.servers) {
+    if (!absl::c_linear_search(arguments.names, server.name)) continue;
+    if (server.mode == ServerMode::kRemoved && server.state == ServerState::kDown) continue;
+    count += server.member_count + server.holder_count;
+  }
+  return count;
+}
+
+Task<> wait_until_empty(AdminSession& session, const ModeArguments& arguments) {
+  ProgressLine progress("draining");
+  while (true) {
+    const ClusterReport report = co_await session.fetch_report();
+    const ClusterStatus& status = report.status;
+    const uint32_t group_count = count_remaining_groups(status, arguments);
+    if (!status.servers.empty() && group_count == 0) co_return;
+    progress.show_text(fmt::format("{} groups left, {} being copied, health {}", group_count,
+                                   format_size(status.backfill_remaining_bytes),
+                                   get_name(status.health)));
+    co_await sleep_for(session.get_clock(), kPollInterval);
+  }
+}
+
+Task<Status> accept_data_loss(AdminSession& session, std::optional<std::string> server_name) {
+  const auto reply = co_await session.call_manager(AcceptDataLossRequest{std::move(server_name)});
+  if (!reply.ok()) co_return reply.status();
+  if (reply->group_count == 0) {
+    fmt::print("no group is known to be lost; nothing was discarded\n");
+  } else {
+    fmt::print("{} groups restarted empty; their stripes of existing files read as EIO\n",
+               reply->group_count);
+  }
+  co_return OkStatus();
+}
+
+Task<Status> set_modes(AdminSession& session, const ModeArguments& arguments) {
+  for (const std::string& name : arguments.names) {
+    const SetServerModeRequest request{name, arguments.mode, arguments.accepts_data_loss};
+    LDFS_CO_RETURN_IF_ERROR((co_await session.call_manager(request)).status());
+    fmt::print("server {} is {}\n", name, get_name(arguments.mode));
+  }
+  if (arguments.accepts_data_loss) {
+    for (const std::string& name : arguments.names) {
+      LDFS_CO_RETURN_IF_ERROR(co_await accept_data_loss(session, name));
+    }
+  } else if (arguments.mode != ServerMode::kActive && !arguments.skips_wait) {
+    co_await wait_until_empty(session, arguments);
+  }
+  co_return OkStatus();
+}
+
+void define_mode_command(Command command, ServerMode mode) {
+  auto& arguments = command.create_arguments<ModeArguments>();
+  arguments.mode = mode;
+  command.add_option("NAME", &arguments.names, "Servers, as `ldfs status` names them")
+      .set_required();
+  if (mode != ServerMode::kActive) {
+    command.add_flag("--no-wait", &arguments.skips_wait, "Return before the data has moved");
+  }
+  if (mode == ServerMode::kRemoved) {
+    command.add_flag("--accept-data-loss", &arguments.accepts_data_loss,
+                     "Give up the data of which the server has the only copy");
+  }
+  command.set_action(make_admin_action([&arguments](AdminSession& session, bool /*is_json*/) {
+    return set_modes(session, arguments);
+  }));
+}
+
+}  // namespace
+
+void add_server_commands(Command root) {
+  Command server = root.get_command("server");
+  define_mode_command(server.add_command("drain", "Move all data off servers, and wait for that",
+                                         "ldfs server drain server-6 server-7"),
+                      ServerMode::kDraining);
+  define_mode_command(
+      server.add_command("remove", "Take servers out of the cluster; no group waits for them",
+                         "ldfs server remove server-7"),
+      ServerMode::kRemoved);
+  define_mode_command(
+      server.add_command("resume", "Undo a drain or a removal", "ldfs server resume server-7"),
+      ServerMode::kActive);
+  server
+      .add_command("accept-data-loss", "Restart the groups whose data is lost, empty",
+                   "ldfs server accept-data-loss")
+      .set_action(make_admin_action([](AdminSession& session, bool /*is_json*/) {
+        return accept_data_loss(session, std::nullopt);
+      }));
+}
+
+}  // namespace ldfs::cli
