@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "client/client_options.h"
-#include "client/file.h"
+#include "client/file_handle.h"
 #include "client/namespace_client.h"
 
 namespace ldfs {
@@ -23,20 +23,21 @@ class Client {
   NamespaceClient& get_namespace();
 
   // NamespaceClient::open_file(), then prepare_file().
-  Task<StatusOr<File>> open_file(CallContext context, Location location, OpenParameters parameters,
-                                 bool truncates = false);
-  // Completes the opening of a file that already existed: refreshes the fences if it is writable,
-  // and applies O_TRUNC. Only the truncation can fail.
-  Task<Status> prepare_file(const File& file, bool truncates, IoOptions options);
+  Task<StatusOr<FileHandle>> open_file(CallContext context, Location location,
+                                       OpenParameters parameters, bool truncates = false);
+  // Completes the opening of a file: loads its routes, so that its I/O needs no manager, refreshes
+  // the fences if it is writable, and applies O_TRUNC.
+  Task<Status> prepare_file(const FileHandle& file, bool truncates, IoOptions options);
 
-  Task<Status> write(const File& file, std::string_view data, uint64_t offset, IoOptions options);
+  Task<Status> write(const FileHandle& file, std::string_view data, uint64_t offset,
+                     IoOptions options);
   // Returns the byte count, which is short only at the end of the file.
-  Task<StatusOr<size_t>> read(const File& file, std::span<char> destination, uint64_t offset,
+  Task<StatusOr<size_t>> read(const FileHandle& file, std::span<char> destination, uint64_t offset,
                               IoOptions options);
-  Task<Status> truncate(const File& file, uint64_t size, IoOptions options);
+  Task<Status> truncate(const FileHandle& file, uint64_t size, IoOptions options);
   // Makes the size at least `size`, and never cuts or replaces the bytes of a concurrent write.
-  Task<Status> extend(const File& file, uint64_t size, IoOptions options);
-  Task<StatusOr<uint64_t>> get_size(const File& file, IoOptions options);
+  Task<Status> extend(const FileHandle& file, uint64_t size, IoOptions options);
+  Task<StatusOr<uint64_t>> get_size(const FileHandle& file, IoOptions options);
 
  private:
   struct Components;

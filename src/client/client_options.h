@@ -13,9 +13,7 @@ struct ClientOptions {
   Duration keepalive_timeout = 10s;
   // The longest that opening a file for writing waits for fences.
   Duration fence_refresh_timeout = 100ms;
-  // The window of pieces in flight, over all calls. At least kMaxStripeSize.
-  uint64_t window_bytes = 128 * kMiB;
-  // The part of the window that one call may use. It always gets at least one piece.
+  // Limits the pieces that one call has in flight. A call always gets at least one.
   uint64_t call_window_bytes = 32 * kMiB;
 };
 

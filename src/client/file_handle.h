@@ -8,7 +8,7 @@
 namespace ldfs {
 
 // An open file. No process keeps state for it, so it needs no closing.
-struct File {
+struct FileHandle {
   Capability capability;
   std::string path;  // For error messages, which name the inode if it is empty.
 };

@@ -1,0 +1,140 @@
+#include "client/piece_writer.h"
+
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+// The rates of two monotonic clocks differ by less than one part in this many. NTP slews a clock by
+// at most one part in 2,000.
+constexpr int kClockDriftDivisor = 500;
+constexpr Duration kTicketWait = kTicketLifetime + kTicketLifetime / kClockDriftDivisor;
+// A call with a shorter timeout may overrun it by kTicketWait, or else it could never overwrite.
+constexpr Duration kMinStrictTimeout = 4 * kTicketLifetime;
+constexpr uint32_t kMaxOpenComparisons = 4;
+// A backup with more unsent bytes gets its payloads from the primary.
+constexpr size_t kMaxStagedBytes = 8 * kMiB;
+
+}  // namespace
+
+Status WriteCall::check_caller() const {
+  if (!options.is_caller_alive || options.is_caller_alive()) return OkStatus();
+  hit_probe<"client.caller_died">();
+  return make_error(ECANCELED, "the calling process has exited");
+}
+
+PieceWriter::PieceWriter(Router& router, const WriteCall& call, WriteRequest request)
+    : router_(router),
+      clock_(router.get_clock()),
+      call_(call),
+      request_(std::move(request)),
+      route_(router, {&request_.group, 1}, call.get_deadline()) {}
+
+Task<Status> PieceWriter::write_piece() {
+  while (true) {
+    LDFS_CO_RETURN_IF_ERROR(co_await route_.wait_for_primary());
+    WriteRequest attempt = prepare_attempt();
+    const Duration elapsed_at_send = attempt.elapsed;
+    const StatusOr<WriteReply> reply = co_await route_.send_attempt(std::move(attempt));
+    if (!reply.ok()) {
+      LDFS_CO_RETURN_IF_ERROR(co_await handle_failure(reply.status()));
+      continue;
+    }
+    router_.get_pool().record_fences(route_.get_server(), reply->map_revision, reply->fences);
+    if (!reply->conflict) co_return OkStatus();
+    const Status status = handle_conflict(*reply->conflict, elapsed_at_send);
+    if (!status.ok()) co_return route_.describe_error(status);
+  }
+}
+
+WriteRequest PieceWriter::prepare_attempt() {
+  if (conflict_connection_ && conflict_connection_ != route_.get_connection()) {
+    ticket_.reset();
+    is_resent_ = true;
+  }
+  WriteRequest attempt = request_;
+  attempt.low_water_mark = call_.low_water_mark;
+  attempt.elapsed = clock_.now() - call_.start_time;
+  if (ticket_) {
+    attempt.ticket = ticket_->number;
+    if (ticket_->is_payload_retained) {
+      attempt.payload_source = PayloadSource::kTicket;
+      attempt.payload = {};
+    }
+  } else if (!is_resent_ && request_.conflict_count == 0 && stage_payload()) {
+    attempt.payload_source = PayloadSource::kStaged;
+  }
+  return attempt;
+}
+
+bool PieceWriter::stage_payload() {
+  if (router_.get_options().config.payload_route != PayloadRoute::kDirect || request_.is_truncate) {
+    return false;
+  }
+  ServerPool& pool = router_.get_pool();
+  const std::span<const ServerId> backups = router_.get_routes().get_backups(request_.group);
+  bool are_backups_ready = !backups.empty();
+  for (const ServerId backup : backups) {
+    const std::shared_ptr<Connection> connection = pool.get_connection(backup);
+    if (!connection) pool.poll_fences(backup);
+    are_backups_ready = are_backups_ready && connection && connection->is_established() &&
+                        connection->get_unsent_bytes() < kMaxStagedBytes;
+  }
+  if (!are_backups_ready) return false;
+  // A copy, because a slow backup's queue may outlast the call and its buffer.
+  const StagePayload message{
+      request_.capability,
+      request_.request_number,
+      {request_.payload.checksum, Buffer::copy_from(request_.payload.data.view())}};
+  for (const ServerId backup : backups) pool.get_connection(backup)->send(message);
+  return true;
+}
+
+Status PieceWriter::handle_conflict(const Conflict& conflict, Duration elapsed_at_send) {
+  const TimePoint now = clock_.now();
+  ++request_.conflict_count;
+  ticket_.reset();
+  conflict_connection_ = route_.get_connection();
+  if (!call_.uses_tickets) return make_error(ESTALE, "the range has been written");
+
+  // The primary measured the age at some time between the attempt and its reply.
+  const std::optional<Duration> age = get_limiting_age(conflict);
+  if (age && *age - *age / kClockDriftDivisor <= now - call_.start_time) {
+    if (*age > elapsed_at_send && ++open_comparison_count_ < kMaxOpenComparisons) {
+      hit_probe<"client.age_comparison_repeated">();
+      return OkStatus();
+    }
+    hit_probe<"client.stale_write_refused">();
+    return make_error(ESTALE, "a retry found a write that may have started after this one");
+  }
+
+  LDFS_RETURN_IF_ERROR(call_.check_caller());
+  const TimePoint expiry_time = now + kTicketWait;
+  if (expiry_time > call_.get_deadline() && call_.options.timeout >= kMinStrictTimeout) {
+    return make_error(ETIMEDOUT, "timed out after {} conflicts", request_.conflict_count);
+  }
+  ticket_ = HeldTicket{conflict.ticket, conflict.is_payload_retained, expiry_time};
+  return OkStatus();
+}
+
+std::optional<Duration> PieceWriter::get_limiting_age(const Conflict& conflict) const {
+  const bool is_late = is_resent_ || route_.has_seen_disconnect();
+  if (!is_late) return std::nullopt;
+  // A first transmission may replace recovered records, so that an overwrite survives an outage.
+  if (!is_resent_ || !conflict.recovered_age) return conflict.age;
+  return std::min(conflict.age.value_or(Duration::max()), *conflict.recovered_age);
+}
+
+Task<Status> PieceWriter::handle_failure(Status error) {
+  is_resent_ = true;
+  if (!route_.is_answered() || get_errno(error) == EREMOTE) request_.has_unanswered_attempt = true;
+  const std::optional<HeldTicket> ticket = std::exchange(ticket_, std::nullopt);
+  const TimePoint now = clock_.now();
+  if (ticket && !route_.is_answered() && now < ticket->expiry_time) {
+    hit_probe<"client.ticket_expiry_awaited">();
+    co_await sleep_for(clock_, ticket->expiry_time - now);
+  }
+  co_return co_await route_.prepare_resend(std::move(error));
+}
+
+}  // namespace ldfs

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "client/file_handle.h"
+#include "client/routed_request.h"
+
+namespace ldfs {
+
+// What the pieces of one write or truncate share.
+struct WriteCall {
+  TimePoint start_time;
+  IoOptions options;
+  // The session's low-water mark, which advances while the call runs.
+  const uint64_t& low_water_mark;
+  // If false, any conflict fails the piece with ESTALE.
+  bool uses_tickets = true;
+
+  TimePoint get_deadline() const { return start_time + options.timeout; }
+  // Fails with ECANCELED if the caller has died.
+  Status check_caller() const;
+};
+
+// Takes one piece through its attempts: the client's half of the write ordering rules.
+class PieceWriter {
+ public:
+  // `request` has the piece's target, request number, fence and payload, which never change.
+  PieceWriter(Router& router, const WriteCall& call, WriteRequest request);
+
+  Task<Status> write_piece();
+
+ private:
+  struct HeldTicket {
+    uint64_t number = 0;
+    bool is_payload_retained = false;
+    TimePoint expiry_time;  // An upper bound.
+  };
+
+  WriteRequest prepare_attempt();
+  bool stage_payload();
+  Status handle_conflict(const Conflict& conflict, Duration elapsed_at_send);
+  Task<Status> handle_failure(Status error);
+  // The age that this call's must be below for it to overwrite. Empty if there is no such limit.
+  std::optional<Duration> get_limiting_age(const Conflict& conflict) const;
+
+  Router& router_;
+  Clock& clock_;
+  const WriteCall& call_;
+  WriteRequest request_;
+  RoutedRequest route_;
+  std::optional<HeldTicket> ticket_;
+  std::shared_ptr<Connection> conflict_connection_;  // On which the last conflict arrived.
+  bool is_resent_ = false;                           // Other than in answer to a conflict.
+  uint32_t open_comparison_count_ = 0;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,122 @@
+#include "client/range_reader.h"
+
+#include "client/routed_request.h"
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+Status validate_fragments(const ReadReply& reply, ByteRange piece) {
+  ByteRange remainder{piece.begin, std::min(piece.end, reply.file_size.size)};
+  for (const auto& [offset, payload] : reply.fragments) {
+    const ByteRange range{offset, offset + payload.data.size()};
+    if (range.empty() || !remainder.contains(range) || !payload.has_valid_checksum()) {
+      return make_error(EBADMSG, "the reply's fragment [{}, {}) is corrupt", range.begin,
+                        range.end);
+    }
+    remainder.begin = range.end;
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+RangeReader::RangeReader(Router& router, SizeQuerier& sizes, const Capability& capability,
+                         std::span<char> destination, uint64_t offset, TimePoint deadline)
+    : router_(router),
+      sizes_(sizes),
+      capability_(capability),
+      destination_(destination),
+      range_{offset, offset + destination.size()},
+      deadline_(deadline),
+      pieces_(capability.layout, range_) {}
+
+Task<StatusOr<size_t>> RangeReader::read_range() {
+  while (true) {
+    states_.assign(pieces_.size(), {});
+    known_size_ = 0;
+    LDFS_CO_RETURN_IF_ERROR(co_await read_until_consistent());
+    if (!std::exchange(is_truncated_, false)) break;
+    hit_probe<"client.read_restarted">();
+  }
+  co_return std::clamp(known_size_, range_.begin, range_.end) - range_.begin;
+}
+
+Task<Status> RangeReader::read_until_consistent() {
+  const size_t window_size = pieces_.get_window_size(router_.get_options().call_window_bytes);
+  for (bool is_first_pass = true; !is_truncated_; is_first_pass = false) {
+    absl::InlinedVector<size_t, 2> indexes;
+    for (size_t index = 0; index < states_.size(); ++index) {
+      if (needs_read(index)) indexes.push_back(index);
+    }
+    if (indexes.empty()) break;
+    if (!is_first_pass) hit_probe<"client.hole_read_again">();
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await run_in_window(router_.get_clock(), indexes.size(), window_size,
+                               [&](size_t position) { return read_piece(indexes[position]); }));
+    if (is_first_pass && known_size_ < range_.end) {
+      LDFS_CO_RETURN_IF_ERROR(co_await query_size());
+    }
+  }
+  co_return OkStatus();
+}
+
+Task<Status> RangeReader::query_size() {
+  const auto snapshot = co_await sizes_.query_size(capability_, deadline_);
+  LDFS_CO_RETURN_IF_ERROR(snapshot.status());
+  known_size_ = (*snapshot)->size;
+  for (size_t index = 0; index < states_.size(); ++index) {
+    if ((*snapshot)->tombstones[pieces_.get_group(index)] > states_[index].tombstone) {
+      is_truncated_ = true;
+    }
+  }
+  co_return OkStatus();
+}
+
+bool RangeReader::needs_read(size_t index) const {
+  const PieceState& state = states_[index];
+  return !state.tombstone || state.valid_end < std::min(pieces_.get_range(index).end, known_size_);
+}
+
+Task<Status> RangeReader::read_piece(size_t index) {
+  const GroupId group = pieces_.get_group(index);
+  RoutedRequest route(router_, {&group, 1}, deadline_);
+  while (true) {
+    LDFS_CO_RETURN_IF_ERROR(co_await route.wait_for_primary());
+    const uint64_t size_before_read = known_size_;
+    const StatusOr<ReadReply> reply =
+        co_await route.send_attempt(ReadRequest{capability_, pieces_.get_range(index)});
+    const Status status =
+        reply.ok() ? store_reply(index, *reply, size_before_read) : reply.status();
+    if (status.ok()) {
+      const GroupVersion fence{group, reply->fence};
+      router_.get_pool().record_fences(route.get_server(), reply->map_revision, {&fence, 1});
+      co_return status;
+    }
+    LDFS_CO_RETURN_IF_ERROR(co_await route.prepare_resend(status));
+  }
+}
+
+Status RangeReader::store_reply(size_t index, const ReadReply& reply, uint64_t size_before_read) {
+  const ByteRange piece = pieces_.get_range(index);
+  LDFS_RETURN_IF_ERROR(validate_fragments(reply, piece));
+  PieceState& state = states_[index];
+  if (!state.tombstone) state.tombstone = reply.file_size.newest_tombstone;
+  if (reply.file_size.newest_tombstone > state.tombstone) is_truncated_ = true;
+  known_size_ = std::max(known_size_, reply.file_size.size);
+  state.valid_end =
+      std::clamp(std::max(reply.file_size.size, size_before_read), piece.begin, piece.end);
+
+  const auto locate = [&](uint64_t offset) {
+    return destination_.data() + (offset - range_.begin);
+  };
+  char* position = locate(piece.begin);
+  for (const auto& [offset, payload] : reply.fragments) {
+    std::fill(position, locate(offset), 0);
+    position = std::copy_n(payload.data.data(), payload.data.size(), locate(offset));
+  }
+  std::fill(position, locate(state.valid_end), 0);
+  return OkStatus();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "client/pieces.h"
+#include "client/size_querier.h"
+
+namespace ldfs {
+
+// One read call. A hole counts as zeros only if the file was known to extend past it before or when
+// it was read. Otherwise its whole piece is read again, so that each piece stays atomic (P6, W11).
+class RangeReader {
+ public:
+  // `destination` is not empty.
+  RangeReader(Router& router, SizeQuerier& sizes, const Capability& capability,
+              std::span<char> destination, uint64_t offset, TimePoint deadline);
+
+  // Returns the byte count.
+  Task<StatusOr<size_t>> read_range();
+
+ private:
+  struct PieceState {
+    // The destination holds the piece's bytes below this offset.
+    uint64_t valid_end = 0;
+    // The group's newest tombstone when the piece was first read.
+    std::optional<Version> tombstone;
+  };
+
+  // Fills the destination up to `known_size_`, unless it sets `is_truncated_`.
+  Task<Status> read_until_consistent();
+  Task<Status> query_size();
+  bool needs_read(size_t index) const;
+  Task<Status> read_piece(size_t index);
+  Status store_reply(size_t index, const ReadReply& reply, uint64_t size_before_read);
+
+  Router& router_;
+  SizeQuerier& sizes_;
+  const Capability& capability_;
+  std::span<char> destination_;
+  ByteRange range_;
+  TimePoint deadline_;
+  PieceList pieces_;
+  absl::InlinedVector<PieceState, 2> states_;
+  uint64_t known_size_ = 0;    // The highest size that any reply has shown.
+  bool is_truncated_ = false;  // A tombstone arrived between two replies about one group.
+};
+
+}  // namespace ldfs

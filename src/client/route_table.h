@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/cluster_map.h"
+
+namespace ldfs {
+
+// What a client knows about each group: its members, its fence, and whether its primary is active.
+class RouteTable {
+ public:
+  Revision get_revision() const { return revision_; }
+  size_t get_group_count() const { return groups_.size(); }
+
+  // Empty if the group is unknown, has no members or is lost.
+  std::optional<ServerId> find_primary(GroupId group) const;
+  std::span<const ServerId> get_backups(GroupId group) const;
+  bool is_lost(GroupId group) const { return get_entry(group).is_lost; }
+  // Whether the primary has sent the group's fence on the current connection.
+  bool is_active(GroupId group) const { return get_entry(group).is_active; }
+  Version get_fence(GroupId group) const { return get_entry(group).fence; }
+
+  // Takes the newer entries of `delta`, and returns the servers that became a group's primary.
+  std::vector<ServerId> apply_delta(const RouteDelta& delta);
+  void record_fence(ServerId sender, GroupId group, Version fence);
+  void deactivate_group(GroupId group);
+  void deactivate_server(ServerId server);
+
+ private:
+  struct Entry {
+    Version fence;
+    Revision revision = 0;
+    std::array<ServerId, kMaxReplicas> members{};
+    uint8_t member_count = 0;
+    bool is_lost = false;
+    bool is_active = false;
+  };
+
+  const Entry& get_entry(GroupId group) const;
+
+  Revision revision_ = 0;
+  std::vector<Entry> groups_;
+};
+
+}  // namespace ldfs

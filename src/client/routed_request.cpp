@@ -1,0 +1,108 @@
+#include "client/routed_request.h"
+
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+// A host that lost power sends no reset, so a connection is confirmed after this much idle time.
+constexpr Duration kMaxIdleTime = 60s;
+// Time to learn that a lost group's disk has returned.
+constexpr Duration kLostGroupDelay = 1s;
+constexpr uint32_t kMaxChecksumErrors = 3;
+
+}  // namespace
+
+RoutedRequest::RoutedRequest(Router& router, std::span<const GroupId> groups, TimePoint deadline)
+    : router_(router), deadline_(deadline) {
+  state_.groups = groups;
+  state_.start_time = router.clock_.now();
+  router.add_request(state_);
+}
+
+Task<Status> RoutedRequest::wait_for_primary() {
+  ServerPool& pool = router_.pool_;
+  const GroupId group = state_.groups.front();
+  for (bool has_waited = false;; has_waited = true) {
+    const TimePoint now = router_.clock_.now();
+    const std::optional<ServerId> server = state_.server = pool.get_routes().find_primary(group);
+    TimePoint wake_time = deadline_;
+    if (pool.get_routes().is_lost(group)) {
+      wake_time = std::min(wake_time, state_.start_time + kLostGroupDelay);
+      if (now >= wake_time) co_return describe_error(make_error(EIO, "all copies are lost"));
+    }
+    if (now >= deadline_) {
+      co_return report_timeout(server ? pool.get_last_failure(*server) : OkStatus());
+    }
+    if (is_primary_ready()) {
+      connection_ = pool.get_connection(*server);
+      state_.needs_routes = false;
+      co_return OkStatus();
+    }
+    // Waiting for the handshake of a first connection is no sign of a stale route.
+    if (!server || state_.has_seen_disconnect || (has_waited && !pool.has_fence_query(*server))) {
+      request_routes();
+    }
+    if (server) wake_time = std::min(wake_time, pool.poll_fences(*server));
+    co_await pool.get_change_condition().wait_for(wake_time - now);
+  }
+}
+
+bool RoutedRequest::is_primary_ready() {
+  return router_.get_routes().is_active(state_.groups.front()) &&
+         router_.pool_.get_connection(get_server())->get_idle_time() < kMaxIdleTime;
+}
+
+void RoutedRequest::finish_attempt(bool is_write) {
+  state_.is_in_flight = false;
+  if (!is_write || is_answered_ || connection_->is_closed()) return;
+  hit_probe<"client.write_abandoned">();
+  router_.pool_.reset_connection(get_server(), make_error(ECONNRESET, "a write got no reply"));
+}
+
+Task<Status> RoutedRequest::prepare_resend(Status error) {
+  const TimePoint now = router_.clock_.now();
+  const int error_number = is_answered_ ? get_errno(error) : ECONNRESET;
+  switch (error_number) {
+    case ECONNRESET:
+      break;
+    case EREMOTE:
+      hit_probe<"client.redirected">();
+      router_.get_routes().deactivate_group(state_.groups.front());
+      request_routes();
+      break;
+    case EAGAIN:
+      co_await sleep_for(router_.clock_, std::min(backoff_.record_attempt(now),
+                                                  std::max(deadline_ - now, Duration::zero())));
+      break;
+    case EBADMSG:
+      if (++checksum_error_count_ < kMaxChecksumErrors) break;
+      co_return describe_error(make_status(EIO, get_message(error)));
+    default:
+      co_return describe_error(error);
+  }
+  co_return router_.clock_.now() < deadline_ ? OkStatus() : report_timeout(error);
+}
+
+void RoutedRequest::request_routes() {
+  state_.needs_routes = true;
+  router_.poller_.request_polling(router_.clock_.now() - state_.start_time);
+}
+
+Status RoutedRequest::report_timeout(const Status& cause) {
+  const Status error = describe_error(
+      make_error(ETIMEDOUT, "timed out{}", cause.ok() ? "" : ": " + get_message(cause)));
+  // Calls with a timeout below the stall threshold must detect failures too.
+  if (state_.server) router_.pool_.check_liveness(get_server());
+  request_routes();
+  return error;
+}
+
+Status RoutedRequest::describe_error(const Status& error) const {
+  const GroupId group = state_.groups.front();
+  if (!state_.server) return add_context(error, fmt::format("group {} has no primary", group));
+  return add_context(
+      error, fmt::format("group {} on {}", group, router_.pool_.describe_server(get_server())));
+}
+
+}  // namespace ldfs

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+
+#include "client/router.h"
+
+namespace ldfs {
+
+// The attempts of one request to a primary. The caller repeats wait_for_primary(), send_attempt()
+// and, if that fails, prepare_resend().
+class RoutedRequest {
+ public:
+  // The request goes to the primary of the first of `groups`, which must outlive this object.
+  RoutedRequest(Router& router, std::span<const GroupId> groups, TimePoint deadline);
+  RoutedRequest(const RoutedRequest&) = delete;
+  RoutedRequest& operator=(const RoutedRequest&) = delete;
+
+  // Waits for a connection to an active primary. Fails with ETIMEDOUT, or EIO for a lost group.
+  Task<Status> wait_for_primary();
+
+  // Call it directly after wait_for_primary(). If a write gets no answer, its connection is reset
+  // before the task ends or is destroyed, so that no more of its payload is read.
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> send_attempt(Request request) {
+    request.timeout = deadline_ - router_.clock_.now();
+    const Duration timeout = request.timeout;
+    state_.is_in_flight = true;
+    state_.misrouted_time.reset();
+    is_answered_ = false;
+    const absl::Cleanup finish = [this] { finish_attempt(std::is_same_v<Request, WriteRequest>); };
+    auto reply = co_await connection_->call(std::move(request), timeout);
+    is_answered_ =
+        reply.ok() || (!connection_->is_closed() && get_errno(reply.status()) != ETIMEDOUT);
+    co_return reply;
+  }
+
+  // Succeeds, possibly after a delay, if the attempt that failed with `error` may be repeated.
+  Task<Status> prepare_resend(Status error);
+
+  // Valid after wait_for_primary() has succeeded.
+  ServerId get_server() const { return *state_.server; }
+  const std::shared_ptr<Connection>& get_connection() const { return connection_; }
+  // Whether the server answered the last attempt.
+  bool is_answered() const { return is_answered_; }
+  // Whether a connection that the request used or waited for has failed.
+  bool has_seen_disconnect() const { return state_.has_seen_disconnect; }
+  // Adds the group and the server to the message of `error`.
+  Status describe_error(const Status& error) const;
+
+ private:
+  bool is_primary_ready();
+  void finish_attempt(bool is_write);
+  void request_routes();
+  Status report_timeout(const Status& cause);
+
+  Router& router_;
+  TimePoint deadline_;
+  Router::PendingRequest state_;
+  std::shared_ptr<Connection> connection_;
+  Backoff backoff_;
+  uint32_t checksum_error_count_ = 0;
+  bool is_answered_ = false;
+};
+
+}  // namespace ldfs

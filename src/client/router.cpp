@@ -1,0 +1,90 @@
+#include "client/router.h"
+
+#include <absl/container/btree_set.h>
+
+#include "common/probe.h"
+
+namespace ldfs {
+
+Router::Router(Runtime runtime, const ClientOptions& options, ManagerChannel& managers)
+    : clock_(runtime.clock),
+      options_(options),
+      pool_(runtime, options,
+            {.on_disconnect = [this](ServerId server) { handle_disconnect(server); },
+             .on_primary_change = [this] { abandon_misrouted_attempts(); }}),
+      poller_(runtime, options, pool_, managers),
+      check_timer_(clock_) {}
+
+Task<Status> Router::load_routes(uint32_t group_count, TimePoint deadline) {
+  const TimePoint start_time = clock_.now();
+  while (get_routes().get_group_count() < group_count) {
+    const TimePoint now = clock_.now();
+    if (now >= deadline) co_return make_error(ETIMEDOUT, "timed out loading the cluster map");
+    poller_.request_polling(now - start_time);
+    co_await pool_.get_change_condition().wait_for(
+        std::min(deadline - now, pool_.get_check_interval()));
+  }
+  co_return OkStatus();
+}
+
+Task<> Router::refresh_fences(uint32_t group_count, TimePoint deadline) {
+  deadline = std::min(deadline, clock_.now() + options_.fence_refresh_timeout);
+  absl::btree_set<ServerId> primaries;
+  for (GroupId group = 0; group < group_count; ++group) {
+    if (const auto primary = get_routes().find_primary(group)) primaries.insert(*primary);
+  }
+  for (const ServerId server : primaries) pool_.query_fences(server);
+  for (const ServerId server : primaries) {
+    while (pool_.has_fence_query(server) && clock_.now() < deadline) {
+      co_await pool_.get_change_condition().wait_for(deadline - clock_.now());
+    }
+  }
+}
+
+void Router::add_request(PendingRequest& request) {
+  requests_.push_back(request);
+  if (!check_timer_.is_pending()) schedule_check();
+}
+
+void Router::schedule_check() {
+  check_timer_.start(pool_.get_check_interval(), [this] { check_requests(); });
+}
+
+void Router::check_requests() {
+  if (requests_.empty()) return;
+  const TimePoint now = clock_.now();
+  for (const PendingRequest& request : requests_) {
+    const Duration wait_time = now - request.start_time;
+    if (wait_time < options_.stall_threshold && !request.needs_routes) continue;
+    if (request.server) pool_.check_liveness(*request.server);
+    poller_.request_polling(wait_time);
+  }
+  abandon_misrouted_attempts();
+  schedule_check();
+}
+
+void Router::handle_disconnect(ServerId server) {
+  for (PendingRequest& request : requests_) {
+    if (request.server == server) request.has_seen_disconnect = true;
+  }
+}
+
+// A live former primary gets time to answer, because a reset also makes the connection's other
+// pieces late.
+void Router::abandon_misrouted_attempts() {
+  const TimePoint now = clock_.now();
+  for (PendingRequest& request : requests_) {
+    const auto has_moved = [&](GroupId group) {
+      return get_routes().find_primary(group) != request.server;
+    };
+    if (!request.is_in_flight || std::ranges::none_of(request.groups, has_moved)) continue;
+    if (!request.misrouted_time) request.misrouted_time = now;
+    if (pool_.is_silent(*request.server) ||
+        now - *request.misrouted_time >= options_.stall_threshold) {
+      hit_probe<"client.former_primary_abandoned">();
+      pool_.reset_connection(*request.server, make_error(ECONNRESET, "no longer the primary"));
+    }
+  }
+}
+
+}  // namespace ldfs

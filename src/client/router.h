@@ -1,0 +1,57 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "client/route_poller.h"
+#include "client/server_pool.h"
+
+namespace ldfs {
+
+class RoutedRequest;
+
+// Keeps a client's routes and connections usable for its pending requests. It runs no timer while
+// there are none.
+class Router {
+ public:
+  Router(Runtime runtime, const ClientOptions& options, ManagerChannel& managers);
+
+  Clock& get_clock() { return clock_; }
+  const ClientOptions& get_options() const { return options_; }
+  ServerPool& get_pool() { return pool_; }
+  RouteTable& get_routes() { return pool_.get_routes(); }
+
+  // Waits until the routes have `group_count` groups.
+  Task<Status> load_routes(uint32_t group_count, TimePoint deadline);
+  // Asks the primaries of the first `group_count` groups, and waits briefly for their replies.
+  Task<> refresh_fences(uint32_t group_count, TimePoint deadline);
+
+ private:
+  friend class RoutedRequest;
+
+  struct PendingRequest : boost::intrusive::list_base_hook<
+                              boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    std::span<const GroupId> groups;
+    TimePoint start_time;
+    std::optional<ServerId> server;  // That it waits for, or was last sent to.
+    bool is_in_flight = false;
+    bool needs_routes = false;
+    bool has_seen_disconnect = false;
+    // When it was first found in flight to a former primary.
+    std::optional<TimePoint> misrouted_time;
+  };
+
+  void add_request(PendingRequest& request);
+  void schedule_check();
+  void check_requests();
+  void handle_disconnect(ServerId server);
+  void abandon_misrouted_attempts();
+
+  Clock& clock_;
+  const ClientOptions& options_;
+  boost::intrusive::list<PendingRequest, boost::intrusive::constant_time_size<false>> requests_;
+  ServerPool pool_;
+  RoutePoller poller_;
+  Timer check_timer_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/backoff.h"
+#include "client/client_options.h"
+#include "client/route_table.h"
+#include "protocol/data_messages.h"
+#include "transport/connection.h"
+
+namespace ldfs {
+
+// A session's connections to the storage servers, at most one to each, and the fences and routes
+// that arrive on them.
+class ServerPool {
+ public:
+  struct Handlers {
+    absl::AnyInvocable<void(ServerId)> on_disconnect;
+    Callback on_primary_change;
+  };
+
+  ServerPool(Runtime runtime, const ClientOptions& options, Handlers handlers);
+  ~ServerPool();
+
+  RouteTable& get_routes() { return routes_; }
+  // Notified when routes or requested fences arrive, and when a connection ends.
+  Condition& get_change_condition() { return changed_; }
+  size_t get_server_count() const { return links_.size(); }
+  // Null if there is no open connection.
+  const std::shared_ptr<Connection>& get_connection(ServerId server) const {
+    return links_[server].connection;
+  }
+  // Why the last connection ended, unless the server has answered since.
+  const Status& get_last_failure(ServerId server) const { return links_[server].last_failure; }
+  std::string describe_server(ServerId server) const;
+
+  void apply_routes(const RouteDelta& delta);
+  // Also fetches the routes from `sender` if `map_revision` is new.
+  void record_fences(ServerId sender, Revision map_revision, std::span<const GroupVersion> fences);
+
+  // Connects if necessary. Does nothing if a query is unanswered.
+  void query_fences(ServerId server);
+  // As query_fences(), with a backoff. Returns when to call it again, unless notified earlier.
+  TimePoint poll_fences(ServerId server);
+  bool has_fence_query(ServerId server) const { return links_[server].has_fence_query; }
+
+  // Starts a long poll. Returns false if one is unanswered or the server is unlikely to answer.
+  bool poll_routes(ServerId server, Duration max_wait);
+  bool has_route_query(ServerId server) const { return links_[server].has_route_query; }
+
+  // Call it repeatedly while a request to `server` is unanswered. It sends keepalives, and resets a
+  // dead connection. Only one call in each get_check_interval() has an effect.
+  void check_liveness(ServerId server);
+  Duration get_check_interval() const { return options_.stall_threshold / 2; }
+  // Whether a keepalive is unanswered.
+  bool is_silent(ServerId server) const;
+  void reset_connection(ServerId server, Status reason);
+
+ private:
+  struct Link {
+    std::string name;
+    std::string address;
+    Revision revision = 0;
+    std::shared_ptr<Connection> connection;
+    Status last_failure;
+    Backoff backoff;  // Of connection attempts and fence queries.
+    TimePoint check_time = TimePoint::min();
+    // Silence is counted in checks, so that a pause of this process adds only one.
+    uint32_t silent_check_count = 0;
+    bool has_fence_query = false;
+    bool has_route_query = false;
+  };
+
+  Connection& connect(ServerId server);
+  void query_routes(ServerId server, Duration max_wait);
+
+  Runtime runtime_;
+  const ClientOptions& options_;
+  Handlers handlers_;
+  SessionId session_nonce_;
+  RouteTable routes_;
+  Revision requested_revision_ = 0;
+  Condition changed_;
+  std::vector<Link> links_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,87 @@
+#include "client/writer.h"
+
+#include "client/pieces.h"
+
+namespace ldfs {
+
+Task<Status> Writer::write(const Capability& capability, std::string_view data, uint64_t offset,
+                           IoOptions options) {
+  return apply_modification({capability, {offset, offset + data.size()}, data}, std::move(options));
+}
+
+Task<Status> Writer::truncate(const Capability& capability, uint64_t size, IoOptions options) {
+  return apply_modification({capability, {size, kMaxFileSize}}, std::move(options));
+}
+
+// Writes a zero as the last byte. If that byte is past the end of the file, its version is at most
+// that of its group's newest tombstone, so with this fence any concurrent write to it conflicts.
+Task<Status> Writer::extend(const Capability& capability, uint64_t size, IoOptions options) {
+  static constexpr char kZero = 0;
+  Clock& clock = router_.get_clock();
+  const TimePoint deadline = clock.now() + options.timeout;
+  Backoff backoff;
+  while (true) {
+    const auto snapshot = co_await sizes_.query_size(capability, deadline);
+    if (!snapshot.ok() || (*snapshot)->size >= size) co_return snapshot.status();
+    const Version fence = (*snapshot)->tombstones[locate_group(capability.layout, size - 1)];
+    options.timeout = deadline - clock.now();
+    const Status status =
+        co_await apply_modification({capability, {size - 1, size}, {&kZero, 1}, fence}, options);
+    if (get_errno(status) != ESTALE) co_return status;
+    const TimePoint now = clock.now();
+    co_await sleep_for(clock, std::clamp(deadline - now, 0ns, backoff.record_attempt(now)));
+  }
+}
+
+Task<Status> Writer::apply_modification(Modification modification, IoOptions options) {
+  const FileLayout& layout = modification.capability.layout;
+  const bool is_truncate = modification.data.empty();
+  const PieceList pieces(layout, modification.range);
+  const size_t piece_count = is_truncate ? layout.group_count : pieces.size();
+  const auto get_group = [&](size_t index) {
+    return is_truncate ? static_cast<GroupId>(index) : pieces.get_group(index);
+  };
+
+  const WriteCall call{router_.get_clock().now(), std::move(options), low_water_mark_,
+                       !modification.required_fence};
+  absl::InlinedVector<Version, 2> fences(piece_count);
+  for (size_t index = 0; index < piece_count; ++index) {
+    fences[index] =
+        modification.required_fence.value_or(router_.get_routes().get_fence(get_group(index)));
+  }
+  LDFS_CO_RETURN_IF_ERROR(call.check_caller());
+
+  const uint64_t first_number = next_request_number_;
+  next_request_number_ += piece_count;
+  first_request_numbers_.insert(first_number);
+  const absl::Cleanup release_numbers = [&] {
+    first_request_numbers_.erase(first_number);
+    low_water_mark_ =
+        first_request_numbers_.empty() ? next_request_number_ : *first_request_numbers_.begin();
+  };
+
+  const size_t window_size = is_truncate
+                                 ? kMaxWindowSize
+                                 : pieces.get_window_size(router_.get_options().call_window_bytes);
+  co_return co_await run_in_window(
+      router_.get_clock(), piece_count, window_size, [&](size_t index) {
+        WriteRequest request{.capability = modification.capability,
+                             .group = get_group(index),
+                             .range = is_truncate ? modification.range : pieces.get_range(index),
+                             .is_truncate = is_truncate,
+                             .request_number = first_number + index,
+                             .fence = fences[index]};
+        if (!is_truncate) {
+          request.payload = make_payload(Buffer::copy_from(modification.data.substr(
+              request.range.begin - modification.range.begin, request.range.size())));
+        }
+        return write_piece(call, std::move(request));
+      });
+}
+
+Task<Status> Writer::write_piece(const WriteCall& call, WriteRequest request) {
+  PieceWriter writer(router_, call, std::move(request));
+  co_return co_await writer.write_piece();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include "client/piece_writer.h"
+#include "client/size_querier.h"
+
+namespace ldfs {
+
+// Runs a session's modifying calls, as described in client.h, and numbers their pieces.
+class Writer {
+ public:
+  Writer(Router& router, SizeQuerier& sizes) : router_(router), sizes_(sizes) {}
+
+  // `data` is not empty.
+  Task<Status> write(const Capability& capability, std::string_view data, uint64_t offset,
+                     IoOptions options);
+  Task<Status> truncate(const Capability& capability, uint64_t size, IoOptions options);
+  Task<Status> extend(const Capability& capability, uint64_t size, IoOptions options);
+
+ private:
+  // A write has a piece for each stripe. A truncate has no data, and a piece for each group.
+  struct Modification {
+    const Capability& capability;
+    ByteRange range;
+    std::string_view data;
+    // Replaces the session's fence, and makes any conflict an error.
+    std::optional<Version> required_fence;
+  };
+
+  Task<Status> apply_modification(Modification modification, IoOptions options);
+  Task<Status> write_piece(const WriteCall& call, WriteRequest request);
+
+  Router& router_;
+  SizeQuerier& sizes_;
+  uint64_t next_request_number_ = 1;
+  uint64_t low_water_mark_ = 1;
+  absl::btree_set<uint64_t> first_request_numbers_;  // Of the running calls.
+};
+
+}  // namespace ldfs
