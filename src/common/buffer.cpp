@@ -9,18 +9,21 @@ namespace ldfs {
 
 Buffer Buffer::allocate(size_t size) {
   if (is_pooled_size(size)) return allocate_aligned(size);
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays): the size is not a constant.
   const auto storage = std::make_shared_for_overwrite<char[]>(size);
   return {std::shared_ptr<char>(storage, storage.get()), size};
 }
 
-Buffer Buffer::allocate_aligned(size_t size) {
-  return {allocate_block(size), size};
-}
+Buffer Buffer::allocate_aligned(size_t size) { return {allocate_block(size), size}; }
 
 Buffer Buffer::copy_from(std::string_view bytes) {
   Buffer buffer = allocate(bytes.size());
   std::ranges::copy(bytes, buffer.data());
   return buffer;
+}
+
+Buffer Buffer::borrow(std::string_view bytes) {
+  return {{std::shared_ptr<void>(), const_cast<char*>(bytes.data())}, bytes.size()};
 }
 
 Buffer Buffer::slice(size_t offset, size_t length) const {

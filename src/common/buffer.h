@@ -22,6 +22,8 @@ class Buffer {
   // As allocate(), at an address that is a multiple of kBlockSize.
   static Buffer allocate_aligned(size_t size);
   static Buffer copy_from(std::string_view bytes);
+  // Refers to bytes that the caller keeps valid for as long as any copy is read. Not writable.
+  static Buffer borrow(std::string_view bytes);
 
   char* data() { return data_.get(); }
   const char* data() const { return data_.get(); }

@@ -25,7 +25,7 @@ StatusOr<FileDescriptor> open_local_file(const fs::path& path, int flags) {
   return file;
 }
 
-StatusOr<std::string> read_local_file(const fs::path& path) {
+StatusOr<std::string> read_local_file(const fs::path& path, size_t max_size) {
   const StatusOr<FileDescriptor> file = open_local_file(path, O_RDONLY);
   if (!file.ok()) return file.status();
   std::string contents;
@@ -33,6 +33,9 @@ StatusOr<std::string> read_local_file(const fs::path& path) {
   while (const ssize_t size = read(file->get(), chunk.data(), chunk.size())) {
     if (size < 0) return make_path_error("read", path);
     contents.append(chunk.data(), size);
+    if (contents.size() > max_size) {
+      return make_error(EFBIG, "{:?} exceeds the limit of {} bytes", path.string(), max_size);
+    }
   }
   return contents;
 }

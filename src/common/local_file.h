@@ -12,7 +12,8 @@ namespace ldfs {
 
 // Adds O_CLOEXEC to `flags`. A new file is accessible only to its owner.
 StatusOr<FileDescriptor> open_local_file(const std::filesystem::path& path, int flags);
-StatusOr<std::string> read_local_file(const std::filesystem::path& path);
+// Fails with EFBIG past `max_size` bytes.
+StatusOr<std::string> read_local_file(const std::filesystem::path& path, size_t max_size = kGiB);
 // Replaces `path` atomically and durably with a file that is accessible only to its owner.
 Status write_private_file(const std::filesystem::path& path, std::string_view contents);
 // Durably creates `path`, accessible only to its owner, and its parents. It may exist already.

@@ -46,7 +46,7 @@ StatusOr<ClientConfig> load_client_config(const std::string& path) {
         "payload_route", kPayloadRouteNames, static_cast<size_t>(config.payload_route)));
     config.credential = read_credential(root.get_table("credential"));
   };
-  const Status status = ConfigTable::read_file(resolve_client_config_path(path), read_root);
+  Status status = ConfigTable::read_file(resolve_client_config_path(path), read_root);
   if (status.ok()) return config;
   if (!path.empty() || get_errno(status) != ENOENT) return status;
   return make_error(ENOENT, "{}; set LDFS_CONFIG to the path of the cluster's client.toml",

@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -12,7 +11,7 @@
 #include <sstream>
 
 #include "common/address.h"
-#include "common/file_descriptor.h"
+#include "common/local_file.h"
 #include "common/units.h"
 
 namespace ldfs {
@@ -21,21 +20,6 @@ namespace {
 constexpr size_t kMaxFileBytes = kMiB;
 // toml++ limits the nesting of values, but recurses without a limit on the parts of a dotted key.
 constexpr ptrdiff_t kMaxDotsPerLine = 256;
-
-StatusOr<std::string> read_text(const std::string& path) {
-  const std::string context = fmt::format("cannot read configuration file {:?}", path);
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_open()) return make_system_error(context);
-  std::string text;
-  std::array<char, 4096> chunk{};
-  while (text.size() <= kMaxFileBytes) {
-    const ssize_t size = TEMP_FAILURE_RETRY(read(file.get(), chunk.data(), chunk.size()));
-    if (size < 0) return make_system_error(context);
-    if (size == 0) return text;
-    text.append(chunk.data(), size);
-  }
-  return make_error(EINVAL, "{}: it exceeds the limit of {}", context, format_size(kMaxFileBytes));
-}
 
 StatusOr<toml::table> parse_text(const std::string& text, const std::string& path) {
   if (text.find('\0') != std::string::npos) {
@@ -155,8 +139,8 @@ struct ConfigTable::State {
 
 Status ConfigTable::read_file(const std::string& path,
                               absl::FunctionRef<void(ConfigTable)> read_root) {
-  const auto text = read_text(path);
-  if (!text.ok()) return text.status();
+  const auto text = read_local_file(path, kMaxFileBytes);
+  if (!text.ok()) return add_context(text.status(), "cannot load the configuration");
   const auto table = parse_text(*text, path);
   if (!table.ok()) return table.status();
   Status first_error;

@@ -89,7 +89,7 @@ Key compute_public_key(const Key& private_key) {
 }
 
 std::optional<Key> compute_shared_secret(const Key& private_key, const Key& peer_public_key) {
-  thread_local absl::flat_hash_map<std::pair<Key, Key>, std::optional<Key>> cache;
+  static thread_local absl::flat_hash_map<std::pair<Key, Key>, std::optional<Key>> cache;
   if (cache.size() >= kMaxCachedSecrets) cache.clear();
   const auto [entry, is_new] = cache.try_emplace({private_key, peer_public_key});
   if (is_new) entry->second = compute_x25519(private_key, peer_public_key);

@@ -144,7 +144,7 @@ class EpollLoop final : public EventLoop, public Clock {
  private:
   // A timer fires only after a poll that started past its deadline. So a process that resumes from
   // a pause sees the replies that arrived meanwhile before it sees their timeouts.
-  void run_iteration() {
+  void run_iteration() override {
     const TimePoint previous_poll_time = std::exchange(poll_time_, now());
     const bool was_paused = poll_time_ - previous_poll_time > kPauseThreshold;
     const bool is_idle = posted_.empty() && !has_due_timer() && !is_stopping_;

@@ -36,6 +36,8 @@ class EventLoop {
 
   // Runs until stop(), and may then be called again. Not reentrant.
   virtual void run() = 0;
+  // Blocks if no event or callback is ready.
+  virtual void run_iteration() = 0;
   // Thread-safe. Ends the current run(), or else the next one, after its current iteration.
   virtual void stop() = 0;
 

@@ -1,14 +1,13 @@
 #include "runtime/posix_disk.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 
 #include <filesystem>
 
-#include "common/file_descriptor.h"
+#include "common/local_file.h"
 #include "runtime/worker_pool.h"
 
 namespace ldfs {
@@ -193,32 +192,14 @@ class PosixDisk final : public Disk {
   std::shared_ptr<DiskState> state_;
 };
 
-// Creates the absolute `path` and its missing ancestors durably.
-StatusOr<OpenFile> open_or_create_directory(const fs::path& path) {
-  if (access(path.c_str(), F_OK) != 0 && errno == ENOENT && path.has_relative_path()) {
-    const auto parent = open_or_create_directory(path.parent_path());
-    if (!parent.ok()) return parent.status();
-    if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return make_path_error("create", path);
-    LDFS_RETURN_IF_ERROR(parent->sync(fsync));
-  }
-  FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!descriptor.is_open()) return make_path_error("open directory", path);
-  return OpenFile{path, std::move(descriptor)};
-}
-
 }  // namespace
 
 StatusOr<std::unique_ptr<Disk>> open_posix_disk(EventLoop& loop, const std::string& directory) {
-  std::error_code error;
-  const fs::path path = fs::absolute(directory, error);
-  if (error) return make_path_error("open directory", directory, error.value());
-  auto opened = open_or_create_directory(path);
-  if (!opened.ok()) return opened.status();
-  if (flock(opened->descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return make_path_error("lock", path);
-    return make_error(EBUSY, "data directory {:?} is in use by another process", directory);
-  }
-  return std::make_unique<PosixDisk>(std::make_shared<DiskState>(loop, *std::move(opened)));
+  LDFS_RETURN_IF_ERROR(add_context(create_private_directory(directory), "data directory"));
+  auto locked = lock_path(directory, 0s);
+  if (!locked.ok()) return add_context(locked.status(), "data directory");
+  return std::make_unique<PosixDisk>(
+      std::make_shared<DiskState>(loop, OpenFile{directory, *std::move(locked)}));
 }
 
 }  // namespace ldfs

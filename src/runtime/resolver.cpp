@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 
+#include <csignal>
 #include <cstring>
 #include <system_error>
 #include <thread>
@@ -53,6 +54,11 @@ void Resolver::refresh_entry(const std::string& address, Entry& entry) {
     return;
   }
   entry.is_refreshing = true;
+  // The thread inherits this mask, and so never takes a signal that the application waits for.
+  sigset_t mask{};
+  sigset_t previous_mask{};
+  sigfillset(&mask);
+  pthread_sigmask(SIG_SETMASK, &mask, &previous_mask);
   try {
     // Detached, because getaddrinfo() cannot be cancelled.
     std::thread([this, &entry, address, submit = loop_.get_submitter()] {
@@ -61,6 +67,7 @@ void Resolver::refresh_entry(const std::string& address, Entry& entry) {
   } catch (const std::system_error& error) {
     store_result(entry, make_error(EHOSTUNREACH, "cannot resolve {:?}: {}", address, error.what()));
   }
+  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
 }
 
 void Resolver::store_result(Entry& entry, const StatusOr<SocketAddress>& result) {

@@ -54,10 +54,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void start_call(const Request& request,
                   absl::AnyInvocable<void(StatusOr<typename Request::Reply>)> on_reply) {
     if (is_closed()) return;
-    calls_[send_request(request)] = [on_reply = std::move(on_reply)](
-                                        const StatusOr<Buffer>& body) mutable {
-      on_reply(decode_reply<Request>(body));
-    };
+    calls_[send_request(request)] =
+        [on_reply = std::move(on_reply)](const StatusOr<Buffer>& body) mutable {
+          on_reply(decode_reply<Request>(body));
+        };
   }
   // As start_call(). Also fails with ETIMEDOUT after `timeout`, and with ECONNRESET on close(). The
   // task keeps the connection alive.
@@ -160,7 +160,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TimePoint receive_time_;
   size_t read_quantum_;
 
-  std::shared_ptr<RequestMemory> request_memory_;  // Set only if the peer is a client.
+  std::shared_ptr<RequestMemory> request_memory_;            // Set only if the peer is a client.
   std::shared_ptr<RequestMemory::Reservation> reservation_;  // For the next frame.
   size_t bytes_since_stall_check_ = 0;
   Timer timer_;  // The handshake timeout, the next keepalive or the next stall check.

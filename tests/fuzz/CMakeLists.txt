@@ -1,12 +1,12 @@
 # Each *_fuzzer.cpp is a libFuzzer program. Coverage guidance needs instrumented libraries:
-#   cmake --preset asan -B build/fuzz -DLDFS_SANITIZERS=address,undefined,fuzzer-no-link
+#   cmake --preset fuzz && ninja -C build/fuzz frame_fuzzer && build/fuzz/bin/frame_fuzzer
 file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cpp)
 foreach(source IN LISTS sources)
   cmake_path(GET source STEM name)
   add_executable(${name} ${source})
   target_compile_options(${name} PRIVATE -fsanitize=fuzzer)
   target_link_options(${name} PRIVATE -fsanitize=fuzzer)
-  target_link_libraries(${name} PRIVATE ldfs_simulator ldfs_storage)
+  target_link_libraries(${name} PRIVATE ldfs_simulator ldfs_storage ldfs_transport)
   if(LDFS_SANITIZERS MATCHES address)
     add_test(NAME ${name} COMMAND ${name} -seed=1 -runs=1000 -len_control=0 -max_len=256)
   else()

@@ -11,8 +11,8 @@ TEST(UnitsTest, ParsesSizes) {
   for (const char* text : {"4GiB", "4gib", " 4 GIB\r", "4096MiB", "4.0GiB"}) {
     EXPECT_EQ(parse_size(text).value(), 4 * kGiB) << text;
   }
-  for (const char* text : {"", "GiB", "4G", "-1", "1e3", "1.2.3", "4,5GB", "8192PiB", ".",
-                           "18446744073709551616"}) {
+  for (const char* text :
+       {"", "GiB", "4G", "-1", "1e3", "1.2.3", "4,5GB", "8192PiB", ".", "18446744073709551616"}) {
     EXPECT_EQ(get_errno(parse_size(text).status()), EINVAL) << text;
   }
 }

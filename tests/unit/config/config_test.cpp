@@ -56,10 +56,10 @@ TEST_F(ConfigTest, ErrorsNameLineAndKey) {
 }
 
 TEST_F(ConfigTest, RefusesInputPastLimits) {
+  EXPECT_EQ(get_errno(load_client_config("/dev/zero").status()), EFBIG);
   std::string dotted_key;
   for (int index = 0; index < 200'000; ++index) dotted_key += "a.";
-  for (const std::string& contents :
-       {std::string(2 * kMiB, '#'), dotted_key + "a = 1", "a = " + std::string(200'000, '[')}) {
+  for (const std::string& contents : {dotted_key + "a = 1", "a = " + std::string(200'000, '[')}) {
     EXPECT_EQ(get_errno(load_client_config(write_file(contents)).status()), EINVAL);
   }
 }

@@ -55,17 +55,15 @@ TEST_F(EventLoopTest, RunsSubmissionsOfAnotherThreadInOrder) {
 }
 
 TEST_F(EventLoopTest, HandlesAllReadyDescriptorsBeforeTimersAfterPause) {
-  std::vector<bool> is_handled(200);
-  for (size_t index = 0; index < is_handled.size(); ++index) {
-    watch_ready_descriptor([&is_handled, index](uint32_t) { is_handled[index] = true; });
-  }
+  std::array<bool, 200> is_handled{};
+  for (bool& flag : is_handled) watch_ready_descriptor([&flag](uint32_t) { flag = true; });
   loop_->submit([&] {
     clock_.start_timer(1ms, [&] {
       EXPECT_THAT(is_handled, testing::Each(true));
       loop_->stop();
     });
     std::this_thread::sleep_for(100ms);
-    is_handled.assign(is_handled.size(), false);
+    is_handled.fill(false);
   });
   loop_->run();
 }

@@ -136,7 +136,8 @@ TEST_P(FaultyPeerTest, StopsReadingClientThatIgnoresReplies) {
   const auto stream = open_authenticated_stream();
   const EchoRequest request{"", {make_filled_buffer(256 * kKiB)}};
   FrameWriter writer;
-  for (int index = 1; index <= 1024; ++index) writer.append_frame(EchoRequest::kType, index, request);
+  for (int index = 1; index <= 1024; ++index)
+    writer.append_frame(EchoRequest::kType, index, request);
   const auto other_client = connect();
   for (int round = 0; round < 500; ++round) {
     ASSERT_EQ(writer.write_to(*stream), OkStatus());

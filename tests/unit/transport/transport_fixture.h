@@ -41,15 +41,13 @@ class TransportFixture : public testing::TestWithParam<bool> {
   void start_server(AcceptorOptions options = {.cluster_key = kClusterKey}) {
     acceptor.reset();
     options.address = address;
-    acceptor = Acceptor::listen(server_runtime, options, [this](auto connection) {
-                 connection->set_handlers({[this, &peer = *connection](Frame frame) {
-                                             handle_frame(peer, std::move(frame));
-                                           },
-                                           [this](Status error) {
-                                             server_errors.push_back(std::move(error));
-                                           }});
-                 accepted.push_back(std::move(connection));
-               }).value();
+    acceptor =
+        Acceptor::listen(server_runtime, options, [this](auto connection) {
+          connection->set_handlers(
+              {[this, &peer = *connection](Frame frame) { handle_frame(peer, std::move(frame)); },
+               [this](Status error) { server_errors.push_back(std::move(error)); }});
+          accepted.push_back(std::move(connection));
+        }).value();
     if (GetParam()) address = fmt::format("127.0.0.1:{}", acceptor->get_port());
   }
 

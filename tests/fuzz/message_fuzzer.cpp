@@ -1,0 +1,53 @@
+// Decodes the input as every message and reply. What decodes must encode to the same bytes.
+#include "common/codec.h"
+#include "protocol/admin_messages.h"
+#include "protocol/control_messages.h"
+#include "protocol/data_messages.h"
+#include "protocol/namespace_messages.h"
+#include "protocol/peer_messages.h"
+#include "transport/frame.h"
+#include "transport/handshake.h"
+
+namespace ldfs {
+namespace {
+
+template <typename Message>
+void check_round_trip(const Buffer& input) {
+  Decoder decoder(input);
+  if (Message message{}; decoder.read(message)) {
+    const size_t size = input.size() - decoder.get_remaining_size();
+    LDFS_CHECK(encode(message) == input.view().substr(0, size));
+  }
+  if constexpr (requires { typename Message::Reply; }) {
+    check_round_trip<typename Message::Reply>(input);
+  }
+}
+
+template <typename... Messages>
+void check_round_trips(const Buffer& input) {
+  (check_round_trip<Messages>(input), ...);
+}
+
+void run_input(const Buffer& input) {
+  check_round_trips<ErrorReply, HelloMessage, ChallengeMessage, ProofMessage>(input);
+  check_round_trips<GetStatusRequest, SetServerModeRequest, AcceptDataLossRequest>(input);
+  check_round_trips<RegisterServerRequest, HeartbeatRequest, UpdateMapRequest, SealRequest,
+                    PrepareRequest, DeleteInodesRequest, ScrubRequest>(input);
+  check_round_trips<GetFencesRequest, GetRoutesRequest, WriteRequest, StagePayload, ReadRequest,
+                    GetSizeRequest>(input);
+  check_round_trips<LookupRequest, ReadDirectoryRequest, OpenRequest, CreateEntryRequest,
+                    RemoveEntryRequest, RenameRequest, SetAttributesRequest, MarkModifiedRequest>(
+      input);
+  check_round_trips<OpenReplication, AnnounceEpoch, Append, Commit, Acknowledge, RequestCredit,
+                    RequestPayload, ConfirmEpochsRequest, FetchTailRequest, ScanRequest,
+                    FetchRangeRequest, CompareExtentsRequest>(input);
+}
+
+}  // namespace
+}  // namespace ldfs
+
+// NOLINTNEXTLINE(readability-identifier-naming): libFuzzer's entry point.
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  ldfs::run_input(ldfs::Buffer::copy_from({reinterpret_cast<const char*>(data), size}));
+  return 0;
+}
