@@ -117,6 +117,7 @@ typedef struct ldfs_directory_entry {
 int ldfs_stat(ldfs_client *client, const char *path, ldfs_attributes *attributes);
 /* As ldfs_stat(), but describes a symbolic link itself. */
 int ldfs_lstat(ldfs_client *client, const char *path, ldfs_attributes *attributes);
+/* Does not follow a symbolic link at the end of `path`. */
 int ldfs_chmod(ldfs_client *client, const char *path, mode_t mode);
 /* Deletes the data even if the file is open. */
 int ldfs_unlink(ldfs_client *client, const char *path);

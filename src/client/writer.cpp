@@ -72,7 +72,7 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
                              .request_number = first_number + index,
                              .fence = fences[index]};
         if (!is_truncate) {
-          request.payload = make_payload(Buffer::copy_from(modification.data.substr(
+          request.payload = make_payload(Buffer::borrow(modification.data.substr(
               request.range.begin - modification.range.begin, request.range.size())));
         }
         return write_piece(call, std::move(request));

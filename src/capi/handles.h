@@ -1,0 +1,62 @@
+// The state behind the C API's handles, and the conversion of results.
+#pragma once
+
+#include <atomic>
+
+#include "capi/shared_loop.h"
+#include "client/client.h"
+#include "ldfs/ldfs.h"
+
+namespace ldfs::capi {
+
+struct ClientState {
+  ClientState(std::unique_ptr<EventLoop> owned_loop, const ClientConfig& config)
+      : event_loop(std::move(owned_loop)),
+        client(event_loop->get_runtime(), {config}),
+        loop(*event_loop),
+        timeout(config.timeout) {}
+
+  std::unique_ptr<EventLoop> event_loop;
+  Client client;  // For the tasks of `loop` only.
+  SharedLoop loop;
+  std::atomic<Duration> timeout;
+};
+
+// Changes in the child at each fork().
+uint64_t get_fork_count();
+
+// The base of every handle.
+struct Handle {
+  std::weak_ptr<ClientState> state;
+  uint64_t fork_count = get_fork_count();
+
+  bool is_inherited() const { return fork_count != get_fork_count(); }
+};
+
+// Fails with EBADF if `handle` is null, was inherited through fork(), or has lost its client.
+StatusOr<std::shared_ptr<ClientState>> get_state(const Handle* handle);
+
+// Returns 0, or stores the message for ldfs_get_last_error() and returns the negative errno.
+int report_status(const Status& status);
+// Returns -EINVAL.
+int report_null_argument(std::string_view parameter_names);
+
+// Returns the result of the task `make_task(client, timeout)`.
+template <typename MakeTask>
+auto run_call(const Handle* handle, MakeTask make_task)
+    -> decltype(make_task(std::declval<Client&>(), Duration()).await_resume()) {
+  const auto state = get_state(handle);
+  if (!state.ok()) return state.status();
+  return (*state)->loop.run_task([&] { return make_task((*state)->client, (*state)->timeout); });
+}
+
+}  // namespace ldfs::capi
+
+struct ldfs_client : ldfs::capi::Handle {
+  std::shared_ptr<ldfs::capi::ClientState> owned_state;
+};
+
+struct ldfs_file : ldfs::capi::Handle {
+  ldfs::FileHandle file;
+  std::atomic<bool> is_modified = false;
+};

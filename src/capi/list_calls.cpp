@@ -1,0 +1,112 @@
+#include "capi/handles.h"
+#include "client/pieces.h"
+
+namespace ldfs::capi {
+namespace {
+
+// Runs the operations of one list, and keeps the error of the first that failed.
+class ListRunner {
+ public:
+  ListRunner(ClientState& state, std::span<ldfs_io> list)
+      : state_(state), list_(list), timeout_(state.timeout), job_([this] { return run_list(); }) {}
+
+  SharedLoop::Job& get_job() { return job_; }
+  const Status& get_status() const { return first_error_; }
+
+ private:
+  Clock& get_clock() { return state_.event_loop->get_runtime().clock; }
+
+  Task<> run_list() {
+    const TimePoint deadline = get_clock().now() + timeout_;
+    (co_await run_in_window(get_clock(), list_.size(), kMaxWindowSize, [&](size_t index) {
+      return record_result(index, deadline - get_clock().now());
+    })).IgnoreError();
+  }
+
+  // Always succeeds, so that the remaining operations run.
+  Task<Status> record_result(size_t index, Duration timeout) {
+    const StatusOr<size_t> size = co_await run_operation(list_[index], timeout);
+    list_[index].result = size.ok() ? static_cast<ssize_t>(*size) : -get_errno(size.status());
+    if (!size.ok() && index < first_error_index_) {
+      first_error_index_ = index;
+      first_error_ = add_context(size.status(), fmt::format("list[{}]", index));
+    }
+    co_return OkStatus();
+  }
+
+  Status validate_operation(const ldfs_io& io) const {
+    const auto file_state = get_state(io.file);
+    LDFS_RETURN_IF_ERROR(file_state.status());
+    if (file_state->get() != &state_) return make_error(EBADF, "file belongs to another client");
+    if (!io.buffer && io.length > 0) return make_error(EINVAL, "buffer must not be NULL");
+    if (io.operation == LDFS_READ || io.operation == LDFS_WRITE) return OkStatus();
+    return make_error(EINVAL, "operation is {}, expected LDFS_READ or LDFS_WRITE", io.operation);
+  }
+
+  Task<StatusOr<size_t>> run_operation(const ldfs_io& io, Duration timeout) {
+    LDFS_CO_RETURN_IF_ERROR(validate_operation(io));
+    char* const data = static_cast<char*>(io.buffer);
+    if (io.operation == LDFS_READ) {
+      co_return co_await state_.client.read(io.file->file, {data, io.length}, io.offset, {timeout});
+    }
+    io.file->is_modified = true;
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await state_.client.write(io.file->file, {data, io.length}, io.offset, {timeout}));
+    co_return io.length;
+  }
+
+  ClientState& state_;
+  std::span<ldfs_io> list_;
+  Duration timeout_;
+  Status first_error_;
+  size_t first_error_index_ = SIZE_MAX;
+  SharedLoop::Job job_;
+};
+
+}  // namespace
+}  // namespace ldfs::capi
+
+struct ldfs_request : ldfs::capi::Handle {
+  ldfs::capi::ListRunner runner;
+};
+
+namespace ldfs::capi {
+extern "C" {
+
+int ldfs_run_list(ldfs_client* client, ldfs_io* list, size_t count) {
+  if (!list && count > 0) return report_null_argument("list");
+  const auto state = get_state(client);
+  if (!state.ok()) return report_status(state.status());
+  ListRunner runner(**state, {list, count});
+  (*state)->loop.run_job(runner.get_job());
+  return report_status(runner.get_status());
+}
+
+int ldfs_submit(ldfs_client* client, ldfs_io* list, size_t count, ldfs_request** request) {
+  if ((!list && count > 0) || !request) return report_null_argument("list and request");
+  *request = nullptr;
+  const auto state = get_state(client);
+  if (!state.ok()) return report_status(state.status());
+  std::unique_ptr<ldfs_request> started(new ldfs_request{{*state}, {**state, {list, count}}});
+  const Status status = (*state)->loop.start_job(started->runner.get_job());
+  if (status.ok()) *request = started.release();
+  return report_status(status);
+}
+
+int ldfs_is_complete(ldfs_request* request) {
+  const auto state = get_state(request);
+  if (!state.ok()) return report_status(state.status());
+  return (*state)->loop.is_complete(request->runner.get_job()) ? 1 : 0;
+}
+
+int ldfs_wait(ldfs_request* request) {
+  // In a child, the job's condition variable may have a waiter that does not exist.
+  const std::unique_ptr<ldfs_request> owner(request && request->is_inherited() ? nullptr : request);
+  const auto state = get_state(request);
+  if (!state.ok()) return report_status(state.status());
+  (*state)->loop.wait_for_job(request->runner.get_job());
+  return report_status(request->runner.get_status());
+}
+
+}  // extern "C"
+}  // namespace ldfs::capi
