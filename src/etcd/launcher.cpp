@@ -25,6 +25,14 @@ size_t count_voters(const std::vector<MemberEntry>& members) {
   return std::ranges::count(members, false, &MemberEntry::is_learner);
 }
 
+// Raft drops a membership change without an answer while another is pending, so managers that are
+// about to join together take turns.
+Duration get_join_delay(const std::vector<LauncherReport>& reports) {
+  return 2 * kRetryInterval * std::ranges::count_if(reports, [&](const LauncherReport& report) {
+           return report.phase == Phase::kStopped && report.name < reports.front().name;
+         });
+}
+
 std::string format_initial_cluster(const std::vector<MemberEntry>& members,
                                    const ManagerEndpoints& local) {
   std::string text = fmt::format("--initial-cluster={}={}", local.name, local.get_peer_url());
@@ -79,6 +87,7 @@ Task<Status> Launcher::start_member() {
   for (const ManagerEndpoints& peer : options_.peers) {
     const auto report = std::ranges::find(reports, peer.name, &LauncherReport::name);
     if (report == reports.end() || report->phase != Phase::kRunning) continue;
+    co_await sleep_for(runtime_.clock, get_join_delay(reports));
     const StatusOr<Members> members = co_await membership_.list_members(peer.get_client_url());
     if (!members.ok()) continue;
     LDFS_CO_RETURN_IF_ERROR(check_may_join(reports));

@@ -10,6 +10,7 @@
 #include "etcd/raft_log.h"
 #include "node/deployment.h"
 #include "node/port_allocator.h"
+#include "unit/temporary_directory.h"
 
 namespace ldfs::etcd {
 namespace {
@@ -74,11 +75,6 @@ class EtcdMemberTest : public testing::Test {
     store_.emplace(*loop_, options_.tls_files, std::vector{options_.local.get_client_url()});
   }
 
-  void TearDown() override {
-    process_.kill();
-    fs::remove_all(directory_);
-  }
-
   HostAndPort allocate_address() {
     return {kLoopbackHost, allocate_loopback_ports(kManagerPortCount, runtime_.random).value()};
   }
@@ -105,8 +101,8 @@ class EtcdMemberTest : public testing::Test {
 
   std::unique_ptr<EventLoop> loop_ = EventLoop::create().value();
   Runtime runtime_ = loop_->get_runtime();
-  fs::path directory_ =
-      fs::temp_directory_path() / fmt::format("ldfs-etcd-{:x}", runtime_.random.generate_uint64());
+  TemporaryDirectory temporary_directory_;
+  fs::path directory_ = temporary_directory_.get_path();
   fs::path member_directory_ = directory_ / "member";
   LauncherOptions options_;
   MemberProcess process_;
