@@ -6,6 +6,7 @@ set_target_properties(ldfs_cli PROPERTIES OUTPUT_NAME ldfs)
 target_compile_definitions(ldfs_cli PRIVATE LDFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(ldfs_cli PRIVATE
   CLI11::CLI11
+  ldfs_bench
   ldfs_client
   ldfs_common
   ldfs_node

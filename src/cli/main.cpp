@@ -13,6 +13,10 @@ void add_commands(Command root) {
   add_status_commands(root);
   add_scrub_command(root);
   add_credential_commands(root);
+  add_transfer_commands(root);
+  add_listing_commands(root);
+  add_modification_commands(root);
+  add_bench_commands(root);
 }
 
 // A server has a connection for each client, far more than the usual soft limit of 1,024.

@@ -1,0 +1,101 @@
+#include "bench/rank_file.h"
+
+#include <fcntl.h>
+
+#include "client/client.h"
+#include "common/file_descriptor.h"
+
+namespace ldfs::bench {
+namespace {
+
+constexpr mode_t kFileMode = 0644;
+
+class LibraryFile final : public RankFile {
+ public:
+  LibraryFile(Runtime runtime, const ClientConfig& config)
+      : client_(runtime, {config}), timeout_(config.timeout) {}
+
+  Task<Status> open(std::string path, int flags) override {
+    auto file = co_await client_.open_file({timeout_}, {path},
+                                           make_open_parameters(flags, kFileMode).value());
+    if (file.ok()) file_ = *file;
+    co_return file.status();
+  }
+
+  Task<Status> write(uint64_t offset, std::string_view data) override {
+    return client_.write(file_, data, offset, {timeout_});
+  }
+
+  Task<StatusOr<size_t>> read(uint64_t offset, std::span<char> destination) override {
+    return client_.read(file_, destination, offset, {timeout_});
+  }
+
+  Task<Status> truncate(uint64_t size) override {
+    return client_.truncate(file_, size, {timeout_});
+  }
+
+  // As ldfs_close(), which succeeds without the managers.
+  Task<Status> close() override {
+    if (file_.capability.can_write) {
+      (co_await client_.get_namespace().mark_modified(file_.capability, 1s)).IgnoreError();
+    }
+    co_return OkStatus();
+  }
+
+ private:
+  Client client_;
+  Duration timeout_;
+  FileHandle file_;
+};
+
+class PosixFile final : public RankFile {
+ public:
+  Task<Status> open(std::string path, int flags) override {
+    path_ = std::move(path);
+    file_ = FileDescriptor(::open(path_.c_str(), flags, kFileMode));
+    co_return check_call("open", file_.get());
+  }
+
+  Task<Status> write(uint64_t offset, std::string_view data) override {
+    for (size_t size = 0; size < data.size();) {
+      const ssize_t count = pwrite(file_.get(), &data[size], data.size() - size, offset + size);
+      LDFS_CO_RETURN_IF_ERROR(check_call("write", count));
+      size += count;
+    }
+    co_return OkStatus();
+  }
+
+  Task<StatusOr<size_t>> read(uint64_t offset, std::span<char> destination) override {
+    const ssize_t count = pread(file_.get(), destination.data(), destination.size(), offset);
+    LDFS_CO_RETURN_IF_ERROR(check_call("read", count));
+    co_return count;
+  }
+
+  Task<Status> truncate(uint64_t size) override {
+    co_return check_call("truncate", ftruncate(file_.get(), size));
+  }
+
+  // The sync makes the time comparable with that of a file system that caches writes.
+  Task<Status> close() override {
+    LDFS_CO_RETURN_IF_ERROR(check_call("sync", fdatasync(file_.get())));
+    co_return check_call("close", ::close(file_.release()));
+  }
+
+ private:
+  Status check_call(std::string_view operation, ssize_t result) const {
+    return result >= 0 ? OkStatus() : make_system_error(fmt::format("{} {:?}", operation, path_));
+  }
+
+  std::string path_;
+  FileDescriptor file_;
+};
+
+}  // namespace
+
+std::unique_ptr<RankFile> create_client_file(Runtime runtime, const ClientConfig& config) {
+  return std::make_unique<LibraryFile>(runtime, config);
+}
+
+std::unique_ptr<RankFile> create_posix_file() { return std::make_unique<PosixFile>(); }
+
+}  // namespace ldfs::bench

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+
+#include "bench/result.h"
+
+namespace ldfs::bench {
+
+// Collects measurements in memory that is shared with the processes forked after its creation.
+class Recorder {
+ public:
+  // `ranks` are those that add_record() accepts.
+  static StatusOr<Recorder> create(Interval<uint32_t> ranks);
+
+  // Extends the measured period to include the current time.
+  void mark_time() const;
+  void add_record(uint32_t rank, uint64_t size, Duration latency) const;
+  void add_comparison(uint64_t wrong_byte_count, ByteRange file_range) const;
+  void add_error(const Status& error) const;
+
+  uint64_t get_byte_count() const;
+  // Call it after the other processes have exited. Leaves the job's parameters unset.
+  Result get_result() const;
+
+ private:
+  struct Counters;
+
+  Recorder(Interval<uint32_t> ranks, std::shared_ptr<Counters> counters)
+      : ranks_(ranks), counters_(std::move(counters)) {}
+
+  void keep_first_message(const std::string& message) const;
+
+  Interval<uint32_t> ranks_;
+  std::shared_ptr<Counters> counters_;
+};
+
+}  // namespace ldfs::bench

@@ -1,0 +1,53 @@
+#include "cli/file/file_session.h"
+
+#include <filesystem>
+
+#include "cli/loop_action.h"
+
+namespace ldfs::cli {
+
+Action make_file_action(std::function<Task<Status>(const FileSession&)> create_task) {
+  return make_loop_action(
+      [create_task = std::move(create_task)](EventLoop& loop, const GlobalOptions& options) {
+        const auto config = load_client_config(options.config_path);
+        if (!config.ok()) return config.status();
+        Client client(loop.get_runtime(), {*config});
+        const FileSession session{.loop = loop,
+                                  .client = client,
+                                  .names = client.get_namespace(),
+                                  .context = {config->timeout},
+                                  .io_options = {config->timeout},
+                                  .is_json = options.is_json};
+        return loop.run_task(create_task(session));
+      });
+}
+
+Task<StatusOr<std::string>> resolve_target_path(const FileSession& session, std::string source,
+                                                std::string target) {
+  const auto entry = co_await session.names.look_up(session.context, {target});
+  if (!entry.ok() && get_errno(entry.status()) != ENOENT) co_return entry.status();
+  const bool is_directory = entry.ok() ? entry->attributes.is_directory() : target.ends_with('/');
+  if (!is_directory) co_return target;
+  source.erase(source.find_last_not_of('/') + 1);
+  co_return (target / std::filesystem::path(source).filename()).string();
+}
+
+Task<StatusOr<std::vector<DirectoryEntry>>> read_whole_directory(const FileSession& session,
+                                                                 Location location) {
+  std::vector<DirectoryEntry> entries;
+  while (true) {
+    auto page = co_await session.names.read_directory(session.context, location,
+                                                      entries.empty() ? "" : entries.back().name);
+    if (!page.ok()) co_return page.status();
+    std::ranges::move(page->entries, std::back_inserter(entries));
+    if (!page->has_more) co_return entries;
+  }
+}
+
+uint32_t apply_umask(uint32_t mode) {
+  const mode_t mask = umask(0);
+  umask(mask);
+  return mode & ~mask;
+}
+
+}  // namespace ldfs::cli

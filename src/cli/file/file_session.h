@@ -1,0 +1,42 @@
+#pragma once
+
+#include "cli/command.h"
+#include "client/client.h"
+#include "runtime/event_loop.h"
+
+namespace ldfs::cli {
+
+// What a file command needs to reach the cluster.
+struct FileSession {
+  EventLoop& loop;
+  Client& client;
+  NamespaceClient& names;
+  CallContext context;
+  IoOptions io_options;
+  bool is_json = false;
+};
+
+// Returns an action that loads the client configuration and runs the task to completion.
+Action make_file_action(std::function<Task<Status>(const FileSession&)> create_task);
+
+// Sets the action of `command` to `run`, and returns the arguments that it will get.
+template <typename Arguments>
+Arguments& set_file_action(Command command,
+                           Task<Status> (*run)(const FileSession&, const Arguments&)) {
+  auto& arguments = command.create_arguments<Arguments>();
+  command.set_action(make_file_action(
+      [&arguments, run](const FileSession& session) { return run(session, arguments); }));
+  return arguments;
+}
+
+// As cp and mv do, returns `target`/NAME if `target` is a directory or ends in a slash, where NAME
+// is the last component of `source`. Otherwise returns `target`.
+Task<StatusOr<std::string>> resolve_target_path(const FileSession& session, std::string source,
+                                                std::string target);
+
+Task<StatusOr<std::vector<DirectoryEntry>>> read_whole_directory(const FileSession& session,
+                                                                 Location location);
+
+uint32_t apply_umask(uint32_t mode);
+
+}  // namespace ldfs::cli

@@ -1,0 +1,201 @@
+// put and get. Each writes under a temporary name and renames, so a failure keeps the destination.
+#include <fcntl.h>
+
+#include <filesystem>
+
+#include "cli/commands.h"
+#include "cli/file/copy_pipeline.h"
+#include "cli/file/file_session.h"
+#include "cli/file/local_stream.h"
+#include "common/local_file.h"
+
+namespace ldfs::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kPermissionBits = 0777;
+constexpr uint32_t kDefaultMode = 0666;
+constexpr Duration kCleanupTimeout = 5s;
+
+struct TransferArguments {
+  std::string local_path;
+  std::string path;
+  uint64_t stripe_size = kDefaultStripeSize;
+
+  bool uses_standard_stream() const { return local_path == "-"; }
+};
+
+std::string generate_temporary_path(const FileSession& session, fs::path target) {
+  return target.replace_filename(
+      fmt::format(".ldfs-partial-{:016x}", session.loop.get_runtime().random.generate_uint64()));
+}
+
+// Returns the permissions of an existing `target`, which must be writable, or else `new_file_mode`.
+Task<StatusOr<uint32_t>> choose_mode(const FileSession& session, std::string target,
+                                     uint32_t new_file_mode) {
+  const auto entry = co_await session.names.look_up(session.context, {target});
+  if (get_errno(entry.status()) == ENOENT) co_return apply_umask(new_file_mode) & kPermissionBits;
+  if (!entry.ok()) co_return entry.status();
+  LDFS_CO_RETURN_IF_ERROR(co_await session.names.check_access(session.context, {target}, W_OK));
+  co_return entry->attributes.mode & kPermissionBits;
+}
+
+Task<Status> upload_file(const FileSession& session, LocalStream& source, uint64_t expected_size,
+                         std::string target, OpenParameters parameters) {
+  const Location temporary{generate_temporary_path(session, target)};
+  const auto file = co_await session.client.open_file(session.context, temporary, parameters);
+  if (!file.ok()) co_return file.status();
+  const auto write_chunk = [&](uint64_t offset, const Buffer& data) {
+    return session.client.write(*file, data.view(), offset, session.io_options);
+  };
+  Status status = co_await run_until_interrupted(
+      session.loop,
+      copy_chunks(session.loop.get_runtime().clock, std::bind_front(&LocalStream::read, &source),
+                  write_chunk, "put", expected_size));
+  if (status.ok()) {
+    status =
+        (co_await session.names.mark_modified(file->capability, session.context.timeout)).status();
+  }
+  if (status.ok())
+    status = co_await session.names.rename_entry(session.context, temporary, {target});
+  if (status.ok()) co_return status;
+  const Status removal = co_await session.names.unlink_file({kCleanupTimeout}, temporary);
+  if (removal.ok()) co_return status;
+  co_return make_error(get_errno(status), "{}; the temporary file {:?} may remain",
+                       get_message(status), temporary.path);
+}
+
+Task<Status> put_file(const FileSession& session, const TransferArguments& arguments) {
+  if (arguments.stripe_size < kMinStripeSize || arguments.stripe_size > kMaxStripeSize) {
+    co_return make_usage_error("--stripe-size must be from 4KiB to 4MiB");
+  }
+  const bool is_stdin = arguments.uses_standard_stream();
+  auto file = is_stdin ? FileDescriptor(dup(STDIN_FILENO))
+                       : open_local_file(arguments.local_path, O_RDONLY);
+  if (!file.ok()) co_return file.status();
+  struct stat attributes{};
+  if (fstat(file->get(), &attributes) != 0) co_return make_system_error("stat the source");
+  if (S_ISDIR(attributes.st_mode)) {
+    co_return make_error(EISDIR, "{:?} is a directory", arguments.local_path);
+  }
+  const bool is_regular = S_ISREG(attributes.st_mode);
+
+  const auto target = co_await resolve_target_path(session, arguments.local_path, arguments.path);
+  if (!target.ok()) co_return target.status();
+  if (is_stdin && *target != arguments.path) {
+    co_return make_error(EISDIR, "{:?} is a directory", arguments.path);
+  }
+  const auto mode =
+      co_await choose_mode(session, *target, is_regular ? attributes.st_mode : kDefaultMode);
+  if (!mode.ok()) co_return mode.status();
+
+  LocalStream source(session.loop, arguments.local_path, *std::move(file), is_regular && !is_stdin);
+  const OpenParameters parameters{.can_write = true,
+                                  .creates = true,
+                                  .is_exclusive = true,
+                                  .mode = *mode,
+                                  .stripe_size = static_cast<uint32_t>(arguments.stripe_size)};
+  co_return add_context(
+      co_await upload_file(session, source, attributes.st_size, *target, parameters),
+      fmt::format("put {:?}", *target));
+}
+
+// A file in the cluster, up to the size that it had when it was opened.
+struct Download {
+  Task<StatusOr<Buffer>> read_chunk(uint64_t offset, size_t length) const {
+    if (offset >= size) co_return Buffer();
+    Buffer data = Buffer::allocate(std::min(length, size - offset));
+    const auto count = co_await session.client.read(file, data.span(), offset, session.io_options);
+    if (!count.ok()) co_return count.status();
+    if (*count == data.size()) co_return data;
+    co_return make_error(EIO, "{:?} was truncated during the copy", file.path);
+  }
+
+  Task<Status> copy_to(std::string name, FileDescriptor descriptor) const {
+    LocalStream destination(session.loop, std::move(name), std::move(descriptor));
+    co_return co_await copy_chunks(
+        session.loop.get_runtime().clock, std::bind_front(&Download::read_chunk, this),
+        [&](uint64_t, const Buffer& data) { return destination.append(data); }, "get", size);
+  }
+
+  const FileSession& session;
+  FileHandle file;
+  uint64_t size;
+};
+
+Task<Status> download_atomically(const Download& download, fs::path target, uint32_t mode,
+                                 bool is_replacement) {
+  const std::string temporary = generate_temporary_path(download.session, target);
+  auto file = open_local_file(temporary, O_WRONLY | O_CREAT | O_EXCL);
+  if (!file.ok()) co_return add_context(file.status(), fmt::format("write {:?}", target.string()));
+  Status status = co_await run_until_interrupted(download.session.loop,
+                                                 download.copy_to(target, *std::move(file)));
+  // Otherwise a power loss could leave neither the old nor the new contents.
+  if (status.ok() && is_replacement) status = sync_path(temporary);
+  if (status.ok() &&
+      (chmod(temporary.c_str(), mode) != 0 || rename(temporary.c_str(), target.c_str()) != 0)) {
+    status = make_system_error(fmt::format("write {:?}", target.string()));
+  }
+  if (!status.ok()) unlink(temporary.c_str());
+  co_return status;
+}
+
+Task<Status> get_file(const FileSession& session, const TransferArguments& arguments) {
+  const auto opened =
+      co_await session.names.open_file(session.context, {arguments.path}, {.can_read = true});
+  if (!opened.ok()) co_return opened.status();
+  const FileHandle file{opened->capability, arguments.path};
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await session.client.prepare_file(file, /*truncates=*/false, session.io_options));
+  const auto size = co_await session.client.get_size(file, session.io_options);
+  if (!size.ok()) co_return size.status();
+  const Download download{session, file, *size};
+  if (arguments.uses_standard_stream() || arguments.local_path == "/dev/stdout") {
+    co_return co_await download.copy_to("-", FileDescriptor(dup(STDOUT_FILENO)));
+  }
+
+  // If the status of `target` is unavailable, creating the file reports the cause.
+  std::error_code error;
+  fs::path target = arguments.local_path;
+  if (!target.has_filename() || fs::is_directory(target, error)) {
+    target /= fs::path(arguments.path).filename();
+  }
+  const fs::file_status existing = fs::status(target, error);
+  if (!fs::exists(existing)) {
+    const uint32_t mode = apply_umask(opened->attributes.mode) & kPermissionBits;
+    co_return co_await download_atomically(download, target, mode, /*is_replacement=*/false);
+  }
+  auto descriptor = open_local_file(target, O_WRONLY);
+  if (!descriptor.ok()) co_return descriptor.status();
+  if (!fs::is_regular_file(existing)) {
+    co_return co_await download.copy_to(target, *std::move(descriptor));
+  }
+  target = fs::canonical(target, error);
+  if (error) co_return make_error(error.value(), "{:?}: {}", arguments.local_path, error.message());
+  const uint32_t mode = static_cast<uint32_t>(existing.permissions()) & kPermissionBits;
+  co_return co_await download_atomically(download, target, mode, /*is_replacement=*/true);
+}
+
+}  // namespace
+
+void add_transfer_commands(Command root) {
+  Command put = root.add_command("put", "Copy a local file into the cluster",
+                                 "ldfs put state.bin /state\ntar -c input | ldfs put - /input.tar");
+  auto& put_arguments = set_file_action(put, put_file);
+  put.add_option("LOCAL", &put_arguments.local_path, "The source, or - for standard input")
+      .set_required();
+  put.add_option("PATH", &put_arguments.path, "The file to create or replace, or its directory")
+      .set_required();
+  put.add_size_option("--stripe-size", &put_arguments.stripe_size, "Stripe size of the new file");
+
+  Command get = root.add_command("get", "Copy a file out of the cluster",
+                                 "ldfs get /state state.bin\nldfs get /input.tar - | tar -x");
+  auto& get_arguments = set_file_action(get, get_file);
+  get.add_option("PATH", &get_arguments.path, "The source").set_required();
+  get.add_option("LOCAL", &get_arguments.local_path,
+                 "The file to create or replace, its directory, or - for standard output")
+      .set_required();
+}
+
+}  // namespace ldfs::cli

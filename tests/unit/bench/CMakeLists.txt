@@ -1,0 +1,1 @@
+ldfs_add_test(bench_test ldfs_bench)
