@@ -5,12 +5,18 @@
 namespace ldfs {
 namespace {
 
+constexpr std::string_view kInjectedErrorText = "injected disk error";
+
 void check_alignment(uint64_t offset, size_t length, const void* address = nullptr) {
   LDFS_CHECK((offset | length | reinterpret_cast<uintptr_t>(address)) % kBlockSize == 0,
              "misaligned direct I/O: offset={} length={} address={}", offset, length, address);
 }
 
 }  // namespace
+
+bool is_injected_error(const Status& status) {
+  return get_message(status).find(kInjectedErrorText) != std::string::npos;
+}
 
 template <typename T>
 Task<T> SimulatedDisk::submit_operation(size_t byte_count, absl::AnyInvocable<T()> operation) {
@@ -213,7 +219,7 @@ Duration SimulatedDisk::draw_latency(size_t byte_count) {
 Status SimulatedDisk::inject_error(double probability, std::string_view operation_name) {
   if (!random_.draw_bool(probability)) return OkStatus();
   ++statistics_.injected_error_count;
-  return make_error(EIO, "simulated {} error", operation_name);
+  return make_error(EIO, "{}: {}", operation_name, kInjectedErrorText);
 }
 
 Status SimulatedDisk::check_space(const FileImage& image, uint64_t new_size) const {

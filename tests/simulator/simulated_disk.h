@@ -32,6 +32,9 @@ struct DiskStatistics {
   uint64_t injected_error_count = 0;
 };
 
+// Whether `status` stems from one of the error probabilities of SimulatedDiskOptions.
+bool is_injected_error(const Status& status);
+
 using DiskSnapshot = std::map<std::string, FileImage>;
 
 // Implements the fault model of runtime/disk.h. Misaligned I/O aborts.

@@ -57,6 +57,8 @@ void Simulator::run_task(Task<> task, Duration timeout) {
   LDFS_CHECK(is_complete, "the task is still suspended after {} ms of virtual time", timeout / 1ms);
 }
 
+bool Simulator::is_logging() { return logged_events != nullptr; }
+
 void Simulator::enable_logging() {
   logged_events = &events_;
   set_log_sink(write_with_virtual_time);

@@ -55,6 +55,7 @@ class Simulator {
   // Prints the log to standard error, with virtual times and process names, until destruction.
   // The environment variable LDFS_SIMULATOR_LOG has the same effect.
   void enable_logging();
+  static bool is_logging();
 
  private:
   template <typename T>
