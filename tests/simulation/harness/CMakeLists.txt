@@ -1,0 +1,1 @@
+ldfs_add_library(ldfs_simulation ldfs_simulator ldfs_check ldfs_client ldfs_manager ldfs_server)

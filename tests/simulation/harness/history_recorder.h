@@ -1,0 +1,51 @@
+#pragma once
+
+#include "check/history.h"
+#include "common/status.h"
+#include "simulator/event_queue.h"
+
+namespace ldfs {
+
+// The calls of all clients of one simulation, on virtual time.
+class HistoryRecorder {
+ public:
+  explicit HistoryRecorder(const EventQueue& events) : events_(events) {}
+
+  const check::History& get_history() const { return history_; }
+  void add_file(InodeId inode, uint32_t stripe_size) { history_.stripe_sizes[inode] = stripe_size; }
+  uint64_t allocate_tag() { return ++last_tag_; }
+
+  // Strictly increasing, so that events at one virtual time keep their order.
+  Duration take_timestamp();
+
+ private:
+  friend class RecordedCall;
+
+  const EventQueue& events_;
+  check::History history_;
+  Duration last_timestamp_{};
+  uint64_t last_tag_ = 0;
+};
+
+// Records the start of a call. Destruction without finish() records the death of its client.
+class RecordedCall {
+ public:
+  // `total_pause_time` is the client's running total.
+  RecordedCall(HistoryRecorder& recorder, check::Operation operation,
+               const Duration& total_pause_time);
+  RecordedCall(const RecordedCall&) = delete;
+  RecordedCall& operator=(const RecordedCall&) = delete;
+  ~RecordedCall();
+
+  // Valid until the next call starts.
+  check::Operation& get_operation() { return recorder_.history_.operations[index_]; }
+  void finish(const Status& status);
+
+ private:
+  HistoryRecorder& recorder_;
+  size_t index_;
+  const Duration& total_pause_time_;
+  Duration initial_pause_time_;
+};
+
+}  // namespace ldfs

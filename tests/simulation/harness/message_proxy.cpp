@@ -1,0 +1,97 @@
+#include "simulation/harness/message_proxy.h"
+
+#include "transport/frame.h"
+
+namespace ldfs {
+namespace {
+
+FrameHeader read_header(std::span<const char> frame) {
+  FrameHeader header;
+  std::memcpy(&header, frame.data(), sizeof(header));
+  return header;
+}
+
+void replace_body(std::span<char> frame, std::string_view body) {
+  FrameHeader header = read_header(frame);
+  LDFS_CHECK(frame.size() == sizeof(header) + body.size(), "frame_size={} body_size={}",
+             frame.size(), body.size());
+  header.body_checksum = compute_crc32c(body);
+  header.header_checksum = header.compute_header_checksum();
+  std::memcpy(frame.data(), &header, sizeof(header));
+  std::ranges::copy(body, frame.begin() + sizeof(header));
+}
+
+}  // namespace
+
+bool MessageFilter::matches(const ObservedMessage& message) const {
+  return message.type == type && message.is_reply == is_reply &&
+         (source == nullptr || &source->get_host() == &message.flow.get_source()) &&
+         (destination == nullptr || &destination->get_host() == &message.flow.get_destination()) &&
+         (!predicate || predicate(message));
+}
+
+void HeldMessages::release_without_reset() {
+  max_count = 0;
+  for (const ObservedMessage& message : messages) message.flow.release_bytes();
+}
+
+void HeldMessages::release() {
+  max_count = 0;
+  for (const ObservedMessage& message : messages) message.flow.release();
+}
+
+void HeldMessages::reset_senders() const {
+  for (const ObservedMessage& message : messages) message.flow.get_reverse().reset();
+}
+
+MessageProxy::MessageProxy(SimulatedNetwork& network) : network_(network) {
+  network.set_interceptor(std::bind_front(&MessageProxy::handle_bytes, this));
+}
+
+MessageProxy::~MessageProxy() { network_.set_interceptor(nullptr); }
+
+void MessageProxy::add_observer(MessageFilter filter, Observer observer) {
+  observers_.emplace_back(std::move(filter), std::move(observer));
+}
+
+HeldMessages& MessageProxy::hold_messages(MessageFilter filter, size_t max_count) {
+  HeldMessages& held = holds_.emplace_back(max_count);
+  add_observer(std::move(filter), [&held](const ObservedMessage& message) {
+    if (held.messages.size() >= held.max_count) return;
+    message.flow.hold();
+    held.messages.push_back(message);
+  });
+  return held;
+}
+
+void MessageProxy::handle_bytes(const NetworkFlow& flow, std::span<char> bytes) {
+  auto partial_frame = partial_frames_.extract(flow.get_id());
+  if (partial_frame) bytes = partial_frame.mapped().append(bytes.data(), bytes.size());
+  while (bytes.size() >= sizeof(FrameHeader)) {
+    const size_t frame_size = read_header(bytes).get_frame_size();
+    if (frame_size > bytes.size()) break;
+    handle_frame(flow, bytes.first(frame_size));
+    bytes = bytes.subspan(frame_size);
+  }
+  if (!bytes.empty()) partial_frames_[flow.get_id()].assign(bytes.data(), bytes.size());
+}
+
+void MessageProxy::handle_frame(const NetworkFlow& flow, std::span<char> frame) {
+  const FrameHeader header = read_header(frame);
+  const std::string_view body(frame.data() + sizeof(header), header.body_size);
+  ObservedMessage message{flow, header.type, header.type == MessageType::kReply,
+                          Buffer::copy_from(body)};
+  if (message.is_reply || header.type == MessageType::kError) {
+    const auto request = request_types_.extract(std::pair(flow.get_id(), header.request_id));
+    if (message.is_reply) message.type = request.mapped();
+  } else if (header.request_id != 0) {
+    request_types_[{flow.get_reverse().get_id(), header.request_id}] = header.type;
+  }
+  for (const auto& [filter, observer] : observers_) {
+    if (!filter.matches(message)) continue;
+    observer(message);
+    if (message.body.view() != body) replace_body(frame, message.body.view());
+  }
+}
+
+}  // namespace ldfs

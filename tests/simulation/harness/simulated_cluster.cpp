@@ -1,0 +1,143 @@
+#include "simulation/harness/simulated_cluster.h"
+
+#include "manager/placement_store.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kStatusInterval = 200ms;
+
+std::string get_manager_name(size_t index) { return fmt::format("manager-{}", index); }
+
+std::vector<std::string> list_manager_addresses(size_t manager_count) {
+  std::vector<std::string> addresses;
+  while (addresses.size() < manager_count) {
+    addresses.push_back(get_node_address(get_manager_name(addresses.size())));
+  }
+  return addresses;
+}
+
+ClusterKey draw_cluster_key(SeededRandom& random) {
+  ClusterKey cluster_key{.cluster_id = random.generate_uint64()};
+  for (uint8_t& byte : cluster_key.key) byte = random.draw_below(256);
+  return cluster_key;
+}
+
+std::string describe_status(const StatusOr<ClusterStatus>& status) {
+  if (!status.ok()) return get_message(status.status());
+  const GroupCounts& groups = status->groups;
+  std::string description = fmt::format(
+      "moving={} degraded={} read_only={} unavailable={} lost={} used_bytes={}", groups.moving,
+      groups.degraded, groups.read_only, groups.unavailable, groups.lost, status->used_bytes);
+  for (const Problem& problem : status->problems) description += "; " + problem.description;
+  return description;
+}
+
+}  // namespace
+
+std::string get_node_address(const std::string& name) { return name + ":7000"; }
+
+template <typename NodeType>
+NodeType& SimulatedCluster::start_node(NodeType& node) {
+  nodes_.push_back(&node);
+  node.start();
+  return node;
+}
+
+SimulatedCluster::SimulatedCluster(ClusterOptions options)
+    : options_(std::move(options)),
+      simulator_(options_.seed),
+      cluster_key_(draw_cluster_key(simulator_.get_random())),
+      manager_addresses_(list_manager_addresses(options_.manager_count)),
+      admin_process_(simulator_.add_process("admin")),
+      admin_credential_(issue_credential(Role::kAdmin, 0)),
+      admin_channel_(admin_process_.get_runtime(), {manager_addresses_, admin_credential_}) {
+  ManagerOptions manager = options_.manager;
+  manager.cluster_key = cluster_key_;
+  manager.initial_server_count = options_.server_count;
+  for (const std::string& address : manager_addresses_) {
+    manager.name = get_manager_name(managers_.size());
+    manager.listen_address = address;
+    start_node(managers_.emplace_back(simulator_, manager));
+  }
+  while (servers_.size() < options_.server_count) add_server();
+}
+
+ServerNode& SimulatedCluster::add_server() {
+  ServerOptions server = options_.server;
+  server.cluster_key = cluster_key_;
+  server.name = server.failure_domain = fmt::format("server-{}", servers_.size());
+  server.listen_address = server.advertised_address = get_node_address(server.name);
+  server.manager_addresses = manager_addresses_;
+  return start_node(servers_.emplace_back(simulator_, server, options_.decorate_disk));
+}
+
+ClientNode& SimulatedCluster::add_client(std::optional<Credential> credential) {
+  ClientOptions client = options_.client;
+  client.config.manager_addresses = manager_addresses_;
+  client.config.credential = credential ? *std::move(credential) : issue_credential(Role::kUser, 0);
+  return start_node(clients_.emplace_back(simulator_, recorder_, clients_.size(), client));
+}
+
+Credential SimulatedCluster::issue_credential(Role role, uint32_t uid) {
+  return ldfs::issue_credential(
+      cluster_key_,
+      {.credential_id = ++last_credential_id_, .role = role, .uid = uid, .gids = {uid}});
+}
+
+Status SimulatedCluster::wait_for_status(absl::FunctionRef<bool(const ClusterStatus&)> condition,
+                                         Duration timeout) {
+  for (const Duration deadline = simulator_.now() + timeout;; simulator_.run_for(kStatusInterval)) {
+    const StatusOr<ClusterStatus> status = simulator_.run_task(call_manager(GetStatusRequest{}));
+    if (status.ok() && condition(*status)) return OkStatus();
+    if (simulator_.now() >= deadline) {
+      return make_error(ETIMEDOUT, "status after {} s: {}", timeout / 1s, describe_status(status));
+    }
+  }
+}
+
+Status SimulatedCluster::wait_until_healthy() {
+  const auto is_healthy = [](const ClusterStatus& status) {
+    return status.health == Health::kOk && status.groups.moving == 0;
+  };
+  return add_context(wait_for_status(is_healthy), "the cluster is not healthy");
+}
+
+StatusOr<ScrubReply> SimulatedCluster::scrub_servers() {
+  const size_t group_count = load_map().get_groups().size();
+  ScrubReply total;
+  for (const ServerNode& server : servers_) {
+    if (!server.is_running()) continue;
+    ManagerChannel channel(admin_process_.get_runtime(),
+                           {{get_node_address(server.get_name())}, admin_credential_});
+    for (GroupId group = 0; group < group_count; ++group) {
+      const auto reply = simulator_.run_task(channel.call(ScrubRequest{group}, 1min));
+      if (!reply.ok()) return add_context(reply.status(), "scrub of " + server.get_name());
+      total.checked_bytes += reply->checked_bytes;
+      total.repaired_bytes += reply->repaired_bytes;
+      total.unrecoverable_bytes += reply->unrecoverable_bytes;
+      total.mismatched_bytes += reply->mismatched_bytes;
+    }
+  }
+  return total;
+}
+
+ClusterMap SimulatedCluster::load_map() {
+  Clock& clock = admin_process_.get_clock();
+  SimulatedKeyValueStore key_value_store(simulator_.get_database(), clock);
+  PlacementStore store(clock, key_value_store, cluster_key_.cluster_id, [] {});
+  const Status status = simulator_.run_task(store.refresh());
+  LDFS_CHECK(status.ok(), "{}", get_message(status));
+  return store.get_state().map;
+}
+
+ServerNode& SimulatedCluster::find_server(const std::string& name) {
+  return *std::ranges::find(servers_, name, &Node::get_name);
+}
+
+Status SimulatedCluster::check_history(const check::CheckOptions& options) const {
+  const auto violations = check::check_history(recorder_.get_history(), options);
+  return violations.empty() ? OkStatus() : make_status(EIO, check::describe_violations(violations));
+}
+
+}  // namespace ldfs

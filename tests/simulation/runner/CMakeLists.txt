@@ -1,0 +1,17 @@
+find_package(CLI11 REQUIRED)
+
+add_executable(ldfs_simulate main.cpp seed_runner.cpp)
+target_link_libraries(ldfs_simulate PRIVATE ldfs_swarm CLI11::CLI11)
+set_target_properties(ldfs_simulate PROPERTIES
+                      RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
+
+if(LDFS_SANITIZERS)
+  set(seeds_per_test 8)
+else()
+  set(seeds_per_test 100)
+endif()
+foreach(first_seed RANGE 0 700 100)
+  add_test(NAME Swarm.SeedsFrom${first_seed}
+           COMMAND ldfs_simulate --seed ${first_seed} --seeds ${seeds_per_test})
+endforeach()
+add_test(NAME Swarm.SmallScaleRun COMMAND ldfs_simulate scale --servers 16 --clients 50)

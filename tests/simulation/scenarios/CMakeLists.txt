@@ -1,0 +1,2 @@
+ldfs_add_test(scenario_test ldfs_simulation)
+target_sources(scenario_test PRIVATE scenario.cpp)

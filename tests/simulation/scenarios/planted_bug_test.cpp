@@ -1,0 +1,146 @@
+// The checker reports bugs that are planted around the production code, and accepts the same
+// scenarios without them.
+
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace ldfs {
+namespace {
+
+// Reports durability without providing it while `skips_syncs` is true.
+class SyncSkippingFile final : public File {
+ public:
+  SyncSkippingFile(std::shared_ptr<File> file, const bool& skips_syncs)
+      : file_(std::move(file)), skips_syncs_(skips_syncs) {}
+
+  Task<StatusOr<Buffer>> read(uint64_t offset, size_t length) override {
+    return file_->read(offset, length);
+  }
+  Task<Status> write(uint64_t offset, Buffer data, Durability durability) override {
+    return file_->write(offset, std::move(data), skips_syncs_ ? Durability::kUnsynced : durability);
+  }
+  Task<Status> sync() override { co_return skips_syncs_ ? OkStatus() : co_await file_->sync(); }
+  Task<Status> allocate(uint64_t size) override { return file_->allocate(size); }
+
+ private:
+  std::shared_ptr<File> file_;
+  const bool& skips_syncs_;
+};
+
+class SyncSkippingDisk final : public Disk {
+ public:
+  SyncSkippingDisk(Disk& disk, const bool& skips_syncs) : disk_(disk), skips_syncs_(skips_syncs) {}
+
+  Task<StatusOr<std::shared_ptr<File>>> open_file(std::string name, OpenMode mode) override {
+    const auto file = co_await disk_.open_file(std::move(name), mode);
+    if (!file.ok()) co_return file.status();
+    co_return std::make_shared<SyncSkippingFile>(*file, skips_syncs_);
+  }
+  Task<Status> remove_file(std::string name) override { return disk_.remove_file(name); }
+  Task<Status> rename_file(std::string old_name, std::string new_name) override {
+    return disk_.rename_file(old_name, new_name);
+  }
+  Task<Status> sync_directory() override { return disk_.sync_directory(); }
+  Task<StatusOr<std::vector<FileEntry>>> list_files() override { return disk_.list_files(); }
+  Task<StatusOr<uint64_t>> get_free_bytes() override { return disk_.get_free_bytes(); }
+
+ private:
+  Disk& disk_;
+  const bool& skips_syncs_;
+};
+
+// Recorded as a write of `range`, which lies in the first page, but rewrites that whole page.
+Task<Status> write_whole_page(ClientFile file, ByteRange range, uint64_t tag) {
+  RecordedCall call =
+      file.client->record_call(file.get_layout().inode, {.range = range, .tag = tag});
+  Client& client = file.client->get_unrecorded_client();
+  std::string page(kBlockSize, '\0');
+  LDFS_CO_RETURN_IF_ERROR((co_await client.read(file.handle, page, 0, {})).status());
+  page.replace(range.begin, range.size(), make_content(tag, range));
+  const Status status = co_await client.write(file.handle, page, 0, {});
+  call.finish(status);
+  co_return status;
+}
+
+struct PlantedBug : NamedVariant {
+  bool is_planted = false;
+};
+
+class PlantedBugTest : public VariantScenario<PlantedBug> {
+ protected:
+  void expect_violation_if_planted(check::ViolationKind kind) {
+    if (!variant_.is_planted) return;
+    check_options_.reset();
+    const auto violations = check::check_history(cluster_->get_recorder().get_history());
+    ASSERT_FALSE(violations.empty());
+    EXPECT_EQ(violations.front().kind, kind) << check::describe_violations(violations);
+  }
+
+  bool skips_syncs_ = false;
+};
+LDFS_INSTANTIATE_VARIANTS(PlantedBugTest, testing::Values(PlantedBug{{"Planted"}, true},
+                                                          PlantedBug{{"Control"}, false}));
+
+TEST_P(PlantedBugTest, AcknowledgementBeforeSync) {
+  options_.decorate_disk = [this](Disk& disk) {
+    return std::make_unique<SyncSkippingDisk>(disk, skips_syncs_);
+  };
+  start_cluster();
+  const ClientFile file = open_file();
+  write_range(file, kNeighborRange);
+  skips_syncs_ = variant_.is_planted;
+  write_range(file, kRange);
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.get_disk().get_options().keep_probability = 0;
+    server.lose_power();
+    server.start();
+  }
+  require_ok(read_range(file).status());
+
+  expect_violation_if_planted(check::ViolationKind::kLostWrite);
+}
+
+TEST_P(PlantedBugTest, IgnoredFence) {
+  start_cluster();
+  if (variant_.is_planted) {
+    proxy_->add_observer({.type = MessageType::kWrite}, [](ObservedMessage& message) {
+      auto request = message.decode_body<WriteRequest>();
+      request.fence = {UINT32_MAX, 0};
+      message.body = Buffer::copy_from(encode(request));
+    });
+  }
+  const ClientFile file_a = open_file();
+  const ClientFile file_b = open_file();
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
+  ASSERT_EQ(wait_for_result(start_write(file_a, kRange, 200ms)), ETIMEDOUT);
+  write_range(file_b);
+  attempt.release_without_reset();
+  run_for(50ms);
+  require_ok(read_range(file_b).status());
+
+  expect_violation_if_planted(check::ViolationKind::kLateWrite);
+}
+
+TEST_P(PlantedBugTest, WholePageReadModifyWrite) {
+  start_cluster();
+  const std::array files{open_file(), open_file()};
+  write_range(files[0], {0, kBlockSize});
+  std::vector<Mutation> writes;
+  for (const ByteRange range : {kRange, kNeighborRange}) {
+    const ClientFile& file = files.at(writes.size());
+    const uint64_t tag = cluster_->get_recorder().allocate_tag();
+    writes.push_back(
+        {tag, range,
+         file.client->start_task(variant_.is_planted
+                                     ? write_whole_page(file, range, tag)
+                                     : file.client->write_range(file, range, tag, kTimeout))});
+  }
+  for (const Mutation& write : writes) ASSERT_EQ(wait_for_result(write), 0);
+  require_ok(read_range(files[0], {0, kBlockSize}).status());
+
+  expect_violation_if_planted(check::ViolationKind::kStaleRead);
+}
+
+}  // namespace
+}  // namespace ldfs

@@ -1,0 +1,276 @@
+// W1-W10: calls A and B cover the same bytes, and B starts after A.
+
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace ldfs {
+namespace {
+
+using testing::Values;
+
+constexpr Duration kShortTimeout = 200ms;
+// Longer than the delivery and processing of a released message.
+constexpr Duration kDeliveryTime = 50ms;
+
+class WriteOrderingTest : public RouteScenario {
+  void SetUp() override { start_cluster(); }
+};
+LDFS_INSTANTIATE_ROUTES(WriteOrderingTest);
+
+struct PrimaryChange : NamedVariant {
+  bool restarts_group = false;  // Otherwise the backup takes over.
+  Duration wall_clock_step{};
+};
+
+class PrimaryChangeTest : public VariantScenario<PrimaryChange> {
+ protected:
+  void SetUp() override { start_cluster(); }
+
+  void replace_primary() {
+    ServerNode& primary = find_member(0);
+    ServerNode& backup = find_member(1);
+    for (ServerNode& server : cluster_->get_servers()) {
+      server.get_clock().step_wall_time(variant_.wall_clock_step);
+    }
+    for (ClientNode& client : cluster_->get_clients()) {
+      client.get_clock().step_wall_time(-variant_.wall_clock_step);
+    }
+    if (variant_.restarts_group) {
+      primary.restart();
+      backup.restart();
+    } else {
+      primary.kill();
+    }
+  }
+};
+LDFS_INSTANTIATE_VARIANTS(PrimaryChangeTest,
+                          Values(PrimaryChange{{"Restart"}, true},
+                                 PrimaryChange{{"RestartClocksForward"}, true, 5h},
+                                 PrimaryChange{{"RestartClocksBackward"}, true, -5h},
+                                 PrimaryChange{{"Failover"}, false},
+                                 PrimaryChange{{"FailoverClocksForward"}, false, 5h},
+                                 PrimaryChange{{"FailoverClocksBackward"}, false, -5h}));
+
+TEST_P(PrimaryChangeTest, W1_ResendOfAppliedWriteSucceedsWithoutEffect) {
+  const ClientFile file_a = open_file();
+  const HeldMessages& reply = proxy_->hold_messages(match_write_replies(file_a));
+  const Mutation a = start_write(file_a);
+  wait_until_held(reply);
+  const Mutation b = write_range(open_file());
+  ASSERT_FALSE(a.result->has_value());
+  replace_primary();
+
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_EQ(get_probe_count("server.duplicate_write"), 1);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(WriteOrderingTest, W2_HeldResendFailsWithEstale) {
+  const ClientFile file_a = open_file();
+  HeldMessages& attempts = proxy_->hold_messages(match_attempts(file_a), 2);
+  const Mutation a = start_write(file_a);
+  wait_until_held(attempts, 2);
+  const Mutation b = write_range(open_file());
+  attempts.release_without_reset();
+  run_for(kDeliveryTime);
+  EXPECT_EQ(get_probe_count("server.conflict"), 2);
+  attempts.release();
+
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
+}
+
+struct FailedCall : NamedVariant {
+  bool is_killed = false;  // Otherwise A times out.
+  bool is_ticketed = false;
+  bool is_a_truncate = false;
+  bool is_b_truncate = false;
+};
+
+std::vector<FailedCall> list_failed_calls() {
+  std::vector<FailedCall> variants;
+  for (const bool is_killed : {false, true}) {
+    for (const bool is_ticketed : {false, true}) {
+      const std::string prefix =
+          std::string(is_killed ? "Killed" : "TimedOut") + (is_ticketed ? "Ticketed" : "");
+      variants.push_back({{prefix + "WriteThenWrite"}, is_killed, is_ticketed, false, false});
+      variants.push_back({{prefix + "TruncateThenWrite"}, is_killed, is_ticketed, true, false});
+      variants.push_back({{prefix + "WriteThenTruncate"}, is_killed, is_ticketed, false, true});
+    }
+  }
+  return variants;
+}
+
+using FailedCallTest = VariantScenario<FailedCall>;
+LDFS_INSTANTIATE_VARIANTS(FailedCallTest, testing::ValuesIn(list_failed_calls()));
+
+TEST_P(FailedCallTest, W3_FailedCallNeverReplacesLaterOne) {
+  start_cluster();
+  const ClientFile file_a = open_file();
+  if (variant_.is_ticketed) write_range(open_file());
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a, variant_.is_ticketed));
+  const Mutation a = variant_.is_a_truncate ? start_truncate(file_a, 0, kShortTimeout)
+                                            : start_write(file_a, kRange, kShortTimeout);
+  wait_until_held(attempt);
+  if (variant_.is_killed) {
+    file_a.client->kill();
+  } else {
+    ASSERT_EQ(wait_for_result(a), ETIMEDOUT);
+  }
+  const ClientFile file_b = open_file();
+  const Mutation b =
+      variant_.is_b_truncate ? start_truncate(file_b, 0, kTimeout) : start_write(file_b);
+  ASSERT_EQ(wait_for_result(b), 0);
+  const uint64_t conflict_count = get_probe_count("server.conflict");
+  attempt.release_without_reset();
+  run_for(kDeliveryTime);
+
+  EXPECT_GT(get_probe_count("server.conflict"), conflict_count);
+  EXPECT_EQ(read_range(file_b).value(), variant_.is_b_truncate ? "" : make_content(b.tag, kRange));
+}
+
+TEST_P(WriteOrderingTest, W4_FailedWriteWithFreshFenceCancelsTicket) {
+  const ClientFile file_b = open_file();
+  write_range(open_file());
+  const ClientFile file_a = open_file();
+  HeldMessages& attempt_a = proxy_->hold_messages(match_attempts(file_a));
+  ASSERT_EQ(wait_for_result(start_write(file_a, kRange, kShortTimeout)), ETIMEDOUT);
+  HeldMessages& attempt_b = proxy_->hold_messages(match_attempts(file_b, /*needs_ticket=*/true));
+  const Mutation b = start_write(file_b);
+  wait_until_held(attempt_b);
+  run_for(kDeliveryTime);  // B's ticket loses its priority, and stays valid.
+  attempt_a.release_without_reset();
+  run_for(kDeliveryTime);
+  EXPECT_EQ(get_probe_count("server.ticket_cancelled"), 1);
+  attempt_b.release();
+
+  EXPECT_EQ(wait_for_result(b), 0);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(WriteOrderingTest, W5_AttemptOfPrunedWriteIsRefused) {
+  const ClientFile file_a = open_file();
+  write_range(open_file());
+  run_for(1s);
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a, /*needs_ticket=*/true));
+  const Mutation a = start_write(file_a);
+  wait_until_held(attempt);
+  attempt.reset_senders();
+  ASSERT_EQ(wait_for_result(a), 0);
+  ASSERT_EQ(get_probe_count("server.conflict"), 2);
+  write_range(file_a, kNeighborRange);  // Its low-water mark prunes A from the applied table.
+  const Mutation b = write_range(open_file());
+  attempt.release_without_reset();
+  run_for(kDeliveryTime);
+
+  EXPECT_EQ(get_probe_count("server.conflict"), 3);
+  EXPECT_EQ(get_probe_count("server.duplicate_write"), 0);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(WriteOrderingTest, W6_LateWriteYieldsToYoungerTicket) {
+  const ClientFile file_a = open_file();
+  const ClientFile file_b = open_file();
+  write_range(open_file());
+  run_for(1s);
+  const HeldMessages& first_attempt_a = proxy_->hold_messages(match_attempts(file_a));
+  const Mutation a = start_write(file_a);
+  run_for(kDeliveryTime);
+  HeldMessages& attempt_b = proxy_->hold_messages(match_attempts(file_b, /*needs_ticket=*/true));
+  const Mutation b = start_write(file_b);
+  wait_until_held(attempt_b);
+  HeldMessages& reply_a = proxy_->hold_messages(match_write_replies(file_a));
+  first_attempt_a.reset_senders();
+  wait_until_held(reply_a);
+  attempt_b.release();
+  ASSERT_EQ(wait_for_result(b), 0);
+  ASSERT_EQ(get_probe_count("server.conflict"), 2) << "B must commit with its first ticket";
+  reply_a.release();
+
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(PrimaryChangeTest, W7_RedirectedWriteFailsWithEstale) {
+  const ClientFile file_a = open_file();
+  const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
+  const Mutation a = start_write(file_a);
+  wait_until_held(attempt);
+  const Mutation b = write_range(open_file());
+  replace_primary();
+
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(WriteOrderingTest, W8_TicketedAttemptOfFailedCallIsRefused) {
+  const ClientFile file_a = open_file();
+  HeldMessages& first_attempt = proxy_->hold_messages(match_attempts(file_a));
+  const Mutation a = start_write(file_a);
+  wait_until_held(first_attempt);
+  const Mutation b = write_range(open_file());
+  HeldMessages& ticketed = proxy_->hold_messages(match_attempts(file_a, /*needs_ticket=*/true));
+  first_attempt.release();
+  wait_until_held(ticketed);
+  ticketed.reset_senders();
+  ASSERT_EQ(wait_for_result(a), ESTALE);
+  const uint64_t conflict_count = get_probe_count("server.conflict");
+  ticketed.release_without_reset();
+  run_for(kDeliveryTime);
+
+  EXPECT_EQ(get_probe_count("server.conflict"), conflict_count + 1);
+  EXPECT_TRUE(is_stored(b));
+}
+
+struct ServerPause : NamedVariant {
+  Duration duration{};  // After the start of B.
+  bool is_reset_held = false;
+};
+
+using ServerPauseTest = VariantScenario<ServerPause>;
+LDFS_INSTANTIATE_VARIANTS(ServerPauseTest, Values(ServerPause{{"Short"}, 200ms, false},
+                                                  ServerPause{{"ShortResetHeld"}, 200ms, true},
+                                                  ServerPause{{"Long"}, 20s, false},
+                                                  ServerPause{{"LongResetHeld"}, 20s, true}));
+
+TEST_P(ServerPauseTest, W9_WriteThatWaitedForPausedServerSucceeds) {
+  options_.manager.replicas = 1;  // No other server can take over.
+  start_cluster();
+  const ClientFile file_a = open_file();
+  const ClientFile file_b = open_file();
+  ServerNode& primary = find_member(0);
+  primary.pause();
+  const Mutation a = start_write(file_a, kRange, kShortTimeout);
+  run_for(kDeliveryTime);
+  if (variant_.is_reset_held) {
+    for (const auto& flow : file_a.client->get_host().list_flows_to(primary.get_host()))
+      flow.hold();
+  }
+  ASSERT_EQ(wait_for_result(a), ETIMEDOUT);
+  const Mutation b = start_write(file_b);
+  run_for(variant_.duration);
+  ASSERT_FALSE(b.result->has_value());
+  primary.resume();
+
+  const int error = wait_for_result(b);
+  EXPECT_THAT(error, testing::AnyOf(0, variant_.is_reset_held ? ESTALE : 0));
+  EXPECT_TRUE(is_stored(error == 0 ? b : a));
+}
+
+TEST_P(WriteOrderingTest, W10_OverwriteSurvivesOutageOfWholeGroup) {
+  write_range(open_file());
+  const std::array members{&find_member(0), &find_member(1)};
+  for (ServerNode* member : members) member->kill();
+  const Mutation overwrite = start_write(open_file());
+  run_for(5s);
+  ASSERT_FALSE(overwrite.result->has_value());
+  for (ServerNode* member : members) member->start();
+
+  EXPECT_EQ(wait_for_result(overwrite), 0);
+  EXPECT_GE(get_probe_count("server.conflict"), 1);
+  EXPECT_TRUE(is_stored(overwrite));
+}
+
+}  // namespace
+}  // namespace ldfs

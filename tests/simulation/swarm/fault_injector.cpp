@@ -1,0 +1,329 @@
+#include "simulation/swarm/fault_injector.h"
+
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kSupervisionInterval = 500ms;
+
+// A fault right after one of these messages interrupts a protocol step that is seldom in progress.
+constexpr std::array kTriggerTypes{
+    MessageType::kWrite,         MessageType::kAppend,       MessageType::kAcknowledge,
+    MessageType::kConfirmEpochs, MessageType::kSeal,         MessageType::kPrepare,
+    MessageType::kFetchTail,     MessageType::kUpdateMap,    MessageType::kScan,
+    MessageType::kFetchRange,    MessageType::kDeleteInodes, MessageType::kRegisterServer,
+    MessageType::kRemoveEntry,   MessageType::kRename};
+
+}  // namespace
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& options)
+    : cluster_(cluster),
+      options_(options),
+      simulator_(cluster.get_simulator()),
+      network_(simulator_.get_network()),
+      random_(simulator_.get_random().generate_uint64()),
+      proxy_(network_),
+      disk_faults_(cluster, random_),
+      max_fault_duration_(random_.draw_choice<Duration>({300ms, 3s, 8s})) {
+  using Self = FaultInjector;
+  constexpr std::array kMajorFaults{&Self::kill_node,     &Self::cut_power,      &Self::pause_node,
+                                    &Self::split_network, &Self::partition_node, &Self::hold_flows,
+                                    &Self::damage_disk};
+  constexpr std::array kMinorFaults{
+      &Self::cut_all_power,     &Self::stop_server,     &Self::step_wall_clock,
+      &Self::isolate_node,      &Self::delay_packets,   &Self::reset_flows,
+      &Self::fail_disk_writes,  &Self::fail_disk_reads, &Self::slow_down_disk,
+      &Self::flip_bits,         &Self::stop_etcd,       &Self::lose_transactions,
+      &Self::hold_transactions, &Self::add_server,      &Self::drain_server};
+  enabled_faults_.push_back(random_.draw_element(kMajorFaults));
+  for (const Fault fault : kMajorFaults) {
+    enabled_faults_.insert(enabled_faults_.end(), random_.draw_choice({0U, 1U, 5U}), fault);
+  }
+  for (const Fault fault : kMinorFaults) {
+    if (random_.draw_bool(0.4)) enabled_faults_.push_back(fault);
+  }
+  network_.get_options() = options.network;
+  for (const ServerNode& server : cluster.get_servers())
+    server.get_disk().get_options() = options.disk;
+  supervise_servers();
+}
+
+void FaultInjector::start_round() {
+  round_end_ = simulator_.now() + options_.round_duration;
+  for (const ServerNode& server : cluster_.get_servers()) disk_faults_.save_snapshot(server);
+  const Duration burst_duration = 4 * (options_.network.max_latency + options_.disk.max_latency);
+  for (uint32_t index = 0; index < options_.faults_per_round; ++index) {
+    Duration delay = random_.draw_duration(0s, options_.round_duration);
+    if (random_.draw_bool(0.8)) {
+      delay -= (simulator_.now() + delay) % options_.workload.burst_interval;
+      delay += random_.draw_duration(0s, burst_duration);
+    }
+    schedule_fault(delay, draw_node());
+    if (random_.draw_bool()) schedule_message_trigger(delay);
+  }
+}
+
+Status FaultInjector::finish_round() {
+  round_end_ = simulator_.now();
+  log_info("ending all faults");
+  for (auto& [id, undo] : std::exchange(pending_undos_, {})) undo();
+  const Status status = disk_faults_.repair_disks();
+  return unexpected_exit_.ok() ? status : unexpected_exit_;
+}
+
+void FaultInjector::schedule_fault(Duration delay, Node& node) {
+  if (simulator_.now() + delay >= round_end_) return;
+  simulator_.get_events().schedule(delay, [this, &node] {
+    if (random_.draw_bool(0.3)) disk_faults_.save_snapshot(select_server(node));
+    (this->*random_.draw_element(enabled_faults_))(node);
+  });
+}
+
+void FaultInjector::schedule_message_trigger(Duration delay) {
+  proxy_.add_observer(
+      {.type = random_.draw_element(kTriggerTypes), .is_reply = random_.draw_bool(0.3)},
+      [this, armed = Interval<Duration>{simulator_.now() + delay, round_end_}](
+          const ObservedMessage& message) mutable {
+        if (simulator_.now() < armed.begin || simulator_.now() >= armed.end) return;
+        armed = {};
+        hit_probe<"fault.message_trigger">();
+        if (random_.draw_bool(0.25)) {
+          hold_flow(message.flow);
+          return;
+        }
+        const NetworkFlow flow = random_.draw_bool() ? message.flow : message.flow.get_reverse();
+        const Duration max_delay = options_.network.max_latency + options_.disk.max_latency;
+        for (Node* node : cluster_.get_nodes()) {
+          if (&node->get_host() != &flow.get_source()) continue;
+          schedule_fault(random_.draw_duration(0s, 2 * max_delay), *node);
+        }
+      });
+}
+
+void FaultInjector::schedule_undo(Callback undo) {
+  const uint64_t id = next_undo_id_++;
+  pending_undos_[id] = std::move(undo);
+  const Duration max_delay = random_.draw_bool(0.25) ? 10ms : max_fault_duration_;
+  simulator_.get_events().schedule(random_.draw_duration(0s, max_delay), [this, id] {
+    if (auto entry = pending_undos_.extract(id)) entry.mapped()();
+  });
+}
+
+void FaultInjector::supervise_servers() {
+  for (ServerNode& server : cluster_.get_servers()) {
+    if (!server.get_exit_status()) continue;
+    const Status status = *server.get_exit_status();
+    if (!status.ok() && !is_injected_error(status)) {
+      if (disk_faults_.is_damaged(server)) {
+        hit_probe<"fault.unusable_disk_replaced">();
+        log_info("replacing the disk of {}", server.get_name());
+        server.get_disk().wipe();
+      } else {
+        unexpected_exit_.Update(add_context(status, server.get_name() + " exited"));
+      }
+    }
+    server.start();
+  }
+  simulator_.get_events().schedule(kSupervisionInterval, [this] { supervise_servers(); });
+}
+
+Node& FaultInjector::draw_node() {
+  if (random_.draw_bool(0.4)) return random_.draw_element(cluster_.get_servers());
+  return *random_.draw_element(cluster_.get_nodes());
+}
+
+ServerNode& FaultInjector::select_server(Node& preferred) {
+  auto* const server = dynamic_cast<ServerNode*>(&preferred);
+  return server != nullptr ? *server : random_.draw_element(cluster_.get_servers());
+}
+
+void FaultInjector::kill_node(Node& node) {
+  node.kill();
+  schedule_undo([&node] { node.start(); });
+}
+
+void FaultInjector::cut_power(Node& node) {
+  node.lose_power();
+  schedule_undo([&node] { node.start(); });
+}
+
+void FaultInjector::cut_all_power(Node& /*node*/) {
+  for (ServerNode& server : cluster_.get_servers()) cut_power(server);
+  for (ManagerNode& manager : cluster_.get_managers()) cut_power(manager);
+}
+
+void FaultInjector::pause_node(Node& node) {
+  node.pause();
+  schedule_undo([&node] { node.resume(); });
+}
+
+void FaultInjector::stop_server(Node& node) {
+  ServerNode& server = select_server(node);
+  log_info("stopping {}", server.get_name());
+  server.request_stop();
+}
+
+void FaultInjector::step_wall_clock(Node& node) {
+  node.get_clock().step_wall_time(random_.draw_duration(0h, 20h) - 10h);
+}
+
+void FaultInjector::isolate_node(Node& node) {
+  log_info("isolating {}", node.get_name());
+  network_.isolate(node.get_host());
+  schedule_undo([this, &node] {
+    log_info("reconnecting {}", node.get_name());
+    network_.heal(node.get_host());
+  });
+}
+
+// Drops each direction between `node` and each other node independently.
+void FaultInjector::partition_node(Node& node) {
+  for (const Node* other : cluster_.get_nodes()) {
+    for (const auto& [source, destination] :
+         {std::pair<const Node*, const Node*>(&node, other), {other, &node}}) {
+      if (other == &node || !random_.draw_bool(0.3)) continue;
+      log_info("partitioning {} -> {}", source->get_name(), destination->get_name());
+      network_.partition_one_way(source->get_host(), destination->get_host());
+    }
+  }
+  schedule_undo([this, &node] {
+    log_info("reconnecting {}", node.get_name());
+    network_.heal(node.get_host());
+  });
+}
+
+void FaultInjector::split_network(Node& /*node*/) {
+  std::array<std::vector<const Node*>, 2> sides;
+  for (const Node* node : cluster_.get_nodes()) random_.draw_element(sides).push_back(node);
+  for (const Node* first : sides[0]) {
+    log_info("splitting off {}", first->get_name());
+    for (const Node* second : sides[1]) network_.partition(first->get_host(), second->get_host());
+  }
+  schedule_undo([this] {
+    log_info("ending all partitions");
+    network_.heal_all();
+  });
+}
+
+void FaultInjector::delay_packets(Node& node) {
+  log_info("delaying the packets of {}", node.get_name());
+  node.get_host().set_extra_latency(random_.draw_choice<Duration>({5ms, 50ms, 400ms}));
+  schedule_undo([&node] { node.get_host().set_extra_latency(0s); });
+}
+
+void FaultInjector::hold_flows(Node& node) {
+  for (const NetworkFlow& outgoing : node.get_host().list_flows()) {
+    for (const NetworkFlow& flow : {outgoing, outgoing.get_reverse()}) {
+      if (random_.draw_bool(flow.get_undelivered_size() > 0 ? 0.8 : 0.15)) hold_flow(flow);
+    }
+  }
+}
+
+// If the sender sees a reset, it resends on a new connection, and the release replays old messages.
+void FaultInjector::hold_flow(const NetworkFlow& flow) {
+  log_info("holding flow {}: {} -> {}", flow.get_id(), flow.get_source().get_name(),
+           flow.get_destination().get_name());
+  flow.hold();
+  if (random_.draw_bool()) flow.get_reverse().reset();
+  schedule_undo([this, flow] {
+    log_info("releasing flow {}", flow.get_id());
+    flow.release_bytes();
+    simulator_.get_events().schedule(random_.draw_duration(0s, 50ms), [flow] { flow.release(); });
+  });
+}
+
+void FaultInjector::reset_flows(Node& node) {
+  log_info("resetting connections of {}", node.get_name());
+  for (const NetworkFlow& flow : node.get_host().list_flows()) {
+    if (random_.draw_bool()) (random_.draw_bool() ? flow : flow.get_reverse()).reset();
+  }
+}
+
+// Loses only unsynced data, so it does not count against the budget.
+void FaultInjector::fail_disk_writes(Node& node) {
+  SimulatedDiskOptions& disk = select_server(node).get_disk().get_options();
+  double& probability =
+      random_.draw_bool() ? disk.write_error_probability : disk.sync_error_probability;
+  probability = random_.draw_choice({0.05, 1.0});
+  schedule_undo([&probability] { probability = 0; });
+}
+
+void FaultInjector::fail_disk_reads(Node& node) {
+  const ServerNode* const server = disk_faults_.select_server(select_server(node));
+  if (server == nullptr) return;
+  log_info("failing disk reads of {}", server->get_name());
+  double& probability = server->get_disk().get_options().read_error_probability;
+  probability = random_.draw_choice({0.05, 1.0});
+  schedule_undo([&probability] { probability = 0; });
+}
+
+void FaultInjector::slow_down_disk(Node& node) {
+  const ServerNode& server = select_server(node);
+  log_info("slowing down the disk of {}", server.get_name());
+  Duration& max_latency = server.get_disk().get_options().max_latency;
+  max_latency = random_.draw_choice<Duration>({50ms, 3s});
+  schedule_undo([this, &max_latency] { max_latency = options_.disk.max_latency; });
+}
+
+void FaultInjector::flip_bits(Node& node) {
+  if (const ServerNode* server = disk_faults_.select_server(select_server(node))) {
+    disk_faults_.flip_bits(*server);
+  }
+}
+
+void FaultInjector::damage_disk(Node& node) {
+  ServerNode* const server = disk_faults_.select_server(select_server(node));
+  if (server == nullptr) return;
+  (this->*random_.draw_choice({&FaultInjector::kill_node, &FaultInjector::cut_power}))(*server);
+  disk_faults_.damage_stopped_disk(*server);
+}
+
+void FaultInjector::stop_etcd(Node& /*node*/) {
+  log_info("stopping etcd");
+  bool& is_available = simulator_.get_database().get_options().is_available;
+  is_available = false;
+  schedule_undo([&is_available] { is_available = true; });
+}
+
+void FaultInjector::lose_transactions(Node& /*node*/) {
+  log_info("losing etcd requests and replies");
+  double& probability = simulator_.get_database().get_options().unknown_outcome_probability;
+  probability = random_.draw_choice({0.05, 0.5});
+  schedule_undo([&probability] { probability = 0; });
+}
+
+void FaultInjector::hold_transactions(Node& /*node*/) {
+  ManagerNode& manager = random_.draw_element(cluster_.get_managers());
+  log_info("holding the modifying transactions of {}", manager.get_name());
+  manager.get_store().set_fault_selector([](const Transaction& transaction) {
+    return transaction.puts.empty() ? TransactionFault::kNone : TransactionFault::kHold;
+  });
+  schedule_undo([&store = manager.get_store()] {
+    store.set_fault_selector(nullptr);
+    store.release_transactions();
+  });
+}
+
+void FaultInjector::add_server(Node& /*node*/) {
+  if (cluster_.get_servers().size() >= options_.cluster.server_count + 2) return;
+  hit_probe<"fault.added_server">();
+  cluster_.add_server().get_disk().get_options() = options_.disk;
+}
+
+void FaultInjector::drain_server(Node& node) {
+  const std::string& name = select_server(node).get_name();
+  admin_tasks_.spawn(set_server_mode(name, ServerMode::kDraining));
+  if (random_.draw_bool()) {
+    schedule_undo([this, name] { admin_tasks_.spawn(set_server_mode(name, ServerMode::kActive)); });
+  }
+}
+
+Task<> FaultInjector::set_server_mode(std::string name, ServerMode mode) {
+  const auto reply = co_await cluster_.call_manager(SetServerModeRequest{name, mode}, 1s);
+  if (!reply.ok()) co_return;
+  hit_probe<"fault.changed_server_mode">();
+  log_info("{} is {}", name, mode == ServerMode::kActive ? "active" : "draining");
+}
+
+}  // namespace ldfs

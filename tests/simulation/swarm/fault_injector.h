@@ -1,0 +1,76 @@
+#pragma once
+
+#include "simulation/harness/message_proxy.h"
+#include "simulation/swarm/disk_faults.h"
+#include "simulation/swarm/swarm_options.h"
+
+namespace ldfs {
+
+// Injects a random subset of the fault types. Each fault ends after a random time. It also restarts
+// the servers that exit, as a service manager does.
+class FaultInjector {
+ public:
+  FaultInjector(SimulatedCluster& cluster, const SwarmOptions& options);
+
+  // Schedules the faults of one round.
+  void start_round();
+  // Ends all faults, and runs the simulation until all data has all of its copies again.
+  Status finish_round();
+
+ private:
+  // A fault that does not apply to the type of `node` selects another node.
+  using Fault = void (FaultInjector::*)(Node& node);
+
+  void schedule_fault(Duration delay, Node& node);
+  void schedule_message_trigger(Duration delay);
+  void schedule_undo(Callback undo);
+  void supervise_servers();
+  Node& draw_node();
+  ServerNode& select_server(Node& preferred);
+
+  void kill_node(Node& node);
+  void cut_power(Node& node);
+  void cut_all_power(Node& node);
+  void pause_node(Node& node);
+  void stop_server(Node& node);
+  void step_wall_clock(Node& node);
+
+  void isolate_node(Node& node);
+  void partition_node(Node& node);
+  void split_network(Node& node);
+  void delay_packets(Node& node);
+  void hold_flows(Node& node);
+  void hold_flow(const NetworkFlow& flow);
+  void reset_flows(Node& node);
+
+  void fail_disk_writes(Node& node);
+  void fail_disk_reads(Node& node);
+  void slow_down_disk(Node& node);
+  void flip_bits(Node& node);
+  void damage_disk(Node& node);
+
+  void stop_etcd(Node& node);
+  void lose_transactions(Node& node);
+  void hold_transactions(Node& node);
+
+  void add_server(Node& node);
+  void drain_server(Node& node);
+  Task<> set_server_mode(std::string name, ServerMode mode);
+
+  SimulatedCluster& cluster_;
+  const SwarmOptions& options_;
+  Simulator& simulator_;
+  SimulatedNetwork& network_;
+  SeededRandom random_;
+  MessageProxy proxy_;
+  DiskFaults disk_faults_;
+  std::vector<Fault> enabled_faults_;  // Repetitions are weights.
+  Duration max_fault_duration_;
+  Duration round_end_{};
+  uint64_t next_undo_id_ = 0;
+  std::map<uint64_t, Callback> pending_undos_;
+  Status unexpected_exit_;
+  TaskGroup admin_tasks_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,132 @@
+#include "simulation/swarm/scale_run.h"
+
+#include "simulation/harness/simulated_cluster.h"
+
+namespace ldfs {
+namespace {
+
+// The default stripe and the 47,008-byte record, both divided by 256.
+constexpr uint32_t kStripeSize = 4 * kKiB;
+constexpr uint64_t kRecordSize = 183;
+constexpr Duration kTimeout = 60s;
+
+ClusterOptions make_cluster_options(const ScaleOptions& options) {
+  ClusterOptions cluster{.seed = options.seed,
+                         .server_count = options.server_count,
+                         .manager_count = 3,
+                         .manager = {}};
+  cluster.server.store = {.capacity_bytes = kGiB, .segment_bytes = 4 * kMiB};
+  return cluster;
+}
+
+class ScaleRun {
+ public:
+  explicit ScaleRun(const ScaleOptions& options)
+      : options_(options),
+        cluster_(make_cluster_options(options)),
+        simulator_(cluster_.get_simulator()),
+        files_(options.client_count),
+        writer_count_(uint64_t{options.client_count} * options.writers_per_client),
+        record_count_(writer_count_ * options.records_per_writer) {
+    if (options.is_verbose) simulator_.enable_logging();
+  }
+
+  Status run_phases() {
+    LDFS_RETURN_IF_ERROR(cluster_.wait_until_healthy());
+    LDFS_RETURN_IF_ERROR(run_phase("open", files_.size(), &ScaleRun::open_checkpoint));
+    const uint64_t initial_request_count = count_manager_requests();
+    LDFS_RETURN_IF_ERROR(run_phase("checkpoint", writer_count_, &ScaleRun::write_records));
+    LDFS_RETURN_IF_ERROR(check_manager_requests(initial_request_count));
+    rank_shift_ = options_.writers_per_client;
+    writes_until_failure_ = record_count_ / 3;
+    LDFS_RETURN_IF_ERROR(run_phase("failure", writer_count_, &ScaleRun::write_records));
+    // A client asks a manager for routes only if the server that it asked has failed too.
+    LDFS_RETURN_IF_ERROR(check_manager_requests(initial_request_count + files_.size()));
+    LDFS_RETURN_IF_ERROR(run_phase("restore", files_.size(), &ScaleRun::read_block));
+    return cluster_.check_history();
+  }
+
+ private:
+  Status run_phase(std::string_view name, uint64_t task_count,
+                   Task<Status> (ScaleRun::*make_task)(uint64_t index)) {
+    const std::vector<check::Operation>& calls = cluster_.get_recorder().get_history().operations;
+    const size_t first_call = calls.size();
+    const Duration start_time = simulator_.now();
+    const uint64_t request_count = count_manager_requests();
+    std::vector<Task<Status>> tasks;
+    while (tasks.size() < task_count) tasks.push_back((this->*make_task)(tasks.size()));
+    Clock& clock = simulator_.add_process(std::string(name)).get_clock();
+    for (const Status& status : simulator_.run_task(wait_for_all(clock, std::move(tasks)))) {
+      LDFS_RETURN_IF_ERROR(add_context(status, std::string(name)));
+    }
+    Duration max_latency{};
+    for (const check::Operation& call : std::span(calls).subspan(first_call)) {
+      max_latency = std::max(max_latency, call.elapsed);
+    }
+    uint64_t socket_count = 0;
+    for (const Node* node : cluster_.get_nodes())
+      socket_count += node->get_host().get_socket_count();
+    fmt::print("{:<10} calls={} virtual_ms={} max_call_ms={} manager_requests={} connections={}\n",
+               name, calls.size() - first_call, (simulator_.now() - start_time) / 1ms,
+               max_latency / 1ms, count_manager_requests() - request_count, socket_count / 2);
+    std::ignore = std::fflush(stdout);
+    return OkStatus();
+  }
+
+  Task<Status> open_checkpoint(uint64_t client_index) {
+    const auto file =
+        co_await cluster_.add_client().create_file("/checkpoint", kStripeSize, kTimeout);
+    if (file.ok()) files_[client_index] = *file;
+    co_return file.status();
+  }
+
+  Task<Status> write_records(uint64_t writer_index) {
+    const ClientFile& file = files_[writer_index / options_.writers_per_client];
+    for (uint64_t record = (writer_index + rank_shift_) % writer_count_; record < record_count_;
+         record += writer_count_) {
+      const ByteRange range{record * kRecordSize, (record + 1) * kRecordSize};
+      LDFS_CO_RETURN_IF_ERROR(co_await file.client->write_range(
+          file, range, cluster_.get_recorder().allocate_tag(), kTimeout));
+      if (writes_until_failure_ != 0 && --writes_until_failure_ == 0) {
+        simulator_.get_random().draw_element(cluster_.get_servers()).lose_power();
+      }
+    }
+    co_return OkStatus();
+  }
+
+  Task<Status> read_block(uint64_t client_index) {
+    const ClientFile& file = files_[client_index];
+    const uint64_t block_size = record_count_ * kRecordSize / files_.size();
+    const ByteRange range{client_index * block_size, (client_index + 1) * block_size};
+    co_return (co_await file.client->read_range(file, range, kTimeout)).status();
+  }
+
+  uint64_t count_manager_requests() {
+    uint64_t request_count = 0;
+    for (const ManagerNode& manager : cluster_.get_managers()) {
+      request_count += manager.get_metrics().request_count;
+    }
+    return request_count;
+  }
+
+  Status check_manager_requests(uint64_t max_request_count) {
+    if (count_manager_requests() <= max_request_count) return OkStatus();
+    return make_error(EIO, "the managers got {} requests, expected at most {}",
+                      count_manager_requests(), max_request_count);
+  }
+
+  const ScaleOptions& options_;
+  SimulatedCluster cluster_;
+  Simulator& simulator_;
+  std::vector<ClientFile> files_;
+  uint64_t writer_count_;
+  uint64_t record_count_;
+  uint64_t rank_shift_ = 0;
+  uint64_t writes_until_failure_ = 0;
+};
+
+}  // namespace
+
+Status run_scale_test(const ScaleOptions& options) { return ScaleRun(options).run_phases(); }
+
+}  // namespace ldfs

@@ -1,0 +1,97 @@
+#include "simulation/swarm/swarm_options.h"
+
+namespace ldfs {
+namespace {
+
+WorkloadOptions draw_workload_options(SeededRandom& random) {
+  const auto stripe_size = random.draw_choice<uint32_t>({4 * kKiB, 8 * kKiB, 16 * kKiB});
+  return {
+      .client_count = random.draw_choice({1U, 2U, 3U, 4U}),
+      .workers_per_client = random.draw_choice({1U, 2U, 3U}),
+      .file_count = random.draw_choice({1U, 1U, 2U, 3U}),
+      .stripe_size = stripe_size,
+      .max_file_size = stripe_size * random.draw_between(2, 10),
+      .record_size = random.draw_choice({47U, 470U, 4'700U}),
+      .burst_interval = random.draw_choice<Duration>({50ms, 200ms, 400ms}),
+      .max_burst_length = random.draw_choice({3U, 8U, 20U}),
+      .read_probability = random.draw_choice({0.1, 0.3, 0.5}),
+      .truncate_probability = random.draw_choice({0.0, 0.0, 0.01, 0.1}),
+      .hot_range_probability = random.draw_choice({0.0, 0.2, 0.8}),
+      .short_timeout_probability = random.draw_choice({0.0, 0.3, 0.95}),
+      .replace_probability = random.draw_choice({0.0, 0.0, 0.02, 0.1}),
+  };
+}
+
+StoreOptions draw_store_options(SeededRandom& random, const WorkloadOptions& workload) {
+  const uint64_t segment_bytes = random.draw_choice({16 * kKiB, 32 * kKiB, 128 * kKiB});
+  const uint64_t live_bytes = workload.file_count * workload.max_file_size;
+  return {
+      .capacity_bytes =
+          std::max(32 * segment_bytes, 6 * live_bytes) * random.draw_choice({1, 2, 8}),
+      .memory_budget_bytes = random.draw_choice({16 * kKiB, 256 * kKiB, 16 * kMiB}),
+      .segment_bytes = segment_bytes,
+      .max_batch_bytes = random.draw_choice({4 * kKiB, kMiB}),
+      .max_page_extents = random.draw_choice({4U, 16U, 2048U}),
+      .checkpoint_interval_bytes = random.draw_choice({64 * kKiB, 256 * kMiB}),
+      .checkpoint_interval = random.draw_choice<Duration>({100ms, 1s}),
+      .max_applied_entries = random.draw_choice({4U, 100'000U, 100'000U}),
+      .applied_entry_lifetime = random.draw_choice<Duration>({1s, 1h, 1h}),
+  };
+}
+
+ClusterOptions draw_cluster_options(SeededRandom& random, const WorkloadOptions& workload) {
+  const uint32_t replicas = random.draw_choice({1U, 2U, 2U, 2U, 3U, 3U});
+  ClusterOptions options{
+      .seed = random.generate_uint64(),
+      .server_count = replicas + random.draw_choice({0U, 1U, 1U, 2U}),
+      .manager_count = random.draw_choice({1U, 1U, 3U}),
+      .server = {.store = draw_store_options(random, workload),
+                 .request_memory_bytes = random.draw_choice({32 * kKiB, 128 * kMiB}),
+                 .replication_window_bytes = random.draw_choice({16 * kKiB, 128 * kMiB}),
+                 .copy_page_bytes = random.draw_choice({kKiB, 16 * kKiB, 4 * kMiB}),
+                 .scrub_interval = random.draw_choice<Duration>({10s, 24h})},
+      .manager = {.replicas = replicas,
+                  .groups_per_server = random.draw_choice({1U, 1U, 2U}),
+                  .failure_timeout = random.draw_choice<Duration>({300ms, 1s}),
+                  .backfill_grace_period = random.draw_choice<Duration>({0s, 1s, 30s}),
+                  .rebalance_delay = random.draw_choice<Duration>({100ms, 2s})},
+  };
+  options.manager.eviction.slow_duration = 5s;
+  options.manager.eviction.max_duration = 10s;
+  options.manager.namespace_service.max_cached_keys = random.draw_choice({2U, 65'536U});
+  options.client.config.payload_route = random.draw_element(kPayloadRoutes);
+  return options;
+}
+
+}  // namespace
+
+SwarmOptions draw_swarm_options(uint64_t seed) {
+  SeededRandom random(seed);
+  const WorkloadOptions workload = draw_workload_options(random);
+  return {
+      .cluster = draw_cluster_options(random, workload),
+      .network = {.max_latency = random.draw_choice<Duration>({100us, 500us, 5ms}),
+                  .buffer_size = random.draw_choice({2 * kKiB, 32 * kKiB, 256 * kKiB}),
+                  .short_write_probability = random.draw_choice({0.0, 0.1}),
+                  .discard_on_close_probability = 0.5},
+      .disk = {.max_latency = random.draw_choice<Duration>({100us, 1ms, 10ms})},
+      .workload = workload,
+      .round_count = random.draw_choice({1U, 1U, 2U}),
+      .round_duration = workload.burst_interval * random.draw_between(10, 30),
+      .faults_per_round = random.draw_choice({3U, 10U, 30U}),
+  };
+}
+
+std::string describe_options(const SwarmOptions& options) {
+  const ClusterOptions& cluster = options.cluster;
+  const StoreOptions& store = cluster.server.store;
+  return fmt::format(
+      "replicas={} servers={} managers={} clients={} route={} stripe_size={} capacity_bytes={} "
+      "segment_bytes={} memory_budget_bytes={}",
+      cluster.manager.replicas, cluster.server_count, cluster.manager_count,
+      options.workload.client_count, get_route_name(cluster.client.config.payload_route),
+      options.workload.stripe_size, store.capacity_bytes, store.segment_bytes,
+      store.memory_budget_bytes);
+}
+
+}  // namespace ldfs

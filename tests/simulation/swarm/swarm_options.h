@@ -1,0 +1,42 @@
+// The configuration of one randomized run. Each seed enables only some features and faults, which
+// reaches states that a uniform mix of all of them would not.
+#pragma once
+
+#include "simulation/harness/simulated_cluster.h"
+
+namespace ldfs {
+
+struct WorkloadOptions {
+  uint32_t client_count = 0;
+  uint32_t workers_per_client = 0;
+  uint32_t file_count = 0;
+  uint32_t stripe_size = 0;
+  uint64_t max_file_size = 0;
+  uint64_t record_size = 0;
+  // Workers start their bursts at the multiples of this interval, so that calls overlap each other
+  // and the faults, while the idle time in between is cheap to simulate.
+  Duration burst_interval{};
+  uint32_t max_burst_length = 0;
+  // Of one call.
+  double read_probability = 0;
+  double truncate_probability = 0;
+  double hot_range_probability = 0;
+  double short_timeout_probability = 0;
+  // That a burst starts by unlinking a file or renaming another over it.
+  double replace_probability = 0;
+};
+
+struct SwarmOptions {
+  ClusterOptions cluster;
+  SimulatedNetworkOptions network;
+  SimulatedDiskOptions disk;
+  WorkloadOptions workload;
+  uint32_t round_count = 0;
+  Duration round_duration{};
+  uint32_t faults_per_round = 0;
+};
+
+SwarmOptions draw_swarm_options(uint64_t seed);
+std::string describe_options(const SwarmOptions& options);
+
+}  // namespace ldfs

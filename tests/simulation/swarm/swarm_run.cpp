@@ -1,0 +1,129 @@
+#include "simulation/swarm/swarm_run.h"
+
+#include "simulation/swarm/fault_injector.h"
+#include "simulation/swarm/workload.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kTimeout = 60s;
+// What an empty server may still use: its open segments and its metadata.
+constexpr uint64_t kMaxResidualSegments = 6;
+
+class SwarmRun {
+ public:
+  SwarmRun(SimulatedCluster& cluster, const SwarmOptions& options)
+      : cluster_(cluster),
+        simulator_(cluster.get_simulator()),
+        options_(options),
+        faults_(cluster, options) {}
+
+  Status run_phases() {
+    LDFS_RETURN_IF_ERROR(add_context(cluster_.wait_until_healthy(), "startup"));
+    LDFS_RETURN_IF_ERROR(run_fault_rounds());
+    ClientNode& client = cluster_.add_client();
+    LDFS_RETURN_IF_ERROR(add_context(read_all_files(client), "read after the faults"));
+    log_info("cutting the power of all nodes");
+    for (Node* node : cluster_.get_nodes()) node->lose_power();
+    for (Node* node : cluster_.get_nodes()) node->start();
+    LDFS_RETURN_IF_ERROR(add_context(read_all_files(client), "read after the power loss"));
+    LDFS_RETURN_IF_ERROR(add_context(faults_.finish_round(), "recovery from the power loss"));
+    return add_context(delete_all_files(client), "deletion of all files");
+  }
+
+ private:
+  Status run_fault_rounds() {
+    Workload workload(cluster_, options_.workload);
+    LDFS_RETURN_IF_ERROR(add_context(workload.create_files(), "creation of the files"));
+    for (uint32_t round = 0; round < options_.round_count; ++round) {
+      workload.set_enabled(true);
+      faults_.start_round();
+      simulator_.run_for(options_.round_duration);
+      workload.set_enabled(false);
+      LDFS_RETURN_IF_ERROR(add_context(faults_.finish_round(), "recovery from the faults"));
+    }
+    for (ClientNode& client : cluster_.get_clients()) {
+      LDFS_RETURN_IF_ERROR(add_context(simulator_.run_task(write_to_all_groups(client)),
+                                       "write after the faults by " + client.get_name()));
+    }
+    return OkStatus();
+  }
+
+  Task<Status> write_to_all_groups(ClientNode& client) {
+    const auto file =
+        co_await client.create_file("/" + client.get_name(), kMinStripeSize, kTimeout);
+    if (!file.ok()) co_return file.status();
+    for (uint64_t stripe = 0; stripe < file->get_layout().group_count; ++stripe) {
+      const ByteRange range{stripe * kMinStripeSize, stripe * kMinStripeSize + 47};
+      LDFS_CO_RETURN_IF_ERROR(co_await client.write_range(
+          *file, range, cluster_.get_recorder().allocate_tag(), kTimeout));
+    }
+    co_return OkStatus();
+  }
+
+  // The checker decides whether a missing file was unlinked.
+  Status read_all_files(ClientNode& client) {
+    for (const auto& [inode, stripe_size] : cluster_.get_recorder().get_history().stripe_sizes) {
+      const Status status = simulator_.run_task(read_whole_file(client, inode));
+      if (get_errno(status) != ENOENT) LDFS_RETURN_IF_ERROR(status);
+    }
+    return OkStatus();
+  }
+
+  static Task<Status> read_whole_file(ClientNode& client, InodeId inode) {
+    const auto file = co_await client.open_inode(inode, kTimeout);
+    if (!file.ok()) co_return file.status();
+    const StatusOr<uint64_t> size = co_await client.get_size(*file, kTimeout);
+    if (!size.ok()) co_return size.status();
+    co_return (co_await client.read_range(*file, {0, *size + 1}, kTimeout)).status();
+  }
+
+  Status delete_all_files(ClientNode& client) {
+    for (bool has_more = true; has_more;) {
+      const auto page = simulator_.run_task(client.get_namespace().read_directory({}, {"/"}, ""));
+      if (!page.ok()) return page.status();
+      for (const auto& [name, attributes] : page->entries) {
+        cluster_.get_recorder().add_file(attributes.layout.inode, attributes.layout.stripe_size);
+        const Status status =
+            simulator_.run_task(client.unlink_file(name, attributes.layout.inode, kTimeout));
+        // A transaction that timed out during the faults may remove the entry first.
+        if (get_errno(status) != ENOENT) LDFS_RETURN_IF_ERROR(status);
+      }
+      has_more = page->has_more;
+    }
+    const uint64_t max_used_bytes =
+        kMaxResidualSegments * options_.cluster.server.store.segment_bytes;
+    return cluster_.wait_for_status([&](const ClusterStatus& status) {
+      return std::ranges::all_of(status.servers, [&](const ServerStatus& server) {
+        return server.used_bytes <= max_used_bytes;
+      });
+    });
+  }
+
+  SimulatedCluster& cluster_;
+  Simulator& simulator_;
+  const SwarmOptions& options_;
+  FaultInjector faults_;
+};
+
+}  // namespace
+
+SwarmResult run_swarm_seed(uint64_t seed, bool is_verbose) {
+  const SwarmOptions options = draw_swarm_options(seed);
+  SimulatedCluster cluster(options.cluster);
+  Simulator& simulator = cluster.get_simulator();
+  if (is_verbose) simulator.enable_logging();
+  const Status liveness = SwarmRun(cluster, options).run_phases();
+  Status status = cluster.check_history({.max_violations = 3});
+  status.Update(liveness);
+  const std::vector<check::Operation>& calls = cluster.get_recorder().get_history().operations;
+  return {
+      .status = add_context(status, describe_options(options)),
+      .trace_hash = simulator.get_events().get_trace_hash(),
+      .event_count = simulator.get_events().get_event_count(),
+      .call_count = calls.size(),
+      .failed_call_count = calls.size() - std::ranges::count(calls, 0, &check::Operation::error),
+      .virtual_time = simulator.now()};
+}
+
+}  // namespace ldfs

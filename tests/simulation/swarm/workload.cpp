@@ -1,0 +1,127 @@
+#include "simulation/swarm/workload.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kLongTimeout = 10s;
+constexpr double kReopenProbability = 0.05;
+constexpr double kSizeQueryProbability = 0.03;
+constexpr double kWholeFileReadProbability = 0.1;
+
+}  // namespace
+
+Workload::Workload(SimulatedCluster& cluster, const WorkloadOptions& options)
+    : cluster_(cluster),
+      options_(options),
+      random_(cluster.get_simulator().get_random().generate_uint64()),
+      slots_(options.file_count) {
+  for (uint32_t index = 0; index < options.client_count; ++index) {
+    ClientNode& client = cluster.add_client();
+    client.set_application([this, &client] {
+      for (uint32_t worker = 0; worker < options_.workers_per_client; ++worker) {
+        client.spawn_task(run_worker(client));
+      }
+    });
+  }
+}
+
+Workload::~Workload() {
+  for (ClientNode& client : cluster_.get_clients()) {
+    client.kill();
+    client.set_application(nullptr);
+  }
+}
+
+Status Workload::create_files() {
+  for (FileSlot& slot : slots_) {
+    LDFS_RETURN_IF_ERROR(
+        cluster_.get_simulator().run_task(replace_file(cluster_.get_clients().front(), slot)));
+  }
+  return OkStatus();
+}
+
+Task<> Workload::run_worker(ClientNode& client) {
+  std::vector<StatusOr<ClientFile>> files(slots_.size());
+  while (true) {
+    const Duration phase = cluster_.get_simulator().now() % options_.burst_interval;
+    co_await sleep_for(client.get_clock(),
+                       options_.burst_interval - phase + random_.draw_duration(100us, 1ms));
+    if (!is_enabled_) continue;
+    const size_t index = random_.draw_below(slots_.size());
+    if (random_.draw_bool(options_.replace_probability)) {
+      (co_await replace_file(client, slots_[index])).IgnoreError();
+    }
+    StatusOr<ClientFile>& file = files[index];
+    if (!file.ok() || random_.draw_bool(kReopenProbability)) {
+      file = co_await client.open_file({slots_[index].path}, draw_timeout());
+    }
+    for (uint64_t count = random_.draw_between(1, options_.max_burst_length);
+         count > 0 && file.ok() && is_enabled_; --count) {
+      const Status status = co_await run_call(*file);
+      if (get_errno(status) == ENOENT) file = status;
+    }
+  }
+}
+
+Task<Status> Workload::replace_file(ClientNode& client, FileSlot& slot) {
+  const std::string new_path = fmt::format("/file-{}", path_count_++);
+  const auto file = co_await client.create_file(new_path, options_.stripe_size, kLongTimeout);
+  if (!file.ok()) co_return file.status();
+  FileSlot successor{new_path, file->get_layout().inode};
+  const std::string old_path = slot.path;
+  if (const std::optional<InodeId> old_inode = std::exchange(slot.inode, std::nullopt)) {
+    if (random_.draw_bool()) {
+      (co_await client.unlink_file(old_path, *old_inode, draw_timeout())).IgnoreError();
+    } else if ((co_await client.replace_file(new_path, old_path, *old_inode, draw_timeout()))
+                   .ok()) {
+      successor.path = old_path;
+    }
+  }
+  slot = successor;
+  co_return OkStatus();
+}
+
+Task<Status> Workload::run_call(ClientFile file) {
+  ClientNode& client = *file.client;
+  const Duration timeout = draw_timeout();
+  if (random_.draw_bool(kSizeQueryProbability)) {
+    co_return (co_await client.get_size(file, timeout)).status();
+  }
+  if (random_.draw_bool(options_.truncate_probability)) {
+    co_return co_await client.truncate_file(file, draw_offset(), timeout);
+  }
+  ByteRange range = draw_range();
+  if (random_.draw_bool(options_.read_probability)) {
+    if (random_.draw_bool(kWholeFileReadProbability)) range = {0, options_.max_file_size};
+    co_return (co_await client.read_range(file, range, timeout)).status();
+  }
+  co_return co_await client.write_range(file, range, cluster_.get_recorder().allocate_tag(),
+                                        timeout);
+}
+
+ByteRange Workload::draw_range() {
+  uint64_t offset = draw_offset();
+  uint64_t length = options_.record_size;
+  if (random_.draw_bool(options_.hot_range_probability)) {
+    offset = options_.stripe_size - random_.draw_between(1, 100);
+  } else if (random_.draw_bool()) {
+    offset -= offset % options_.record_size;
+  } else {
+    length = random_.draw_between(1, random_.draw_choice({16U, 2 * options_.stripe_size}));
+  }
+  return {offset, std::min(offset + length, options_.max_file_size)};
+}
+
+// Favors the offsets on and next to page boundaries.
+uint64_t Workload::draw_offset() {
+  const uint64_t offset = random_.draw_below(options_.max_file_size);
+  if (random_.draw_bool(0.7)) return offset;
+  return offset - offset % kBlockSize + random_.draw_choice<uint64_t>({0, 1, kBlockSize - 1});
+}
+
+Duration Workload::draw_timeout() {
+  if (!random_.draw_bool(options_.short_timeout_probability)) return kLongTimeout;
+  return random_.draw_duration(1ms, random_.draw_choice<Duration>({10ms, 300ms, 2s}));
+}
+
+}  // namespace ldfs

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "simulation/swarm/swarm_options.h"
+
+namespace ldfs {
+
+// Random writes, reads, truncates, unlinks and renames from the cluster's clients. A restarted
+// client resumes its work.
+class Workload {
+ public:
+  Workload(SimulatedCluster& cluster, const WorkloadOptions& options);
+  Workload(const Workload&) = delete;
+  Workload& operator=(const Workload&) = delete;
+  // Kills the clients.
+  ~Workload();
+
+  // Runs the simulation until the initial files exist.
+  Status create_files();
+  // While disabled, workers start no further burst.
+  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
+
+ private:
+  // Only the worker that takes `inode` modifies `path`, so the target of each removal is known.
+  struct FileSlot {
+    std::string path;
+    std::optional<InodeId> inode;
+  };
+
+  Task<> run_worker(ClientNode& client);
+  Task<Status> replace_file(ClientNode& client, FileSlot& slot);
+  Task<Status> run_call(ClientFile file);
+  ByteRange draw_range();
+  uint64_t draw_offset();
+  Duration draw_timeout();
+
+  SimulatedCluster& cluster_;
+  WorkloadOptions options_;
+  SeededRandom random_;
+  std::vector<FileSlot> slots_;
+  uint64_t path_count_ = 0;
+  bool is_enabled_ = false;
+};
+
+}  // namespace ldfs
