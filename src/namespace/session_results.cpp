@@ -8,8 +8,8 @@ namespace {
 constexpr uint32_t kSessionPageSize = 128;
 
 // Returns the page of sessions after `start_after`, and removes those up to `expired_revision`.
-StatusOr<RangeContents> expire_page(StoreView& view, const std::string& start_after,
-                                    Revision expired_revision) {
+StatusOr<KeyRangeContents> expire_page(StoreView& view, const std::string& start_after,
+                                       Revision expired_revision) {
   auto page = view.read_range({start_after + '\0', std::string(kSessionKeyEnd), kSessionPageSize});
   LDFS_RETURN_IF_ERROR(page.status());
   for (const KeyValue& session : page->entries) {
@@ -24,7 +24,7 @@ StatusOr<RangeContents> expire_page(StoreView& view, const std::string& start_af
 Task<StatusOr<Revision>> expire_all_pages(TransactionBatcher& batcher, Revision expired_revision) {
   std::string start_after(kSessionKeyPrefix);
   while (true) {
-    const StatusOr<RangeContents> page = co_await batcher.execute(
+    const StatusOr<KeyRangeContents> page = co_await batcher.execute(
         [&](StoreView& view) { return expire_page(view, start_after, expired_revision); });
     LDFS_CO_RETURN_IF_ERROR(page.status());
     if (page->entries.size() < kSessionPageSize) co_return page->revision;

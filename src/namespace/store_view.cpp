@@ -18,7 +18,7 @@ StatusOr<VersionedValue> StoreView::read_key(const std::string& key) {
   return cached->second.contents;
 }
 
-StatusOr<RangeContents> StoreView::read_range(const KeyRange& range, Revision min_revision) {
+StatusOr<KeyRangeContents> StoreView::read_range(const KeyRange& range, Revision min_revision) {
   accesses_.ranges.insert(range);
   const auto cached = cache_.ranges.find(range);
   if (cached == cache_.ranges.end() || cached->second.revision < min_revision) {

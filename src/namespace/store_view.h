@@ -30,7 +30,7 @@ struct KeyRange {
   auto operator<=>(const KeyRange&) const = default;
 };
 
-struct RangeContents {
+struct KeyRangeContents {
   std::vector<KeyValue> entries;
   Revision revision = 0;  // `entries` reflects all transactions up to this revision.
 };
@@ -44,7 +44,7 @@ struct KeyCache {
   };
 
   absl::flat_hash_map<std::string, Entry> keys;
-  std::map<KeyRange, RangeContents> ranges;  // Those of the last round only.
+  std::map<KeyRange, KeyRangeContents> ranges;  // Those of the last round only.
 };
 
 // An empty value removes the key.
@@ -71,7 +71,7 @@ class StoreView {
 
   StatusOr<VersionedValue> read_key(const std::string& key);
   // The commit does not validate a range. Returns contents at `min_revision` or later.
-  StatusOr<RangeContents> read_range(const KeyRange& range, Revision min_revision = 0);
+  StatusOr<KeyRangeContents> read_range(const KeyRange& range, Revision min_revision = 0);
 
   void put_key(const std::string& key, std::string value);
   void remove_key(const std::string& key);

@@ -58,6 +58,7 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
                              .is_backfill_blocked = groups_.get_state(group).is_backfill_blocked,
                              .live_bytes = store.get_live_bytes(group)};
     reply.groups.push_back(report);
+    reply.groups.back().failed_sources = groups_.get_state(group).failed_sources;
     const SyncedState state{report.epoch, store.get_loss_count(group)};
     if (!report.is_complete || report.has_damage) {
       synced_states_.erase(group);
