@@ -10,5 +10,6 @@ target_link_libraries(ldfs_cli PRIVATE
   ldfs_client
   ldfs_common
   ldfs_node
+  ldfs_recorder
   nlohmann_json::nlohmann_json
 )

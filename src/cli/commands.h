@@ -11,6 +11,7 @@ void add_credential_commands(Command root);
 void add_listing_commands(Command root);
 void add_modification_commands(Command root);
 void add_transfer_commands(Command root);
+void add_check_commands(Command root);
 // Also declares the groups "server" and "manager", which other files extend with get_command().
 void add_node_commands(Command root);
 void add_scrub_command(Command root);

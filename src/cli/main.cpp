@@ -17,6 +17,7 @@ void add_commands(Command root) {
   add_listing_commands(root);
   add_modification_commands(root);
   add_bench_commands(root);
+  add_check_commands(root);
 }
 
 // A server has a connection for each client, far more than the usual soft limit of 1,024.

@@ -1,0 +1,1 @@
+ldfs_add_library(ldfs_recorder ldfs_capi ldfs_check ldfs_runtime absl::random_distributions)

@@ -1,0 +1,103 @@
+"""`ldfs check record`, `collect` and `verify` as a site would run them."""
+
+import shutil
+import socket
+import subprocess
+
+import pytest
+
+from harness.build import LDFS_PROGRAM
+from harness.process import run_ldfs
+
+RECORD_SIZE = 47_008
+RECORD_COUNT = 100
+CHECKPOINT_OPTIONS = ["--workload=checkpoint", "--rounds=2", f"--size={RECORD_COUNT * RECORD_SIZE}"]
+
+
+@pytest.fixture
+def collector_port(tmp_path):
+    command = [LDFS_PROGRAM, "check", "collect", "--listen=127.0.0.1:0"]
+    with subprocess.Popen(
+        [*command, "--output", tmp_path / "collected"], stdout=subprocess.PIPE
+    ) as collector:
+        yield int(collector.stdout.readline().split()[-1])
+        collector.terminate()
+
+
+def record_history(cluster, output_directory, *options):
+    cluster.run("check", "record", "/check", "--clients=3", "--output", output_directory, *options)
+
+
+@pytest.mark.sanitizer
+def test_two_hosts_share_a_checkpoint_through_the_collector(cluster, tmp_path, collector_port):
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for malformed_request in (b"", b"ldfsck01", bytes(4000)):
+            sender.sendto(malformed_request, ("127.0.0.1", collector_port))
+    for workload_options in (CHECKPOINT_OPTIONS, ["--workload=final-read"]):
+        for first_rank in (0, 3):
+            options = [
+                f"--collector=127.0.0.1:{collector_port}",
+                f"--first-rank={first_rank}",
+                "--ranks=6",
+            ]
+            record_history(cluster, tmp_path / f"host-{first_rank}", *options, *workload_options)
+
+    report = cluster.run_json("check", "verify", tmp_path / "collected")
+    assert report["writes"] == 2 * RECORD_COUNT
+    assert report["read_bytes"] == RECORD_COUNT * RECORD_SIZE
+    assert (report["unread_bytes"], report["errors"], report["violations"]) == (0, {}, [])
+    assert cluster.run_json("check", "verify", tmp_path / "host-0", tmp_path / "host-3") == report
+
+
+def test_mixed_workload_passes_on_a_healthy_cluster(cluster, tmp_path):
+    record_history(cluster, tmp_path / "logs", "--duration=3s")
+    record_history(cluster, tmp_path / "logs", "--workload=final-read")
+    output = cluster.run("check", "verify", tmp_path / "logs").stdout
+    assert output.endswith("No violation.\n")
+    assert "were not read" not in output
+
+
+def test_verify_reports_a_record_that_reverted_to_its_old_bytes(cluster, tmp_path):
+    record_history(cluster, tmp_path / "logs", *CHECKPOINT_OPTIONS)
+    file = cluster.connect().open("/check/checkpoint")
+    old_record = file.pread(RECORD_SIZE, RECORD_SIZE)
+    record_history(cluster, tmp_path / "logs", *CHECKPOINT_OPTIONS, "--first-round=2")
+    file.pwrite(old_record, RECORD_SIZE)
+    report = cluster.run_json("check", "verify", tmp_path / "logs")
+    assert report["unread_bytes"] == RECORD_COUNT * RECORD_SIZE
+
+    record_history(cluster, tmp_path / "logs", "--workload=final-read")
+    output = cluster.run("check", "verify", tmp_path / "logs", expected_status=1).stdout
+    assert "stale read (P3)" in output
+    assert f"write [{RECORD_SIZE}, {2 * RECORD_SIZE})" in output
+
+
+def test_verify_refuses_an_incomplete_set_of_logs(cluster, tmp_path):
+    record_history(cluster, tmp_path / "logs", *CHECKPOINT_OPTIONS)
+    client_log = max((tmp_path / "logs").iterdir(), key=lambda path: path.stat().st_size)
+    shutil.move(client_log, tmp_path)
+    result = cluster.run("check", "verify", tmp_path / "logs", expected_status=1)
+    assert f"{client_log.name}: found 0 of its" in result.stderr
+
+
+def test_verify_refuses_a_directory_without_logs(tmp_path):
+    assert "no .history files" in run_ldfs("check", "verify", tmp_path, expected_status=1).stderr
+
+
+@pytest.mark.parametrize(
+    "option",
+    ["--first-rank=1", "--clients=0", "--workload=other", "--record-size=0", "--timeout=0s"],
+)
+def test_record_names_an_invalid_option(tmp_path, option):
+    result = run_ldfs(
+        "check",
+        "record",
+        "/check",
+        "--output",
+        tmp_path,
+        "--config",
+        tmp_path / "none",
+        option,
+        expected_status=2,
+    )
+    assert option.partition("=")[0] in result.stderr

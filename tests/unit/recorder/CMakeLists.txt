@@ -1,0 +1,1 @@
+ldfs_add_test(recorder_test ldfs_recorder)
