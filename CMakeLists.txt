@@ -16,6 +16,7 @@ include(cmake/targets.cmake)
 
 ldfs_add_subdirectories(src)
 ldfs_add_aggregate_target(product)
+add_subdirectory(packaging)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
   ldfs_add_subdirectories(tests)

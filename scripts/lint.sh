@@ -33,7 +33,25 @@ run_linter() {
   xargs --no-run-if-empty --delimiter '\n' "$@" || status=1
 }
 
+# Two headers that define one type name break the one-definition rule, which no compiler reports.
+check_type_names() {
+  local headers
+  mapfile -t headers < <(find src tests -name '*.h')
+  awk '
+    /^namespace .* \{/ { scope = $2 }
+    /^(class|struct|enum class) [A-Za-z0-9_]+( final)?( :| \{)/ {
+      name = scope "::" ($1 == "enum" ? $3 : $2)
+      if (name in files) {
+        print FILENAME ":" FNR ": error: " name " is also defined in " files[name]
+        status = 1
+      }
+      files[name] = FILENAME
+    }
+    END { exit status }' "${headers[@]}"
+}
+
 status=0
+check_type_names || status=1
 python_files=$(list_files '\.py$')
 translation_units=$(list_files '\.cpp$')
 

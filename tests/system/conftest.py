@@ -1,5 +1,7 @@
 """Fixtures that start real clusters. LDFS_BUILD_DIR selects the build; see harness/build.py."""
 
+import itertools
+
 import pytest
 
 from harness.cluster import Cluster
@@ -8,17 +10,28 @@ CLUSTERS = pytest.StashKey[list[Cluster]]()
 
 
 @pytest.fixture
-def start_cluster(request, tmp_path):
-    """Return a function that takes the options of `ldfs cluster up` and returns the Cluster.
+def adopt_cluster(request):
+    """Return a function that has its Cluster argument destroyed after the test, and returns it.
 
     The test fails if a node logs a failed invariant or a sanitizer report.
     """
     clusters = request.node.stash.setdefault(CLUSTERS, [])
 
-    def start(**options):
-        cluster = Cluster(tmp_path / f"cluster-{len(clusters)}")
+    def adopt(cluster):
         clusters.append(cluster)
         request.addfinalizer(lambda: destroy_cluster(cluster))
+        return cluster
+
+    return adopt
+
+
+@pytest.fixture
+def start_cluster(adopt_cluster, tmp_path):
+    """Return a function that takes the options of `ldfs cluster up` and returns the Cluster."""
+    numbers = itertools.count()
+
+    def start(**options):
+        cluster = adopt_cluster(Cluster(tmp_path / f"cluster-{next(numbers)}"))
         cluster.up(**options)
         return cluster
 
