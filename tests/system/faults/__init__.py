@@ -1,0 +1,1 @@
+"""The fault driver: real clusters under recorded load and random faults. See docs/checking.md."""

@@ -1,0 +1,67 @@
+#!/usr/bin/python3
+"""Runs clusters of real processes under recorded load and random faults, and checks the history."""
+
+import argparse
+import os
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from pathlib import Path
+
+from faults.trial import run_trial
+from harness.build import BUILD_DIRECTORY
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--trials", type=int, default=21, help="clusters to run")
+    parser.add_argument("--faults", type=int, default=48, help="faults in each trial")
+    parser.add_argument("--first-seed", type=int, default=0, help="seed of the first trial")
+    default_job_count = max(1, len(os.sched_getaffinity(0)) // 4)
+    parser.add_argument("--jobs", type=int, default=default_job_count, help="concurrent trials")
+    parser.add_argument(
+        "--output", type=Path, default=BUILD_DIRECTORY, help="directory for the clusters' data"
+    )
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    output_directory = Path(tempfile.mkdtemp(prefix="faults-", dir=arguments.output))
+    start_time = time.monotonic()
+    results = []
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        trials = [
+            executor.submit(run_trial, output_directory / f"seed-{seed}", seed, arguments.faults)
+            for seed in range(arguments.first_seed, arguments.first_seed + arguments.trials)
+        ]
+        try:
+            for trial in as_completed(trials):
+                results.append(result := trial.result())
+                verdict = "FAILED" if result["failures"] else "ok"
+                heading = "seed {seed} {configuration}, {calls} calls:".format_map(result)
+                print(f"{heading} {verdict}", *result["failures"], sep="\n", flush=True)
+        finally:
+            executor.shutdown(cancel_futures=True)
+
+    for key in ("faults", "errors"):
+        counts: Counter[str] = sum((Counter(result[key]) for result in results), Counter())
+        print(f"{counts.total()} {key}: {dict(counts.most_common())}")
+    print(
+        f"{sum(result['calls'] for result in results)} calls, {time.monotonic() - start_time:.0f} s"
+    )
+    failed_count = sum(bool(result["failures"]) for result in results)
+    if failed_count:
+        print(f"The failed trials' logs, histories and disks are in {output_directory}")
+    else:
+        output_directory.rmdir()
+    print(f"{len(results) - failed_count} passed, {failed_count} failed")
+    return 1 if failed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,15 @@
+"""A short run of the fault driver; run_faults.py makes long ones."""
+
+import pytest
+
+from faults.trial import run_trial
+
+FAULT_COUNT = 24
+
+
+# The seeds cover both payload routes, with and without proxies, and two and three replicas.
+@pytest.mark.parametrize("seed", [0, pytest.param(1, marks=pytest.mark.sanitizer), 2, 3])
+def test_history_under_random_faults_keeps_every_promise(tmp_path, seed):
+    result = run_trial(tmp_path / "trial", seed, FAULT_COUNT)
+    assert not result["failures"], "\n".join(result["failures"])
+    assert sum(result["faults"].values()) == FAULT_COUNT
