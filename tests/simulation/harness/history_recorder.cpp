@@ -29,8 +29,7 @@ void RecordedCall::finish(const Status& status) {
   operation.error = get_errno(status);
   operation.elapsed = operation.end - operation.start - (total_pause_time_ - initial_pause_time_);
   if (Simulator::is_logging()) {
-    log_info("inode {}: {} {}", operation.inode, check::describe_operation(operation),
-             get_message(status));
+    log_info("call: {} {}", check::describe_operation(operation), get_message(status));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <stdexcept>
 
 #include "common/probe.h"
+#include "simulation/harness/epoch_log.h"
 
 namespace ldfs {
 
@@ -18,6 +19,7 @@ void Scenario::start_cluster() {
   initial_probe_counts_ = get_probe_counts();
   cluster_.emplace(options_);
   proxy_.emplace(get_network());
+  log_epoch_changes(*proxy_);
   require_ok(cluster_->wait_until_healthy());
   const auto file =
       get_simulator().run_task(cluster_->add_client().create_file(kPath, kStripeSize, kTimeout));

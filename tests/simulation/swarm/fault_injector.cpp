@@ -1,6 +1,7 @@
 #include "simulation/swarm/fault_injector.h"
 
 #include "common/probe.h"
+#include "simulation/harness/epoch_log.h"
 
 namespace ldfs {
 namespace {
@@ -43,6 +44,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
   for (const Fault fault : kMinorFaults) {
     if (random_.draw_bool(0.4)) enabled_faults_.push_back(fault);
   }
+  log_epoch_changes(proxy_);
   network_.get_options() = options.network;
   for (const ServerNode& server : cluster.get_servers())
     server.get_disk().get_options() = options.disk;
