@@ -15,7 +15,7 @@ VersionSet get_empty_versions(const GroupEntry& entry) {
   if (entry.epoch_ends.empty()) return versions;
   versions.insert({{entry.epoch_ends.front().epoch, 0}, {entry.write_epoch, 0}});
   for (const Version& end : entry.epoch_ends) {
-    if (end.index != 0) versions.erase({{end.epoch, 0}, {end.epoch + 1, 0}});
+    if (end.index != 0) versions.erase({{end.epoch, 0}, {end.epoch, end.index + 1}});
   }
   return versions;
 }

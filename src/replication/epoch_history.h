@@ -12,7 +12,8 @@ namespace ldfs {
 // Returns nothing if `epoch` is still open or has been pruned from the entry.
 std::optional<uint64_t> find_end_index(const GroupEntry& entry, Epoch epoch);
 
-// Returns the versions of the epochs before `write_epoch` that are known to have no records.
+// Returns the versions before `write_epoch` that are known to have no records: those of empty and
+// read-only epochs, and those past each end index.
 VersionSet get_empty_versions(const GroupEntry& entry);
 
 // Returns the versions that a complete copy covers when `write_epoch` is committed up to

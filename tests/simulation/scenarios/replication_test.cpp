@@ -165,6 +165,20 @@ TEST_P(ReplicationTest, R6_TwoIncompleteCopiesAreMerged) {
   EXPECT_TRUE(is_stored(w));
 }
 
+TEST_P(ReplicationTest, R6_OneEpochIsMergedFromTwoCopies) {
+  start_group();
+  const Mutation v = write_range(open_file(), kRange);
+  write_to_primary_only({kNeighborRange});
+  b_->kill();
+  wait_for_failover(*b_);
+  ASSERT_EQ(load_group().epoch_ends.at(0).index, 2);  // B has record 1, and the spare record 2.
+  restart_on_snapshot(*a_, {});
+  run_for(2s);
+  b_->start();
+
+  EXPECT_TRUE(is_stored(v));
+}
+
 TEST_P(ReplicationTest, R7_RejoinedMemberIgnoresOldDeletion) {
   start_group();
   const Mutation v = write_range(open_file());
