@@ -254,9 +254,7 @@ Task<bool> Launcher::is_restart_needed(Reports reports) {
     const StatusOr<Members> members = co_await membership_.list_members(peer.get_client_url());
     if (members.ok()) co_return std::ranges::count(*members, member_id_, &MemberEntry::id) == 0;
   }
-  const bool is_peer_stopped =
-      std::ranges::count(reports, Phase::kStopped, &LauncherReport::phase) != 0;
-  co_return check_all_present(reports).ok() && is_peer_stopped;
+  co_return should_stop_for_recovery(reports);
 }
 
 Task<Launcher::Reports> Launcher::collect_reports() {

@@ -16,6 +16,23 @@ Status check_same_managers(std::span<const LauncherReport> reports) {
   return OkStatus();
 }
 
+// Fails if a manager has not answered, unless all that did answer have it marked as removed.
+Status check_all_present(std::span<const LauncherReport> reports) {
+  for (const std::string& name : reports.front().manager_names) {
+    const auto is_sender = [&](const LauncherReport& report) { return report.name == name; };
+    const auto has_mark = [&](const LauncherReport& report) {
+      return absl::c_linear_search(report.removed_names, name);
+    };
+    if (absl::c_none_of(reports, is_sender) && !absl::c_all_of(reports, has_mark)) {
+      return make_error(EAGAIN,
+                        "{0} does not answer and may have the newest data; start it or, if its "
+                        "disk is lost, run `ldfs manager remove {0}`",
+                        name);
+    }
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 StatusOr<std::string> choose_recovery_source(std::span<const LauncherReport> reports) {
@@ -49,20 +66,11 @@ Status check_may_join(std::span<const LauncherReport> reports) {
   return check_same_managers(reports);
 }
 
-Status check_all_present(std::span<const LauncherReport> reports) {
-  for (const std::string& name : reports.front().manager_names) {
-    const auto is_sender = [&](const LauncherReport& report) { return report.name == name; };
-    const auto has_mark = [&](const LauncherReport& report) {
-      return absl::c_linear_search(report.removed_names, name);
-    };
-    if (absl::c_none_of(reports, is_sender) && !absl::c_all_of(reports, has_mark)) {
-      return make_error(EAGAIN,
-                        "{0} does not answer and may have the newest data; start it or, if its "
-                        "disk is lost, run `ldfs manager remove {0}`",
-                        name);
-    }
-  }
-  return OkStatus();
+bool should_stop_for_recovery(std::span<const LauncherReport> reports) {
+  const bool is_peer_stopped =
+      std::ranges::count(reports, Phase::kStopped, &LauncherReport::phase) != 0;
+  const bool is_majority_absent = 2 * reports.size() <= reports.front().manager_names.size();
+  return (is_peer_stopped || is_majority_absent) && check_all_present(reports).ok();
 }
 
 }  // namespace ldfs::etcd

@@ -14,7 +14,8 @@ StatusOr<std::string> choose_recovery_source(std::span<const LauncherReport> rep
 // Fails unless every later recovery will wait for the local manager, as it must for a voter.
 Status check_may_join(std::span<const LauncherReport> reports);
 
-// Fails if a manager has not answered, unless all that did answer have it marked as removed.
-Status check_all_present(std::span<const LauncherReport> reports);
+// Returns whether a member that has lost its quorum can regain one only by a recovery, and every
+// manager that the recovery needs is present.
+bool should_stop_for_recovery(std::span<const LauncherReport> reports);
 
 }  // namespace ldfs::etcd

@@ -52,6 +52,15 @@ TEST(RecoveryRuleTest, CreatesAClusterOnlyIfEveryManagerMayBootstrap) {
   EXPECT_EQ(describe_choice(reports), "a");
 }
 
+TEST(RecoveryRuleTest, AMemberKeepsRunningUntilARecoveryIsPossible) {
+  std::vector reports{make_report("a")};
+  reports[0].phase = Phase::kRunning;
+  reports[0].removed_names = {"b"};
+  EXPECT_FALSE(should_stop_for_recovery(reports));
+  reports[0].removed_names = {"b", "c"};
+  EXPECT_TRUE(should_stop_for_recovery(reports));
+}
+
 TEST(RecoveryRuleTest, RefusesDifferentManagerLists) {
   std::vector reports{make_report("a", {2, 9}), make_report("b"), make_report("c")};
   reports[1].manager_names = {"b"};
