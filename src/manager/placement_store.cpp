@@ -97,6 +97,7 @@ struct ChangedEntries {
   bool has_targets = false;
 
   bool try_insert(const StateChange& change) {
+    if (change.servers_unchanged_since && !server_names.empty()) return false;
     return (!change.server || server_names.insert(change.server->entry.name).second) &&
            (!change.group || groups.insert(change.group->id).second) &&
            (!change.targets || !std::exchange(has_targets, true));
@@ -264,6 +265,10 @@ std::vector<PlacementStore::PendingChange> PlacementStore::take_batch(Transactio
 
 bool PlacementStore::is_current(const StateChange& change) const {
   if (state_.is_rolled_back) return make_puts(change).empty();
+  const auto has_changed = [&](const ServerRecord& server) {
+    return server.entry.revision > change.servers_unchanged_since;
+  };
+  if (change.servers_unchanged_since && std::ranges::any_of(state_.servers, has_changed)) return false;
   if (change.server) {
     const ServerRecord* stored = state_.find_server(change.server->entry.name);
     if (change.server->entry.revision != (stored == nullptr ? 0 : stored->entry.revision)) {

@@ -35,6 +35,8 @@ struct StateChange {
   std::optional<ServerRecord> server;
   std::optional<GroupEntry> group;
   std::optional<TargetTable> targets;
+  // If set, the change also needs every other server record to be unchanged since this revision.
+  std::optional<Revision> servers_unchanged_since;
 };
 
 Status make_rollback_error();

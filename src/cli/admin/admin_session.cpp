@@ -1,7 +1,5 @@
 #include "cli/admin/admin_session.h"
 
-#include <nlohmann/json.hpp>
-
 #include "cli/loop_action.h"
 
 namespace ldfs::cli {
@@ -81,10 +79,6 @@ Action make_admin_action(std::function<Task<Status>(AdminSession&, bool is_json)
     AdminSession session(loop.get_runtime(), *std::move(config));
     return loop.run_task(run_command(session, options.is_json));
   });
-}
-
-void print_json(const nlohmann::ordered_json& object) {
-  fmt::print("{}\n", object.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 }  // namespace ldfs::cli

@@ -1,8 +1,6 @@
 // What the commands that inspect or change a running cluster share.
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
-
 #include "cli/command.h"
 #include "client/manager_channel.h"
 #include "config/client_config.h"
@@ -44,7 +42,5 @@ class AdminSession {
 
 // Returns an action that loads the client configuration and runs `run_command` to its end.
 Action make_admin_action(std::function<Task<Status>(AdminSession&, bool is_json)> run_command);
-
-void print_json(const nlohmann::ordered_json& object);
 
 }  // namespace ldfs::cli

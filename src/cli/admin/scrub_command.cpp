@@ -1,10 +1,10 @@
 // `ldfs scrub`: every server verifies its groups one after another, and all servers at once.
 #include <map>
-#include <nlohmann/json.hpp>
 #include <set>
 
 #include "cli/admin/admin_session.h"
 #include "cli/commands.h"
+#include "cli/json_output.h"
 #include "cli/progress_line.h"
 #include "common/units.h"
 #include "protocol/control_messages.h"

@@ -1,8 +1,8 @@
 // `ldfs status` and `ldfs df`.
-#include <nlohmann/json.hpp>
 
 #include "cli/admin/admin_session.h"
 #include "cli/commands.h"
+#include "cli/json_output.h"
 #include "common/units.h"
 
 namespace ldfs::cli {

@@ -1,0 +1,217 @@
+"""Failover, repair, rebalancing and the commands that show and steer them."""
+
+import contextlib
+import errno
+import os
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.process import wait_until
+
+RECORD_SIZE = 47008
+DATA = random.Random(1).randbytes(64 << 20)  # One stripe in each group of 4 servers.
+
+
+def write_file(cluster, path="/file"):
+    with cluster.connect() as client:
+        client.open(path).pwrite(DATA, 0)
+
+
+def verify_file(cluster, path="/file"):
+    with cluster.connect() as client:
+        is_equal = client.open(path, os.O_RDONLY).pread(len(DATA), 0) == DATA
+    assert is_equal
+
+
+def get_servers(cluster):
+    return {server["name"]: server for server in cluster.get_status()["servers"]}
+
+
+def wait_until_balanced(cluster, group_count=64):
+    def is_balanced():
+        status = cluster.get_status()
+        groups = status["groups"]
+        return status["health"] == "ok" and (groups["total"], groups["moving"]) == (group_count, 0)
+
+    wait_until(is_balanced, "every group is on its target servers")
+
+
+@contextlib.contextmanager
+def run_writers(cluster, writer_count=4):
+    """Write disjoint records during the block, then verify them. A failed write raises."""
+    stop_event = threading.Event()
+    file = cluster.connect().open("/load")
+
+    def get_record(index):
+        return DATA[index : index + RECORD_SIZE], index * 23 * RECORD_SIZE
+
+    def write_records(index):
+        written = []
+        while not stop_event.wait(0.01) or len(written) < 32:
+            file.pwrite(*get_record(index))
+            written.append(index)
+            index += writer_count
+        return written
+
+    with ThreadPoolExecutor(writer_count) as executor:
+        results = executor.map(write_records, range(writer_count))
+        try:
+            yield
+        finally:
+            stop_event.set()
+    for written in results:
+        for data, offset in map(get_record, written):
+            assert file.pread(RECORD_SIZE, offset) == data
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "terminate"])
+def test_writes_continue_while_a_server_fails_and_returns(cluster, fault):
+    with run_writers(cluster):
+        getattr(cluster, fault)("server-1")
+        wait_until(lambda: get_servers(cluster)["server-1"]["member_count"] == 0, "it has no group")
+        write_file(cluster)
+        (cluster.resume if fault == "pause" else cluster.start)("server-1")
+        wait_until_balanced(cluster)
+    assert {server["primary_count"] for server in get_servers(cluster).values()} == {16}
+    verify_file(cluster)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_server_catches_up_before_its_partner_fails(cluster, disk):
+    cluster.kill("server-0")
+    snapshot = cluster.snapshot_disk("server-0")
+    cluster.start("server-0")
+    wait_until_balanced(cluster)
+    write_file(cluster)
+
+    cluster.kill("server-0")
+    assert cluster.get_health() == "degraded"
+    if disk == "old":
+        cluster.restore_disk("server-0", snapshot)
+    else:
+        cluster.wipe_disk("server-0")
+    cluster.start("server-0")
+    cluster.wait_until_health("ok")
+    cluster.kill("server-1")
+    verify_file(cluster)
+
+
+def test_cluster_without_a_spare_is_read_only(start_cluster):
+    cluster = start_cluster(servers=2)
+    write_file(cluster)
+    cluster.kill("server-0")
+    verify_file(cluster)
+    with pytest.raises(TimeoutError):
+        cluster.connect(timeout_ms=1000).open("/file").pwrite(b"x", len(DATA))
+    assert "2 failure domains" in cluster.run("status").stdout
+    cluster.start("server-0")
+    write_file(cluster, "/new")
+
+
+def test_scrub_repairs_corrupt_data(cluster):
+    write_file(cluster)
+    pattern_offsets = range(1000, len(DATA), 1 << 20)
+    for path in filter(os.path.isfile, cluster.get_data_directory("server-0").rglob("*")):
+        content = path.read_bytes()
+        with path.open("r+b") as file:
+            for position in (content.find(DATA[start : start + 32]) for start in pattern_offsets):
+                if position >= 0:
+                    os.pwrite(file.fileno(), bytes(32), position)
+            os.fsync(file.fileno())
+
+    result = cluster.run_json("scrub")
+    assert result["repaired_bytes"] > 0
+    assert result["unrecoverable_bytes"] == 0
+    result = cluster.run_json("scrub")
+    assert (result["checked_bytes"], result["repaired_bytes"]) == (2 * len(DATA), 0)
+
+
+def test_drain_remove_and_resume_under_load(cluster):
+    write_file(cluster)
+    with run_writers(cluster):
+        cluster.run("server", "drain", "server-2", "server-3")
+        refusal = cluster.run("server", "drain", "server-1", expected_status=1)
+        assert "1 failure domains remain" in refusal.stderr
+        cluster.run("server", "remove", "server-2", "server-3")
+        cluster.kill("server-2", "server-3")
+        status = cluster.get_status()
+        assert (status["health"], status["problems"]) == ("ok", [])
+        verify_file(cluster)
+
+        cluster.start("server-2", "server-3")
+        cluster.run("server", "resume", "server-2", "server-3")
+        wait_until(
+            lambda: {server["member_count"] for server in get_servers(cluster).values()} == {32},
+            "all servers have their share again",
+        )
+    verify_file(cluster)
+
+
+def test_lost_data_reads_as_eio_and_new_files_work(start_cluster):
+    cluster = start_cluster(replicas=1)
+    write_file(cluster)
+    cluster.kill("server-3")
+    assert "ldfs server remove server-3" in cluster.run("status").stdout
+    cluster.run("scrub", expected_status=1)
+    refusal = cluster.run("server", "remove", "server-3", expected_status=1)
+    assert "only copy of 16 groups" in refusal.stderr
+
+    cluster.run("server", "remove", "server-3", "--accept-data-loss")
+    with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+        verify_file(cluster)
+    write_file(cluster, "/new")
+    verify_file(cluster, "/new")
+
+
+def test_server_that_was_down_frees_a_deleted_file(cluster):
+    write_file(cluster)
+    client = cluster.connect()
+    file = client.open("/file")
+    cluster.kill("server-0")
+    client.unlink("/file")
+    with pytest.raises(FileNotFoundError):
+        file.pread(len(DATA), 0)
+    cluster.kill("manager-0")
+    cluster.up()
+    wait_until_balanced(cluster)
+    wait_until(lambda: cluster.run_json("df")["used_bytes"] < len(DATA) // 8, "the space is free")
+
+
+def test_sole_manager_on_an_old_disk_serves_nothing(cluster):
+    cluster.down()
+    old_snapshot = cluster.snapshot_disk("manager-0")
+    cluster.up()
+    write_file(cluster)
+    cluster.down()
+    current_snapshot = cluster.snapshot_disk("manager-0")
+    cluster.restore_disk("manager-0", old_snapshot)
+    cluster.start(*cluster.get_node_names())
+    wait_until(lambda: "older than the servers'" in str(cluster.get_status()), "it is detected")
+    with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+        verify_file(cluster)
+
+    cluster.down()
+    cluster.restore_disk("manager-0", current_snapshot)
+    cluster.up()
+    verify_file(cluster)
+
+
+@pytest.mark.sanitizer
+def test_status_names_what_is_wrong(cluster):
+    status = cluster.get_status()
+    assert (status["health"], status["problems"]) == ("ok", [])
+    assert [manager["state"] for manager in status["managers"]] == ["leader"]
+    space = cluster.run_json("df")
+    assert space["writable_bytes"] == space["available_bytes"] // 2
+    assert cluster.run_json("scrub")["skipped_copies"] == 0
+    assert "no server is named" in cluster.run("server", "drain", "x", expected_status=1).stderr
+
+    cluster.kill("server-2")
+    assert get_servers(cluster)["server-2"]["state"] == "down"
+    assert "ldfs server remove server-2" in cluster.run("status").stdout
+    cluster.kill("manager-0")
+    assert cluster.get_health() == "unavailable"
+    assert "ldfs manager run" in cluster.run("status", expected_status=1).stdout
