@@ -6,14 +6,24 @@
 namespace ldfs {
 
 EpochChanger::EpochChanger(Clock& clock, PlacementStore& store, ServerMonitor& monitor,
-                           NamespaceService& namespace_service)
+                           NamespaceService& namespace_service, Duration probe_timeout)
     : clock_(clock),
       store_(store),
       monitor_(monitor),
       namespace_service_(namespace_service),
+      probe_timeout_(probe_timeout),
       send_call_(clock, [this] { send_batches(); }) {}
 
 Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, EpochPlan plan) {
+  // A working group is sealed only for new members that are likely to prepare quickly.
+  for (const Member& member : plan.members) {
+    if (plan.is_failover || context.group.epoch == 0) break;
+    if (contains_server(context.group.members, member.server)) continue;
+    const Status status = co_await probe_disk(member.server);
+    if (!status.ok())
+      co_return Outcome{
+          add_context(status, context.view[member.server].name), {member.server}, false};
+  }
   Change change{context, std::move(plan)};
   Status status = co_await seal_epoch(change);
   if (status.ok()) {
@@ -21,6 +31,14 @@ Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, 
                                                    : start_writable_epoch(change));
   }
   co_return Outcome{status, std::move(change.failed_servers)};
+}
+
+// A seal of no groups only waits for the disk.
+Task<Status> EpochChanger::probe_disk(ServerId server) {
+  const auto reply = co_await run_with_timeout(
+      clock_, monitor_.call(server, SealRequest{}), probe_timeout_,
+      make_error(ETIMEDOUT, "no disk sync in {} ms", probe_timeout_ / 1ms));
+  co_return reply.status();
 }
 
 Task<Status> EpochChanger::seal_epoch(Change& change) {

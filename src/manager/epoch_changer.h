@@ -15,10 +15,11 @@ class EpochChanger {
   struct Outcome {
     Status status;
     std::vector<ServerId> failed_servers;  // Those that did not seal or prepare.
+    bool has_sent_seals = true;
   };
 
   EpochChanger(Clock& clock, PlacementStore& store, ServerMonitor& monitor,
-               NamespaceService& namespace_service);
+               NamespaceService& namespace_service, Duration probe_timeout);
 
   // What `context` refers to must not change or go away, except for its view.
   Task<Outcome> change_epoch(PlanningContext context, EpochPlan plan);
@@ -40,6 +41,7 @@ class EpochChanger {
     std::vector<ServerId> failed_servers;
   };
 
+  Task<Status> probe_disk(ServerId server);
   Task<Status> seal_epoch(Change& change);
   Task<Status> start_read_only_epoch(Change& change);
   Task<Status> start_writable_epoch(Change& change);
@@ -53,6 +55,7 @@ class EpochChanger {
   PlacementStore& store_;
   ServerMonitor& monitor_;
   NamespaceService& namespace_service_;
+  Duration probe_timeout_;
   std::map<ServerId, Batch<SealRequest, SealResult>> seal_batches_;
   // By member and source, so that a source that hangs delays only its own groups.
   std::map<std::pair<ServerId, ServerId>, Batch<PrepareRequest, PrepareResult>> prepare_batches_;

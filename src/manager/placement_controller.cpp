@@ -8,7 +8,7 @@ namespace {
 // After consecutive failures of one group, the delays grow up to this many times their base.
 constexpr uint32_t kMaxBackoffFactor = 10;
 // After this many, the group is read-only between the attempts at a writable epoch.
-constexpr uint32_t kFailureCountBeforeReadOnly = 3;
+constexpr uint32_t kRetryCountBeforeReadOnly = 2;
 
 void add_load(std::vector<ServerLoad>& loads, const std::vector<Member>& members, int difference) {
   for (const Member& member : members) loads[member.server].member_count += difference;
@@ -30,7 +30,8 @@ PlacementController::PlacementController(const Dependencies& dependencies)
       planning_call_(clock_, [this] { plan_groups(); }),
       deletions_(clock_, dependencies.key_value_store, dependencies.monitor,
                  options_.failure_timeout / 2, [this] { schedule_planning(); }),
-      epoch_changer_(clock_, store_, dependencies.monitor, dependencies.namespace_service),
+      epoch_changer_(clock_, store_, dependencies.monitor, dependencies.namespace_service,
+                     options_.failure_timeout),
       tick_timer_(clock_) {
   handle_tick();
 }
@@ -109,32 +110,32 @@ Task<> PlacementController::change_epoch(GroupEntry group, std::vector<ServerId>
                                          EpochPlan plan) {
   progress_[group.id].is_changing = true;
   progress_[group.id].planned_members = plan.members;
-  const auto [status, failed_servers] =
+  const EpochChanger::Outcome outcome =
       co_await epoch_changer_.change_epoch(make_context(group, target), plan);
   progress_[group.id].is_changing = false;
   progress_[group.id].planned_members.clear();
-  if (status.ok()) {
+  if (outcome.status.ok()) {
     ++counters_.epoch_change_count;
     if (plan.is_failover) ++counters_.failover_count;
     co_return;
   }
   log_warning("cannot replace epoch {} of group {}: {}", group.epoch, group.id,
-              get_message(status));
-  record_failure(group.id, failed_servers);
-  if (!failed_servers.empty() && progress_[group.id].failure_count >= kFailureCountBeforeReadOnly) {
-    progress_[group.id].writable_retry_time =
-        progress_[group.id].retry_time + options_.failure_timeout;
-  }
-  schedule_planning();
+              get_message(outcome.status));
+  record_failure(progress_[group.id], outcome);
+  if (outcome.has_sent_seals) schedule_planning();
 }
 
 // The group may be sealed, so the first retry is immediate, without the servers that failed.
-void PlacementController::record_failure(GroupId group,
-                                         const std::vector<ServerId>& failed_servers) {
-  GroupProgress& progress = progress_[group];
-  progress.retry_time = clock_.now() + progress.failure_count * options_.heartbeat_interval;
+void PlacementController::record_failure(GroupProgress& progress,
+                                         const EpochChanger::Outcome& outcome) const {
+  if (outcome.has_sent_seals) {
+    progress.retry_time = clock_.now() + progress.failure_count * options_.heartbeat_interval;
+    if (!outcome.failed_servers.empty() && progress.failure_count >= kRetryCountBeforeReadOnly) {
+      progress.writable_retry_time = progress.retry_time + options_.failure_timeout;
+    }
+  }
   progress.failure_count = std::min(progress.failure_count + 1, kMaxBackoffFactor);
-  for (const ServerId server : failed_servers) {
+  for (const ServerId server : outcome.failed_servers) {
     if (std::ranges::count(progress.avoided_servers, server) != 0) continue;
     progress.avoided_servers.push_back(server);
     progress.avoidance_end = clock_.now() + progress.failure_count * options_.request_timeout;
@@ -146,7 +147,7 @@ Task<> PlacementController::update_entry(GroupEntry group) {
   progress_[id].is_changing = true;
   const Status status = co_await store_.commit({.group = std::move(group)});
   progress_[id].is_changing = false;
-  if (!status.ok()) record_failure(id, {});
+  if (!status.ok()) progress_[id].retry_time = clock_.now() + options_.heartbeat_interval;
 }
 
 TargetParameters PlacementController::get_target_parameters() const {

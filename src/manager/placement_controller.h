@@ -51,7 +51,7 @@ class PlacementController {
   void plan_group(const GroupEntry& group, std::vector<ServerLoad>& loads);
   PlanningContext make_context(const GroupEntry& group, std::span<const ServerId> target) const;
   Task<> change_epoch(GroupEntry group, std::vector<ServerId> target, EpochPlan plan);
-  void record_failure(GroupId group, const std::vector<ServerId>& failed_servers);
+  void record_failure(GroupProgress& progress, const EpochChanger::Outcome& outcome) const;
   Task<> update_entry(GroupEntry group);
 
   TargetParameters get_target_parameters() const;

@@ -268,7 +268,8 @@ bool PlacementStore::is_current(const StateChange& change) const {
   const auto has_changed = [&](const ServerRecord& server) {
     return server.entry.revision > change.servers_unchanged_since;
   };
-  if (change.servers_unchanged_since && std::ranges::any_of(state_.servers, has_changed)) return false;
+  if (change.servers_unchanged_since && std::ranges::any_of(state_.servers, has_changed))
+    return false;
   if (change.server) {
     const ServerRecord* stored = state_.find_server(change.server->entry.name);
     if (change.server->entry.revision != (stored == nullptr ? 0 : stored->entry.revision)) {

@@ -134,7 +134,8 @@ Task<StatusOr<EmptyReply>> ServerRegistry::set_server_mode(SetServerModeRequest 
     LDFS_CO_RETURN_IF_ERROR(
         check_mode_change(state, monitor_.get_view(), stored->entry.id, request));
     const Status status = co_await store_.commit(
-        {.server = ServerRecord{stored->entry, request.mode, stored->disk_id}, .servers_unchanged_since = state.map.get_revision()});
+        {.server = ServerRecord{stored->entry, request.mode, stored->disk_id},
+         .servers_unchanged_since = state.map.get_revision()});
     if (status.ok()) co_return EmptyReply{};
     if (get_errno(status) != ESTALE) co_return status;
   }

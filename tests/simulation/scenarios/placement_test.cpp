@@ -73,8 +73,9 @@ class PlacementTest : public Scenario {
   Task<Status> write_records(ClientFile file) {
     while (!is_stopping_) {
       const Duration start = get_simulator().now();
-      LDFS_CO_RETURN_IF_ERROR(co_await file.client->write_range(
-          file, get_record_range(record_count_++), cluster_->get_recorder().allocate_tag(), kTimeout));
+      LDFS_CO_RETURN_IF_ERROR(
+          co_await file.client->write_range(file, get_record_range(record_count_++),
+                                            cluster_->get_recorder().allocate_tag(), kTimeout));
       longest_write_ms_ = std::max(longest_write_ms_, (get_simulator().now() - start) / 1ms);
       co_await sleep_for(file.client->get_clock(), 50ms);
     }
@@ -231,7 +232,8 @@ TEST_F(PlacementTest, ConcurrentDrainsLeaveEnoughFailureDomains) {
   start_cluster();
   std::vector<Task<StatusOr<EmptyReply>>> calls;
   for (const ServerNode& server : cluster_->get_servers()) {
-    calls.push_back(cluster_->call_manager(SetServerModeRequest{server.get_name(), ServerMode::kDraining}));
+    calls.push_back(
+        cluster_->call_manager(SetServerModeRequest{server.get_name(), ServerMode::kDraining}));
   }
   get_simulator().run_task(wait_for_all(get_server(0).get_clock(), std::move(calls)));
   EXPECT_EQ(std::ranges::count(get_status().servers, ServerMode::kActive, &ServerStatus::mode), 2);
@@ -239,6 +241,7 @@ TEST_F(PlacementTest, ConcurrentDrainsLeaveEnoughFailureDomains) {
 
 TEST_F(PlacementTest, RemovingTheOnlyCopyNeedsAcceptedDataLoss) {
   options_.manager.replicas = 1;
+  check_options_ = {.is_eio_allowed = true};
   start_cluster();
   const ClientFile file = open_file();
   write_range(file);
