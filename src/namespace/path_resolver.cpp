@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <unistd.h>
 
+#include <ranges>
+
 #include "namespace/permissions.h"
 
 namespace ldfs {
@@ -82,11 +84,13 @@ StatusOr<NamespaceEntry> PathResolver::find_entry(const Location& location,
 }
 
 StatusOr<std::vector<NamespaceEntry>> PathResolver::read_ancestors(const NamespaceEntry& entry) {
+  const bool is_leaf = entry.exists() && !entry.attributes.is_directory();
+  const size_t max_ancestor_count = kMaxDirectoryDepth + (is_leaf ? 1 : 0);
   std::vector<NamespaceEntry> ancestors;
   for (InodeId inode = entry.name.parent; inode != 0; inode = ancestors.back().name.parent) {
     // The bound also ends a cycle among cached keys of different ages.
-    if (ancestors.size() == kMaxDirectoryDepth) {
-      return make_error(ENAMETOOLONG, "the entry is more than {} levels below the root",
+    if (ancestors.size() == max_ancestor_count) {
+      return make_error(ENAMETOOLONG, "a directory is more than {} levels below the root",
                         kMaxDirectoryDepth);
     }
     StatusOr<NamespaceEntry> ancestor = read_inode(inode);
@@ -135,8 +139,8 @@ StatusOr<NamespaceEntry> PathResolver::read_base(const Location& location) {
   const auto ancestors = read_ancestors(*base);
   LDFS_RETURN_IF_ERROR(ancestors.status());
   // From the root down, so that the error names no entry that the user may not see.
-  for (auto ancestor = ancestors->rbegin(); ancestor != ancestors->rend(); ++ancestor) {
-    LDFS_RETURN_IF_ERROR(check_access(*ancestor, X_OK));
+  for (const NamespaceEntry& ancestor : std::views::reverse(*ancestors)) {
+    LDFS_RETURN_IF_ERROR(check_access(ancestor, X_OK));
   }
   return base;
 }

@@ -233,11 +233,11 @@ Status RequestExecutor::check_removal_permission(const ResolvedPath& path) const
 
 Status RequestExecutor::check_rename(const ResolvedPath& source, const ResolvedPath& target) {
   const bool is_directory = source.entry.attributes.is_directory();
-  LDFS_RETURN_IF_ERROR(resolver_.check_access(target.parent, W_OK));
   if (target.entry.exists()) {
     LDFS_RETURN_IF_ERROR(check_removal_permission(target));
     LDFS_RETURN_IF_ERROR(check_entry_type(target.entry, is_directory));
   }
+  LDFS_RETURN_IF_ERROR(resolver_.check_access(target.parent, W_OK));
   if (target.has_trailing_slash) {
     LDFS_RETURN_IF_ERROR(check_entry_type(source.entry, /*is_directory=*/true));
   }

@@ -39,6 +39,8 @@ struct User {
 struct Location {
   std::string path;
   InodeId base = kRootInode;
+
+  bool operator==(const Location&) const = default;
 };
 
 // Times are since the Unix epoch. A regular file's size is on the storage servers.

@@ -1,0 +1,100 @@
+#include <unistd.h>
+
+#include "unit/namespace/namespace_fixture.h"
+
+namespace ldfs {
+namespace {
+
+constexpr uint32_t kOtherId = 2000;
+
+TEST_F(NamespaceTest, ChecksModeBitsOfEveryComponent) {
+  ASSERT_EQ(make_directory("/private", 0710), 0);
+  ASSERT_EQ(create_file("/private/file", 0646), 0);
+  ASSERT_EQ(make_link("/link", "private/file"), 0);
+  context_.user = User{kOtherId, {kOtherId}};
+  EXPECT_EQ(look_up("/private/file"), EACCES);
+  EXPECT_EQ(look_up("/private/missing"), EACCES);
+  EXPECT_EQ(open_file("/link", O_RDONLY), EACCES);
+
+  context_.user = User{kOtherId, {kOtherId, kOwnerId}};
+  EXPECT_EQ(open_file("/link", O_RDONLY), 0);
+  EXPECT_EQ(open_file("/link", O_WRONLY), EACCES);
+  EXPECT_EQ(await_errno(client_.check_access(context_, {"/link"}, W_OK)), EACCES);
+  EXPECT_EQ(await_errno(client_.read_directory(context_, {"/private"}, "")), EACCES);
+  EXPECT_EQ(create_file("/private/new"), EACCES);
+  EXPECT_EQ(unlink_file("/private/file"), EACCES);
+  ASSERT_EQ(create_file("/own"), 0);
+  EXPECT_EQ(rename_entry("/own", "/private/new"), EACCES);
+
+  context_.user = User{0, {0}};
+  EXPECT_EQ(unlink_file("/private/file"), 0);
+}
+
+TEST_F(NamespaceTest, OnlyCreatorMayWriteReadOnlyFile) {
+  EXPECT_EQ(open_file("/file", O_RDWR | O_CREAT, 0444), 0);
+  EXPECT_EQ(open_file("/file", O_RDWR | O_CREAT, 0444), EACCES);
+}
+
+TEST_F(NamespaceTest, StickyBitProtectsEntries) {
+  ASSERT_EQ(create_file("/file", 0666), 0);
+  context_.user = User{kOtherId, {kOtherId}};
+  ASSERT_EQ(create_file("/own"), 0);
+  EXPECT_EQ(unlink_file("/file"), EPERM);
+  EXPECT_EQ(rename_entry("/file", "/moved"), EPERM);
+  EXPECT_EQ(rename_entry("/own", "/file"), EPERM);
+  EXPECT_EQ(unlink_file("/own"), 0);
+}
+
+TEST_F(NamespaceTest, RestrictsAttributeChanges) {
+  ASSERT_EQ(create_file("/file", 0664), 0);
+  EXPECT_EQ(set_attributes("/file", {.uid = kOtherId}), EPERM);
+  EXPECT_EQ(set_attributes("/file", {.gid = kOtherId}), EPERM);
+  context_.user = User{kOtherId, {kOtherId}};
+  EXPECT_EQ(set_attributes("/file", {.mode = 0666}), EPERM);
+  EXPECT_EQ(set_attributes("/file", {.gid = kOtherId}), EPERM);
+  EXPECT_EQ(set_attributes("/file", {.modification_time = TimeChange{}}), EACCES);
+  context_.user = User{kOtherId, {kOwnerId}};
+  EXPECT_EQ(set_attributes("/file", {.modification_time = TimeChange{}}), 0);
+  EXPECT_EQ(set_attributes("/file", {.modification_time = TimeChange{false, 1s}}), EPERM);
+  context_.user = User{0, {0}};
+  EXPECT_EQ(set_attributes("/file", {.mode = S_IFDIR | 0600, .uid = kOtherId}), 0);
+  EXPECT_EQ(get_attributes("/file").uid, kOtherId);
+  EXPECT_EQ(get_attributes("/file").mode, S_IFREG | 0600U);
+}
+
+TEST_F(NamespaceTest, InheritsGroupOfSetgidDirectory) {
+  ASSERT_EQ(make_directory("/shared"), 0);
+  ASSERT_EQ(set_attributes("/shared", {.mode = 02777}), 0);
+  context_.user = User{kOtherId, {kOtherId}};
+  ASSERT_EQ(make_directory("/shared/child"), 0);
+  EXPECT_EQ(get_attributes("/shared/child").gid, kOwnerId);
+  EXPECT_EQ(get_attributes("/shared/child").mode, S_IFDIR | 02755U);
+}
+
+TEST_F(NamespaceTest, UserCredentialActsOnlyAsItself) {
+  ASSERT_EQ(make_directory("/private", 0700), 0);
+  ASSERT_EQ(create_file("/private/file", 0666), 0);
+  NamespaceClient& other = add_client(0, Role::kUser, kOtherId);
+  EXPECT_EQ(await_errno(other.look_up({.user = User{kOtherId, {kOtherId}}}, {"/"})), 0);
+  EXPECT_EQ(await_errno(other.look_up({.user = User{kOwnerId, {kOtherId}}}, {"/"})), EACCES);
+  EXPECT_EQ(await_errno(other.look_up({.user = User{kOtherId, {kOwnerId}}}, {"/"})), EACCES);
+  const Location by_inode{.base = get_inode("/private/file")};
+  EXPECT_EQ(await_errno(other.open_file({}, by_inode, make_parameters(O_RDONLY))), EACCES);
+}
+
+TEST_F(NamespaceTest, LookupGrantsOnlySizeQueries) {
+  const OpenReply file =
+      await_value(client_.open_file({}, {"/file"}, make_parameters(O_RDWR | O_CREAT, 0600)));
+  NamespaceClient& other = add_client(0, Role::kUser, kOtherId);
+  Capability capability = await_value(other.look_up({}, {"/file"})).capability;
+  const Identity identity{kClusterKey.cluster_id, 0, Role::kUser, kOtherId, {kOtherId}};
+  EXPECT_TRUE(verify_capability(kClusterKey, identity, capability));
+  EXPECT_FALSE(capability.can_read || capability.can_write);
+  EXPECT_EQ(await_errno(other.mark_modified(capability, 1s)), EACCES);
+  capability.can_write = true;
+  EXPECT_EQ(await_errno(other.mark_modified(capability, 1s)), EACCES);
+  EXPECT_EQ(await_errno(other.mark_modified(file.capability, 1s)), EACCES);
+}
+
+}  // namespace
+}  // namespace ldfs

@@ -1,0 +1,181 @@
+#include "namespace/deletion_record.h"
+#include "namespace/etcd_format.h"
+#include "unit/namespace/namespace_fixture.h"
+
+namespace ldfs {
+namespace {
+
+TEST_F(NamespaceTest, OpenFollowsFlags) {
+  EXPECT_EQ(open_file("/file", O_RDWR), ENOENT);
+  OpenParameters parameters = make_parameters(O_WRONLY | O_CREAT, 0640);
+  parameters.stripe_size = 64 * kKiB;
+  const OpenReply created = await_value(client_.open_file(context_, {"/file"}, parameters));
+  EXPECT_TRUE(created.is_created);
+  EXPECT_EQ(created.attributes.mode, S_IFREG | 0640U);
+  EXPECT_EQ(created.capability.layout, (FileLayout{get_inode("file"), 64 * kKiB, kGroupCount}));
+  EXPECT_FALSE(created.capability.can_read);
+  EXPECT_TRUE(created.capability.can_write);
+  EXPECT_FALSE(await_value(client_.open_file(context_, {"/file"}, parameters)).is_created);
+
+  EXPECT_EQ(create_file("/file"), EEXIST);
+  EXPECT_EQ(create_file("/file/child"), ENOTDIR);
+  EXPECT_EQ(create_file("/missing/child"), ENOENT);
+  EXPECT_EQ(create_file("/new/"), EISDIR);
+  EXPECT_EQ(open_file("/file/", O_RDONLY), ENOTDIR);
+  EXPECT_EQ(open_file("/", O_RDONLY), EISDIR);
+  parameters.stripe_size = kMaxStripeSize + 1;
+  EXPECT_EQ(await_errno(client_.open_file(context_, {"/other"}, parameters)), EINVAL);
+}
+
+TEST_F(NamespaceTest, ResolvesDotsAndSymbolicLinks) {
+  ASSERT_EQ(make_directory("/a"), 0);
+  ASSERT_EQ(make_directory("/a/b"), 0);
+  ASSERT_EQ(create_file("/a/file"), 0);
+  ASSERT_EQ(make_link("/relative", "a/b"), 0);
+  ASSERT_EQ(make_link("/a/b/absolute", "/a/file"), 0);
+  ASSERT_EQ(make_link("/loop", "loop"), 0);
+  ASSERT_EQ(make_link("/dangling", "a/new"), 0);
+  EXPECT_EQ(get_inode("/../relative/.././/file"), get_inode("/a/file"));
+  EXPECT_EQ(get_inode("relative/absolute"), get_inode("/a/file"));
+  EXPECT_EQ(look_up("/loop"), ELOOP);
+  EXPECT_EQ(open_file("/a/b/absolute", O_RDONLY | O_NOFOLLOW), ELOOP);
+  EXPECT_EQ(create_file("/dangling"), EEXIST);
+  EXPECT_EQ(open_file("/dangling", O_RDWR | O_CREAT), 0);
+  EXPECT_EQ(unlink_file("/dangling"), 0);
+  EXPECT_EQ(look_up("/a/new"), 0);
+}
+
+TEST_F(NamespaceTest, EnforcesLimits) {
+  EXPECT_EQ(create_file(std::string(kMaxNameLength, 'n')), 0);
+  EXPECT_EQ(create_file(std::string(kMaxNameLength + 1, 'n')), ENAMETOOLONG);
+  EXPECT_EQ(look_up(std::string(kMaxPathLength, '/')), 0);
+  EXPECT_EQ(look_up(std::string(kMaxPathLength + 1, '/')), ENAMETOOLONG);
+  EXPECT_EQ(create_file(std::string("a\0b", 3)), EINVAL);
+  std::string path;
+  for (size_t depth = 1; depth <= kMaxDirectoryDepth; ++depth) {
+    ASSERT_EQ(make_directory(path += "/d"), 0);
+  }
+  EXPECT_EQ(make_directory(path + "/d"), ENAMETOOLONG);
+  ASSERT_EQ(create_file(path + "/file"), 0);
+  EXPECT_EQ(
+      await_errno(add_client(0, Role::kUser).look_up({}, {.base = get_inode(path + "/file")})), 0);
+}
+
+TEST_F(NamespaceTest, ReadsDirectoryInPages) {
+  std::set<std::string> names = {"\x01", "\xff\xfe", "line\nbreak", "quote\""};
+  while (names.size() < 2 * kDirectoryPageSize + 1) names.insert(std::to_string(names.size()));
+  std::vector<Task<StatusOr<Attributes>>> creations;
+  creations.reserve(names.size());
+  for (const auto& name : names) creations.push_back(client_.make_directory({}, {name}, 0755));
+  for (const auto& result : await_all(std::move(creations))) ASSERT_TRUE(result.ok());
+  ASSERT_EQ(create_file("/\x01/nested"), 0);
+
+  std::vector<std::string> listed;
+  for (bool has_more = true; has_more;) {
+    const ReadDirectoryReply page =
+        await_value(client_.read_directory({}, {"/"}, listed.empty() ? "" : listed.back()));
+    EXPECT_LE(page.entries.size(), kDirectoryPageSize);
+    for (const DirectoryEntry& entry : page.entries) listed.push_back(entry.name);
+    has_more = page.has_more;
+  }
+  EXPECT_EQ(listed, std::vector(names.begin(), names.end()));
+}
+
+TEST_F(NamespaceTest, RemovalLeavesOnlyDeletionRecords) {
+  ASSERT_EQ(make_directory("/a"), 0);
+  ASSERT_EQ(create_file("/a/file"), 0);
+  ASSERT_EQ(make_link("/a/link", "file"), 0);
+  const InodeId first_inode = get_inode("/a");
+  EXPECT_EQ(remove_directory("/a"), ENOTEMPTY);
+  EXPECT_EQ(remove_directory("/a/file"), ENOTDIR);
+  EXPECT_EQ(remove_directory("/"), EINVAL);
+  EXPECT_EQ(unlink_file("/a"), EISDIR);
+  EXPECT_EQ(unlink_file("/a/file"), 0);
+  EXPECT_EQ(unlink_file("/a/file"), ENOENT);
+  EXPECT_EQ(unlink_file("/a/link"), 0);
+  EXPECT_EQ(remove_directory("/a/"), 0);
+
+  EXPECT_EQ(deleted_inodes_, (InodeSet{{{first_inode, first_inode + 3}}}));
+  EXPECT_EQ(count_keys(kDeletionRecordPrefix), 3U);
+  for (const char* prefix : {"namespace/entry/", "namespace/name/"})
+    EXPECT_EQ(count_keys(prefix), 0U);
+  EXPECT_EQ(count_keys(make_times_key(first_inode)), 0U);
+  EXPECT_EQ(*parse_deletion_record_key(make_deletion_record_key(first_inode)), first_inode);
+  EXPECT_FALSE(parse_deletion_record_key("namespace/deleted/1x").ok());
+}
+
+TEST_F(NamespaceTest, RenameReplacesAndKeepsInode) {
+  ASSERT_EQ(create_file("/old"), 0);
+  ASSERT_EQ(create_file("/new"), 0);
+  const InodeId old_inode = get_inode("/old");
+  const InodeId new_inode = get_inode("/new");
+  EXPECT_EQ(rename_entry("/new", "/./new"), 0);
+  EXPECT_EQ(rename_entry("/new", "/old", /*replaces=*/false), EEXIST);
+  EXPECT_EQ(rename_entry("/new", "/missing/old"), ENOENT);
+  EXPECT_EQ(rename_entry("/new", "/old"), 0);
+  EXPECT_EQ(look_up("/new"), ENOENT);
+  EXPECT_EQ(get_inode("/old"), new_inode);
+  EXPECT_EQ(await_errno(client_.look_up({}, {.base = new_inode})), 0);
+  EXPECT_EQ(await_errno(client_.look_up({}, {.base = old_inode})), ENOENT);
+  EXPECT_EQ(deleted_inodes_, (InodeSet{{{old_inode, old_inode + 1}}}));
+}
+
+TEST_F(NamespaceTest, RenamesDirectories) {
+  for (const char* path : {"/a", "/a/b", "/empty", "/full"}) ASSERT_EQ(make_directory(path), 0);
+  ASSERT_EQ(create_file("/full/file"), 0);
+  EXPECT_EQ(rename_entry("/a", "/a/b/c"), EINVAL);
+  EXPECT_EQ(rename_entry("/a", "/empty/."), EINVAL);
+  EXPECT_EQ(rename_entry("/a/b", "/a"), ENOTEMPTY);
+  EXPECT_EQ(rename_entry("/a", "/full"), ENOTEMPTY);
+  EXPECT_EQ(rename_entry("/a", "/full/file"), ENOTDIR);
+  EXPECT_EQ(rename_entry("/full/file", "/empty"), EISDIR);
+  EXPECT_EQ(rename_entry("/a", "/empty"), 0);
+  EXPECT_EQ(rename_entry("/empty", "/full/moved"), 0);
+  EXPECT_EQ(get_inode("/full/moved/b/../.."), get_inode("/full"));
+}
+
+TEST_F(NamespaceTest, MaintainsTimes) {
+  ASSERT_EQ(make_directory("/a"), 0);
+  const Duration initial_time = get_attributes("/a").modification_time;
+  const OpenReply file =
+      await_value(client_.open_file({}, {"/a/file"}, make_parameters(O_RDWR | O_CREAT)));
+  const Duration creation_time = get_attributes("/a").modification_time;
+  EXPECT_GT(creation_time, initial_time);
+  ASSERT_EQ(set_attributes("/a", {.mode = 0700}), 0);
+  EXPECT_EQ(get_attributes("/a").modification_time, creation_time);
+  ASSERT_EQ(set_attributes("/a", {.modification_time = TimeChange{false, 5s}}), 0);
+  EXPECT_EQ(get_attributes("/a").modification_time, 5s);
+
+  ASSERT_EQ(rename_entry("/a/file", "/moved"), 0);
+  ASSERT_EQ(await_errno(client_.mark_modified(file.capability, 1s)), 0);
+  EXPECT_GT(get_attributes("/moved").modification_time, file.attributes.modification_time);
+}
+
+TEST_F(NamespaceTest, InodeBoundarySeparatesFilesOfAllManagers) {
+  const auto create_through = [this](size_t manager_index, const std::string& prefix) {
+    return await_value(add_client(manager_index)
+                           .make_directory({}, {prefix + std::to_string(manager_index)}, 0755))
+        .layout.inode;
+  };
+  const InodeId highest =
+      std::max({create_through(0, "old"), create_through(1, "old"), create_through(2, "old")});
+  const InodeId boundary = await_value(managers_[1].service.allocate_inode_boundary());
+  EXPECT_GT(boundary, highest);
+  for (size_t index = 0; index < kManagerCount; ++index) {
+    EXPECT_GT(create_through(index, "new"), boundary);
+  }
+}
+
+TEST_F(NamespaceTest, RefusesValueOfNewerFormat) {
+  ASSERT_EQ(create_file("/file"), 0);
+  const std::string key = make_entry_key({kRootInode, "file"});
+  std::string value = simulator_.get_database().get_entries().at(key).value;
+  EXPECT_EQ(value.size(), 57U) << "a change of the stored attributes needs a new format version";
+  ++value[0];
+  simulator_.get_database().apply_transaction({.puts = {{key, value}}});
+  EXPECT_EQ(open_file("/file", O_RDWR | O_CREAT), EIO);
+  EXPECT_EQ(unlink_file("/file"), EIO);
+}
+
+}  // namespace
+}  // namespace ldfs
