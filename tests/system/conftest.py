@@ -6,6 +6,8 @@ import pytest
 
 from harness.cluster import Cluster
 
+pytest_plugins = ["harness.mount_fixtures"]
+
 CLUSTERS = pytest.StashKey[list[Cluster]]()
 
 

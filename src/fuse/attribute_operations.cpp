@@ -1,0 +1,163 @@
+#include "fuse/attribute_operations.h"
+
+#include "common/log.h"
+
+namespace ldfs {
+namespace {
+
+Task<uint64_t> query_entry_size(FileSystem& file_system, const LookupReply& entry) {
+  if (!entry.attributes.is_regular_file()) co_return entry.attributes.link_target.size();
+  co_return co_await file_system.query_size_for_cache(entry.capability);
+}
+
+std::optional<TimeChange> convert_time(const timespec& time, int field_mask, int set_flag,
+                                       int now_flag) {
+  if ((field_mask & (set_flag | now_flag)) == 0) return std::nullopt;
+  constexpr int64_t kMaxSeconds = Duration::max() / 1s - 1;
+  const std::chrono::seconds seconds(std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds));
+  return TimeChange{(field_mask & now_flag) != 0, seconds + Duration(time.tv_nsec)};
+}
+
+AttributeChanges convert_changes(const struct stat& values, int field_mask) {
+  AttributeChanges changes{
+      .access_time =
+          convert_time(values.st_atim, field_mask, FUSE_SET_ATTR_ATIME, FUSE_SET_ATTR_ATIME_NOW),
+      .modification_time =
+          convert_time(values.st_mtim, field_mask, FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW)};
+  if ((field_mask & FUSE_SET_ATTR_MODE) != 0) changes.mode = values.st_mode;
+  if ((field_mask & FUSE_SET_ATTR_UID) != 0) changes.uid = values.st_uid;
+  if ((field_mask & FUSE_SET_ATTR_GID) != 0) changes.gid = values.st_gid;
+  return changes;
+}
+
+Task<Status> truncate_descriptor(FuseRequest& request, std::shared_ptr<OpenFile> file,
+                                 uint64_t size, bool is_announced) {
+  const Attributes& attributes = file->get_inode().attributes;
+  if (!is_announced) {
+    log_warning("inode {}: refused the kernel's truncate to {} bytes after a failed write",
+                attributes.layout.inode, size);
+    co_return make_error(EIO, "no application asked for this truncate");
+  }
+  LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(size));
+  request.reply_attributes(attributes, size);
+  co_return OkStatus();
+}
+
+Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                            uint64_t size) {
+  const StatusOr<OpenReply> opened = co_await file_system.get_namespace().open_file(
+      file_system.make_context(request), {.base = inode}, {.can_write = true});
+  LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
+  const uint64_t handle = co_await file_system.add_file(*opened);
+  const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+  file_system.remove_file(handle);
+  LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(size));
+  co_await file_system.try_update_modification_time(file);
+  request.reply_attributes(file->get_inode().attributes, size);
+  co_return OkStatus();
+}
+
+Task<Status> change_attributes(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                               AttributeChanges changes) {
+  NamespaceClient& names = file_system.get_namespace();
+  const CallContext context = file_system.make_context(request);
+  const StatusOr<LookupReply> entry = co_await names.look_up(context, {.base = inode});
+  LDFS_CO_RETURN_IF_ERROR(entry.status());
+  const auto attributes = co_await names.set_attributes(context, {.base = inode}, changes);
+  LDFS_CO_RETURN_IF_ERROR(attributes.status());
+  if (const auto open_inode = file_system.find_open_inode(inode)) {
+    open_inode->attributes = *attributes;
+    // cp -p and tar set the time before they close the file, and closing must not replace it.
+    if (changes.modification_time) open_inode->marked_change_count = open_inode->change_count;
+  }
+  request.reply_attributes(*attributes, co_await query_entry_size(file_system, *entry));
+  co_return OkStatus();
+}
+
+// Returns the attributes of an open inode, which fall back to the last known ones.
+Task<StatusOr<LookupReply>> look_up_open_inode(FileSystem& file_system, const FuseRequest& request,
+                                               OpenInode& inode, bool is_size_query) {
+  if (!is_size_query) {
+    const StatusOr<LookupReply> entry = co_await file_system.try_look_up(
+        file_system.make_context(request), inode.attributes.layout.inode);
+    if (get_errno(entry.status()) == ENOENT) co_return entry.status();
+    if (entry.ok()) inode.attributes = entry->attributes;
+  }
+  co_return LookupReply{.attributes = inode.attributes, .capability = inode.capability};
+}
+
+}  // namespace
+
+Status request_new_lookup_if_deleted(const Status& status) {
+  return get_errno(status) == ENOENT ? make_status(ESTALE, get_message(status)) : status;
+}
+
+Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Location location) {
+  const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
+      file_system.make_context(request), location, /*follows_last_link=*/false);
+  LDFS_CO_RETURN_IF_ERROR(entry.status());
+  request.reply_entry(entry->attributes, co_await query_entry_size(file_system, *entry));
+  file_system.remember_version(std::move(location), entry->get_version());
+  co_return OkStatus();
+}
+
+Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                           bool is_size_query) {
+  StatusOr<LookupReply> entry;
+  if (const auto open_inode = file_system.find_open_inode(inode)) {
+    entry = co_await look_up_open_inode(file_system, request, *open_inode, is_size_query);
+  } else {
+    entry = co_await file_system.get_namespace().look_up(file_system.make_context(request),
+                                                         {.base = inode});
+  }
+  LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(entry.status()));
+  StatusOr<uint64_t> size = entry->attributes.link_target.size();
+  if (entry->attributes.is_regular_file())
+    size = co_await file_system.query_size(entry->capability);
+  LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(size.status()));
+  request.reply_attributes(entry->attributes, *size);
+  co_return OkStatus();
+}
+
+Task<Status> serve_setattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                           struct stat values, int field_mask, std::optional<uint64_t> handle) {
+  const auto open_inode = file_system.find_open_inode(inode);
+  const bool is_announced =
+      open_inode && open_inode->truncate_guard.consume_announcement(request.get_thread_id());
+  if ((field_mask & FUSE_SET_ATTR_SIZE) == 0) {
+    co_return request_new_lookup_if_deleted(co_await change_attributes(
+        file_system, request, inode, convert_changes(values, field_mask)));
+  }
+  if (!handle) co_return co_await truncate_inode(file_system, request, inode, values.st_size);
+  co_return co_await truncate_descriptor(request, file_system.get_file(*handle), values.st_size,
+                                         is_announced);
+}
+
+Task<Status> serve_getxattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                            std::string name) {
+  const auto open_inode = file_system.find_open_inode(inode);
+  if (open_inode && name == "security.capability") {
+    open_inode->truncate_guard.announce_truncate(request.get_thread_id());
+  }
+  // After ENOSYS the kernel would never ask again.
+  co_return make_error(EOPNOTSUPP, "extended attributes are not supported");
+}
+
+Task<Status> serve_access(FileSystem& file_system, FuseRequest& request, InodeId inode, int mask) {
+  co_return request_new_lookup_if_deleted(co_await file_system.get_namespace().check_access(
+      file_system.make_context(request), {.base = inode}, mask));
+}
+
+Task<Status> serve_readlink(FileSystem& file_system, FuseRequest& request, InodeId inode) {
+  const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
+      file_system.make_context(request), {.base = inode});
+  if (entry.ok()) request.reply_data(entry->attributes.link_target);
+  co_return request_new_lookup_if_deleted(entry.status());
+}
+
+Task<Status> serve_statfs(FileSystem& file_system, FuseRequest& request) {
+  request.reply_space(co_await file_system.get_space_cache().query_space());
+  co_return OkStatus();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,27 @@
+// FUSE operations that read or change attributes. As in the other *_operations.h files, an
+// operation that returns without a reply is answered with its status.
+#pragma once
+
+#include "fuse/file_system.h"
+
+namespace ldfs {
+
+Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Location location);
+// `is_size_query` says that the kernel asks for itself, as for lseek(SEEK_END).
+Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                           bool is_size_query);
+// `field_mask` combines FUSE_SET_ATTR_* flags. `handle` is set for ftruncate.
+Task<Status> serve_setattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                           struct stat values, int field_mask, std::optional<uint64_t> handle);
+// Extended attributes are not supported, but the request also announces a truncate.
+Task<Status> serve_getxattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                            std::string name);
+Task<Status> serve_access(FileSystem& file_system, FuseRequest& request, InodeId inode, int mask);
+Task<Status> serve_readlink(FileSystem& file_system, FuseRequest& request, InodeId inode);
+Task<Status> serve_statfs(FileSystem& file_system, FuseRequest& request);
+
+// For a request by inode whose path may have been renamed over since its lookup: turns ENOENT into
+// ESTALE, on which the kernel resolves the path again.
+Status request_new_lookup_if_deleted(const Status& status);
+
+}  // namespace ldfs

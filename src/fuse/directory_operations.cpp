@@ -1,0 +1,62 @@
+#include "fuse/directory_operations.h"
+
+#include "fuse/attribute_operations.h"
+
+namespace ldfs {
+
+Task<Status> serve_mkdir(FileSystem& file_system, FuseRequest& request, Location location,
+                         mode_t mode) {
+  const StatusOr<Attributes> attributes = co_await file_system.get_namespace().make_directory(
+      file_system.make_context(request), std::move(location), mode);
+  if (attributes.ok()) request.reply_entry(*attributes, /*size=*/0);
+  co_return attributes.status();
+}
+
+Task<Status> serve_symlink(FileSystem& file_system, FuseRequest& request, Location location,
+                           std::string link_target) {
+  const StatusOr<Attributes> attributes = co_await file_system.get_namespace().make_symbolic_link(
+      file_system.make_context(request), std::move(location), std::move(link_target));
+  if (attributes.ok()) request.reply_entry(*attributes, attributes->link_target.size());
+  co_return attributes.status();
+}
+
+Task<Status> serve_unlink(FileSystem& file_system, FuseRequest& request, Location location) {
+  const EntryVersion version = file_system.get_remembered_version(location);
+  return file_system.get_namespace().unlink_file(file_system.make_context(request),
+                                                 std::move(location), version);
+}
+
+Task<Status> serve_rmdir(FileSystem& file_system, FuseRequest& request, Location location) {
+  return file_system.get_namespace().remove_directory(file_system.make_context(request),
+                                                      std::move(location));
+}
+
+Task<Status> serve_rename(FileSystem& file_system, FuseRequest& request, Location source,
+                          Location target, unsigned flags) {
+  if (flags != 0 && flags != RENAME_NOREPLACE) {
+    co_return make_error(EINVAL, "rename flags {:#x} are not supported", flags);
+  }
+  co_return co_await file_system.get_namespace().rename_entry(
+      file_system.make_context(request), std::move(source), std::move(target), flags == 0);
+}
+
+Task<Status> serve_opendir(FileSystem& file_system, FuseRequest& request, InodeId inode) {
+  LDFS_CO_RETURN_IF_ERROR(co_await serve_access(file_system, request, inode, R_OK));
+  const uint64_t handle = file_system.add_directory(file_system.make_context(request), inode);
+  if (!request.reply_open(handle, /*is_directory=*/true)) file_system.remove_directory(handle);
+  co_return OkStatus();
+}
+
+Task<Status> serve_readdir(FileSystem& file_system, FuseRequest& request, uint64_t handle,
+                           off_t offset, size_t max_size) {
+  const auto entries = co_await file_system.get_directory(handle).read_entries(offset);
+  LDFS_CO_RETURN_IF_ERROR(entries.status());
+  std::string buffer;
+  for (const DirectoryEntry& entry : *entries) {
+    if (!request.append_directory_entry(buffer, max_size, entry, ++offset)) break;
+  }
+  request.reply_data(buffer);
+  co_return OkStatus();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,156 @@
+#include "fuse/dispatch.h"
+
+#include "fuse/attribute_operations.h"
+#include "fuse/directory_operations.h"
+#include "fuse/file_operations.h"
+
+namespace ldfs {
+namespace {
+
+FileSystem& get_file_system(fuse_req_t request) {
+  return **static_cast<std::optional<FileSystem>*>(fuse_req_userdata(request));
+}
+
+template <auto kOperation, typename... Arguments>
+Task<> run_operation(fuse_req_t raw_request, Arguments... arguments) {
+  FuseRequest request(raw_request);
+  request.reply_status(
+      co_await kOperation(get_file_system(raw_request), request, std::move(arguments)...));
+}
+
+// `arguments` must own their data, because libfuse reuses its buffer for the next request.
+template <auto kOperation, typename... Arguments>
+void start_operation(fuse_req_t request, Arguments... arguments) {
+  get_file_system(request).spawn_operation(
+      run_operation<kOperation>(request, std::move(arguments)...));
+}
+
+template <int kErrorNumber, typename... Arguments>
+void reply_with_error(fuse_req_t request, Arguments... /*arguments*/) {
+  fuse_reply_err(request, kErrorNumber);
+}
+
+// Among the capabilities left out, ASYNC_DIO would let the kernel cut asynchronous reads at its
+// cached size, and WRITEBACK_CACHE would rewrite whole pages.
+void select_capabilities(void* /*user_data*/, fuse_conn_info* connection) {
+  connection->want = connection->capable & (FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
+                                            FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_HANDLE_KILLPRIV);
+}
+
+void add_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    start_operation<serve_lookup>(request, Location{name, parent});
+  };
+  operations.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    start_operation<serve_getattr>(request, inode, file != nullptr);
+  };
+  operations.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int field_mask,
+                          fuse_file_info* file) {
+    start_operation<serve_setattr>(request, inode, *values, field_mask,
+                                   file ? std::optional(file->fh) : std::nullopt);
+  };
+  operations.getxattr = [](fuse_req_t request, fuse_ino_t inode, const char* name, size_t) {
+    start_operation<serve_getxattr>(request, inode, std::string(name));
+  };
+  operations.access = start_operation<serve_access>;
+  operations.readlink = start_operation<serve_readlink>;
+  operations.statfs = [](fuse_req_t request, fuse_ino_t) {
+    start_operation<serve_statfs>(request);
+  };
+}
+
+void add_directory_operations(fuse_lowlevel_ops& operations) {
+  operations.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
+    start_operation<serve_mkdir>(request, Location{name, parent}, mode);
+  };
+  operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
+                          const char* name) {
+    start_operation<serve_symlink>(request, Location{name, parent}, std::string(target));
+  };
+  operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    start_operation<serve_unlink>(request, Location{name, parent});
+  };
+  operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    start_operation<serve_rmdir>(request, Location{name, parent});
+  };
+  operations.rename = [](fuse_req_t request, fuse_ino_t parent, const char* name,
+                         fuse_ino_t new_parent, const char* new_name, unsigned flags) {
+    start_operation<serve_rename>(request, Location{name, parent}, Location{new_name, new_parent},
+                                  flags);
+  };
+  operations.opendir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
+    start_operation<serve_opendir>(request, inode);
+  };
+  operations.readdir = [](fuse_req_t request, fuse_ino_t, size_t max_size, off_t offset,
+                          fuse_file_info* directory) {
+    start_operation<serve_readdir>(request, directory->fh, offset, max_size);
+  };
+  operations.releasedir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* directory) {
+    get_file_system(request).remove_directory(directory->fh);
+    fuse_reply_err(request, 0);
+  };
+}
+
+void add_file_operations(fuse_lowlevel_ops& operations) {
+  operations.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    start_operation<serve_open>(request, inode, file->flags);
+  };
+  operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                         fuse_file_info* file) {
+    start_operation<serve_create>(request, Location{name, parent}, file->flags, mode);
+  };
+  // Only a direct read has a lock owner.
+  operations.read = [](fuse_req_t request, fuse_ino_t, size_t length, off_t offset,
+                       fuse_file_info* file) {
+    start_operation<serve_read>(request, FilePosition{file->fh, offset}, length,
+                                file->lock_owner == 0);
+  };
+  operations.write = [](fuse_req_t request, fuse_ino_t, const char* data, size_t length,
+                        off_t offset, fuse_file_info* file) {
+    start_operation<serve_write>(request, FilePosition{file->fh, offset},
+                                 Buffer::copy_from({data, length}), file->flags);
+  };
+  operations.fallocate = [](fuse_req_t request, fuse_ino_t, int mode, off_t offset, off_t length,
+                            fuse_file_info* file) {
+    start_operation<serve_fallocate>(request, FilePosition{file->fh, offset + length}, mode);
+  };
+  operations.copy_file_range = [](fuse_req_t request, fuse_ino_t, off_t source_offset,
+                                  fuse_file_info* source, fuse_ino_t, off_t target_offset,
+                                  fuse_file_info* target, size_t length, int) {
+    start_operation<serve_copy_file_range>(request, FilePosition{source->fh, source_offset},
+                                           FilePosition{target->fh, target_offset}, length);
+  };
+  operations.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+    start_operation<serve_flush>(request, file->fh);
+  };
+  operations.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* file) {
+    start_operation<serve_flush>(request, file->fh);
+  };
+  operations.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+    get_file_system(request).remove_file(file->fh);
+    fuse_reply_err(request, 0);
+  };
+}
+
+// Without handlers, locks would succeed but exclude only this node's processes, and ROMIO would
+// corrupt files. HDF5 ignores ENOSYS from flock, but opens no file after ENOLCK.
+void add_refused_operations(fuse_lowlevel_ops& operations) {
+  operations.getlk = reply_with_error<ENOLCK>;
+  operations.setlk = reply_with_error<ENOLCK>;
+  operations.flock = reply_with_error<ENOSYS>;
+  operations.link = reply_with_error<EPERM>;
+  operations.mknod = reply_with_error<EPERM>;
+}
+
+}  // namespace
+
+fuse_lowlevel_ops make_fuse_operations() {
+  fuse_lowlevel_ops operations{.init = select_capabilities};
+  add_attribute_operations(operations);
+  add_directory_operations(operations);
+  add_file_operations(operations);
+  add_refused_operations(operations);
+  return operations;
+}
+
+}  // namespace ldfs

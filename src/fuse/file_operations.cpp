@@ -1,0 +1,126 @@
+#include "fuse/file_operations.h"
+
+#include "fuse/attribute_operations.h"
+
+namespace ldfs {
+namespace {
+
+constexpr size_t kCopyBufferSize = 16 * kMiB;
+// The caller cannot be interrupted during a request, so a longer copy returns a short count.
+constexpr size_t kMaxCopyLength = 256 * kMiB;
+
+Status check_append_flag(FileSystem& file_system, const FuseRequest& request, int flags) {
+  if ((flags & O_APPEND) == 0 || (flags & O_ACCMODE) == O_RDONLY) return OkStatus();
+  return file_system.refuse_request(
+      request, EOPNOTSUPP, "O_APPEND: appends from several nodes would overwrite each other");
+}
+
+// Returns the size of a file that a create request found to exist, after applying O_TRUNC.
+Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
+                                               std::shared_ptr<OpenFile> file, int flags) {
+  if ((flags & O_TRUNC) == 0)
+    co_return co_await file_system.query_size_for_cache(file->get_capability());
+  LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(0));
+  co_return 0;
+}
+
+}  // namespace
+
+Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags) {
+  LDFS_CO_RETURN_IF_ERROR(check_append_flag(file_system, request, flags));
+  const StatusOr<OpenParameters> parameters = make_open_parameters(flags & O_ACCMODE, 0);
+  LDFS_CO_RETURN_IF_ERROR(parameters.status());
+  const StatusOr<OpenReply> opened = co_await file_system.get_namespace().open_file(
+      file_system.make_context(request), {.base = inode}, *parameters);
+  LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
+  const uint64_t handle = co_await file_system.add_file(*opened);
+  if (!request.reply_open(handle, /*is_directory=*/false)) file_system.remove_file(handle);
+  co_return OkStatus();
+}
+
+Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Location location,
+                          int flags, mode_t mode) {
+  LDFS_CO_RETURN_IF_ERROR(check_append_flag(file_system, request, flags));
+  // If another node has just created a symbolic link here, the kernel must resolve it.
+  const StatusOr<OpenParameters> parameters = make_open_parameters(flags | O_NOFOLLOW, mode);
+  LDFS_CO_RETURN_IF_ERROR(parameters.status());
+  const StatusOr<OpenReply> opened = co_await file_system.get_namespace().open_file(
+      file_system.make_context(request), std::move(location), *parameters);
+  if (get_errno(opened.status()) == ELOOP) co_return make_error(ESTALE, "the name is now a link");
+  LDFS_CO_RETURN_IF_ERROR(opened.status());
+
+  const uint64_t handle = co_await file_system.add_file(*opened);
+  StatusOr<uint64_t> size = 0;
+  if (!opened->is_created) {
+    size = co_await prepare_existing_file(file_system, file_system.get_file(handle), flags);
+  }
+  if (!size.ok() || !request.reply_create(opened->attributes, *size, handle)) {
+    file_system.remove_file(handle);
+  }
+  co_return size.status();
+}
+
+Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
+                        size_t length, bool is_for_page_cache) {
+  if (is_for_page_cache) {
+    // On EINVAL, callers of sendfile and splice fall back to read.
+    co_return file_system.refuse_request(
+        request, EINVAL, "mmap, sendfile or splice: the page cache would return outdated bytes");
+  }
+  const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
+  Buffer buffer = Buffer::allocate(length);
+  const StatusOr<size_t> count = co_await file->read(buffer.span(), position.offset);
+  if (count.ok()) request.reply_data(buffer.view().substr(0, *count));
+  co_return count.status();
+}
+
+Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosition position,
+                         Buffer data, int flags) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
+  Status status = check_append_flag(file_system, request, flags);
+  if (status.ok()) status = co_await file->write(data.view(), position.offset);
+  if (status.ok()) {
+    request.reply_written(data.size());
+  } else {
+    file->get_inode().truncate_guard.discard_announcements(request.get_thread_id());
+  }
+  co_return status;
+}
+
+Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& /*request*/, FilePosition end,
+                             int mode) {
+  if (mode != 0) co_return make_error(EOPNOTSUPP, "fallocate mode {:#x} is not supported", mode);
+  co_return co_await file_system.get_file(end.handle)->extend(end.offset);
+}
+
+Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request,
+                                   FilePosition source, FilePosition target, size_t length) {
+  const std::shared_ptr<OpenFile> source_file = file_system.get_file(source.handle);
+  const std::shared_ptr<OpenFile> target_file = file_system.get_file(target.handle);
+  length = std::min(length, kMaxCopyLength);
+  Buffer buffer = Buffer::allocate(std::min(length, kCopyBufferSize));
+  size_t copied = 0;
+  while (copied < length) {
+    const StatusOr<size_t> count = co_await source_file->read(
+        buffer.span().first(std::min(length - copied, buffer.size())), source.offset + copied);
+    LDFS_CO_RETURN_IF_ERROR(count.status());
+    if (*count == 0) break;
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await target_file->write(buffer.view().substr(0, *count), target.offset + copied));
+    copied += *count;
+  }
+  // The kernel cuts `length` at its cached size, where the next call would see the end of the file.
+  const StatusOr<uint64_t> size = co_await file_system.query_size(source_file->get_capability());
+  LDFS_CO_RETURN_IF_ERROR(size.status());
+  file_system.raise_cached_size(source_file->get_capability().layout.inode, *size);
+  request.reply_written(copied);
+  co_return OkStatus();
+}
+
+Task<Status> serve_flush(FileSystem& file_system, FuseRequest& /*request*/, uint64_t handle) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+  co_await file_system.try_update_modification_time(file);
+  co_return file->get_write_error();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,30 @@
+// FUSE operations on the contents of regular files.
+#pragma once
+
+#include "fuse/file_system.h"
+
+namespace ldfs {
+
+struct FilePosition {
+  uint64_t handle = 0;
+  off_t offset = 0;
+};
+
+// `flags` are those of open(2).
+Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags);
+Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Location location,
+                          int flags, mode_t mode);
+
+Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
+                        size_t length, bool is_for_page_cache);
+// `flags` are the descriptor's current status flags.
+Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosition position,
+                         Buffer data, int flags);
+Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, FilePosition end,
+                             int mode);
+Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request,
+                                   FilePosition source, FilePosition target, size_t length);
+// For close and fsync. Every write is durable when it returns, so there is no data to flush.
+Task<Status> serve_flush(FileSystem& file_system, FuseRequest& request, uint64_t handle);
+
+}  // namespace ldfs

@@ -1,0 +1,132 @@
+#include "fuse/file_system.h"
+
+#include "common/log.h"
+
+namespace ldfs {
+namespace {
+
+// An optional call waits long enough for a failover between managers. After one has timed out,
+// those of the next kOutageDuration wait only briefly.
+constexpr Duration kOptionalCallTimeout = 3s;
+constexpr Duration kOptionalCallTimeoutInOutage = 100ms;
+constexpr Duration kOutageDuration = 30s;
+constexpr Duration kOptionalSizeTimeout = 500ms;
+
+}  // namespace
+
+FileSystem::FileSystem(Runtime runtime, const ClientConfig& config, fuse_session* session)
+    : clock_(runtime.clock),
+      role_(config.credential.identity.role),
+      timeout_(config.timeout),
+      session_(session),
+      client_(runtime, {config}),
+      space_cache_(clock_, get_namespace().get_channel()) {}
+
+CallContext FileSystem::make_context(const FuseRequest& request) const {
+  if (role_ == Role::kUser) return {timeout_};
+  return {timeout_, request.read_user()};
+}
+
+Task<uint64_t> FileSystem::add_file(OpenReply opened) {
+  if (!opened.is_created) {
+    (co_await client_.prepare_file({opened.capability}, /*truncates=*/false, {timeout_}))
+        .IgnoreError();
+  }
+  std::shared_ptr<OpenInode>& inode = open_inodes_[opened.attributes.layout.inode];
+  if (!inode) inode = std::make_shared<OpenInode>(opened.attributes, opened.capability);
+  ++inode->handle_count;
+  files_.emplace(next_handle_,
+                 std::make_shared<OpenFile>(client_, opened.capability, timeout_, inode));
+  co_return next_handle_++;
+}
+
+void FileSystem::remove_file(uint64_t handle) {
+  OpenInode& inode = get_file(handle)->get_inode();
+  if (--inode.handle_count == 0) open_inodes_.erase(inode.attributes.layout.inode);
+  files_.erase(handle);
+}
+
+std::shared_ptr<OpenInode> FileSystem::find_open_inode(InodeId inode) const {
+  const auto found = open_inodes_.find(inode);
+  return found == open_inodes_.end() ? nullptr : found->second;
+}
+
+uint64_t FileSystem::add_directory(CallContext context, InodeId inode) {
+  directories_.emplace(
+      next_handle_, std::make_unique<DirectoryStream>(get_namespace(), std::move(context), inode));
+  return next_handle_++;
+}
+
+void FileSystem::remember_version(Location location, EntryVersion version) {
+  last_lookup_location_ = std::move(location);
+  last_lookup_version_ = version;
+}
+
+EntryVersion FileSystem::get_remembered_version(const Location& location) const {
+  return location == last_lookup_location_ ? last_lookup_version_ : EntryVersion{};
+}
+
+Task<StatusOr<LookupReply>> FileSystem::try_look_up(CallContext context, InodeId inode) {
+  context.timeout = get_optional_call_timeout();
+  StatusOr<LookupReply> reply = co_await get_namespace().look_up(context, {.base = inode});
+  record_optional_call(reply.status());
+  co_return reply;
+}
+
+Task<> FileSystem::try_update_modification_time(std::shared_ptr<OpenFile> file) {
+  OpenInode& inode = file->get_inode();
+  const uint64_t change_count = inode.change_count;
+  if (change_count == inode.marked_change_count || !file->get_capability().can_write) co_return;
+  const StatusOr<Attributes> attributes =
+      co_await get_namespace().mark_modified(file->get_capability(), get_optional_call_timeout());
+  record_optional_call(attributes.status());
+  if (!attributes.ok()) co_return;
+  inode.attributes = *attributes;
+  inode.marked_change_count = std::max(inode.marked_change_count, change_count);
+}
+
+Task<StatusOr<uint64_t>> FileSystem::query_size(Capability capability, Duration max_timeout) {
+  StatusOr<uint64_t> size =
+      co_await client_.get_size({capability}, {std::min(timeout_, max_timeout)});
+  const std::shared_ptr<OpenInode> inode = find_open_inode(capability.layout.inode);
+  if (inode && size.ok()) inode->last_known_size = *size;
+  co_return size;
+}
+
+Task<uint64_t> FileSystem::query_size_for_cache(Capability capability) {
+  const StatusOr<uint64_t> size = co_await query_size(capability, kOptionalSizeTimeout);
+  const std::shared_ptr<OpenInode> inode = find_open_inode(capability.layout.inode);
+  co_return size.value_or(inode ? inode->last_known_size : 0);
+}
+
+// Storing zero bytes at an offset raises the size and caches no page. The call fails only if the
+// kernel has dropped the inode.
+void FileSystem::raise_cached_size(InodeId inode, uint64_t size) {
+  fuse_bufvec no_data{.count = 1};
+  fuse_lowlevel_notify_store(session_, inode, static_cast<off_t>(size), &no_data,
+                             FUSE_BUF_NO_SPLICE);
+}
+
+Status FileSystem::refuse_request(const FuseRequest& request, int error_number,
+                                  const std::string& reason) {
+  if (clock_.now() >= next_refusal_log_time_) {
+    next_refusal_log_time_ = clock_.now() + 1s;
+    log_warning("thread {}: refused {}", request.get_thread_id(), reason);
+  }
+  return make_status(error_number, reason);
+}
+
+Duration FileSystem::get_optional_call_timeout() const {
+  return clock_.now() < managers_presumed_down_until_ ? kOptionalCallTimeoutInOutage
+                                                      : kOptionalCallTimeout;
+}
+
+void FileSystem::record_optional_call(const Status& status) {
+  if (get_errno(status) != ETIMEDOUT) {
+    managers_presumed_down_until_ = TimePoint::min();
+  } else if (clock_.now() >= managers_presumed_down_until_ + kOptionalCallTimeout) {
+    managers_presumed_down_until_ = clock_.now() + kOutageDuration;
+  }
+}
+
+}  // namespace ldfs

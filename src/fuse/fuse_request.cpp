@@ -1,0 +1,115 @@
+#include "fuse/fuse_request.h"
+
+#include <linux/fuse.h>
+
+#include "common/buffer.h"
+
+namespace ldfs {
+namespace {
+
+// FOPEN_PARALLEL_DIRECT_WRITES of Linux 6.2. libfuse 3.14.0 cannot set it, so the replies here are
+// built from the kernel's own structs.
+constexpr uint32_t kParallelDirectWrites = 1U << 6U;
+constexpr uint32_t kFileOpenFlags = FOPEN_DIRECT_IO | kParallelDirectWrites;
+
+void split_time(Duration time, uint64_t& seconds, uint32_t& nanoseconds) {
+  const auto whole_seconds = std::chrono::floor<std::chrono::seconds>(time);
+  seconds = whole_seconds.count();
+  nanoseconds = ((time % 1s + 1s) % 1s).count();
+}
+
+fuse_attr convert_attributes(const Attributes& attributes, uint64_t size) {
+  fuse_attr converted{.ino = attributes.layout.inode,
+                      .size = size,
+                      .blocks = (size + S_BLKSIZE - 1) / S_BLKSIZE,
+                      .mode = attributes.mode,
+                      .nlink = 1,
+                      .uid = attributes.uid,
+                      .gid = attributes.gid,
+                      // Python's buffered files rewrite the gaps inside a buffer of this size.
+                      .blksize = kBlockSize};
+  split_time(attributes.access_time, converted.atime, converted.atimensec);
+  split_time(attributes.modification_time, converted.mtime, converted.mtimensec);
+  split_time(attributes.change_time, converted.ctime, converted.ctimensec);
+  return converted;
+}
+
+fuse_entry_out convert_entry(const Attributes& attributes, uint64_t size) {
+  return {.nodeid = attributes.layout.inode, .attr = convert_attributes(attributes, size)};
+}
+
+template <typename Reply>
+bool send_struct(fuse_req_t request, const Reply& reply) {
+  return fuse_reply_buf(request, reinterpret_cast<const char*>(&reply), sizeof(reply)) == 0;
+}
+
+}  // namespace
+
+FuseRequest::~FuseRequest() {
+  if (request_) fuse_reply_err(request_, EIO);
+}
+
+User FuseRequest::read_user() const {
+  const fuse_ctx& caller = *fuse_req_ctx(request_);
+  User user{caller.uid, {caller.gid}};
+  if (caller.uid == 0) return user;  // No permission of the superuser depends on its groups.
+  std::vector<gid_t> groups;
+  int group_count = 64;
+  while (std::cmp_greater(group_count, groups.size())) {
+    groups.resize(group_count);
+    group_count = fuse_req_getgroups(request_, group_count, groups.data());
+  }
+  user.gids.insert(user.gids.end(), groups.begin(), groups.begin() + std::max(group_count, 0));
+  return user;
+}
+
+bool FuseRequest::append_directory_entry(std::string& buffer, size_t max_size,
+                                         const DirectoryEntry& entry, off_t next_offset) const {
+  struct stat status{};
+  status.st_ino = entry.attributes.layout.inode;
+  status.st_mode = entry.attributes.mode;
+  const size_t offset = buffer.size();
+  const size_t entry_size = fuse_add_direntry(request_, nullptr, 0, entry.name.c_str(), nullptr, 0);
+  if (offset + entry_size > max_size) return false;
+  buffer.resize(offset + entry_size);
+  fuse_add_direntry(request_, &buffer[offset], entry_size, entry.name.c_str(), &status,
+                    next_offset);
+  return true;
+}
+
+void FuseRequest::reply_entry(const Attributes& attributes, uint64_t size) {
+  send_struct(take_request(), convert_entry(attributes, size));
+}
+
+void FuseRequest::reply_attributes(const Attributes& attributes, uint64_t size) {
+  send_struct(take_request(), fuse_attr_out{.attr = convert_attributes(attributes, size)});
+}
+
+bool FuseRequest::reply_open(uint64_t handle, bool is_directory) {
+  return send_struct(take_request(), fuse_open_out{handle, is_directory ? 0 : kFileOpenFlags});
+}
+
+bool FuseRequest::reply_create(const Attributes& attributes, uint64_t size, uint64_t handle) {
+  struct CreateReply {
+    fuse_entry_out entry;
+    fuse_open_out open;
+  };
+  return send_struct(take_request(),
+                     CreateReply{convert_entry(attributes, size), {handle, kFileOpenFlags}});
+}
+
+void FuseRequest::reply_data(std::string_view data) {
+  fuse_reply_buf(take_request(), data.data(), data.size());
+}
+
+void FuseRequest::reply_written(size_t byte_count) { fuse_reply_write(take_request(), byte_count); }
+
+void FuseRequest::reply_space(const struct statvfs& space) {
+  fuse_reply_statfs(take_request(), &space);
+}
+
+void FuseRequest::reply_status(const Status& status) {
+  if (request_) fuse_reply_err(take_request(), get_errno(status));
+}
+
+}  // namespace ldfs

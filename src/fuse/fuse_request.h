@@ -1,0 +1,45 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <utility>
+
+#include "protocol/namespace_messages.h"
+
+namespace ldfs {
+
+// A request from the kernel. It gets exactly one reply: EIO on destruction if it has none.
+class FuseRequest {
+ public:
+  explicit FuseRequest(fuse_req_t request) : request_(request) {}
+  FuseRequest(const FuseRequest&) = delete;
+  FuseRequest& operator=(const FuseRequest&) = delete;
+  ~FuseRequest();
+
+  // Of the calling thread; 0 if it is outside this process's pid namespace.
+  pid_t get_thread_id() const { return fuse_req_ctx(request_)->pid; }
+  // The caller, with its supplementary groups if /proc shows them.
+  User read_user() const;
+  // Appends an entry to `buffer`, unless it would then exceed `max_size`.
+  bool append_directory_entry(std::string& buffer, size_t max_size, const DirectoryEntry& entry,
+                              off_t next_offset) const;
+
+  // The kernel may cache nothing from these replies.
+  void reply_entry(const Attributes& attributes, uint64_t size);
+  void reply_attributes(const Attributes& attributes, uint64_t size);
+  // These two return false if the kernel did not take `handle`, and so will never release it.
+  [[nodiscard]] bool reply_open(uint64_t handle, bool is_directory);
+  [[nodiscard]] bool reply_create(const Attributes& attributes, uint64_t size, uint64_t handle);
+  void reply_data(std::string_view data);
+  void reply_written(size_t byte_count);
+  void reply_space(const struct statvfs& space);
+  // Does nothing if the request has a reply.
+  void reply_status(const Status& status);
+
+ private:
+  fuse_req_t take_request() { return std::exchange(request_, nullptr); }
+
+  fuse_req_t request_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,41 @@
+#include "fuse/open_file.h"
+
+#include "common/log.h"
+
+namespace ldfs {
+
+Task<StatusOr<size_t>> OpenFile::read(std::span<char> destination, uint64_t offset) {
+  const StatusOr<size_t> count = co_await client_.read(file_, destination, offset, {timeout_});
+  LDFS_CO_RETURN_IF_ERROR(report_failure(count.status()));
+  co_return count;
+}
+
+Task<Status> OpenFile::write(std::string_view data, uint64_t offset,
+                             std::function<bool()> is_caller_alive) {
+  const Status status = finish_change(
+      co_await client_.write(file_, data, offset, {timeout_, std::move(is_caller_alive)}));
+  write_error_.Update(status);
+  co_return status;
+}
+
+Task<Status> OpenFile::truncate(uint64_t size) {
+  co_return finish_change(co_await client_.truncate(file_, size, {timeout_}));
+}
+
+Task<Status> OpenFile::extend(uint64_t size) {
+  co_return finish_change(co_await client_.extend(file_, size, {timeout_}));
+}
+
+Status OpenFile::finish_change(const Status& status) {
+  ++inode_->change_count;
+  return report_failure(status);
+}
+
+// Some middleware drops I/O errors, so the log keeps them. On ESTALE the kernel may repeat a call.
+Status OpenFile::report_failure(const Status& status) {
+  if (status.ok()) return status;
+  log_error("{}", get_message(status));
+  return get_errno(status) == ESTALE ? make_status(EIO, get_message(status)) : status;
+}
+
+}  // namespace ldfs

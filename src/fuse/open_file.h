@@ -1,0 +1,51 @@
+#pragma once
+
+#include "client/client.h"
+#include "fuse/truncate_guard.h"
+
+namespace ldfs {
+
+// What the handles of one inode on this mount share.
+struct OpenInode {
+  // The last that a manager reported. They answer fstat only while no manager does.
+  Attributes attributes;
+  Capability capability;  // Of any of the handles; for size queries.
+  uint64_t last_known_size = 0;
+  size_t handle_count = 0;
+  // The number of writes and size changes, and how many of them the modification time reflects.
+  uint64_t change_count = 0;
+  uint64_t marked_change_count = 0;
+  TruncateGuard truncate_guard;
+};
+
+// An open file description. Errors are those that the application gets.
+class OpenFile {
+ public:
+  OpenFile(Client& client, const Capability& capability, Duration timeout,
+           std::shared_ptr<OpenInode> inode)
+      : client_(client), file_{capability}, timeout_(timeout), inode_(std::move(inode)) {}
+
+  OpenInode& get_inode() const { return *inode_; }
+  const Capability& get_capability() const { return file_.capability; }
+  // The first failed write, which fsync and close report again.
+  const Status& get_write_error() const { return write_error_; }
+
+  // As those of Client. The caller keeps this object alive.
+  Task<StatusOr<size_t>> read(std::span<char> destination, uint64_t offset);
+  Task<Status> write(std::string_view data, uint64_t offset,
+                     std::function<bool()> is_caller_alive = {});
+  Task<Status> truncate(uint64_t size);
+  Task<Status> extend(uint64_t size);
+
+ private:
+  Status finish_change(const Status& status);
+  static Status report_failure(const Status& status);
+
+  Client& client_;
+  File file_;
+  Duration timeout_;
+  std::shared_ptr<OpenInode> inode_;
+  Status write_error_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,56 @@
+"""FUSE mounts of a cluster. Each mount stands for one compute node."""
+
+import subprocess
+from pathlib import Path
+
+from harness.build import BUILD_DIRECTORY, LDFS_PROGRAM, REPOSITORY_ROOT
+from harness.process import DEFAULT_TIMEOUT, wait_until
+
+APPLICATION_DIRECTORY = REPOSITORY_ROOT / "tests/applications"
+
+
+def is_mounted(path: Path) -> bool:
+    return f" {path} " in Path("/proc/self/mounts").read_text()
+
+
+def build_application(name: str, mpi: str = "mpich") -> Path:
+    """Build the program `name` of tests/applications against `mpi`, and return its path."""
+    output_directory = BUILD_DIRECTORY / "applications" / mpi
+    make = ["make", "-sC", APPLICATION_DIRECTORY, f"BUILD_DIRECTORY={output_directory}"]
+    command = ["flock", APPLICATION_DIRECTORY, *make, f"MPI={mpi}", output_directory / name]
+    subprocess.run(list(map(str, command)), check=True)
+    return output_directory / name
+
+
+class Mount:
+    """An `ldfs mount --foreground` process that serves the new directory `path`."""
+
+    def __init__(self, config_path: Path, path: Path, *options: str) -> None:
+        self.path = path
+        self.log_path = path.with_suffix(".log")
+        path.mkdir()
+        with self.log_path.open("w") as log:
+            self.process = subprocess.Popen(
+                [LDFS_PROGRAM, "mount", path, "--foreground", "--config", config_path, *options],
+                stdout=log,
+                stderr=log,
+            )
+        wait_until(lambda: is_mounted(path) or self.process.poll() is not None, "it is mounted")
+        assert self.process.poll() is None, self.read_log()
+
+    def read_log(self) -> str:
+        return self.log_path.read_text(errors="replace")
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+        subprocess.run(["fusermount3", "-uz", self.path], check=True)
+
+    def unmount(self) -> None:
+        """End the process with SIGTERM, unless kill() has ended it, and check its exit status."""
+        if self.process.returncode is None:
+            self.process.terminate()
+            exit_status = self.process.wait(DEFAULT_TIMEOUT)
+            if is_mounted(self.path):
+                subprocess.run(["fusermount3", "-uz", self.path], check=True)
+            assert exit_status == 0, self.read_log()
