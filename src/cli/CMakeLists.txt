@@ -9,6 +9,7 @@ target_link_libraries(ldfs_cli PRIVATE
   ldfs_bench
   ldfs_client
   ldfs_common
+  ldfs_fuse
   ldfs_node
   ldfs_recorder
   nlohmann_json::nlohmann_json

@@ -8,6 +8,7 @@ namespace {
 void add_commands(Command root) {
   // One line for each source file.
   add_cluster_commands(root);
+  add_mount_command(root);
   add_node_commands(root);
   add_server_commands(root);
   add_status_commands(root);

@@ -48,9 +48,10 @@ Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, Inode
   const StatusOr<OpenReply> opened = co_await file_system.get_namespace().open_file(
       file_system.make_context(request), {.base = inode}, {.can_write = true});
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
-  const uint64_t handle = co_await file_system.add_file(*opened);
-  const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
-  file_system.remove_file(handle);
+  const StatusOr<uint64_t> handle = co_await file_system.add_file(*opened);
+  LDFS_CO_RETURN_IF_ERROR(handle.status());
+  const std::shared_ptr<OpenFile> file = file_system.get_file(*handle);
+  file_system.remove_file(*handle);
   LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(size));
   co_await file_system.try_update_modification_time(file);
   request.reply_attributes(file->get_inode().attributes, size);

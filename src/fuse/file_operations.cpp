@@ -33,8 +33,9 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   const StatusOr<OpenReply> opened = co_await file_system.get_namespace().open_file(
       file_system.make_context(request), {.base = inode}, *parameters);
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
-  const uint64_t handle = co_await file_system.add_file(*opened);
-  if (!request.reply_open(handle, /*is_directory=*/false)) file_system.remove_file(handle);
+  const StatusOr<uint64_t> handle = co_await file_system.add_file(*opened);
+  LDFS_CO_RETURN_IF_ERROR(handle.status());
+  if (!request.reply_open(*handle, /*is_directory=*/false)) file_system.remove_file(*handle);
   co_return OkStatus();
 }
 
@@ -49,13 +50,14 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
   if (get_errno(opened.status()) == ELOOP) co_return make_error(ESTALE, "the name is now a link");
   LDFS_CO_RETURN_IF_ERROR(opened.status());
 
-  const uint64_t handle = co_await file_system.add_file(*opened);
+  const StatusOr<uint64_t> handle = co_await file_system.add_file(*opened);
+  LDFS_CO_RETURN_IF_ERROR(handle.status());
   StatusOr<uint64_t> size = 0;
   if (!opened->is_created) {
-    size = co_await prepare_existing_file(file_system, file_system.get_file(handle), flags);
+    size = co_await prepare_existing_file(file_system, file_system.get_file(*handle), flags);
   }
-  if (!size.ok() || !request.reply_create(opened->attributes, *size, handle)) {
-    file_system.remove_file(handle);
+  if (!size.ok() || !request.reply_create(opened->attributes, *size, *handle)) {
+    file_system.remove_file(*handle);
   }
   co_return size.status();
 }

@@ -27,11 +27,9 @@ CallContext FileSystem::make_context(const FuseRequest& request) const {
   return {timeout_, request.read_user()};
 }
 
-Task<uint64_t> FileSystem::add_file(OpenReply opened) {
-  if (!opened.is_created) {
-    (co_await client_.prepare_file({opened.capability}, /*truncates=*/false, {timeout_}))
-        .IgnoreError();
-  }
+Task<StatusOr<uint64_t>> FileSystem::add_file(OpenReply opened) {
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await client_.prepare_file({opened.capability}, /*truncates=*/false, {timeout_}));
   std::shared_ptr<OpenInode>& inode = open_inodes_[opened.attributes.layout.inode];
   if (!inode) inode = std::make_shared<OpenInode>(opened.attributes, opened.capability);
   ++inode->handle_count;

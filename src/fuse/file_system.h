@@ -22,7 +22,7 @@ class FileSystem {
   void spawn_operation(Task<> operation) { operations_.spawn(std::move(operation)); }
 
   // The kernel passes only handles that it has not released.
-  Task<uint64_t> add_file(OpenReply opened);
+  Task<StatusOr<uint64_t>> add_file(OpenReply opened);
   const std::shared_ptr<OpenFile>& get_file(uint64_t handle) const { return files_.at(handle); }
   void remove_file(uint64_t handle);
   // Returns null unless `inode` is open on this mount.

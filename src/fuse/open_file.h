@@ -42,7 +42,7 @@ class OpenFile {
   static Status report_failure(const Status& status);
 
   Client& client_;
-  File file_;
+  FileHandle file_;
   Duration timeout_;
   std::shared_ptr<OpenInode> inode_;
   Status write_error_;
