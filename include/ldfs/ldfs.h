@@ -39,45 +39,45 @@ typedef struct ldfs_request ldfs_request;
 
 /* Describes the calling thread's last failed call, with its path, range and server. The string is
  * valid until that thread's next call. */
-const char *ldfs_get_last_error(void);
+const char* ldfs_get_last_error(void);
 
 /* Clients */
 
 /* A NULL `config_path` means $LDFS_CONFIG, else /etc/ldfs/client.toml. Connections are opened on
  * first use, so an unreachable cluster or a wrong credential fails the first call that needs it. */
-int ldfs_connect(const char *config_path, ldfs_client **client);
+int ldfs_connect(const char* config_path, ldfs_client** client);
 /* Wait for the client's requests first. Its remaining handles can then only be closed. */
-void ldfs_disconnect(ldfs_client *client);
+void ldfs_disconnect(ldfs_client* client);
 /* Limits each later call. It must be positive. The default is 60 s, or the configuration's. */
-int ldfs_set_timeout(ldfs_client *client, uint32_t timeout_ms);
+int ldfs_set_timeout(ldfs_client* client, uint32_t timeout_ms);
 
 /* Files */
 
 /* `flags` is O_RDONLY, O_WRONLY or O_RDWR with any of O_CREAT, O_EXCL, O_TRUNC and O_NOFOLLOW.
  * O_APPEND, O_PATH, O_DIRECTORY and O_TMPFILE give EINVAL; other flags have no effect. No umask
  * applies to `mode`. */
-int ldfs_open(ldfs_client *client, const char *path, int flags, mode_t mode, ldfs_file **file);
+int ldfs_open(ldfs_client* client, const char* path, int flags, mode_t mode, ldfs_file** file);
 /* As ldfs_open(). A new file gets `stripe_size`, from 4 KiB to 4 MiB, instead of 1 MiB. */
-int ldfs_open_striped(ldfs_client *client, const char *path, int flags, mode_t mode,
-                      uint32_t stripe_size, ldfs_file **file);
+int ldfs_open_striped(ldfs_client* client, const char* path, int flags, mode_t mode,
+                      uint32_t stripe_size, ldfs_file** file);
 /* Returns `length` once every byte is durable on all replicas. It is never short. */
-ssize_t ldfs_pwrite(ldfs_file *file, const void *buffer, size_t length, uint64_t offset);
+ssize_t ldfs_pwrite(ldfs_file* file, const void* buffer, size_t length, uint64_t offset);
 /* Short only at the end of the file. Holes read as zeros. */
-ssize_t ldfs_pread(ldfs_file *file, void *buffer, size_t length, uint64_t offset);
-int ldfs_ftruncate(ldfs_file *file, uint64_t size);
+ssize_t ldfs_pread(ldfs_file* file, void* buffer, size_t length, uint64_t offset);
+int ldfs_ftruncate(ldfs_file* file, uint64_t size);
 /* Queries every server, so keep it out of inner loops. */
-int ldfs_get_size(ldfs_file *file, uint64_t *size);
+int ldfs_get_size(ldfs_file* file, uint64_t* size);
 /* Frees `file`, and updates its modification time if it was written. There is nothing to flush. */
-int ldfs_close(ldfs_file *file);
+int ldfs_close(ldfs_file* file);
 
 /* List and asynchronous I/O */
 
 enum { LDFS_READ = 1, LDFS_WRITE = 2 };
 
 typedef struct ldfs_io {
-  ldfs_file *file;
+  ldfs_file* file;
   int operation; /* LDFS_READ or LDFS_WRITE. */
-  void *buffer;
+  void* buffer;
   size_t length;
   uint64_t offset;
   ssize_t result; /* Set to what ldfs_pread() or ldfs_pwrite() would return. */
@@ -85,14 +85,14 @@ typedef struct ldfs_io {
 
 /* Runs `count` operations on files of `client` concurrently, in no particular order, within one
  * timeout. Returns 0, or the first negative `result`. */
-int ldfs_run_list(ldfs_client *client, ldfs_io *list, size_t count);
+int ldfs_run_list(ldfs_client* client, ldfs_io* list, size_t count);
 /* Starts ldfs_run_list() on a background thread. `list`, its buffers and its files belong to the
  * library until ldfs_wait() returns. */
-int ldfs_submit(ldfs_client *client, ldfs_io *list, size_t count, ldfs_request **request);
+int ldfs_submit(ldfs_client* client, ldfs_io* list, size_t count, ldfs_request** request);
 /* Returns 1 if ldfs_wait() would not block, else 0. */
-int ldfs_is_complete(ldfs_request *request);
+int ldfs_is_complete(ldfs_request* request);
 /* Returns the result of the list, and frees `request`. */
-int ldfs_wait(ldfs_request *request);
+int ldfs_wait(ldfs_request* request);
 
 /* Names */
 
@@ -114,21 +114,21 @@ typedef struct ldfs_directory_entry {
   char name[256];
 } ldfs_directory_entry;
 
-int ldfs_stat(ldfs_client *client, const char *path, ldfs_attributes *attributes);
+int ldfs_stat(ldfs_client* client, const char* path, ldfs_attributes* attributes);
 /* As ldfs_stat(), but describes a symbolic link itself. */
-int ldfs_lstat(ldfs_client *client, const char *path, ldfs_attributes *attributes);
+int ldfs_lstat(ldfs_client* client, const char* path, ldfs_attributes* attributes);
 /* Does not follow a symbolic link at the end of `path`. */
-int ldfs_chmod(ldfs_client *client, const char *path, mode_t mode);
+int ldfs_chmod(ldfs_client* client, const char* path, mode_t mode);
 /* Deletes the data even if the file is open. */
-int ldfs_unlink(ldfs_client *client, const char *path);
+int ldfs_unlink(ldfs_client* client, const char* path);
 /* Atomic. Replaces `new_path`. */
-int ldfs_rename(ldfs_client *client, const char *old_path, const char *new_path);
-int ldfs_mkdir(ldfs_client *client, const char *path, mode_t mode);
-int ldfs_rmdir(ldfs_client *client, const char *path);
-int ldfs_opendir(ldfs_client *client, const char *path, ldfs_directory **directory);
+int ldfs_rename(ldfs_client* client, const char* old_path, const char* new_path);
+int ldfs_mkdir(ldfs_client* client, const char* path, mode_t mode);
+int ldfs_rmdir(ldfs_client* client, const char* path);
+int ldfs_opendir(ldfs_client* client, const char* path, ldfs_directory** directory);
 /* Returns 1 with the next entry in byte order, or 0 at the end. Leaves out "." and "..". */
-int ldfs_readdir(ldfs_directory *directory, ldfs_directory_entry *entry);
-int ldfs_closedir(ldfs_directory *directory);
+int ldfs_readdir(ldfs_directory* directory, ldfs_directory_entry* entry);
+int ldfs_closedir(ldfs_directory* directory);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

@@ -1,0 +1,1 @@
+ldfs_add_test(client_test ldfs_client ldfs_simulator)

@@ -1,0 +1,95 @@
+#include "unit/client/scripted_cluster.h"
+
+namespace ldfs {
+namespace {
+
+using namespace std::string_literals;
+
+ReadFragment make_fragment(uint64_t offset, std::string_view bytes) {
+  return {offset, make_payload(Buffer::copy_from(bytes))};
+}
+
+class ReadTest : public ScriptedClusterTest {
+ public:
+  Future<StatusOr<size_t>> start_read() { return start_task(client->read(file, buffer, 0, {})); }
+  void answer_read(FileSize size, std::vector<ReadFragment> fragments = {}) {
+    primary.wait_for_request<ReadRequest>().send_reply(
+        {.file_size = size, .fragments = std::move(fragments)});
+  }
+  void answer_size(FileSize size) {
+    primary.wait_for_request<GetSizeRequest>().send_reply({{size}});
+  }
+
+  std::string buffer = "......";
+};
+
+TEST_F(ReadTest, HoleBelowTheSizeInTheReplyNeedsNoSizeQuery) {
+  const auto result = start_read();
+  answer_read({6}, {make_fragment(2, "ab")});
+  EXPECT_EQ(wait_for_result(result).value(), 6);
+  EXPECT_EQ(buffer, "\0\0ab\0\0"s);
+}
+
+TEST_F(ReadTest, ShortReadLeavesTheRestOfTheBuffer) {
+  const auto result = start_read();
+  answer_read({2}, {make_fragment(0, "ab")});
+  answer_size({2});
+  EXPECT_EQ(wait_for_result(result).value(), 2);
+  EXPECT_EQ(buffer, "ab....");
+}
+
+TEST_F(ReadTest, WholePieceIsReadAgainIfTheSizeCoversItsHole) {
+  const auto result = start_read();
+  answer_read({2}, {make_fragment(0, "ab")});
+  answer_size({3});
+  answer_read({5}, {make_fragment(0, "vwxyz")});
+  EXPECT_EQ(wait_for_result(result).value(), 5);
+  EXPECT_EQ(buffer, "vwxyz.");
+}
+
+TEST_F(ReadTest, NewerTombstoneRestartsTheRead) {
+  const auto result = start_read();
+  answer_read({0});
+  answer_size({6});
+  answer_read({0, {1, 4}});
+  answer_read({0, {1, 4}});
+  answer_size({0, {1, 4}});
+  EXPECT_EQ(wait_for_result(result).value(), 0);
+}
+
+TEST_F(ReadTest, CorruptFragmentsAreReadAgain) {
+  const auto result = start_read();
+  answer_read({6}, {{0, {1, Buffer::copy_from("abcdef")}}});
+  answer_read({9}, {make_fragment(3, "abcdef")});
+  answer_read({6}, {make_fragment(0, "uvwxyz")});
+  EXPECT_EQ(wait_for_result(result).value(), 6);
+  EXPECT_EQ(buffer, "uvwxyz");
+}
+
+TEST_F(ReadTest, SizeCallsShareOnlyAQueryThatIsNotSentYet) {
+  const auto first = start_task(client->get_size(file, {}));
+  const auto second = start_task(client->get_size(file, {}));
+  const auto third = start_task(client->get_size(file, {}));
+  answer_size({1});
+  answer_size({2});
+  EXPECT_EQ(wait_for_result(first).value(), 1);
+  EXPECT_EQ(wait_for_result(second).value(), 2);
+  EXPECT_EQ(wait_for_result(third).value(), 2);
+}
+
+TEST_F(ReadTest, SizeQueryIsSplitWhenOneOfItsGroupsMoves) {
+  file.capability.layout.group_count = 2;
+  routes.groups[1] = {1, ++routes.revision, 2, false, {0, 1}};
+  start_client();
+  const auto result = start_task(client->get_size(file, {}));
+  const auto query = primary.wait_for_request<GetSizeRequest>();
+  EXPECT_EQ(query.groups, (std::vector<GroupId>{0, 1}));
+  fail_over();
+  query.send_error(EREMOTE);
+  answer_size({7});
+  backup.wait_for_request<GetSizeRequest>().send_reply({{{9}}});
+  EXPECT_EQ(wait_for_result(result).value(), 9);
+}
+
+}  // namespace
+}  // namespace ldfs

@@ -1,0 +1,89 @@
+#include "unit/client/scripted_cluster.h"
+
+namespace ldfs {
+namespace {
+
+using RoutingTest = ScriptedClusterTest;
+
+TEST_F(RoutingTest, BusyServerGetsNoResend) {
+  const auto result = start_write();
+  const auto attempt = primary.wait_for_write();
+  simulator.run_for(20s);
+  client_process.pause();
+  simulator.run_for(20s);
+  client_process.resume();
+  simulator.run_for(1s);
+  attempt.send_reply();
+  EXPECT_EQ(wait_for_errno(result), 0);
+  EXPECT_EQ(primary.get_queued_count(MessageType::kWrite), 0);
+}
+
+TEST_F(RoutingTest, SilentConnectionIsReplacedAfterTheKeepaliveTimeout) {
+  client_process.get_host().list_flows_to(primary.process.get_host()).front().hold();
+  start_write();
+  const auto resent = primary.wait_for_write();
+  EXPECT_GE(resent.elapsed, ClientOptions{}.keepalive_timeout);
+  EXPECT_LT(resent.elapsed, ClientOptions{}.keepalive_timeout + 1s);
+}
+
+TEST_F(RoutingTest, FailoverFromAPausedPrimaryNeedsOnlyRoundTripsAndNoManager) {
+  const size_t manager_frame_count = manager.frame_count;
+  primary.process.pause();
+  start_write();
+  simulator.run_for(1530ms);
+  fail_over();
+  EXPECT_LT(backup.wait_for_write().elapsed, 1532ms);
+  EXPECT_EQ(manager.frame_count, manager_frame_count);
+}
+
+TEST_F(RoutingTest, CallsWithShortTimeoutsFindTheNewPrimary) {
+  primary.process.pause();
+  fail_over();
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(wait_for_errno(start_write({50ms})), ETIMEDOUT);
+  }
+  EXPECT_GT(backup.get_queued_count(MessageType::kWrite), 0);
+}
+
+TEST_F(RoutingTest, RedirectedAttemptCountsAsUnansweredAndKeepsItsConnection) {
+  manager.process.pause();
+  fail_over();
+  start_write();
+  const auto attempt = primary.wait_for_write();
+  attempt.send_error(EREMOTE);
+  EXPECT_TRUE(backup.wait_for_write().has_unanswered_attempt);
+  EXPECT_FALSE(attempt.connection->is_closed());
+}
+
+TEST_F(RoutingTest, ManagersAreAskedWhenNoKnownServerAnswers) {
+  primary.process.pause();
+  backup.process.pause();
+  routes.servers.push_back({2, ++routes.revision, "new", "manager:1"});
+  routes.groups[0] = {0, routes.revision, 2, false, {2}};
+  start_write();
+  EXPECT_LT(manager.wait_for_write().elapsed, 2s);
+}
+
+TEST_F(RoutingTest, LostGroupGivesEioUntilItReturns) {
+  routes.groups[0] = {0, ++routes.revision, 1, true, {0}};
+  start_client();
+  EXPECT_EQ(wait_for_errno(start_write()), EIO);
+  simulator.run_for(10s);
+  fail_over();
+  const auto result = start_write();
+  backup.wait_for_write().send_reply();
+  EXPECT_EQ(wait_for_errno(result), 0);
+}
+
+TEST_F(RoutingTest, IdleClientSendsNothing) {
+  EXPECT_EQ(wait_for_errno(start_write({1s})), ETIMEDOUT);
+  simulator.run_for(1s);
+  const uint64_t sent_bytes = client_process.get_host().get_sent_bytes();
+  simulator.run_for(15min);
+  EXPECT_EQ(client_process.get_host().get_sent_bytes(), sent_bytes);
+  start_write();
+  EXPECT_LT(primary.wait_for_write().elapsed, 5ms);
+}
+
+}  // namespace
+}  // namespace ldfs

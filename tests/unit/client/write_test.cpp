@@ -1,0 +1,178 @@
+#include "unit/client/scripted_cluster.h"
+
+namespace ldfs {
+namespace {
+
+class WriteTest : public ScriptedClusterTest {
+ public:
+  // Resets the connection of the first attempt after 100 ms, and returns the resent attempt.
+  ReceivedRequest<WriteRequest> force_resend() {
+    primary.wait_for_write();
+    simulator.run_for(100ms);
+    primary.reset_connections();
+    return primary.wait_for_write();
+  }
+};
+
+TEST_F(WriteTest, FencesAndRequestNumbersAreFixedWhenTheCallStarts) {
+  const std::string data(40 * kMiB, 'x');
+  const auto result = start_task(client->write(file, data, 0, {}));
+  simulator.run_for(1s);
+  EXPECT_EQ(primary.get_queued_count(MessageType::kWrite), 32);
+  for (uint64_t number = 1; number <= 40; ++number) {
+    const auto piece = primary.wait_for_write();
+    EXPECT_EQ(piece.request_number, number);
+    EXPECT_EQ(piece.low_water_mark, 1);
+    EXPECT_EQ(piece.fence, (Version{1, 0}));
+    piece.send_reply({.fences = {{0, {1, number}}}});
+  }
+  EXPECT_EQ(wait_for_errno(result), 0);
+  start_write();
+  const auto next = primary.wait_for_write();
+  EXPECT_EQ(next.fence, (Version{1, 40}));
+  EXPECT_EQ(next.low_water_mark, 41);
+}
+
+TEST_F(WriteTest, ResendKeepsItsFenceAndRequestNumber) {
+  start_write();
+  primary.fence = {1, 9};
+  const auto resent = force_resend();
+  EXPECT_EQ(resent.fence, (Version{1, 0}));
+  EXPECT_EQ(resent.request_number, 1);
+  EXPECT_TRUE(resent.has_unanswered_attempt);
+}
+
+TEST_F(WriteTest, TimelyPieceReturnsItsTicketWithoutTheRetainedPayload) {
+  start_write();
+  primary.wait_for_write().send_reply({.conflict = Conflict{7, true, 0s}});
+  const auto ticketed = primary.wait_for_write();
+  EXPECT_EQ(ticketed.ticket, 7);
+  EXPECT_EQ(ticketed.payload_source, PayloadSource::kTicket);
+  EXPECT_TRUE(ticketed.payload.data.empty());
+  ticketed.send_reply({.conflict = Conflict{8, false, 0s}});
+  EXPECT_EQ(primary.wait_for_write().payload.data.view(), "data");
+}
+
+TEST_F(WriteTest, LatePieceOverwritesOnlyOlderCalls) {
+  const auto result = start_write();
+  force_resend().send_reply({.conflict = Conflict{.ticket = 7, .age = 1s}});
+  const auto ticketed = primary.wait_for_write();
+  EXPECT_EQ(ticketed.ticket, 7);
+  ticketed.send_reply({.conflict = Conflict{.ticket = 8, .age = 1s, .recovered_age = 50ms}});
+  EXPECT_EQ(wait_for_errno(result), ESTALE);
+}
+
+TEST_F(WriteTest, LatePieceAsksAgainAfterASlowReply) {
+  start_write();
+  const auto resent = force_resend();
+  simulator.run_for(1s);
+  resent.send_reply({.conflict = Conflict{.ticket = 7, .age = 500ms}});
+  const auto repeated = primary.wait_for_write();
+  EXPECT_EQ(repeated.ticket, 0);
+  repeated.send_reply({.conflict = Conflict{.ticket = 8, .age = 1500ms}});
+  EXPECT_EQ(primary.wait_for_write().ticket, 8);
+}
+
+TEST_F(WriteTest, FirstTransmissionWaitsForAnActivePrimaryAndReplacesOnlyRecoveredRecords) {
+  primary.is_active = false;
+  primary.reset_connections();
+  simulator.run_for(1s);
+  const auto result = start_write();
+  simulator.run_for(1s);
+  primary.reset_connections();
+  EXPECT_EQ(primary.get_queued_count(MessageType::kWrite), 0);
+  primary.is_active = true;
+  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .recovered_age = 0s}});
+  const auto ticketed = primary.wait_for_write();
+  EXPECT_EQ(ticketed.ticket, 7);
+  ticketed.send_reply({.conflict = Conflict{.ticket = 8, .age = 0s}});
+  EXPECT_EQ(wait_for_errno(result), ESTALE);
+}
+
+TEST_F(WriteTest, UnansweredTicketExpiresBeforeAResendOrFailure) {
+  for (const Duration timeout : {100ms, 60'000ms}) {
+    const auto result = start_write({timeout});
+    primary.wait_for_write().send_reply({.conflict = Conflict{7}});
+    const Duration issue_time = simulator.now();
+    primary.wait_for_write().connection->close();
+    ASSERT_TRUE(simulator.run_until(
+        [&] { return result.is_ready() || primary.get_queued_count(MessageType::kWrite) > 0; }));
+    EXPECT_GE(simulator.now() - issue_time, kTicketLifetime);
+  }
+  EXPECT_EQ(primary.wait_for_write().ticket, 0);
+}
+
+TEST_F(WriteTest, DeadCallerSendsNeitherATicketNorAFirstAttempt) {
+  bool is_alive = true;
+  const IoOptions options{.is_caller_alive = [&] { return is_alive; }};
+  const auto result = start_write(options);
+  primary.wait_for_write().send_reply({.conflict = Conflict{7}});
+  is_alive = false;
+  EXPECT_EQ(wait_for_errno(result), ECANCELED);
+  EXPECT_EQ(wait_for_errno(start_write(options)), ECANCELED);
+  simulator.run_for(1s);
+  EXPECT_EQ(primary.get_queued_count(MessageType::kWrite), 0);
+}
+
+TEST_F(WriteTest, TimedOutWriteNamesItsServerAndSendsNoMoreBytes) {
+  primary.process.pause();
+  const Duration start_time = simulator.now();
+  const Status status = simulator.run_task(client->write(file, std::string(kMiB, 'x'), 0, {1s}));
+  EXPECT_EQ(get_errno(status), ETIMEDOUT);
+  EXPECT_LT(simulator.now() - start_time, 1001ms);
+  EXPECT_TRUE(get_message(status).starts_with(
+      R"(cannot write 1048576 bytes at offset 0 of "/file": group 0 on server "primary")"));
+  primary.process.resume();
+  simulator.run_for(1s);
+  EXPECT_EQ(primary.get_queued_count(MessageType::kWrite), 0);
+}
+
+TEST_F(WriteTest, CancelledWriteResetsItsConnection) {
+  start_write();
+  const auto attempt = primary.wait_for_write();
+  tasks.cancel_all();
+  simulator.run_for(1ms);
+  EXPECT_TRUE(attempt.connection->is_closed());
+}
+
+TEST_F(WriteTest, RepeatedChecksumErrorsGiveEio) {
+  const auto result = start_write();
+  for (const int error_number : {EBADMSG, EAGAIN, EBADMSG, EBADMSG}) {
+    primary.wait_for_write().send_error(error_number);
+  }
+  EXPECT_EQ(wait_for_errno(result), EIO);
+}
+
+TEST_F(WriteTest, ExtendNeverOverwritesAConcurrentWrite) {
+  const auto result = start_task(client->extend(file, 100, {}));
+  primary.wait_for_request<GetSizeRequest>().send_reply({{{10, {1, 3}}}});
+  const auto attempt = primary.wait_for_write();
+  EXPECT_EQ(attempt.range, (ByteRange{99, 100}));
+  EXPECT_EQ(attempt.fence, (Version{1, 3}));
+  attempt.send_reply({.conflict = Conflict{7}});
+  primary.wait_for_request<GetSizeRequest>().send_reply({{{100, {1, 3}}}});
+  EXPECT_EQ(wait_for_errno(result), 0);
+  EXPECT_EQ(primary.get_queued_count(MessageType::kWrite), 0);
+}
+
+TEST_F(WriteTest, DirectRouteForwardsOnceAPausedBackupHasAFullQueue) {
+  start_client(PayloadRoute::kDirect);
+  const std::string data(kMiB, 'x');
+  size_t staged_count = 0;
+  for (int index = 0; index < 30; ++index) {
+    const auto result = start_task(client->write(file, data, 0, {}));
+    const auto attempt = primary.wait_for_write();
+    if (attempt.payload_source == PayloadSource::kStaged) ++staged_count;
+    attempt.send_reply();
+    EXPECT_EQ(wait_for_errno(result), 0);
+    simulator.run_for(10ms);
+    backup.process.pause();
+  }
+  EXPECT_EQ(staged_count, 9);
+  backup.process.resume();
+  simulator.run_for(1s);
+  EXPECT_EQ(backup.get_queued_count(MessageType::kStagePayload), staged_count);
+}
+
+}  // namespace
+}  // namespace ldfs
