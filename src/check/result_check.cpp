@@ -31,8 +31,10 @@ Interval<Duration> find_unlink_interval(const std::vector<const Operation*>& ope
 void check_results(const std::vector<const Operation*>& operations, const CheckOptions& options,
                    std::vector<Violation>& violations) {
   const Interval<Duration> unlink_interval = find_unlink_interval(operations);
+  std::set<std::string_view> findings;
   for (const Operation* operation : operations) {
     const auto add_violation = [&](ViolationKind kind, std::string_view finding) {
+      if (!findings.insert(finding).second) return;
       violations.push_back(
           {kind, fmt::format("{}\n  {}", finding, describe_operation(*operation))});
     };

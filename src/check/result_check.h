@@ -5,7 +5,7 @@
 namespace ldfs::check {
 
 // Checks the errors and durations of one file's calls, and its opens against its unlinks. Appends
-// to `violations`.
+// the first instance of each finding to `violations`.
 void check_results(const std::vector<const Operation*>& operations, const CheckOptions& options,
                    std::vector<Violation>& violations);
 

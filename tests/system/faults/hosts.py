@@ -21,8 +21,15 @@ SERVER_PORT = 7410
 PROXIED_SERVER_PORT = 7420
 ETCD_CLIENT_PORT = 7402
 CLIENTS_PER_HOST = 3
-# Short timeouts make calls fail during a fault; the long one makes them retry across it.
-CALL_TIMEOUTS = {"client-0": "300ms", "client-1": "1500ms", "client-2": "20s"}
+# Short timeouts make calls fail during a fault; long ones make them retry across it. Only the mixed
+# workload needs the managers, so the other hosts keep up the load while those are down.
+CLIENT_OPTIONS = {
+    "client-0": ["--workload=mixed", "--timeout=300ms"],
+    "client-1": ["--workload=mixed", "--timeout=20s"],
+    "client-2": ["--workload=zipf", "--timeout=1500ms"],
+    "client-3": ["--workload=readers", "--timeout=700ms"],
+    "client-4": ["--workload=truncate", "--timeout=3s"],
+}
 # The clients overwrite this many times over, so compaction runs throughout.
 SERVER_CAPACITY = "128MiB"
 
@@ -52,7 +59,7 @@ class IsolatedCluster(Cluster):
         self.configuration = configuration
         self.history_directory = directory / "history"
         self.managers = [f"manager-{index}" for index in range(3)]
-        self.client_hosts = list(CALL_TIMEOUTS)
+        self.client_hosts = list(CLIENT_OPTIONS)
         self.servers: list[str] = []
         self.unused_servers = [f"server-{index}" for index in range(configuration.replicas + 4)]
         self.network = Network(self.managers + self.unused_servers + self.client_hosts)
@@ -101,7 +108,7 @@ class IsolatedCluster(Cluster):
                     *self.get_record_arguments(name),
                     f"--first-rank={self.client_hosts.index(name) * CLIENTS_PER_HOST}",
                     f"--ranks={len(self.client_hosts) * CLIENTS_PER_HOST}",
-                    f"--timeout={CALL_TIMEOUTS[name]}",
+                    *CLIENT_OPTIONS[name],
                     "--duration=1h",
                 ]
             else:
@@ -120,6 +127,9 @@ class IsolatedCluster(Cluster):
             f"--collector={COLLECTOR_ADDRESS}",
             f"--clients={CLIENTS_PER_HOST}",
         ]
+
+    def get_history_size(self) -> int:
+        return sum(path.stat().st_size for path in self.history_directory.iterdir())
 
     def get_pid(self, name: str) -> int:
         return self._processes[name].pid

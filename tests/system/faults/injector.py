@@ -19,7 +19,10 @@ from harness.process import is_stopped, wait_until
 
 T = TypeVar("T")
 
-CONCURRENT_FAULT_COUNT = 3
+MAX_CONCURRENT_FAULT_COUNT = 3
+# A fault on stalled clients tests little, so it waits a while for about 300 more calls.
+PROGRESS_HISTORY_BYTES = 20_000
+MAX_PROGRESS_WAIT_SECONDS = 4
 # In seconds. The longest outlasts failure detection and the backfill grace period together.
 FAULT_DURATIONS = (0.0, 0.1, 0.4, 0.7, 1.3, 2.0, 3.0)
 LOGGER = logging.getLogger(__name__)
@@ -69,7 +72,7 @@ class FaultInjector:
     def run_round(self, fault_count: int) -> None:
         """Inject `fault_count` overlapping faults, then require a full recovery."""
         kills_cluster = self._random.randrange(4) == 0
-        with ThreadPoolExecutor(CONCURRENT_FAULT_COUNT) as executor:
+        with ThreadPoolExecutor(self._random.randint(1, MAX_CONCURRENT_FAULT_COUNT)) as executor:
             list(executor.map(lambda _: self._inject_fault(), range(fault_count - kills_cluster)))
         if kills_cluster:
             self._run_fault(self.kill_cluster)
@@ -83,7 +86,8 @@ class FaultInjector:
             )
 
         cluster = self.cluster
-        LOGGER.info("waiting for recovery")
+        threading.current_thread().name = "recovery"
+        LOGGER.info("begins")
         wait_until(is_recovered, "all managers vote and health is ok")
         # A corrupt copy counts against the budget until a scrub has repaired it.
         LOGGER.info("scrub: %s", cluster.run_json("scrub"))
@@ -204,7 +208,13 @@ class FaultInjector:
         LOGGER.info("%s is draining", name)
 
     def _inject_fault(self) -> None:
-        self._wait_randomly()
+        expected_size = self.cluster.get_history_size() + PROGRESS_HISTORY_BYTES
+        with contextlib.suppress(TimeoutError):
+            wait_until(
+                lambda: self.cluster.get_history_size() > expected_size,
+                "clients make progress",
+                self._random.uniform(0, MAX_PROGRESS_WAIT_SECONDS),
+            )
         faults, weights = zip(*self._fault_weights.items(), strict=True)
         while True:
             with contextlib.suppress(NoTargetError):
