@@ -114,7 +114,9 @@ Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request
   // The kernel cuts `length` at its cached size, where the next call would see the end of the file.
   const StatusOr<uint64_t> size = co_await file_system.query_size(source_file->get_capability());
   LDFS_CO_RETURN_IF_ERROR(size.status());
-  file_system.raise_cached_size(source_file->get_capability().layout.inode, *size);
+  if (*size > source.offset + copied) {
+    co_await file_system.raise_cached_size(source_file->get_capability().layout.inode, *size);
+  }
   request.reply_written(copied);
   co_return OkStatus();
 }

@@ -1,5 +1,8 @@
 #include "fuse/file_system.h"
 
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
 #include "common/log.h"
 
 namespace ldfs {
@@ -12,14 +15,26 @@ constexpr Duration kOptionalCallTimeoutInOutage = 100ms;
 constexpr Duration kOutageDuration = 30s;
 constexpr Duration kOptionalSizeTimeout = 500ms;
 
+// No notification sets the size alone. A store of the last byte raises it before it copies that
+// byte, so a null source raises the size, fails with EFAULT and leaves no data in the page cache.
+ssize_t send_size_notification(int descriptor, InodeId inode, uint64_t size) {
+  struct {
+    fuse_out_header header;
+    fuse_notify_store_out store;
+  } message{{sizeof(message) + 1, FUSE_NOTIFY_STORE}, {inode, size - 1, 1}};
+  const std::array<iovec, 2> parts = {{{&message, sizeof(message)}, {nullptr, 1}}};
+  return writev(descriptor, parts.data(), parts.size());
+}
+
 }  // namespace
 
-FileSystem::FileSystem(Runtime runtime, const ClientConfig& config, fuse_session* session)
-    : clock_(runtime.clock),
+FileSystem::FileSystem(EventLoop& loop, const ClientConfig& config, fuse_session* session)
+    : clock_(loop.get_runtime().clock),
       role_(config.credential.identity.role),
       timeout_(config.timeout),
       session_(session),
-      client_(runtime, {config}),
+      notifier_(loop, /*max_thread_count=*/1),
+      client_(loop.get_runtime(), {config}),
       space_cache_(clock_, get_namespace().get_channel()) {}
 
 CallContext FileSystem::make_context(const FuseRequest& request) const {
@@ -97,12 +112,10 @@ Task<uint64_t> FileSystem::query_size_for_cache(Capability capability) {
   co_return size.value_or(inode ? inode->last_known_size : 0);
 }
 
-// Storing zero bytes at an offset raises the size and caches no page. The call fails only if the
-// kernel has dropped the inode.
-void FileSystem::raise_cached_size(InodeId inode, uint64_t size) {
-  fuse_bufvec no_data{.count = 1};
-  fuse_lowlevel_notify_store(session_, inode, static_cast<off_t>(size), &no_data,
-                             FUSE_BUF_NO_SPLICE);
+// The notification locks a page, whose holder may be waiting for this loop to answer a read.
+Task<> FileSystem::raise_cached_size(InodeId inode, uint64_t size) {
+  co_await notifier_.run(
+      std::bind_front(send_size_notification, fuse_session_fd(session_), inode, size));
 }
 
 Status FileSystem::refuse_request(const FuseRequest& request, int error_number,

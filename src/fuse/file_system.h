@@ -6,13 +6,14 @@
 #include "fuse/fuse_request.h"
 #include "fuse/open_file.h"
 #include "fuse/space_cache.h"
+#include "runtime/worker_pool.h"
 
 namespace ldfs {
 
 // The state of one mount. A FUSE node id is the inode number, so only open inodes have any state.
 class FileSystem {
  public:
-  FileSystem(Runtime runtime, const ClientConfig& config, fuse_session* session);
+  FileSystem(EventLoop& loop, const ClientConfig& config, fuse_session* session);
 
   Client& get_client() { return client_; }
   NamespaceClient& get_namespace() { return client_.get_namespace(); }
@@ -45,8 +46,8 @@ class FileSystem {
   // For replies other than that of getattr, whose size only updates the kernel's cache. Opening and
   // removing a file must work while its servers are down, so it falls back to the last known size.
   Task<uint64_t> query_size_for_cache(Capability capability);
-  // Raises the size that the kernel has cached for `inode` to at least `size`.
-  void raise_cached_size(InodeId inode, uint64_t size);
+  // Raises the size that the kernel has cached for `inode` to at least `size`, which is not 0.
+  Task<> raise_cached_size(InodeId inode, uint64_t size);
 
   // Returns an error for an unsafe call, and logs `reason`, at most once per second.
   Status refuse_request(const FuseRequest& request, int error_number, const std::string& reason);
@@ -59,6 +60,7 @@ class FileSystem {
   Role role_;
   Duration timeout_;
   fuse_session* session_;
+  WorkerPool notifier_;
   Client client_;
   SpaceCache space_cache_;
   uint64_t next_handle_ = 1;

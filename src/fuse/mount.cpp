@@ -95,7 +95,7 @@ Status serve_session(fuse_session* session, const ClientConfig& config,
     LDFS_RETURN_IF_ERROR(watch.status());
     signal_watches.push_back(*std::move(watch));
   }
-  file_system.emplace(loop.get_runtime(), config, session);
+  file_system.emplace(loop, config, session);
   const absl::Cleanup destroy_file_system = [&file_system] { file_system.reset(); };
   return RequestReader(loop, session).run_until_stopped();
 }

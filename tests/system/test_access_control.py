@@ -1,0 +1,104 @@
+"""A private file against clients with no credential, another cluster's, and another user's."""
+
+import os
+import subprocess
+
+import pytest
+
+from harness.client import Client
+
+SECRET = b"private contents"
+
+
+def issue_config(cluster, name, *options):
+    path = cluster.directory / f"{name}.toml"
+    cluster.run("credential", "issue", "--output", path, *options)
+    return path
+
+
+def issue_user_config(cluster, uid):
+    return issue_config(cluster, f"user-{uid}", "--uid", uid, "--gid", uid)
+
+
+@pytest.fixture(autouse=True)
+def private_file(cluster):
+    """Create /secret for uid 1000 with mode 0600, and check after the test that it is unchanged."""
+    with Client(issue_user_config(cluster, 1000)) as owner:
+        with owner.open("/secret", mode=0o600) as file:
+            file.pwrite(SECRET, 0)
+        yield
+        assert owner.open("/secret", os.O_RDONLY).pread(100, 0) == SECRET
+
+
+def check_commands_fail(cluster, config_path, expected_text):
+    copy_path = config_path.with_suffix(".copy")
+    for command in (
+        ["get", "/secret", copy_path],
+        ["put", __file__, "/secret"],
+        ["mv", "/secret", "/moved"],
+        ["rm", "/secret"],
+    ):
+        result = cluster.run("--config", config_path, *command, expected_status=1)
+        assert expected_text in result.stderr
+    assert not copy_path.exists()
+
+
+def test_no_credential(cluster, tmp_path):
+    path = tmp_path / "anonymous.toml"
+    path.write_text(cluster.config_path.read_text().partition("[credential]")[0])
+    check_commands_fail(cluster, path, "credential")
+
+
+def test_admin_credential_of_another_cluster(cluster, start_cluster, tmp_path):
+    other = start_cluster(servers=1, replicas=1)
+    addresses, separator, _ = cluster.config_path.read_text().partition("[credential]")
+    path = tmp_path / "foreign.toml"
+    path.write_text(addresses + separator + other.config_path.read_text().partition(separator)[2])
+    check_commands_fail(cluster, path, "cluster")
+    cluster.run("--config", path, "mount", tmp_path, expected_status=1)
+
+
+def test_credential_of_another_user(cluster):
+    path = issue_user_config(cluster, 2000)
+    check_commands_fail(cluster, path, "uid 1000")
+    with Client(path) as other:
+        for flags in (os.O_RDONLY, os.O_WRONLY, os.O_RDWR | os.O_CREAT | os.O_TRUNC):
+            with pytest.raises(PermissionError):
+                other.open("/secret", flags)
+        other.open("/own").pwrite(b"other contents", 0)
+        with pytest.raises(PermissionError):
+            other.rename("/own", "/secret")
+    result = cluster.run("--config", path, "server", "drain", "server-0", expected_status=1)
+    assert "admin" in result.stderr
+
+
+def test_edited_credential(cluster, tmp_path):
+    text = issue_user_config(cluster, 2000).read_text()
+    path = tmp_path / "edited.toml"
+    for old, new in (("uid = 2000", "uid = 1000"), ('"user"', '"admin"'), ('"user"', '"server"')):
+        assert old in text
+        path.write_text(text.replace(old, new))
+        check_commands_fail(cluster, path, "credential")
+
+
+def test_mount_with_user_credential_acts_as_that_user(cluster, start_mount):
+    mount = start_mount(issue_user_config(cluster, 2000)).path
+    with pytest.raises(PermissionError):
+        (mount / "secret").read_bytes()
+    (mount / "own").touch()
+    assert (mount / "own").stat().st_uid == 2000
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can run processes as other users")
+def test_node_mount_checks_each_local_user(cluster, start_mount):
+    mount = start_mount(issue_config(cluster, "node", "--role", "node")).path
+
+    def is_allowed(script, uid, extra_groups=()):
+        options = {"user": uid, "group": uid, "extra_groups": extra_groups}
+        return subprocess.call(script, shell=True, cwd=mount, **options) == 0
+
+    for script in ("cat", "echo x >", "truncate -s 0", "chmod 666", "chown 2000", "rm -f"):
+        assert not is_allowed(f"{script} secret", 2000)
+    assert is_allowed("cat secret && chmod 640 secret", 1000)
+    assert is_allowed("cat secret && ! test -w secret", 2000, extra_groups=range(900, 1001))
+    assert not is_allowed("cat secret", 2000)

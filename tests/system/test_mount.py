@@ -1,0 +1,138 @@
+"""Ordinary system calls and tools on two mounts, and the mount's life cycle."""
+
+import errno
+import os
+import stat
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.mount import APPLICATION_DIRECTORY, is_mounted
+
+
+@pytest.mark.usefixtures("start_mount")
+def test_command_returns_once_mounted(cluster, tmp_path):
+    path = tmp_path / "detached"
+    assert "mount point" in cluster.run("mount", path, expected_status=1).stderr
+    assert "mount point" in cluster.run("mount", cluster.config_path, expected_status=1).stderr
+    path.mkdir()
+    cluster.run("mount", path)
+    try:
+        assert is_mounted(path)
+        (path / "file").write_bytes(b"data")
+    finally:
+        subprocess.run(["fusermount3", "-u", path], check=True)
+    assert cluster.connect().open("/file").pread(10, 0) == b"data"
+
+
+@pytest.mark.sanitizer
+def test_other_mount_sees_names_and_attributes_at_once(mounts):
+    local, remote = (mount / "directory" for mount in mounts)
+    assert not remote.exists()
+    local.mkdir(0o750)
+    (local / "file").write_bytes(b"0123456789")
+    (local / "link").symlink_to("file")
+    assert stat.filemode(remote.stat().st_mode) == "drwxr-x---"
+    assert (remote / "link").read_bytes() == b"0123456789"
+
+    os.truncate(local / "file", 4)
+    (local / "file").chmod(0o600)
+    os.utime(local / "file", ns=(-1_500_000_000, 7_000_000_001))
+    status = (remote / "file").stat()
+    assert (status.st_size, status.st_mode, status.st_blksize) == (4, 0o100600, 4096)
+    assert (status.st_atime_ns, status.st_mtime_ns) == (-1_500_000_000, 7_000_000_001)
+
+    (local / "file").write_bytes(b"x")
+    assert (remote / "file").read_bytes() == b"x"
+    with pytest.raises(OSError, match=os.strerror(errno.ENOTEMPTY)):
+        remote.rmdir()
+    with pytest.raises(PermissionError):
+        os.link(local / "file", local / "hard")
+    for path in local.iterdir():
+        path.unlink()
+    remote.rmdir()
+    assert not local.exists()
+    space = os.statvfs(mounts[0])
+    assert 0 < space.f_bavail <= space.f_blocks
+
+
+def test_close_updates_modification_time_unless_it_was_set(mounts):
+    local, remote = (mount / "file" for mount in mounts)
+    with local.open("wb", 0) as file:
+        file.write(b"data")
+        os.utime(file.fileno(), (1000, 1000))
+    assert remote.stat().st_mtime == 1000
+    with local.open("r+b", 0) as file:
+        file.write(b"more")
+    assert remote.stat().st_mtime > 1000
+
+
+@pytest.mark.sanitizer
+def test_concurrent_creates_and_paged_listing(mounts):
+    paths = [mounts[index % 2] / f"{index:0100}" for index in range(600)]
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda path: path.open("xb").close(), paths))
+        assert [path.name for path in mounts[0].iterdir()] == [path.name for path in paths]
+        list(executor.map(os.unlink, paths))
+    assert not list(mounts[1].iterdir())
+
+
+def test_open_never_misses_a_file_that_is_being_replaced(mounts):
+    def publish_versions():
+        for _ in range(100):
+            (mounts[0] / "new").touch()
+            (mounts[0] / "new").rename(mounts[0] / "file")
+
+    (mounts[0] / "file").touch()
+    with ThreadPoolExecutor(1) as executor:
+        publisher = executor.submit(publish_versions)
+        while not publisher.done():
+            try:
+                os.close(os.open(mounts[1] / "file", os.O_RDONLY))
+            except OSError as error:  # The kernel repeats the lookup only once.
+                assert error.errno == errno.ESTALE
+        publisher.result()
+
+
+def test_open_file_works_after_rename_and_without_managers(cluster, mounts):
+    with (mounts[0] / "old").open("w+b", 0) as file:
+        (mounts[1] / "old").rename(mounts[1] / "new")
+        file.write(b"first ")
+        os.fchmod(file.fileno(), 0o640)
+        cluster.kill("manager-0")
+        file.write(b"second part")
+        file.truncate(12)
+        status = os.fstat(file.fileno())
+        assert (status.st_size, status.st_mode) == (12, 0o100640)
+        assert file.seek(0, os.SEEK_END) == 12
+        assert os.pread(file.fileno(), 100, 0) == b"first second"
+        os.fsync(file)
+    cluster.start("manager-0")
+    assert (mounts[1] / "new").read_bytes() == b"first second"
+
+
+def test_open_and_unlink_work_without_servers(cluster, mounts):
+    (mounts[0] / "kept").write_bytes(b"old")
+    (mounts[0] / "removed").write_bytes(b"old")
+    servers = cluster.get_node_names("server")
+    cluster.kill(*servers)
+    (mounts[1] / "removed").unlink()
+    descriptor = os.open(mounts[1] / "kept", os.O_WRONLY)
+    cluster.start(*servers)
+    os.write(descriptor, b"new")
+    os.close(descriptor)
+    assert (mounts[0] / "kept").read_bytes() == b"new"
+
+
+@pytest.mark.sanitizer
+def test_command_line_tools(mounts):
+    subprocess.run([APPLICATION_DIRECTORY / "command_line_tools.sh", *mounts], check=True)
+
+
+@pytest.mark.parametrize("kind", ["classic", "netCDF-4"])
+def test_ncdump(mounts, kind):
+    text = "netcdf state { dimensions: x = 3; variables: int t(x); data: t = 4, 5, 6; }"
+    command = ["ncgen", "-k", kind, "-o", mounts[0] / "state.nc"]
+    subprocess.run(command, input=text, text=True, check=True)
+    assert "t = 4, 5, 6" in subprocess.check_output(["ncdump", mounts[1] / "state.nc"], text=True)

@@ -1,0 +1,137 @@
+"""Calls that the kernel would answer from its own state: they are right, or they fail."""
+
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from harness.mount import build_application
+
+RECORD = bytes(range(1, 227)) * 208  # 47,008 bytes.
+MIB = 1 << 20
+
+
+def expect_errno(error_number):
+    return pytest.raises(OSError, match=rf"\[Errno {error_number}\]")
+
+
+@pytest.fixture
+def descriptors(mounts):
+    """Descriptors of one empty file on two mounts. A write to one outdates the other's size."""
+    with (mounts[0] / "file").open("w+b") as local, (mounts[1] / "file").open("r+b") as remote:
+        yield local.fileno(), remote.fileno()
+
+
+@pytest.fixture
+def short_timeout_mount(cluster, start_mount):
+    return start_mount(cluster.config_path, "--timeout=3s")
+
+
+def test_read_fstat_and_seek_see_remote_extension(descriptors):
+    local, remote = descriptors
+    os.pwrite(remote, RECORD, 4001)
+    assert os.pread(local, MIB, 0) == bytes(4001) + RECORD
+    os.pwrite(remote, b"x", MIB)
+    assert os.fstat(local).st_size == MIB + 1
+    os.pwrite(remote, b"x", 2 * MIB)
+    assert os.lseek(local, 0, os.SEEK_END) == 2 * MIB + 1
+
+
+def test_locks_are_refused(descriptors):
+    with expect_errno(errno.ENOLCK):
+        fcntl.lockf(descriptors[0], fcntl.LOCK_EX)
+    with expect_errno(errno.ENOSYS):
+        fcntl.flock(descriptors[0], fcntl.LOCK_EX)
+
+
+def test_append_is_refused(mounts, descriptors):
+    local, remote = descriptors
+    for name in ("file", "new"):
+        with expect_errno(errno.EOPNOTSUPP):
+            (mounts[0] / name).open("ab")
+    fcntl.fcntl(local, fcntl.F_SETFL, os.O_APPEND)
+    os.write(remote, RECORD)
+    with expect_errno(errno.EOPNOTSUPP):
+        os.write(local, b"appended")
+    assert os.pread(remote, MIB, 0) == RECORD
+
+
+def test_page_cache_is_never_filled(descriptors):
+    local, _ = descriptors
+    os.write(local, RECORD)
+    with expect_errno(errno.ENODEV):
+        mmap.mmap(local, len(RECORD), mmap.MAP_SHARED)
+    read_end, write_end = os.pipe()
+    with expect_errno(errno.EINVAL):
+        os.sendfile(write_end, local, 0, 100)
+    with expect_errno(errno.EINVAL):
+        os.splice(local, write_end, 100, offset_src=0)
+    os.close(read_end)
+    os.close(write_end)
+    script = f"import mmap; mmap.mmap({local}, 100, mmap.MAP_PRIVATE)[0]"
+    assert subprocess.call([sys.executable, "-c", script], pass_fds=[local]) == -signal.SIGBUS
+
+
+def test_copy_file_range_continues_past_cached_size(mounts, descriptors):
+    local, remote = descriptors
+    os.pwrite(local, b"old", 0)
+    os.write(remote, RECORD)
+    with (mounts[0] / "copy").open("wb") as copy:
+        while os.copy_file_range(local, copy.fileno(), MIB):
+            pass
+    assert (mounts[1] / "copy").read_bytes() == RECORD
+
+
+def test_ftruncate_to_cached_size_is_applied(descriptors):
+    local, remote = descriptors
+    os.write(remote, RECORD)
+    os.ftruncate(local, 0)
+    assert os.fstat(remote).st_size == 0
+
+
+def test_fallocate_keeps_concurrent_writes(descriptors):
+    local, remote = descriptors
+    for index in range(50):
+        offset = index * len(RECORD)
+        writer = threading.Thread(target=os.pwrite, args=(remote, RECORD, offset))
+        writer.start()
+        os.posix_fallocate(local, 0, offset + 1000)
+        writer.join()
+    os.posix_fallocate(local, 50 * len(RECORD), 10)
+    assert os.pread(remote, 4 * MIB, 0) == RECORD * 50 + bytes(10)
+
+
+def test_fsync_and_close_repeat_write_error(cluster, short_timeout_mount):
+    descriptor = os.open(short_timeout_mount.path / "file", os.O_WRONLY | os.O_CREAT)
+    cluster.kill(*cluster.get_node_names("server"))
+    with expect_errno(errno.ETIMEDOUT):
+        os.write(descriptor, RECORD)
+    with expect_errno(errno.ETIMEDOUT):
+        os.fsync(descriptor)
+    with expect_errno(errno.ETIMEDOUT):
+        os.close(descriptor)
+
+
+@pytest.mark.parametrize(
+    ("mode", "error_number"), [("write", errno.ETIMEDOUT), ("bad-buffer", errno.EFAULT)]
+)
+def test_failed_asynchronous_write_does_not_truncate(
+    cluster, short_timeout_mount, mode, error_number
+):
+    file = cluster.connect().open("/file")
+    command = [build_application("asynchronous_io"), mode, short_timeout_mount.path / "file"]
+    paused_servers = cluster.get_node_names("server") if mode == "write" else []
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"open\n"
+        file.pwrite(RECORD, 4 * MIB)
+        cluster.pause(*paused_servers)
+        assert int(process.communicate(b"\n")[0]) == -error_number
+    cluster.resume(*paused_servers)
+    assert "refused the kernel's truncate" in short_timeout_mount.read_log()
+    assert file.pread(MIB, 4 * MIB) == RECORD
