@@ -43,6 +43,9 @@ class StatusBuilder {
                                .capacity_bytes = heartbeat.capacity_bytes,
                                .used_bytes = heartbeat.used_bytes,
                                .available_bytes = heartbeat.available_bytes});
+    for (const GroupReport& report : heartbeat.groups) {
+      status_.servers.back().live_bytes += report.live_bytes;
+    }
     if (!view.is_answering()) return;
     live_domains_.insert(view.failure_domain);
     status_.used_bytes += heartbeat.used_bytes;

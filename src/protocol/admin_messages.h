@@ -50,6 +50,7 @@ struct ServerStatus {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
+  uint64_t live_bytes = 0;  // File data alone, without garbage that awaits compaction.
 };
 
 // Each group counts in `total` and in at most one other field.

@@ -129,6 +129,17 @@ def test_scrub_repairs_corrupt_data(cluster):
     assert (result["checked_bytes"], result["repaired_bytes"]) == (2 * len(DATA), 0)
 
 
+def test_growth_under_load_spreads_the_data_evenly(cluster):
+    write_file(cluster)
+    with run_writers(cluster):
+        cluster.up(servers=8)
+        wait_until_balanced(cluster, group_count=128)
+    cluster.run("rm", "/load")
+    sizes = [server["live_bytes"] for server in get_servers(cluster).values()]
+    assert sizes == pytest.approx([2 * len(DATA) / 8] * 8, rel=0.05)
+    verify_file(cluster)
+
+
 def test_drain_remove_and_resume_under_load(cluster):
     write_file(cluster)
     with run_writers(cluster):

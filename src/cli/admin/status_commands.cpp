@@ -67,7 +67,8 @@ Json convert_to_json(const ClusterReport& report) {
                                            {"mode", get_name(server.mode)},
                                            {"primary_count", server.primary_count},
                                            {"member_count", server.member_count},
-                                           {"holder_count", server.holder_count}},
+                                           {"holder_count", server.holder_count},
+                                           {"live_bytes", server.live_bytes}},
                                           server));
   }
   for (const auto& [description, remedy] : status.problems) {
@@ -93,13 +94,13 @@ void print_nodes(const ClusterReport& report) {
   for (const ManagerAnswer& manager : report.managers) {
     managers.push_back({get_manager_name(manager), manager.address, get_manager_state(manager)});
   }
-  Table servers{
-      {"SERVER", "ADDRESS", "DOMAIN", "STATE", "MODE", "GROUPS", "PRIMARY", "USED", "AVAILABLE"}};
+  Table servers{{"SERVER", "ADDRESS", "DOMAIN", "STATE", "MODE", "GROUPS", "PRIMARY", "DATA",
+                 "USED", "AVAILABLE"}};
   for (const ServerStatus& server : report.status.servers) {
     servers.push_back({server.name, server.address, server.failure_domain, get_name(server.state),
                        get_name(server.mode), std::to_string(server.member_count),
-                       std::to_string(server.primary_count), format_size(server.used_bytes),
-                       format_size(server.available_bytes)});
+                       std::to_string(server.primary_count), format_size(server.live_bytes),
+                       format_size(server.used_bytes), format_size(server.available_bytes)});
   }
   std::ranges::sort(servers.begin() + 1, servers.end(), {}, [](const auto& row) {
     return std::pair(row.front().size(), row.front());  // "server-9" before "server-10".
