@@ -34,7 +34,8 @@ StatusOr<toml::table> parse_text(const std::string& text, const std::string& pat
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
-    return make_error(EINVAL, "{}:{}: invalid TOML (text and values with a unit need quotes): {}",
+    return make_error(EINVAL,
+                      "{}:{}: invalid TOML: {} (note that a value such as \"30s\" needs quotes)",
                       path, error.source().begin.line, error.description());
   }
 }

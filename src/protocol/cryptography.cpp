@@ -1,9 +1,12 @@
 #include "protocol/cryptography.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <openssl/core_names.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
+
+#include <mutex>
 
 namespace ldfs {
 namespace {
@@ -35,45 +38,71 @@ OpenSslPointer<EVP_MAC_CTX> create_hmac_context() {
   return context;
 }
 
-// An import costs as much as a key agreement, and a server always imports the same key.
-EVP_PKEY* import_private_key(const Key& private_key) {
-  thread_local Key last_key;
-  thread_local OpenSslPointer<EVP_PKEY> imported;
-  if (!imported || !are_keys_equal(last_key, private_key)) {
-    last_key = private_key;
-    imported.reset(EVP_PKEY_new_raw_private_key(EVP_PKEY_X25519, nullptr, private_key.data(),
-                                                private_key.size()));
-    LDFS_CHECK(imported, "OpenSSL does not provide X25519");
+// OpenSSL objects and results that are expensive to create.
+class CryptoContext {
+ public:
+  Key compute_hmac(const Key& key, std::string_view message) {
+    const auto* bytes = reinterpret_cast<const uint8_t*>(message.data());
+    Key result{};
+    size_t size = 0;
+    LDFS_CHECK(EVP_MAC_init(hmac_.get(), key.data(), key.size(), nullptr) == 1 &&
+               EVP_MAC_update(hmac_.get(), bytes, message.size()) == 1 &&
+               EVP_MAC_final(hmac_.get(), result.data(), &size, result.size()) == 1);
+    return result;
   }
-  return imported.get();
-}
 
-std::optional<Key> compute_x25519(const Key& private_key, const Key& point) {
-  const OpenSslPointer<EVP_PKEY_CTX> context(
-      EVP_PKEY_CTX_new(import_private_key(private_key), nullptr));
-  const OpenSslPointer<EVP_PKEY> peer(
-      EVP_PKEY_new_raw_public_key(EVP_PKEY_X25519, nullptr, point.data(), point.size()));
-  LDFS_CHECK(context && peer && EVP_PKEY_derive_init(context.get()) == 1);
-  Key result{};
-  size_t size = result.size();
-  if (EVP_PKEY_derive_set_peer(context.get(), peer.get()) != 1 ||
-      EVP_PKEY_derive(context.get(), result.data(), &size) != 1) {
-    return std::nullopt;
+  std::optional<Key> compute_shared_secret(const Key& private_key, const Key& point) {
+    if (secrets_.size() >= kMaxCachedSecrets) secrets_.clear();
+    const auto [entry, is_new] = secrets_.try_emplace({private_key, point});
+    if (is_new) entry->second = compute_x25519(private_key, point);
+    return entry->second;
   }
-  return result;
+
+ private:
+  // An import costs as much as a key agreement, and a server always imports the same key.
+  void import_private_key(const Key& private_key) {
+    if (agreement_ && are_keys_equal(imported_key_, private_key)) return;
+    imported_key_ = private_key;
+    const OpenSslPointer<EVP_PKEY> key(EVP_PKEY_new_raw_private_key(
+        EVP_PKEY_X25519, nullptr, private_key.data(), private_key.size()));
+    LDFS_CHECK(key, "OpenSSL does not provide X25519");
+    agreement_.reset(EVP_PKEY_CTX_new(key.get(), nullptr));
+    LDFS_CHECK(agreement_ && EVP_PKEY_derive_init(agreement_.get()) == 1);
+  }
+
+  std::optional<Key> compute_x25519(const Key& private_key, const Key& point) {
+    import_private_key(private_key);
+    const OpenSslPointer<EVP_PKEY> peer(
+        EVP_PKEY_new_raw_public_key(EVP_PKEY_X25519, nullptr, point.data(), point.size()));
+    Key result{};
+    size_t size = result.size();
+    if (!peer || EVP_PKEY_derive_set_peer(agreement_.get(), peer.get()) != 1 ||
+        EVP_PKEY_derive(agreement_.get(), result.data(), &size) != 1) {
+      return std::nullopt;
+    }
+    return result;
+  }
+
+  OpenSslPointer<EVP_MAC_CTX> hmac_ = create_hmac_context();
+  Key imported_key_{};
+  OpenSslPointer<EVP_PKEY_CTX> agreement_;
+  absl::flat_hash_map<std::pair<Key, Key>, std::optional<Key>> secrets_;
+};
+
+// Calls `use` with the process's context, or with a temporary one if that is locked, since its
+// owner may not exist after fork(). It is not thread-local and never destroyed, because
+// applications write files from exit handlers, which run after thread-local destructors.
+std::optional<Key> use_context(absl::FunctionRef<std::optional<Key>(CryptoContext&)> use) {
+  static auto* const shared = new std::pair<std::mutex, CryptoContext>();
+  if (const std::unique_lock lock{shared->first, std::try_to_lock}) return use(shared->second);
+  CryptoContext temporary;
+  return use(temporary);
 }
 
 }  // namespace
 
 Key compute_hmac(const Key& key, std::string_view message) {
-  thread_local const OpenSslPointer<EVP_MAC_CTX> context = create_hmac_context();
-  const auto* bytes = reinterpret_cast<const uint8_t*>(message.data());
-  Key result{};
-  size_t size = 0;
-  LDFS_CHECK(EVP_MAC_init(context.get(), key.data(), key.size(), nullptr) == 1 &&
-             EVP_MAC_update(context.get(), bytes, message.size()) == 1 &&
-             EVP_MAC_final(context.get(), result.data(), &size, result.size()) == 1);
-  return result;
+  return *use_context([&](CryptoContext& context) { return context.compute_hmac(key, message); });
 }
 
 bool are_keys_equal(const Key& left, const Key& right) {
@@ -89,11 +118,9 @@ Key compute_public_key(const Key& private_key) {
 }
 
 std::optional<Key> compute_shared_secret(const Key& private_key, const Key& peer_public_key) {
-  static thread_local absl::flat_hash_map<std::pair<Key, Key>, std::optional<Key>> cache;
-  if (cache.size() >= kMaxCachedSecrets) cache.clear();
-  const auto [entry, is_new] = cache.try_emplace({private_key, peer_public_key});
-  if (is_new) entry->second = compute_x25519(private_key, peer_public_key);
-  return entry->second;
+  return use_context([&](CryptoContext& context) {
+    return context.compute_shared_secret(private_key, peer_public_key);
+  });
 }
 
 }  // namespace ldfs

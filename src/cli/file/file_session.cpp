@@ -25,7 +25,9 @@ Action make_file_action(std::function<Task<Status>(const FileSession&)> create_t
 Task<StatusOr<std::string>> resolve_target_path(const FileSession& session, std::string source,
                                                 std::string target) {
   const auto entry = co_await session.names.look_up(session.context, {target});
-  if (!entry.ok() && get_errno(entry.status()) != ENOENT) co_return entry.status();
+  if (!entry.ok() && get_errno(entry.status()) != ENOENT) {
+    co_return add_path_context(entry.status(), target);
+  }
   const bool is_directory = entry.ok() ? entry->attributes.is_directory() : target.ends_with('/');
   if (!is_directory) co_return target;
   source.erase(source.find_last_not_of('/') + 1);
@@ -42,6 +44,10 @@ Task<StatusOr<std::vector<DirectoryEntry>>> read_whole_directory(const FileSessi
     std::ranges::move(page->entries, std::back_inserter(entries));
     if (!page->has_more) co_return entries;
   }
+}
+
+Status add_path_context(const Status& status, const std::string& path) {
+  return add_context(status, fmt::format("{:?}", path));
 }
 
 uint32_t apply_umask(uint32_t mode) {

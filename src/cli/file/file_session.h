@@ -37,6 +37,9 @@ Task<StatusOr<std::string>> resolve_target_path(const FileSession& session, std:
 Task<StatusOr<std::vector<DirectoryEntry>>> read_whole_directory(const FileSession& session,
                                                                  Location location);
 
+// Prefixes an error of the namespace, which names only the component that failed.
+Status add_path_context(const Status& status, const std::string& path);
+
 uint32_t apply_umask(uint32_t mode);
 
 }  // namespace ldfs::cli

@@ -78,7 +78,7 @@ void print_entry(const Entry& entry, bool is_long) {
 Task<Status> fetch_details(const FileSession& session, std::string path, Entry& entry) {
   const auto found =
       co_await session.names.look_up(session.context, {path}, /*follows_last_link=*/false);
-  if (!found.ok()) co_return found.status();
+  if (!found.ok()) co_return add_path_context(found.status(), path);
   entry.attributes = found->attributes;
   StatusOr<uint64_t> size = entry.attributes.link_target.size();
   if (entry.attributes.is_regular_file()) {
@@ -125,7 +125,7 @@ Task<Status> fetch_all_details(const FileSession& session, std::string prefix,
 
 Task<Status> list_entries(const FileSession& session, const ListingArguments& arguments) {
   const auto found = co_await session.names.look_up(session.context, {arguments.path});
-  if (!found.ok()) co_return found.status();
+  if (!found.ok()) co_return add_path_context(found.status(), arguments.path);
   std::vector<Entry> entries;
   std::string prefix;
   if (found->attributes.is_directory()) {

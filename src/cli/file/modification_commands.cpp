@@ -36,7 +36,7 @@ Task<Status> make_directory(const FileSession& session, std::string path, bool m
     const auto entry = co_await session.names.look_up(session.context, {path});
     if (entry.ok() && entry->attributes.is_directory()) co_return OkStatus();
   }
-  co_return created.status();
+  co_return add_path_context(created.status(), path);
 }
 
 Task<Status> make_directories(const FileSession& session, const MkdirArguments& arguments) {
@@ -96,7 +96,7 @@ Task<Status> remove_paths(const FileSession& session, const RemoveArguments& arg
   for (const std::string& path : arguments.paths) {
     const Status status = co_await remove_path(session, path, arguments.is_recursive);
     if (arguments.ignores_missing && get_errno(status) == ENOENT) continue;
-    if (!status.ok()) co_return status;
+    LDFS_CO_RETURN_IF_ERROR(add_path_context(status, path));
   }
   co_return OkStatus();
 }

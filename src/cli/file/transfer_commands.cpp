@@ -88,7 +88,7 @@ Task<Status> put_file(const FileSession& session, const TransferArguments& argum
   }
   const auto mode =
       co_await choose_mode(session, *target, is_regular ? attributes.st_mode : kDefaultMode);
-  if (!mode.ok()) co_return mode.status();
+  if (!mode.ok()) co_return add_path_context(mode.status(), *target);
 
   LocalStream source(session.loop, arguments.local_path, *std::move(file), is_regular && !is_stdin);
   const OpenParameters parameters{.can_write = true,
@@ -144,7 +144,7 @@ Task<Status> download_atomically(const Download& download, fs::path target, uint
 Task<Status> get_file(const FileSession& session, const TransferArguments& arguments) {
   const auto opened =
       co_await session.names.open_file(session.context, {arguments.path}, {.can_read = true});
-  if (!opened.ok()) co_return opened.status();
+  if (!opened.ok()) co_return add_path_context(opened.status(), arguments.path);
   const FileHandle file{opened->capability, arguments.path};
   LDFS_CO_RETURN_IF_ERROR(
       co_await session.client.prepare_file(file, /*truncates=*/false, session.io_options));

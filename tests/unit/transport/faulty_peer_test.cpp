@@ -147,6 +147,14 @@ TEST_P(FaultyPeerTest, StopsReadingClientThatIgnoresReplies) {
   EXPECT_LT(accepted[0]->get_unsent_bytes(), 2 * kMiB);
 }
 
+TEST(CredentialDeathTest, CanBeIssuedFromExitHandler) {
+  static const Key expected = issue_credential({1, {2}}, {}).secret;
+  const auto verify_secret = [] {
+    _exit(issue_credential({1, {2}}, {}).secret == expected ? 0 : 1);
+  };
+  EXPECT_EXIT((std::atexit(verify_secret), std::exit(2)), testing::ExitedWithCode(0), "");
+}
+
 TEST(CapabilityTest, IsBoundToHolderClusterAndContents) {
   const ClusterKey key{1, {2}};
   const Identity holder{.uid = 5};
