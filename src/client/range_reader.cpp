@@ -34,6 +34,7 @@ RangeReader::RangeReader(Router& router, SizeQuerier& sizes, const Capability& c
 Task<StatusOr<size_t>> RangeReader::read_range() {
   while (true) {
     states_.assign(pieces_.size(), {});
+    tombstones_.clear();
     known_size_ = 0;
     LDFS_CO_RETURN_IF_ERROR(co_await read_until_consistent());
     if (!std::exchange(is_truncated_, false)) break;
@@ -66,16 +67,15 @@ Task<Status> RangeReader::query_size() {
   LDFS_CO_RETURN_IF_ERROR(snapshot.status());
   known_size_ = (*snapshot)->size;
   for (size_t index = 0; index < states_.size(); ++index) {
-    if ((*snapshot)->tombstones[pieces_.get_group(index)] > states_[index].tombstone) {
-      is_truncated_ = true;
-    }
+    const GroupId group = pieces_.get_group(index);
+    record_tombstone(group, (*snapshot)->tombstones[group]);
   }
   co_return OkStatus();
 }
 
 bool RangeReader::needs_read(size_t index) const {
   const PieceState& state = states_[index];
-  return !state.tombstone || state.valid_end < std::min(pieces_.get_range(index).end, known_size_);
+  return !state.is_read || state.valid_end < std::min(pieces_.get_range(index).end, known_size_);
 }
 
 Task<Status> RangeReader::read_piece(size_t index) {
@@ -101,8 +101,8 @@ Status RangeReader::store_reply(size_t index, const ReadReply& reply, uint64_t s
   const ByteRange piece = pieces_.get_range(index);
   LDFS_RETURN_IF_ERROR(validate_fragments(reply, piece));
   PieceState& state = states_[index];
-  if (!state.tombstone) state.tombstone = reply.file_size.newest_tombstone;
-  if (reply.file_size.newest_tombstone > state.tombstone) is_truncated_ = true;
+  state.is_read = true;
+  record_tombstone(pieces_.get_group(index), reply.file_size.newest_tombstone);
   known_size_ = std::max(known_size_, reply.file_size.size);
   state.valid_end =
       std::clamp(std::max(reply.file_size.size, size_before_read), piece.begin, piece.end);
@@ -117,6 +117,10 @@ Status RangeReader::store_reply(size_t index, const ReadReply& reply, uint64_t s
   }
   std::fill(position, locate(state.valid_end), 0);
   return OkStatus();
+}
+
+void RangeReader::record_tombstone(GroupId group, Version tombstone) {
+  if (tombstones_.try_emplace(group, tombstone).first->second != tombstone) is_truncated_ = true;
 }
 
 }  // namespace ldfs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include "client/pieces.h"
@@ -22,8 +23,7 @@ class RangeReader {
   struct PieceState {
     // The destination holds the piece's bytes below this offset.
     uint64_t valid_end = 0;
-    // The group's newest tombstone when the piece was first read.
-    std::optional<Version> tombstone;
+    bool is_read = false;
   };
 
   // Fills the destination up to `known_size_`, unless it sets `is_truncated_`.
@@ -32,6 +32,7 @@ class RangeReader {
   bool needs_read(size_t index) const;
   Task<Status> read_piece(size_t index);
   Status store_reply(size_t index, const ReadReply& reply, uint64_t size_before_read);
+  void record_tombstone(GroupId group, Version tombstone);
 
   Router& router_;
   SizeQuerier& sizes_;
@@ -41,7 +42,8 @@ class RangeReader {
   TimePoint deadline_;
   PieceList pieces_;
   absl::InlinedVector<PieceState, 2> states_;
-  uint64_t known_size_ = 0;    // The highest size that any reply has shown.
+  absl::flat_hash_map<GroupId, Version> tombstones_;  // From the first reply about each group.
+  uint64_t known_size_ = 0;                           // The highest size that any reply has shown.
   bool is_truncated_ = false;  // A tombstone arrived between two replies about one group.
 };
 

@@ -43,6 +43,24 @@ TEST_P(ClientBehaviorTest, W11_ReadAtEndOfFileNeverReturnsZerosForAppend) {
   EXPECT_THAT((*result)->value(), testing::AnyOf("", make_content(append.tag, append.range)));
 }
 
+TEST_P(ClientBehaviorTest, ReadAcrossTruncateNeverPadsToTheOldSize) {
+  options_.server_count = options_.manager.replicas = options_.manager.groups_per_server = 1;
+  options_.client.call_window_bytes = 1;  // One piece at a time.
+  start_cluster();
+  const ClientFile writer = open_file();
+  const Mutation write = write_range(writer, {0, 2 * kStripeSize});
+  const ClientFile reader = open_file();
+  HeldMessages& first_reply = proxy_->hold_messages({.type = MessageType::kRead, .is_reply = true});
+  const auto result =
+      reader.client->start_task(reader.client->read_range(reader, write.range, kTimeout));
+  wait_until_held(first_reply);
+  ASSERT_EQ(wait_for_result(start_truncate(writer, kStripeSize + 1, kTimeout)), 0);
+  first_reply.release();
+  wait_until("the read", [&] { return result->has_value(); });
+
+  EXPECT_EQ((*result)->value().size(), kStripeSize + 1);
+}
+
 struct LateRemoval : NamedVariant {
   bool is_rename = false;
   bool is_held_at_etcd = false;  // Otherwise the client's request is held.
