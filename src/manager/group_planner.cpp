@@ -123,6 +123,8 @@ class MemberSelector {
       if (is_complete(server)) return is_target ? Rank::kCompleteTarget : Rank::kCompleteMember;
       return is_target ? Rank::kIncompleteTarget : Rank::kIncompleteMember;
     }
+    // The disk of a removed server counts as lost whenever its process is down.
+    if (view_[server].mode == ServerMode::kRemoved) return Rank::kIneligible;
     if (!is_trusted(context_, server)) return Rank::kSuspectedSpare;
     if (!has_space(server)) return Rank::kFullSpare;
     if (is_target) return Rank::kNewTarget;

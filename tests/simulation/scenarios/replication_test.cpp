@@ -167,16 +167,21 @@ TEST_P(ReplicationTest, R6_TwoIncompleteCopiesAreMerged) {
 
 TEST_P(ReplicationTest, R6_OneEpochIsMergedFromTwoCopies) {
   start_group();
-  const Mutation v = write_range(open_file(), kRange);
+  const ClientFile file = open_file();
+  const Mutation v = write_range(file, kRange);
   write_to_primary_only({kNeighborRange});
   b_->kill();
   wait_for_failover(*b_);
   ASSERT_EQ(load_group().epoch_ends.at(0).index, 2);  // B has record 1, and the spare record 2.
   restart_on_snapshot(*a_, {});
   run_for(2s);
+  // Without a further map change, which would make the servers close the epoch again.
+  proxy_->add_observer(
+      {.type = MessageType::kRegisterServer, .is_reply = true},
+      [this](const ObservedMessage&) { cluster_->get_managers().front().pause(); });
   b_->start();
 
-  EXPECT_TRUE(is_stored(v));
+  EXPECT_EQ(read_range(file).value(), make_content(v.tag, v.range));
 }
 
 TEST_P(ReplicationTest, R7_RejoinedMemberIgnoresOldDeletion) {
@@ -261,6 +266,17 @@ TEST_P(ReplicationTest, R10_OneOfTwoConfirmationsServesNoRead) {
   EXPECT_TRUE(has_b_confirmed);
   get_network().heal_all();
   EXPECT_EQ(read_range(reader).value(), make_content(w.tag, w.range));
+}
+
+TEST_P(ReplicationTest, RemovedServerIsNoSpare) {
+  start_group();
+  for (const ServerNode& server : cluster_->get_servers()) {
+    if (&server != a_ && &server != b_) set_server_mode(server, ServerMode::kRemoved);
+  }
+  require_ok(cluster_->wait_until_healthy());
+  b_->kill();
+
+  EXPECT_EQ(wait_for_result(start_write(open_file(), kRange, 5s)), ETIMEDOUT);
 }
 
 }  // namespace
