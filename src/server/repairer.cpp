@@ -68,8 +68,13 @@ Task<uint64_t> Repairer::count_damaged_bytes(GroupId group, Extent damaged) {
 }
 
 Task<StatusOr<ScrubReply>> Repairer::handle(ScrubRequest request) {
-  if (!groups_.holds_copy(request.group)) co_return ScrubReply{};
-  co_return co_await scrub_group(request.group, ScrubMode::kRequested);
+  while (groups_.holds_copy(request.group)) {
+    const uint64_t loss_count = context_.store.get_loss_count(request.group);
+    const StatusOr<ScrubReply> reply = co_await scrub_group(request.group, ScrubMode::kRequested);
+    // A scan fails if its copy is dropped meanwhile, or if it finds a damaged index page.
+    if (reply.ok() || context_.store.get_loss_count(request.group) == loss_count) co_return reply;
+  }
+  co_return ScrubReply{};
 }
 
 Task<StatusOr<ScrubReply>> Repairer::scrub_group(GroupId group, ScrubMode mode) {
