@@ -12,6 +12,8 @@ namespace storage {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
+// Space that another user of the file system frees must be seen before a waiting write gets ENOSPC.
+constexpr Duration kLowSpaceMaintenanceInterval = 200ms;
 
 Status validate_options(const StoreOptions& options) {
   const uint64_t segment_bytes = options.segment_bytes;
@@ -284,7 +286,10 @@ class LogStore final : public Store {
     while (context_.health.get_status().ok()) {
       co_await context_.files.adjust_free_files();
       context_.segments.report_change();
-      co_await sleep_for(context_.clock, kMaintenanceInterval);
+      const bool has_low_space =
+          context_.segments.get_available_bytes() < context_.limits.low_space_bytes;
+      co_await sleep_for(context_.clock,
+                         has_low_space ? kLowSpaceMaintenanceInterval : kMaintenanceInterval);
     }
   }
 
