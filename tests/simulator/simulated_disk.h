@@ -32,7 +32,7 @@ struct DiskStatistics {
   uint64_t injected_error_count = 0;
 };
 
-// Whether `status` stems from one of the error probabilities of SimulatedDiskOptions.
+// Whether `status` stems from the capacity or an error probability of SimulatedDiskOptions.
 bool is_injected_error(const Status& status);
 
 using DiskSnapshot = std::map<std::string, FileImage>;

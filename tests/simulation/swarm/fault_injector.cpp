@@ -36,13 +36,17 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
       &Self::isolate_node,      &Self::delay_packets,   &Self::reset_flows,
       &Self::fail_disk_writes,  &Self::fail_disk_reads, &Self::slow_down_disk,
       &Self::flip_bits,         &Self::stop_etcd,       &Self::lose_transactions,
-      &Self::hold_transactions, &Self::add_server,      &Self::drain_server};
+      &Self::hold_transactions, &Self::add_server,      &Self::fill_file_system};
   enabled_faults_.push_back(random_.draw_element(kMajorFaults));
   for (const Fault fault : kMajorFaults) {
     enabled_faults_.insert(enabled_faults_.end(), random_.draw_choice({0U, 1U, 5U}), fault);
   }
   for (const Fault fault : kMinorFaults) {
     if (random_.draw_bool(0.4)) enabled_faults_.push_back(fault);
+  }
+  // Never both, which could leave fewer servers than replicas.
+  if (random_.draw_bool()) {
+    enabled_faults_.push_back(random_.draw_choice({&Self::drain_server, &Self::replace_server}));
   }
   log_epoch_changes(proxy_);
   network_.get_options() = options.network;
@@ -268,6 +272,15 @@ void FaultInjector::slow_down_disk(Node& node) {
   schedule_undo([this, &max_latency] { max_latency = options_.disk.max_latency; });
 }
 
+// Another user of the file system takes all of its free space.
+void FaultInjector::fill_file_system(Node& node) {
+  const ServerNode& server = select_server(node);
+  log_info("filling the file system of {}", server.get_name());
+  SimulatedDisk& disk = server.get_disk();
+  disk.get_options().capacity = disk.get_used_bytes();
+  schedule_undo([this, &disk] { disk.get_options().capacity = options_.disk.capacity; });
+}
+
 void FaultInjector::flip_bits(Node& node) {
   if (const ServerNode* server = disk_faults_.select_server(select_server(node))) {
     disk_faults_.flip_bits(*server);
@@ -321,11 +334,21 @@ void FaultInjector::drain_server(Node& node) {
   }
 }
 
+// The removed server counts as a lost disk, and later turns up again.
+void FaultInjector::replace_server(Node& node) {
+  ServerNode* const server = disk_faults_.select_server(select_server(node));
+  if (server == nullptr || cluster_.get_servers().size() > options_.cluster.server_count) return;
+  cut_power(*server);
+  add_server(node);
+  admin_tasks_.spawn(set_server_mode(server->get_name(), ServerMode::kRemoved));
+}
+
 Task<> FaultInjector::set_server_mode(std::string name, ServerMode mode) {
   const auto reply = co_await cluster_.call_manager(SetServerModeRequest{name, mode}, 1s);
   if (!reply.ok()) co_return;
   hit_probe<"fault.changed_server_mode">();
-  log_info("{} is {}", name, mode == ServerMode::kActive ? "active" : "draining");
+  constexpr std::array kModeNames{"active", "draining", "removed"};
+  log_info("{} is {}", name, kModeNames.at(static_cast<size_t>(mode)));
 }
 
 }  // namespace ldfs

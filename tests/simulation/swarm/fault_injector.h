@@ -46,6 +46,7 @@ class FaultInjector {
   void fail_disk_writes(Node& node);
   void fail_disk_reads(Node& node);
   void slow_down_disk(Node& node);
+  void fill_file_system(Node& node);
   void flip_bits(Node& node);
   void damage_disk(Node& node);
 
@@ -55,6 +56,7 @@ class FaultInjector {
 
   void add_server(Node& node);
   void drain_server(Node& node);
+  void replace_server(Node& node);
   Task<> set_server_mode(std::string name, ServerMode mode);
 
   SimulatedCluster& cluster_;
