@@ -25,7 +25,8 @@ Task<StatusOr<std::vector<ChunkBytes>>> ChunkReader::read_chunks(std::vector<Chu
     const Chunk& chunk = chunks[index];
     if (chunk.size == 0 || !segments_.is_referenced(chunk.segment)) continue;
     segments_.add_read_pin(chunk.segment);
-    queue_.emplace(SegmentPosition{chunk.segment, chunk.offset}, Request{chunk, call, index});
+    arrival_order_.emplace_back(SegmentPosition{chunk.segment, chunk.offset}, ++request_count_);
+    queue_.emplace(arrival_order_.back(), Request{chunk, call, index});
     ++call->remaining_count;
   }
   if (call->remaining_count > 0) {
@@ -41,18 +42,32 @@ void ChunkReader::start_reads() {
   }
 }
 
+bool ChunkReader::MergedRead::try_add(const Request& request) {
+  const ByteRange blocks{round_down_to_block(request.chunk.offset),
+                         round_up_to_block(request.chunk.get_end())};
+  if (requests.empty()) {
+    segment = request.chunk.segment;
+    range = blocks;
+  }
+  const ByteRange merged{std::min(range.begin, blocks.begin), std::max(range.end, blocks.end)};
+  if (request.chunk.segment != segment ||
+      merged.size() > std::min(kMaxReadSize, range.size() + blocks.size() + kMaxGapSize)) {
+    return false;
+  }
+  range = merged;
+  requests.push_back(request);
+  return true;
+}
+
 ChunkReader::MergedRead ChunkReader::take_next_read() {
-  auto next = queue_.upper_bound(sweep_position_);
-  if (next == queue_.end()) next = queue_.begin();
-  const uint64_t begin = round_down_to_block(next->first.offset);
-  MergedRead read{.segment = next->first.segment, .range = {begin, begin}};
-  while (next != queue_.end() && next->first.segment == read.segment &&
-         next->first.offset <= read.range.end + kMaxGapSize &&
-         next->first.offset < begin + kMaxReadSize) {
-    read.range.end = std::max(read.range.end, round_up_to_block(next->second.chunk.get_end()));
-    read.requests.push_back(std::move(next->second));
-    sweep_position_ = next->first;
-    next = queue_.erase(next);
+  auto next = queue_.end();
+  for (; next == queue_.end(); arrival_order_.pop_front()) {
+    next = queue_.find(arrival_order_.front());
+  }
+  MergedRead read;
+  while (next != queue_.end() && read.try_add(next->second)) next = queue_.erase(next);
+  while (next != queue_.begin() && read.try_add(std::prev(next)->second)) {
+    next = queue_.erase(std::prev(next));
   }
   return read;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -11,8 +11,8 @@ namespace ldfs::storage {
 // The bytes of a chunk, or nothing if they do not match its checksum.
 using ChunkBytes = std::optional<Buffer>;
 
-// Reads and verifies chunks. It serves requests in disk order, with a bounded number of reads in
-// flight, and merges neighbouring requests into one read.
+// Reads and verifies chunks. It serves requests in order of arrival, with a bounded number of reads
+// in flight, and extends each read over the queued requests that are its neighbours on disk.
 class ChunkReader {
  public:
   ChunkReader(Clock& clock, SegmentFiles& files, SegmentTable& segments);
@@ -31,10 +31,15 @@ class ChunkReader {
     std::shared_ptr<Call> call;
     size_t result_index = 0;
   };
+  // A position and a request number.
+  using RequestKey = std::pair<SegmentPosition, uint64_t>;
   struct MergedRead {
     SegmentId segment = 0;
     ByteRange range;
     std::vector<Request> requests;
+
+    // Returns false if `request` is too far away or would make the read too large.
+    bool try_add(const Request& request);
   };
 
   void start_reads();
@@ -44,8 +49,10 @@ class ChunkReader {
   Clock& clock_;
   SegmentFiles& files_;
   SegmentTable& segments_;
-  std::multimap<SegmentPosition, Request> queue_;
-  SegmentPosition sweep_position_;
+  absl::btree_map<RequestKey, Request> queue_;
+  // May still list requests that were merged into an earlier read.
+  std::deque<RequestKey> arrival_order_;
+  uint64_t request_count_ = 0;
   size_t in_flight_count_ = 0;
   DeferredCall start_reads_;
   TaskGroup tasks_;

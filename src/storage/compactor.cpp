@@ -137,7 +137,8 @@ Task<Status> Compactor::copy_batch() {
 }
 
 Task<Status> Compactor::copy_payload(Relocation& relocation) {
-  const auto extents = co_await read_entries(context_, *relocation.index, relocation.old_entries);
+  const auto extents = co_await read_entries(context_, *relocation.index, relocation.old_entries,
+                                             CacheMode::kBypass);
   if (!extents.ok()) co_return extents.status();
   for (size_t index = 0; index < extents->size(); ++index) {
     writer_.append_extent((*extents)[index], relocation.new_entries);

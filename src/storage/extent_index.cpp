@@ -13,6 +13,7 @@ void ExtentIndex::insert_entry(const IndexEntry& entry) {
     page.descriptor.max_version = std::max(page.descriptor.max_version, entry.version);
     if (page.contents) return page.contents->insert_entry(entry.clip(keys), make_releaser());
     get_updates(page).entries.push_back(entry.clip(keys));
+    ++context_.buffered_entry_count;
     return false;
   });
 }
@@ -151,7 +152,10 @@ void ExtentIndex::remove_page(IndexPage& page) {
     std::ranges::for_each(page.contents->get_entries(), make_releaser());
   } else {
     release_usage(page.descriptor.usage);
-    if (page.updates) std::ranges::for_each(page.updates->entries, make_releaser());
+  }
+  if (page.updates) {
+    std::ranges::for_each(page.updates->entries, make_releaser());
+    context_.buffered_entry_count -= page.updates->entries.size();
   }
   const IndexKey key = page.descriptor.first_key;
   page.is_removed = true;

@@ -90,14 +90,20 @@ Task<StatusOr<bool>> ExtentIndex::restore(IndexSnapshot snapshot) {
 
 Task<> ExtentIndex::merge_buffered_updates() {
   constexpr size_t kMaxConcurrentLoads = 8;
+  // Past this limit, waiting would only move the memory use into buffered updates.
+  constexpr size_t kMaxDeferredEntries = 65'536;
+  IndexKey sweep_key;
   while (true) {
     while (buffered_keys_.empty()) co_await updates_buffered_.wait();
-    co_await context_.page_cache.wait_for_memory();
-    std::vector<KeyRange> key_ranges;
-    for (const IndexKey& key : buffered_keys_) {
-      key_ranges.push_back(make_key_range(key));
-      if (key_ranges.size() == kMaxConcurrentLoads) break;
+    if (context_.buffered_entry_count < kMaxDeferredEntries) {
+      co_await context_.page_cache.wait_for_memory();
     }
+    std::vector<KeyRange> key_ranges;
+    auto next = buffered_keys_.lower_bound(sweep_key);
+    for (; next != buffered_keys_.end() && key_ranges.size() < kMaxConcurrentLoads; ++next) {
+      key_ranges.push_back(make_key_range(*next));
+    }
+    sweep_key = next == buffered_keys_.end() ? IndexKey{} : *next;
     const Status status = co_await load_pages(std::move(key_ranges));
     if (!status.ok()) co_await sleep_for(context_.clock, kResourceRetryDelay);
   }
@@ -133,6 +139,7 @@ void ExtentIndex::finish_loading(const PagePointer& page, const BlobContents& st
 
   if (const std::unique_ptr<IndexUpdates> updates = std::move(page->updates)) {
     context_.buffered_page_count -= buffered_keys_.erase(descriptor.first_key);
+    context_.buffered_entry_count -= updates->entries.size();
     PageContents& contents = *page->contents;
     for (const Tombstone& tombstone : updates->tombstones) {
       is_changed |= contents.insert_tombstone(tombstone, descriptor.first_key, make_releaser());

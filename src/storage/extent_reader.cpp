@@ -22,6 +22,31 @@ Extent make_extent(const IndexEntry& entry, const ChunkBytes& bytes) {
   return extent;
 }
 
+Task<StatusOr<std::vector<ChunkBytes>>> fetch_chunks(StoreContext& context,
+                                                     std::span<const IndexEntry> entries,
+                                                     CacheMode cache_mode) {
+  const auto is_cacheable = [&](const IndexEntry& entry) {
+    return cache_mode == CacheMode::kUse && !entry.is_damaged &&
+           entry.range.size() < entry.chunk.size;
+  };
+  std::vector<Buffer> cached;
+  std::vector<Chunk> chunks;
+  for (const IndexEntry& entry : entries) {
+    cached.push_back(is_cacheable(entry) ? context.chunk_cache.find_bytes(entry.chunk) : Buffer());
+    chunks.push_back(cached.back().empty() ? entry.chunk : Chunk{});
+  }
+  auto results = co_await context.reader.read_chunks(std::move(chunks));
+  for (size_t index = 0; results.ok() && index < entries.size(); ++index) {
+    ChunkBytes& bytes = (*results)[index];
+    if (!cached[index].empty()) {
+      bytes = cached[index];
+    } else if (bytes && is_cacheable(entries[index])) {
+      context.chunk_cache.insert_bytes(entries[index].chunk, *bytes);
+    }
+  }
+  co_return results;
+}
+
 // The part of one index page that a scan returns.
 struct ScanSelection {
   std::vector<IndexEntry> entries;
@@ -65,10 +90,9 @@ IndexKey skip_older_pages(const ExtentIndex& index, IndexKey key, const VersionS
 }  // namespace
 
 Task<StatusOr<std::vector<Extent>>> read_entries(StoreContext& context, ExtentIndex& index,
-                                                 std::vector<IndexEntry> entries) {
-  std::vector<Chunk> chunks(entries.size());
-  std::ranges::transform(entries, chunks.begin(), &IndexEntry::chunk);
-  const auto results = co_await context.reader.read_chunks(std::move(chunks));
+                                                 std::vector<IndexEntry> entries,
+                                                 CacheMode cache_mode) {
+  const auto results = co_await fetch_chunks(context, entries, cache_mode);
   if (!results.ok()) co_return results.status();
 
   std::vector<Extent> extents;
@@ -99,7 +123,7 @@ Task<StatusOr<RangeContents>> read_range(StoreContext& context, ExtentIndex& ind
   const KeyRange keys = make_key_range(inode, range);
   const StatusOr<FileSize> file_size = co_await load_file_size(index, inode, keys);
   if (!file_size.ok()) co_return file_size.status();
-  auto extents = co_await read_entries(context, index, list_entries(index, keys));
+  auto extents = co_await read_entries(context, index, list_entries(index, keys), CacheMode::kUse);
   if (!extents.ok()) co_return extents.status();
   co_return RangeContents{*std::move(extents), *file_size};
 }
@@ -119,7 +143,8 @@ Task<StatusOr<ScanPage>> scan_extents(StoreContext& context, ExtentIndex& index,
     if (!page) continue;
     ScanSelection selection =
         select_items(*page->contents, {cursor, page_keys.end}, versions, max_bytes);
-    auto extents = co_await read_entries(context, index, std::move(selection.entries));
+    auto extents =
+        co_await read_entries(context, index, std::move(selection.entries), CacheMode::kBypass);
     if (!extents.ok()) co_return extents.status();
     const auto get_key = [](const Extent& extent) {
       return IndexKey{extent.inode, extent.range.begin};

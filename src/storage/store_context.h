@@ -3,6 +3,7 @@
 #include "storage/blob_store.h"
 #include "storage/checkpoint_format.h"
 #include "storage/checkpoint_schedule.h"
+#include "storage/chunk_cache.h"
 #include "storage/page_cache.h"
 
 namespace ldfs::storage {
@@ -27,7 +28,8 @@ struct StoreContext {
         segments(clock, files, limits, options.capacity_bytes, std::move(handlers.on_space_change)),
         reader(clock, files, segments),
         blobs(clock, files, segments, reader),
-        // The other half is for page descriptors, applied tables and allocator overhead.
+        chunk_cache(options.memory_budget_bytes / 16),
+        // The rest is for page descriptors, applied tables and allocator overhead.
         page_cache(clock, schedule, options.memory_budget_bytes / 2) {}
 
   Clock& clock;
@@ -39,6 +41,7 @@ struct StoreContext {
   // Sums over all groups.
   size_t pending_record_count = 0;
   size_t buffered_page_count = 0;
+  size_t buffered_entry_count = 0;
 
   DiskHealth health;
   CheckpointSchedule schedule;
@@ -46,6 +49,7 @@ struct StoreContext {
   SegmentTable segments;
   ChunkReader reader;
   BlobStore blobs;
+  ChunkCache chunk_cache;
   PageCache page_cache;
 };
 

@@ -71,6 +71,16 @@ TEST_F(PagingTest, SmallReadOfLargeRecordReadsOneChunk) {
   take_read_bytes();
   EXPECT_EQ(count_intact_bytes(kInode, {3'000'000, 3'000'001}), 1);
   EXPECT_LE(take_read_bytes(), 132 * kKiB);
+  EXPECT_EQ(count_intact_bytes(kInode, {3'000'001, 3'000'002}), 1);
+  EXPECT_EQ(take_read_bytes(), 0);
+}
+
+TEST_F(PagingTest, ScanBypassesTheChunkCache) {
+  write_data(kInode, {0, 1000});
+  EXPECT_EQ(count_intact_bytes(kInode, {0, 10}), 10);
+  get_first_file(".log").flip_bit(500);
+  EXPECT_EQ(scan_group(kGroup).at(0).kind, ExtentKind::kDamaged);
+  EXPECT_EQ(count_intact_bytes(kInode, {0, 10}), 0);
 }
 
 TEST_F(PagingTest, ConcurrentNeighbouringReadsAreMerged) {
