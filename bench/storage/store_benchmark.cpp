@@ -251,4 +251,5 @@ int run_main(int argument_count, char** arguments) {
 }  // namespace
 }  // namespace ldfs
 
+// NOLINTNEXTLINE(bugprone-exception-escape): an uncaught exception ends the benchmark.
 int main(int argument_count, char** arguments) { return ldfs::run_main(argument_count, arguments); }

@@ -10,6 +10,8 @@ namespace {
 
 // The get_record_cost() of the entries that are copied at a time, which bounds memory.
 constexpr uint64_t kCopyBatchBytes = 4 * kMiB;
+// The search for live entries yields to the event loop after this many pages.
+constexpr size_t kPagesPerSlice = 256;
 
 }  // namespace
 
@@ -20,6 +22,11 @@ Compactor::Compactor(StoreContext& context, GroupMap& groups)
 
 void Compactor::check_segments() {
   if (needs_selection()) check_requested_.notify_all();
+}
+
+void Compactor::salvage_segment(SegmentId id) {
+  context_.segments.mark_damaged(id);
+  check_requested_.notify_all();
 }
 
 void Compactor::note_write() { last_write_time_ = context_.clock.now(); }
@@ -87,8 +94,11 @@ Task<Status> Compactor::evacuate_segments(SegmentSet victims) {
 }
 
 Task<Status> Compactor::evacuate_index(ExtentIndex& index, const SegmentSet& victims) {
-  for (IndexKey key; key < kEndKey && !index.empty();) {
+  size_t page_count = 0;
+  for (IndexKey key; key < kEndKey;) {
+    if (++page_count % kPagesPerSlice == 0) co_await sleep_for(context_.clock, 1us);
     const auto [page, page_keys] = index.find_page(key);
+    if (!page) break;
     if (!page->uses_any(victims)) {
       key = page_keys.end;
       continue;

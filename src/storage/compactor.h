@@ -14,6 +14,8 @@ class Compactor {
 
   // Starts a round if one may be worthwhile now.
   void check_segments();
+  // Has a segment whose file is missing or short evacuated, whatever the available space.
+  void salvage_segment(SegmentId id);
   // Notes that the store's user added data, which postpones idle compaction.
   void note_write();
   bool is_idle() const;

@@ -32,7 +32,10 @@ void PageCache::remove_page(IndexPage& page) {
 }
 
 Task<> PageCache::wait_for_memory() {
-  if (cached_bytes_ > budget_bytes_) co_await within_budget_.wait_for(kMaxMemoryWait);
+  // A full cache is slightly over its budget between any two evictions.
+  if (cached_bytes_ > budget_bytes_ + (budget_bytes_ / 8)) {
+    co_await within_budget_.wait_for(kMaxMemoryWait);
+  }
 }
 
 void PageCache::schedule_eviction() {

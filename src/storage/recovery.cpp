@@ -56,17 +56,23 @@ class Recovery {
       const auto [id, size, written_bytes] = row;
       const auto file = file_sizes_.find(id);
       const uint64_t file_bytes = file == file_sizes_.end() ? 0 : file->second;
-      context_.segments.restore_segment(id, size, written_bytes, file_bytes < written_bytes);
-      if (file_bytes < written_bytes) hit_probe<"storage.segment_missing_or_short">();
+      restore_segment(id, std::min(file_bytes, size), written_bytes);
     });
     for (const auto& [id, file_bytes] : file_sizes_) {
       if (context_.segments.contains(id)) continue;
       if (is_in_log_tail(id)) {
-        context_.segments.restore_segment(id, round_up_to_block(file_bytes), 0, false);
+        restore_segment(id, file_bytes, 0);
       } else {
         context_.files.recycle_segment(id, file_bytes);
       }
     }
+  }
+
+  // A power loss may undo the preallocation of the unwritten part, which is not damage.
+  void restore_segment(SegmentId id, uint64_t file_bytes, uint64_t written_bytes) {
+    const uint64_t size = std::max(round_up_to_block(file_bytes), written_bytes);
+    if (file_bytes < size) hit_probe<"storage.segment_missing_or_short">();
+    context_.segments.restore_segment(id, size, written_bytes, file_bytes < size);
   }
 
   Task<Status> restore_groups() {

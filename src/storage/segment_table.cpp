@@ -67,6 +67,11 @@ void SegmentTable::seal_segment(SegmentId id) {
   ++change_count_;
 }
 
+void SegmentTable::mark_damaged(SegmentId id) {
+  modify_segment(id, [](Segment& segment) { segment.is_damaged = true; });
+  seal_segment(id);
+}
+
 bool SegmentTable::try_unseal_segment(SegmentId id) {
   if (!contains(id)) return false;
   const Segment& stored = get_segment(id);

@@ -55,6 +55,7 @@ class SegmentTable {
   // Assigns the next `size` bytes, a multiple of kBlockSize, to a write. Seals a full segment.
   void advance_segment(SegmentId id, uint64_t size);
   void seal_segment(SegmentId id);
+  void mark_damaged(SegmentId id);
   // For recovery. Returns false if the segment is unknown, open, full or damaged.
   bool try_unseal_segment(SegmentId id);
 

@@ -6,6 +6,7 @@
 #include "storage/index_queries.h"
 #include "storage/installer.h"
 #include "storage/recovery.h"
+#include "storage/segment_monitor.h"
 
 namespace ldfs {
 namespace storage {
@@ -58,7 +59,8 @@ class LogStore final : public Store {
  public:
   LogStore(Clock& clock, Disk& disk, StoreOptions options, const SpaceLimits& limits,
            const Checkpoint& checkpoint, RootFiles root_files, Handlers handlers)
-      : handlers_(std::move(handlers)),
+      : disk_(disk),
+        handlers_(std::move(handlers)),
         root_files_(std::move(root_files)),
         context_(clock, disk, std::move(options), limits, checkpoint,
                  {.on_failure = [this] { handle_failure(); },
@@ -75,6 +77,7 @@ class LogStore final : public Store {
     compactor_ = std::make_unique<Compactor>(context_, groups_);
     tasks_.spawn(run_checkpoints(context_, groups_, *log_, root_files_));
     tasks_.spawn(maintain_files());
+    tasks_.spawn(monitor_segment_files(context_, disk_, *compactor_));
     tasks_.spawn(expire_applied_entries());
     context_.segments.report_change();
     co_return OkStatus();
@@ -197,9 +200,8 @@ class LogStore final : public Store {
 
   Task<StatusOr<ScanPage>> scan(GroupId group, VersionSet versions, ScanCursor cursor,
                                 uint64_t max_bytes) override {
-    GroupState& state = get_group(group);
-    return fail_on_loss(
-        state, scan_extents(context_, state.get_index(), std::move(versions), cursor, max_bytes));
+    return scan_extents(context_, get_group(group).get_index(), std::move(versions), cursor,
+                        max_bytes);
   }
 
   Task<Status> install(GroupId group, std::vector<Extent> extents) override {
@@ -301,6 +303,7 @@ class LogStore final : public Store {
     }
   }
 
+  Disk& disk_;
   Handlers handlers_;
   RootFiles root_files_;
   StoreContext context_;

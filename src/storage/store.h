@@ -113,7 +113,7 @@ class Store {
   virtual Task<Status> load_index(GroupId group, InodeId inode, ByteRange range) = 0;
   // Returns the contents of `range`, at most kMaxStripeSize bytes, at one instant during the call.
   // Payloads are verified against the stored checksums; an extent that fails becomes kDamaged.
-  // A record may come back as several extents. This, get_file_size() and scan() fail with EIO if
+  // A record may come back as several extents. This and get_file_size() fail with EIO if
   // get_loss_count() rises during the call.
   virtual Task<StatusOr<RangeContents>> read(GroupId group, InodeId inode, ByteRange range) = 0;
   virtual Task<StatusOr<FileSize>> get_file_size(GroupId group, InodeId inode) = 0;

@@ -20,7 +20,7 @@ struct StoreOptions {
   // capacity. About 12 segments are reserved or partly filled, so the capacity should be many more.
   uint64_t segment_bytes = 0;
   // The size at which a batch of records is written without waiting for more.
-  uint64_t max_batch_bytes = kMiB;
+  uint64_t max_batch_bytes = 2 * kMiB;
   // The number of extents at which an index page is split; at least 4.
   uint32_t max_page_extents = 1024;
   // The amount of log after which a checkpoint starts. It bounds what recovery reads.

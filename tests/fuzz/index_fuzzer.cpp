@@ -73,6 +73,7 @@ class MetadataEditor {
 }  // namespace
 }  // namespace ldfs::storage
 
+// NOLINTNEXTLINE(readability-identifier-naming): libFuzzer's entry point.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   ldfs::FuzzedStore fuzzed;

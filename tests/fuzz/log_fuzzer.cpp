@@ -61,6 +61,7 @@ void fuzz_log(FuzzedDataProvider& input) {
 }  // namespace
 }  // namespace ldfs::storage
 
+// NOLINTNEXTLINE(readability-identifier-naming): libFuzzer's entry point.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   ldfs::storage::fuzz_log(input);

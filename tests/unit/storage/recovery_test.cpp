@@ -152,6 +152,15 @@ TEST_F(RecoveryTest, MissingSegmentIsReportedAsDamageWithoutRead) {
   EXPECT_GE(count_intact_bytes(kInode, {0, kMiB}), 768 * kKiB);
 }
 
+TEST_F(RecoveryTest, SegmentsDeletedWhileOpenAreSalvaged) {
+  write_file(kInode, kMiB);
+  sync_store();
+  for (const std::string& name : list_files("segment")) disk.delete_file(name);
+  simulator.run_for(1min);
+  reopen_store();
+  EXPECT_EQ(count_intact_bytes(kInode, {0, kMiB}), kMiB);
+}
+
 TEST_F(RecoveryTest, IndexRegainsItsSecondCopy) {
   write_file(kInode, kMiB);
   for (int round = 0; round < 3; ++round) {
