@@ -17,6 +17,7 @@ void add_commands(Command root) {
   add_transfer_commands(root);
   add_listing_commands(root);
   add_modification_commands(root);
+  add_run_command(root);
   add_bench_commands(root);
   add_check_commands(root);
 }

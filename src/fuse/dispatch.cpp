@@ -120,6 +120,14 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
     start_operation<serve_copy_file_range>(request, FilePosition{source->fh, source_offset},
                                            FilePosition{target->fh, target_offset}, length);
   };
+  // libfuse refuses ioctls on directories, since FUSE_CAP_IOCTL_DIR is not selected.
+  operations.ioctl = [](fuse_req_t request, fuse_ino_t, unsigned command, void*,
+                        fuse_file_info* file, unsigned, const void* input, size_t input_size,
+                        size_t) {
+    FileSystem& file_system = get_file_system(request);
+    file_system.get_preload_service().handle_ioctl(request, file_system.get_file(file->fh), command,
+                                                   {static_cast<const char*>(input), input_size});
+  };
   operations.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
     start_operation<serve_flush>(request, file->fh);
   };

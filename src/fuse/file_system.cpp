@@ -35,7 +35,8 @@ FileSystem::FileSystem(EventLoop& loop, const ClientConfig& config, fuse_session
       session_(session),
       notifier_(loop, /*max_thread_count=*/1),
       client_(loop.get_runtime(), {config}),
-      space_cache_(clock_, get_namespace().get_channel()) {}
+      space_cache_(clock_, get_namespace().get_channel()),
+      preload_service_(loop) {}
 
 CallContext FileSystem::make_context(const FuseRequest& request) const {
   if (role_ == Role::kUser) return {timeout_};

@@ -5,6 +5,7 @@
 #include "fuse/directory_stream.h"
 #include "fuse/fuse_request.h"
 #include "fuse/open_file.h"
+#include "fuse/preload_service.h"
 #include "fuse/space_cache.h"
 #include "runtime/worker_pool.h"
 
@@ -18,6 +19,7 @@ class FileSystem {
   Client& get_client() { return client_; }
   NamespaceClient& get_namespace() { return client_.get_namespace(); }
   SpaceCache& get_space_cache() { return space_cache_; }
+  PreloadService& get_preload_service() { return preload_service_; }
   // Acts for the caller of `request`, unless the credential is a user's.
   CallContext make_context(const FuseRequest& request) const;
   void spawn_operation(Task<> operation) { operations_.spawn(std::move(operation)); }
@@ -63,6 +65,7 @@ class FileSystem {
   WorkerPool notifier_;
   Client client_;
   SpaceCache space_cache_;
+  PreloadService preload_service_;
   uint64_t next_handle_ = 1;
   absl::flat_hash_map<uint64_t, std::shared_ptr<OpenFile>> files_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> open_inodes_;

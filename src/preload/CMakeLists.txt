@@ -1,0 +1,9 @@
+# It is loaded into every process of a job, so it depends on libc alone.
+add_library(ldfs_preload SHARED attachment.cpp interposers.cpp transfer.cpp)
+target_include_directories(ldfs_preload PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_compile_options(ldfs_preload PRIVATE -fno-exceptions -fno-rtti -U_FORTIFY_SOURCE)
+target_link_options(ldfs_preload PRIVATE -nostdlib++)
+
+# `ldfs run` finds the hints relative to its own program, in the build tree as when installed.
+configure_file(romio-hints ${PROJECT_BINARY_DIR}/share/ldfs/romio-hints COPYONLY)
+install(FILES romio-hints DESTINATION share/ldfs)

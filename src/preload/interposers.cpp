@@ -1,0 +1,116 @@
+// The libc functions that libldfs_preload.so replaces. read() and readv() stay with the kernel: it
+// does not serialize reads, and only it can advance a shared offset by a short count atomically.
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/sendfile.h>
+#include <unistd.h>
+
+#include <atomic>
+
+#include "preload/transfer.h"
+
+namespace ldfs::preload {
+namespace {
+
+static_assert(sizeof(off_t) == sizeof(off64_t), "the functions named *64 are aliases");
+
+// Returns the definition of `name` that the function `kInterposer` hides.
+template <auto kInterposer>
+auto get_next_function(const char* name) {
+  static constinit std::atomic<void*> address = nullptr;
+  if (!address) address = dlsym(RTLD_NEXT, name);
+  return reinterpret_cast<decltype(kInterposer)>(address.load());
+}
+
+// Signal handlers may call write(), but not dlsym().
+[[gnu::constructor]] void resolve_write() { get_next_function<::write>("write"); }
+
+}  // namespace
+}  // namespace ldfs::preload
+
+using ldfs::preload::get_next_function;
+using ldfs::preload::Operation;
+using ldfs::preload::refresh_cached_size;
+using ldfs::preload::try_transfer;
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc uses reserved names.
+#pragma GCC visibility push(default)
+extern "C" {
+
+ssize_t write(int descriptor, const void* buffer, size_t length) {
+  const iovec vector{const_cast<void*>(buffer), length};
+  const auto result = try_transfer(Operation::kWrite, descriptor, &vector, 1, std::nullopt);
+  return result ? *result : get_next_function<write>("write")(descriptor, buffer, length);
+}
+
+ssize_t writev(int descriptor, const iovec* vectors, int count) {
+  const auto result = try_transfer(Operation::kWrite, descriptor, vectors, count, std::nullopt);
+  return result ? *result : get_next_function<writev>("writev")(descriptor, vectors, count);
+}
+
+ssize_t pwrite(int descriptor, const void* buffer, size_t length, off_t offset) {
+  const iovec vector{const_cast<void*>(buffer), length};
+  const auto result = try_transfer(Operation::kWrite, descriptor, &vector, 1, offset);
+  return result ? *result : get_next_function<pwrite>("pwrite")(descriptor, buffer, length, offset);
+}
+
+ssize_t pread(int descriptor, void* buffer, size_t length, off_t offset) {
+  const iovec vector{buffer, length};
+  const auto result = try_transfer(Operation::kRead, descriptor, &vector, 1, offset);
+  return result ? *result : get_next_function<pread>("pread")(descriptor, buffer, length, offset);
+}
+
+ssize_t pwritev(int descriptor, const iovec* vectors, int count, off_t offset) {
+  const auto result = try_transfer(Operation::kWrite, descriptor, vectors, count, offset);
+  if (result) return *result;
+  return get_next_function<pwritev>("pwritev")(descriptor, vectors, count, offset);
+}
+
+ssize_t preadv(int descriptor, const iovec* vectors, int count, off_t offset) {
+  const auto result = try_transfer(Operation::kRead, descriptor, vectors, count, offset);
+  return result ? *result : get_next_function<preadv>("preadv")(descriptor, vectors, count, offset);
+}
+
+ssize_t pwritev2(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {
+  if (flags != 0) {
+    return get_next_function<pwritev2>("pwritev2")(descriptor, vectors, count, offset, flags);
+  }
+  return offset == -1 ? writev(descriptor, vectors, count)
+                      : pwritev(descriptor, vectors, count, offset);
+}
+
+ssize_t preadv2(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {
+  if (flags == 0 && offset != -1) return preadv(descriptor, vectors, count, offset);
+  return get_next_function<preadv2>("preadv2")(descriptor, vectors, count, offset, flags);
+}
+
+ssize_t copy_file_range(int source, off_t* source_offset, int target, off_t* target_offset,
+                        size_t length, unsigned flags) {
+  const auto next = get_next_function<copy_file_range>("copy_file_range");
+  if (!refresh_cached_size(source)) return -1;
+  return next(source, source_offset, target, target_offset, length, flags);
+}
+
+ssize_t splice(int source, off_t* source_offset, int target, off_t* target_offset, size_t length,
+               unsigned flags) {
+  const auto next = get_next_function<splice>("splice");
+  if (!refresh_cached_size(source)) return -1;
+  return next(source, source_offset, target, target_offset, length, flags);
+}
+
+ssize_t sendfile(int target, int source, off_t* offset, size_t length) noexcept {
+  const auto next = get_next_function<sendfile>("sendfile");
+  return refresh_cached_size(source) ? next(target, source, offset, length) : -1;
+}
+
+[[gnu::alias("sendfile")]] decltype(sendfile) sendfile64;
+[[gnu::alias("pwrite")]] decltype(pwrite) pwrite64;
+[[gnu::alias("pread")]] decltype(pread) pread64;
+[[gnu::alias("pwritev")]] decltype(pwritev) pwritev64;
+[[gnu::alias("preadv")]] decltype(preadv) preadv64;
+[[gnu::alias("pwritev2")]] decltype(pwritev2) pwritev64v2;
+[[gnu::alias("preadv2")]] decltype(preadv2) preadv64v2;
+
+}  // extern "C"
+#pragma GCC visibility pop
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

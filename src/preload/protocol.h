@@ -1,0 +1,71 @@
+// The interface between libldfs_preload.so and the mount process.
+//
+// A process attaches once to each mount: it gets the name of a socket with kGetEndpoint, connects,
+// and receives a token and the descriptor of a shared memory region. Each transfer is then one
+// kTransfer ioctl on the application's own descriptor, with the data in the region. So the kernel
+// resolves the descriptor and enforces its access mode, and neither side tracks descriptors.
+#pragma once
+
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+namespace ldfs::preload {
+
+// Changes with the protocol. Its bytes spell "ldfspre1".
+inline constexpr uint64_t kProtocolId = 0x316572707366646c;
+
+// A region has one slot for each concurrent call. Only the pages that are used take memory.
+inline constexpr size_t kSlotSize = size_t{8} << 20U;
+inline constexpr size_t kSlotCount = 32;
+inline constexpr size_t kRegionSize = kSlotSize * kSlotCount;
+
+// Random and secret, since it gives access to a region.
+using RegionToken = std::array<uint64_t, 2>;
+
+struct Endpoint {
+  uint64_t protocol_id = 0;
+  sockaddr_un address{};  // Of a SOCK_SEQPACKET socket. The whole struct is the name.
+};
+
+enum class Operation : uint32_t { kRead, kWrite };  // NOLINT(performance-enum-size): no padding.
+
+struct Transfer {
+  RegionToken token{};
+  uint64_t offset = 0;
+  // What is left of the call. The slot holds at most kSlotSize bytes of it.
+  uint64_t remaining_length = 0;
+  uint32_t slot_index = 0;
+  Operation operation{};
+};
+
+inline constexpr unsigned kGetEndpoint = _IOR(0xd7, 0x6c, Endpoint);
+// Returns the byte count, as pread and pwrite do. A call that exceeds the slot is cut at a stripe
+// boundary, so that its pieces stay atomic, and the result then also has kIsIncomplete set. Fails
+// with ENXIO if the token is unknown.
+inline constexpr unsigned kTransfer = _IOW(0xd7, 0x6d, Transfer);
+inline constexpr size_t kIsIncomplete = size_t{1} << 30U;
+
+// The message with which the mount process answers a connection.
+class AttachMessage {
+ public:
+  explicit AttachMessage(RegionToken& token) : vector_{token.data(), sizeof(token)} {}
+  AttachMessage(const AttachMessage&) = delete;
+  AttachMessage& operator=(const AttachMessage&) = delete;
+
+  msghdr* get_header() { return &header_; }
+
+ private:
+  iovec vector_;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control_{};
+  msghdr header_{.msg_iov = &vector_,
+                 .msg_iovlen = 1,
+                 .msg_control = control_.data(),
+                 .msg_controllen = sizeof(control_)};
+};
+
+}  // namespace ldfs::preload

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <optional>
+
+#include "preload/protocol.h"
+
+namespace ldfs::preload {
+
+// Reads or writes through the mount process, with the result and errno of the system call. A write
+// without `offset` uses the kernel's file offset. Returns nothing, and leaves errno alone, if the
+// call is for the kernel: that is always correct, and gives the usual errors for invalid arguments.
+std::optional<ssize_t> try_transfer(Operation operation, int descriptor, const iovec* vectors,
+                                    int vector_count, std::optional<off_t> offset);
+
+// The kernel ends a copy at its cached size of the source, which these writes do not update.
+// Returns false, with errno set, if `descriptor` is on a mount and its size is unavailable.
+bool refresh_cached_size(int descriptor);
+
+}  // namespace ldfs::preload
