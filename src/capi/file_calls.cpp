@@ -3,7 +3,8 @@
 namespace ldfs::capi {
 namespace {
 
-constexpr int kUnsupportedOpenFlags = O_APPEND | O_PATH | O_DIRECTORY | O_TMPFILE;
+// O_TMPFILE includes O_DIRECTORY.
+constexpr int kUnsupportedOpenFlags = O_APPEND | O_PATH | O_TMPFILE;
 constexpr Duration kMarkModifiedTimeout = 1s;
 
 }  // namespace

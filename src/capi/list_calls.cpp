@@ -14,7 +14,7 @@ class ListRunner {
   const Status& get_status() const { return first_error_; }
 
  private:
-  Clock& get_clock() { return state_.event_loop->get_runtime().clock; }
+  Clock& get_clock() const { return state_.event_loop->get_runtime().clock; }
 
   Task<> run_list() {
     const TimePoint deadline = get_clock().now() + timeout_;

@@ -34,7 +34,7 @@ StatusOr<Settings> read_romio_hints(const std::string& path) {
 StatusOr<std::string> select_romio_hints(const std::string& required_path) {
   const StatusOr<Settings> required_hints = read_romio_hints(required_path);
   LDFS_RETURN_IF_ERROR(required_hints.status());
-  const std::string user_path = get_variable("ROMIO_HINTS");
+  std::string user_path = get_variable("ROMIO_HINTS");
   if (user_path.empty()) return required_path;
   StatusOr<Settings> user_hints = read_romio_hints(user_path);
   LDFS_RETURN_IF_ERROR(add_context(user_hints.status(), "ROMIO_HINTS"));

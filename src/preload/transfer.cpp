@@ -116,7 +116,7 @@ std::optional<ssize_t> run_call(Operation operation, int descriptor, std::span<c
 
 std::optional<ssize_t> try_transfer(Operation operation, int descriptor, const iovec* vectors,
                                     int vector_count, std::optional<off_t> offset) {
-  if (!vectors || vector_count <= 0 || vector_count > IOV_MAX || offset.value_or(0) < 0) {
+  if (vectors == nullptr || vector_count <= 0 || vector_count > IOV_MAX || offset.value_or(0) < 0) {
     return std::nullopt;
   }
   const int saved_errno = errno;

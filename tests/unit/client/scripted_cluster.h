@@ -122,7 +122,7 @@ class ScriptedClusterTest : public testing::Test {
   }
 
   template <typename T>
-  T wait_for_result(Future<T> future) {
+  T wait_for_result(const Future<T>& future) {
     return simulator.run_task(
         [](Future<T> result) -> Task<T> { co_return co_await result; }(future));
   }
