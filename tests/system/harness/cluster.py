@@ -11,7 +11,14 @@ from pathlib import Path
 from typing import Any
 
 from harness.client import Client
-from harness.process import end_processes, is_stopped, run_ldfs, wait_for_exit, wait_until
+from harness.process import (
+    DEFAULT_TIMEOUT,
+    end_processes,
+    is_stopped,
+    run_ldfs,
+    wait_for_exit,
+    wait_until,
+)
 
 CRASH_PATTERN = re.compile(r"check failed|Sanitizer|terminate called", re.IGNORECASE)
 
@@ -81,6 +88,14 @@ class Cluster:
 
     def wait_until_health(self, expected: str = "ok") -> None:
         wait_until(lambda: self.get_health() == expected, f"health is {expected}")
+
+    def wait_until_balanced(self, group_count: int, timeout: float = DEFAULT_TIMEOUT) -> None:
+        def is_balanced() -> bool:
+            status = self.get_status()
+            groups = status["groups"]
+            return (status["health"], groups["total"], groups["moving"]) == ("ok", group_count, 0)
+
+        wait_until(is_balanced, "every group is on its target servers", timeout)
 
     def get_node_names(self, role: str = "*") -> list[str]:
         """Return the names of the nodes with `role`, "server" or "manager", or of all nodes."""

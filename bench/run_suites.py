@@ -1,0 +1,62 @@
+"""Runs benchmark suites repeatedly, and prints each figure's median and range."""
+
+import argparse
+import json
+import statistics
+import sys
+from collections import defaultdict
+from collections.abc import Callable
+from pathlib import Path
+
+from suites import failover, longevity, mount, scale, throughput
+from suites.measurement import Figures
+
+SUITES: dict[str, Callable[[Path], Figures]] = {
+    "checkpoint": throughput.measure_checkpoint,
+    "patterns": throughput.measure_patterns,
+    "ingest": throughput.measure_ingest,
+    "mount": mount.measure_mount,
+    "failover": failover.measure_failover,
+    "slow-server": failover.measure_slow_server,
+    "saturation": failover.measure_saturation,
+    "retention": longevity.measure_retention,
+    "compaction": longevity.measure_compaction,
+    "extents": longevity.measure_extents,
+    "growth": longevity.measure_growth,
+    "scale": scale.measure_scale,
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="bench/run.sh", description=__doc__)
+    parser.add_argument(
+        "suites",
+        nargs="*",
+        default=["checkpoint", "patterns"],
+        help=f"any of {', '.join(SUITES)}; the default is the first two",
+    )
+    parser.add_argument("--directory", type=Path, default=Path("build"), help="on the disk to use")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--output", type=Path, help="a JSON file for the values of all runs")
+    arguments = parser.parse_args()
+    if unknown_suites := set(arguments.suites) - set(SUITES):
+        parser.error(f"unknown suites {sorted(unknown_suites)}; expected any of {list(SUITES)}")
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    results: dict[str, list[float]] = defaultdict(list)
+    for _ in range(arguments.repeats):
+        for suite in arguments.suites:
+            for name, value in SUITES[suite](arguments.directory.resolve()):
+                print(f"{name} {value:.5g}", file=sys.stderr)
+                results[name].append(value)
+    for name, values in results.items():
+        print(f"{name}: {statistics.median(values):.4g} ({min(values):.4g}-{max(values):.4g})")
+    if arguments.output:
+        arguments.output.write_text(json.dumps(results) + "\n")
+
+
+if __name__ == "__main__":
+    main()

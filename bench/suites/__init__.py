@@ -1,0 +1,1 @@
+"""Benchmark suites. Each takes a directory on the disk to use, and yields named figures."""

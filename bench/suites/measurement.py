@@ -1,0 +1,102 @@
+"""Temporary clusters, workloads and counters that the suites share."""
+
+import contextlib
+import os
+import re
+import tempfile
+import tomllib
+import urllib.request
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from harness.cluster import Cluster
+from harness.process import wait_until
+
+MIB = 2**20
+GIB = 2**30
+COMMAND_TIMEOUT_SECONDS = 900
+
+Figures = Iterator[tuple[str, float]]
+
+
+@contextlib.contextmanager
+def start_cluster(parent_directory: Path, **options: object) -> Iterator[Cluster]:
+    with tempfile.TemporaryDirectory(prefix="bench-", dir=parent_directory) as directory:
+        cluster = Cluster(Path(directory))
+        try:
+            cluster.up(**options)
+            yield cluster
+        finally:
+            cluster.destroy()
+    os.sync()
+
+
+def run_bench(cluster: Cluster, command: str, path: str, *flags: str, **options: object) -> Any:
+    """Run `ldfs bench`, which raises on an error or a wrong byte; `size=1` becomes `--size=1`."""
+    named_flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+    return cluster.run_json(
+        "bench", command, path, *flags, *named_flags, timeout=COMMAND_TIMEOUT_SECONDS
+    )
+
+
+def write_and_verify(cluster: Cluster, path: str, writers: int = 256, **options: object) -> Any:
+    """Write a checkpoint, compare every byte of it, and return the result of the write."""
+    result = run_bench(cluster, "checkpoint", path, writers=writers, **options)
+    run_bench(cluster, "restore", path, readers=writers, **options)
+    return result
+
+
+@contextlib.contextmanager
+def start_checkpoint(cluster: Cluster, path: str, size: int, writers: int) -> Iterator[Future[Any]]:
+    """Start write_and_verify, and yield its future once a quarter of `size` is written."""
+    threshold = get_written_bytes(cluster) + size // 4
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(write_and_verify, cluster, path, writers, size=size)
+        wait_until(lambda: future.done() or get_written_bytes(cluster) > threshold, "writes start")
+        yield future
+
+
+def remove_files(cluster: Cluster, path: str) -> None:
+    """Remove `path`, which holds all of the cluster's data, and wait for the space."""
+    cluster.run("rm", "-r", path)
+    wait_until(lambda: cluster.get_status()["used_bytes"] < 64 * MIB, "the space is free")
+    os.sync()
+
+
+def get_written_bytes(cluster: Cluster) -> float:
+    """Return the bytes that clients have written to the running servers."""
+    total = 0.0
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    for name in filter(cluster.is_running, cluster.get_node_names("server")):
+        config = tomllib.loads((cluster.directory / name / "server.toml").read_text())
+        with opener.open(f"http://{config['metrics_address']}/metrics") as response:
+            total += find_number(response.read().decode(), "ldfs_server_written_bytes_total")
+    return total
+
+
+def find_number(text: str, key: str) -> float:
+    """Return the number that follows `key` at the start of a line of `text`."""
+    return float(re.findall(rf"(?m)^{key}\S*\s+(\S+)", text)[0])
+
+
+def read_server_files(cluster: Cluster, file_name: str) -> list[str]:
+    """Return the contents of /proc/PID/`file_name` for each server."""
+    pids = map(cluster.get_pid, cluster.get_node_names("server"))
+    return [Path(f"/proc/{pid}/{file_name}").read_text() for pid in pids]
+
+
+def get_cpu_seconds(cluster: Cluster) -> float:
+    """Return the user and system time of all servers."""
+    rows = [text.rpartition(")")[2].split() for text in read_server_files(cluster, "stat")]
+    return sum(int(row[11]) + int(row[12]) for row in rows) / os.sysconf("SC_CLK_TCK")
+
+
+def get_disk_write_bytes(cluster: Cluster) -> float:
+    return sum(find_number(text, "write_bytes") for text in read_server_files(cluster, "io"))
+
+
+def get_memory_mib(cluster: Cluster, key: str = "VmHWM") -> float:
+    """Return the highest value of `key`, by default the peak resident size, among the servers."""
+    return max(find_number(text, key) for text in read_server_files(cluster, "status")) / 1024

@@ -1,0 +1,123 @@
+"""Checkpoint and restore on a healthy cluster, beside fio on the same disk."""
+
+import json
+import os
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from harness.cluster import Cluster
+from suites.measurement import (
+    GIB,
+    MIB,
+    Figures,
+    get_cpu_seconds,
+    remove_files,
+    run_bench,
+    start_cluster,
+    write_and_verify,
+)
+
+CHECKPOINT_SIZE = 4 * GIB
+
+
+def measure_fio(directory: Path, size: int, job_count: int) -> tuple[float, float]:
+    """Return the sequential direct write and read bandwidth in MiB/s, over `size` bytes."""
+    options = ["--direct=1", "--ioengine=libaio", "--bs=1M", "--iodepth=16", "--end_fsync=1"]
+    options += [f"--numjobs={job_count}", f"--size={size // job_count}", "--group_reporting"]
+    with tempfile.TemporaryDirectory(prefix="fio-", dir=directory) as files:
+
+        def run_fio(mode: str) -> float:
+            command = ["fio", "--output-format=json", "--name=job", f"--directory={files}"]
+            report = json.loads(subprocess.check_output([*command, *options, f"--rw={mode}"]))
+            return float(report["jobs"][0][mode]["bw_bytes"] / MIB)
+
+        bandwidths = run_fio("write"), run_fio("read")
+    os.sync()
+    return bandwidths
+
+
+def time_copy(cluster: Cluster, *arguments: object) -> float:
+    """Return the MiB/s of an `ldfs put` or `ldfs get` of CHECKPOINT_SIZE bytes."""
+    start_time = time.monotonic()
+    cluster.run(*arguments)
+    return CHECKPOINT_SIZE / MIB / (time.monotonic() - start_time)
+
+
+def measure_checkpoint(directory: Path) -> Figures:
+    """Write with 256 ranks, kill every process, and restore with 100 ranks."""
+    fio_write, fio_read = measure_fio(directory, 2 * CHECKPOINT_SIZE, job_count=4)
+    yield "fio_write_mib_s", fio_write
+    yield "fio_read_mib_s", fio_read
+    with start_cluster(directory) as cluster:
+        cpu_seconds = get_cpu_seconds(cluster)
+        result = run_bench(cluster, "checkpoint", "/state", writers=256, size=CHECKPOINT_SIZE)
+        yield (
+            "server_cpu_s_per_gib",
+            (get_cpu_seconds(cluster) - cpu_seconds) * GIB / CHECKPOINT_SIZE,
+        )
+        yield "checkpoint_mib_s", result["mib_per_second"]
+        yield "checkpoint_to_fio", 2 * result["mib_per_second"] / fio_write
+        yield "p99_to_p50", result["p99_ms"] / result["p50_ms"]
+
+        cluster.kill(*cluster.get_node_names())
+        cluster.up()
+        result = run_bench(cluster, "restore", "/state", readers=100, size=CHECKPOINT_SIZE)
+        yield "restore_mib_s", result["mib_per_second"]
+        yield "restore_to_fio", result["mib_per_second"] / fio_read
+        yield "get_to_fio", time_copy(cluster, "get", "/state", "/dev/null") / fio_read
+
+
+def measure_patterns(directory: Path) -> Figures:
+    """Other layouts, record sizes and writer counts, each on an emptied cluster."""
+    with start_cluster(directory) as cluster:
+
+        def run_pattern(
+            key: str = "mib_per_second", writers: int = 256, **options: object
+        ) -> float:
+            cluster.run("mkdir", "/run")
+            options.setdefault("size", CHECKPOINT_SIZE)
+            result = write_and_verify(cluster, "/run/state", writers, **options)
+            remove_files(cluster, "/run")
+            return float(result[key])
+
+        reference = run_pattern()
+        yield "interleaved_mib_s", reference
+        yield (
+            "interleaved_to_aligned",
+            reference / run_pattern(pattern="file-per-writer", record_size=MIB),
+        )
+        for pattern in ("block", "uneven", "mixed"):
+            yield f"{pattern}_ratio", run_pattern(pattern=pattern) / reference
+        yield "64_writers_mib_s", run_pattern(writers=64)
+        yield "1_writer_p50_ms", run_pattern("p50_ms", writers=1, size=128 * MIB)
+        for size in (4700, 470):
+            rate = run_pattern("records_per_second", record_size=size, size=400_000 * size)
+            yield f"{size}_byte_records_per_s", rate
+
+        run_bench(cluster, "checkpoint", "/state", writers=200, size=CHECKPOINT_SIZE, seed=2)
+        result = write_and_verify(cluster, "/state", size=CHECKPOINT_SIZE)
+        yield "overwrite_ratio", result["mib_per_second"] / reference
+        options = {"writers": 256, "readers": 32, "size": CHECKPOINT_SIZE, "duration": "5s"}
+        result = run_bench(cluster, "checkpoint", "/state", pattern="zipf", **options)
+        yield "zipf_ratio", result["mib_per_second"] / reference
+        yield "zipf_slowest_to_fastest", result["min_rank_records"] / result["max_rank_records"]
+
+        with tempfile.NamedTemporaryFile(dir="/dev/shm") as local_file:
+            cluster.run("get", "/state", local_file.name)
+            remove_files(cluster, "/state")
+            yield "put_ratio", time_copy(cluster, "put", local_file.name, "/state") / reference
+        run_bench(cluster, "restore", "/state", readers=100, size=CHECKPOINT_SIZE)
+
+
+def measure_ingest(directory: Path) -> Figures:
+    """The rate that one server process takes from 4,000 connections."""
+    size = 2 * CHECKPOINT_SIZE
+    fio_write, _ = measure_fio(directory, size, job_count=1)
+    with start_cluster(directory, servers=1, replicas=1) as cluster:
+        result = run_bench(cluster, "checkpoint", "/state", writers=4000, size=size)
+        yield "ingest_cores", get_cpu_seconds(cluster) / result["seconds"]
+        yield "ingest_gb_s", result["mib_per_second"] * MIB / 1e9
+        yield "ingest_to_fio", result["mib_per_second"] / fio_write
+        run_bench(cluster, "restore", "/state", readers=256, size=size)
