@@ -23,6 +23,10 @@ class ServerNode final : public Node {
   // Set if the process has exited by itself since its last start.
   const std::optional<Status>& get_exit_status() const { return exit_status_; }
 
+  void wipe_disk() const {
+    log_info("wiping the disk of {}", get_name());
+    get_disk().wipe();
+  }
   // SIGTERM.
   void request_stop() {
     if (is_running()) get_clock().post([this] { server_->request_stop(); });

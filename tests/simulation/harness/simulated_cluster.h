@@ -31,7 +31,6 @@ class SimulatedCluster {
   // Starts the managers and the servers.
   explicit SimulatedCluster(ClusterOptions options);
 
-  const ClusterOptions& get_options() const { return options_; }
   Simulator& get_simulator() { return simulator_; }
   HistoryRecorder& get_recorder() { return recorder_; }
   std::deque<ServerNode>& get_servers() { return servers_; }

@@ -5,15 +5,11 @@
 namespace ldfs {
 
 ServerNode* DiskFaults::select_server(ServerNode& preferred) {
-  if (is_damaged(preferred)) return &preferred;
-  if (damaged_servers_.size() + 1 < cluster_.get_options().manager.replicas) {
+  if (std::ranges::count(damaged_servers_, &preferred) != 0) return &preferred;
+  if (damaged_servers_.size() < max_server_count_) {
     return damaged_servers_.emplace_back(&preferred);
   }
   return damaged_servers_.empty() ? nullptr : random_.draw_element(damaged_servers_);
-}
-
-bool DiskFaults::is_damaged(const ServerNode& server) const {
-  return std::ranges::count(damaged_servers_, &server) != 0;
 }
 
 void DiskFaults::save_snapshot(const ServerNode& server) {
@@ -48,8 +44,7 @@ void DiskFaults::damage_stopped_disk(const ServerNode& server) {
     disk.restore_snapshot(snapshots[index]);
   } else if (disk.get_files().empty() || random_.draw_bool(0.3)) {
     hit_probe<"fault.wiped_disk">();
-    log_info("wiping the disk of {}", server.get_name());
-    disk.wipe();
+    server.wipe_disk();
   } else if (random_.draw_bool(0.4)) {
     flip_bits(server);
   } else if (const auto [name, image] = random_.draw_element(disk.get_files());

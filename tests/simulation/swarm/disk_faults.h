@@ -4,16 +4,16 @@
 
 namespace ldfs {
 
-// Destroys durable data on at most `replicas - 1` servers between two repairs. No group can then
-// exceed the budget of P7, wherever it moves, so any loss of data is a bug.
+// Destroys durable data on at most `max_server_count` servers between two repairs. If that is below
+// `replicas`, no group can exceed the budget of P7, wherever it moves, so any loss of data is a
+// bug.
 class DiskFaults {
  public:
-  DiskFaults(SimulatedCluster& cluster, SeededRandom& random)
-      : cluster_(cluster), random_(random) {}
+  DiskFaults(SimulatedCluster& cluster, SeededRandom& random, size_t max_server_count)
+      : cluster_(cluster), random_(random), max_server_count_(max_server_count) {}
 
   // Returns `preferred` if the budget allows it, else a server that is already damaged, or null.
   ServerNode* select_server(ServerNode& preferred);
-  bool is_damaged(const ServerNode& server) const;
 
   // For a later rollback.
   void save_snapshot(const ServerNode& server);
@@ -28,6 +28,7 @@ class DiskFaults {
  private:
   SimulatedCluster& cluster_;
   SeededRandom& random_;
+  size_t max_server_count_;
   std::vector<ServerNode*> damaged_servers_;
   std::map<std::string, std::vector<DiskSnapshot>> snapshots_;  // By server name.
 };

@@ -25,7 +25,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
       network_(simulator_.get_network()),
       random_(simulator_.get_random().generate_uint64()),
       proxy_(network_),
-      disk_faults_(cluster, random_),
+      disk_faults_(cluster, random_,
+                   options.mode == SwarmMode::kDataLoss ? 0 : options.cluster.manager.replicas - 1),
       max_fault_duration_(random_.draw_choice<Duration>({300ms, 3s, 8s})) {
   using Self = FaultInjector;
   constexpr std::array kMajorFaults{&Self::kill_node,     &Self::cut_power,      &Self::pause_node,
@@ -43,6 +44,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
   }
   for (const Fault fault : kMinorFaults) {
     if (random_.draw_bool(0.4)) enabled_faults_.push_back(fault);
+  }
+  if (options.mode == SwarmMode::kDataLoss) {
+    enabled_faults_.insert(enabled_faults_.end(), 5, &Self::wipe_any_disk);
   }
   // Never both, which could leave fewer servers than replicas.
   if (random_.draw_bool()) {
@@ -70,12 +74,10 @@ void FaultInjector::start_round() {
   }
 }
 
-Status FaultInjector::finish_round() {
+void FaultInjector::end_faults() {
   round_end_ = simulator_.now();
   log_info("ending all faults");
   for (auto& [id, undo] : std::exchange(pending_undos_, {})) undo();
-  const Status status = disk_faults_.repair_disks();
-  return unexpected_exit_.ok() ? status : unexpected_exit_;
 }
 
 void FaultInjector::schedule_fault(Duration delay, Node& node) {
@@ -121,13 +123,7 @@ void FaultInjector::supervise_servers() {
     if (!server.get_exit_status()) continue;
     const Status status = *server.get_exit_status();
     if (!status.ok() && !is_injected_error(status)) {
-      if (disk_faults_.is_damaged(server)) {
-        hit_probe<"fault.unusable_disk_replaced">();
-        log_info("replacing the disk of {}", server.get_name());
-        server.get_disk().wipe();
-      } else {
-        unexpected_exit_.Update(add_context(status, server.get_name() + " exited"));
-      }
+      unexpected_exit_.Update(add_context(status, server.get_name() + " exited"));
     }
     server.start();
   }
@@ -292,6 +288,12 @@ void FaultInjector::damage_disk(Node& node) {
   if (server == nullptr) return;
   (this->*random_.draw_choice({&FaultInjector::kill_node, &FaultInjector::cut_power}))(*server);
   disk_faults_.damage_stopped_disk(*server);
+}
+
+void FaultInjector::wipe_any_disk(Node& node) {
+  ServerNode& server = select_server(node);
+  cut_power(server);
+  server.wipe_disk();
 }
 
 void FaultInjector::stop_etcd(Node& /*node*/) {

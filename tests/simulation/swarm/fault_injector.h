@@ -14,8 +14,11 @@ class FaultInjector {
 
   // Schedules the faults of one round.
   void start_round();
-  // Ends all faults, and runs the simulation until all data has all of its copies again.
-  Status finish_round();
+  void end_faults();
+  // Runs the simulation until all data has all of its copies again.
+  Status repair_disks() { return disk_faults_.repair_disks(); }
+  // Fails if a server has exited without a fault as the cause.
+  const Status& get_exit_status() const { return unexpected_exit_; }
 
  private:
   // A fault that does not apply to the type of `node` selects another node.
@@ -49,6 +52,7 @@ class FaultInjector {
   void fill_file_system(Node& node);
   void flip_bits(Node& node);
   void damage_disk(Node& node);
+  void wipe_any_disk(Node& node);
 
   void stop_etcd(Node& node);
   void lose_transactions(Node& node);

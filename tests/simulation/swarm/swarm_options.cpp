@@ -4,14 +4,15 @@ namespace ldfs {
 namespace {
 
 WorkloadOptions draw_workload_options(SeededRandom& random) {
-  const auto stripe_size = random.draw_choice<uint32_t>({4 * kKiB, 8 * kKiB, 16 * kKiB});
+  const auto stripe_size = random.draw_choice<uint32_t>(
+      {4 * kKiB, 4 * kKiB, 8 * kKiB, 8 * kKiB, 16 * kKiB, 16 * kKiB, 128 * kKiB});
   return {
       .client_count = random.draw_choice({1U, 2U, 3U, 4U}),
       .workers_per_client = random.draw_choice({1U, 2U, 3U}),
       .file_count = random.draw_choice({1U, 1U, 2U, 3U}),
       .stripe_size = stripe_size,
       .max_file_size = stripe_size * random.draw_between(2, 10),
-      .record_size = random.draw_choice({47U, 470U, 4'700U}),
+      .record_size = stripe_size > 47'008 ? 47'008 : random.draw_choice({47U, 470U, 4'700U}),
       .burst_interval = random.draw_choice<Duration>({50ms, 200ms, 400ms}),
       .max_burst_length = random.draw_choice({3U, 8U, 20U}),
       .read_probability = random.draw_choice({0.1, 0.3, 0.5}),
@@ -68,10 +69,11 @@ ClusterOptions draw_cluster_options(SeededRandom& random, const WorkloadOptions&
 SwarmOptions draw_swarm_options(uint64_t seed) {
   SeededRandom random(seed);
   const WorkloadOptions workload = draw_workload_options(random);
-  return {
+  SwarmOptions options{
       .cluster = draw_cluster_options(random, workload),
       .network = {.max_latency = random.draw_choice<Duration>({100us, 500us, 5ms}),
-                  .buffer_size = random.draw_choice({2 * kKiB, 32 * kKiB, 256 * kKiB}),
+                  .buffer_size =
+                      random.draw_choice({size_t{workload.stripe_size} / 2, 32 * kKiB, 256 * kKiB}),
                   .short_write_probability = random.draw_choice({0.0, 0.1}),
                   .discard_on_close_probability = 0.5},
       .disk = {.max_latency = random.draw_choice<Duration>({100us, 1ms, 10ms})},
@@ -80,18 +82,34 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
       .round_duration = workload.burst_interval * random.draw_between(10, 30),
       .faults_per_round = random.draw_choice({3U, 10U, 30U}),
   };
+  if (random.draw_bool(0.15)) {
+    options.mode = random.draw_choice({SwarmMode::kFullCluster, SwarmMode::kDataLoss});
+    options.round_count = 1;
+  }
+  if (options.mode == SwarmMode::kFullCluster) {
+    ClusterOptions& cluster = options.cluster;
+    StoreOptions& store = cluster.server.store;
+    store.segment_bytes = 16 * kKiB;
+    store.capacity_bytes = 48 * store.segment_bytes;
+    options.workload.stripe_size = std::min<uint64_t>(workload.stripe_size, store.segment_bytes);
+    options.workload.max_file_size =
+        store.capacity_bytes * cluster.server_count / cluster.manager.replicas;
+  }
+  return options;
 }
 
 std::string describe_options(const SwarmOptions& options) {
   const ClusterOptions& cluster = options.cluster;
   const StoreOptions& store = cluster.server.store;
+  constexpr std::array kModeNames{"standard", "full_cluster", "data_loss"};
   return fmt::format(
-      "replicas={} servers={} managers={} clients={} route={} stripe_size={} capacity_bytes={} "
+      "mode={} replicas={} servers={} managers={} clients={} route={} stripe_size={} "
+      "capacity_bytes={} "
       "segment_bytes={} memory_budget_bytes={}",
-      cluster.manager.replicas, cluster.server_count, cluster.manager_count,
-      options.workload.client_count, get_route_name(cluster.client.config.payload_route),
-      options.workload.stripe_size, store.capacity_bytes, store.segment_bytes,
-      store.memory_budget_bytes);
+      kModeNames.at(static_cast<size_t>(options.mode)), cluster.manager.replicas,
+      cluster.server_count, cluster.manager_count, options.workload.client_count,
+      get_route_name(cluster.client.config.payload_route), options.workload.stripe_size,
+      store.capacity_bytes, store.segment_bytes, store.memory_budget_bytes);
 }
 
 }  // namespace ldfs

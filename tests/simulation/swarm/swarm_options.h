@@ -26,7 +26,14 @@ struct WorkloadOptions {
   double replace_probability = 0;
 };
 
+enum class SwarmMode : uint8_t {
+  kStandard,
+  kFullCluster,  // The files exceed the capacity, so health may return only after their deletion.
+  kDataLoss,  // Any number of disks are wiped. Reads may fail with EIO, but are never wrong (P8).
+};
+
 struct SwarmOptions {
+  SwarmMode mode = SwarmMode::kStandard;
   ClusterOptions cluster;
   SimulatedNetworkOptions network;
   SimulatedDiskOptions disk;

@@ -18,35 +18,69 @@ class SwarmRun {
         options_(options),
         faults_(cluster, options) {}
 
+  Status run_and_check_liveness() {
+    const Status status = run_phases();
+    LDFS_RETURN_IF_ERROR(faults_.get_exit_status());
+    return status;
+  }
+
+ private:
   Status run_phases() {
     LDFS_RETURN_IF_ERROR(add_context(cluster_.wait_until_healthy(), "startup"));
     LDFS_RETURN_IF_ERROR(run_fault_rounds());
     ClientNode& client = cluster_.add_client();
     LDFS_RETURN_IF_ERROR(add_context(read_all_files(client), "read after the faults"));
-    log_info("cutting the power of all nodes");
-    for (Node* node : cluster_.get_nodes()) node->lose_power();
-    for (Node* node : cluster_.get_nodes()) node->start();
+    cycle_all_power();
     LDFS_RETURN_IF_ERROR(add_context(read_all_files(client), "read after the power loss"));
-    LDFS_RETURN_IF_ERROR(add_context(faults_.finish_round(), "recovery from the power loss"));
-    return add_context(delete_all_files(client), "deletion of all files");
+    LDFS_RETURN_IF_ERROR(add_context(recover_cluster(), "recovery from the power loss"));
+    LDFS_RETURN_IF_ERROR(add_context(delete_all_files(client), "deletion of all files"));
+    LDFS_RETURN_IF_ERROR(add_context(faults_.repair_disks(), "recovery after the deletion"));
+    return add_context(simulator_.run_task(write_to_all_groups(client)),
+                       "write after the deletion");
   }
 
- private:
   Status run_fault_rounds() {
     Workload workload(cluster_, options_.workload);
     LDFS_RETURN_IF_ERROR(add_context(workload.create_files(), "creation of the files"));
+    if (options_.mode == SwarmMode::kFullCluster) LDFS_RETURN_IF_ERROR(workload.fill_cluster());
     for (uint32_t round = 0; round < options_.round_count; ++round) {
       workload.set_enabled(true);
       faults_.start_round();
       simulator_.run_for(options_.round_duration);
       workload.set_enabled(false);
-      LDFS_RETURN_IF_ERROR(add_context(faults_.finish_round(), "recovery from the faults"));
+      faults_.end_faults();
+      LDFS_RETURN_IF_ERROR(add_context(recover_cluster(), "recovery from the faults"));
     }
+    if (options_.mode == SwarmMode::kFullCluster) return OkStatus();
     for (ClientNode& client : cluster_.get_clients()) {
       LDFS_RETURN_IF_ERROR(add_context(simulator_.run_task(write_to_all_groups(client)),
                                        "write after the faults by " + client.get_name()));
     }
     return OkStatus();
+  }
+
+  Status recover_cluster() {
+    if (options_.mode == SwarmMode::kFullCluster) return OkStatus();
+    if (options_.mode == SwarmMode::kDataLoss) {
+      LDFS_RETURN_IF_ERROR(cluster_.wait_for_status([this](const ClusterStatus& status) {
+        if (status.groups.lost > 0) {
+          simulator_.run_task(cluster_.call_manager(AcceptDataLossRequest{})).IgnoreError();
+        }
+        return status.health == Health::kOk;
+      }));
+    }
+    return faults_.repair_disks();
+  }
+
+  // A healthy cluster also loses `replicas - 1` disks, which shows that all copies were durable.
+  void cycle_all_power() {
+    for (Node* node : cluster_.get_nodes()) node->lose_power();
+    const bool wipes_disks =
+        options_.mode == SwarmMode::kStandard && simulator_.get_random().draw_bool();
+    for (uint32_t count = 1; wipes_disks && count < options_.cluster.manager.replicas; ++count) {
+      simulator_.get_random().draw_element(cluster_.get_servers()).wipe_disk();
+    }
+    for (Node* node : cluster_.get_nodes()) node->start();
   }
 
   Task<Status> write_to_all_groups(ClientNode& client) {
@@ -65,7 +99,8 @@ class SwarmRun {
   Status read_all_files(ClientNode& client) {
     for (const auto& [inode, stripe_size] : cluster_.get_recorder().get_history().stripe_sizes) {
       const Status status = simulator_.run_task(read_whole_file(client, inode));
-      if (get_errno(status) != ENOENT) LDFS_RETURN_IF_ERROR(status);
+      const bool is_lost = get_errno(status) == EIO && options_.mode == SwarmMode::kDataLoss;
+      if (get_errno(status) != ENOENT && !is_lost) LDFS_RETURN_IF_ERROR(status);
     }
     return OkStatus();
   }
@@ -113,8 +148,9 @@ SwarmResult run_swarm_seed(uint64_t seed, bool is_verbose) {
   SimulatedCluster cluster(options.cluster);
   Simulator& simulator = cluster.get_simulator();
   if (is_verbose) simulator.enable_logging();
-  const Status liveness = SwarmRun(cluster, options).run_phases();
-  Status status = cluster.check_history({.max_violations = 3});
+  const Status liveness = SwarmRun(cluster, options).run_and_check_liveness();
+  Status status = cluster.check_history(
+      {.is_eio_allowed = options.mode == SwarmMode::kDataLoss, .max_violations = 3});
   status.Update(liveness);
   const std::vector<check::Operation>& calls = cluster.get_recorder().get_history().operations;
   return {

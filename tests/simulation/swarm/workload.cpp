@@ -6,7 +6,8 @@ namespace {
 constexpr Duration kLongTimeout = 10s;
 constexpr double kReopenProbability = 0.05;
 constexpr double kSizeQueryProbability = 0.03;
-constexpr double kWholeFileReadProbability = 0.1;
+constexpr double kLongReadProbability = 0.1;
+constexpr uint64_t kLongReadStripeCount = 10;
 
 }  // namespace
 
@@ -38,6 +39,19 @@ Status Workload::create_files() {
         cluster_.get_simulator().run_task(replace_file(cluster_.get_clients().front(), slot)));
   }
   return OkStatus();
+}
+
+Status Workload::fill_cluster() {
+  Simulator& simulator = cluster_.get_simulator();
+  ClientNode& client = cluster_.get_clients().front();
+  const auto file = simulator.run_task(client.open_file({slots_.front().path}, kLongTimeout));
+  Status status = file.status();
+  for (uint64_t offset = 0; status.ok(); offset += options_.stripe_size) {
+    status = simulator.run_task(client.write_range(*file, {offset, offset + options_.stripe_size},
+                                                   cluster_.get_recorder().allocate_tag(),
+                                                   kLongTimeout));
+  }
+  return get_errno(status) == ENOSPC ? OkStatus() : status;
 }
 
 Task<> Workload::run_worker(ClientNode& client) {
@@ -92,7 +106,11 @@ Task<Status> Workload::run_call(ClientFile file) {
   }
   ByteRange range = draw_range();
   if (random_.draw_bool(options_.read_probability)) {
-    if (random_.draw_bool(kWholeFileReadProbability)) range = {0, options_.max_file_size};
+    if (random_.draw_bool(kLongReadProbability)) {
+      const uint64_t length = kLongReadStripeCount * options_.stripe_size;
+      range.begin -= range.begin % length;
+      range.end = std::min(range.begin + length, options_.max_file_size);
+    }
     co_return (co_await client.read_range(file, range, timeout)).status();
   }
   co_return co_await client.write_range(file, range, cluster_.get_recorder().allocate_tag(),

@@ -16,6 +16,8 @@ class Workload {
 
   // Runs the simulation until the initial files exist.
   Status create_files();
+  // Runs the simulation until a write to the first file gets ENOSPC.
+  Status fill_cluster();
   // While disabled, workers start no further burst.
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
 
