@@ -1,0 +1,212 @@
+"""Managers on real etcd: no old or empty disk makes an acknowledged file go missing (P8)."""
+
+import contextlib
+import itertools
+import os
+import random
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness.process import wait_for_exit, wait_until
+
+MANAGERS = ["manager-0", "manager-1", "manager-2"]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(servers=2, managers=3, capacity="64MiB")
+
+
+def create_file(cluster, path):
+    with cluster.connect() as client, client.open(path) as file:
+        file.pwrite(path.encode(), 0)
+
+
+def check_files(cluster, *paths):
+    with cluster.connect() as client:
+        for path in paths:
+            assert client.open(path, os.O_RDONLY).pread(100, 0) == path.encode()
+
+
+def check_no_manager_answers(cluster, path):
+    with cluster.connect(timeout_ms=3000) as client, pytest.raises(TimeoutError):
+        client.open(path, os.O_RDONLY)
+
+
+def get_etcd_pid(cluster, name):
+    pid = cluster.get_pid(name)
+    return int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
+
+
+def kill_managers(cluster, *names):
+    """Kill managers that are ready, and wait until their etcd members have exited too."""
+    etcd_pids = [get_etcd_pid(cluster, name) for name in names]
+    cluster.kill(*names)
+    wait_until(lambda: all(wait_for_exit(pid, 0) for pid in etcd_pids), "etcd has exited")
+
+
+def take_snapshot(cluster, name):
+    """Copy the disk of a member that keeps its id, so that etcd alone would let the copy vote."""
+    etcd_pid = get_etcd_pid(cluster, name)
+    os.kill(etcd_pid, signal.SIGSTOP)
+    snapshot = cluster.snapshot_disk(name)
+    os.kill(etcd_pid, signal.SIGCONT)
+    return snapshot
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_r11_a_stale_majority_never_reports_a_file_missing(cluster, disk):
+    absent, damaged, intact = MANAGERS
+    snapshot = take_snapshot(cluster, damaged)
+    kill_managers(cluster, absent)
+    create_file(cluster, "/file")
+    kill_managers(cluster, damaged, intact)
+    cluster.wipe_disk(damaged)
+    if disk == "old":
+        cluster.restore_disk(damaged, snapshot)
+
+    cluster.start(absent, damaged)
+    check_no_manager_answers(cluster, "/file")
+    cluster.start(intact)
+    check_files(cluster, "/file")
+
+
+def test_r11_an_old_member_forms_no_quorum_with_one_that_never_stopped(cluster):
+    running, damaged, intact = MANAGERS
+    snapshot = take_snapshot(cluster, damaged)
+    os.kill(get_etcd_pid(cluster, running), signal.SIGSTOP)
+    create_file(cluster, "/file")
+    kill_managers(cluster, damaged, intact)
+    cluster.restore_disk(damaged, snapshot)
+    os.kill(get_etcd_pid(cluster, running), signal.SIGCONT)
+
+    cluster.start(damaged)
+    check_no_manager_answers(cluster, "/file")
+    cluster.start(intact)
+    check_files(cluster, "/file")
+
+
+@pytest.mark.sanitizer
+def test_each_manager_in_turn_rejoins_on_an_empty_disk(cluster):
+    for name in MANAGERS:
+        cluster.terminate(name)
+        cluster.wipe_disk(name)
+        cluster.run("mkdir", f"/{name}")
+        cluster.up()
+    for name in MANAGERS:
+        cluster.run("stat", f"/{name}")
+
+
+def test_a_crashed_etcd_process_is_replaced(cluster):
+    os.kill(get_etcd_pid(cluster, "manager-0"), signal.SIGKILL)
+    wait_until(
+        lambda: "is ready" in cluster.read_log("manager-0").partition("process exited")[2],
+        "manager-0 has rejoined",
+    )
+    kill_managers(cluster, "manager-1")
+    create_file(cluster, "/file")
+    check_files(cluster, "/file")
+
+
+def test_three_empty_disks_do_not_become_a_new_cluster(cluster):
+    create_file(cluster, "/file")
+    kill_managers(cluster, *MANAGERS)
+    snapshots = {name: cluster.snapshot_disk(name) for name in MANAGERS[1:]}
+    for name in MANAGERS:
+        cluster.wipe_disk(name)
+    cluster.start(*MANAGERS)
+    wait_until(lambda: "no manager has any data" in cluster.read_log("manager-0"), "it refuses")
+    check_no_manager_answers(cluster, "/file")
+
+    cluster.kill(*snapshots)
+    for name, snapshot in snapshots.items():
+        cluster.restore_disk(name, snapshot)
+    cluster.up()
+    check_files(cluster, "/file")
+
+
+def test_a_sole_manager_refuses_an_empty_disk(start_cluster):
+    cluster = start_cluster(servers=2, capacity="64MiB")
+    kill_managers(cluster, "manager-0")
+    cluster.wipe_disk("manager-0")
+    result = cluster.run("cluster", "up", cluster.directory, expected_status=1)
+    assert "no manager has any data" in result.stderr
+
+
+def remove_manager(cluster, name, running_count):
+    """Repeat the command until all `running_count` managers, which may be starting, record it."""
+    wait_until(
+        lambda: (
+            f"{running_count} of 2"
+            in cluster.run("manager", "remove", name, expected_status=None).stdout
+        ),
+        f"{name} is removed",
+    )
+
+
+def test_recovery_skips_a_removed_manager_only_until_it_returns(cluster):
+    assert "is running" in cluster.run("manager", "remove", "manager-0", expected_status=1).stderr
+    create_file(cluster, "/first")
+    kill_managers(cluster, *MANAGERS)
+    cluster.start(*MANAGERS[1:])
+    remove_manager(cluster, "manager-0", 2)
+    create_file(cluster, "/second")
+
+    cluster.kill(*MANAGERS[1:])
+    cluster.start(*MANAGERS[1:])
+    check_files(cluster, "/first", "/second")
+
+    cluster.up()
+    kill_managers(cluster, *MANAGERS)
+    cluster.start(*MANAGERS[1:])
+    check_no_manager_answers(cluster, "/first")
+    cluster.up()
+    check_files(cluster, "/first", "/second")
+
+
+def test_the_last_manager_serves_after_two_are_removed(cluster):
+    kill_managers(cluster, "manager-0")
+    create_file(cluster, "/first")
+    kill_managers(cluster, "manager-1")
+    for name in MANAGERS[:2]:
+        remove_manager(cluster, name, 1)
+    create_file(cluster, "/second")
+    cluster.down()
+    cluster.up()
+    check_files(cluster, "/first", "/second")
+
+
+def create_files_until(cluster, stop_event, created_paths):
+    with cluster.connect(timeout_ms=2000) as client:
+        for index in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
+            with contextlib.suppress(TimeoutError):
+                client.open(f"/file-{index}", os.O_RDONLY | os.O_CREAT | os.O_EXCL).close()
+                created_paths.append(f"/file-{index}")
+
+
+def test_crashes_during_recovery_lose_no_created_file(cluster):
+    """LDFS_MANAGER_FAULT_ROUNDS lengthens the run."""
+    generator = random.Random(1)
+    stop_event = threading.Event()
+    created_paths: list[str] = []
+    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as cleanup:
+        cleanup.callback(stop_event.set)
+        workload = executor.submit(create_files_until, cluster, stop_event, created_paths)
+        wait_until(lambda: created_paths, "a file is created")
+        for _ in range(int(os.environ.get("LDFS_MANAGER_FAULT_ROUNDS", "4"))):
+            names = generator.sample(MANAGERS, generator.randint(1, 3))
+            cluster.kill(*names)
+            cluster.start(*names)
+            stop_event.wait(generator.uniform(0, 1.5))  # Selects the step that is interrupted.
+            names = generator.sample(MANAGERS, generator.randint(1, 3))
+            cluster.kill(*names)
+            cluster.wipe_disk(names[0])
+            cluster.up()
+    workload.result()
+    with cluster.connect() as client:
+        for path in created_paths:
+            client.open(path, os.O_RDONLY).close()

@@ -1,0 +1,243 @@
+"""The procedures of docs/deployment.md and docs/operations.md, with loopback addresses as hosts."""
+
+import os
+import random
+import shutil
+import subprocess
+import threading
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+
+from harness.build import LDFS_PROGRAM
+from harness.cluster import Cluster
+from harness.metrics import read_node_config
+from harness.process import run_ldfs, wait_until
+
+RECORD_SIZE = 47008
+RECORD_COUNT = 500
+
+
+def get_host(number):
+    """Return a loopback address that no concurrent test process uses."""
+    return f"127.{os.getpid() // 256 % 254 + 1}.{os.getpid() % 256}.{number}"
+
+
+def format_managers(*host_numbers):
+    return [f"--manager={get_host(number)}" for number in host_numbers]
+
+
+class Site(Cluster):
+    """Runs each node in the foreground from a copy of its directory, as systemd would."""
+
+    def __init__(self, root):
+        super().__init__(root / "site")
+        self.source_directory = root / "site"
+        self.directory = root / "hosts"
+        self.processes = {}
+        self.expected_contents = bytearray(random.Random(1).randbytes(RECORD_COUNT * RECORD_SIZE))
+
+    def initialize(self, *arguments):
+        self.run("cluster", "init", self.source_directory, "--capacity=256MiB", *arguments)
+
+    def deploy(self, *names):
+        for name in names:
+            shutil.copytree(self.source_directory / name, self.directory / name)
+            (self.source_directory / name / "bootstrap").unlink(missing_ok=True)
+        self.start(*names)
+
+    def start(self, *names):
+        for name in names:
+            role = name.split("-")[0]
+            command = [LDFS_PROGRAM, role, "run", f"--config={role}.toml", "--data-directory=data"]
+            with (self.directory / name / "log").open("a") as log:
+                self.processes[name] = subprocess.Popen(
+                    command, cwd=self.directory / name, stdout=log, stderr=log
+                )
+
+    def get_pid(self, name):
+        return self.processes[name].pid
+
+    def stop(self, *names):
+        self.terminate(*names)
+        assert [self.processes[name].wait() for name in names] == [0] * len(names)
+
+    def down(self):
+        for process in self.processes.values():
+            process.kill()
+        for process in self.processes.values():
+            process.wait()
+
+    def wait_until_settled(self, manager_count=3, server_count=3):
+        def is_settled():
+            status = self.get_status()
+            return (
+                status["health"] == "ok"
+                and status["groups"]["moving"] == 0
+                and sum(node["state"] != "down" for node in status["managers"]) == manager_count
+                and sum(node["member_count"] > 0 for node in status["servers"]) == server_count
+            )
+
+        wait_until(is_settled, "the cluster is settled")
+
+    def distribute_manager_list(self, *running_managers):
+        for name in self.get_node_names():
+            shutil.copy(self.source_directory / "cluster.toml", self.directory / name)
+        self.stop(*running_managers)
+        self.start(*running_managers)
+
+    @contextmanager
+    def keep_writing(self):
+        """Overwrite records of the checkpoint during the block, and fail if any write does."""
+        stop_event = threading.Event()
+
+        def write_records(file):
+            generator = random.Random(2)
+            while not stop_event.wait(0.005):
+                offset = generator.randrange(RECORD_COUNT) * RECORD_SIZE
+                record = generator.randbytes(RECORD_SIZE)
+                file.pwrite(record, offset)
+                self.expected_contents[offset : offset + RECORD_SIZE] = record
+
+        with self.connect() as client, ThreadPoolExecutor() as executor:
+            workload = executor.submit(write_records, client.open("/checkpoint"))
+            try:
+                yield
+            finally:
+                stop_event.set()
+            workload.result()
+
+    def check_contents(self):
+        file = self.connect().open("/checkpoint", os.O_RDONLY)
+        is_equal = file.pread(len(self.expected_contents) + 1, 0) == self.expected_contents
+        assert is_equal
+
+
+@pytest.fixture
+def site(request, tmp_path, adopt_cluster):
+    """Three servers that hold a checkpoint, and three managers unless parametrized."""
+    manager_count = getattr(request, "param", 3)
+    site = adopt_cluster(Site(tmp_path))
+    servers = [f"--server={get_host(10 + index)},domain=rack{index}" for index in range(3)]
+    site.initialize(*format_managers(*range(1, manager_count + 1)), *servers)
+    site.deploy(*(path.name for path in site.source_directory.iterdir() if path.is_dir()))
+    site.wait_until_settled(manager_count)
+    with site.connect() as client:
+        client.open("/checkpoint").pwrite(bytes(site.expected_contents), 0)
+    return site
+
+
+def test_replace_a_disk(site):
+    with site.keep_writing():
+        site.stop("server-1")
+        site.wipe_disk("server-1")
+        site.start("server-1")
+        site.wait_until_settled()
+    site.kill("server-0")
+    site.check_contents()
+
+
+@pytest.mark.parametrize("is_working", [True, False])
+def test_add_a_server_and_retire_another(site, is_working):
+    with site.keep_writing():
+        if not is_working:
+            site.kill("server-0")
+        site.initialize(f"--server={get_host(20)},domain=rack0")
+        site.deploy("server-3")
+        if is_working:
+            site.run("server", "drain", "server-0")
+            site.stop("server-0")
+        site.run("server", "remove", "server-0")
+        site.wait_until_settled()
+    site.check_contents()
+
+
+@pytest.mark.parametrize("has_new_address", [False, True])
+def test_replace_a_manager(site, has_new_address):
+    with site.keep_writing():
+        site.stop("manager-1")
+        shutil.rmtree(site.directory / "manager-1")
+        site.run("manager", "remove", "manager-1")
+        if has_new_address:
+            site.initialize(*format_managers(1, 4, 3))
+        site.deploy("manager-1")
+        if has_new_address:
+            site.distribute_manager_list("manager-0", "manager-2")
+        site.wait_until_settled()
+    site.kill("manager-0")
+    site.check_contents()
+
+
+@pytest.mark.parametrize("site", [1], indirect=True)
+def test_grow_from_one_manager_to_three(site):
+    site.initialize(*format_managers(1, 2, 3))
+    site.deploy("manager-1", "manager-2")
+    site.distribute_manager_list("manager-0")
+    site.wait_until_settled()
+    site.kill("manager-0")
+    site.check_contents()
+
+
+def test_recover_from_a_power_cut_that_destroys_two_nodes(site):
+    site.down()
+    site.start("server-1", "server-2", "manager-1", "manager-2")
+    for name in ("manager-1", "manager-2"):
+        wait_until(lambda name=name: "remove manager-0" in site.read_log(name), f"{name} waits")
+    site.run("manager", "remove", "manager-0")
+    site.run("server", "remove", "server-0")
+    site.wait_until_settled(manager_count=2, server_count=2)
+    site.check_contents()
+
+
+def test_rolling_restart(site):
+    with site.keep_writing():
+        for name in site.get_node_names():
+            site.stop(name)
+            site.start(name)
+            site.wait_until_settled()
+    site.check_contents()
+
+
+def test_a_servers_file_may_have_crlf_a_byte_order_mark_and_comments(tmp_path):
+    lines = ["# disks", "Store1 data=/mnt/a", "", " store1:7420\tdata=/mnt/b # second", "[::1]"]
+    (tmp_path / "servers").write_text("\r\n".join(lines), encoding="utf-8-sig")
+    for _ in range(2):
+        run_ldfs("cluster", "init", ".", "--manager=admin", "--servers-file=servers", cwd=tmp_path)
+    configs = map(read_node_config, sorted(tmp_path.glob("server-*")))
+    keys = ("advertised_address", "failure_domain", "data_directory")
+    assert [tuple(config[key] for key in keys) for config in configs] == [
+        ("store1:7410", "store1", "/mnt/a"),
+        ("store1:7420", "store1", "/mnt/b"),
+        ("[::1]:7410", "::1", "/var/lib/ldfs/server-2"),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        ("--server=a --server=b", "needs a manager"),
+        ("--manager=a --manager=b --server=a --server=b", "expected 1, 3 or 5"),
+        ("--manager=a --server=a --server=a:7420", "2 failure domains"),
+        ("--manager=a --server=a:7404 --server=b", "another node"),
+        ("--manager=a --server=a,rack=1", "rack=1"),
+        ("--manager=a --server=store[1-4]", "HOST:PORT"),
+    ],
+)
+def test_init_writes_nothing_for_an_invalid_plan(tmp_path, arguments, expected_message):
+    result = run_ldfs("cluster", "init", tmp_path, *arguments.split(), expected_status=None)
+    assert result.returncode != 0
+    assert expected_message in result.stderr
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_credential_is_private_and_needs_the_cluster_key(tmp_path):
+    run_ldfs("cluster", "init", "site", "--manager=a", "--server=a", "--server=b", cwd=tmp_path)
+    issue = ["credential", "issue", "--user=nobody", "--output=user.toml"]
+    run_ldfs("--config=site/client.toml", *issue, cwd=tmp_path)
+    assert tomllib.loads((tmp_path / "user.toml").read_text())["credential"]["uid"] == 65534
+    assert all(path.stat().st_mode & 0o077 == 0 for path in tmp_path.rglob("*"))
+    for config, message in (("site/client.toml", "already exists"), ("user.toml", "cluster.key")):
+        result = run_ldfs(*issue, "--config", config, cwd=tmp_path, expected_status=1)
+        assert message in result.stderr
