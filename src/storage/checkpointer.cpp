@@ -6,20 +6,29 @@
 namespace ldfs::storage {
 namespace {
 
-// Encodes most dirty pages in short slices, so that the snapshot barely delays the event loop. The
-// last pages of each group are left out: they are the most likely to change again.
+// Leaves out the last two dirty pages, which are the most likely to change again.
+size_t count_writable_pages(const GroupState& group) {
+  return subtract_saturating(group.get_index().get_dirty_page_count(), 2);
+}
+
+Task<> write_pages_in_slices(Clock& clock, GroupState& group, size_t pages_per_slice) {
+  for (size_t remaining_count = count_writable_pages(group); remaining_count > 0;) {
+    const size_t count = std::min(remaining_count, pages_per_slice);
+    group.get_index().write_dirty_pages(count);
+    remaining_count -= count;
+    co_await sleep_for(clock, 1us);
+  }
+}
+
+// Encodes most dirty pages ahead of the snapshot, which blocks the event loop. Random writes dirty
+// pages again meanwhile, so each further pass takes larger slices.
 Task<> write_pages_incrementally(Clock& clock, GroupMap& groups) {
-  constexpr size_t kPagesPerSlice = 8;
-  constexpr size_t kDeferredPageCount = 2;
-  for (auto& [id, group] : groups) {
-    ExtentIndex& index = group.get_index();
-    size_t remaining_count = subtract_saturating(index.get_dirty_page_count(), kDeferredPageCount);
-    while (remaining_count > 0) {
-      const size_t count = std::min(remaining_count, kPagesPerSlice);
-      index.write_dirty_pages(count);
-      remaining_count -= count;
-      co_await sleep_for(clock, 1us);
-    }
+  constexpr size_t kMaxSnapshotPages = 256;
+  for (const size_t pages_per_slice : {8, 64, 256}) {
+    for (auto& [id, group] : groups) co_await write_pages_in_slices(clock, group, pages_per_slice);
+    size_t page_count = 0;
+    for (const auto& [id, group] : groups) page_count += count_writable_pages(group);
+    if (page_count <= kMaxSnapshotPages) break;
   }
 }
 
