@@ -64,6 +64,10 @@ bool SharedLoop::is_complete(const Job& job) {
 }
 
 void SharedLoop::drive_until_complete(Job& job, std::unique_lock<std::mutex>& lock) {
+  // A thread that was cancelled here would leave the loop without a driver, and `job` dangling.
+  int cancel_state = 0;
+  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state);
+  const absl::Cleanup restore = [&] { pthread_setcancelstate(cancel_state, nullptr); };
   awaited_jobs_.push_back(&job);
   job.state_changed_.wait(lock, [&] { return job.is_complete_ || !has_driver_; });
   std::erase(awaited_jobs_, &job);

@@ -39,8 +39,8 @@ Task<> RoutePoller::poll_servers() {
     while (source && pool_.has_route_query(*source) && clock_.now() < deadline) {
       co_await pool_.get_change_condition().wait_for(deadline - clock_.now());
     }
-    const bool is_answered =
-        source && !pool_.has_route_query(*source) && pool_.get_last_failure(*source).ok();
+    const uint64_t reply_count = pool_.get_route_reply_count();
+    const bool is_answered = std::exchange(seen_reply_count_, reply_count) != reply_count;
     unanswered_time_ =
         is_answered ? 0s : unanswered_time_ + std::min(clock_.now(), deadline) - start_time;
     if (unanswered_time_ >= kMaxUnansweredPolls * poll_duration_) {

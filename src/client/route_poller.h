@@ -27,7 +27,8 @@ class RoutePoller {
   ManagerChannel& managers_;
   uint64_t rotation_;
   TimePoint polling_deadline_;
-  Duration unanswered_time_{};  // Spent polling since a server last answered in time.
+  Duration unanswered_time_{};  // Spent polling since a server last answered.
+  uint64_t seen_reply_count_ = 0;
   TimePoint next_manager_time_ = TimePoint::min();
   TaskGroup server_task_;
   TaskGroup manager_task_;

@@ -80,7 +80,11 @@ void ServerPool::query_fences(ServerId server) {
   connect(server).start_call(GetFencesRequest{}, [this, server](StatusOr<GetFencesReply> reply) {
     links_[server].has_fence_query = false;
     links_[server].last_failure = reply.status();
-    if (reply.ok()) record_fences(server, reply->map_revision, reply->fences);
+    if (reply.ok()) {
+      // In a newer map, the groups that the reply leaves out may have another primary.
+      if (reply->map_revision > routes_.get_revision()) routes_.deactivate_server(server);
+      record_fences(server, reply->map_revision, reply->fences);
+    }
     changed_.notify_all();
   });
 }
@@ -101,7 +105,9 @@ void ServerPool::query_routes(ServerId server, Duration max_wait) {
                              [this, server](StatusOr<RouteDelta> delta) {
                                links_[server].has_route_query = false;
                                links_[server].last_failure = delta.status();
-                               if (delta.ok()) apply_routes(*delta);
+                               if (!delta.ok()) return;
+                               ++route_reply_count_;
+                               apply_routes(*delta);
                              });
 }
 

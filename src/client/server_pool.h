@@ -48,6 +48,7 @@ class ServerPool {
   // Starts a long poll. Returns false if one is unanswered or the server is unlikely to answer.
   bool poll_routes(ServerId server, Duration max_wait);
   bool has_route_query(ServerId server) const { return links_[server].has_route_query; }
+  uint64_t get_route_reply_count() const { return route_reply_count_; }
 
   // Call it repeatedly while a request to `server` is unanswered. It sends keepalives, and resets a
   // dead connection. Only one call in each get_check_interval() has an effect.
@@ -81,6 +82,7 @@ class ServerPool {
   SessionId session_nonce_;
   RouteTable routes_;
   Revision requested_revision_ = 0;
+  uint64_t route_reply_count_ = 0;
   Condition changed_;
   std::vector<Link> links_;
 };
