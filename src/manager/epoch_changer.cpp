@@ -46,6 +46,8 @@ Task<Status> EpochChanger::seal_epoch(Change& change) {
   std::vector<Future<Answer<SealResult>>> answers;
   for (const Member& member : change.plan.servers_to_seal) {
     auto& batch = seal_batches_[member.server];
+    if (batch.answers.empty()) batch.request.needs_sync = false;
+    if (change.plan.members.empty()) batch.request.needs_sync = true;
     batch.request.groups.push_back(group);
     answers.push_back(batch.answers.emplace_back(clock_));
   }

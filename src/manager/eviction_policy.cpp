@@ -11,13 +11,6 @@ constexpr uint64_t kMinRecordCount = 8;
 // In a cluster that is slow as a whole, a stall must also be this many times the median latency.
 constexpr int kStallLatencyRatio = 8;
 
-// What the primaries observed of one backup in one window.
-struct WindowSummary {
-  ServerId server = 0;
-  uint64_t record_count = 0;
-  Duration latency{};
-};
-
 // Returns the lower median, which one slow reporter out of two does not raise.
 template <typename T>
 T compute_median(std::vector<T> values) {
@@ -80,7 +73,7 @@ size_t EvictionPolicy::update_evictions(ClusterView& view, TimePoint now) {
   }
   if (now >= window_end_) {
     window_end_ = now + options_.latency_window;
-    const std::optional<ServerId> slow_server = find_slow_server(view);
+    const std::optional<ServerId> slow_server = find_slow_server(end_window(view));
     if (slow_server && count_evicted(view) < get_server_quota(view, 8) &&
         std::ranges::count_if(view, &ServerView::is_healthy) > replicas_) {
       hit_probe<"manager.slow_server_evicted">();
@@ -131,39 +124,60 @@ std::vector<ServerId> EvictionPolicy::find_stalled_servers(const ClusterView& vi
   return cover;
 }
 
-std::optional<ServerId> EvictionPolicy::find_slow_server(const ClusterView& view) {
-  std::map<ServerId, std::vector<WindowSummary>> links;
+std::vector<WindowSummary> EvictionPolicy::end_window(const ClusterView& view) {
+  struct Links {
+    uint64_t record_count = 0;
+    std::vector<Duration> latencies_as_backup;
+    std::vector<Duration> latencies_as_primary;
+  };
+  std::map<ServerId, Links> servers;
   for (ServerId primary = 0; primary < view.size(); ++primary) {
     for (const PeerReport& peer : view[primary].heartbeat.peers) {
       const PeerReport start =
           std::exchange(histories_[primary].reports_at_window_start[peer.server], peer);
       if (peer.server >= view.size() || peer.record_count <= start.record_count) continue;
       const uint64_t count = peer.record_count - start.record_count;
-      links[peer.server].push_back(
-          {peer.server, count, (peer.total_latency - start.total_latency) / count});
+      const Duration latency = (peer.total_latency - start.total_latency) / count;
+      servers[peer.server].record_count += count;
+      servers[peer.server].latencies_as_backup.push_back(latency);
+      servers[primary].record_count += count;
+      servers[primary].latencies_as_primary.push_back(latency);
     }
   }
   std::vector<WindowSummary> summaries;
-  for (const auto& [server, observations] : links) {
-    WindowSummary summary{server, 0, compute_median(observations, &WindowSummary::latency)};
-    for (const WindowSummary& link : observations) summary.record_count += link.record_count;
-    if (summary.record_count >= kMinRecordCount && view[server].is_healthy()) {
-      summaries.push_back(summary);
+  for (const auto& [server, links] : servers) {
+    if (links.record_count < kMinRecordCount || !view[server].is_healthy() ||
+        links.latencies_as_backup.empty())
+      continue;
+    Duration latency = compute_median(links.latencies_as_backup);
+    // A server that sends slowly sees all of its backups as slow.
+    if (links.latencies_as_primary.size() > 1) {
+      latency = std::max(latency, compute_median(links.latencies_as_primary));
     }
+    summaries.push_back({server, links.record_count, latency});
   }
+  return summaries;
+}
+
+std::optional<ServerId> EvictionPolicy::find_slow_server(std::vector<WindowSummary> summaries) {
   if (summaries.empty()) return std::nullopt;
 
   median_latency_ = compute_median(summaries, &WindowSummary::latency);
   const Duration latency_limit = std::max(median_latency_ * options_.slow_latency_ratio,
                                           median_latency_ + options_.slow_latency_margin);
-  // A server that takes far more records than the others is busy, not slow.
-  const uint64_t count_limit = 2 * compute_median(summaries, &WindowSummary::record_count);
+  const uint64_t median_record_count = compute_median(summaries, &WindowSummary::record_count);
   std::ranges::sort(summaries, {}, &WindowSummary::latency);
   std::optional<ServerId> slowest;
   for (const auto& [server, record_count, latency] : summaries) {
-    uint32_t& window_count = histories_[server].slow_window_count;
-    window_count = latency > latency_limit && record_count <= count_limit ? window_count + 1 : 0;
-    if (window_count >= options_.slow_window_count) slowest = server;
+    SlowPeriod& period = histories_[server].slow_period;
+    period = {period.window_count + 1, period.record_count + record_count,
+              period.median_record_count + median_record_count};
+    if (latency <= latency_limit) period = {};
+    // A server that takes far more records than the others is busy, not slow.
+    if (period.window_count >= options_.slow_window_count &&
+        period.record_count <= 2 * period.median_record_count) {
+      slowest = server;
+    }
   }
   return slowest;
 }
@@ -176,7 +190,7 @@ void EvictionPolicy::evict_server(ServerView& server, ServerState reason, TimePo
                std::min(2 * history.eviction_duration, options_.max_duration));
   history.eviction_end = now + history.eviction_duration;
   history.stall_base_time = now;
-  history.slow_window_count = 0;
+  history.slow_period = {};
   server.eviction = reason;
   log_warning("evicting server {:?} for {} s: its replication is {}", server.name,
               history.eviction_duration / 1s, is_slow ? "slow" : "stalled");

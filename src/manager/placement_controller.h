@@ -46,6 +46,13 @@ class PlacementController {
     TimePoint discard_deadline;
   };
 
+  // Epoch changes that overlap in time. They share one line of the log.
+  struct ChangeBatch {
+    TimePoint start_time;
+    uint32_t running_count = 0;
+    uint32_t success_count = 0;
+  };
+
   void handle_tick();
   void plan_groups();
   void plan_group(const GroupEntry& group, std::vector<ServerLoad>& loads);
@@ -68,6 +75,7 @@ class PlacementController {
   PlacementCounters& counters_;
 
   std::vector<GroupProgress> progress_;  // Indexed by GroupId.
+  ChangeBatch batch_;
   TargetParameters pending_parameters_;
   TimePoint parameter_change_time_;
   bool is_storing_targets_ = false;

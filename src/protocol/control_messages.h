@@ -114,6 +114,9 @@ struct SealRequest {
   using Reply = SealReply;
 
   std::vector<GroupEntry> groups;
+  // Without it the results may describe records that are not durable yet. That is enough before a
+  // writable epoch, all of whose members sync the tail.
+  bool needs_sync = true;
 };
 
 // The records in (commit_index, end_index] of `group.write_epoch`, which sealed `source` holds.

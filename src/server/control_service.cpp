@@ -101,7 +101,9 @@ Task<StatusOr<SealReply>> ControlService::handle(SealRequest request) {
   // Described before the sync, which makes only the records appended until now durable.
   SealReply reply{context_.self};
   for (const GroupEntry& entry : request.groups) reply.results.push_back(describe_log(entry));
-  LDFS_CO_RETURN_IF_ERROR(co_await context_.store.sync());
+  if (request.needs_sync) {
+    LDFS_CO_RETURN_IF_ERROR(co_await context_.store.sync());
+  }
   co_return reply;
 }
 

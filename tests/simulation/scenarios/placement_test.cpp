@@ -10,14 +10,19 @@ class PlacementTest : public Scenario {
   PlacementTest() : Scenario(PayloadRoute::kForward) {
     options_.server_count = 4;
     options_.server.store.capacity_bytes = 128 * kMiB;
+    options_.server.store.segment_bytes = kMiB;
     options_.manager.groups_per_server = 16;
   }
 
-  void start_load() {
+  void start_load(int writer_count = 8, Duration write_interval = 50ms,
+                  uint64_t disk_bytes_per_second = kGiB) {
     start_cluster();
-    for (int index = 0; index < 8; ++index) {
+    for (const ServerNode& server : cluster_->get_servers()) {
+      server.get_disk().get_options().bytes_per_second = disk_bytes_per_second;
+    }
+    for (int index = 0; index < writer_count; ++index) {
       const ClientFile file = open_file();
-      writers_.push_back(file.client->start_task(write_records(file)));
+      writers_.push_back(file.client->start_task(write_records(file, write_interval)));
     }
     run_for(1s);
   }
@@ -33,6 +38,12 @@ class PlacementTest : public Scenario {
     for (uint64_t index = 0; index < record_count_; ++index) {
       require_ok(read_range(file, get_record_range(index)).status());
     }
+  }
+
+  uint64_t count_writes(Duration duration) {
+    const uint64_t initial_count = record_count_;
+    run_for(duration);
+    return record_count_ - initial_count;
   }
 
   ClusterStatus get_status() {
@@ -67,17 +78,17 @@ class PlacementTest : public Scenario {
 
  private:
   static ByteRange get_record_range(uint64_t index) {
-    return {index * kStripeSize, (index * kStripeSize) + 100};
+    return {index * kStripeSize, (index * kStripeSize) + 4000};
   }
 
-  Task<Status> write_records(ClientFile file) {
+  Task<Status> write_records(ClientFile file, Duration interval) {
     while (!is_stopping_) {
       const Duration start = get_simulator().now();
       LDFS_CO_RETURN_IF_ERROR(
           co_await file.client->write_range(file, get_record_range(record_count_++),
                                             cluster_->get_recorder().allocate_tag(), kTimeout));
       longest_write_ms_ = std::max(longest_write_ms_, (get_simulator().now() - start) / 1ms);
-      co_await sleep_for(file.client->get_clock(), 50ms);
+      co_await sleep_for(file.client->get_clock(), interval);
     }
     co_return OkStatus();
   }
@@ -153,16 +164,17 @@ TEST_F(PlacementTest, ServerWithAHungDiskIsEvicted) {
   EXPECT_LE(longest_write_ms_, 2500);
 }
 
-TEST_F(PlacementTest, ServerWithASlowDiskIsEvicted) {
+TEST_F(PlacementTest, ThroughputRecoversFromOneDiskAtAThirdOfItsSpeed) {
   options_.server_count = 8;
-  start_load();
-  SimulatedDiskOptions& disk = get_server(3).get_disk().get_options();
-  disk.min_latency = disk.max_latency = 30ms;
+  // The disks are a thousand times slower than real ones, so index checkpoints must be rarer too.
+  options_.server.store.checkpoint_interval = 1000s;
+  start_load(128, 0s, kMiB);
+  run_for(2s);
+  const uint64_t healthy_count = count_writes(3s);
+  get_server(3).get_disk().get_options().bytes_per_second /= 3;
   run_for(7s);
-  longest_write_ms_ = 0;
-  run_for(3s);
+  EXPECT_GE(count_writes(3s), healthy_count * 8 / 10);
   finish_load();
-  EXPECT_LT(longest_write_ms_, 30);
   EXPECT_EQ(find_leader().get_metrics().counters.eviction_count, 1);
 }
 

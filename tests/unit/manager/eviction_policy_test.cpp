@@ -73,6 +73,13 @@ TEST_F(EvictionPolicyTest, ShortSlowPeriodsAreTolerated) {
   }
 }
 
+TEST_F(EvictionPolicyTest, ServerThatOnlySendsSlowlyIsEvicted) {
+  const auto get_link = [](ServerId primary, ServerId) {
+    return LinkState{.latency = primary == 3 ? 100ms : 10ms};
+  };
+  EXPECT_EQ(run_for(5s, get_link), Servers{3});
+}
+
 TEST_F(EvictionPolicyTest, BusyServerIsNotSlow) {
   const auto get_link = [](ServerId, ServerId backup) {
     return backup == 3 ? LinkState{100ms, 50} : LinkState{};
