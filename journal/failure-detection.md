@@ -1,0 +1,38 @@
+# Failure detection and eviction
+
+**Problem.** One failed server stops every synchronous writer, so detection adds directly to the
+checkpoint. Yet a saturated cluster must not fail over. The figures from real processes are rough:
+other jobs kept the 32-core machine at a load of 70 to 240.
+
+Silence is counted in the manager's own heartbeat intervals, so its pause counts as one. The limit
+of 10 doubles when many servers are silent or one has answered late. When a silent server answers
+again, the other silent ones get one more timeout, since the manager may have been the one cut off.
+
+Longest write of a 2 GiB checkpoint (256 writers, 4 servers, one disk; two runs, no failed write):
+
+| No fault | `SIGKILL` | `SIGTERM` | `SIGSTOP` |
+|---|---|---|---|
+| 146, 64 ms | 185, 107 ms | 136, 167 ms | 1,216, 1,152 ms |
+
+64 servers with 4,000 writers, whose longest write took over 3 s, had no false failover in eight
+checkpoints of about 10 s.
+
+## What failed
+
+- **Three syncs in a row.** On those 64 saturated servers, the 32 groups of a killed one took
+  1,764 ms to change: seal, prepare and etcd each waited for the shared disk. The seal before a
+  writable epoch now skips its sync, since all new members sync the tail. Two later runs took 1,596
+  and 319 ms at a load of 240, so the gain is not measured: one sync of three, by construction.
+- **Heartbeats waited for a sync** after each epoch change, so a busy disk could have turned one
+  failover into many. Found by reading. They wait 50 ms, and else mark the group as unsynced.
+- **Readmitting a hung disk** sealed its groups, then waited 5 s for its prepare (longest simulated
+  write: 5,170 ms). A voluntary change now probes the new member's disk before it seals, which
+  leaves the 2 s of the first detection.
+- **A slow server passed as busy.** To spare a hot server, a window with more than twice the median
+  record count did not count as slow. But a disk at a third of its speed gathers all writers in one
+  batch and acknowledges them in a burst: 45 records against 14 in one window, at 1,404 ms against
+  15 ms. The streak was reset for ever, and throughput stayed at 36%. A test at light load had
+  passed. The counts are now summed over the streak: eviction after 5 s, then 88%.
+
+A broken link evicts one of its two servers. Avoiding only that pair would keep 1/N of the
+throughput, but needs a second mechanism beside the one for a hung disk. Not built.
