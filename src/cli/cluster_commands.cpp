@@ -17,10 +17,10 @@ const std::string& add_directory_argument(Command command) {
   return directory;
 }
 
-void add_storage_options(Command command, uint32_t* replicas, uint64_t* capacity_bytes) {
-  command.add_option("--replicas", replicas, "Copies of each byte (default 2)")
+void add_storage_options(Command command, uint32_t& replicas, uint64_t& capacity_bytes) {
+  command.add_option("--replicas", &replicas, "Copies of each byte (default 2)")
       .set_range(1, kMaxReplicas);
-  command.add_size_option("--capacity", capacity_bytes,
+  command.add_size_option("--capacity", &capacity_bytes,
                           "Space for each server (default: what its file system can hold)");
 }
 
@@ -37,7 +37,7 @@ void add_up_command(Command cluster) {
       .set_range(1, kMaxServerCount);
   command.add_option("--managers", &options.manager_count, "Managers (default 1)")
       .set_choices({"1", "3", "5"});
-  add_storage_options(command, &options.replicas, &options.capacity_bytes);
+  add_storage_options(command, options.replicas, options.capacity_bytes);
   command.add_duration_option("--timeout", &timeout, "How long to wait until the cluster serves");
   command.set_action(make_loop_action([&](EventLoop& loop, const GlobalOptions&) {
     LDFS_RETURN_IF_ERROR(start_local_cluster(loop, directory, options, timeout));
@@ -113,7 +113,7 @@ void add_init_command(Command cluster) {
   command
       .add_option("--servers-file", &arguments.servers.file, "A file with one server on each line")
       .set_value_name("FILE");
-  add_storage_options(command, &arguments.replicas, &arguments.capacity_bytes);
+  add_storage_options(command, arguments.replicas, arguments.capacity_bytes);
   command.add_option("--manager-port", &arguments.managers.default_port,
                      "Default first of a manager's five ports");
   command.add_option("--server-port", &arguments.servers.default_port,

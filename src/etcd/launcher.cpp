@@ -11,9 +11,11 @@ namespace {
 constexpr Duration kStartPollInterval = 20ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kSupervisionInterval = 500ms;
+constexpr Duration kLearnerStartTimeout = 300ms;
 constexpr Duration kShutdownTimeout = 2s;
 // In election timeouts: how long a quorum must be absent before it counts as lost.
 constexpr int kQuorumLossFactor = 5;
+constexpr const char* kJoinFlag = "--initial-cluster-state=existing";
 
 Status make_retryable(const Status& status) {
   return status.ok() ? status : make_status(EAGAIN, get_message(status));
@@ -87,11 +89,10 @@ Task<Status> Launcher::start_member() {
   for (const ManagerEndpoints& peer : options_.peers) {
     const auto report = std::ranges::find(reports, peer.name, &LauncherReport::name);
     if (report == reports.end() || report->phase != Phase::kRunning) continue;
-    co_await sleep_for(runtime_.clock, get_join_delay(reports));
-    const StatusOr<Members> members = co_await membership_.list_members(peer.get_client_url());
-    if (!members.ok()) continue;
+    if (!(co_await membership_.check_quorum(peer.get_client_url())).ok()) continue;
     LDFS_CO_RETURN_IF_ERROR(check_may_join(reports));
-    co_return co_await join_cluster(peer.get_client_url(), *members);
+    co_await sleep_for(runtime_.clock, get_join_delay(reports));
+    co_return co_await join_cluster(peer.get_client_url());
   }
   co_return co_await recover_cluster(reports);
 }
@@ -125,20 +126,17 @@ Task<Status> Launcher::start_first_member() {
   log_info("starting etcd from the local log, at term {} and index {}", position_.term,
            position_.index);
   const std::filesystem::path path = *directory_.get_current_member();
-  if (options_.peers.empty()) {
-    LDFS_CO_RETURN_IF_ERROR(process_.start(options_, path, lock));
-    co_return (co_await wait_until_serving()).status();
+  std::vector<std::string> flags;
+  if (!options_.peers.empty()) {
+    LDFS_CO_RETURN_IF_ERROR(prepare_forced_start(path));
+    flags = {"--force-new-cluster"};
   }
-  LDFS_CO_RETURN_IF_ERROR(prepare_forced_start(path));
-  LDFS_CO_RETURN_IF_ERROR(process_.start(options_, path, lock, {"--force-new-cluster"}));
-  LDFS_CO_RETURN_IF_ERROR((co_await wait_until_serving()).status());
-  // The configured address may have changed since the member was added.
-  co_return make_retryable(co_await membership_.set_peer_url(
-      options_.local.get_client_url(), member_id_, options_.local.get_peer_url()));
+  LDFS_CO_RETURN_IF_ERROR(process_.start(options_, path, lock, flags));
+  co_return (co_await wait_until_serving()).status();
 }
 
-Task<Status> Launcher::join_cluster(std::string url, Members members) {
-  LDFS_CO_RETURN_IF_ERROR(co_await remove_obsolete_members(url, std::move(members)));
+Task<Status> Launcher::join_cluster(std::string url) {
+  LDFS_CO_RETURN_IF_ERROR(make_retryable(co_await remove_obsolete_members(url)));
   set_phase(Phase::kJoining);
   const StatusOr<std::filesystem::path> path = directory_.prepare_next_member();
   if (!path.ok()) co_return path.status();
@@ -146,9 +144,9 @@ Task<Status> Launcher::join_cluster(std::string url, Members members) {
       co_await membership_.add_learner(url, options_.local.get_peer_url());
   if (!new_members.ok()) co_return make_retryable(new_members.status());
   log_info("joining the etcd cluster as a learner");
-  LDFS_CO_RETURN_IF_ERROR(process_.start(
-      options_, *path, directory_.get_lock_descriptor(),
-      {"--initial-cluster-state=existing", format_initial_cluster(*new_members, options_.local)}));
+  LDFS_CO_RETURN_IF_ERROR(
+      process_.start(options_, *path, directory_.get_lock_descriptor(),
+                     {kJoinFlag, format_initial_cluster(*new_members, options_.local)}));
 
   const Future<Status> result(runtime_.clock);
   TaskGroup tasks;
@@ -158,8 +156,10 @@ Task<Status> Launcher::join_cluster(std::string url, Members members) {
 }
 
 // Removes this manager's previous member, and an abandoned learner, since etcd allows only one.
-Task<Status> Launcher::remove_obsolete_members(std::string url, Members members) {
-  for (const MemberEntry& member : members) {
+Task<Status> Launcher::remove_obsolete_members(std::string url) {
+  const StatusOr<Members> members = co_await membership_.list_members(url);
+  if (!members.ok()) co_return members.status();
+  for (const MemberEntry& member : *members) {
     if (member.name != options_.local.name && member.peer_url != options_.local.get_peer_url()) {
       if (!member.is_learner) continue;
       const auto owner =
@@ -171,23 +171,34 @@ Task<Status> Launcher::remove_obsolete_members(std::string url, Members members)
         }
       }
     }
-    LDFS_CO_RETURN_IF_ERROR(make_retryable(co_await membership_.remove_member(url, member.id)));
+    LDFS_CO_RETURN_IF_ERROR(co_await membership_.remove_member(url, member.id));
   }
   co_return OkStatus();
 }
 
 Task<Status> Launcher::catch_up_and_promote(std::string url,
                                             std::filesystem::path member_directory) {
-  StatusOr<MemberStatus> status = co_await wait_until_serving();
-  if (!status.ok()) co_return status.status();
-  // etcd applies entries while it is still writing them to its log.
-  while (read_log_position(member_directory).value_or(LogPosition{}).index < status->commit_index) {
+  const StatusOr<MemberStatus> source = co_await membership_.get_status(url);
+  if (!source.ok()) co_return make_retryable(source.status());
+  // The log is checked, because etcd applies entries while it is still writing them.
+  while (read_log_position(member_directory).value_or(LogPosition{}).index < source->commit_index) {
     if (!process_.is_running()) co_return make_exit_error();
     co_await sleep_for(runtime_.clock, kStartPollInterval);
   }
+  StatusOr<MemberStatus> status =
+      co_await run_with_timeout(runtime_.clock, wait_until_serving(), kLearnerStartTimeout,
+                                make_error(ETIMEDOUT, "timed out"));
+  if (get_errno(status.status()) == ETIMEDOUT) {
+    // If a learner gets its own first proposal as part of a snapshot, it waits 6 s to repeat it.
+    process_.kill();
+    LDFS_CO_RETURN_IF_ERROR(
+        process_.start(options_, member_directory, directory_.get_lock_descriptor(), {kJoinFlag}));
+    status = co_await wait_until_serving();
+  }
+  if (!status.ok()) co_return status.status();
   LDFS_CO_RETURN_IF_ERROR(directory_.commit_next_member());
   while (status.ok() && status->is_learner) {
-    (co_await membership_.promote_member(url, member_id_)).IgnoreError();
+    std::ignore = co_await membership_.promote_member(url, member_id_);
     co_await sleep_for(runtime_.clock, kStartPollInterval);
     status = co_await wait_until_serving();
   }
@@ -229,7 +240,7 @@ Task<Status> Launcher::supervise_member() {
     if (members.ok()) set_ready(has_enough_voters(*members));
     const Reports reports = co_await collect_reports();
     if (members.ok()) {
-      co_await remove_lost_voter(*members);
+      co_await update_membership(*members);
       quorum_time = clock.now();
     } else if (clock.now() - quorum_time >= kQuorumLossFactor * options_.election_timeout &&
                co_await is_restart_needed(reports)) {
@@ -240,12 +251,19 @@ Task<Status> Launcher::supervise_member() {
   co_return make_exit_error();
 }
 
-Task<> Launcher::remove_lost_voter(Members members) {
-  const auto lost = std::ranges::find_if(members, [this](const MemberEntry& member) {
-    return directory_.get_removed_names().contains(member.name);
-  });
-  if (lost == members.end() || count_voters(members) <= 2) co_return;
-  (co_await membership_.remove_member(options_.local.get_client_url(), lost->id)).IgnoreError();
+// Removes the member of a removed manager, and records a new address of this manager. The next
+// call repeats a change that fails.
+Task<> Launcher::update_membership(Members members) {
+  const ManagerEndpoints& local = options_.local;
+  for (const MemberEntry& member : members) {
+    if (member.id == member_id_ && member.peer_url != local.get_peer_url()) {
+      std::ignore = co_await membership_.set_peer_url(local.get_client_url(), member.id,
+                                                      local.get_peer_url());
+    } else if (directory_.get_removed_names().contains(member.name) && count_voters(members) > 2) {
+      std::ignore = co_await membership_.remove_member(local.get_client_url(), member.id);
+      co_return;
+    }
+  }
 }
 
 // Returns whether the peers have a quorum of which the member is no part, or wait for it to stop.
@@ -310,7 +328,8 @@ LauncherReport Launcher::make_report() const {
                         .phase = phase_,
                         .phase_id = phase_id_,
                         .position = position_,
-                        .may_bootstrap = access(options_.bootstrap_path.c_str(), F_OK) == 0,
+                        .may_bootstrap = !directory_.get_current_member() &&
+                                         access(options_.bootstrap_path.c_str(), F_OK) == 0,
                         .manager_names = {options_.local.name},
                         .removed_names = {removed_names.begin(), removed_names.end()}};
   for (const ManagerEndpoints& peer : options_.peers) report.manager_names.push_back(peer.name);

@@ -36,14 +36,14 @@ class Launcher {
   Task<Status> start_member();
   Task<Status> recover_cluster(Reports reports);
   Task<Status> start_first_member();
-  Task<Status> join_cluster(std::string url, Members members);
-  Task<Status> remove_obsolete_members(std::string url, Members members);
+  Task<Status> join_cluster(std::string url);
+  Task<Status> remove_obsolete_members(std::string url);
   Task<Status> catch_up_and_promote(std::string url, std::filesystem::path member_directory);
   Task<Status> wait_for_quorum_loss(std::string url);
   Task<StatusOr<MemberStatus>> wait_until_serving();
   Task<Status> supervise_member();
 
-  Task<> remove_lost_voter(Members members);
+  Task<> update_membership(Members members);
   Task<bool> is_restart_needed(Reports reports);
   Task<Reports> collect_reports();
   Status delete_bootstrap_file() const;

@@ -1,5 +1,7 @@
 #include "node/local_cluster.h"
 
+#include <set>
+
 #include "common/local_file.h"
 #include "common/units.h"
 #include "node/deployment.h"
@@ -28,10 +30,19 @@ struct LocalCluster {
   std::vector<LocalNode> nodes;  // The managers first.
 };
 
+StatusOr<ClusterConfig> load_local_config(const fs::path& directory) {
+  StatusOr<ClusterConfig> config = load_cluster_config(directory);
+  if (!config.ok() || config->manager_addresses.front().starts_with(kLoopbackHost)) return config;
+  return make_error(EINVAL,
+                    "{:?} is a cluster on other hosts, whose nodes start with `ldfs server run` "
+                    "and `ldfs manager run`",
+                    directory.string());
+}
+
 StatusOr<LocalCluster> open_cluster(const fs::path& directory) {
   StatusOr<FileDescriptor> lock = lock_path(directory, kLockTimeout);
   if (!lock.ok()) return lock.status();
-  StatusOr<ClusterConfig> config = load_cluster_config(directory);
+  StatusOr<ClusterConfig> config = load_local_config(directory);
   if (!config.ok()) return config.status();
   LocalCluster cluster{std::move(*lock), std::move(*config)};
   for (size_t index = 0; index < cluster.config.manager_addresses.size(); ++index) {
@@ -44,7 +55,7 @@ StatusOr<LocalCluster> open_cluster(const fs::path& directory) {
 }
 
 StatusOr<LocalClusterOptions> load_existing_options(const fs::path& directory) {
-  const StatusOr<ClusterConfig> cluster = load_cluster_config(directory);
+  const StatusOr<ClusterConfig> cluster = load_local_config(directory);
   if (!cluster.ok()) return cluster.status();
   const std::vector<std::string> names = list_servers(directory);
   if (names.empty()) return make_error(ENOENT, "{:?} has no servers", directory.string());
@@ -131,19 +142,29 @@ Task<StatusOr<Health>> query_health(const LocalCluster& cluster, std::list<Chann
   co_return health;
 }
 
+// Each node gets one restart, because it may have been shutting down when the command began.
+Status restart_exited_nodes(const LocalCluster& cluster, std::set<std::string>& restarted_names) {
+  for (const LocalNode& node : cluster.nodes) {
+    if (node.is_running()) continue;
+    if (!restarted_names.insert(node.get_name()).second) {
+      return make_error(EIO, "{} exited; {}", node.get_name(), node.format_log_tail());
+    }
+    LDFS_RETURN_IF_ERROR(node.start(0s));
+  }
+  return OkStatus();
+}
+
 Task<Status> wait_until_serving(Runtime runtime, const LocalCluster& cluster, Duration timeout) {
   std::list<Channel> managers;
   for (const std::string& address : cluster.config.manager_addresses) {
     managers.emplace_back(runtime, address,
                           issue_credential(cluster.config.key, {.role = Role::kAdmin}));
   }
+  std::set<std::string> restarted_names;
   Clock& clock = runtime.clock;
   const TimePoint deadline = clock.now() + timeout;
   for (TimePoint redundancy_deadline = deadline;; co_await sleep_for(clock, kPollInterval)) {
-    for (const LocalNode& node : cluster.nodes) {
-      if (node.is_running()) continue;
-      co_return make_error(EIO, "{} exited; {}", node.get_name(), node.format_log_tail());
-    }
+    LDFS_CO_RETURN_IF_ERROR(restart_exited_nodes(cluster, restarted_names));
     const StatusOr<Health> health = co_await query_health(cluster, managers);
     if (health.ok()) {
       redundancy_deadline = std::min(redundancy_deadline, clock.now() + kRedundancyTimeout);

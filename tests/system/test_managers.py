@@ -1,16 +1,19 @@
 """Managers on real etcd: no old or empty disk makes an acknowledged file go missing (P8)."""
 
 import contextlib
+import http.client
 import itertools
 import os
 import random
 import signal
+import ssl
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
+from harness.metrics import read_node_config
 from harness.process import wait_for_exit, wait_until
 
 MANAGERS = ["manager-0", "manager-1", "manager-2"]
@@ -99,6 +102,29 @@ def test_each_manager_in_turn_rejoins_on_an_empty_disk(cluster):
         cluster.up()
     for name in MANAGERS:
         cluster.run("stat", f"/{name}")
+
+
+def append_etcd_entries(node_directory, count):
+    context = ssl.create_default_context(cafile=node_directory / "etcd-ca.crt")
+    context.load_cert_chain(node_directory / "etcd.crt", node_directory / "etcd.key")
+    host, port = read_node_config(node_directory)["listen_address"].split(":")
+    connection = http.client.HTTPSConnection(host, int(port) + 2, context=context)
+    with contextlib.closing(connection):
+        while count > 0:
+            connection.request("POST", "/v3/kv/put", '{"key": "dGVzdA=="}')
+            count -= b"revision" in connection.getresponse().read()
+
+
+def test_members_catch_up_from_a_snapshot_of_a_long_log(cluster):
+    with ThreadPoolExecutor(30) as executor:  # etcd truncates its log after 10,000 entries.
+        list(executor.map(append_etcd_entries, [cluster.directory / "manager-0"] * 30, [350] * 30))
+    assert list(cluster.get_data_directory("manager-0").rglob("*.snap"))
+    for count in (1, 2, 3):
+        create_file(cluster, f"/{count}")
+        kill_managers(cluster, *MANAGERS[:count])
+        cluster.wipe_disk("manager-0")
+        cluster.up()
+    check_files(cluster, "/1", "/2", "/3")
 
 
 def test_a_crashed_etcd_process_is_replaced(cluster):

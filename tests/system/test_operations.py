@@ -12,7 +12,7 @@ from contextlib import contextmanager
 import pytest
 
 from harness.build import LDFS_PROGRAM
-from harness.cluster import Cluster
+from harness.cluster import Cluster, copy_directory
 from harness.metrics import read_node_config
 from harness.process import run_ldfs, wait_until
 
@@ -171,8 +171,10 @@ def test_replace_a_manager(site, has_new_address):
 
 
 @pytest.mark.parametrize("site", [1], indirect=True)
-def test_grow_from_one_manager_to_three(site):
-    site.initialize(*format_managers(1, 2, 3))
+@pytest.mark.parametrize("first_host_number", [1, 4], ids=["same_address", "new_address"])
+def test_grow_from_one_manager_to_three(site, first_host_number):
+    site.initialize(*format_managers(first_host_number, 2, 3))
+    copy_directory(site.source_directory / "manager-0", site.directory / "manager-0")
     site.deploy("manager-1", "manager-2")
     site.distribute_manager_list("manager-0")
     site.wait_until_settled()
@@ -186,6 +188,12 @@ def test_recover_from_a_power_cut_that_destroys_two_nodes(site):
     for name in ("manager-1", "manager-2"):
         wait_until(lambda name=name: "remove manager-0" in site.read_log(name), f"{name} waits")
     site.run("manager", "remove", "manager-0")
+    wait_until(
+        lambda: (
+            sorted(node["state"] for node in site.get_status()["servers"]) == ["down", "up", "up"]
+        ),
+        "the other servers are up",
+    )
     site.run("server", "remove", "server-0")
     site.wait_until_settled(manager_count=2, server_count=2)
     site.check_contents()

@@ -1,0 +1,57 @@
+# Restarting etcd members safely
+
+## Problem
+
+etcd 3.4 lets a member vote on an old or empty disk. With one member absent during a write, a second
+rolled back and the third down, the first two elect a leader that lacks the write (R11). A member
+cannot tell that its own disk is old, so it must never simply resume.
+
+With a quorum of others the answer is simple: remove the member, add a learner, promote it. The
+decision was about the case without a quorum, where all managers first compare their logs.
+
+## Options
+
+1. **Restart the best two normally, and rejoin the third.** Not built. It needs both to be voters of
+   the latest configuration, which fails when the power goes during a rejoin and one of the two
+   remaining voters comes back empty, and when two managers are lost. So it needs option 3 as well.
+2. **`--force-new-cluster` on the best one.** It discards entries above the stored commit index,
+   which etcd does not sync, and so drops the last acknowledged transaction.
+3. **Extend the best log, then force it.** Chosen: one path for the first start, a power cut, removed
+   managers, and growth from one manager to three. The launcher has to parse the log anyway, and
+   appends three records: a term raised by 1,000,000 (so that a removed manager's log never wins
+   later), its own promotion (it may have been a learner), and a commit index at the end. The cost is
+   a dependency on the log format, so the package requires etcd 3.4.
+
+Option 3 briefly has one voter. Managers therefore serve only from two voters on, and a joining
+manager keeps its old member directory until the new one has caught up.
+
+## What went wrong
+
+Rough times, on one machine under unrelated load.
+
+| Finding | Fix | Effect |
+|---|---|---|
+| Raft drops a membership change, with no answer, while another is pending. Two managers joined at once. | Join 200 ms apart, by name | First start of three: 3.1 s to 1.2 s |
+| For the same reason the first member's update of its own address timed out in 9 of 74 recoveries, and it then restarted. | Update only a changed address, later, and retry | No timeout in the next 6 recoveries |
+| A learner that catches up from a snapshot misses the answer to its first proposal, and serves after 6 s. It appears only beyond 10,000 entries: in a 60-round fault run, and in every real cluster. | Restart the learner once it has caught up | Join: 6.2 s to about 1 s |
+| The last manager never stopped its member after the other two were removed, since no peer was waiting. | Also stop when a majority is absent | Recovers |
+
+A restart of all three takes about 2 s.
+
+## Losing the leader
+
+etcd reports a proposal that it forwarded to a dead leader only after 6 s. So the store polls the term
+while a transaction is pending, and fails the transaction, outcome unknown, when the term changes.
+With a 500 ms election timeout, the longest file creation in each of 12 trials took:
+
+| The etcd leader and its manager | Median | Worst |
+|---|---|---|
+| `SIGKILL` | 0.76 s | 0.98 s |
+| `SIGSTOP` | 0.72 s | 1.81 s |
+| `SIGTERM` | 0.07 s | 0.19 s |
+
+## Traps in the gateway
+
+- libcurl resends a POST when a reused connection closes without a response. A pre-request callback
+  refuses the second transmission, and also tells "not sent" from "outcome unknown".
+- etcd treats a transaction with comparisons and no operations as serializable. It gets a dummy read.
