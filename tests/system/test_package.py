@@ -103,5 +103,7 @@ def test_the_package_runs_the_main_job_without_root():
             check_checkpoint_and_restore(installation)
             check_c_program(installation)
             check_completion(installation)
+            paths = installation.run_shell("ldfs run -- printenv LD_PRELOAD ROMIO_HINTS").split()
+            assert all(path.startswith(root) and Path(path).exists() for path in paths)
         finally:
             installation.run_shell("ldfs cluster down demo")
