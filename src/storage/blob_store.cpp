@@ -21,6 +21,7 @@ BlobStore::BlobStore(Clock& clock, SegmentFiles& files, SegmentTable& segments, 
 Blob BlobStore::write_blob(std::string_view bytes) {
   const Buffer data = Buffer::copy_from(bytes);
   Blob blob{{writers_[0].append(data), writers_[1].append(data)}};
+  written_bytes_ += bytes.size();
   retain_blob(blob);
   for (const std::vector<Chunk>& chunks : blob.copies) {
     for (const Chunk& chunk : chunks) segments_.remove_write_pin(chunk.segment);
@@ -29,10 +30,13 @@ Blob BlobStore::write_blob(std::string_view bytes) {
 }
 
 Task<Status> BlobStore::flush() {
+  const uint64_t written_bytes = written_bytes_;
   std::vector<Task<Status>> flushes;
   flushes.reserve(writers_.size());
   for (ChunkWriter& writer : writers_) flushes.push_back(writer.flush());
-  return run_concurrently(clock_, std::move(flushes));
+  LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(flushes)));
+  flushed_bytes_ = written_bytes;
+  co_return OkStatus();
 }
 
 Task<StatusOr<BlobContents>> BlobStore::read_blob(Blob blob, BlobCheck check) {

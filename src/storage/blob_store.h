@@ -32,7 +32,11 @@ class BlobStore {
 
   // The result is referenced, and can be read after the next flush().
   Blob write_blob(std::string_view bytes);
+  // At most one flush is in progress.
   Task<Status> flush();
+  // The total size of the blobs passed to write_blob(), and of those among them that are durable.
+  uint64_t get_written_bytes() const { return written_bytes_; }
+  uint64_t get_flushed_bytes() const { return flushed_bytes_; }
   Task<StatusOr<BlobContents>> read_blob(Blob blob, BlobCheck check);
   // References a blob that recovery found.
   void retain_blob(const Blob& blob);
@@ -55,6 +59,8 @@ class BlobStore {
   SegmentTable& segments_;
   ChunkReader& reader_;
   std::array<ChunkWriter, 2> writers_;
+  uint64_t written_bytes_ = 0;
+  uint64_t flushed_bytes_ = 0;
 };
 
 }  // namespace ldfs::storage

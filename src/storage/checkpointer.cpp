@@ -11,21 +11,29 @@ size_t count_writable_pages(const GroupState& group) {
   return subtract_saturating(group.get_index().get_dirty_page_count(), 2);
 }
 
-Task<> write_pages_in_slices(Clock& clock, GroupState& group, size_t pages_per_slice) {
+Task<> write_pages_in_slices(StoreContext& context, GroupState& group, size_t pages_per_slice) {
+  constexpr uint64_t kMaxUnflushedBytes = 4 * kMiB;
+  BlobStore& blobs = context.blobs;
   for (size_t remaining_count = count_writable_pages(group); remaining_count > 0;) {
     const size_t count = std::min(remaining_count, pages_per_slice);
     group.get_index().write_dirty_pages(count);
     remaining_count -= count;
-    co_await sleep_for(clock, 1us);
+    if (blobs.get_written_bytes() - blobs.get_flushed_bytes() < kMaxUnflushedBytes) {
+      co_await sleep_for(context.clock, 1us);
+    } else if (!(co_await blobs.flush()).ok()) {
+      break;
+    }
   }
 }
 
 // Encodes most dirty pages ahead of the snapshot, which blocks the event loop. Random writes dirty
 // pages again meanwhile, so each further pass takes larger slices.
-Task<> write_pages_incrementally(Clock& clock, GroupMap& groups) {
+Task<> write_pages_incrementally(StoreContext& context, GroupMap& groups) {
   constexpr size_t kMaxSnapshotPages = 256;
   for (const size_t pages_per_slice : {8, 64, 256}) {
-    for (auto& [id, group] : groups) co_await write_pages_in_slices(clock, group, pages_per_slice);
+    for (auto& [id, group] : groups) {
+      co_await write_pages_in_slices(context, group, pages_per_slice);
+    }
     size_t page_count = 0;
     for (const auto& [id, group] : groups) page_count += count_writable_pages(group);
     if (page_count <= kMaxSnapshotPages) break;
@@ -71,7 +79,7 @@ Task<> run_checkpoints(StoreContext& context, GroupMap& groups, const LogWriter&
                        RootFiles& root_files) {
   while (true) {
     co_await context.schedule.wait_for_request();
-    co_await write_pages_incrementally(context.clock, groups);
+    co_await write_pages_incrementally(context, groups);
     const Snapshot snapshot = take_snapshot(context, groups, log);
     if (!(co_await context.blobs.flush()).ok()) break;
     if (!(co_await root_files.write_checkpoint(context.health, snapshot.envelope)).ok()) break;

@@ -35,8 +35,7 @@ Task<Status> ExtentIndex::load_pages(std::vector<KeyRange> key_ranges) {
 Task<Status> ExtentIndex::verify_page(IndexKey key) {
   LDFS_CO_RETURN_IF_ERROR(co_await load_pages({make_key_range(key)}));
   const PagePointer page = find_page(key).first;
-  if (!page || page->is_dirty() ||
-      page->written_generation > context_.schedule.get_durable_generation()) {
+  if (!page || page->is_dirty() || page->min_flushed_bytes > context_.blobs.get_flushed_bytes()) {
     co_return OkStatus();
   }
   const auto stored =
@@ -52,7 +51,7 @@ void ExtentIndex::write_dirty_pages(size_t max_count) {
     page.descriptor.max_version = page.contents->compute_max_version();
     page.descriptor.usage = compute_page_usage(*page.contents);
     page.descriptor.blob = context_.blobs.write_blob(page.contents->encode_page());
-    page.written_generation = context_.schedule.get_next_generation();
+    page.min_flushed_bytes = context_.blobs.get_written_bytes();
   }
 }
 

@@ -45,8 +45,8 @@ struct IndexPage {
   PageDescriptor descriptor;
   std::unique_ptr<PageContents> contents;  // Null unless the page is loaded.
   std::unique_ptr<IndexUpdates> updates;   // Null if the page is loaded.
-  // The checkpoint after which `descriptor.blob` can be read.
-  uint64_t written_generation = 0;
+  // `descriptor.blob` can be read once BlobStore::get_flushed_bytes() reaches this.
+  uint64_t min_flushed_bytes = 0;
   bool is_loading = false;
   bool is_removed = false;
 

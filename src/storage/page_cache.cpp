@@ -53,7 +53,7 @@ void PageCache::evict_pages() {
     if (page->last_use_time > max_use_time) break;
     if (page->is_dirty()) {
       has_dirty_candidate = true;
-    } else if (!is_pinned && page->written_generation <= schedule_.get_durable_generation()) {
+    } else if (!is_pinned && page->min_flushed_bytes <= blobs_.get_flushed_bytes()) {
       hit_probe<"storage.page_evicted">();
       remove_page(*page);
     }

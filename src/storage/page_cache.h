@@ -9,8 +9,9 @@ namespace ldfs::storage {
 // It evicts only from a timer, so a loaded page stays loaded until its user suspends.
 class PageCache {
  public:
-  PageCache(Clock& clock, CheckpointSchedule& schedule, uint64_t budget_bytes)
-      : clock_(clock), schedule_(schedule), budget_bytes_(budget_bytes) {}
+  PageCache(Clock& clock, CheckpointSchedule& schedule, const BlobStore& blobs,
+            uint64_t budget_bytes)
+      : clock_(clock), schedule_(schedule), blobs_(blobs), budget_bytes_(budget_bytes) {}
 
   // Notes a use of a loaded page, and its current size.
   void touch_page(const PagePointer& page);
@@ -24,6 +25,7 @@ class PageCache {
 
   Clock& clock_;
   CheckpointSchedule& schedule_;
+  const BlobStore& blobs_;
   uint64_t budget_bytes_;
   uint64_t cached_bytes_ = 0;
   std::list<std::weak_ptr<IndexPage>> pages_;  // Least recently used first.

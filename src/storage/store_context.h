@@ -30,7 +30,7 @@ struct StoreContext {
         blobs(clock, files, segments, reader),
         chunk_cache(options.memory_budget_bytes / 16),
         // The rest is for page descriptors, applied tables and allocator overhead.
-        page_cache(clock, schedule, options.memory_budget_bytes / 2) {}
+        page_cache(clock, schedule, blobs, options.memory_budget_bytes / 2) {}
 
   Clock& clock;
   const StoreOptions options;
