@@ -121,6 +121,29 @@ TEST_F(SpaceTest, UsedBytesFallAfterDeletionAndTruncationOfInterleavedFiles) {
   EXPECT_EQ(count_intact_bytes(kInode, {0, kMiB}), 10);
 }
 
+TEST_F(SpaceTest, SegmentIsNotReusedDuringRead) {
+  open_store();
+  write_file(kInode, kMiB);
+  sync_store();
+  const SimulatedDiskOptions normal_options =
+      std::exchange(disk.get_options(), {.min_latency = 5s, .max_latency = 5s});
+  const Future<StatusOr<RangeContents>> result(process.get_clock());
+  TaskGroup tasks;
+  tasks.spawn(forward_result(store->read(kGroup, kInode, {0, kRecordSize}), result));
+  simulator.run_for(1us);
+  disk.get_options() = normal_options;
+
+  delete_file(kInode);
+  sync_store();
+  write_file(kInode + 1, 4 * kMiB);
+  ASSERT_FALSE(result.is_ready());
+  const auto await_result = [](auto future) -> Task<StatusOr<RangeContents>> {
+    co_return co_await future;
+  };
+  EXPECT_TRUE(has_expected_payload(
+      get_checked_value(simulator.run_task(await_result(result))).extents.at(0)));
+}
+
 TEST_F(SpaceTest, IdleStoreStopsWriting) {
   open_store();
   write_file(kInode, kMiB);
