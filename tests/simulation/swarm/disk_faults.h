@@ -14,6 +14,7 @@ class DiskFaults {
 
   // Returns `preferred` if the budget allows it, else a server that is already damaged, or null.
   ServerNode* select_server(ServerNode& preferred);
+  bool has_damage() const { return !damaged_servers_.empty(); }
 
   // For a later rollback.
   void save_snapshot(const ServerNode& server);

@@ -80,6 +80,11 @@ void FaultInjector::end_faults() {
   for (auto& [id, undo] : std::exchange(pending_undos_, {})) undo();
 }
 
+Status FaultInjector::repair_disks() {
+  simulator_.run_for(std::max(slow_operation_end_ - simulator_.now(), Duration::zero()));
+  return disk_faults_.repair_disks();
+}
+
 void FaultInjector::schedule_fault(Duration delay, Node& node) {
   if (simulator_.now() + delay >= round_end_) return;
   simulator_.get_events().schedule(delay, [this, &node] {
@@ -265,7 +270,10 @@ void FaultInjector::slow_down_disk(Node& node) {
   log_info("slowing down the disk of {}", server.get_name());
   Duration& max_latency = server.get_disk().get_options().max_latency;
   max_latency = random_.draw_choice<Duration>({50ms, 3s});
-  schedule_undo([this, &max_latency] { max_latency = options_.disk.max_latency; });
+  schedule_undo([this, &max_latency] {
+    slow_operation_end_ = std::max(slow_operation_end_, simulator_.now() + max_latency);
+    max_latency = options_.disk.max_latency;
+  });
 }
 
 // Another user of the file system takes all of its free space.

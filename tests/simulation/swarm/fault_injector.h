@@ -16,7 +16,8 @@ class FaultInjector {
   void start_round();
   void end_faults();
   // Runs the simulation until all data has all of its copies again.
-  Status repair_disks() { return disk_faults_.repair_disks(); }
+  Status repair_disks();
+  bool has_damaged_disk() const { return disk_faults_.has_damage(); }
   // Fails if a server has exited without a fault as the cause.
   const Status& get_exit_status() const { return unexpected_exit_; }
 
@@ -73,6 +74,7 @@ class FaultInjector {
   std::vector<Fault> enabled_faults_;  // Repetitions are weights.
   Duration max_fault_duration_;
   Duration round_end_{};
+  Duration slow_operation_end_{};  // Operations that started on a slow disk outlast that fault.
   uint64_t next_undo_id_ = 0;
   std::map<uint64_t, Callback> pending_undos_;
   Status unexpected_exit_;

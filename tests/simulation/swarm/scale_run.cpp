@@ -38,7 +38,7 @@ class ScaleRun {
     LDFS_RETURN_IF_ERROR(run_phase("checkpoint", writer_count_, &ScaleRun::write_records));
     LDFS_RETURN_IF_ERROR(check_manager_requests(initial_request_count));
     rank_shift_ = options_.writers_per_client;
-    writes_until_failure_ = record_count_ / 3;
+
     LDFS_RETURN_IF_ERROR(run_phase("failure", writer_count_, &ScaleRun::write_records));
     // A client asks a manager for routes only if the server that it asked has failed too.
     LDFS_RETURN_IF_ERROR(check_manager_requests(initial_request_count + files_.size()));
@@ -87,7 +87,7 @@ class ScaleRun {
       const ByteRange range{record * kRecordSize, (record + 1) * kRecordSize};
       LDFS_CO_RETURN_IF_ERROR(co_await file.client->write_range(
           file, range, cluster_.get_recorder().allocate_tag(), kTimeout));
-      if (writes_until_failure_ != 0 && --writes_until_failure_ == 0) {
+      if (++write_count_ == record_count_ + record_count_ / 3) {
         simulator_.get_random().draw_element(cluster_.get_servers()).lose_power();
       }
     }
@@ -122,7 +122,7 @@ class ScaleRun {
   uint64_t writer_count_;
   uint64_t record_count_;
   uint64_t rank_shift_ = 0;
-  uint64_t writes_until_failure_ = 0;
+  uint64_t write_count_ = 0;  // Of both checkpoints.
 };
 
 }  // namespace

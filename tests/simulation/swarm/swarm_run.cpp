@@ -1,5 +1,6 @@
 #include "simulation/swarm/swarm_run.h"
 
+#include "common/probe.h"
 #include "simulation/swarm/fault_injector.h"
 #include "simulation/swarm/workload.h"
 
@@ -19,7 +20,7 @@ class SwarmRun {
         faults_(cluster, options) {}
 
   Status run_and_check_liveness() {
-    const Status status = run_phases();
+    Status status = run_phases();
     LDFS_RETURN_IF_ERROR(faults_.get_exit_status());
     return status;
   }
@@ -98,11 +99,25 @@ class SwarmRun {
   // The checker decides whether a missing file was unlinked.
   Status read_all_files(ClientNode& client) {
     for (const auto& [inode, stripe_size] : cluster_.get_recorder().get_history().stripe_sizes) {
-      const Status status = simulator_.run_task(read_whole_file(client, inode));
+      Status status = simulator_.run_task(read_whole_file(client, inode));
+      if (get_errno(status) == ETIMEDOUT && options_.mode == SwarmMode::kFullCluster &&
+          faults_.has_damaged_disk()) {
+        add_capacity();
+        status = simulator_.run_task(read_whole_file(client, inode));
+      }
       const bool is_lost = get_errno(status) == EIO && options_.mode == SwarmMode::kDataLoss;
       if (get_errno(status) != ENOENT && !is_lost) LDFS_RETURN_IF_ERROR(status);
     }
     return OkStatus();
+  }
+
+  // If the only complete copy was on a lost disk, merging the remaining copies needs free space.
+  void add_capacity() {
+    hit_probe<"fault.capacity_added_for_merge">();
+    for (ServerNode& server : cluster_.get_servers()) {
+      server.get_options().store.capacity_bytes *= 4;
+      server.restart();
+    }
   }
 
   static Task<Status> read_whole_file(ClientNode& client, InodeId inode) {
