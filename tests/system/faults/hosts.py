@@ -20,16 +20,7 @@ COLLECTOR_ADDRESS = f"{ROUTER_ADDRESS}:7390"
 SERVER_PORT = 7410
 PROXIED_SERVER_PORT = 7420
 ETCD_CLIENT_PORT = 7402
-CLIENTS_PER_HOST = 3
-# Short timeouts make calls fail during a fault; long ones make them retry across it. Only the mixed
-# workload needs the managers, so the other hosts keep up the load while those are down.
-CLIENT_OPTIONS = {
-    "client-0": ["--workload=mixed", "--timeout=300ms"],
-    "client-1": ["--workload=mixed", "--timeout=20s"],
-    "client-2": ["--workload=zipf", "--timeout=1500ms"],
-    "client-3": ["--workload=readers", "--timeout=700ms"],
-    "client-4": ["--workload=truncate", "--timeout=3s"],
-}
+CLIENTS_PER_HOST = 2
 # The clients overwrite this many times over, so compaction runs throughout.
 SERVER_CAPACITY = "128MiB"
 
@@ -40,6 +31,28 @@ class Configuration:
     payload_route: str
     # Without proxies a dead server refuses connections, which is detected in another way.
     has_proxies: bool
+    contended_workload: str
+
+    def get_client_options(self) -> list[list[str]]:
+        """Return each client host's options.
+
+        A short timeout makes calls fail during a fault, and a long one makes them retry across it.
+        Mixed clients stall on nearly any fault, so the other hosts keep up the load. A checkpoint
+        round reads each record before overwriting it, so that no lost write goes unseen.
+        """
+        hosts = [
+            ("mixed", "300ms"),
+            ("mixed", "20s"),
+            ("checkpoint", "700ms"),
+            *(
+                (self.contended_workload, timeout)
+                for timeout in ("100ms", "300ms", "1500ms", "20s")
+            ),
+        ]
+        return [
+            [f"--workload={name}", f"--timeout={timeout}", "--first-round=2"]
+            for name, timeout in hosts
+        ]
 
 
 def get_role(name: str) -> str:
@@ -59,7 +72,11 @@ class IsolatedCluster(Cluster):
         self.configuration = configuration
         self.history_directory = directory / "history"
         self.managers = [f"manager-{index}" for index in range(3)]
-        self.client_hosts = list(CLIENT_OPTIONS)
+        self._client_options = {
+            f"client-{index}": options
+            for index, options in enumerate(configuration.get_client_options())
+        }
+        self.client_hosts = list(self._client_options)
         self.servers: list[str] = []
         self.unused_servers = [f"server-{index}" for index in range(configuration.replicas + 4)]
         self.network = Network(self.managers + self.unused_servers + self.client_hosts)
@@ -108,7 +125,7 @@ class IsolatedCluster(Cluster):
                     *self.get_record_arguments(name),
                     f"--first-rank={self.client_hosts.index(name) * CLIENTS_PER_HOST}",
                     f"--ranks={len(self.client_hosts) * CLIENTS_PER_HOST}",
-                    *CLIENT_OPTIONS[name],
+                    *self._client_options[name],
                     "--duration=1h",
                 ]
             else:

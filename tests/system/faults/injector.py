@@ -22,7 +22,7 @@ T = TypeVar("T")
 MAX_CONCURRENT_FAULT_COUNT = 3
 # A fault on stalled clients tests little, so it waits a while for about 300 more calls.
 PROGRESS_HISTORY_BYTES = 20_000
-MAX_PROGRESS_WAIT_SECONDS = 4
+MAX_PROGRESS_WAIT_SECONDS = 3
 # In seconds. The longest outlasts failure detection and the backfill grace period together.
 FAULT_DURATIONS = (0.0, 0.1, 0.4, 0.7, 1.3, 2.0, 3.0)
 LOGGER = logging.getLogger(__name__)
@@ -51,6 +51,7 @@ class FaultInjector:
         self._damaged_nodes: set[str] = set()
         self._snapshots: dict[str, Path] = {}
         self._drained_servers: set[str] = set()
+        self._spares_managers = False
         self._rule_numbers = itertools.count()
         self._fault_weights: dict[Callable[[], None], int] = {
             self.kill_node: 8,
@@ -60,8 +61,10 @@ class FaultInjector:
             self.kill_client: 4,
             self.pause_client: 3,
             self.isolate_host: 5,
-            self.split_network: 5,
-            self.hold_traffic: 12,
+            self.isolate_server_with_clients: 6,
+            self.split_network: 3,
+            self.hold_traffic: 14,
+            self.lose_replies: 5,
             self.wipe_disk: 6,
             self.roll_back_disk: 12,
             self.corrupt_disk: 4,
@@ -71,11 +74,13 @@ class FaultInjector:
 
     def run_round(self, fault_count: int) -> None:
         """Inject `fault_count` overlapping faults, then require a full recovery."""
-        kills_cluster = self._random.randrange(4) == 0
-        with ThreadPoolExecutor(self._random.randint(1, MAX_CONCURRENT_FAULT_COUNT)) as executor:
-            list(executor.map(lambda _: self._inject_fault(), range(fault_count - kills_cluster)))
+        kills_cluster = self._random.randrange(3) == 0
         if kills_cluster:
             self._run_fault(self.kill_cluster)
+        # Failover needs the managers, so some rounds spare them.
+        self._spares_managers = self._random.randrange(2) == 0
+        with ThreadPoolExecutor(self._random.randint(1, MAX_CONCURRENT_FAULT_COUNT)) as executor:
+            list(executor.map(lambda _: self._inject_fault(), range(fault_count - kills_cluster)))
         self.wait_until_recovered()
 
     def wait_until_recovered(self) -> None:
@@ -99,12 +104,20 @@ class FaultInjector:
             self._restart_node(name, self._wait_randomly)
 
     def kill_cluster(self) -> None:
-        names = self._random.sample(self._get_nodes(), len(self._get_nodes()))
-        LOGGER.info("kill all, then start %s", names)
+        """Kill all servers or all nodes. The first to return has an old disk."""
+        names = self._random.choice(
+            [self.cluster.servers, self.cluster.servers + self.cluster.managers]
+        )
+        names = self._random.sample(names, len(names))
+        LOGGER.info("start order %s", names)
+        snapshot = self._take_snapshot(names[0])
+        self._damaged_nodes.add(names[0])
+        self._wait_for_progress()
         self.cluster.kill(*names)
+        self.cluster.restore_disk(names[0], snapshot)
         for name in names:
-            time.sleep(self._random.uniform(0, 0.3))
             self.cluster.start(name)
+            time.sleep(self._random.uniform(0, 0.7))
 
     def terminate_node(self) -> None:
         with self._reserve_node(self._get_nodes()) as name:
@@ -137,6 +150,15 @@ class FaultInjector:
     def isolate_host(self) -> None:
         self._partition_hosts([self._random.choice(self._get_hosts())])
 
+    def isolate_server_with_clients(self) -> None:
+        """Leave some clients with a deposed primary, while the others write to its successor."""
+        side = [
+            self._random.choice(self.cluster.servers),
+            *self._random.sample(self.cluster.client_hosts, 3),
+        ]
+        with self._drop_packets(self._get_links(side)):
+            time.sleep(max(FAULT_DURATIONS))
+
     def split_network(self) -> None:
         hosts = self._get_hosts()
         self._partition_hosts(self._random.sample(hosts, len(hosts) // 2))
@@ -155,8 +177,22 @@ class FaultInjector:
                 time.sleep(0.1)
                 send_signal(self._draw_clients(peer), signal.SIGKILL)
             self._wait_randomly()
+            action = self._random.choice(["release", "discard"])
             for server in servers:
-                self.cluster.send_proxy_command(server, "release", direction, peer)
+                self.cluster.send_proxy_command(server, action, direction, peer)
+
+    def lose_replies(self) -> None:
+        """Repeatedly close connections whose requests have been served, so that they are resent."""
+        if not self.cluster.configuration.has_proxies:
+            raise NoTargetError
+        links = list(
+            itertools.product(self.cluster.servers, self._draw_subset(self.cluster.client_hosts))
+        )
+        LOGGER.info("begins")
+        for action, seconds in 10 * [("hold", 0.05), ("discard", 0.2)]:
+            for server, peer in links:
+                self.cluster.send_proxy_command(server, action, "replies", peer)
+            time.sleep(seconds)
 
     def wipe_disk(self) -> None:
         with self._reserve_node(self._get_nodes(), damages_disk=True) as name:
@@ -166,13 +202,7 @@ class FaultInjector:
         """Restore an image from a moment ago, or from the node's previous rollback."""
         with self._reserve_node(self._get_nodes(), damages_disk=True) as name:
             if name not in self._snapshots:
-                pid = self.cluster.get_pid(name)
-                self.cluster.pause(name)
-                children = get_child_pids(pid)
-                send_signal(children, signal.SIGSTOP)
-                wait_until(lambda: all(map(is_stopped, children)), "etcd is stopped")
-                self._snapshots[name] = self.cluster.snapshot_disk(name)
-                send_signal([pid, *children], signal.SIGCONT)
+                self._snapshots[name] = self._take_snapshot(name)
                 self._wait_randomly()
             self._restart_node(name, lambda: self.cluster.restore_disk(name, self._snapshots[name]))
 
@@ -207,14 +237,17 @@ class FaultInjector:
         )
         LOGGER.info("%s is draining", name)
 
-    def _inject_fault(self) -> None:
+    def _wait_for_progress(self) -> None:
         expected_size = self.cluster.get_history_size() + PROGRESS_HISTORY_BYTES
         with contextlib.suppress(TimeoutError):
             wait_until(
                 lambda: self.cluster.get_history_size() > expected_size,
                 "clients make progress",
-                self._random.uniform(0, MAX_PROGRESS_WAIT_SECONDS),
+                MAX_PROGRESS_WAIT_SECONDS,
             )
+
+    def _inject_fault(self) -> None:
+        self._wait_for_progress()
         faults, weights = zip(*self._fault_weights.items(), strict=True)
         while True:
             with contextlib.suppress(NoTargetError):
@@ -227,14 +260,14 @@ class FaultInjector:
             self.fault_counts[fault.__name__] += 1
 
     def _get_nodes(self) -> list[str]:
-        return self.cluster.servers + self.cluster.managers
+        return self.cluster.servers + ([] if self._spares_managers else self.cluster.managers)
 
     def _get_hosts(self) -> list[str]:
         return self._get_nodes() + self.cluster.client_hosts
 
     def _get_links(self, side: list[str]) -> list[tuple[str, str]]:
         """Return the links from `side` to the other hosts, followed by the reverse links."""
-        others = [name for name in self._get_hosts() if name not in side]
+        others = [name for name in self.cluster.network.addresses if name not in side]
         return [*itertools.product(side, others), *itertools.product(others, side)]
 
     def _wait_randomly(self) -> None:
@@ -289,6 +322,16 @@ class FaultInjector:
         send_signal(pids, signal.SIGSTOP)
         self._wait_randomly()
         send_signal(pids, signal.SIGCONT)
+
+    def _take_snapshot(self, name: str) -> Path:
+        self.cluster.pause(name)
+        pid = self.cluster.get_pid(name)
+        children = get_child_pids(pid)
+        send_signal(children, signal.SIGSTOP)
+        wait_until(lambda: all(map(is_stopped, children)), "etcd is stopped")
+        snapshot = self.cluster.snapshot_disk(name)
+        send_signal([pid, *children], signal.SIGCONT)
+        return snapshot
 
     def _restart_node(self, name: str, action_while_stopped: Callable[[], None]) -> None:
         self.cluster.kill(name)

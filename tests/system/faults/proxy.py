@@ -1,8 +1,8 @@
 """A TCP proxy that holds bytes and releases them later, even after their sender has gone.
 
 Usage: proxy.py ADDRESS LISTEN_PORT TARGET_PORT. Each line of standard input is a command,
-"hold|release requests|replies PEER_ADDRESS". A connection's close is delayed after released
-requests, so that the server sees them as coming from a live peer.
+"hold|release|discard requests|replies PEER_ADDRESS". A release delays a connection's close, so that
+the bytes seem to come from a live peer. A discard closes the connections instead of delivering.
 """
 
 import asyncio
@@ -26,6 +26,9 @@ class Proxy:
         else:
             self.held_flows.discard((direction, peer_address))
         for endpoint in list(self.endpoints):
+            if action == "discard" and endpoint.flow == (direction, peer_address):
+                endpoint.chunks.clear()
+                endpoint.transport.abort()
             endpoint.forward_bytes(CLOSE_DELAY_SECONDS)
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import select
 import signal
 import subprocess
@@ -73,10 +74,11 @@ def end_processes(pids: list[int], signal_number: signal.Signals) -> None:
 
 
 def is_stopped(pid: int) -> bool:
-    """Return whether a signal has stopped every thread of process `pid`."""
+    """Return whether every thread of process `pid` is stopped by a signal or has exited."""
     try:
         return all(
-            "\tT (" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status")
+            re.search(r"State:\t[TZ]", path.read_text())
+            for path in Path(f"/proc/{pid}/task").glob("*/status")
         )
     except (FileNotFoundError, ProcessLookupError):  # A thread exited during the scan.
         return False
