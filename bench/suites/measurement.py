@@ -54,7 +54,7 @@ def start_checkpoint(cluster: Cluster, path: str, size: int, writers: int) -> It
     threshold = get_written_bytes(cluster) + size // 4
     with ThreadPoolExecutor() as executor:
         future = executor.submit(write_and_verify, cluster, path, writers, size=size)
-        wait_until(lambda: future.done() or get_written_bytes(cluster) > threshold, "writes start")
+        wait_until(lambda: get_written_bytes(cluster) > threshold, "a quarter is written")
         yield future
 
 
