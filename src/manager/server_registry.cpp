@@ -84,7 +84,16 @@ Status check_mode_change(const PlacementState& state, const ClusterView& view, S
                       "are down and run `ldfs server drain {0}`, or pass --accept-data-loss",
                       request.name, count);
   }
-  return view[server].is_answering() ? check_drain(state, view, server) : OkStatus();
+  if (!view[server].is_answering()) return OkStatus();
+  // If a removed member crashed, its partner's disk would be trusted even after a rollback.
+  const auto is_member = [&](const GroupEntry& group) {
+    return contains_server(group.write_members, server);
+  };
+  if (std::ranges::any_of(state.map.get_groups(), is_member)) {
+    return make_error(EBUSY, "server {0:?} is running and has groups; run `ldfs server drain {0}`",
+                      request.name);
+  }
+  return check_drain(state, view, server);
 }
 
 Task<StatusOr<RegisterServerReply>> ServerRegistry::register_server(RegisterServerRequest request) {

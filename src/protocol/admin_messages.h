@@ -97,7 +97,8 @@ struct GetStatusRequest {
 };
 
 // Fails with EBUSY if the other servers cannot take the data of a draining server, or if a removed
-// server may hold the only copy of some data and `accepts_data_loss` is false.
+// server is a running member or may hold the only copy of some data, and `accepts_data_loss` is
+// false.
 struct SetServerModeRequest {
   static constexpr MessageType kType = MessageType::kSetServerMode;
   using Reply = EmptyReply;

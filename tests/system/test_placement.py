@@ -143,10 +143,10 @@ def test_growth_under_load_spreads_the_data_evenly(cluster):
 def test_drain_remove_and_resume_under_load(cluster):
     write_file(cluster)
     with run_writers(cluster):
-        cluster.run("server", "drain", "server-2", "server-3")
+        cluster.run("server", "drain", "server-2")
+        cluster.run("server", "remove", "server-2", "server-3")
         refusal = cluster.run("server", "drain", "server-1", expected_status=1)
         assert "1 failure domains remain" in refusal.stderr
-        cluster.run("server", "remove", "server-2", "server-3")
         cluster.kill("server-2", "server-3")
         status = cluster.get_status()
         assert (status["health"], status["problems"]) == ("ok", [])

@@ -18,12 +18,10 @@ struct ModeArguments {
   bool skips_wait = false;
 };
 
-// A removed server that is down has nothing to hand over.
 uint32_t count_remaining_groups(const ClusterStatus& status, const ModeArguments& arguments) {
   uint32_t count = 0;
   for (const ServerStatus& server : status.servers) {
     if (!absl::c_linear_search(arguments.names, server.name)) continue;
-    if (server.mode == ServerMode::kRemoved && server.state == ServerState::kDown) continue;
     count += server.member_count + server.holder_count;
   }
   return count;
@@ -65,10 +63,26 @@ Task<Status> set_modes(AdminSession& session, const ModeArguments& arguments) {
     for (const std::string& name : arguments.names) {
       LDFS_CO_RETURN_IF_ERROR(co_await accept_data_loss(session, name));
     }
-  } else if (arguments.mode != ServerMode::kActive && !arguments.skips_wait) {
+  } else if (arguments.mode == ServerMode::kDraining && !arguments.skips_wait) {
     co_await wait_until_empty(session, arguments);
   }
   co_return OkStatus();
+}
+
+// Removes the servers that are down first, because a drain may be waiting for them.
+Task<Status> remove_servers(AdminSession& session, const ModeArguments& arguments) {
+  if (arguments.accepts_data_loss) co_return co_await set_modes(session, arguments);
+  const ClusterReport report = co_await session.fetch_report();
+  ModeArguments stopped = arguments;
+  ModeArguments running{.mode = ServerMode::kDraining};
+  for (const ServerStatus& server : report.status.servers) {
+    if (server.state == ServerState::kDown || server.mode == ServerMode::kRemoved) continue;
+    if (std::erase(stopped.names, server.name) != 0) running.names.push_back(server.name);
+  }
+  LDFS_CO_RETURN_IF_ERROR(co_await set_modes(session, stopped));
+  LDFS_CO_RETURN_IF_ERROR(co_await set_modes(session, running));
+  running.mode = ServerMode::kRemoved;
+  co_return co_await set_modes(session, running);
 }
 
 void define_mode_command(Command command, ServerMode mode) {
@@ -76,7 +90,7 @@ void define_mode_command(Command command, ServerMode mode) {
   arguments.mode = mode;
   command.add_option("NAME", &arguments.names, "Servers, as `ldfs status` names them")
       .set_required();
-  if (mode != ServerMode::kActive) {
+  if (mode == ServerMode::kDraining) {
     command.add_flag("--no-wait", &arguments.skips_wait, "Return before the data has moved");
   }
   if (mode == ServerMode::kRemoved) {
@@ -84,7 +98,8 @@ void define_mode_command(Command command, ServerMode mode) {
                      "Give up the data of which the server has the only copy");
   }
   command.set_action(make_admin_action([&arguments](AdminSession& session, bool /*is_json*/) {
-    return set_modes(session, arguments);
+    return (arguments.mode == ServerMode::kRemoved ? remove_servers : set_modes)(session,
+                                                                                 arguments);
   }));
 }
 

@@ -251,6 +251,36 @@ TEST_F(PlacementTest, ConcurrentDrainsLeaveEnoughFailureDomains) {
   EXPECT_EQ(std::ranges::count(get_status().servers, ServerMode::kActive, &ServerStatus::mode), 2);
 }
 
+TEST_F(PlacementTest, SecondProcessCannotTakeTheNameOfARunningServer) {
+  start_cluster();
+  ServerNode& duplicate = cluster_->add_server();
+  duplicate.kill();
+  duplicate.get_disk().wipe();
+  duplicate.get_options().name = get_server(0).get_name();
+  duplicate.start();
+  run_for(2s);
+  EXPECT_EQ(get_status().failover_count, 0);
+
+  get_server(0).kill();
+  run_for(2s);
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_EQ(get_status().servers.size(), 4);
+}
+
+TEST_F(PlacementTest, RunningMemberIsRemovedOnlyAfterADrainAndResumesOnANewDisk) {
+  start_cluster();
+  ServerNode& server = get_server(0);
+  EXPECT_EQ(set_mode(server, ServerMode::kRemoved), EBUSY);
+  EXPECT_EQ(set_mode(server, ServerMode::kDraining), 0);
+  run_for(2s);
+  EXPECT_EQ(set_mode(server, ServerMode::kRemoved), 0);
+  server.kill();
+  server.get_disk().wipe();
+  server.start();
+  run_for(1s);
+  EXPECT_EQ(std::ranges::count(get_status().servers, ServerMode::kActive, &ServerStatus::mode), 4);
+}
+
 TEST_F(PlacementTest, RemovingTheOnlyCopyNeedsAcceptedDataLoss) {
   options_.manager.replicas = 1;
   check_options_ = {.is_eio_allowed = true};

@@ -271,7 +271,10 @@ TEST_P(ReplicationTest, R10_OneOfTwoConfirmationsServesNoRead) {
 TEST_P(ReplicationTest, RemovedServerIsNoSpare) {
   start_group();
   for (const ServerNode& server : cluster_->get_servers()) {
-    if (&server != a_ && &server != b_) set_server_mode(server, ServerMode::kRemoved);
+    if (&server == a_ || &server == b_) continue;
+    set_server_mode(server, ServerMode::kDraining);
+    run_for(2s);
+    set_server_mode(server, ServerMode::kRemoved);
   }
   require_ok(cluster_->wait_until_healthy());
   b_->kill();
