@@ -135,6 +135,16 @@ ServerNode& SimulatedCluster::find_server(const std::string& name) {
   return *std::ranges::find(servers_, name, &Node::get_name);
 }
 
+void SimulatedCluster::partition_nodes(const std::vector<const Node*>& nodes) {
+  for (const Node* node : nodes) {
+    log_info("partitioning {} from the other side", node->get_name());
+    for (const Node* other : nodes_) {
+      if (std::ranges::count(nodes, other) != 0) continue;
+      simulator_.get_network().partition(node->get_host(), other->get_host());
+    }
+  }
+}
+
 Status SimulatedCluster::check_history(const check::CheckOptions& options) const {
   const auto violations = check::check_history(recorder_.get_history(), options);
   return violations.empty() ? OkStatus() : make_status(EIO, check::describe_violations(violations));

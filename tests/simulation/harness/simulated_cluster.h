@@ -57,6 +57,8 @@ class SimulatedCluster {
   // The map as it is committed in the key-value store.
   ClusterMap load_map();
   ServerNode& find_server(const std::string& name);
+  // Partitions `nodes` from all other nodes.
+  void partition_nodes(const std::vector<const Node*>& nodes);
 
   Status check_history(const check::CheckOptions& options = {}) const;
 

@@ -59,7 +59,7 @@ TEST_P(ReplicationTest, R2_BackupThatLostItsSealConfirmsNoRead) {
   const ClientFile reader = open_file();
   write_range(reader);
   const DiskSnapshot before_seal = b_->get_disk().take_snapshot();
-  partition_nodes({a_, reader.client});
+  cluster_->partition_nodes({a_, reader.client});
   wait_for_failover(*a_);
   const Mutation w = write_range(open_file());
   restart_on_snapshot(*b_, before_seal);
@@ -251,7 +251,7 @@ TEST_P(ReplicationTest, R10_OneOfTwoConfirmationsServesNoRead) {
   start_group();
   const ClientFile reader = open_file();
   write_range(reader);
-  partition_nodes({a_, b_, reader.client});
+  cluster_->partition_nodes({a_, b_, reader.client});
   wait_for_failover(*a_);
   wait_for_failover(*b_);
   const Mutation w = write_range(open_file());

@@ -71,13 +71,6 @@ void Scenario::wait_for_failover(const ServerNode& server) {
   });
 }
 
-void Scenario::partition_nodes(const std::vector<const Node*>& nodes) {
-  for (const Node* other : cluster_->get_nodes()) {
-    if (std::ranges::count(nodes, other) != 0) continue;
-    for (const Node* node : nodes) get_network().partition(node->get_host(), other->get_host());
-  }
-}
-
 ClientFile Scenario::open_file() {
   const auto file = get_simulator().run_task(cluster_->add_client().open_file({kPath}, kTimeout));
   require_ok(file.status());

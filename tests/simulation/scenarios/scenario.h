@@ -46,8 +46,6 @@ class Scenario : public testing::Test {
   void wait_for_group(absl::FunctionRef<bool(const GroupEntry&)> condition);
   // Until the group has a writable epoch without `server`.
   void wait_for_failover(const ServerNode& server);
-  // Partitions `nodes` from all other nodes.
-  void partition_nodes(const std::vector<const Node*>& nodes);
 
   // Opens kPath on a new client, which learns the current fences.
   ClientFile open_file();

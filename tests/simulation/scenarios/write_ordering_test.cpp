@@ -66,6 +66,26 @@ TEST_P(PrimaryChangeTest, W1_ResendOfAppliedWriteSucceedsWithoutEffect) {
   EXPECT_TRUE(is_stored(b));
 }
 
+TEST_P(WriteOrderingTest, W1_BackfilledPrimaryKnowsAppliedWrites) {
+  const ClientFile file_a = open_file();
+  const HeldMessages& reply = proxy_->hold_messages(match_write_replies(file_a));
+  const Mutation a = start_write(file_a);
+  wait_until_held(reply);
+  const Mutation b = write_range(open_file());
+  file_a.client->pause();
+  ServerNode& primary = find_member(0);
+  primary.kill();
+  primary.wipe_disk();
+  primary.start();
+  require_ok(cluster_->wait_until_healthy());
+  ASSERT_EQ(&find_member(0), &primary);
+  file_a.client->resume();
+
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_EQ(get_probe_count("server.duplicate_write"), 1);
+  EXPECT_TRUE(is_stored(b));
+}
+
 TEST_P(WriteOrderingTest, W2_HeldResendFailsWithEstale) {
   const ClientFile file_a = open_file();
   HeldMessages& attempts = proxy_->hold_messages(match_attempts(file_a), 2);
@@ -220,6 +240,18 @@ TEST_P(WriteOrderingTest, W8_TicketedAttemptOfFailedCallIsRefused) {
   run_for(kDeliveryTime);
 
   EXPECT_EQ(get_probe_count("server.conflict"), conflict_count + 1);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(WriteOrderingTest, W8_TicketExpiresBeforeItsCallTimesOut) {
+  const ClientFile file_a = open_file();
+  const Mutation b = write_range(open_file());
+  HeldMessages& ticketed = proxy_->hold_messages(match_attempts(file_a, /*needs_ticket=*/true));
+  ASSERT_EQ(wait_for_result(start_write(file_a, kRange, kShortTimeout)), ETIMEDOUT);
+  ticketed.release_without_reset();
+  run_for(kDeliveryTime);
+
+  EXPECT_EQ(get_probe_count("server.conflict"), 2);
   EXPECT_TRUE(is_stored(b));
 }
 

@@ -29,9 +29,10 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
                    options.mode == SwarmMode::kDataLoss ? 0 : options.cluster.manager.replicas - 1),
       max_fault_duration_(random_.draw_choice<Duration>({300ms, 3s, 8s})) {
   using Self = FaultInjector;
-  constexpr std::array kMajorFaults{&Self::kill_node,     &Self::cut_power,      &Self::pause_node,
-                                    &Self::split_network, &Self::partition_node, &Self::hold_flows,
-                                    &Self::damage_disk};
+  constexpr std::array kMajorFaults{
+      &Self::kill_node,     &Self::cut_power,      &Self::pause_node,
+      &Self::split_network, &Self::partition_node, &Self::hold_flows,
+      &Self::damage_disk,   &Self::hold_writes,    &Self::isolate_server_with_client};
   constexpr std::array kMinorFaults{
       &Self::cut_all_power,     &Self::stop_server,     &Self::step_wall_clock,
       &Self::isolate_node,      &Self::delay_packets,   &Self::reset_flows,
@@ -53,6 +54,11 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
     enabled_faults_.push_back(random_.draw_choice({&Self::drain_server, &Self::replace_server}));
   }
   log_epoch_changes(proxy_);
+  for (const bool is_reply : {false, true}) {
+    proxy_.add_observer({MessageType::kWrite, is_reply}, [this](const ObservedMessage& message) {
+      if (random_.draw_bool(write_hold_probability_)) hold_flow(message.flow);
+    });
+  }
   network_.get_options() = options.network;
   for (const ServerNode& server : cluster.get_servers())
     server.get_disk().get_options() = options.disk;
@@ -117,7 +123,8 @@ void FaultInjector::schedule_message_trigger(Duration delay) {
 void FaultInjector::schedule_undo(Callback undo) {
   const uint64_t id = next_undo_id_++;
   pending_undos_[id] = std::move(undo);
-  const Duration max_delay = random_.draw_bool(0.25) ? 10ms : max_fault_duration_;
+  const Duration max_delay =
+      random_.draw_bool(0.35) ? random_.draw_choice<Duration>({10ms, 200ms}) : max_fault_duration_;
   simulator_.get_events().schedule(random_.draw_duration(0s, max_delay), [this, id] {
     if (auto entry = pending_undos_.extract(id)) entry.mapped()();
   });
@@ -201,12 +208,20 @@ void FaultInjector::partition_node(Node& node) {
 }
 
 void FaultInjector::split_network(Node& /*node*/) {
-  std::array<std::vector<const Node*>, 2> sides;
-  for (const Node* node : cluster_.get_nodes()) random_.draw_element(sides).push_back(node);
-  for (const Node* first : sides[0]) {
-    log_info("splitting off {}", first->get_name());
-    for (const Node* second : sides[1]) network_.partition(first->get_host(), second->get_host());
+  std::vector<const Node*> nodes;
+  for (const Node* node : cluster_.get_nodes()) {
+    if (random_.draw_bool()) nodes.push_back(node);
   }
+  partition_nodes(nodes);
+}
+
+// The client keeps reading from a primary that the others replace.
+void FaultInjector::isolate_server_with_client(Node& node) {
+  partition_nodes({&select_server(node), &random_.draw_element(cluster_.get_clients())});
+}
+
+void FaultInjector::partition_nodes(const std::vector<const Node*>& nodes) {
+  cluster_.partition_nodes(nodes);
   schedule_undo([this] {
     log_info("ending all partitions");
     network_.heal_all();
@@ -225,6 +240,11 @@ void FaultInjector::hold_flows(Node& node) {
       if (random_.draw_bool(flow.get_undelivered_size() > 0 ? 0.8 : 0.15)) hold_flow(flow);
     }
   }
+}
+
+void FaultInjector::hold_writes(Node& /*node*/) {
+  write_hold_probability_ = random_.draw_choice({0.03, 0.2});
+  schedule_undo([this] { write_hold_probability_ = 0; });
 }
 
 // If the sender sees a reset, it resends on a new connection, and the release replays old messages.

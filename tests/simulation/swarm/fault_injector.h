@@ -31,6 +31,7 @@ class FaultInjector {
   void supervise_servers();
   Node& draw_node();
   ServerNode& select_server(Node& preferred);
+  void partition_nodes(const std::vector<const Node*>& nodes);
 
   void kill_node(Node& node);
   void cut_power(Node& node);
@@ -42,8 +43,10 @@ class FaultInjector {
   void isolate_node(Node& node);
   void partition_node(Node& node);
   void split_network(Node& node);
+  void isolate_server_with_client(Node& node);
   void delay_packets(Node& node);
   void hold_flows(Node& node);
+  void hold_writes(Node& node);
   void hold_flow(const NetworkFlow& flow);
   void reset_flows(Node& node);
 
@@ -75,6 +78,7 @@ class FaultInjector {
   Duration max_fault_duration_;
   Duration round_end_{};
   Duration slow_operation_end_{};  // Operations that started on a slow disk outlast that fault.
+  double write_hold_probability_ = 0;
   uint64_t next_undo_id_ = 0;
   std::map<uint64_t, Callback> pending_undos_;
   Status unexpected_exit_;

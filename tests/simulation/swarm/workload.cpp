@@ -4,6 +4,7 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kLongTimeout = 10s;
+constexpr Duration kReaderTimeout = 50ms;
 constexpr double kReopenProbability = 0.05;
 constexpr double kSizeQueryProbability = 0.03;
 constexpr double kLongReadProbability = 0.1;
@@ -19,6 +20,7 @@ Workload::Workload(SimulatedCluster& cluster, const WorkloadOptions& options)
   for (uint32_t index = 0; index < options.client_count; ++index) {
     ClientNode& client = cluster.add_client();
     client.set_application([this, &client] {
+      client.spawn_task(run_reader(client));
       for (uint32_t worker = 0; worker < options_.workers_per_client; ++worker) {
         client.spawn_task(run_worker(client));
       }
@@ -74,6 +76,21 @@ Task<> Workload::run_worker(ClientNode& client) {
       const Status status = co_await run_call(*file);
       if (get_errno(status) == ENOENT) file = status;
     }
+  }
+}
+
+// Reads single stripes with a short timeout, so that it still observes the reachable servers while
+// the workers wait for others, and sees a wrong byte before the next burst overwrites it.
+Task<> Workload::run_reader(ClientNode& client) {
+  const FileSlot& slot = random_.draw_element(slots_);
+  for (StatusOr<ClientFile> file;;) {
+    co_await sleep_for(client.get_clock(), random_.draw_duration(1ms, options_.burst_interval));
+    if (!file.ok()) file = co_await client.open_file({slot.path}, kLongTimeout, {.can_read = true});
+    if (!file.ok() || !is_enabled_) continue;
+    const uint64_t offset = draw_range().begin / options_.stripe_size * options_.stripe_size;
+    const auto bytes =
+        co_await client.read_range(*file, {offset, offset + options_.stripe_size}, kReaderTimeout);
+    if (get_errno(bytes.status()) == ENOENT) file = bytes.status();
   }
 }
 

@@ -29,6 +29,7 @@ class Workload {
   };
 
   Task<> run_worker(ClientNode& client);
+  Task<> run_reader(ClientNode& client);
   Task<Status> replace_file(ClientNode& client, FileSlot& slot);
   Task<Status> run_call(ClientFile file);
   ByteRange draw_range();
