@@ -44,14 +44,14 @@ The calling thread does, unless another already is. A synchronous call makes fou
 `sendmsg`, `epoll_wait` and `recv`. The first one is deliberate. It finds resets that arrived while the client was idle, which
 would otherwise turn the next first transmission into a resend, and an overwrite after a server restart into `ESTALE`.
 
-Rough figures, from single runs on a machine with a load average of 144 on 32 cores, with 4 servers on tmpfs:
+Rough figures, from single runs on a shared machine with 32 cores and 4 servers on tmpfs:
 
-| Calls of one client | Client CPU |
-|---|---|
-| 47,008-byte writes, the caller drives the loop | 27 µs per call |
-| The same through `ldfs_submit` and `ldfs_wait`, which wake a second thread | 53 µs per call |
-| 4 MiB writes from 8 threads | 2.4 GB per CPU second |
-| 4 MiB reads from 8 threads | 3.5 GB per CPU second |
+| Calls of one client | Load average 144 | Load average 19 |
+|---|---|---|
+| CPU for a 47,008-byte write, the caller drives the loop | 27 µs | 61 µs |
+| The same through `ldfs_submit` and `ldfs_wait`, which wake a second thread | 53 µs | 81 µs |
+| 256 MiB writes and reads | 0.6 and 1.1 GB/s | 1.9 and 2.4 GB/s |
+| 4 MiB writes and reads from 8 threads | 0.8 and 1.7 GB/s | 2.2 and 2.6 GB/s |
 
 For large calls the profile is the kernel's page allocation and copies, then CRC32C at 8%. Several loops for each client would
 lift the limit of one core, at the price of several connections to each server; that was not built.
