@@ -54,8 +54,16 @@ class SwarmRun {
     }
     if (options_.mode == SwarmMode::kFullCluster) return OkStatus();
     for (ClientNode& client : cluster_.get_clients()) {
-      LDFS_RETURN_IF_ERROR(add_context(simulator_.run_task(write_to_all_groups(client)),
-                                       "write after the faults by " + client.get_name()));
+      Status status = simulator_.run_task(write_to_all_groups(client));
+      // The capacity is sized for the files in use.
+      const auto is_orphaned = [&](const std::string& path) {
+        return !workload.uses_path(path) && path.starts_with("/file");
+      };
+      if (get_errno(status) == ENOSPC && unlink_files(client, is_orphaned).value_or(0) > 0) {
+        hit_probe<"fault.orphaned_files_unlinked">();
+        status = simulator_.run_task(write_to_all_groups(client));
+      }
+      LDFS_RETURN_IF_ERROR(add_context(status, "write after the faults by " + client.get_name()));
     }
     return OkStatus();
   }
@@ -128,11 +136,16 @@ class SwarmRun {
     co_return (co_await client.read_range(*file, {0, *size + 1}, kTimeout)).status();
   }
 
-  Status delete_all_files(ClientNode& client) {
+  // Returns the number of selected files.
+  StatusOr<size_t> unlink_files(ClientNode& client,
+                                absl::FunctionRef<bool(const std::string&)> is_selected) {
+    size_t file_count = 0;
     for (bool has_more = true; has_more;) {
       const auto page = simulator_.run_task(client.get_namespace().read_directory({}, {"/"}, ""));
       if (!page.ok()) return page.status();
       for (const auto& [name, attributes] : page->entries) {
+        if (!is_selected("/" + name)) continue;
+        ++file_count;
         cluster_.get_recorder().add_file(attributes.layout.inode, attributes.layout.stripe_size);
         const Status status =
             simulator_.run_task(client.unlink_file(name, attributes.layout.inode, kTimeout));
@@ -141,6 +154,11 @@ class SwarmRun {
       }
       has_more = page->has_more;
     }
+    return file_count;
+  }
+
+  Status delete_all_files(ClientNode& client) {
+    LDFS_RETURN_IF_ERROR(unlink_files(client, [](const std::string&) { return true; }).status());
     const uint64_t max_used_bytes =
         kMaxResidualSegments * options_.cluster.server.store.segment_bytes;
     return cluster_.wait_for_status([&](const ClusterStatus& status) {

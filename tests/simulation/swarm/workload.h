@@ -18,6 +18,10 @@ class Workload {
   Status create_files();
   // Runs the simulation until a write to the first file gets ENOSPC.
   Status fill_cluster();
+  // False for a file that a failed or concurrent replacement has left behind.
+  bool uses_path(const std::string& path) const {
+    return std::ranges::count(slots_, path, &FileSlot::path) != 0;
+  }
   // While disabled, workers start no further burst.
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
 
