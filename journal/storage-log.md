@@ -59,9 +59,22 @@ checksum, a 47 KB record needs no checksum pass in the store when it is written:
 fio read 2,203 MiB/s sequentially, but 1,275 MiB/s in random 48 KiB reads and 1,907 MiB/s at 192 KiB, so
 reads must be merged. The reader keeps 16 reads in flight and extends each over its queued neighbours.
 Reading only every second group, with 64 readers per store, gave 1,260 to 1,980 MiB/s in 19 runs, and an
-amplification of 1.02 in the one that printed it. That left no case for read-ahead or for separate primary and
-backup logs. The benchmark writes a stripe's records consecutively; a real checkpoint interleaves them
-more, so check this again with a whole cluster.
+amplification of 1.02 in the one that printed it.
+
+That result was misleading. The benchmark writes a stripe's records consecutively, but real ranks drift
+apart: a cluster's restore of 45,683 records by 200 readers merged almost nothing. Now a batch is sorted
+by group, and a miss prefetches the contiguous extents around it, up to 1 MiB, for as long as 80% of the
+prefetched bytes get used. The two changes were measured only together, in alternating runs at a load average
+of 150. The read counts are the device's, so they include other programs:
+
+| | Disk reads | MiB/s |
+|---|---|---|
+| fio, sequential | | 1,271; 975; 1,193 |
+| Merging only | 50,242; 65,314; 54,405 | 818; 535; 712 |
+| With sorting and prefetch | 39,659; 31,053; 29,616 | 681; 639; 878 |
+
+Not tried: putting the primary's groups first in each batch, and prefetching the group's next stripes. Both
+should lengthen the runs. The second would waste reads on block-contiguous files.
 
 The first reader was an elevator. A request just behind a sequential restore waited 2.3 s, for the whole
 sweep. Requests are now served in order of arrival and merged in both directions.

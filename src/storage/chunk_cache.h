@@ -1,45 +1,51 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <deque>
 
-#include "storage/chunk.h"
+#include "storage/chunk_reader.h"
+#include "storage/page_contents.h"
 
 namespace ldfs::storage {
 
-// Verified copies of the chunks that reads have used only in part, for the reads of the other
-// parts. Eviction is first in, first out. Segment ids are never reused, so no entry becomes stale.
+// Holds verified chunks that were prefetched, or that a read used only in part. Eviction is first
+// in, first out. Segment ids are never reused, so no entry becomes stale.
+//
+// Prefetching spends a credit that hits earn back, so it fades out under random reads.
 class ChunkCache {
  public:
-  explicit ChunkCache(uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
+  ChunkCache(Clock& clock, ChunkReader& reader, uint64_t budget_bytes)
+      : clock_(clock), reader_(reader), budget_bytes_(budget_bytes), credit_bytes_(budget_bytes) {}
 
-  // Returns an empty buffer if `chunk` is not cached.
-  Buffer find_bytes(const Chunk& chunk) const {
-    const auto found = chunks_.find({chunk.segment, chunk.offset});
-    return found != chunks_.end() && found->second.size() == chunk.size ? found->second : Buffer();
-  }
-
-  void insert_bytes(const Chunk& chunk, const Buffer& bytes) {
-    const auto [position, is_inserted] = chunks_.try_emplace({chunk.segment, chunk.offset});
-    if (!is_inserted) return;
-    // `bytes` may be a slice of a much larger read.
-    position->second = Buffer::copy_from(bytes.view());
-    insertion_order_.push_back(position->first);
-    cached_bytes_ += bytes.size() + kEntryOverheadBytes;
-    for (; cached_bytes_ > budget_bytes_; insertion_order_.pop_front()) {
-      cached_bytes_ -=
-          chunks_.extract(insertion_order_.front()).mapped().size() + kEntryOverheadBytes;
-    }
-  }
+  // Whether `chunk` is cached, being prefetched, or was read recently.
+  bool is_known(const Chunk& chunk) const { return slots_.contains({chunk.segment, chunk.offset}); }
+  // Starts to read the chunks of `entries` that are not known, if the credit covers them all.
+  void prefetch_chunks(std::span<const IndexEntry> entries);
+  // As ChunkReader::read_chunks() for the chunks of `entries`.
+  Task<StatusOr<std::vector<ChunkBytes>>> read_chunks(std::vector<IndexEntry> entries);
 
  private:
-  static constexpr uint64_t kEntryOverheadBytes = 128;
+  using ChunkFuture = Future<StatusOr<ChunkBytes>>;
+  struct Slot {
+    uint32_t size = 0;
+    Buffer bytes;  // Empty once a read has used the whole chunk.
+    std::vector<ChunkFuture> waiters;
+    bool is_prefetching = false;
+  };
 
+  std::optional<ChunkFuture> find_chunk(const IndexEntry& entry);
+  Task<> run_prefetch(std::vector<Chunk> chunks);
+  Slot& get_slot(const Chunk& chunk);
+  void set_bytes(Slot& slot, std::string_view bytes);
+  void evict_slots();
+
+  Clock& clock_;
+  ChunkReader& reader_;
   uint64_t budget_bytes_;
+  uint64_t credit_bytes_;
   uint64_t cached_bytes_ = 0;
-  absl::btree_map<SegmentPosition, Buffer> chunks_;
+  absl::btree_map<SegmentPosition, Slot> slots_;
   std::deque<SegmentPosition> insertion_order_;
+  TaskGroup tasks_;
 };
 
 }  // namespace ldfs::storage

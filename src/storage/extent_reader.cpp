@@ -22,29 +22,37 @@ Extent make_extent(const IndexEntry& entry, const ChunkBytes& bytes) {
   return extent;
 }
 
-Task<StatusOr<std::vector<ChunkBytes>>> fetch_chunks(StoreContext& context,
-                                                     std::span<const IndexEntry> entries,
-                                                     CacheMode cache_mode) {
-  const auto is_cacheable = [&](const IndexEntry& entry) {
-    return cache_mode == CacheMode::kUse && !entry.is_damaged &&
-           entry.range.size() < entry.chunk.size;
+// Prefetches the entries of the same page that are contiguous with `keys`: normally the rest of the
+// stripe, which a restore reads next and which lies in a few runs in the log.
+void prefetch_neighbours(ChunkCache& cache, const PageContents& page, const KeyRange& keys) {
+  const uint64_t max_bytes =
+      std::clamp(32 * (keys.end.offset - keys.begin.offset), 64 * kKiB, kMiB);
+  const std::span<const IndexEntry> entries = page.get_entries();
+  const std::span<const IndexEntry> requested = page.find_entries(keys);
+  const auto is_contiguous = [&](size_t position) {
+    return position > 0 && position < entries.size() &&
+           entries[position - 1].get_keys().end == entries[position].get_keys().begin;
   };
-  std::vector<Buffer> cached;
-  std::vector<Chunk> chunks;
-  for (const IndexEntry& entry : entries) {
-    cached.push_back(is_cacheable(entry) ? context.chunk_cache.find_bytes(entry.chunk) : Buffer());
-    chunks.push_back(cached.back().empty() ? entry.chunk : Chunk{});
-  }
-  auto results = co_await context.reader.read_chunks(std::move(chunks));
-  for (size_t index = 0; results.ok() && index < entries.size(); ++index) {
-    ChunkBytes& bytes = (*results)[index];
-    if (!cached[index].empty()) {
-      bytes = cached[index];
-    } else if (bytes && is_cacheable(entries[index])) {
-      context.chunk_cache.insert_bytes(entries[index].chunk, *bytes);
-    }
-  }
-  co_return results;
+  const auto first = static_cast<size_t>(requested.data() - entries.data());
+  const size_t last = first + requested.size();
+  size_t begin = first;
+  size_t end = last;
+  const auto has_room = [&] {
+    return entries[end - 1].range.end - entries[begin].range.begin < max_bytes;
+  };
+  while (has_room() && is_contiguous(end)) ++end;
+  while (has_room() && is_contiguous(begin)) --begin;
+  cache.prefetch_chunks(entries.subspan(last, end - last));
+  cache.prefetch_chunks(entries.subspan(begin, first - begin));
+}
+
+Task<StatusOr<std::vector<ChunkBytes>>> fetch_chunks(StoreContext& context,
+                                                     const std::vector<IndexEntry>& entries,
+                                                     CacheMode cache_mode) {
+  if (cache_mode == CacheMode::kUse) return context.chunk_cache.read_chunks(entries);
+  std::vector<Chunk> chunks(entries.size());
+  std::ranges::transform(entries, chunks.begin(), &IndexEntry::chunk);
+  return context.reader.read_chunks(std::move(chunks));
 }
 
 // The part of one index page that a scan returns.
@@ -123,7 +131,13 @@ Task<StatusOr<RangeContents>> read_range(StoreContext& context, ExtentIndex& ind
   const KeyRange keys = make_key_range(inode, range);
   const StatusOr<FileSize> file_size = co_await load_file_size(index, inode, keys);
   if (!file_size.ok()) co_return file_size.status();
-  auto extents = co_await read_entries(context, index, list_entries(index, keys), CacheMode::kUse);
+  std::vector<IndexEntry> entries = list_entries(index, keys);
+  if (!entries.empty() && !context.chunk_cache.is_known(entries.front().chunk)) {
+    const IndexKey key = entries.front().get_keys().begin;
+    prefetch_neighbours(context.chunk_cache, *index.find_page(key).first->contents,
+                        {key, keys.end});
+  }
+  auto extents = co_await read_entries(context, index, std::move(entries), CacheMode::kUse);
   if (!extents.ok()) co_return extents.status();
   co_return RangeContents{*std::move(extents), *file_size};
 }

@@ -76,8 +76,7 @@ LogWriter::Batch LogWriter::take_batch(SegmentId segment) {
     batch.size += kLogHeaderSize;
     const uint64_t size = std::min(
         {payload_size - front_payload_offset_, kMaxChunkSize, remaining_bytes - batch.size});
-    const Chunk chunk{segment, static_cast<uint32_t>(batch.position.offset + batch.size),
-                      static_cast<uint32_t>(size)};
+    const Chunk chunk{.segment = segment, .size = static_cast<uint32_t>(size)};
     batch.entries.push_back(
         {queue_.front(), {static_cast<uint32_t>(front_payload_offset_), chunk}});
     batch.size += size;
@@ -96,7 +95,17 @@ LogWriter::Batch LogWriter::take_batch(SegmentId segment) {
 Buffer LogWriter::encode_batch(Batch& batch) const {
   Buffer buffer = Buffer::allocate_aligned(round_up_to_block(batch.size));
   char* output = buffer.data();
-  for (auto& [pending, part] : batch.entries) {
+  // A restore reads a group's records at about the same time, or not at all.
+  std::vector<std::pair<GroupId, size_t>> order;
+  order.reserve(batch.entries.size());
+  for (const BatchEntry& entry : batch.entries) {
+    order.emplace_back(entry.pending->record.group, order.size());
+  }
+  std::ranges::sort(order);
+  for (const auto& [group, index] : order) {
+    auto& [pending, part] = batch.entries[index];
+    part.chunk.offset =
+        static_cast<uint32_t>(batch.position.offset + (output - buffer.data()) + kLogHeaderSize);
     const Payload& payload = pending->record.extent.payload;
     const std::string_view bytes = payload.data.view().substr(part.payload_offset, part.chunk.size);
     part.chunk.checksum =

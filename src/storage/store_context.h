@@ -28,7 +28,7 @@ struct StoreContext {
         segments(clock, files, limits, options.capacity_bytes, std::move(handlers.on_space_change)),
         reader(clock, files, segments),
         blobs(clock, files, segments, reader),
-        chunk_cache(options.memory_budget_bytes / 16),
+        chunk_cache(clock, reader, options.memory_budget_bytes / 8),
         // The rest is for page descriptors, applied tables and allocator overhead.
         page_cache(clock, schedule, blobs, options.memory_budget_bytes / 2) {}
 

@@ -97,6 +97,26 @@ TEST_F(PagingTest, ConcurrentNeighbouringReadsAreMerged) {
   EXPECT_LE(disk.get_statistics().read_count - read_count, 25);
 }
 
+TEST_F(PagingTest, SequentialReadsArePrefetched) {
+  write_file(kInode, 200 * kRecordSize);
+  const uint64_t read_count = disk.get_statistics().read_count;
+  for (uint64_t record = 0; record < 200; ++record) {
+    EXPECT_EQ(count_intact_bytes(kInode, get_record_range(record)), kRecordSize);
+  }
+  EXPECT_LE(disk.get_statistics().read_count - read_count, 60);
+  EXPECT_LE(take_read_bytes(), 210 * kRecordSize);
+}
+
+TEST_F(PagingTest, UnusedPrefetchingFadesOut) {
+  options.memory_budget_bytes = 8 * kMiB;
+  reopen_store();
+  write_file(kInode, 1000 * kRecordSize);
+  for (int count = 0; count < 1000; ++count) {
+    read_range(kGroup, kInode, get_record_range(simulator.get_random().draw_below(1000)));
+  }
+  EXPECT_LE(take_read_bytes(), 1250 * kRecordSize);
+}
+
 TEST_F(PagingTest, SupportsTheMaximumFileSize) {
   const ByteRange last_bytes{kMaxFileSize - 10, kMaxFileSize};
   write_data(kInode, last_bytes);
