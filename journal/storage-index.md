@@ -63,3 +63,4 @@ loss. Writing a new file and renaming it needs free space, exactly when a deleti
 - Treating every file shorter than its segment as damaged was wrong: a power loss can undo a `fallocate`.
 - The index fuzzer crashed on a server name with invalid UTF-8, inside `{:?}`. Debian 12's libspdlog exports an
   unpatched copy of that fmt code, which the dynamic linker preferred to libfmt's. Linking libfmt first fixes it.
+- It also overflowed a live count with a page descriptor that claimed 2^64 - 55 bytes. The decoder now refuses that.

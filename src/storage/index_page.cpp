@@ -4,6 +4,13 @@
 
 namespace ldfs::storage {
 
+bool PageUsage::is_valid() const {
+  uint64_t max_size = 0;
+  const bool is_unpacked = unpack_rows<2>(
+      packed_segments, [&](const Row<2>& row) { max_size = std::max(max_size, row[1]); });
+  return is_unpacked && max_size <= kMaxSegmentSize;
+}
+
 void PageUsage::visit_segments(absl::FunctionRef<void(SegmentId, uint64_t size)> visit) const {
   unpack_rows<2>(packed_segments, [&](const Row<2>& row) { visit(row[0], row[1]); });
 }

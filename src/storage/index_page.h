@@ -17,6 +17,7 @@ struct PageUsage {
   std::string packed_segments;
 
   bool operator==(const PageUsage&) const = default;
+  bool is_valid() const;
   void visit_segments(absl::FunctionRef<void(SegmentId, uint64_t size)> visit) const;
 };
 
