@@ -15,7 +15,8 @@ decision was about the case without a quorum, where all managers first compare t
    the latest configuration, which fails when the power goes during a rejoin and one of the two
    remaining voters comes back empty, and when two managers are lost. So it needs option 3 as well.
 2. **`--force-new-cluster` on the best one.** It discards entries above the stored commit index,
-   which etcd does not sync, and so drops the last acknowledged transaction.
+   which etcd does not sync, and so drops the last acknowledged transaction. The unit test of the
+   forced start loses its key in this way when option 3's records are left out.
 3. **Extend the best log, then force it.** Chosen: one path for the first start, a power cut, removed
    managers, and growth from one manager to three. The launcher has to parse the log anyway, and
    appends three records: a term raised by 1,000,000 (so that a removed manager's log never wins
@@ -32,7 +33,7 @@ Rough times, on one machine under unrelated load.
 | Finding | Fix | Effect |
 |---|---|---|
 | Raft drops a membership change, with no answer, while another is pending. Two managers joined at once. | Join 200 ms apart, by name | First start of three: 3.1 s to 1.2 s |
-| For the same reason the first member's update of its own address timed out in 9 of 74 recoveries, and it then restarted. | Update only a changed address, later, and retry | No timeout in the next 6 recoveries |
+| For the same reason the first member's update of its own address timed out in 9 of 74 recoveries, and it then restarted. | Update only a changed address, later, and retry | No timeout in the next 47 recoveries |
 | A learner that catches up from a snapshot misses the answer to its first proposal, and serves after 6 s. It appears only beyond 10,000 entries: in a 60-round fault run, and in every real cluster. | Restart the learner once it has caught up | Join: 6.2 s to about 1 s |
 | The last manager never stopped its member after the other two were removed, since no peer was waiting. | Also stop when a majority is absent | Recovers |
 

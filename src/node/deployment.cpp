@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/local_file.h"
+#include "common/units.h"
 #include "config/client_config.h"
 #include "config/cluster_key_file.h"
 
@@ -15,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kAuthorityKeyName = "etcd-ca.key";
+constexpr uint64_t kMinCapacityBytes = 4 * kMiB;  // 32 segments of the smallest size.
 
 using Files = std::vector<std::pair<fs::path, std::string>>;
 
@@ -262,6 +264,10 @@ std::vector<std::string> list_servers(const fs::path& directory) {
 
 StatusOr<std::vector<std::string>> write_deployment(const fs::path& directory,
                                                     const DeploymentPlan& plan, Random& random) {
+  if (plan.capacity_bytes != 0 && plan.capacity_bytes < kMinCapacityBytes) {
+    return make_error(EINVAL, "the capacity is {}; expected at least {}",
+                      format_size(plan.capacity_bytes), format_size(kMinCapacityBytes));
+  }
   return DeploymentBuilder(directory, plan, random).write_files();
 }
 

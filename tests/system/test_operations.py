@@ -184,9 +184,12 @@ def test_grow_from_one_manager_to_three(site, first_host_number):
 
 def test_recover_from_a_power_cut_that_destroys_two_nodes(site):
     site.down()
-    site.start("server-1", "server-2", "manager-1", "manager-2")
-    for name in ("manager-1", "manager-2"):
-        wait_until(lambda name=name: "remove manager-0" in site.read_log(name), f"{name} waits")
+    offsets = {name: len(site.read_log(name)) for name in ("manager-1", "manager-2")}
+    site.start("server-1", "server-2", *offsets)
+    wait_until(
+        lambda: all("remove manager-0" in site.read_log(name)[offsets[name] :] for name in offsets),
+        "both restarted managers wait",
+    )
     site.run("manager", "remove", "manager-0")
     wait_until(
         lambda: (
@@ -229,6 +232,7 @@ def test_a_servers_file_may_have_crlf_a_byte_order_mark_and_comments(tmp_path):
         ("--manager=a --manager=b --server=a --server=b", "expected 1, 3 or 5"),
         ("--manager=a --server=a --server=a:7420", "2 failure domains"),
         ("--manager=a --server=a:7404 --server=b", "another node"),
+        ("--manager=a --server=a --server=b --capacity=100", "at least 4"),
         ("--manager=a --server=a,rack=1", "rack=1"),
         ("--manager=a --server=store[1-4]", "HOST:PORT"),
     ],
