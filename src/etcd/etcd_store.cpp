@@ -23,15 +23,17 @@ Task<StatusOr<TransactionResult>> EtcdStore::execute(Transaction transaction) {
   const bool is_read_only = transaction.puts.empty() && transaction.removals.empty();
   const Duration attempt_timeout =
       is_read_only && urls_.size() > 1 ? kReadAttemptTimeout : kTransactionTimeout;
-  const Json request = encode_transaction(transaction);
+  const std::string request = encode_transaction(transaction);
   const TimePoint deadline = clock_.now() + kTransactionTimeout;
   for (size_t index = preferred_index_;; index = (index + 1) % urls_.size()) {
-    const StatusOr<Json> response = co_await send_transaction(
+    const StatusOr<std::string> response = co_await send_transaction(
         index, request, std::min(attempt_timeout, deadline - clock_.now()));
     if (response.ok()) {
       preferred_index_ = index;
-      record_term(*response);
-      co_return decode_transaction_result(*response, transaction.reads.size());
+      auto decoded = decode_transaction_response(*response, transaction.reads.size());
+      LDFS_CO_RETURN_IF_ERROR(decoded.status());
+      record_term(decoded->raft_term);
+      co_return std::move(decoded->result);
     }
     const int error_number = get_errno(response.status());
     if (error_number == EINVAL) co_return response.status();
@@ -42,17 +44,19 @@ Task<StatusOr<TransactionResult>> EtcdStore::execute(Transaction transaction) {
   }
 }
 
-Task<StatusOr<Json>> EtcdStore::send_transaction(size_t url_index, Json request, Duration timeout) {
-  const Future<StatusOr<Json>> response(clock_);
+Task<StatusOr<std::string>> EtcdStore::send_transaction(size_t url_index, std::string request,
+                                                        Duration timeout) {
+  const Future<StatusOr<std::string>> response(clock_);
   TaskGroup tasks;
-  tasks.spawn(forward_result(gateway_.call(urls_[url_index], "kv/txn", std::move(request), timeout),
-                             response));
+  tasks.spawn(forward_result(
+      gateway_.call_grpc(urls_[url_index], kTransactionMethod, std::move(request), timeout),
+      response));
   if (urls_.size() > 1 && term_ != 0) tasks.spawn(fail_after_election(response));
   co_return co_await response;
 }
 
 // A request that a member forwarded to a failed leader is lost, and etcd takes 6 s to report that.
-Task<> EtcdStore::fail_after_election(Future<StatusOr<Json>> response) {
+Task<> EtcdStore::fail_after_election(Future<StatusOr<std::string>> response) {
   for (const uint64_t initial_term = term_; term_ == initial_term;) {
     co_await term_changed_.wait_for(kTermPollInterval);
     if (polls_.empty()) polls_.spawn(poll_term());
@@ -63,12 +67,11 @@ Task<> EtcdStore::fail_after_election(Future<StatusOr<Json>> response) {
 Task<> EtcdStore::poll_term() {
   const StatusOr<Json> status = co_await status_gateway_.call(urls_.front(), "maintenance/status",
                                                               Json::object(), kReadAttemptTimeout);
-  if (status.ok()) record_term(*status);
+  if (status.ok()) record_term(get_uint64(get_field(*status, "header"), "raft_term"));
   co_await sleep_for(clock_, kTermPollInterval / 2);
 }
 
-void EtcdStore::record_term(const Json& response) {
-  const uint64_t term = get_uint64(get_field(response, "header"), "raft_term");
+void EtcdStore::record_term(uint64_t term) {
   if (term <= term_) return;
   term_ = term;
   term_changed_.notify_all();

@@ -19,10 +19,11 @@ class EtcdStore final : public KeyValueStore {
   Task<StatusOr<TransactionResult>> execute(Transaction transaction) override;
 
  private:
-  Task<StatusOr<Json>> send_transaction(size_t url_index, Json request, Duration timeout);
-  Task<> fail_after_election(Future<StatusOr<Json>> response);
+  Task<StatusOr<std::string>> send_transaction(size_t url_index, std::string request,
+                                               Duration timeout);
+  Task<> fail_after_election(Future<StatusOr<std::string>> response);
   Task<> poll_term();
-  void record_term(const Json& response);
+  void record_term(uint64_t term);
 
   Clock& clock_;
   Gateway gateway_;

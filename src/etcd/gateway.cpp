@@ -2,10 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
+#include <arpa/inet.h>
 #include <curl/curl.h>
 
 #include <atomic>
 #include <mutex>
+
+#include "common/codec.h"
 
 namespace ldfs::etcd {
 namespace {
@@ -14,6 +17,9 @@ namespace {
 constexpr long kConnectTimeoutMs = 1000;
 constexpr long kHttpOk = 200;
 constexpr long kHttpBadRequest = 400;
+// InvalidArgument, FailedPrecondition and OutOfRange.
+constexpr std::array kGrpcBadRequestCodes{"3", "9", "11"};
+constexpr size_t kGrpcPrefixSize = 5;
 
 // The errors that etcd returns before it proposes a request.
 constexpr std::array kRefusals{"etcdserver: no leader", "etcdserver: not capable",
@@ -22,11 +28,17 @@ constexpr std::array kRefusals{"etcdserver: no leader", "etcdserver: not capable
 
 struct Transfer {
   std::string url;
-  Json request;
+  std::string request;
+  bool is_grpc = false;
   std::atomic<bool> is_cancelled = false;
   bool is_sent = false;
   std::string response;
 };
+
+// A compression flag and the big-endian size.
+std::string make_grpc_prefix(size_t message_size) {
+  return '\0' + encode(htonl(static_cast<uint32_t>(message_size)));
+}
 
 size_t append_response(char* data, size_t, size_t size, void* context) {
   static_cast<Transfer*>(context)->response.append(data, size);
@@ -46,15 +58,16 @@ int abort_if_cancelled(void* context, curl_off_t, curl_off_t, curl_off_t, curl_o
   return static_cast<Transfer*>(context)->is_cancelled ? 1 : 0;
 }
 
-StatusOr<Json> parse_response(const Transfer& transfer, long http_status) {
-  Json response = Json::parse(transfer.response, nullptr, /*allow_exceptions=*/false);
-  if (http_status == kHttpOk && response.is_object())
-    return StatusOr<Json>(absl::in_place, std::move(response));
-  const Json& field = get_field(response, "message");
-  const std::string message = field.is_string() ? field.get<std::string>() : transfer.response;
-  int error_number = http_status == kHttpBadRequest ? EINVAL : EIO;
+Status make_etcd_error(const Transfer& transfer, const std::string& message, bool is_invalid) {
+  int error_number = is_invalid ? EINVAL : EIO;
   if (std::ranges::find(kRefusals, message) != kRefusals.end()) error_number = EAGAIN;
   return make_error(error_number, "{}: {:?}", transfer.url, message);
+}
+
+curl_slist* make_header_list(std::initializer_list<const char*> headers) {
+  curl_slist* list = nullptr;
+  for (const char* header : headers) list = curl_slist_append(list, header);
+  return list;
 }
 
 // A libcurl handle, which keeps a connection to each member that it has used.
@@ -62,13 +75,7 @@ class Session {
  public:
   explicit Session(const TlsFiles& tls_files) : handle_(curl_easy_init()) {
     LDFS_CHECK(handle_ != nullptr);
-    // With "hasleader", a member without a leader refuses a request instead of queueing it.
-    for (const char* header :
-         {"Content-Type: application/json", "Expect:", "Grpc-Metadata-hasleader: true"}) {
-      headers_ = curl_slist_append(headers_, header);
-    }
-    set_option(CURLOPT_HTTPHEADER, headers_);
-    set_option(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+    set_option(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_2});
     set_option(CURLOPT_NOSIGNAL, 1L);
     set_option(CURLOPT_PROXY, "");
     set_option(CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
@@ -85,13 +92,15 @@ class Session {
   Session& operator=(const Session&) = delete;
   ~Session() {
     curl_easy_cleanup(handle_);
-    curl_slist_free_all(headers_);
+    curl_slist_free_all(json_headers_);
+    curl_slist_free_all(grpc_headers_);
   }
 
-  StatusOr<Json> perform_transfer(Transfer& transfer) {
-    const std::string body = transfer.request.dump();
+  StatusOr<std::string> perform_transfer(Transfer& transfer) {
+    set_option(CURLOPT_HTTPHEADER, transfer.is_grpc ? grpc_headers_ : json_headers_);
     set_option(CURLOPT_URL, transfer.url.c_str());
-    set_option(CURLOPT_POSTFIELDS, body.c_str());
+    set_option(CURLOPT_POSTFIELDS, transfer.request.data());
+    set_option(CURLOPT_POSTFIELDSIZE, static_cast<long>(transfer.request.size()));
     for (const CURLoption option : {CURLOPT_WRITEDATA, CURLOPT_PREREQDATA, CURLOPT_XFERINFODATA}) {
       set_option(option, &transfer);
     }
@@ -100,18 +109,47 @@ class Session {
           transfer.is_sent ? EIO : EAGAIN, "{}: {}", transfer.url,
           code == CURLE_ABORTED_BY_CALLBACK ? "connection closed" : curl_easy_strerror(code));
     }
-    long http_status = 0;
-    curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &http_status);
-    return parse_response(transfer, http_status);
+    LDFS_RETURN_IF_ERROR(transfer.is_grpc ? check_grpc_status(transfer)
+                                          : check_http_status(transfer));
+    return std::move(transfer.response);
   }
 
  private:
+  Status check_http_status(const Transfer& transfer) const {
+    long http_status = 0;
+    curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &http_status);
+    if (http_status == kHttpOk) return OkStatus();
+    const Json response = Json::parse(transfer.response, nullptr, /*allow_exceptions=*/false);
+    const Json& field = get_field(response, "message");
+    return make_etcd_error(transfer,
+                           field.is_string() ? field.get<std::string>() : transfer.response,
+                           http_status == kHttpBadRequest);
+  }
+
+  Status check_grpc_status(const Transfer& transfer) const {
+    const std::string code = get_header("grpc-status");
+    if (code == "0") return OkStatus();
+    return make_etcd_error(transfer, get_header("grpc-message"),
+                           std::ranges::count(kGrpcBadRequestCodes, code) != 0);
+  }
+
+  std::string get_header(const char* name) const {
+    curl_header* header = nullptr;
+    const CURLHcode code =
+        curl_easy_header(handle_, name, 0, CURLH_HEADER | CURLH_TRAILER, -1, &header);
+    return code == CURLHE_OK ? header->value : "";
+  }
+
   void set_option(CURLoption option, auto value) {
     LDFS_CHECK(curl_easy_setopt(handle_, option, value) == CURLE_OK);
   }
 
   CURL* handle_;
-  curl_slist* headers_ = nullptr;
+  // With "hasleader", a member without a leader refuses a request instead of queueing it.
+  curl_slist* json_headers_ = make_header_list(
+      {"Content-Type: application/json", "Expect:", "Grpc-Metadata-hasleader: true"});
+  curl_slist* grpc_headers_ =
+      make_header_list({"Content-Type: application/grpc", "TE: trailers", "hasleader: true"});
 };
 
 }  // namespace
@@ -124,7 +162,7 @@ class Gateway::SessionPool {
   }
 
   // Takes the most recently used session, so that a light load needs few connections.
-  StatusOr<Json> perform_transfer(Transfer& transfer) {
+  StatusOr<std::string> perform_transfer(Transfer& transfer) {
     if (transfer.is_cancelled) return make_error(ECANCELED, "cancelled");
     std::unique_lock lock(mutex_);
     if (idle_sessions_.empty()) idle_sessions_.push_back(std::make_unique<Session>(tls_files_));
@@ -132,6 +170,8 @@ class Gateway::SessionPool {
     idle_sessions_.pop_back();
     lock.unlock();
     StatusOr<Json> response = session->perform_transfer(transfer);
+    // HTTP/2 keeps the connection of a cancelled transfer, which may be dead.
+    if (transfer.is_cancelled) return response;
     lock.lock();
     idle_sessions_.push_back(std::move(session));
     return response;
@@ -152,9 +192,29 @@ Gateway::~Gateway() = default;
 
 Task<StatusOr<Json>> Gateway::call(std::string url, std::string method, Json request,
                                    Duration timeout) {
-  const auto transfer = std::make_shared<Transfer>();
-  transfer->url = fmt::format("{}/v3/{}", url, method);
-  transfer->request = std::move(request);
+  const auto body = co_await post_request(fmt::format("{}/v3/{}", url, method), request.dump(),
+                                          /*is_grpc=*/false, timeout);
+  LDFS_CO_RETURN_IF_ERROR(body.status());
+  Json response = Json::parse(*body, nullptr, /*allow_exceptions=*/false);
+  if (!response.is_object()) co_return make_error(EIO, "{}: malformed response {:?}", url, *body);
+  co_return StatusOr<Json>(absl::in_place, std::move(response));
+}
+
+Task<StatusOr<std::string>> Gateway::call_grpc(std::string url, std::string method,
+                                               std::string request, Duration timeout) {
+  const auto body =
+      co_await post_request(fmt::format("{}/{}", url, method),
+                            make_grpc_prefix(request.size()) + request, /*is_grpc=*/true, timeout);
+  LDFS_CO_RETURN_IF_ERROR(body.status());
+  if (!body->starts_with(make_grpc_prefix(body->size() - kGrpcPrefixSize))) {
+    co_return make_error(EIO, "{}: the response is not one uncompressed gRPC message", url);
+  }
+  co_return body->substr(kGrpcPrefixSize);
+}
+
+Task<StatusOr<std::string>> Gateway::post_request(std::string url, std::string body, bool is_grpc,
+                                                  Duration timeout) {
+  const auto transfer = std::make_shared<Transfer>(std::move(url), std::move(body), is_grpc);
   const absl::Cleanup cancel_transfer = [&] { transfer->is_cancelled = true; };
   co_return co_await run_with_timeout(
       clock_, workers_.run([this, transfer] { return sessions_->perform_transfer(*transfer); }),

@@ -1,4 +1,4 @@
-// Calls etcd's JSON gateway over mutual TLS.
+// Calls etcd over mutual TLS, through its JSON gateway or through gRPC.
 #pragma once
 
 #include <memory>
@@ -23,9 +23,16 @@ class Gateway {
   // EAGAIN if the request certainly had no effect and another attempt may succeed, and with EINVAL
   // if etcd rejects its contents. After any other error the outcome is unknown.
   Task<StatusOr<Json>> call(std::string url, std::string method, Json request, Duration timeout);
+  // As call(), with protobuf messages, which cost etcd about half the CPU time of JSON. `method` is
+  // a gRPC method, such as "etcdserverpb.KV/Txn".
+  Task<StatusOr<std::string>> call_grpc(std::string url, std::string method, std::string request,
+                                        Duration timeout);
 
  private:
   class SessionPool;
+
+  Task<StatusOr<std::string>> post_request(std::string url, std::string body, bool is_grpc,
+                                           Duration timeout);
 
   Clock& clock_;
   std::unique_ptr<SessionPool> sessions_;

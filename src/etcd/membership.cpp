@@ -26,7 +26,9 @@ Membership::Membership(EventLoop& loop, const TlsFiles& tls_files)
     : gateway_(loop, tls_files, kMaxConcurrentRequests) {}
 
 Task<Status> Membership::check_quorum(std::string url) {
-  return send_request(std::move(url), "kv/txn", encode_transaction({}));
+  const StatusOr<std::string> response = co_await gateway_.call_grpc(
+      std::move(url), kTransactionMethod, encode_transaction({}), kRequestTimeout);
+  co_return response.status();
 }
 
 Task<StatusOr<MemberStatus>> Membership::get_status(std::string url) {

@@ -1,68 +1,122 @@
 #include "etcd/transaction_format.h"
 
-#include <absl/strings/escaping.h>
+#include <protozero/pbf_reader.hpp>
+#include <protozero/pbf_writer.hpp>
 
 namespace ldfs::etcd {
 namespace {
 
-using absl::Base64Escape;
+using protozero::pbf_reader;
+using protozero::pbf_writer;
 
-Json encode_read(const Transaction::Read& read) {
-  Json range = {{"key", Base64Escape(read.key)}, {"limit", read.limit}};
-  if (!read.end_key.empty()) range["range_end"] = Base64Escape(read.end_key);
-  return {{"request_range", std::move(range)}};
+// Field numbers, named after their message and field.
+constexpr uint32_t kTxnCompare = 1;
+constexpr uint32_t kTxnSuccess = 2;
+constexpr uint32_t kCompareTarget = 2;
+constexpr uint32_t kCompareKey = 3;
+constexpr uint32_t kCompareModRevision = 6;
+constexpr uint32_t kOperationRange = 1;
+constexpr uint32_t kOperationPut = 2;
+constexpr uint32_t kOperationDeleteRange = 3;
+constexpr uint32_t kRequestKey = 1;  // Of all three operations.
+constexpr uint32_t kRangeEnd = 2;
+constexpr uint32_t kRangeLimit = 3;
+constexpr uint32_t kPutValue = 2;
+constexpr uint32_t kTxnHeader = 1;
+constexpr uint32_t kTxnSucceeded = 2;
+constexpr uint32_t kTxnResponses = 3;
+constexpr uint32_t kHeaderRevision = 3;
+constexpr uint32_t kHeaderRaftTerm = 4;
+constexpr uint32_t kRangeKeyValues = 2;
+constexpr uint32_t kKeyValueKey = 1;
+constexpr uint32_t kKeyValueModRevision = 3;
+constexpr uint32_t kKeyValueValue = 5;
+
+constexpr int32_t kTargetModRevision = 2;
+
+void encode_read(pbf_writer& transaction, const Transaction::Read& read) {
+  pbf_writer operation(transaction, kTxnSuccess);
+  pbf_writer range(operation, kOperationRange);
+  range.add_bytes(kRequestKey, read.key);
+  if (!read.end_key.empty()) range.add_bytes(kRangeEnd, read.end_key);
+  range.add_uint64(kRangeLimit, read.limit);
 }
 
-bool decode_bytes(const Json& field, std::string& bytes) {
-  return field.is_null() ||
-         (field.is_string() && absl::Base64Unescape(field.get_ref<const std::string&>(), &bytes));
+// These two return the default value if `message` lacks the field.
+uint64_t get_integer(pbf_reader message, uint32_t field) {
+  return message.next(field, protozero::pbf_wire_type::varint) ? message.get_uint64() : 0;
+}
+
+protozero::data_view get_bytes(pbf_reader message, uint32_t field) {
+  return message.next(field, protozero::pbf_wire_type::length_delimited) ? message.get_view() : "";
+}
+
+std::vector<KeyValue> decode_range(pbf_reader range) {
+  std::vector<KeyValue> entries;
+  while (range.next(kRangeKeyValues, protozero::pbf_wire_type::length_delimited)) {
+    const pbf_reader entry = range.get_message();
+    entries.push_back({get_bytes(entry, kKeyValueKey).to_string(),
+                       get_bytes(entry, kKeyValueValue).to_string(),
+                       get_integer(entry, kKeyValueModRevision)});
+  }
+  return entries;
+}
+
+TransactionResponse decode_response(pbf_reader message, size_t read_count) {
+  const pbf_reader header(get_bytes(message, kTxnHeader));
+  TransactionResult result{.succeeded = get_integer(message, kTxnSucceeded) != 0,
+                           .revision = get_integer(header, kHeaderRevision)};
+  while (result.reads.size() < read_count &&
+         message.next(kTxnResponses, protozero::pbf_wire_type::length_delimited)) {
+    result.reads.push_back(
+        decode_range(pbf_reader(get_bytes(message.get_message(), kOperationRange))));
+  }
+  return {std::move(result), get_integer(header, kHeaderRaftTerm)};
 }
 
 Status make_malformed_error() { return make_error(EIO, "malformed transaction result from etcd"); }
 
 }  // namespace
 
-Json encode_transaction(const Transaction& transaction) {
-  Json comparisons = Json::array();
+std::string encode_transaction(const Transaction& transaction) {
+  std::string message;
+  pbf_writer writer(message);
   for (const auto& [key, revision] : transaction.comparisons) {
-    comparisons.push_back({{"key", Base64Escape(key)},
-                           {"target", "MOD"},
-                           {"result", "EQUAL"},
-                           {"mod_revision", std::to_string(revision)}});
+    pbf_writer comparison(writer, kTxnCompare);  // The default relation is equality.
+    comparison.add_enum(kCompareTarget, kTargetModRevision);
+    comparison.add_bytes(kCompareKey, key);
+    comparison.add_uint64(kCompareModRevision, revision);
   }
-  Json operations = Json::array();
-  for (const Transaction::Read& read : transaction.reads) operations.push_back(encode_read(read));
+  for (const Transaction::Read& read : transaction.reads) encode_read(writer, read);
   for (const auto& [key, value] : transaction.puts) {
-    operations.push_back(
-        {{"request_put", {{"key", Base64Escape(key)}, {"value", Base64Escape(value)}}}});
+    pbf_writer operation(writer, kTxnSuccess);
+    pbf_writer put(operation, kOperationPut);
+    put.add_bytes(kRequestKey, key);
+    put.add_bytes(kPutValue, value);
   }
   for (const std::string& key : transaction.removals) {
-    operations.push_back({{"request_delete_range", {{"key", Base64Escape(key)}}}});
+    pbf_writer operation(writer, kTxnSuccess);
+    pbf_writer(operation, kOperationDeleteRange).add_bytes(kRequestKey, key);
   }
   // etcd evaluates a transaction without operations on the member's own, possibly stale, copy.
-  if (operations.empty()) operations.push_back(encode_read({.key = "linearizable"}));
-  return {{"compare", std::move(comparisons)}, {"success", std::move(operations)}};
+  if (transaction.reads.empty() && transaction.puts.empty() && transaction.removals.empty()) {
+    encode_read(writer, {.key = "linearizable"});
+  }
+  return message;
 }
 
-StatusOr<TransactionResult> decode_transaction_result(const Json& response, size_t read_count) {
-  TransactionResult result{.succeeded = get_field(response, "succeeded") == Json(true),
-                           .revision = get_uint64(get_field(response, "header"), "revision")};
-  if (result.revision == 0) return make_malformed_error();
-  if (!result.succeeded) return result;
-  const Json& responses = get_field(response, "responses");
-  if (!responses.is_array() || responses.size() < read_count) return make_malformed_error();
-  for (size_t index = 0; index < read_count; ++index) {
-    std::vector<KeyValue>& entries = result.reads.emplace_back();
-    for (const Json& encoded : get_field(get_field(responses[index], "response_range"), "kvs")) {
-      KeyValue& entry = entries.emplace_back();
-      entry.revision = get_uint64(encoded, "mod_revision");
-      if (!decode_bytes(get_field(encoded, "key"), entry.key) ||
-          !decode_bytes(get_field(encoded, "value"), entry.value)) {
-        return make_malformed_error();
-      }
+StatusOr<TransactionResponse> decode_transaction_response(const std::string& message,
+                                                          size_t read_count) {
+  try {
+    TransactionResponse response = decode_response(pbf_reader(message), read_count);
+    const TransactionResult& result = response.result;
+    if (result.revision == 0 || (result.succeeded && result.reads.size() != read_count)) {
+      return make_malformed_error();
     }
+    return response;
+  } catch (const protozero::exception&) {
+    return make_malformed_error();
   }
-  return result;
 }
 
 }  // namespace ldfs::etcd
