@@ -56,3 +56,4 @@ With a 500 ms election timeout, the longest file creation in each of 12 trials t
 - libcurl resends a POST when a reused connection closes without a response. A pre-request callback
   refuses the second transmission, and also tells "not sent" from "outcome unknown".
 - etcd treats a transaction with comparisons and no operations as serializable. It gets a dummy read.
+- JSON nearly doubled etcd's CPU time under namespace load, so transactions now use gRPC; see namespace.md.
