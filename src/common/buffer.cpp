@@ -1,6 +1,7 @@
 #include "common/buffer.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/buffer_pool.h"
 #include "common/status.h"
@@ -30,6 +31,21 @@ Buffer Buffer::slice(size_t offset, size_t length) const {
   LDFS_CHECK(offset <= size() && length <= size() - offset, "offset={} length={} size={}", offset,
              length, size());
   return {std::shared_ptr<char>(data_, data_.get() + offset), length};
+}
+
+Buffer get_block_padding(size_t size) {
+  static constexpr std::array<char, kBlockSize> kZeros{};
+  return Buffer::borrow({kZeros.data(), -size % kBlockSize});
+}
+
+size_t get_total_size(std::span<const Buffer> buffers) {
+  size_t size = 0;
+  for (const Buffer& buffer : buffers) size += buffer.size();
+  return size;
+}
+
+void concatenate_buffers(std::span<const Buffer> buffers, char* output) {
+  for (const Buffer& buffer : buffers) output = std::copy_n(buffer.data(), buffer.size(), output);
 }
 
 }  // namespace ldfs

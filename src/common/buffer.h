@@ -43,4 +43,10 @@ class Buffer {
   size_t size_ = 0;
 };
 
+// Returns the zeros that extend `size` bytes to a multiple of kBlockSize.
+Buffer get_block_padding(size_t size);
+size_t get_total_size(std::span<const Buffer> buffers);
+// `output` must have space for get_total_size(buffers) bytes.
+void concatenate_buffers(std::span<const Buffer> buffers, char* output);
+
 }  // namespace ldfs

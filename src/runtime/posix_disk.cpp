@@ -1,6 +1,7 @@
 #include "runtime/posix_disk.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -39,7 +40,8 @@ struct OpenFile {
     return buffer.slice(0, size);
   }
 
-  Status write(uint64_t offset, std::span<char> data, int flags) const {
+  Status write(uint64_t offset, std::span<char> data, Durability durability) const {
+    const int flags = durability == Durability::kSynced ? RWF_DSYNC : 0;
     while (!data.empty()) {
       const iovec vector{data.data(), data.size()};
       const ssize_t count =
@@ -61,6 +63,25 @@ struct OpenFile {
     return is_allocated ? OkStatus() : make_path_error("allocate space for", path);
   }
 };
+
+// Returns `size` bytes that the calling thread reuses. They are in huge pages if possible, which
+// O_DIRECT pins faster and passes to the device in fewer requests.
+std::span<char> get_staging_memory(size_t size) {
+  constexpr size_t kHugePageSize = 2 * kMiB;
+  struct alignas(kHugePageSize) HugePage {
+    std::array<char, kHugePageSize> bytes;
+  };
+  // NOLINTBEGIN(modernize-avoid-c-arrays): a vector would touch the pages before madvise().
+  thread_local std::unique_ptr<HugePage[]> pages;
+  thread_local size_t page_count = 0;
+  if (size > page_count * kHugePageSize) {
+    page_count = (size + kHugePageSize - 1) / kHugePageSize;
+    pages = std::make_unique_for_overwrite<HugePage[]>(page_count);
+    madvise(pages.get(), page_count * kHugePageSize, MADV_HUGEPAGE);
+  }
+  // NOLINTEND(modernize-avoid-c-arrays)
+  return {reinterpret_cast<char*>(pages.get()), size};
+}
 
 // Each kind of operation has its own threads, so that a write queues only behind other writes.
 struct DiskState {
@@ -96,7 +117,16 @@ class PosixFile final : public File {
 
   Task<Status> write(uint64_t offset, Buffer data, Durability durability) override {
     return disk_->write_workers.run([=, file = file_, data = std::move(data)]() mutable {
-      return file->write(offset, data.span(), durability == Durability::kSynced ? RWF_DSYNC : 0);
+      return file->write(offset, data.span(), durability);
+    });
+  }
+
+  Task<Status> write_gathered(uint64_t offset, std::vector<Buffer> parts,
+                              Durability durability) override {
+    return disk_->write_workers.run([=, file = file_, parts = std::move(parts)] {
+      const std::span<char> data = get_staging_memory(get_total_size(parts));
+      concatenate_buffers(parts, data.data());
+      return file->write(offset, data, durability);
     });
   }
 

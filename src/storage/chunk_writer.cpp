@@ -52,14 +52,9 @@ ChunkWriter::Write& ChunkWriter::get_open_write() {
 }
 
 Task<Status> ChunkWriter::run_write(Write write) {
-  Buffer buffer = Buffer::allocate_aligned(round_up_to_block(write.size));
-  char* output = buffer.data();
-  for (const Buffer& part : std::exchange(write.parts, {})) {
-    output = std::copy_n(part.data(), part.size(), output);
-  }
-  std::fill(output, buffer.data() + buffer.size(), 0);
+  write.parts.push_back(get_block_padding(write.size));
   const Status status =
-      co_await files_.write(write.position.segment, write.position.offset, std::move(buffer));
+      co_await files_.write(write.position.segment, write.position.offset, std::move(write.parts));
   segments_.remove_write_pin(write.position.segment);
   co_return status;
 }

@@ -45,9 +45,10 @@ void DiskHealth::set_failed(const Status& status) {
   report_failure_.schedule();
 }
 
-Task<Status> DiskHealth::write_durably(std::shared_ptr<File> file, uint64_t offset, Buffer data) {
+Task<Status> DiskHealth::write_durably(std::shared_ptr<File> file, uint64_t offset,
+                                       std::vector<Buffer> parts) {
   while (status_.ok()) {
-    const Status status = co_await file->write(offset, data, Durability::kSynced);
+    const Status status = co_await file->write_gathered(offset, parts, Durability::kSynced);
     if (status.ok()) break;
     if (is_resource_shortage(status)) {
       ++blocked_write_count_;

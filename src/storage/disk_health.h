@@ -27,7 +27,8 @@ class DiskHealth {
   const Status& get_status() const { return status_; }
   void set_failed(const Status& status);
   // Waits out a resource shortage. Any other error is latched.
-  Task<Status> write_durably(std::shared_ptr<File> file, uint64_t offset, Buffer data);
+  Task<Status> write_durably(std::shared_ptr<File> file, uint64_t offset,
+                             std::vector<Buffer> parts);
   bool has_blocked_write() const { return blocked_write_count_ > 0; }
 
  private:

@@ -92,9 +92,7 @@ LogWriter::Batch LogWriter::take_batch(SegmentId segment) {
   return batch;
 }
 
-Buffer LogWriter::encode_batch(Batch& batch) const {
-  Buffer buffer = Buffer::allocate_aligned(round_up_to_block(batch.size));
-  char* output = buffer.data();
+std::vector<Buffer> LogWriter::encode_batch(Batch& batch) const {
   // A restore reads a group's records at about the same time, or not at all.
   std::vector<std::pair<GroupId, size_t>> order;
   order.reserve(batch.entries.size());
@@ -102,20 +100,28 @@ Buffer LogWriter::encode_batch(Batch& batch) const {
     order.emplace_back(entry.pending->record.group, order.size());
   }
   std::ranges::sort(order);
+
+  Buffer headers = Buffer::allocate(batch.entries.size() * kLogHeaderSize);
+  size_t header_offset = 0;
+  uint64_t entry_offset = batch.position.offset;
+  std::vector<Buffer> buffers;
+  buffers.reserve((2 * batch.entries.size()) + 1);
   for (const auto& [group, index] : order) {
     auto& [pending, part] = batch.entries[index];
-    part.chunk.offset =
-        static_cast<uint32_t>(batch.position.offset + (output - buffer.data()) + kLogHeaderSize);
+    part.chunk.offset = static_cast<uint32_t>(entry_offset + kLogHeaderSize);
+    entry_offset = part.chunk.get_end();
     const Payload& payload = pending->record.extent.payload;
-    const std::string_view bytes = payload.data.view().substr(part.payload_offset, part.chunk.size);
+    Buffer bytes = payload.data.slice(part.payload_offset, part.chunk.size);
     part.chunk.checksum =
-        bytes.size() == payload.data.size() ? payload.checksum : compute_crc32c(bytes);
+        bytes.size() == payload.data.size() ? payload.checksum : compute_crc32c(bytes.view());
     encode_log_header({make_record_header(pending->record, pending->sequence), part},
-                      context_.identity.log_secret, output);
-    output = std::copy_n(bytes.data(), bytes.size(), output + kLogHeaderSize);
+                      context_.identity.log_secret, headers.data() + header_offset);
+    buffers.push_back(headers.slice(header_offset, kLogHeaderSize));
+    buffers.push_back(std::move(bytes));
+    header_offset += kLogHeaderSize;
   }
-  std::fill(output, buffer.data() + buffer.size(), 0);
-  return buffer;
+  buffers.push_back(get_block_padding(batch.size));
+  return buffers;
 }
 
 Task<> LogWriter::write_batch(Batch* batch) {

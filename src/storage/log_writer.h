@@ -45,7 +45,7 @@ class LogWriter {
   void refill_segments();
   Batch take_batch(SegmentId segment);
   // Also sets the offset and checksum of each chunk.
-  Buffer encode_batch(Batch& batch) const;
+  std::vector<Buffer> encode_batch(Batch& batch) const;
   Task<> write_batch(Batch* batch);
   void retire_batch(const Batch& batch);
 

@@ -101,8 +101,8 @@ Task<Status> RootFiles::repair_files(DiskHealth& health, const Checkpoint& check
 Task<Status> RootFiles::write_checkpoint(DiskHealth& health, Buffer envelope) {
   for (size_t first = 0; first < copies_.size(); first += 2) {
     std::vector<Task<Status>> writes;
-    writes.push_back(health.write_durably(copies_.at(first).file, 0, envelope));
-    writes.push_back(health.write_durably(copies_.at(first + 1).file, 0, envelope));
+    writes.push_back(health.write_durably(copies_.at(first).file, 0, {envelope}));
+    writes.push_back(health.write_durably(copies_.at(first + 1).file, 0, {envelope}));
     LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(writes)));
   }
   co_return OkStatus();
@@ -133,7 +133,7 @@ Task<Status> RootFiles::rewrite_file(DiskHealth& health, RootFile& root, std::st
   if (!file.ok()) co_return file.status();
   root.file = *std::move(file);
   LDFS_CO_RETURN_IF_ERROR(co_await root.file->allocate(file_bytes));
-  co_return co_await health.write_durably(root.file, 0, encode_envelope(body));
+  co_return co_await health.write_durably(root.file, 0, {encode_envelope(body)});
 }
 
 }  // namespace ldfs::storage

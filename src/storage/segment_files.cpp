@@ -51,7 +51,7 @@ void SegmentFiles::recycle_segment(SegmentId id, uint64_t file_bytes) {
   }
 }
 
-Task<Status> SegmentFiles::write(SegmentId id, uint64_t offset, Buffer data) {
+Task<Status> SegmentFiles::write(SegmentId id, uint64_t offset, std::vector<Buffer> parts) {
   while (!is_ready(id)) co_await prepared_.wait();
   auto file = co_await open_file(id, OpenMode::kExisting);
   while (is_resource_shortage(file.status())) {
@@ -62,7 +62,7 @@ Task<Status> SegmentFiles::write(SegmentId id, uint64_t offset, Buffer data) {
     health_.set_failed(file.status());
     co_return file.status();
   }
-  co_return co_await health_.write_durably(*file, offset, std::move(data));
+  co_return co_await health_.write_durably(*file, offset, std::move(parts));
 }
 
 Task<StatusOr<Buffer>> SegmentFiles::read(SegmentId id, uint64_t offset, size_t length) {

@@ -31,7 +31,7 @@ class SegmentFiles {
   void recycle_segment(SegmentId id, uint64_t file_bytes);
 
   // Waits until the file is ready. The data is durable on success.
-  Task<Status> write(SegmentId id, uint64_t offset, Buffer data);
+  Task<Status> write(SegmentId id, uint64_t offset, std::vector<Buffer> parts);
   // As read_or_zero_fill(); a missing file also reads as zeros.
   Task<StatusOr<Buffer>> read(SegmentId id, uint64_t offset, size_t length);
   Task<Status> sync(SegmentId id);
