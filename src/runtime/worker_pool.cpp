@@ -7,31 +7,44 @@ WorkerPool::~WorkerPool() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  job_available_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
+  for (Worker& worker : workers_) worker.wakeup.notify_one();
+  for (Worker& worker : workers_) worker.thread.join();
 }
 
 void WorkerPool::submit(Callback job) {
   std::unique_lock lock(mutex_);
   jobs_.push_back(std::move(job));
-  const bool needs_thread = jobs_.size() > idle_thread_count_;
-  lock.unlock();
-  job_available_.notify_one();
-  if (needs_thread && threads_.size() < max_thread_count_) {
-    threads_.emplace_back([this] { run_jobs(); });
+  const bool needs_thread = jobs_.size() > idle_workers_.size() + (is_wakeup_pending_ ? 1 : 0);
+  unlock_and_wake(std::move(lock));
+  if (needs_thread && workers_.size() < max_thread_count_) {
+    Worker& worker = workers_.emplace_back();
+    worker.thread = std::thread([this, &worker] { run_jobs(worker); });
   }
 }
 
-void WorkerPool::run_jobs() {
+void WorkerPool::unlock_and_wake(std::unique_lock<std::mutex> lock) {
+  if (jobs_.empty() || idle_workers_.empty() || is_wakeup_pending_) return;
+  Worker& worker = *idle_workers_.back();
+  idle_workers_.pop_back();
+  worker.is_woken = true;
+  is_wakeup_pending_ = true;
+  lock.unlock();
+  worker.wakeup.notify_one();
+}
+
+void WorkerPool::run_jobs(Worker& worker) {
   while (true) {
     std::unique_lock lock(mutex_);
-    ++idle_thread_count_;
-    job_available_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
-    --idle_thread_count_;
-    if (jobs_.empty()) return;
+    while (jobs_.empty()) {
+      if (is_stopping_) return;
+      idle_workers_.push_back(&worker);
+      worker.wakeup.wait(lock, [&] { return is_stopping_ || worker.is_woken; });
+      worker.is_woken = false;
+      is_wakeup_pending_ = false;
+    }
     Callback job = std::move(jobs_.front());
     jobs_.pop_front();
-    lock.unlock();
+    unlock_and_wake(std::move(lock));
     job();
   }
 }

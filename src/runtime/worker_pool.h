@@ -13,6 +13,9 @@ namespace ldfs {
 
 // Runs blocking calls for one event loop on threads that start on demand. Jobs start in submission
 // order. The destructor waits for all of them.
+//
+// Waking a thread can cost as much as a job. So one wakeup is pending at a time, the woken worker
+// wakes the next, and the most recently active one, whose core may still be polling, goes first.
 class WorkerPool {
  public:
   WorkerPool(EventLoop& loop, size_t max_thread_count)
@@ -35,15 +38,23 @@ class WorkerPool {
   }
 
  private:
-  void run_jobs();
+  struct Worker {
+    std::thread thread;
+    std::condition_variable wakeup;
+    bool is_woken = false;  // Guarded by `mutex_`.
+  };
+
+  // Releases `lock`, and wakes a worker if one is needed.
+  void unlock_and_wake(std::unique_lock<std::mutex> lock);
+  void run_jobs(Worker& worker);
 
   EventLoop& loop_;
   size_t max_thread_count_;
-  std::vector<std::thread> threads_;
+  std::deque<Worker> workers_;
   std::mutex mutex_;  // Guards the members below.
-  std::condition_variable job_available_;
   std::deque<Callback> jobs_;
-  size_t idle_thread_count_ = 0;
+  std::vector<Worker*> idle_workers_;  // The most recently active one is last.
+  bool is_wakeup_pending_ = false;
   bool is_stopping_ = false;
 };
 
