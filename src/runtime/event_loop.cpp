@@ -62,10 +62,12 @@ class SubmissionQueue {
 
 class EpollLoop final : public EventLoop, public Clock {
  public:
-  EpollLoop(FileDescriptor epoll, FileDescriptor event, FileDescriptor timer)
+  EpollLoop(FileDescriptor epoll, FileDescriptor event, FileDescriptor timer,
+            size_t socket_thread_count)
       : poller_(std::move(epoll)),
         submissions_(std::make_shared<SubmissionQueue>(std::move(event))),
-        timer_descriptor_(std::move(timer)) {}
+        timer_descriptor_(std::move(timer)),
+        network_(create_tcp_network(*this, socket_thread_count)) {}
 
   // Pending callbacks may own objects whose destructors use the loop.
   ~EpollLoop() override {
@@ -196,19 +198,20 @@ class EpollLoop final : public EventLoop, public Clock {
   std::vector<Callback> posted_;
   std::vector<Callback> running_;
   KernelRandom random_;
-  std::unique_ptr<Network> network_ = create_tcp_network(*this);
+  std::unique_ptr<Network> network_;
 };
 
 }  // namespace
 
-StatusOr<std::unique_ptr<EventLoop>> EventLoop::create() {
+StatusOr<std::unique_ptr<EventLoop>> EventLoop::create(size_t socket_thread_count) {
   FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   FileDescriptor event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   FileDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK));
   if (!epoll.is_open() || !event.is_open() || !timer.is_open()) {
     return make_system_error("cannot create an event loop");
   }
-  auto loop = std::make_unique<EpollLoop>(std::move(epoll), std::move(event), std::move(timer));
+  auto loop = std::make_unique<EpollLoop>(std::move(epoll), std::move(event), std::move(timer),
+                                          socket_thread_count);
   LDFS_RETURN_IF_ERROR(loop->watch_wakeups());
   return loop;
 }

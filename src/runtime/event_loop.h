@@ -28,8 +28,9 @@ class EventLoop {
   using WatchHandler = absl::AnyInvocable<void(uint32_t)>;
   using Submitter = std::function<void(Callback)>;
 
-  // Fails if the process is out of descriptors.
-  static StatusOr<std::unique_ptr<EventLoop>> create();
+  // Fails if the process is out of descriptors. When the loop is busy, up to `socket_thread_count`
+  // threads receive for its accepted streams, and as many send.
+  static StatusOr<std::unique_ptr<EventLoop>> create(size_t socket_thread_count = 0);
   virtual ~EventLoop() = default;
 
   virtual Runtime get_runtime() = 0;

@@ -1,11 +1,15 @@
 // Non-blocking byte streams. An address is "HOST:PORT".
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "common/buffer.h"
 #include "common/status.h"
 #include "runtime/clock.h"
 
@@ -33,6 +37,15 @@ class Stream {
   virtual bool is_closed_by_peer() = 0;
   // A hint that the handlers of this established stream must not wait for other ready streams.
   virtual void raise_priority() {}
+
+  // The next two offer a transfer to another thread, and return false if the stream declines.
+
+  // If accepted, the next read() must get the same `destination`, and returns this read's result.
+  virtual bool start_read(std::span<char> /*destination*/) { return false; }
+  // If accepted, it has the effect of a write() that accepts all bytes of `take_buffers()`.
+  virtual bool start_write(absl::FunctionRef<std::vector<Buffer>()> /*take_buffers*/) {
+    return false;
+  }
 };
 
 // Accepts connections until it is destroyed.

@@ -1,16 +1,24 @@
 #include "runtime/tcp_stream.h"
 
-#include <absl/container/inlined_vector.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
-#include <climits>
 #include <system_error>
 
 namespace ldfs {
 
-TcpStream::TcpStream(EventLoop& loop) : loop_(loop), error_timer_(loop.get_runtime().clock) {}
+TcpStream::TcpStream(EventLoop& loop, SocketOffload* offload)
+    : loop_(loop), offload_(offload), error_timer_(loop.get_runtime().clock) {}
+
+TcpStream::~TcpStream() {
+  if (background_read_) background_read_->cancel();
+  if (background_write_) {
+    // A write() would have passed these bytes to the kernel already.
+    background_write_->send_remainder();
+    background_write_->cancel();
+  }
+}
 
 void TcpStream::attach_socket(StatusOr<FileDescriptor> socket) {
   error_ = socket.status();
@@ -36,35 +44,68 @@ void TcpStream::set_reading_enabled(bool is_enabled) {
 
 StatusOr<size_t> TcpStream::read(std::span<char> destination) {
   if (!watch_ || destination.empty()) return error_.ok() ? StatusOr<size_t>(0) : error_;
-  const ssize_t size = recv(socket_.get(), destination.data(), destination.size(), 0);
-  if (size > 0) return size;
-  if (size < 0 && errno == EAGAIN && error_.ok()) return 0;
-  return record_error(size == 0 ? ECONNRESET : errno);
+  const auto [size, error_number] = background_read_
+                                        ? std::exchange(background_read_, nullptr)->receive_once()
+                                        : receive_bytes(socket_.get(), destination);
+  if (error_number != 0) return record_error(error_number);
+  return size > 0 || error_.ok() ? StatusOr<size_t>(size) : error_;
 }
 
 StatusOr<size_t> TcpStream::write(std::span<const std::string_view> sources) {
   if (!error_.ok()) return error_;
-  absl::InlinedVector<iovec, 64> vectors;
+  if (!finish_background_write()) return error_.ok() ? StatusOr<size_t>(0) : error_;
+  const auto [size, error_number] = watch_ ? send_bytes(socket_.get(), sources) : TransferResult{};
+  if (error_number != 0) return record_write_error(error_number);
   size_t total_size = 0;
-  for (const std::string_view source : sources) {
-    vectors.push_back({const_cast<char*>(source.data()), source.size()});
-    total_size += source.size();
-  }
-  const msghdr message{.msg_iov = vectors.data(),
-                       .msg_iovlen = std::min<size_t>(vectors.size(), IOV_MAX)};
-  const ssize_t result = watch_ ? sendmsg(socket_.get(), &message, MSG_NOSIGNAL) : 0;
-  if (result < 0 && errno != EAGAIN) {
-    const int error_number = errno == EPIPE ? ECONNRESET : errno;
-    // Makes the socket readable even after an error that is not fatal to it, such as ENOMEM.
-    shutdown(socket_.get(), SHUT_RD);
-    return record_error(error_number);
-  }
-  const size_t size = std::max<ssize_t>(result, 0);
-  if (size < total_size) {
-    is_waiting_to_write_ = true;
-    update_events();
-  }
+  for (const std::string_view source : sources) total_size += source.size();
+  if (size < total_size) wait_until_writable();
   return size;
+}
+
+bool TcpStream::start_read(std::span<char> destination) {
+  if (offload_ == nullptr || !error_.ok() || !offload_->readers.admit_transfer()) return false;
+  background_read_ = std::make_shared<BackgroundRead>(socket_.get(), destination);
+  offload_->readers.submit([transfer = background_read_] { transfer->receive_once(); });
+  return true;
+}
+
+bool TcpStream::start_write(absl::FunctionRef<std::vector<Buffer>()> take_buffers) {
+  if (offload_ == nullptr || !error_.ok() || !finish_background_write() ||
+      !offload_->writers.admit_transfer()) {
+    return false;
+  }
+  background_write_ = std::make_shared<BackgroundWrite>(socket_.get(), take_buffers());
+  offload_->writers.submit([this, &submit = offload_->submit_to_loop, token = get_lifetime_token(),
+                            transfer = background_write_] {
+    if (transfer->send_remainder() == 0) return;
+    submit([this, token] {
+      if (!token.expired()) finish_background_write();
+    });
+  });
+  return true;
+}
+
+bool TcpStream::finish_background_write() {
+  const int error_number = background_write_ ? background_write_->send_remainder() : 0;
+  if (error_number == 0) {
+    background_write_.reset();
+  } else if (error_number == EAGAIN) {
+    wait_until_writable();
+  } else {
+    record_write_error(error_number).IgnoreError();
+  }
+  return error_number == 0;
+}
+
+void TcpStream::wait_until_writable() {
+  is_waiting_to_write_ = true;
+  update_events();
+}
+
+Status TcpStream::record_write_error(int error_number) {
+  // Makes the socket readable even after an error that is not fatal to it, such as ENOMEM.
+  shutdown(socket_.get(), SHUT_RD);
+  return record_error(error_number);
 }
 
 bool TcpStream::is_closed_by_peer() {
@@ -96,7 +137,8 @@ void TcpStream::handle_events(uint32_t events) {
   const bool has_failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
   if (is_waiting_to_write_ && (has_failed || (events & EPOLLOUT) != 0)) {
     is_waiting_to_write_ = false;
-    if (handlers->on_writable) handlers->on_writable();
+    const bool is_blocked = !finish_background_write() && error_.ok();
+    if (!is_blocked && handlers->on_writable) handlers->on_writable();
     if (lifetime_token.expired()) return;
   }
   if (has_failed || (events & get_requested_events() & ~EPOLLOUT) != 0) {

@@ -1,14 +1,16 @@
 #pragma once
 
 #include "common/file_descriptor.h"
-#include "runtime/event_loop.h"
+#include "runtime/socket_workers.h"
 
 namespace ldfs {
 
 class TcpStream final : public Stream {
  public:
-  // Until attach_socket(), the stream behaves like one that is being established.
-  explicit TcpStream(EventLoop& loop);
+  // Until attach_socket(), the stream behaves like one that is being established. With a null
+  // `offload` it declines start_read() and start_write().
+  TcpStream(EventLoop& loop, SocketOffload* offload);
+  ~TcpStream() override;
 
   // Takes a connected or connecting socket, or the reason that there is none.
   void attach_socket(StatusOr<FileDescriptor> socket);
@@ -21,6 +23,8 @@ class TcpStream final : public Stream {
   StatusOr<size_t> write(std::span<const std::string_view> sources) override;
   bool is_closed_by_peer() override;
   void raise_priority() override;
+  bool start_read(std::span<char> destination) override;
+  bool start_write(absl::FunctionRef<std::vector<Buffer>()> take_buffers) override;
 
  private:
   struct Handlers {
@@ -28,6 +32,10 @@ class TcpStream final : public Stream {
     Callback on_writable;
   };
 
+  // Returns whether the kernel has accepted the bytes of every start_write().
+  bool finish_background_write();
+  void wait_until_writable();
+  Status record_write_error(int error_number);
   uint32_t get_requested_events() const;
   void update_events();
   void handle_events(uint32_t events);
@@ -35,7 +43,10 @@ class TcpStream final : public Stream {
   Status record_error(int error_number);
 
   EventLoop& loop_;
+  SocketOffload* offload_;
   FileDescriptor socket_;
+  std::shared_ptr<BackgroundRead> background_read_;
+  std::shared_ptr<BackgroundWrite> background_write_;
   std::unique_ptr<Watch> watch_;  // Null without a socket.
   std::shared_ptr<Handlers> handlers_;
   Status error_;

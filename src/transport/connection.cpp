@@ -21,6 +21,8 @@ constexpr size_t kServerReadQuantum = 8 * kMiB;
 constexpr size_t kMaxSmallFrameSize = kKiB;
 // A client's requests are not read while more than this of its replies is unsent.
 constexpr size_t kMaxUnsentReplyBytes = kMiB;
+// Limits the unsent bytes that a stream holds, which get_unsent_bytes() does not count.
+constexpr size_t kMaxBackgroundWriteSize = 128 * kKiB;
 constexpr Duration kPausedKeepaliveInterval = 200ms;
 // An incomplete frame that advances more slowly than this loses its reservation.
 constexpr Duration kStallCheckInterval = 50ms;
@@ -48,7 +50,8 @@ Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream, HandshakeSt
       receive_time_(clock.now()),
       read_quantum_(kClientReadQuantum),
       timer_(clock) {
-  stream_->set_handlers([this] { shared_from_this()->read_frames(); }, [this] { flush_frames(); });
+  stream_->set_handlers([this] { shared_from_this()->handle_readable(); },
+                        [this] { flush_frames(); });
 }
 
 Connection::~Connection() { close(); }
@@ -128,10 +131,31 @@ void Connection::schedule_flush() {
 
 void Connection::flush_frames() {
   if (is_closed()) return;
+  // Frames for servers are written at once, so a commit still leaves ahead of its replies.
+  const bool is_started = request_memory_ && writer_.get_size() > 0 &&
+                          writer_.get_size() <= kMaxBackgroundWriteSize &&
+                          stream_->start_write([this] { return writer_.take_buffers(); });
   // The reading side reports a failure, after the frames that arrived before it.
-  if (!writer_.write_to(*stream_).ok()) writer_ = {};
+  if (!is_started && !writer_.write_to(*stream_).ok()) writer_ = {};
   is_flush_pending_ = writer_.get_size() > 0;
   update_reading();
+}
+
+void Connection::handle_readable() {
+  if (is_read_started_) return;
+  is_read_started_ = request_memory_ && admit_read() && stream_->start_read(prepare_read());
+  if (!is_read_started_) {
+    read_frames();
+    return;
+  }
+  clock_.post([weak_self = weak_from_this()] {
+    if (const auto self = weak_self.lock(); self && !self->is_closed()) self->read_frames();
+  });
+}
+
+std::span<char> Connection::prepare_read() {
+  const bool is_memory_full = request_memory_ && request_memory_->is_full();
+  return reader_.prepare_read(is_memory_full ? kMaxSmallFrameSize : SIZE_MAX);
 }
 
 void Connection::read_frames() {
@@ -139,10 +163,9 @@ void Connection::read_frames() {
     fail(make_error(ECONNRESET, "Connection reset by peer"));
     return;
   }
-  for (size_t total_size = 0; total_size < read_quantum_ && admit_read();) {
-    const bool is_memory_full = request_memory_ && request_memory_->is_full();
-    const std::span<char> destination =
-        reader_.prepare_read(is_memory_full ? kMaxSmallFrameSize : SIZE_MAX);
+  for (size_t total_size = 0; total_size < read_quantum_;) {
+    if (!std::exchange(is_read_started_, false) && !admit_read()) break;
+    const std::span<char> destination = prepare_read();
     const StatusOr<size_t> size = stream_->read(destination);
     if (!size.ok()) {
       fail(size.status());

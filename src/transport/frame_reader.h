@@ -13,7 +13,8 @@ namespace ldfs {
 class FrameReader {
  public:
   // Returns the destination of the next read, which is not empty. A new buffer exceeds
-  // `max_speculative_size` only to hold a frame whose header has arrived.
+  // `max_speculative_size` only to hold a frame whose header has arrived. Until commit_read(), a
+  // further call returns the same destination.
   std::span<char> prepare_read(size_t max_speculative_size = SIZE_MAX);
   void commit_read(size_t size) { end_ += size; }
   // Returns nothing once no complete frame is left; call it until then after each read. Fails with

@@ -89,6 +89,19 @@ Status FrameWriter::write_to(Stream& stream) {
   return OkStatus();
 }
 
+std::vector<Buffer> FrameWriter::take_buffers() {
+  const Buffer copied = Buffer::copy_from(std::string_view(copied_bytes_).substr(copied_offset_));
+  size_t offset = 0;
+  std::vector<Buffer> buffers;
+  for (Segment& segment : std::span(segments_).subspan(segment_index_)) {
+    if (segment.copied_size > 0) buffers.push_back(copied.slice(offset, segment.copied_size));
+    if (!segment.buffer.empty()) buffers.push_back(std::move(segment.buffer));
+    offset += segment.copied_size;
+  }
+  const FrameWriter released = std::exchange(*this, {});
+  return buffers;
+}
+
 void FrameWriter::consume_bytes(size_t size) {
   size_ -= size;
   while (size > 0) {

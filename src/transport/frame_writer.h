@@ -24,6 +24,8 @@ class FrameWriter {
   size_t get_size() const { return size_; }
   // Writes until the queue is empty or a write is short.
   Status write_to(Stream& stream);
+  // Empties the queue, and returns its bytes in order.
+  std::vector<Buffer> take_buffers();
 
  private:
   // The next `copied_size` bytes of `copied_bytes_`, followed by `buffer`.

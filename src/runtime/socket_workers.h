@@ -1,0 +1,85 @@
+// Moves the receive and send calls of a busy event loop to other threads. On a loop that serves
+// thousands of sockets they cost more than all other work. See journal/performance.md.
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "common/buffer.h"
+#include "runtime/worker_pool.h"
+
+namespace ldfs {
+
+// The outcome of one non-blocking system call.
+struct TransferResult {
+  size_t size = 0;
+  int error_number = 0;  // Never EAGAIN, which is a size of 0. ECONNRESET at the end of the stream.
+};
+
+TransferResult receive_bytes(int socket, std::span<char> destination);
+TransferResult send_bytes(int socket, std::span<const std::string_view> sources);
+
+// One receive_bytes(), made by the first thread that asks for it. Thread-safe.
+class BackgroundRead {
+ public:
+  BackgroundRead(int socket, std::span<char> destination)
+      : socket_(socket), destination_(destination) {}
+
+  TransferResult receive_once();
+  // Afterwards no thread uses the socket or the destination.
+  void cancel();
+
+ private:
+  int socket_;
+  std::span<char> destination_;
+  std::mutex mutex_;
+  std::optional<TransferResult> result_;
+};
+
+// Bytes that precede all later writes to their socket. Thread-safe.
+class BackgroundWrite {
+ public:
+  BackgroundWrite(int socket, std::vector<Buffer> buffers)
+      : socket_(socket), buffers_(std::move(buffers)) {}
+
+  // Returns 0 once the kernel has all bytes, EAGAIN if the socket is full, or the socket's errno.
+  int send_remainder();
+  // Afterwards no thread uses the socket.
+  void cancel();
+
+ private:
+  int socket_;
+  std::mutex mutex_;
+  std::vector<Buffer> buffers_;
+  int error_number_ = 0;
+};
+
+// The threads for one direction of transfer.
+class SocketWorkers {
+ public:
+  SocketWorkers(EventLoop& loop, size_t thread_count, size_t max_jobs_per_iteration);
+
+  // Counts one transfer, and returns whether it belongs on a worker. The first few of each loop
+  // iteration do not, so a lightly loaded loop wakes no thread.
+  bool admit_transfer();
+  void submit(Callback job) { pool_.submit(std::move(job)); }
+
+ private:
+  size_t max_jobs_per_iteration_;
+  size_t transfer_count_ = 0;
+  DeferredCall reset_count_;
+  WorkerPool pool_;
+};
+
+struct SocketOffload {
+  SocketOffload(EventLoop& loop, size_t thread_count);
+
+  EventLoop::Submitter submit_to_loop;  // Declared first: jobs use it.
+  SocketWorkers readers;
+  SocketWorkers writers;
+};
+
+// Returns the `thread_count` that suits the cores that this process may use; 0 below 8 cores.
+size_t choose_socket_thread_count();
+
+}  // namespace ldfs
