@@ -27,6 +27,18 @@ TEST_P(PosixDiskTest, ReadIsShortOnlyAtEndOfFile) {
   EXPECT_TRUE(loop_->run_task(file_->read(kMiB, kBlockSize)).value().empty());
 }
 
+TEST_P(PosixDiskTest, GathersUnalignedPartsOfGrowingSize) {
+  for (const size_t size : {size_t{117}, size_t{5 * kMiB}, size_t{47'008}}) {
+    std::string expected = "a" + std::string(size, 'b');
+    const Buffer padding = get_block_padding(expected.size());
+    const std::vector parts{Buffer::copy_from("a"), Buffer(), Buffer::copy_from(expected.substr(1)),
+                            padding};
+    expected.append(padding.size(), '\0');
+    ASSERT_EQ(loop_->run_task(file_->write_gathered(0, parts, Durability::kSynced)), OkStatus());
+    EXPECT_TRUE(loop_->run_task(file_->read(0, expected.size())).value().view() == expected);
+  }
+}
+
 TEST_P(PosixDiskTest, AllocatesRenamesListsAndRemoves) {
   ASSERT_EQ(loop_->run_task(file_->allocate(kMiB)), OkStatus());
   ASSERT_EQ(loop_->run_task(disk_->rename_file("first", "second")), OkStatus());

@@ -33,6 +33,30 @@ TEST_P(ConnectionTest, EchoesPipelinedFramesOfMixedSizesInOrder) {
   EXPECT_EQ(connection->get_unsent_bytes(), 0);
 }
 
+// So many connections are ready at once that a real loop passes transfers to its socket threads.
+TEST_P(ConnectionTest, EchoesOnManyBusyConnectionsWhileOthersClose) {
+  SeededRandom& random = simulator.get_random();
+  std::vector<std::shared_ptr<Connection>> connections(100);
+  for (auto& connection : connections) connection = connect();
+  for (size_t round = 0; round < 20; ++round) {
+    std::vector<size_t> pending_counts(connections.size());
+    for (size_t call_index = 0; call_index < 2 * connections.size(); ++call_index) {
+      const size_t index = random.draw_between(size_t{0}, connections.size() - 1);
+      EchoRequest request{"", {Buffer::allocate(random.draw_between(0, 50'000))}};
+      random.fill_bytes(request.buffers[0].span());
+      ++pending_counts[index];
+      connections[index]->start_call(request, [&, request, index](const auto& reply) {
+        EXPECT_TRUE(reply.ok() && *reply == request) << reply.status();
+        --pending_counts[index];
+      });
+    }
+    run_task(sleep_for(client_runtime.clock, 0ms));
+    connections[round] = connect();
+    pending_counts[round] = 0;
+    ASSERT_TRUE(run_until([&] { return std::ranges::max(pending_counts) == 0; }));
+  }
+}
+
 TEST_P(ConnectionTest, ErrorReplyKeepsErrnoAndConnection) {
   const auto connection = connect();
   Status status;
