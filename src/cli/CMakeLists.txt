@@ -14,3 +14,9 @@ target_link_libraries(ldfs_cli PRIVATE
   ldfs_recorder
   nlohmann_json::nlohmann_json
 )
+
+# Sanitizers have their own allocators.
+if(NOT LDFS_SANITIZERS)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(ldfs_cli PRIVATE PkgConfig::jemalloc)
+endif()

@@ -1,0 +1,6 @@
+// The defaults of jemalloc, which the environment variable MALLOC_CONF overrides. A server touches
+// the state of thousands of connections in turn, so a heap in huge pages saves it many TLB misses.
+// Few arenas keep the number of partly used huge pages small. See journal/performance.md.
+extern "C" {
+[[gnu::visibility("default")]] extern const char* const malloc_conf = "thp:always,narenas:2";
+}
