@@ -23,8 +23,13 @@ CHECKPOINT_SIZE = 4 * GIB
 
 
 def measure_fio(directory: Path, size: int, job_count: int) -> tuple[float, float]:
-    """Return the sequential direct write and read bandwidth in MiB/s, over `size` bytes."""
-    options = ["--direct=1", "--ioengine=libaio", "--bs=1M", "--iodepth=16", "--end_fsync=1"]
+    """Return the best sequential direct write and read bandwidth in MiB/s, over `size` bytes."""
+    results = [run_fio_jobs(directory, size, job_count, block) for block in ("256K", "1M")]
+    return max(write for write, _ in results), max(read for _, read in results)
+
+
+def run_fio_jobs(directory: Path, size: int, job_count: int, block: str) -> tuple[float, float]:
+    options = ["--direct=1", "--ioengine=libaio", f"--bs={block}", "--iodepth=16", "--end_fsync=1"]
     options += [f"--numjobs={job_count}", f"--size={size // job_count}", "--group_reporting"]
     with tempfile.TemporaryDirectory(prefix="fio-", dir=directory) as files:
 
@@ -82,14 +87,17 @@ def measure_patterns(directory: Path) -> Figures:
             remove_files(cluster, "/run")
             return float(result[key])
 
-        reference = run_pattern()
+        # Every measured run recycles the segments of the run before it, and the reference runs
+        # surround the other patterns, so that a drift of the disk's speed favours neither.
+        run_pattern()
+        first_reference = run_pattern()
+        aligned_rate = run_pattern(pattern="file-per-writer", record_size=MIB)
+        rates = {name: run_pattern(pattern=name) for name in ("block", "uneven", "mixed")}
+        reference = (first_reference + run_pattern()) / 2
         yield "interleaved_mib_s", reference
-        yield (
-            "interleaved_to_aligned",
-            reference / run_pattern(pattern="file-per-writer", record_size=MIB),
-        )
-        for pattern in ("block", "uneven", "mixed"):
-            yield f"{pattern}_ratio", run_pattern(pattern=pattern) / reference
+        yield "interleaved_to_aligned", reference / aligned_rate
+        for name, rate in rates.items():
+            yield f"{name}_ratio", rate / reference
         yield "64_writers_mib_s", run_pattern(writers=64)
         yield "1_writer_p50_ms", run_pattern("p50_ms", writers=1, size=128 * MIB)
         for size in (4700, 470):
