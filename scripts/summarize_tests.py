@@ -1,11 +1,13 @@
 """Prints the logs of the failed stages of test.sh and the totals of its JUnit reports."""
 
+import re
 import sys
 from collections import Counter
 from pathlib import Path
 from xml.etree import ElementTree
 
 LOG_TAIL_LINE_COUNT = 300
+CTEST_PROGRESS = re.compile(r"^ +Start +\d+: | Passed +[\d.]+ sec$")
 
 
 def get_outcome(test_case: ElementTree.Element) -> str:
@@ -23,7 +25,8 @@ def main() -> int:
     }
     for stage in (results_directory / "failed-stages").read_text().split():
         log_path = results_directory / f"{stage}.log"
-        lines = log_path.read_text(errors="replace").splitlines()
+        log = log_path.read_text(errors="replace")
+        lines = [line for line in log.splitlines() if not CTEST_PROGRESS.search(line)]
         print(f"\n==== {log_path}", *lines[-LOG_TAIL_LINE_COUNT:], sep="\n")
         # A stage that failed outside any test case, such as a build, counts as one failure.
         counts = counts_by_stage.setdefault(stage, Counter())

@@ -35,8 +35,8 @@ run_unit_tests() {
 # run_system_tests PRESET [PYTEST_OPTION...]
 run_system_tests() {
   run_stage "system-$1" env LDFS_BUILD_DIR="build/$1" LDFS_LIBRARY_DIR=build/release/lib \
-    /usr/bin/python3 -m pytest --numprocesses $(((core_count + 3) / 4)) --durations 10 \
-    --junitxml "$results/system-$1.xml" "${@:2}"
+    /usr/bin/python3 -m pytest tests/system --numprocesses $(((core_count + 3) / 4)) \
+    --durations 10 --junitxml "$results/system-$1.xml" "${@:2}"
 }
 
 test_release() {
@@ -47,7 +47,8 @@ test_release() {
 
 test_asan() {
   build_preset asan || return
-  run_unit_tests asan
+  # UBSan's vptr check opens a pipe, and reports a false error when no descriptor is left.
+  run_unit_tests asan --exclude-regex ResumesAcceptingAfterDescriptorExhaustion
   run_system_tests asan -m sanitizer
 }
 
