@@ -77,6 +77,14 @@ struct IntervalSet {
     return subtract(subtract(other));
   }
 
+  // Returns the first `max_count` intervals that overlap `range`, unclipped.
+  [[nodiscard]] IntervalSet select_overlapping(const Interval<T>& range, size_t max_count) const {
+    const auto first = find_first_ending_after(range.begin);
+    const auto last =
+        std::ranges::lower_bound(first, intervals.end(), range.end, {}, &Interval<T>::begin);
+    return {{first, std::ranges::next(first, static_cast<ptrdiff_t>(max_count), last)}};
+  }
+
  private:
   auto find_first_ending_after(const T& value) const {
     return std::ranges::upper_bound(intervals, value, {}, &Interval<T>::end);

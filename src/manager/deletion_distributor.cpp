@@ -95,18 +95,22 @@ Task<Status> DeletionDistributor::distribute_deletions() {
 
 Task<> DeletionDistributor::send_unsent(ServerId server) {
   Recipient& recipient = recipients_[server];
-  while (recipient.boot_id && !recipient.unsent.empty()) {
+  // A new process gets a request even if the set is empty.
+  while (recipient.boot_id &&
+         (!recipient.unsent.empty() || recipient.completed_boot_id != recipient.boot_id)) {
     std::vector<Interval<InodeId>>& unsent = recipient.unsent.intervals;
     const auto last = std::span(unsent).last(std::min(unsent.size(), kMaxIntervalsPerRequest));
     const InodeSet page{{last.begin(), last.end()}};
-    recipient.unsent.erase({last.front().begin, last.back().end});
+    if (!page.empty()) recipient.unsent.erase({last.front().begin, last.back().end});
+    const DeleteInodesRequest request{page, unsent.empty() ? recipient.boot_id : std::nullopt};
     recipient.is_sending = true;
-    const auto reply = co_await monitor_.call(server, DeleteInodesRequest{page});
+    const auto reply = co_await monitor_.call(server, request);
     recipient.is_sending = false;
     if (!reply.ok() || reply->boot_id != recipient.boot_id) {
       recipient.unsent.insert_all(page);  // The next round tries again.
       co_return;
     }
+    recipient.completed_boot_id = request.completed_boot_id;
   }
   std::optional<BootId>& ready_boot_id = monitor_.get_view()[server].boot_id_with_deletions;
   if (std::exchange(ready_boot_id, recipient.boot_id) != recipient.boot_id) on_server_ready_();

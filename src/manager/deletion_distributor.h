@@ -29,6 +29,7 @@ class DeletionDistributor {
     // The process that `unsent` is for. It was running before the last read of the log began.
     std::optional<BootId> boot_id;
     InodeSet unsent;
+    std::optional<BootId> completed_boot_id;  // Of the last request that succeeded.
     bool is_sending = false;
   };
 

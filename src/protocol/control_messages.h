@@ -158,6 +158,8 @@ struct DeleteInodesRequest {
   using Reply = DeleteInodesReply;
 
   InodeSet inodes;
+  // With this page, that process has every deletion that was committed before it started.
+  std::optional<BootId> completed_boot_id;
 };
 
 struct ScrubReply {

@@ -122,6 +122,9 @@ struct ScanReply {
   VersionSet versions;
   std::vector<Extent> extents;
   std::optional<ScanCursor> next_cursor;
+  // The deleted inodes in the page's key range. The requester may not have heard of them yet, and
+  // would take their missing extents for holes.
+  InodeSet deleted_inodes;
   // The applied table, on the last page only.
   std::vector<AppliedWrite> applied_writes;
   Version expired_version;
@@ -138,6 +141,7 @@ struct ScanRequest {
 
 struct FetchRangeReply {
   std::vector<Extent> extents;  // The valid parts at the requested version.
+  bool is_deleted = false;
 };
 
 struct FetchRangeRequest {

@@ -96,6 +96,7 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
     state.is_backfill_blocked = false;
     state.is_unrecoverable = false;
     state.ages.set_recovery_time(context_.now());
+    store.delete_inodes(page->deleted_inodes);
     LDFS_CO_RETURN_IF_ERROR(co_await store.install(group, std::move(page->extents)));
     if (store.get_loss_count(group) != loss_count || !groups_.holds_copy(group)) {
       co_return make_error(ECANCELED, "the local copy lost extents during the backfill");

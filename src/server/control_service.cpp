@@ -84,6 +84,7 @@ Task<StatusOr<UpdateMapReply>> ControlService::handle(UpdateMapRequest request) 
 
 Task<StatusOr<DeleteInodesReply>> ControlService::handle(DeleteInodesRequest request) {
   context_.store.delete_inodes(request.inodes);
+  if (request.completed_boot_id == context_.self.boot_id) context_.has_earlier_deletions = true;
   co_return DeleteInodesReply{context_.self.boot_id};
 }
 

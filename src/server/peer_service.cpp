@@ -1,6 +1,25 @@
 #include "server/peer_service.h"
 
 namespace ldfs {
+namespace {
+
+constexpr size_t kMaxDeletedIntervalsPerPage = 65536;
+
+// Ends `page` early if its key range has too many deleted intervals.
+void add_deleted_inodes(const InodeSet& deleted_inodes, ScanCursor cursor, ScanReply& page) {
+  const InodeId end_inode = page.next_cursor ? page.next_cursor->inode + 1 : UINT64_MAX;
+  page.deleted_inodes =
+      deleted_inodes.select_overlapping({cursor.inode, end_inode}, kMaxDeletedIntervalsPerPage);
+  if (page.deleted_inodes.intervals.size() == kMaxDeletedIntervalsPerPage) {
+    page.next_cursor = {.inode = page.deleted_inodes.intervals.back().begin};
+  }
+}
+
+Status make_unknown_deletions_error() {
+  return make_error(EAGAIN, "the source has not received the deleted inodes since its restart");
+}
+
+}  // namespace
 
 Task<StatusOr<ConfirmEpochsReply>> PeerService::handle(ConfirmEpochsRequest request) {
   ConfirmEpochsReply reply;
@@ -36,6 +55,7 @@ Task<StatusOr<ScanReply>> PeerService::handle(ScanRequest request) {
   const GroupId group = request.group.id;
   ScanReply reply{.versions = request.versions.intersect(store.get_coverage(group))};
   if (reply.versions.empty()) co_return reply;
+  if (!context_.has_earlier_deletions) co_return make_unknown_deletions_error();
 
   const uint64_t loss_count = store.get_loss_count(group);
   StatusOr<ScanPage> page =
@@ -46,6 +66,7 @@ Task<StatusOr<ScanReply>> PeerService::handle(ScanRequest request) {
   }
   reply.extents = std::move(page->extents);
   reply.next_cursor = page->next_cursor;
+  add_deleted_inodes(store.get_deleted_inodes(), request.cursor, reply);
   if (!reply.next_cursor) {
     reply.applied_writes = store.list_applied(group);
     reply.expired_version = store.get_expired_version(group);
@@ -70,7 +91,10 @@ Task<StatusOr<FetchRangeReply>> PeerService::handle(FetchRangeRequest request) {
   std::erase_if(contents->extents, [&](const Extent& extent) {
     return extent.kind != ExtentKind::kData || extent.version != damaged.version;
   });
-  co_return FetchRangeReply{std::move(contents->extents)};
+  if (contents->extents.empty() && !context_.has_earlier_deletions) {
+    co_return make_unknown_deletions_error();
+  }
+  co_return FetchRangeReply{std::move(contents->extents), context_.store.is_deleted(damaged.inode)};
 }
 
 Task<StatusOr<CompareExtentsReply>> PeerService::handle(CompareExtentsRequest request) {

@@ -34,6 +34,7 @@ Task<StatusOr<std::vector<Extent>>> Repairer::repair_extent(GroupId group, Exten
         have_all_answered = false;
         break;
       }
+      if (reply->is_deleted) context_.store.delete_inodes({{{damaged.inode, damaged.inode + 1}}});
       for (Extent& part : reply->extents) {
         missing.erase(part.range);
         parts.push_back(std::move(part));

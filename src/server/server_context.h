@@ -18,6 +18,9 @@ struct ServerContext {
   Store& store;
   ServerMetrics& metrics;
   CreditPool credit_pool;
+  // The store forgets its deleted inodes at a restart. Until a manager has sent them again, it
+  // cannot tell a peer whether a missing extent is a hole.
+  bool has_earlier_deletions = false;
 
   TimePoint now() const { return runtime.clock.now(); }
   // Whether a record that is already ordered fits, if necessary into the store's reserve.

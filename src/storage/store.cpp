@@ -235,9 +235,7 @@ class LogStore final : public Store {
     }
   }
 
-  bool is_deleted(InodeId inode) const override {
-    return context_.deleted_inodes.contains_value(inode);
-  }
+  const InodeSet& get_deleted_inodes() const override { return context_.deleted_inodes; }
 
  private:
   GroupState& get_group(GroupId id) { return groups_.try_emplace(id, context_).first->second; }

@@ -153,7 +153,8 @@ class Store {
   // Deletes the extents of `inodes` in all groups. Until the store is reopened, later commits and
   // installs add no extent to them.
   virtual void delete_inodes(const InodeSet& inodes) = 0;
-  virtual bool is_deleted(InodeId inode) const = 0;
+  virtual const InodeSet& get_deleted_inodes() const = 0;
+  bool is_deleted(InodeId inode) const { return get_deleted_inodes().contains_value(inode); }
 };
 
 }  // namespace ldfs

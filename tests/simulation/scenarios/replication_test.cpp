@@ -177,11 +177,13 @@ TEST_P(ReplicationTest, R6_OneEpochIsMergedFromTwoCopies) {
   run_for(2s);
   // Without a further map change, which would make the servers close the epoch again.
   proxy_->add_observer(
-      {.type = MessageType::kRegisterServer, .is_reply = true},
+      {.type = MessageType::kDeleteInodes, .is_reply = true, .source = b_},
       [this](const ObservedMessage&) { cluster_->get_managers().front().pause(); });
+  const GroupEntry entry = load_group();
   b_->start();
 
   EXPECT_EQ(read_range(file).value(), make_content(v.tag, v.range));
+  EXPECT_EQ(load_group().revision, entry.revision);
 }
 
 TEST_P(ReplicationTest, R7_RejoinedMemberIgnoresOldDeletion) {
