@@ -128,7 +128,6 @@ Task<StatusOr<PrepareReply>> ControlService::handle(PrepareRequest request) {
   }
   const std::vector<Status> statuses =
       co_await wait_for_all(context_.runtime.clock, std::move(copies));
-  LDFS_CO_RETURN_IF_ERROR(co_await context_.store.sync());
   PrepareReply reply{context_.self};
   for (size_t index = 0; index < statuses.size(); ++index) {
     const TailCopy& tail = request.tails[index];
@@ -172,7 +171,9 @@ Task<Status> ControlService::copy_tail(TailCopy tail) {
       store.append(std::move(record));
     }
   }
-  co_return OkStatus();
+  // No checkpoint is needed: recovery finds these records in the log, and the end index in the map
+  // commits them. Holders keep their copies until a heartbeat reports the coverage as synced.
+  co_return co_await store.sync_pending(group);
 }
 
 bool ControlService::will_be_complete(const TailCopy& tail) const {

@@ -104,10 +104,15 @@ class LogStore final : public Store {
   Task<Status> sync() override {
     const uint64_t sequence = log_->get_last_sequence();
     co_await context_.schedule.flush_mutations();
-    while (log_->get_durable_sequence() < sequence && context_.health.get_status().ok()) {
-      co_await log_progress_.wait();
+    co_return co_await wait_until_durable(sequence);
+  }
+
+  Task<Status> sync_pending(GroupId group) override {
+    uint64_t sequence = 0;
+    for (const PendingRecord* pending : get_group(group).list_pending()) {
+      sequence = std::max(sequence, pending->sequence);
     }
-    co_return context_.health.get_status();
+    return wait_until_durable(sequence);
   }
 
   uint64_t append(Record record) override {
@@ -243,6 +248,13 @@ class LogStore final : public Store {
   const GroupState& get_group(GroupId id) const {
     const auto found = groups_.find(id);
     return found == groups_.end() ? empty_group_ : found->second;
+  }
+
+  Task<Status> wait_until_durable(uint64_t sequence) {
+    while (log_->get_durable_sequence() < sequence && context_.health.get_status().ok()) {
+      co_await log_progress_.wait();
+    }
+    co_return context_.health.get_status();
   }
 
   uint64_t deduct_queued_records(uint64_t free_bytes) const {

@@ -80,6 +80,8 @@ class Store {
   virtual void set_map_revision(Revision revision) = 0;
   // Makes all earlier mutations durable.
   virtual Task<Status> sync() = 0;
+  // Waits only until the current pending records of `group` are durable, and starts no write.
+  virtual Task<Status> sync_pending(GroupId group) = 0;
 
   // Adds a pending record, starts to write it, and returns an increasing sequence number. The
   // caller has verified its checksum and accounted for its space; it may dip into the reserve. Its

@@ -270,6 +270,27 @@ TEST_P(ReplicationTest, R10_OneOfTwoConfirmationsServesNoRead) {
   EXPECT_EQ(read_range(reader).value(), make_content(w.tag, w.range));
 }
 
+TEST_P(ReplicationTest, CopiedTailSurvivesPowerLossWithoutCheckpoint) {
+  start_group();
+  write_to_primary_only({kRange});
+  ServerNode& spare = *std::ranges::find_if(
+      cluster_->get_servers(), [&](const ServerNode& node) { return &node != a_ && &node != b_; });
+  spare.get_disk().get_options() = {.min_latency = 500ms, .keep_probability = 0};
+  const Duration start_time = get_simulator().now();
+  b_->kill();
+  wait_for_failover(*b_);
+  EXPECT_LT(get_simulator().now() - start_time, 600ms);  // One disk write.
+  ASSERT_EQ(load_group().epoch_ends.at(0).index, 1);
+  const std::string expected = read_range(open_file()).value();
+  ASSERT_EQ(expected.size(), kRange.size());
+
+  spare.lose_power();
+  spare.get_disk().get_options() = {};
+  restart_on_snapshot(*a_, {});
+  spare.start();
+  EXPECT_EQ(read_range(open_file()).value(), expected);
+}
+
 TEST_P(ReplicationTest, RemovedServerIsNoSpare) {
   start_group();
   for (const ServerNode& server : cluster_->get_servers()) {
