@@ -13,6 +13,8 @@ constexpr uint64_t kMaxConcurrentPages = 4;
 // The store does not announce a loss of coverage.
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kRetryDelay = 250ms;
+// An attempt reads the group from its start, so retries on a full disk back off.
+constexpr Duration kMaxNoSpaceRetryDelay = 8s;
 constexpr Duration kReachabilityTimeout = 1s;
 constexpr Duration kPageTimeout = 10s;
 
@@ -42,6 +44,8 @@ void Backfiller::start_backfills() {
 
 Task<> Backfiller::backfill_group(GroupId group) {
   GroupState& state = groups_.get_state(group);
+  std::set<int> logged_errnos;
+  Duration retry_delay = kRetryDelay;
   while (needs_backfill(group)) {
     const GroupEntry entry = groups_.get_entry(group);
     const VersionSet missing = groups_.get_missing_versions(group);
@@ -55,7 +59,7 @@ Task<> Backfiller::backfill_group(GroupId group) {
       }
     }
     const bool is_blocked = needs_backfill(group) && groups_.get_missing_versions(group) == missing;
-    if (is_blocked && !state.is_backfill_blocked) {
+    if (is_blocked && logged_errnos.insert(get_errno(status)).second) {
       hit_probe<"server.backfill_blocked">();
       log_warning("backfill of group {} is blocked: {}", group,
                   status.ok() ? "no server has the missing versions" : get_message(status));
@@ -64,7 +68,9 @@ Task<> Backfiller::backfill_group(GroupId group) {
     state.failed_sources = std::move(failed_sources);
     state.is_unrecoverable = is_blocked && status.ok() && groups_.get_entry(group) == entry;
     groups_.notify_change(group);
-    if (is_blocked) co_await sleep_for(context_.runtime.clock, kRetryDelay);
+    const bool backs_off = get_errno(status) == ENOSPC && !groups_.is_primary(group);
+    retry_delay = backs_off ? std::min(2 * retry_delay, kMaxNoSpaceRetryDelay) : kRetryDelay;
+    if (is_blocked) co_await sleep_for(context_.runtime.clock, retry_delay);
   }
   state.is_backfill_blocked = false;
   state.is_unrecoverable = false;

@@ -15,6 +15,7 @@ bool has_enough_garbage(SegmentKind kind, const Segment& segment, CompactionLeve
   const uint64_t garbage_bytes = subtract_saturating(total_bytes, segment.live_bytes);
   if (garbage_bytes <= kBlockSize) return false;
   if (level == CompactionLevel::kCritical) return garbage_bytes >= segment.size / 32;
+  if (level == CompactionLevel::kAfterDrop && garbage_bytes >= segment.size / 16) return true;
   return garbage_bytes >= std::max(total_bytes * 2 / 5, segment.size / 64);
 }
 

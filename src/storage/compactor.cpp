@@ -39,6 +39,7 @@ CompactionLevel Compactor::get_level() const {
   if (context_.files.is_blocked()) return CompactionLevel::kNone;
   const uint64_t available_bytes = context_.segments.get_available_bytes();
   if (available_bytes < context_.limits.critical_space_bytes) return CompactionLevel::kCritical;
+  if (has_dropped_group_ && is_idle()) return CompactionLevel::kAfterDrop;
   if (available_bytes < context_.limits.low_space_bytes) return CompactionLevel::kLowSpace;
   return is_idle() ? CompactionLevel::kIdle : CompactionLevel::kNone;
 }
@@ -58,6 +59,7 @@ Task<> Compactor::run_rounds() {
                        context_.schedule.get_durable_generation() >= min_index_generation_);
     is_compacting_ = !victims.empty();
     if (victims.empty()) {
+      if (level >= CompactionLevel::kAfterDrop) has_dropped_group_ = false;
       selection_level_ = level;
       selection_change_count_ = context_.segments.get_change_count();
       co_await check_requested_.wait();

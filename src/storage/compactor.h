@@ -18,6 +18,8 @@ class Compactor {
   void salvage_segment(SegmentId id);
   // Notes that the store's user added data, which postpones idle compaction.
   void note_write();
+  // Lowers the threshold of idle compaction until the space of the dropped group is free.
+  void note_dropped_group() { has_dropped_group_ = true; }
   bool is_idle() const;
   // Whether a round is in progress, or may be about to start.
   bool is_active() const {
@@ -48,6 +50,7 @@ class Compactor {
   uint64_t batch_cost_ = 0;
   TimePoint last_write_time_;
   bool is_compacting_ = false;
+  bool has_dropped_group_ = false;
   // The conditions under which the last selection found no victim.
   uint64_t selection_change_count_ = 0;
   CompactionLevel selection_level_ = CompactionLevel::kNone;

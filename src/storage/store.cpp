@@ -230,7 +230,10 @@ class LogStore final : public Store {
     return get_group(group).get_index().get_live_bytes();
   }
 
-  void drop_group(GroupId group) override { get_group(group).drop_committed_state(); }
+  void drop_group(GroupId group) override {
+    if (get_live_bytes(group) > 0) compactor_->note_dropped_group();
+    get_group(group).drop_committed_state();
+  }
 
   void delete_inodes(const InodeSet& inodes) override {
     for (const Interval<InodeId>& interval : inodes.intervals) {

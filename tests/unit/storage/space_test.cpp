@@ -121,6 +121,22 @@ TEST_F(SpaceTest, UsedBytesFallAfterDeletionAndTruncationOfInterleavedFiles) {
   EXPECT_EQ(count_intact_bytes(kInode, {0, kMiB}), 10);
 }
 
+TEST_F(SpaceTest, SpaceOfDroppedGroupIsReclaimedWhenIdle) {
+  open_store();
+  for (uint64_t record = 0; record < 400; ++record) {
+    const ByteRange range = get_record_range(record, kRecordSize / 4);
+    store->append(
+        {.group = kGroup + 1, .extent = make_data_extent(kInode, range, {1, record + 1})});
+    write_data(kInode, get_record_range(record));
+  }
+  store->commit(kGroup + 1, {1, 400});
+  store->drop_group(kGroup + 1);
+  simulator.run_for(10s);
+  EXPECT_LT(store->get_space().used_bytes, store->get_live_bytes(kGroup) * 105 / 100);
+  EXPECT_FALSE(store->get_space().is_reclaiming);
+  EXPECT_EQ(count_intact_bytes(kInode, {0, kGiB}), 400 * kRecordSize);
+}
+
 TEST_F(SpaceTest, SegmentIsNotReusedDuringRead) {
   open_store();
   write_file(kInode, kMiB);
