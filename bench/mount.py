@@ -12,6 +12,7 @@ import multiprocessing
 import os
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from collections import defaultdict
@@ -69,6 +70,7 @@ def compare_checkpoints(arguments: argparse.Namespace, mounts: list[Path]) -> No
     for _ in range(arguments.repeats):
         for name, (prefix, options) in variants.items():
             rates[name].append(measure_checkpoint(arguments, prefix, options))
+            print(f"{name}: {rates[name][-1]:.0f} MiB/s", file=sys.stderr)
     for name, runs in rates.items():
         ratio = statistics.median(runs) / statistics.median(rates["C API"])
         columns = " ".join(f"{run:6.0f}" for run in runs)

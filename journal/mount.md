@@ -31,5 +31,15 @@ is sent from a second thread, with a null source. docs/applications.md lists wha
 - Page cache reads are refused. `sendfile` and `MAP_PRIVATE` cannot be told apart, and serving either leaves outdated pages.
 - `O_APPEND` is refused. Writing at a freshly queried size would still lose concurrent appends.
 - `fallocate` cannot be a truncate, which would cut a concurrent writer's bytes. It writes one zero byte, only if no newer version covers it.
-- A write is copied once out of libfuse's buffer, and one thread serves the kernel and the network. One rough run on a shared,
-  overloaded machine, 64 writers on 4 mounts: C API 333 MiB/s (98 in a later run), mount presized 366, mount extending 62.
+- A write is copied once out of libfuse's buffer, and one thread serves the kernel and the network.
+
+Rough figures from `bench/mount.py --size 1GiB` on a shared machine and disk (load average about 20 on 32 cores), with 64
+writers on 4 mounts, in MiB/s:
+
+| Variant | Three alternating runs |
+|---|---|
+| C API | 508, 420, 645 |
+| Mount, presized | 513, 471, 515 |
+| Mount, extending | 286, 311, 326 |
+| Preload, presized | 443, 525, 520 |
+| Preload, extending | 430, 470, 514 |

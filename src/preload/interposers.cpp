@@ -29,6 +29,7 @@ auto get_next_function(const char* name) {
 }  // namespace ldfs::preload
 
 using ldfs::preload::get_next_function;
+using ldfs::preload::is_on_mount;
 using ldfs::preload::Operation;
 using ldfs::preload::refresh_cached_size;
 using ldfs::preload::try_transfer;
@@ -72,6 +73,11 @@ ssize_t preadv(int descriptor, const iovec* vectors, int count, off_t offset) {
 }
 
 ssize_t pwritev2(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {
+  // The mount would see a plain write at the kernel's cached size, and could not refuse it.
+  if ((flags & RWF_APPEND) != 0 && is_on_mount(Operation::kWrite, descriptor)) {
+    errno = EOPNOTSUPP;
+    return -1;
+  }
   if (flags != 0) {
     return get_next_function<pwritev2>("pwritev2")(descriptor, vectors, count, offset, flags);
   }

@@ -126,13 +126,16 @@ std::optional<ssize_t> try_transfer(Operation operation, int descriptor, const i
   return result;
 }
 
-bool refresh_cached_size(int descriptor) {
+bool is_on_mount(Operation operation, int descriptor) {
   const int saved_errno = errno;
-  struct stat status;
-  if (find_attachment(Operation::kRead, descriptor) && fstat(descriptor, &status) != 0)
-    return false;
+  const bool is_attached = find_attachment(operation, descriptor) != nullptr;
   errno = saved_errno;
-  return true;
+  return is_attached;
+}
+
+bool refresh_cached_size(int descriptor) {
+  struct stat status;
+  return !is_on_mount(Operation::kRead, descriptor) || fstat(descriptor, &status) == 0;
 }
 
 }  // namespace ldfs::preload

@@ -14,6 +14,9 @@ namespace ldfs::preload {
 std::optional<ssize_t> try_transfer(Operation operation, int descriptor, const iovec* vectors,
                                     int vector_count, std::optional<off_t> offset);
 
+// Whether `descriptor` is a file on a mount, open for `operation`. Leaves errno alone.
+bool is_on_mount(Operation operation, int descriptor);
+
 // The kernel ends a copy at its cached size of the source, which these writes do not update.
 // Returns false, with errno set, if `descriptor` is on a mount and its size is unavailable.
 bool refresh_cached_size(int descriptor);

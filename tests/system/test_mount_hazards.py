@@ -62,6 +62,18 @@ def test_append_is_refused(mounts, descriptors):
     assert os.pread(remote, MIB, 0) == RECORD
 
 
+def test_preload_library_refuses_append_flag_of_one_call(cluster, mounts, descriptors):
+    local, remote = os.open(mounts[0] / "file", os.O_WRONLY), descriptors[1]
+    os.write(remote, RECORD)
+    script = f"import os; os.pwritev({local}, [b'x'], 0, os.RWF_APPEND)"
+    result = cluster.run(
+        "run", "--", sys.executable, "-c", script, pass_fds=[local], expected_status=1
+    )
+    os.close(local)
+    assert os.strerror(errno.EOPNOTSUPP) in result.stderr
+    assert os.pread(remote, MIB, 0) == RECORD
+
+
 def test_page_cache_is_never_filled(descriptors):
     local, _ = descriptors
     os.write(local, RECORD)
