@@ -47,3 +47,14 @@ reservation. A first draft never took credit back. On paper, idle primaries then
 of a 256 MiB disk, the store saw free space and did not compact, and the one busy primary got
 ENOSPC. Now all grants together aim at a quarter of the available space, and a backup recalls credit
 that exceeds twice a primary's current share.
+
+## Prepare waits only for its tail
+
+With 64 saturated servers on one disk, an epoch change took up to 1.8 s. Prepare called `Store::sync()`:
+the checkpoint in progress, another one (three durable writes in sequence each), and the whole log queue.
+It now waits for the pending records of its own group. A survivor usually has them durable already, and a
+spare needs one write. The rest may be lost in a crash without harm: the end index in the map commits the
+records again, and holders are dropped only after a heartbeat reports the coverage as synced.
+
+The seal before a read-only epoch keeps the full sync, because no end index stands in for its commit index.
+So does the disk probe of a voluntary change, which runs before the seal and delays no write.

@@ -36,3 +36,31 @@ checkpoints of about 10 s.
 
 A broken link evicts one of its two servers. Avoiding only that pair would keep 1/N of the
 throughput, but needs a second mechanism beside the one for a hung disk. Not built.
+
+## Evicting only when it pays
+
+**Problem.** On separate machines, a healthy saturated cluster of 8 servers with 2,000 writers (p50
+100 ms, p99 1.3 s) had a server evicted as slow. Synchronous writers all queue at the slowest server,
+however little slower it is. With N servers and one at speed s, the cluster runs at N × s before the
+eviction and at N - 1 after it, so the eviction pays only if s < (N - 1) / N.
+
+| Evidence | Result |
+|---|---|
+| A higher latency ratio alone | Not enough: in the simulator a server with 90% of the network rate reached 20 times the median. |
+| Throughput far below its recent peak | No false eviction, but blind to a server that was slow before the leader saw any load. |
+| Evict, then compare the throughput | Always right in the end, but each mistake costs two rounds of epoch changes and 4 s without a server. |
+
+The policy combines them. A fall of throughput evicts after 4 s as before. Without one, a ratio of 20
+starts a trial. Every eviction is checked. A needless trial at most once a day per server is cheaper
+than every checkpoint taking three times as long. Both records and bytes must fall, or a change of the
+record size would count. The peak is the minimum of three windows, because the first window of a new
+leader holds the totals since the servers started.
+
+Simulated with 8 servers and 128 writers, limited by the disks or by the network:
+
+| One server's speed | Disk | Network |
+|---|---|---|
+| Falls to 33% | Evicted; over 80% in seconds 7 to 10 | The same |
+| 33% from the start | Evicted; throughput more than doubles | The same |
+| 90% from the start | Kept | One trial |
+| 97% from the start | Kept | Kept |

@@ -10,6 +10,13 @@ namespace {
 constexpr uint64_t kMinRecordCount = 8;
 // In a cluster that is slow as a whole, a stall must also be this many times the median latency.
 constexpr int kStallLatencyRatio = 8;
+// Of the peak throughput, less the share of one server.
+constexpr uint64_t kLowThroughputPercentage = 80;
+// Of the throughput before an eviction. Above the first the eviction pays; below the second the
+// load has changed, and shows nothing.
+constexpr uint64_t kImprovedPercentage = 110;
+constexpr uint64_t kComparablePercentage = 50;
+constexpr uint32_t kEvaluationWindowCount = 4;
 
 // Returns the lower median, which one slow reporter out of two does not raise.
 template <typename T>
@@ -73,11 +80,15 @@ size_t EvictionPolicy::update_evictions(ClusterView& view, TimePoint now) {
   }
   if (now >= window_end_) {
     window_end_ = now + options_.latency_window;
-    const std::optional<ServerId> slow_server = find_slow_server(end_window(view));
-    if (slow_server && count_evicted(view) < get_server_quota(view, 8) &&
+    std::vector<WindowSummary> summaries = end_window(view);
+    update_throughput_history(view, now);
+    evaluate_eviction(view, now);
+    const std::optional<ServerId> slow_server = find_slow_server(std::move(summaries), now);
+    if (slow_server && !evaluation_ && count_evicted(view) < get_server_quota(view, 8) &&
         std::ranges::count_if(view, &ServerView::is_healthy) > replicas_) {
       hit_probe<"manager.slow_server_evicted">();
       evict_server(view[*slow_server], ServerState::kSlow, now);
+      evaluation_ = Evaluation{*slow_server, throughput_history_.get_recent_mean()};
     }
   }
   return count_evicted(view) - previous_count;
@@ -131,6 +142,7 @@ std::vector<WindowSummary> EvictionPolicy::end_window(const ClusterView& view) {
     std::vector<Duration> latencies_as_primary;
   };
   std::map<ServerId, Links> servers;
+  throughput_ = {};
   for (ServerId primary = 0; primary < view.size(); ++primary) {
     for (const PeerReport& peer : view[primary].heartbeat.peers) {
       const PeerReport start =
@@ -138,6 +150,8 @@ std::vector<WindowSummary> EvictionPolicy::end_window(const ClusterView& view) {
       if (peer.server >= view.size() || peer.record_count <= start.record_count) continue;
       const uint64_t count = peer.record_count - start.record_count;
       const Duration latency = (peer.total_latency - start.total_latency) / count;
+      throughput_.record_count += count;
+      throughput_.byte_count += peer.byte_count - start.byte_count;
       servers[peer.server].record_count += count;
       servers[peer.server].latencies_as_backup.push_back(latency);
       servers[primary].record_count += count;
@@ -159,7 +173,49 @@ std::vector<WindowSummary> EvictionPolicy::end_window(const ClusterView& view) {
   return summaries;
 }
 
-std::optional<ServerId> EvictionPolicy::find_slow_server(std::vector<WindowSummary> summaries) {
+void EvictionPolicy::update_throughput_history(const ClusterView& view, TimePoint now) {
+  throughput_history_.add_window(throughput_, now);
+  const size_t server_count =
+      std::max<size_t>(1, std::ranges::count_if(view, &ServerView::is_healthy));
+  const uint64_t percentage = kLowThroughputPercentage * (server_count - 1) / server_count;
+  const bool is_low = throughput_.record_count > 0 &&
+                      throughput_.is_at_most(percentage, throughput_history_.get_peak());
+  low_throughput_window_count_ = is_low ? low_throughput_window_count_ + 1 : 0;
+}
+
+// The mean leaves out the first window, in which the groups move.
+void EvictionPolicy::evaluate_eviction(const ClusterView& view, TimePoint now) {
+  if (!evaluation_ || ++evaluation_->window_count == 1) return;
+  const auto [server, previous_throughput, window_count] = *evaluation_;
+  const bool has_load_fallen = throughput_.is_at_most(kComparablePercentage, previous_throughput);
+  if (!has_load_fallen && window_count < kEvaluationWindowCount) return;
+  evaluation_.reset();
+  if (has_load_fallen ||
+      !throughput_history_.get_recent_mean().is_at_most(kImprovedPercentage, previous_throughput)) {
+    return;
+  }
+  log_info("the eviction of server {:?} did not raise the throughput", view[server].name);
+  histories_[server].eviction_end = now;
+  histories_[server].next_trial_time = now + options_.trial_backoff;
+  throughput_history_ = {};  // Its peak is out of reach for the present load.
+  low_throughput_window_count_ = 0;
+}
+
+// Synchronous writers queue at a server that is only slightly slower, so latency alone does not
+// show that the cluster would be faster without it.
+bool EvictionPolicy::should_evict(const History& history, TimePoint now) const {
+  const SlowPeriod& period = history.slow_period;
+  // A server that takes far more records than the others is busy, not slow.
+  if (period.record_count > 2 * period.median_record_count) return false;
+  if (std::min(period.window_count, low_throughput_window_count_) >= options_.slow_window_count) {
+    return true;
+  }
+  return now >= history.next_trial_time && period.window_count >= options_.trial_window_count &&
+         period.latency >= period.median_latency * options_.trial_latency_ratio;
+}
+
+std::optional<ServerId> EvictionPolicy::find_slow_server(std::vector<WindowSummary> summaries,
+                                                         TimePoint now) {
   if (summaries.empty()) return std::nullopt;
 
   median_latency_ = compute_median(summaries, &WindowSummary::latency);
@@ -171,13 +227,10 @@ std::optional<ServerId> EvictionPolicy::find_slow_server(std::vector<WindowSumma
   for (const auto& [server, record_count, latency] : summaries) {
     SlowPeriod& period = histories_[server].slow_period;
     period = {period.window_count + 1, period.record_count + record_count,
-              period.median_record_count + median_record_count};
+              period.median_record_count + median_record_count, period.latency + latency,
+              period.median_latency + median_latency_};
     if (latency <= latency_limit) period = {};
-    // A server that takes far more records than the others is busy, not slow.
-    if (period.window_count >= options_.slow_window_count &&
-        period.record_count <= 2 * period.median_record_count) {
-      slowest = server;
-    }
+    if (should_evict(histories_[server], now)) slowest = server;
   }
   return slowest;
 }

@@ -5,6 +5,7 @@
 
 #include "manager/cluster_view.h"
 #include "manager/manager_options.h"
+#include "manager/throughput_history.h"
 
 namespace ldfs {
 
@@ -31,6 +32,15 @@ class EvictionPolicy {
     // Sums, because a slow disk acknowledges in bursts that make single windows look busy.
     uint64_t record_count = 0;
     uint64_t median_record_count = 0;
+    Duration latency{};
+    Duration median_latency{};
+  };
+
+  // The check of whether the last eviction of a slow server has raised the throughput.
+  struct Evaluation {
+    ServerId server = 0;
+    Throughput previous_throughput;
+    uint32_t window_count = 0;
   };
 
   struct History {
@@ -40,13 +50,17 @@ class EvictionPolicy {
     SlowPeriod slow_period;
     Duration eviction_duration{};
     TimePoint eviction_end;
+    TimePoint next_trial_time;
     std::map<ServerId, PeerReport> reports_at_window_start;
   };
 
   void refresh_history(ServerView& server, History& history, TimePoint now) const;
   std::vector<ServerId> find_stalled_servers(const ClusterView& view, TimePoint now) const;
   std::vector<WindowSummary> end_window(const ClusterView& view);
-  std::optional<ServerId> find_slow_server(std::vector<WindowSummary> summaries);
+  void update_throughput_history(const ClusterView& view, TimePoint now);
+  void evaluate_eviction(const ClusterView& view, TimePoint now);
+  std::optional<ServerId> find_slow_server(std::vector<WindowSummary> summaries, TimePoint now);
+  bool should_evict(const History& history, TimePoint now) const;
   void evict_server(ServerView& server, ServerState reason, TimePoint now);
 
   EvictionOptions options_;
@@ -54,6 +68,11 @@ class EvictionPolicy {
   std::vector<History> histories_;  // Indexed by ServerId.
   TimePoint window_end_;
   Duration median_latency_{};  // Over all servers, in the last window that had writes.
+  Throughput throughput_;      // In the last window.
+  ThroughputHistory throughput_history_;
+  // Consecutive windows with far less throughput than the cluster should reach with a server fewer.
+  uint32_t low_throughput_window_count_ = 0;
+  std::optional<Evaluation> evaluation_;
 };
 
 }  // namespace ldfs

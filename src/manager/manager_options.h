@@ -17,6 +17,12 @@ struct EvictionOptions {
   uint32_t slow_window_count = 4;
   uint32_t slow_latency_ratio = 3;
   Duration slow_latency_margin = 3ms;
+  // A slow server is evicted if the throughput has fallen. Otherwise it is evicted on trial, once
+  // its mean latency over at least `trial_window_count` windows is this many times the median.
+  uint32_t trial_window_count = 6;
+  uint32_t trial_latency_ratio = 20;
+  // How long a server has no trial after an eviction that did not raise the throughput.
+  Duration trial_backoff = 24h;
   // The length of a first eviction. It doubles with each repetition, up to `max_duration`.
   Duration stall_duration = 5s;
   Duration slow_duration = 25s;

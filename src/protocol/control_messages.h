@@ -54,9 +54,10 @@ struct GroupReport {
 // What a primary observes of one of its backups.
 struct PeerReport {
   ServerId server = 0;
-  // Totals since the primary started: acknowledged records, and their times from send to
-  // acknowledgement.
+  // Totals since the primary started: acknowledged records, their payload, and their times from
+  // send to acknowledgement.
   uint64_t record_count = 0;
+  uint64_t byte_count = 0;
   Duration total_latency{};
   // How long the primary has been waiting for the peer without any answer; 0 if it is not waiting.
   Duration stall_time{};

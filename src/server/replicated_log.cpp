@@ -92,8 +92,10 @@ void ReplicatedLog::acknowledge(const BackupLink& link, uint64_t index, PeerRepo
   if (backup == nullptr || index > get_last_version().index) return;
   const TimePoint now = context_.now();
   while (backup->durable_index < index) {
+    const UncommittedWrite& write = get_write(++backup->durable_index);
     ++report.record_count;
-    report.total_latency += now - get_write(++backup->durable_index).order_time;
+    report.byte_count += write.record.extent.get_data_size();
+    report.total_latency += now - write.order_time;
   }
 }
 

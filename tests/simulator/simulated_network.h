@@ -120,6 +120,8 @@ class SimulatedHost final : public Network {
   std::vector<NetworkFlow> list_flows_to(const SimulatedHost& destination) const;
   // Added to the latency of everything that this host sends or receives.
   void set_extra_latency(Duration latency) { extra_latency_ = latency; }
+  // Limits what all connections together deliver to this host. 0 is unlimited.
+  void set_receive_rate(uint64_t bytes_per_second) { receive_rate_ = bytes_per_second; }
 
  private:
   friend class SimulatedNetwork;
@@ -134,6 +136,8 @@ class SimulatedHost final : public Network {
   EventOwner& owner_;
   bool has_power_ = true;
   Duration extra_latency_{};
+  uint64_t receive_rate_ = 0;
+  Duration receive_busy_until_{};
   uint64_t sent_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   std::list<SimulatedSocket*> sockets_;

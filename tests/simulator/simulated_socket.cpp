@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kArrivalGranularity = 10us;
 // The duration of a loop iteration whose handler leaves bytes unread.
 constexpr Duration kIterationTime = 1us;
+// A write of one packet passes the queue of a rate-limited host, as with fair queueing.
+constexpr size_t kMaxUnqueuedSize = 1500;
 
 }  // namespace
 
@@ -143,6 +145,12 @@ StatusOr<size_t> SimulatedSocket::write(std::span<const std::string_view> source
     const std::span<char> accepted = std::span(buffer).last(size);
     network.events_.extend_trace(compute_crc32c({accepted.data(), size}));
     host_->sent_bytes_ += size;
+    if (SimulatedHost& receiver = *peer_->host_;
+        receiver.receive_rate_ != 0 && size > kMaxUnqueuedSize) {
+      receiver.receive_busy_until_ = std::max(receiver.receive_busy_until_, network.events_.now()) +
+                                     Duration(size * std::nano::den / receiver.receive_rate_);
+      peer_->last_arrival_time_ = std::max(peer_->last_arrival_time_, receiver.receive_busy_until_);
+    }
     peer_->schedule_arrival();
     if (network.interceptor_) network.interceptor_(get_outgoing_flow(), accepted);
   }

@@ -164,18 +164,67 @@ TEST_F(PlacementTest, ServerWithAHungDiskIsEvicted) {
   EXPECT_LE(longest_write_ms_, 2500);
 }
 
-TEST_F(PlacementTest, ThroughputRecoversFromOneDiskAtAThirdOfItsSpeed) {
-  options_.server_count = 8;
-  // The disks are a thousand times slower than real ones, so index checkpoints must be rarer too.
-  options_.server.store.checkpoint_interval = 1000s;
-  start_load(128, 0s, kMiB);
+// The parameter selects the bottleneck: the disks, or the network.
+class SaturationTest : public PlacementTest, public testing::WithParamInterface<bool> {
+ protected:
+  void start_saturating_load(int speed_percentage) {
+    options_.server_count = 8;
+    // The disks are a thousand times slower than real ones, so index checkpoints must be rarer too.
+    options_.server.store.checkpoint_interval = 1000s;
+    start_load(128, 0s, kMiB);
+    for (size_t index = 0; index < 8; ++index)
+      set_speed(index, index == 3 ? speed_percentage : 100);
+  }
+
+  void set_speed(size_t server_index, int percentage) {
+    const ServerNode& server = get_server(server_index);
+    const uint64_t bytes_per_second = kMiB * percentage / 100;
+    server.get_disk().get_options().bytes_per_second = GetParam() ? kGiB : bytes_per_second;
+    if (GetParam()) server.get_host().set_receive_rate(bytes_per_second);
+  }
+
+  uint64_t count_evictions() { return find_leader().get_metrics().counters.eviction_count; }
+};
+INSTANTIATE_TEST_SUITE_P(, SaturationTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Network" : "Disk"; });
+
+TEST_P(SaturationTest, ThroughputRecoversFromOneServerAtAThirdOfItsSpeed) {
+  start_saturating_load(100);
   run_for(2s);
   const uint64_t healthy_count = count_writes(3s);
-  get_server(3).get_disk().get_options().bytes_per_second /= 3;
+  set_speed(3, 33);
   run_for(7s);
   EXPECT_GE(count_writes(3s), healthy_count * 8 / 10);
   finish_load();
-  EXPECT_EQ(find_leader().get_metrics().counters.eviction_count, 1);
+  EXPECT_EQ(count_evictions(), 1);
+}
+
+TEST_P(SaturationTest, ServerThatWasAlwaysSlowIsEvicted) {
+  start_saturating_load(33);
+  run_for(1s);
+  const uint64_t slow_count = count_writes(3s);
+  run_for(8s);
+  EXPECT_GE(count_writes(3s), 2 * slow_count);
+  finish_load();
+}
+
+TEST_P(SaturationTest, SlightlySlowerServerKeepsItsGroups) {
+  start_saturating_load(97);
+  run_for(12s);
+  EXPECT_EQ(count_evictions(), 0);
+  finish_load();
+}
+
+// Without an earlier throughput, only a trial tells this server from a much slower one.
+TEST_P(SaturationTest, ServerIsReadmittedIfItsEvictionGainsNothing) {
+  options_.manager.eviction.trial_latency_ratio = 1;
+  start_saturating_load(85);
+  wait_until("a trial", [&] { return count_evictions() == 1; });
+  run_for(5s);
+  EXPECT_EQ(std::ranges::count(get_status().servers, ServerState::kUp, &ServerStatus::state), 8);
+  run_for(8s);
+  EXPECT_EQ(count_evictions(), 1);
+  finish_load();
 }
 
 TEST_F(PlacementTest, PausedOrIsolatedManagerFailsNothingOver) {

@@ -45,10 +45,24 @@ struct EvictionPolicyTest : testing::Test {
     report.server = backup;
     report.stall_time = is_used && link.is_stalled ? report.stall_time + kTick : Duration{};
     if (!is_used || link.is_stalled) return;
-    report.record_count += link.records_per_tick;
-    report.total_latency += link.records_per_tick * link.latency;
+    const bool has_eviction = std::ranges::any_of(
+        view, [](const ServerView& server) { return server.eviction.has_value(); });
+    const uint64_t count = link.records_per_tick * (has_eviction ? rate_with_eviction : rate);
+    report.record_count += count;
+    report.byte_count += count * record_size;
+    report.total_latency += count * link.latency;
   }
 
+  // Each test starts as the throughput falls to a third.
+  void SetUp() override {
+    run_for(5s, [](ServerId, ServerId) { return LinkState{}; });
+    rate = 1;
+  }
+
+  // Factors of LinkState::records_per_tick.
+  uint64_t rate = 3;
+  uint64_t rate_with_eviction = 3;
+  uint64_t record_size = 1000;
   ClusterView view = make_view(8);
   EvictionPolicy policy{{}, 2};
   TimePoint now;
@@ -64,6 +78,30 @@ TEST_F(EvictionPolicyTest, SlowServerIsEvictedForLongerEachTime) {
   EXPECT_EQ(run_for(25s, slow_down_server_3), Servers{});
   EXPECT_EQ(run_for(5s, slow_down_server_3), Servers{3});
   EXPECT_EQ(run_for(25s, slow_down_server_3), Servers{3});
+}
+
+TEST_F(EvictionPolicyTest, LongQueueAtFullThroughputEvictsNone) {
+  rate = 3;
+  EXPECT_EQ(run_for(8s, slow_down_server_3), Servers{});
+}
+
+TEST_F(EvictionPolicyTest, LargerRecordsAreNoLossOfThroughput) {
+  record_size *= 3;
+  EXPECT_EQ(run_for(8s, slow_down_server_3), Servers{});
+}
+
+TEST_F(EvictionPolicyTest, EvictionWithoutGainEndsEarlyAndIsNotRepeated) {
+  rate_with_eviction = 1;
+  const auto get_link = [](ServerId, ServerId backup) {
+    return LinkState{.latency = backup == 3 ? 1s : 10ms};
+  };
+  EXPECT_EQ(run_for(5s, get_link), Servers{3});
+  for (int round = 0; round < 100; ++round) ASSERT_EQ(run_for(4s, get_link), Servers{});
+}
+
+TEST_F(EvictionPolicyTest, EndOfTheLoadDoesNotEndAnEviction) {
+  rate_with_eviction = 0;
+  EXPECT_EQ(run_for(15s, slow_down_server_3), Servers{3});
 }
 
 TEST_F(EvictionPolicyTest, ShortSlowPeriodsAreTolerated) {
