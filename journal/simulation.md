@@ -32,6 +32,7 @@ The scripted scenarios found only the first of these.
 | 2 in 10,000 | Two pieces of one read in one group, on both sides of a truncate, gave zeros up to the old size. |
 | 1 in 10,000 | A removed server became a spare. Its disk counts as lost while it is down, so its crash plus one wiped disk gave `EIO`. |
 | 2 in 10,000 | A scrub failed when a holder dropped its copy meanwhile. |
+| 1 in over 20,000 | A member that had not yet heard of an unlink backfilled from one that had, and served the file as zeros. Scan pages now carry the deleted inodes. |
 | 10 in 10,000 | `ENOSPC` for up to a second after another user had freed the file system. |
 
 Three failures were wrong expectations of the liveness check. A disk operation outlasted the slow
@@ -42,7 +43,8 @@ is a real limit, and loses nothing.
 ## Do the tests detect broken rules?
 
 Thousands of seeds passed almost at once, which could also mean weak tests. So ten rules were
-removed from the production code, one at a time.
+removed from the production code, one at a time. The rows with 100, 14 and 7 failures, the end index
+and the applied table lookup were measured only before the changes to the swarm described below.
 
 | Removed rule | Failed seeds of 800 | Caught by a scenario |
 |---|---|---|
