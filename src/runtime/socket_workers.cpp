@@ -9,7 +9,11 @@
 namespace ldfs {
 namespace {
 
-constexpr size_t kInlineTransfersPerIteration = 8;
+// A loop counts as saturated for kSaturationPeriod after an iteration with this many transfers.
+constexpr size_t kSaturationTransferCount = 64;
+constexpr Duration kSaturationPeriod = 10ms;
+// Fewer transfers take less time than waking a thread.
+constexpr size_t kInlineTransfersPerIteration = 2;
 // Each background read holds a buffer that its connection has not accounted for yet.
 constexpr size_t kMaxReadsPerIteration = 64;
 
@@ -68,22 +72,36 @@ void BackgroundWrite::cancel() {
   buffers_.clear();
 }
 
-SocketWorkers::SocketWorkers(EventLoop& loop, size_t thread_count, size_t max_jobs_per_iteration)
-    : max_jobs_per_iteration_(max_jobs_per_iteration),
-      reset_count_(loop.get_runtime().clock, [this] { transfer_count_ = 0; }),
-      pool_(loop, thread_count) {}
+SocketOffload::SocketOffload(EventLoop& loop, size_t thread_count)
+    : clock_(loop.get_runtime().clock),
+      reset_counts_(clock_, [this] { transfer_count_ = background_read_count_ = 0; }),
+      submit_to_loop_(loop.get_submitter()),
+      readers_(loop, thread_count),
+      writers_(loop, thread_count) {}
 
-bool SocketWorkers::admit_transfer() {
-  reset_count_.schedule();
-  ++transfer_count_;
-  return transfer_count_ > kInlineTransfersPerIteration &&
-         transfer_count_ - kInlineTransfersPerIteration <= max_jobs_per_iteration_;
+bool SocketOffload::admit_transfer() {
+  reset_counts_.schedule();
+  if (++transfer_count_ <= kInlineTransfersPerIteration) return false;
+  const TimePoint now = clock_.now();
+  if (transfer_count_ >= kSaturationTransferCount) saturated_until_ = now + kSaturationPeriod;
+  return now < saturated_until_;
 }
 
-SocketOffload::SocketOffload(EventLoop& loop, size_t thread_count)
-    : submit_to_loop(loop.get_submitter()),
-      readers(loop, thread_count, kMaxReadsPerIteration),
-      writers(loop, thread_count, SIZE_MAX) {}
+bool SocketOffload::admit_read() {
+  return admit_transfer() && ++background_read_count_ <= kMaxReadsPerIteration;
+}
+
+void SocketOffload::submit_read(std::shared_ptr<BackgroundRead> transfer) {
+  readers_.submit([transfer = std::move(transfer)] { transfer->receive_once(); });
+}
+
+void SocketOffload::submit_write(std::shared_ptr<BackgroundWrite> transfer,
+                                 Callback on_incomplete) {
+  writers_.submit(
+      [this, transfer = std::move(transfer), on_incomplete = std::move(on_incomplete)]() mutable {
+        if (transfer->send_remainder() != 0) submit_to_loop_(std::move(on_incomplete));
+      });
+}
 
 size_t choose_socket_thread_count() {
   cpu_set_t cores;

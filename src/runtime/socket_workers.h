@@ -54,29 +54,31 @@ class BackgroundWrite {
   int error_number_ = 0;
 };
 
-// The threads for one direction of transfer.
-class SocketWorkers {
+// The threads, and the rule for using them. They add CPU time, so only a saturated loop gets them.
+class SocketOffload {
  public:
-  SocketWorkers(EventLoop& loop, size_t thread_count, size_t max_jobs_per_iteration);
-
-  // Counts one transfer, and returns whether it belongs on a worker. The first few of each loop
-  // iteration do not, so a lightly loaded loop wakes no thread.
-  bool admit_transfer();
-  void submit(Callback job) { pool_.submit(std::move(job)); }
-
- private:
-  size_t max_jobs_per_iteration_;
-  size_t transfer_count_ = 0;
-  DeferredCall reset_count_;
-  WorkerPool pool_;
-};
-
-struct SocketOffload {
   SocketOffload(EventLoop& loop, size_t thread_count);
 
-  EventLoop::Submitter submit_to_loop;  // Declared first: jobs use it.
-  SocketWorkers readers;
-  SocketWorkers writers;
+  // Each counts one transfer, and returns whether it belongs on another thread.
+  bool admit_read();
+  bool admit_write() { return admit_transfer(); }
+
+  void submit_read(std::shared_ptr<BackgroundRead> transfer);
+  // `on_incomplete` runs on the loop if the socket was full or has failed.
+  void submit_write(std::shared_ptr<BackgroundWrite> transfer, Callback on_incomplete);
+
+ private:
+  bool admit_transfer();
+
+  Clock& clock_;
+  // Both counts are of the current loop iteration.
+  size_t transfer_count_ = 0;
+  size_t background_read_count_ = 0;
+  DeferredCall reset_counts_;
+  TimePoint saturated_until_;
+  EventLoop::Submitter submit_to_loop_;  // Declared before the pools, whose jobs use it.
+  WorkerPool readers_;
+  WorkerPool writers_;
 };
 
 // Returns the `thread_count` that suits the cores that this process may use; 0 below 8 cores.

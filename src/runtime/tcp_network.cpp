@@ -110,11 +110,8 @@ class TcpListener final : public Listener {
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(EventLoop& loop, size_t socket_thread_count) : loop_(loop), resolver_(loop) {
-    if (socket_thread_count > 0) {
-      offload_ = std::make_unique<SocketOffload>(loop, socket_thread_count);
-    }
-  }
+  TcpNetwork(EventLoop& loop, size_t socket_thread_count)
+      : loop_(loop), resolver_(loop), socket_thread_count_(socket_thread_count) {}
 
   StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
                                              AcceptHandler on_accept) override {
@@ -126,6 +123,9 @@ class TcpNetwork final : public Network {
     if (bind(socket->get(), resolved->get(), resolved->size) != 0 ||
         ::listen(socket->get(), INT_MAX) != 0) {
       return make_system_error("cannot listen on " + address);
+    }
+    if (socket_thread_count_ > 0 && !offload_) {
+      offload_ = std::make_unique<SocketOffload>(loop_, socket_thread_count_);
     }
     auto listener = std::make_unique<TcpListener>(loop_, offload_.get(), *std::move(socket),
                                                   std::move(on_accept));
@@ -146,6 +146,7 @@ class TcpNetwork final : public Network {
  private:
   EventLoop& loop_;
   Resolver resolver_;
+  size_t socket_thread_count_;
   std::unique_ptr<SocketOffload> offload_;  // For accepted streams. Null without socket threads.
 };
 

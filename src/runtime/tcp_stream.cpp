@@ -63,24 +63,20 @@ StatusOr<size_t> TcpStream::write(std::span<const std::string_view> sources) {
 }
 
 bool TcpStream::start_read(std::span<char> destination) {
-  if (offload_ == nullptr || !error_.ok() || !offload_->readers.admit_transfer()) return false;
+  if (offload_ == nullptr || !error_.ok() || !offload_->admit_read()) return false;
   background_read_ = std::make_shared<BackgroundRead>(socket_.get(), destination);
-  offload_->readers.submit([transfer = background_read_] { transfer->receive_once(); });
+  offload_->submit_read(background_read_);
   return true;
 }
 
 bool TcpStream::start_write(absl::FunctionRef<std::vector<Buffer>()> take_buffers) {
   if (offload_ == nullptr || !error_.ok() || !finish_background_write() ||
-      !offload_->writers.admit_transfer()) {
+      !offload_->admit_write()) {
     return false;
   }
   background_write_ = std::make_shared<BackgroundWrite>(socket_.get(), take_buffers());
-  offload_->writers.submit([this, &submit = offload_->submit_to_loop, token = get_lifetime_token(),
-                            transfer = background_write_] {
-    if (transfer->send_remainder() == 0) return;
-    submit([this, token] {
-      if (!token.expired()) finish_background_write();
-    });
+  offload_->submit_write(background_write_, [this, token = get_lifetime_token()] {
+    if (!token.expired()) finish_background_write();
   });
   return true;
 }
