@@ -5,16 +5,20 @@ import os
 import subprocess
 import tempfile
 import time
+from operator import sub
 from pathlib import Path
 
 from harness.cluster import Cluster
+from harness.process import wait_until
 from suites.measurement import (
     GIB,
     MIB,
     Figures,
     get_cpu_seconds,
+    get_written_bytes,
     remove_files,
     run_bench,
+    start_checkpoint,
     start_cluster,
     write_and_verify,
 )
@@ -119,13 +123,25 @@ def measure_patterns(directory: Path) -> Figures:
         run_bench(cluster, "restore", "/state", readers=100, size=CHECKPOINT_SIZE)
 
 
+def sample_progress(cluster: Cluster) -> tuple[float, float, float]:
+    """Return the time, the servers' CPU time and their written bytes."""
+    byte_count = get_written_bytes(cluster)
+    return time.monotonic(), get_cpu_seconds(cluster), byte_count
+
+
 def measure_ingest(directory: Path) -> Figures:
     """The rate that one server process takes from 4,000 connections."""
     size = 2 * CHECKPOINT_SIZE
     fio_write, _ = measure_fio(directory, size, job_count=1)
     with start_cluster(directory, servers=1, replicas=1) as cluster:
-        result = run_bench(cluster, "checkpoint", "/state", writers=4000, size=size)
-        yield "ingest_cores", get_cpu_seconds(cluster) / result["seconds"]
-        yield "ingest_gb_s", result["mib_per_second"] * MIB / 1e9
-        yield "ingest_to_fio", result["mib_per_second"] / fio_write
-        run_bench(cluster, "restore", "/state", readers=256, size=size)
+        with start_checkpoint(cluster, "/state", size, writers=4000) as checkpoint:
+            first_sample = sample_progress(cluster)
+            wait_until(lambda: get_written_bytes(cluster) > 0.8 * size, "80% is written")
+            seconds, cpu_seconds, byte_count = map(sub, sample_progress(cluster), first_sample)
+        # The sustained figures leave out the start, at which 4,000 new clients authenticate.
+        yield "ingest_sustained_cores", cpu_seconds / seconds
+        yield "ingest_sustained_gb_s", byte_count / seconds / 1e9
+        yield "ingest_sustained_to_fio", byte_count / seconds / MIB / fio_write
+        overall_rate = checkpoint.result()["mib_per_second"]
+        yield "ingest_gb_s", overall_rate * MIB / 1e9
+        yield "ingest_to_fio", overall_rate / fio_write
