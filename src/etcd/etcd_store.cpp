@@ -13,11 +13,13 @@ constexpr Duration kTermPollInterval = 100ms;
 
 }  // namespace
 
-EtcdStore::EtcdStore(EventLoop& loop, const TlsFiles& tls_files, std::vector<std::string> urls)
+EtcdStore::EtcdStore(EventLoop& loop, const TlsFiles& tls_files, std::vector<std::string> urls,
+                     std::function<bool()> allows_single_voter)
     : clock_(loop.get_runtime().clock),
       gateway_(loop, tls_files, kMaxConcurrentTransactions),
       status_gateway_(loop, tls_files, 1),
-      urls_(std::move(urls)) {}
+      urls_(std::move(urls)),
+      allows_single_voter_(std::move(allows_single_voter)) {}
 
 Task<StatusOr<TransactionResult>> EtcdStore::execute(Transaction transaction) {
   const bool is_read_only = transaction.puts.empty() && transaction.removals.empty();
@@ -47,10 +49,13 @@ Task<StatusOr<TransactionResult>> EtcdStore::execute(Transaction transaction) {
 Task<StatusOr<std::string>> EtcdStore::send_transaction(size_t url_index, std::string request,
                                                         Duration timeout) {
   const Future<StatusOr<std::string>> response(clock_);
+  const std::string& url = urls_[url_index];
   TaskGroup tasks;
-  tasks.spawn(forward_result(
-      gateway_.call_grpc(urls_[url_index], kTransactionMethod, std::move(request), timeout),
-      response));
+  tasks.spawn(
+      forward_result(allows_single_voter_()
+                         ? gateway_.call_grpc(url, kTransactionMethod, std::move(request), timeout)
+                         : voter_guard_.send_transaction(url, std::move(request), timeout),
+                     response));
   if (urls_.size() > 1 && term_ != 0) tasks.spawn(fail_after_election(response));
   co_return co_await response;
 }

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
-#include "etcd/gateway.h"
+#include "etcd/voter_guard.h"
 #include "runtime/future.h"
 #include "runtime/key_value_store.h"
 
@@ -13,8 +14,10 @@ namespace ldfs::etcd {
 // member only if it certainly had no effect.
 class EtcdStore final : public KeyValueStore {
  public:
-  // `urls` are the members' client URLs, the nearest first.
-  EtcdStore(EventLoop& loop, const TlsFiles& tls_files, std::vector<std::string> urls);
+  // `urls` are the members' client URLs, the nearest first. While `allows_single_voter` returns
+  // false, a transaction succeeds only on two or more voters.
+  EtcdStore(EventLoop& loop, const TlsFiles& tls_files, std::vector<std::string> urls,
+            std::function<bool()> allows_single_voter);
 
   Task<StatusOr<TransactionResult>> execute(Transaction transaction) override;
 
@@ -28,7 +31,9 @@ class EtcdStore final : public KeyValueStore {
   Clock& clock_;
   Gateway gateway_;
   Gateway status_gateway_;  // Separate, because stalled transactions can occupy all of `gateway_`.
+  VoterGuard voter_guard_{gateway_};
   std::vector<std::string> urls_;
+  std::function<bool()> allows_single_voter_;
   size_t preferred_index_ = 0;
   uint64_t term_ = 0;  // The highest raft term in any response.
   Condition term_changed_{clock_};

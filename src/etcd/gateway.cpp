@@ -169,7 +169,7 @@ class Gateway::SessionPool {
     std::unique_ptr<Session> session = std::move(idle_sessions_.back());
     idle_sessions_.pop_back();
     lock.unlock();
-    StatusOr<Json> response = session->perform_transfer(transfer);
+    StatusOr<std::string> response = session->perform_transfer(transfer);
     // HTTP/2 keeps the connection of a cancelled transfer, which may be dead.
     if (transfer.is_cancelled) return response;
     lock.lock();

@@ -156,6 +156,7 @@ Task<Status> Launcher::join_cluster(std::string url) {
 }
 
 // Removes this manager's previous member, and an abandoned learner, since etcd allows only one.
+// That learner may be promoted before the removal arrives; VoterGuard makes this safe.
 Task<Status> Launcher::remove_obsolete_members(std::string url) {
   const StatusOr<Members> members = co_await membership_.list_members(url);
   if (!members.ok()) co_return members.status();
@@ -237,7 +238,7 @@ Task<Status> Launcher::supervise_member() {
   for (TimePoint quorum_time = clock.now(); process_.is_running();) {
     const StatusOr<Members> members =
         co_await membership_.list_members(options_.local.get_client_url());
-    if (members.ok()) set_ready(has_enough_voters(*members));
+    if (members.ok()) set_ready(count_voters(*members) >= 2 || allows_single_voter());
     const Reports reports = co_await collect_reports();
     if (members.ok()) {
       co_await update_membership(*members);
@@ -315,11 +316,10 @@ void Launcher::set_ready(bool is_ready) {
   on_readiness_change_(is_ready);
 }
 
-bool Launcher::has_enough_voters(const Members& members) const {
-  return count_voters(members) >= 2 ||
-         std::ranges::all_of(options_.peers, [this](const ManagerEndpoints& peer) {
-           return directory_.get_removed_names().contains(peer.name);
-         });
+bool Launcher::allows_single_voter() const {
+  return std::ranges::all_of(options_.peers, [this](const ManagerEndpoints& peer) {
+    return directory_.get_removed_names().contains(peer.name);
+  });
 }
 
 LauncherReport Launcher::make_report() const {

@@ -27,6 +27,8 @@ class Launcher {
   Task<Status> run();
   // Lets the member transfer its leadership and exit. Cancel the task of run() first.
   Task<> shut_down();
+  // Returns whether the manager has no peers other than removed ones.
+  bool allows_single_voter() const;
 
  private:
   using Reports = std::vector<LauncherReport>;
@@ -50,7 +52,6 @@ class Launcher {
   void stop_member();
   void set_phase(Phase phase);
   void set_ready(bool is_ready);
-  bool has_enough_voters(const Members& members) const;
   LauncherReport make_report() const;
   void accept_connection(const std::shared_ptr<Connection>& connection);
   Status handle_request(Connection& connection, const Frame& frame);

@@ -22,6 +22,12 @@ StatusOr<std::vector<MemberEntry>> decode_members(const StatusOr<Json>& response
 
 }  // namespace
 
+Task<StatusOr<std::vector<MemberEntry>>> read_applied_members(Gateway& gateway, std::string url,
+                                                              Duration timeout) {
+  co_return decode_members(
+      co_await gateway.call(std::move(url), "cluster/member/list", Json::object(), timeout));
+}
+
 Membership::Membership(EventLoop& loop, const TlsFiles& tls_files)
     : gateway_(loop, tls_files, kMaxConcurrentRequests) {}
 
@@ -41,10 +47,8 @@ Task<StatusOr<MemberStatus>> Membership::get_status(std::string url) {
 }
 
 Task<StatusOr<std::vector<MemberEntry>>> Membership::list_members(std::string url) {
-  // The list itself is read from the member's own copy.
   LDFS_CO_RETURN_IF_ERROR(co_await check_quorum(url));
-  co_return decode_members(
-      co_await gateway_.call(url, "cluster/member/list", Json::object(), kRequestTimeout));
+  co_return co_await read_applied_members(gateway_, url, kRequestTimeout);
 }
 
 Task<StatusOr<std::vector<MemberEntry>>> Membership::add_learner(std::string url,

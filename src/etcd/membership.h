@@ -19,6 +19,10 @@ struct MemberStatus {
   bool is_learner = false;
 };
 
+// Returns the members as of the last log entry that the member at `url` has applied.
+Task<StatusOr<std::vector<MemberEntry>>> read_applied_members(Gateway& gateway, std::string url,
+                                                              Duration timeout);
+
 // etcd's membership API. Each call goes to the member with the client URL `url`.
 class Membership {
  public:

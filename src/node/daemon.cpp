@@ -24,7 +24,8 @@ class ManagerNode {
       : loop_(loop),
         config_(config),
         result_(loop.get_runtime().clock),
-        store_(loop, config.launcher.tls_files, get_client_urls(config.launcher)),
+        store_(loop, config.launcher.tls_files, get_client_urls(config.launcher),
+               [this] { return launcher_.allows_single_voter(); }),
         launcher_(loop, config.launcher, std::move(directory),
                   [this](bool is_ready) { set_serving(is_ready); }) {}
 

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import itertools
+import json
 import os
 import random
 import signal
@@ -104,12 +105,48 @@ def test_each_manager_in_turn_rejoins_on_an_empty_disk(cluster):
         cluster.run("stat", f"/{name}")
 
 
-def append_etcd_entries(node_directory, count):
+def connect_to_etcd(node_directory):
     context = ssl.create_default_context(cafile=node_directory / "etcd-ca.crt")
     context.load_cert_chain(node_directory / "etcd.crt", node_directory / "etcd.key")
     host, port = read_node_config(node_directory)["listen_address"].split(":")
-    connection = http.client.HTTPSConnection(host, int(port) + 2, context=context)
-    with contextlib.closing(connection):
+    return contextlib.closing(http.client.HTTPSConnection(host, int(port) + 2, context=context))
+
+
+def call_etcd(node_directory, method, **request):
+    with connect_to_etcd(node_directory) as connection:
+        connection.request("POST", f"/v3/{method}", json.dumps(request))
+        return json.load(connection.getresponse())
+
+
+def test_a_late_member_removal_acknowledges_nothing_on_one_voter(cluster):
+    """The removals stand for that of a learner that was promoted while the request was delayed."""
+    directory = cluster.directory / "manager-0"
+
+    def remove_other_members():
+        members = call_etcd(directory, "cluster/member/list")["members"]
+        for member in members:
+            if member["name"] != "manager-0":
+                call_etcd(directory, "cluster/member/remove", ID=member["ID"])
+        return len(members) == 1
+
+    create_file(cluster, "/first")
+    # manager-0 waits for the reports of paused peers, and so lists the members only every 2.5 s.
+    cluster.pause(*MANAGERS[1:])
+    wait_until(
+        lambda: sum(node["state"] == "down" for node in cluster.get_status()["managers"]) == 2,
+        "the paused managers are down",
+    )
+    wait_until(remove_other_members, "one member is left")
+    with cluster.connect(timeout_ms=3000) as client, pytest.raises(TimeoutError):
+        client.open("/second", os.O_RDONLY | os.O_CREAT)
+
+    cluster.resume(*MANAGERS[1:])
+    create_file(cluster, "/third")
+    check_files(cluster, "/first", "/third")
+
+
+def append_etcd_entries(node_directory, count):
+    with connect_to_etcd(node_directory) as connection:
         while count > 0:
             connection.request("POST", "/v3/kv/put", '{"key": "dGVzdA=="}')
             count -= b"revision" in connection.getresponse().read()

@@ -72,7 +72,7 @@ class EtcdMemberTest : public testing::Test {
   void SetUp() override {
     options_ = create_deployment("cluster");
     start_member();
-    store_.emplace(*loop_, options_.tls_files, std::vector{options_.local.get_client_url()});
+    connect_store({options_.local.get_client_url()});
   }
 
   HostAndPort allocate_address() {
@@ -95,6 +95,11 @@ class EtcdMemberTest : public testing::Test {
     }
   }
 
+  void connect_store(std::vector<std::string> urls) {
+    store_.emplace(*loop_, options_.tls_files, std::move(urls),
+                   [this] { return allows_single_voter_; });
+  }
+
   TransactionResult execute_transaction(Transaction transaction) {
     return loop_->run_task(store_->execute(std::move(transaction))).value();
   }
@@ -106,6 +111,7 @@ class EtcdMemberTest : public testing::Test {
   fs::path member_directory_ = directory_ / "member";
   LauncherOptions options_;
   MemberProcess process_;
+  bool allows_single_voter_ = true;
   std::optional<EtcdStore> store_;
 };
 
@@ -163,14 +169,13 @@ TEST_F(EtcdMemberTest, ExactlyOneOfManyConcurrentCreatesSucceeds) {
 
 TEST_F(EtcdMemberTest, MovesPastAnEndpointThatRefusesConnections) {
   const std::string unused_url = fmt::format("https://127.0.0.1:{}", allocate_address().port);
-  store_.emplace(*loop_, options_.tls_files,
-                 std::vector{unused_url, options_.local.get_client_url()});
+  connect_store({unused_url, options_.local.get_client_url()});
   EXPECT_TRUE(execute_transaction({.puts = {{"key", "value"}}}).succeeded);
 }
 
 TEST_F(EtcdMemberTest, ResendsAReadButNeverAWriteWhoseResponseWasLost) {
   ResettingProxy proxy(runtime_.network, options_.local.client_address);
-  store_.emplace(*loop_, options_.tls_files, std::vector{proxy.get_url()});
+  connect_store({proxy.get_url()});
   execute_transaction({});
   const size_t connection_count = proxy.get_connection_count();
   const Revision revision = execute_transaction({}).revision;
@@ -182,6 +187,14 @@ TEST_F(EtcdMemberTest, ResendsAReadButNeverAWriteWhoseResponseWasLost) {
   EXPECT_EQ(execute_transaction({}).revision, revision + 1);
   proxy.drop_next_response();
   EXPECT_EQ(execute_transaction({.reads = {{"key"}}}).reads[0].size(), 1);
+}
+
+TEST_F(EtcdMemberTest, SendsNoTransactionToASingleVoterUnlessAllowed) {
+  allows_single_voter_ = false;
+  EXPECT_EQ(get_errno(loop_->run_task(store_->execute({.puts = {{"key", "value"}}})).status()),
+            EAGAIN);
+  allows_single_voter_ = true;
+  EXPECT_THAT(execute_transaction({.reads = {{"key"}}}).reads[0], testing::IsEmpty());
 }
 
 TEST_F(EtcdMemberTest, RefusesTheCertificateOfAnotherCluster) {
