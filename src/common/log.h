@@ -14,7 +14,7 @@ using LogSink = void (*)(LogLevel level, std::string_view message);
 
 // A null `sink` turns logging off.
 void set_log_sink(LogSink sink);
-// A sink that writes timestamped lines.
+// A sink that writes timestamped lines, and limits warnings with a RepeatFilter.
 void write_to_stderr(LogLevel level, std::string_view message);
 
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments);
