@@ -37,7 +37,9 @@ bool Compactor::is_idle() const {
 
 CompactionLevel Compactor::get_level() const {
   if (context_.files.is_blocked()) return CompactionLevel::kNone;
-  const uint64_t available_bytes = context_.segments.get_available_bytes();
+  // Copying gains nothing while the log only waits for a checkpoint to free whole segments.
+  const uint64_t available_bytes =
+      context_.segments.get_available_bytes() + context_.segments.get_unreferenced_bytes();
   if (available_bytes < context_.limits.critical_space_bytes) return CompactionLevel::kCritical;
   if (has_dropped_group_ && is_idle()) return CompactionLevel::kAfterDrop;
   if (available_bytes < context_.limits.low_space_bytes) return CompactionLevel::kLowSpace;

@@ -17,7 +17,10 @@ void SegmentTable::update_totals(SegmentId id, const Segment& segment, Operation
   const SegmentKind kind = get_segment_kind(id);
   update(totals_.file_bytes, segment.size);
   if (kind == SegmentKind::kLog) update(totals_.unwritten_log_bytes, segment.get_remaining_bytes());
-  if (segment.is_unreferenced()) update(totals_.unreferenced_count, 1);
+  if (segment.is_unreferenced()) {
+    update(totals_.unreferenced_count, 1);
+    update(totals_.unreferenced_bytes, segment.size);
+  }
   if (kind == SegmentKind::kIndex) {
     update(totals_.used_bytes, segment.live_bytes);
   } else if (segment.live_bytes > 0 || segment.write_pin_count > 0) {

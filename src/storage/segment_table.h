@@ -73,6 +73,8 @@ class SegmentTable {
   // Recycles an unreferenced segment, once a checkpoint that omits it is durable.
   void free_segment(SegmentId id);
   bool has_unreferenced_segments() const { return totals_.unreferenced_count > 0; }
+  // What the next checkpoint frees.
+  uint64_t get_unreferenced_bytes() const { return totals_.unreferenced_bytes; }
   // Increases whenever a segment may have become a better candidate for compaction.
   uint64_t get_change_count() const { return change_count_; }
   // Schedules `on_change`.
@@ -92,6 +94,7 @@ class SegmentTable {
     uint64_t unwritten_log_bytes = 0;
     uint64_t used_bytes = 0;
     uint64_t unreferenced_count = 0;
+    uint64_t unreferenced_bytes = 0;
   };
 
   template <typename Modifier>
