@@ -33,7 +33,7 @@ is sent from a second thread, with a null source. docs/applications.md lists wha
 - `fallocate` cannot be a truncate, which would cut a concurrent writer's bytes. It writes one zero byte, only if no newer version covers it.
 - A write is copied once out of libfuse's buffer, and one thread serves the kernel and the network.
 
-Rough figures from `bench/mount.py --size 1GiB` on a shared machine and disk (load average about 20 on 32 cores), with 64
+Rough figures from a 1 GiB checkpoint on a shared machine and disk (load average about 20 on 32 cores), with 64
 writers on 4 mounts, in MiB/s:
 
 | Variant | Three alternating runs |
