@@ -9,15 +9,20 @@ namespace {
 
 constexpr std::array<char, 8> kMagic = {'l', 'd', 'f', 's', 'd', 'i', 's', 'k'};
 
+// The version is not the CRC's seed: equal flips in the seed and the first bytes would cancel.
+uint32_t compute_envelope_checksum(uint32_t format_version, std::string_view body) {
+  return compute_crc32c(body, compute_crc32c(encode(format_version)));
+}
+
 // The same in every format version, so that an unknown version is distinct from corruption.
 struct Envelope {
   std::array<char, 8> magic{};
   uint32_t format_version = 0;
-  uint32_t checksum = 0;  // Of `body`, seeded with `format_version`.
+  uint32_t checksum = 0;  // Of `format_version` and `body`.
   Buffer body;
 
   bool is_valid() const {
-    return magic == kMagic && checksum == compute_crc32c(body.view(), format_version);
+    return magic == kMagic && checksum == compute_envelope_checksum(format_version, body.view());
   }
 };
 
@@ -36,8 +41,9 @@ Status check_identity(const DiskIdentity& identity, const StoreOptions& options)
 }  // namespace
 
 Buffer encode_envelope(std::string_view body, uint32_t format_version) {
-  const std::string bytes = encode(Envelope{
-      kMagic, format_version, compute_crc32c(body, format_version), Buffer::copy_from(body)});
+  const std::string bytes =
+      encode(Envelope{kMagic, format_version, compute_envelope_checksum(format_version, body),
+                      Buffer::copy_from(body)});
   Buffer buffer = Buffer::allocate_aligned(round_up_to_block(bytes.size()));
   std::fill(std::copy_n(bytes.data(), bytes.size(), buffer.data()), buffer.data() + buffer.size(),
             0);

@@ -47,6 +47,16 @@ TEST_F(RecoveryTest, RefusesUnknownFormatVersion) {
   expect_open_is_refused("format version 2");
 }
 
+TEST_F(RecoveryTest, EqualBitFlipsInVersionAndBodyAreDetected) {
+  write_small_records(3);
+  sync_store();
+  kill_store();
+  get_first_file("identity").flip_bit(10);
+  get_first_file("identity").flip_bit(22);
+  open_store();
+  EXPECT_TRUE(store->get_coverage(kGroup).contains_value({1, 3}));
+}
+
 TEST_F(RecoveryTest, ReadErrorsDoNotFormatTheDisk) {
   disk.get_options().read_error_probability = 1;
   expect_open_is_refused("read");
