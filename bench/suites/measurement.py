@@ -61,7 +61,7 @@ def start_checkpoint(cluster: Cluster, path: str, size: int, writers: int) -> It
 def remove_files(cluster: Cluster, path: str) -> None:
     """Remove `path`, which holds all of the cluster's data, and wait for the space."""
     cluster.run("rm", "-r", path)
-    wait_until(lambda: cluster.get_status()["used_bytes"] < 64 * MIB, "the space is free")
+    wait_until(lambda: int(cluster.get_status()["used_bytes"]) < 64 * MIB, "the space is free")
     os.sync()
 
 

@@ -22,9 +22,17 @@ WriteService::WriteService(ServerContext& context, GroupTable& groups)
                 if (log != nullptr) log->resend_record(link, request.version.index);
               },
       },
-      advancing_(context.runtime.clock, [this] {
-        for (auto& [group, orderer] : orderers_) orderer.advance(durable_sequence_);
-      }) {}
+      advancing_(context.runtime.clock, [this] { advance_orderers(); }) {}
+
+// The first orderers get scarce space and credit first, so the start rotates.
+void WriteService::advance_orderers() {
+  auto position = orderers_.upper_bound(first_advanced_group_);
+  for (size_t count = 0; count < orderers_.size(); ++count, ++position) {
+    if (position == orderers_.end()) position = orderers_.begin();
+    if (count == 0) first_advanced_group_ = position->first;
+    position->second.advance(durable_sequence_);
+  }
+}
 
 Status WriteService::validate_request(Session& session, const WriteRequest& request) const {
   LDFS_RETURN_IF_ERROR(

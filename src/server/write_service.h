@@ -31,6 +31,7 @@ class WriteService final : private WriteOrderer::Owner {
 
   Status validate_request(Session& session, const WriteRequest& request) const;
   ReplicatedLog* find_active_log(GroupId group, Epoch epoch);
+  void advance_orderers();
   void handle_connect(BackupLink& link);
   void handle_acknowledge(BackupLink& link, const std::vector<GroupVersion>& versions);
 
@@ -42,6 +43,7 @@ class WriteService final : private WriteOrderer::Owner {
   std::map<GroupId, WriteOrderer> orderers_;
   PeerReports peer_reports_;
   uint64_t durable_sequence_ = 0;
+  GroupId first_advanced_group_ = 0;
   DeferredCall advancing_;
 };
 

@@ -1,0 +1,33 @@
+# Compaction under load
+
+Figures are from single runs of 4 servers on one shared, overloaded machine. The disks are small, so the
+reserve and the low-space threshold take 10% or more of each.
+
+## Overwriting one file at 80% full
+
+On 512 MiB disks the first 50 interleaved checkpoints wrote 1.25 bytes per stored byte. The compactor
+ignored the dead segments that the next index checkpoint was about to free, and now counts them as available.
+The gain of that alone is not isolated, because the machine's load matters more:
+
+| Workload, after the change | Bytes written per stored byte |
+|---|---|
+| Interleaved ranks | 1.05 to 1.09 in 12 rounds |
+| The same, while the load average rose from 120 to 300 | 1.17 to 1.49 |
+| One contiguous block per rank, with another rank count each time | 2.6 |
+| Four rotating files, the oldest deleted (before the change) | 1.03 |
+
+A segment holds what the ranks wrote at one moment. It dies without copying only if the next checkpoint
+overwrites those records at about one moment too. Ranks that drift apart, presumably the cause of the second
+row, or blocks that move break this. The log cannot avoid it without rewriting sectors in place.
+
+## Starvation while space is scarce
+
+Zipf overwrites at 70% full on 256 MiB disks wait for compaction (2.8 bytes written per stored byte). The median
+write took 25 ms, but the longest 4 s. A primary woke its groups in the order of their ids, so the
+first ones took all the freed space.
+
+| Variant, run side by side | Longest write in three periods of 4 s |
+|---|---|
+| Fixed order | 3.7, 4.1, 4.0 s |
+| Rotating start (kept) | 1.7, 1.4, 2.2 s |
+| Rotating start, and credit granted every 5 ms in place of 50 ms | 1.1, 1.7, 2.4 s |
