@@ -7,8 +7,6 @@ namespace {
 
 // For a larger frame, a second read and the copy of the first are negligible.
 constexpr size_t kMaxSpeculativeFrameSize = 256 * kKiB;
-// Space for small frames ahead of the expected one, which would otherwise be copied.
-constexpr size_t kSpeculativeSlack = kKiB;
 
 // `content` is the frame without its header.
 bool has_valid_body(const FrameHeader& header, std::string_view content) {
@@ -66,7 +64,7 @@ StatusOr<std::optional<Frame>> FrameReader::take_frame(size_t max_frame_size) {
   if (frame_size > kMaxSpeculativeFrameSize) {
     speculative_size_ = kMinReadSize;
   } else if (frame_size >= kMinReadSize) {
-    speculative_size_ = frame_size + kSpeculativeSlack;
+    speculative_size_ = frame_size + sizeof(header);
   }
   return Frame{header.type, header.request_id, std::move(body)};
 }
