@@ -7,7 +7,7 @@ namespace ldfs::storage {
 namespace {
 
 // With this many writes in flight, records wait for a completion or for a full batch.
-constexpr size_t kMaxPartialBatchesInFlight = 2;
+constexpr size_t kMaxPartialBatchesInFlight = 1;
 constexpr size_t kMaxBatchesInFlight = 16;
 
 }  // namespace
