@@ -1,0 +1,81 @@
+# Checkpoint throughput and one server's ingest rate
+
+All timings are from an idle 32-core AMD EPYC virtual machine with one virtio disk (ext4), which also ran
+the clients. Variants ran alternately, three times each; tables give the median and the range. The
+comparisons of variants were short: 1.5 GiB checkpoints from 256 writers to 4 servers, 150,000 records of
+470 bytes, and 4 or 8 GiB from 4,000 writers to one server on tmpfs ("ingest", including connection setup).
+
+## Roofline
+
+| Limit | Value |
+|---|---|
+| Disk, fio, 9 ways of writing new files, one run each | 2,007 to 2,511 MiB/s, so 1,000 to 1,250 MiB/s of checkpoint |
+| Time for one 47,008-byte record at 2.1 GB/s | 22 µs of the event loop |
+| The baseline's event loop | 59 µs a record, so 0.75 GB/s |
+| Setting up 4,000 new clients | 1.0 to 1.2 s, of which 0.75 s on the loop |
+| One writer | 0.37 ms on tmpfs, in six thread wakeups, plus 0.2 to 0.3 ms for the durable write |
+
+In a profile of the loop, taken on a loaded machine, sending the small replies took about half, receiving
+16% and the copy into the batch 9%. I had expected the bytes to dominate. But a loopback send runs the
+receiver's TCP stack and wakes its thread; on the idle machine the unlock after such wakeups alone was 17%,
+and CRC32C 3%.
+
+## Changes
+
+Each row adds one change to the row above it.
+
+| Change | Checkpoint, MiB/s | Server CPU, s/GiB | 470 bytes, k/s | Ingest of 4 GiB, MiB/s |
+|---|--:|--:|--:|--:|
+| None | 787 (655-826) | 3.3 (3.0-3.5) | 71 (70-72) | 636 (607-663) |
+| Disk workers assemble batches, in huge pages | 1,045 (983-1,090) | 3.1 (3.0-3.2) | 67 (62-71) | 763 (635-774) |
+| One pending wakeup, most recent worker first | 1,006 (970-1,050) | 3.1 (2.9-3.3) | 72 (68-73) | 763 (626-763) |
+| Socket threads | 981 (943-1,073) | 3.8 (3.7-3.9) | 75 (69-79) | 1,168 (1,142-1,230) |
+| jemalloc with huge pages | 990 (970-1,113) | 3.4 (3.1-3.4) | 77 (74-80) | 1,232 (1,134-1,265) |
+
+jemalloc also raised the restore from 1,513 (1,473-1,705) to 2,010 (1,860-2,151) MiB/s. It costs memory:
+one server's peak under 4,000 writers was 254 MiB against 221 MiB, in single runs. The wakeup order gained
+nothing measurable by itself. It stays because socket threads submit a job for each system call, but they
+were not timed without it.
+
+A second series, on another machine of the same kind. The last three rows each differ from the second.
+
+| Change | Checkpoint, MiB/s | Server CPU, s/GiB | 470 bytes, k/s | Ingest of 8 GiB, MiB/s |
+|---|--:|--:|--:|--:|
+| All of the above | 1,047 (1,006-1,100) | 3.2 (3.2-3.6) | 83 (77-84) | 1,435 (994-1,503) |
+| Socket threads only while saturated | 1,002 (999-1,023) | 3.1 (2.9-3.1) | 76 (69-77) | 1,592 (1,580-1,628) |
+| Without 1 KiB of slack in receive buffers (kept) | 1,016 (1,001-1,029) | 3.0 (2.9-3.0) | 75 (73-75) | |
+| One partial batch in flight, not two (kept) | 1,017 (1,012-1,025) | 2.85 (2.85-2.85) | 78 (73-82) | |
+| Reno instead of the machine's BBR (dropped) | 1,026 (1,022-1,038) | 2.9 (2.9-3.0) | 74 (73-74) | |
+
+The second row included the slack, which avoided the copy of a record that follows a small frame and
+gained nothing. One partial batch cut the CPU time of small records by 11% and did not slow 8 writers
+(236 against 225 MiB/s). A disk with several queues may prefer two.
+
+## Socket threads
+
+A loop for each group of connections would have put connection state on several threads. Instead only the
+system call moves. The loop allocates the destination, offers the `recv` to a worker, and collects the
+result later in the same iteration; if no worker has started, it makes the call itself. So flow control,
+the check for a closed peer (P5) and all protocol logic stay on the loop. The simulator's streams decline
+the offer, so only tests on real sockets cover this path. Below 8 cores there are no such threads.
+
+The first rule offloaded all but 8 transfers of every iteration, which cost a disk-bound checkpoint a
+quarter more CPU time. Now an iteration with 64 transfers enables the threads for 10 ms.
+
+## The benchmark's order
+
+The first checkpoint on a new cluster was 10 to 13% slower than the second, with a slowest write of 110 to
+145 ms against 30 ms. A block-contiguous one right after them ran at 0.95 of the second, so the interleaved
+pattern is not the slower one. With more than 12 GiB written and not deleted, every pattern fell to 200 to
+370 MiB/s, in both of two runs, at the same CPU time: presumably the host's cache was full. The suite now
+starts with an unmeasured run, and surrounds the other patterns with two reference runs. fio was fastest with
+256 KiB blocks, so the reference is now the better of 256 KiB and 1 MiB.
+
+## Targets that were missed
+
+- **One writer** stayed at 0.62 to 0.81 ms in new segments, with every variant and without any. Event loops
+  that never sleep gave 0.59 to 0.63 ms, for a core each. Writing from the loop would save two wakeups, but
+  a stuck disk would then stop heartbeats and seals; it was not built.
+- **CPU time** has no single cause left. Sends are 28% of the loop, receives 16% and sleeping 10%.
+- **Small records** still take 35 to 40 µs of loop time each, summed over both servers, mostly in sends
+  and wakeups. Offloading all but 2 transfers of each iteration gave 80 (71-80) k/s.
