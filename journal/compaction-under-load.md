@@ -31,3 +31,6 @@ first ones took all the freed space.
 | Fixed order | 3.7, 4.1, 4.0 s |
 | Rotating start (kept) | 1.7, 1.4, 2.2 s |
 | Rotating start, and credit granted every 5 ms in place of 50 ms | 1.1, 1.7, 2.4 s |
+
+The short periods hid most of it. In periods of 25 s the longest writes took 12, 9 and 18 s in the fixed order,
+and 2.6, 1.6 and 4.9 s with the rotation.

@@ -58,3 +58,6 @@ records again, and holders are dropped only after a heartbeat reports the covera
 
 The seal before a read-only epoch keeps the full sync, because no end index stands in for its commit index.
 So does the disk probe of a voluntary change, which runs before the seal and delays no write.
+
+In one run afterwards, with 4,000 writers at a load average of 160, the change took 335 ms. Earlier runs ranged from
+319 to 1,764 ms, so the firm evidence is the simulator's: with a spare whose writes take 500 ms, it takes under 600 ms.

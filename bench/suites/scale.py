@@ -1,5 +1,6 @@
 """4,000 clients and 64 server processes on one machine."""
 
+import re
 import resource
 from pathlib import Path
 
@@ -25,8 +26,8 @@ def measure_idle_connections(directory: Path) -> Figures:
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     with start_cluster(directory, servers=1, replicas=1) as cluster:
         samples = []
-        for _ in range(2):  # The first half also fills the server's caches and buffer pools.
-            for _ in range(500):
+        for client_count in (10, 2000):  # The first clients also fill the server's buffer pools.
+            for _ in range(client_count):
                 file = cluster.connect().open("/state")
                 file.pwrite(bytes(47_008), 0)
                 file.pread(47_008, 0)
@@ -42,6 +43,11 @@ def measure_opens(cluster: Cluster) -> float:
     return float(result["seconds"])
 
 
+def read_manager_lines(cluster: Cluster) -> set[str]:
+    logs = map(cluster.read_log, cluster.get_node_names("manager"))
+    return {line for log in logs for line in log.splitlines()}
+
+
 def measure_scale(directory: Path) -> Figures:
     yield from measure_idle_connections(directory)
     with start_cluster(directory, managers=3) as cluster:
@@ -51,10 +57,15 @@ def measure_scale(directory: Path) -> Figures:
 
         result = write_and_verify(cluster, "/state", CLIENT_COUNT, size=SIZE)
         yield "scale_healthy_s", result["seconds"]
+        yield "scale_healthy_max_ms", result["max_ms"]
         yield "scale_false_failovers", cluster.get_status()["failover_count"]
         remove_files(cluster, "/state")
 
+        earlier_lines = read_manager_lines(cluster)
         with start_checkpoint(cluster, "/state", SIZE, CLIENT_COUNT) as checkpoint:
             cluster.kill("server-7")
         yield "scale_killed_s", checkpoint.result()["seconds"]
         yield "scale_killed_max_ms", checkpoint.result()["max_ms"]
+        new_lines = read_manager_lines(cluster) - earlier_lines
+        times = re.findall(r"got a new epoch in (\d+) ms", "\n".join(new_lines))
+        yield "scale_killed_epoch_change_ms", max(map(int, times))
