@@ -20,6 +20,11 @@ A segment holds what the ranks wrote at one moment. It dies without copying only
 overwrites those records at about one moment too. Ranks that drift apart, presumably the cause of the second
 row, or blocks that move break this. The log cannot avoid it without rewriting sectors in place.
 
+**Still open.** All 100 rounds together wrote 2.1 bytes per stored byte, and the last ten ran at 39% of the first.
+The likely cause is the applied tables: a session that has ended keeps one entry per group for an hour. 4,000 such
+sessions left 10.7 MiB on each server after their file was deleted. The suite has 17,750 within that hour, so about
+48 MiB of the 68 MiB that the data and the reserve leave on a 512 MiB disk. The cost does not grow with the disk.
+
 ## Starvation while space is scarce
 
 Zipf overwrites at 70% full on 256 MiB disks wait for compaction (2.8 bytes written per stored byte). The median
