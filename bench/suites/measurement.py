@@ -4,14 +4,13 @@ import contextlib
 import os
 import re
 import tempfile
-import tomllib
-import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, format_flags
+from harness.metrics import scrape_metrics
 from harness.process import wait_until
 
 MIB = 2**20
@@ -35,9 +34,8 @@ def start_cluster(parent_directory: Path, **options: object) -> Iterator[Cluster
 
 def run_bench(cluster: Cluster, command: str, path: str, *flags: str, **options: object) -> Any:
     """Run `ldfs bench`, which raises on an error or a wrong byte; `size=1` becomes `--size=1`."""
-    named_flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
     return cluster.run_json(
-        "bench", command, path, *flags, *named_flags, timeout=COMMAND_TIMEOUT_SECONDS
+        "bench", command, path, *flags, *format_flags(options), timeout=COMMAND_TIMEOUT_SECONDS
     )
 
 
@@ -67,13 +65,10 @@ def remove_files(cluster: Cluster, path: str) -> None:
 
 def get_written_bytes(cluster: Cluster) -> float:
     """Return the bytes that clients have written to the running servers."""
-    total = 0.0
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    for name in filter(cluster.is_running, cluster.get_node_names("server")):
-        config = tomllib.loads((cluster.directory / name / "server.toml").read_text())
-        with opener.open(f"http://{config['metrics_address']}/metrics") as response:
-            total += find_number(response.read().decode(), "ldfs_server_written_bytes_total")
-    return total
+    return sum(
+        scrape_metrics(cluster.directory / name)["ldfs_server_written_bytes_total"]
+        for name in filter(cluster.is_running, cluster.get_node_names("server"))
+    )
 
 
 def find_number(text: str, key: str) -> float:

@@ -1,6 +1,5 @@
 #include "bench/process_group.h"
 
-#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -10,6 +9,7 @@
 
 #include "common/file_descriptor.h"
 #include "common/types.h"
+#include "runtime/child_process.h"
 
 namespace ldfs::bench {
 namespace {
@@ -38,23 +38,20 @@ Status run_process_group(uint32_t process_count, absl::FunctionRef<void(uint32_t
   // An inherited SIG_IGN would discard the exit statuses.
   signal(SIGCHLD, SIG_DFL);
 
-  const pid_t parent = getpid();
   std::vector<pid_t> processes;
   Status status;
   for (uint32_t index = 0; index < process_count && status.ok(); ++index) {
-    const pid_t process = fork();
-    if (process == 0) {
-      prctl(PR_SET_PDEATHSIG, SIGKILL);
+    const StatusOr<pid_t> process = fork_process([&] {
       write_end = {};
       char byte = 0;
-      if (read(read_end.get(), &byte, 1) != 0 || getppid() != parent) _exit(1);
+      if (read(read_end.get(), &byte, 1) != 0) return 1;
       run_process(index);
-      _exit(0);
-    }
-    if (process > 0) {
-      processes.push_back(process);
+      return 0;
+    });
+    if (process.ok()) {
+      processes.push_back(*process);
     } else {
-      status = make_system_error("cannot start a process");
+      status = process.status();
       for (const pid_t started : processes) kill(started, SIGKILL);
     }
   }

@@ -27,7 +27,7 @@ class RoutedRequest {
     state_.is_in_flight = true;
     state_.misrouted_time.reset();
     is_answered_ = false;
-    const absl::Cleanup finish = [this] { finish_attempt(std::is_same_v<Request, WriteRequest>); };
+    const absl::Cleanup cleanup = [this] { finish_attempt(std::is_same_v<Request, WriteRequest>); };
     auto reply = co_await connection_->call(std::move(request), timeout);
     is_answered_ =
         reply.ok() || (!connection_->is_closed() && get_errno(reply.status()) != ETIMEDOUT);

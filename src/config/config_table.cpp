@@ -247,13 +247,6 @@ ConfigTable ConfigTable::get_table(std::string_view key) const {
   return table ? *table : *state_->add_child(key, empty_table);
 }
 
-std::vector<ConfigTable> ConfigTable::get_tables(std::string_view key) const {
-  return state_->get_value<std::vector<ConfigTable>>(key, {}, [&](const toml::node& node) {
-    return convert_array<ConfigTable>(
-        node, [&](const toml::node& element) { return state_->add_child(key, element); });
-  });
-}
-
 std::string format_toml_string(std::string_view text) {
   std::ostringstream stream;
   stream << toml::toml_formatter(toml::value<std::string>(text),

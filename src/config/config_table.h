@@ -48,8 +48,6 @@ class ConfigTable {
   Key get_secret(std::string_view key) const;
 
   ConfigTable get_table(std::string_view key) const;
-  // An array of tables: [[key]].
-  std::vector<ConfigTable> get_tables(std::string_view key) const;
 
  private:
   struct State;

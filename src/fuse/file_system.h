@@ -16,7 +16,6 @@ class FileSystem {
  public:
   FileSystem(EventLoop& loop, const ClientConfig& config, fuse_session* session);
 
-  Client& get_client() { return client_; }
   NamespaceClient& get_namespace() { return client_.get_namespace(); }
   SpaceCache& get_space_cache() { return space_cache_; }
   PreloadService& get_preload_service() { return preload_service_; }

@@ -1,16 +1,8 @@
 #include "protocol/layout.h"
 
+#include "common/hash.h"
+
 namespace ldfs {
-namespace {
-
-// The SplitMix64 finalizer. Library hashes are not stable across versions, and this one must be.
-uint64_t mix_bits(uint64_t value) {
-  value = (value ^ (value >> 30U)) * 0xbf58476d1ce4e5b9U;
-  value = (value ^ (value >> 27U)) * 0x94d049bb133111ebU;
-  return value ^ (value >> 31U);
-}
-
-}  // namespace
 
 GroupId locate_group(const FileLayout& layout, uint64_t offset) {
   const uint64_t stripe = offset / layout.stripe_size;

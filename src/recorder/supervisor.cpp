@@ -1,12 +1,12 @@
 #include "recorder/supervisor.h"
 
-#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
 
 #include "common/local_file.h"
 #include "common/log.h"
+#include "runtime/child_process.h"
 
 namespace ldfs::check {
 namespace {
@@ -48,16 +48,13 @@ class Supervisor {
     // After a power loss, the next supervisor needs the file's name to log this client's exit.
     LDFS_RETURN_IF_ERROR(sync_path(options_.log.output_directory));
 
-    const pid_t supervisor_pid = getpid();
-    const pid_t pid = fork();
-    if (pid < 0) return make_system_error("fork");
-    if (pid == 0) {
-      if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != supervisor_pid) _exit(1);
+    const StatusOr<pid_t> pid = fork_process([&] {
       const Status status = run_recording_client(options_, header, *std::move(log), deadline_);
       if (!status.ok()) log_error("rank {}: {}", rank, get_message(status));
-      _exit(status.ok() ? 0 : 1);
-    }
-    clients_[pid] = header;
+      return status.ok() ? 0 : 1;
+    });
+    LDFS_RETURN_IF_ERROR(pid.status());
+    clients_[*pid] = header;
     return OkStatus();
   }
 

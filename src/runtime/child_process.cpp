@@ -19,12 +19,15 @@ std::vector<char*> get_pointers(std::vector<std::string>& strings) {
   return pointers;
 }
 
+// Returns false if `parent` has exited already.
+bool set_parent_death_signal(pid_t parent) {
+  return prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent;
+}
+
 // Runs between fork() and exec, so it makes only async-signal-safe calls. Returns on failure.
 void execute_program(const SpawnOptions& options, pid_t parent, char** arguments,
                      char** environment) {
-  if (options.dies_with_parent && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) {
-    return;
-  }
+  if (options.dies_with_parent && !set_parent_death_signal(parent)) return;
   sigset_t no_signals;
   sigemptyset(&no_signals);
   if (setsid() < 0 || sigprocmask(SIG_SETMASK, &no_signals, nullptr) != 0 ||
@@ -65,6 +68,14 @@ StatusOr<pid_t> spawn_process(SpawnOptions options) {
   if (child > 0) waitpid(child, nullptr, 0);
   errno = error_number;
   return make_system_error(context);
+}
+
+StatusOr<pid_t> fork_process(absl::FunctionRef<int()> run_child) {
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child < 0) return make_system_error("cannot start a process");
+  if (child == 0) _exit(set_parent_death_signal(parent) ? run_child() : 1);
+  return child;
 }
 
 }  // namespace ldfs

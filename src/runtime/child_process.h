@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/types.h>
 
 #include <optional>
@@ -22,5 +23,9 @@ struct SpawnOptions {
 // Starts a program in a new session, with no blocked signals and /dev/null as its input. Returns
 // once it is executing.
 StatusOr<pid_t> spawn_process(SpawnOptions options);
+
+// Forks a child that exits with the result of `run_child`, or gets SIGKILL when the calling thread
+// ends.
+StatusOr<pid_t> fork_process(absl::FunctionRef<int()> run_child);
 
 }  // namespace ldfs

@@ -21,7 +21,6 @@ class GroupState {
   void add_pending(std::shared_ptr<PendingRecord> pending);
   PendingRecord* find_pending(Version version) const;
   std::vector<PendingRecord*> list_pending() const;
-  bool has_pending() const { return !pending_.empty(); }
   void discard_pending(Version version);
 
   void commit(Version version);

@@ -89,7 +89,6 @@ class PageContents {
   void append_page(const PageContents& next, IndexKey key);
 
   std::span<const IndexEntry> get_entries() const { return entries_; }
-  std::span<const Tombstone> get_tombstones() const { return tombstones_; }
   // Returns the entries that overlap `keys`.
   std::span<const IndexEntry> find_entries(const KeyRange& keys) const;
   // Returns the tombstones that are the newest at some key of `keys`.

@@ -6,6 +6,7 @@
 #include <iterator>
 #include <string>
 
+#include "common/hash.h"
 #include "runtime/runtime.h"
 
 namespace ldfs {
@@ -51,12 +52,7 @@ class SeededRandom final : public Random {
   }
 
  private:
-  uint64_t advance_state() {
-    uint64_t mixed = state_ += 0x9e3779b97f4a7c15;
-    mixed = (mixed ^ (mixed >> 30U)) * 0xbf58476d1ce4e5b9;
-    mixed = (mixed ^ (mixed >> 27U)) * 0x94d049bb133111eb;
-    return mixed ^ (mixed >> 31U);
-  }
+  uint64_t advance_state() { return mix_bits(state_ += 0x9e3779b97f4a7c15); }
 
   uint64_t state_;
 };

@@ -1,21 +1,20 @@
 """Managers on real etcd: no old or empty disk makes an acknowledged file go missing (P8)."""
 
 import contextlib
-import http.client
 import itertools
 import json
 import os
 import random
 import signal
-import ssl
-import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+from functools import partial
 
 import pytest
 
-from harness.metrics import read_node_config
-from harness.process import wait_for_exit, wait_until
+from harness.etcd import connect_to_etcd
+from harness.load import run_workloads
+from harness.process import get_child_pids, wait_for_exit, wait_until
 
 MANAGERS = ["manager-0", "manager-1", "manager-2"]
 
@@ -42,8 +41,8 @@ def check_no_manager_answers(cluster, path):
 
 
 def get_etcd_pid(cluster, name):
-    pid = cluster.get_pid(name)
-    return int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
+    (pid,) = get_child_pids(cluster.get_pid(name))
+    return pid
 
 
 def kill_managers(cluster, *names):
@@ -103,13 +102,6 @@ def test_each_manager_in_turn_rejoins_on_an_empty_disk(cluster):
         cluster.up()
     for name in MANAGERS:
         cluster.run("stat", f"/{name}")
-
-
-def connect_to_etcd(node_directory):
-    context = ssl.create_default_context(cafile=node_directory / "etcd-ca.crt")
-    context.load_cert_chain(node_directory / "etcd.crt", node_directory / "etcd.key")
-    host, port = read_node_config(node_directory)["listen_address"].split(":")
-    return contextlib.closing(http.client.HTTPSConnection(host, int(port) + 2, context=context))
 
 
 def call_etcd(node_directory, method, **request):
@@ -243,7 +235,7 @@ def test_the_last_manager_serves_after_two_are_removed(cluster):
     check_files(cluster, "/first", "/second")
 
 
-def create_files_until(cluster, stop_event, created_paths):
+def create_files_until(cluster, created_paths, stop_event):
     with cluster.connect(timeout_ms=2000) as client:
         for index in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
             with contextlib.suppress(TimeoutError):
@@ -254,22 +246,18 @@ def create_files_until(cluster, stop_event, created_paths):
 def test_crashes_during_recovery_lose_no_created_file(cluster):
     """LDFS_MANAGER_FAULT_ROUNDS lengthens the run."""
     generator = random.Random(1)
-    stop_event = threading.Event()
     created_paths: list[str] = []
-    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as cleanup:
-        cleanup.callback(stop_event.set)
-        workload = executor.submit(create_files_until, cluster, stop_event, created_paths)
+    with run_workloads(partial(create_files_until, cluster, created_paths)):
         wait_until(lambda: created_paths, "a file is created")
         for _ in range(int(os.environ.get("LDFS_MANAGER_FAULT_ROUNDS", "4"))):
             names = generator.sample(MANAGERS, generator.randint(1, 3))
             cluster.kill(*names)
             cluster.start(*names)
-            stop_event.wait(generator.uniform(0, 1.5))  # Selects the step that is interrupted.
+            time.sleep(generator.uniform(0, 1.5))  # Selects the step that is interrupted.
             names = generator.sample(MANAGERS, generator.randint(1, 3))
             cluster.kill(*names)
             cluster.wipe_disk(names[0])
             cluster.up()
-    workload.result()
     with cluster.connect() as client:
         for path in created_paths:
             client.open(path, os.O_RDONLY).close()

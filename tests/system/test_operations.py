@@ -4,15 +4,15 @@ import os
 import random
 import shutil
 import subprocess
-import threading
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 
 import pytest
 
 from harness.build import LDFS_PROGRAM
 from harness.cluster import Cluster, copy_directory
+from harness.load import run_workloads
 from harness.metrics import read_node_config
 from harness.process import run_ldfs, wait_until
 
@@ -89,11 +89,10 @@ class Site(Cluster):
         self.start(*running_managers)
 
     @contextmanager
-    def keep_writing(self):
+    def run_writer(self):
         """Overwrite records of the checkpoint during the block, and fail if any write does."""
-        stop_event = threading.Event()
 
-        def write_records(file):
+        def write_records(file, stop_event):
             generator = random.Random(2)
             while not stop_event.wait(0.005):
                 offset = generator.randrange(RECORD_COUNT) * RECORD_SIZE
@@ -101,13 +100,11 @@ class Site(Cluster):
                 file.pwrite(record, offset)
                 self.expected_contents[offset : offset + RECORD_SIZE] = record
 
-        with self.connect() as client, ThreadPoolExecutor() as executor:
-            workload = executor.submit(write_records, client.open("/checkpoint"))
-            try:
-                yield
-            finally:
-                stop_event.set()
-            workload.result()
+        with (
+            self.connect() as client,
+            run_workloads(partial(write_records, client.open("/checkpoint"))),
+        ):
+            yield
 
     def check_contents(self):
         file = self.connect().open("/checkpoint", os.O_RDONLY)
@@ -130,7 +127,7 @@ def site(request, tmp_path, adopt_cluster):
 
 
 def test_replace_a_disk(site):
-    with site.keep_writing():
+    with site.run_writer():
         site.stop("server-1")
         site.wipe_disk("server-1")
         site.start("server-1")
@@ -141,7 +138,7 @@ def test_replace_a_disk(site):
 
 @pytest.mark.parametrize("is_working", [True, False])
 def test_add_a_server_and_retire_another(site, is_working):
-    with site.keep_writing():
+    with site.run_writer():
         if not is_working:
             site.kill("server-0")
         site.initialize(f"--server={get_host(20)},domain=rack0")
@@ -156,7 +153,7 @@ def test_add_a_server_and_retire_another(site, is_working):
 
 @pytest.mark.parametrize("has_new_address", [False, True])
 def test_replace_a_manager(site, has_new_address):
-    with site.keep_writing():
+    with site.run_writer():
         site.stop("manager-1")
         shutil.rmtree(site.directory / "manager-1")
         site.run("manager", "remove", "manager-1")
@@ -203,7 +200,7 @@ def test_recover_from_a_power_cut_that_destroys_two_nodes(site):
 
 
 def test_rolling_restart(site):
-    with site.keep_writing():
+    with site.run_writer():
         for name in site.get_node_names():
             site.stop(name)
             site.start(name)

@@ -4,11 +4,11 @@ import contextlib
 import errno
 import os
 import random
-import threading
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
+from harness.load import run_workloads
 from harness.process import wait_until
 
 RECORD_SIZE = 47008
@@ -30,39 +30,26 @@ def get_servers(cluster):
     return {server["name"]: server for server in cluster.get_status()["servers"]}
 
 
-def wait_until_balanced(cluster, group_count=64):
-    def is_balanced():
-        status = cluster.get_status()
-        groups = status["groups"]
-        return status["health"] == "ok" and (groups["total"], groups["moving"]) == (group_count, 0)
-
-    wait_until(is_balanced, "every group is on its target servers")
-
-
 @contextlib.contextmanager
 def run_writers(cluster, writer_count=4):
     """Write disjoint records during the block, then verify them. A failed write raises."""
-    stop_event = threading.Event()
+    indexes_by_writer = [[] for _ in range(writer_count)]
     file = cluster.connect().open("/load")
 
     def get_record(index):
         return DATA[index : index + RECORD_SIZE], index * 23 * RECORD_SIZE
 
-    def write_records(index):
-        written = []
+    def write_records(index, stop_event):
+        written = indexes_by_writer[index]
         while not stop_event.wait(0.01) or len(written) < 32:
             file.pwrite(*get_record(index))
             written.append(index)
             index += writer_count
         return written
 
-    with ThreadPoolExecutor(writer_count) as executor:
-        results = executor.map(write_records, range(writer_count))
-        try:
-            yield
-        finally:
-            stop_event.set()
-    for written in results:
+    with run_workloads(*(partial(write_records, index) for index in range(writer_count))):
+        yield
+    for written in indexes_by_writer:
         for data, offset in map(get_record, written):
             assert file.pread(RECORD_SIZE, offset) == data
 
@@ -74,7 +61,7 @@ def test_writes_continue_while_a_server_fails_and_returns(cluster, fault):
         wait_until(lambda: get_servers(cluster)["server-1"]["member_count"] == 0, "it has no group")
         write_file(cluster)
         (cluster.resume if fault == "pause" else cluster.start)("server-1")
-        wait_until_balanced(cluster)
+        cluster.wait_until_balanced(group_count=64)
     assert {server["primary_count"] for server in get_servers(cluster).values()} == {16}
     verify_file(cluster)
 
@@ -84,7 +71,7 @@ def test_server_catches_up_before_its_partner_fails(cluster, disk):
     cluster.kill("server-0")
     snapshot = cluster.snapshot_disk("server-0")
     cluster.start("server-0")
-    wait_until_balanced(cluster)
+    cluster.wait_until_balanced(group_count=64)
     write_file(cluster)
 
     cluster.kill("server-0")
@@ -133,7 +120,7 @@ def test_growth_under_load_spreads_the_data_evenly(cluster):
     write_file(cluster)
     with run_writers(cluster):
         cluster.up(servers=8)
-        wait_until_balanced(cluster, group_count=128)
+        cluster.wait_until_balanced(group_count=128)
     cluster.run("rm", "/load")
     sizes = [server["live_bytes"] for server in get_servers(cluster).values()]
     assert sizes == pytest.approx([2 * len(DATA) / 8] * 8, rel=0.05)
@@ -187,7 +174,7 @@ def test_server_that_was_down_frees_a_deleted_file(cluster):
         file.pread(len(DATA), 0)
     cluster.kill("manager-0")
     cluster.up()
-    wait_until_balanced(cluster)
+    cluster.wait_until_balanced(group_count=64)
     wait_until(lambda: cluster.run_json("df")["used_bytes"] < len(DATA) // 8, "the space is free")
 
 

@@ -75,7 +75,7 @@ TEST_P(AvailabilityTest, RestoreWorksWithoutSpareAndAfterLossOfTheSurvivor) {
   options_.server_count = 2;
   start_cluster();
   ServerNode& absent = find_member(0);
-  ServerNode& survivor = find_member(1);
+  ServerNode& remaining_member = find_member(1);
   const ClientFile file = open_file();
   const Mutation checkpoint = write_range(file, kCheckpointRange);
   run_for(10ms);
@@ -84,9 +84,9 @@ TEST_P(AvailabilityTest, RestoreWorksWithoutSpareAndAfterLossOfTheSurvivor) {
   EXPECT_FALSE(load_group().is_writable());
   EXPECT_EQ(wait_for_result(start_write(file, kRange, 5s)), ETIMEDOUT);
 
-  survivor.kill();
-  survivor.get_disk().wipe();
-  survivor.start();
+  remaining_member.kill();
+  remaining_member.get_disk().wipe();
+  remaining_member.start();
   run_for(5s);
   absent.start();
   EXPECT_TRUE(is_stored(checkpoint));

@@ -3,7 +3,6 @@
 import contextlib
 import http.client
 import signal
-import ssl
 import subprocess
 import sys
 from dataclasses import dataclass
@@ -13,13 +12,13 @@ from faults import proxy
 from faults.network import ROUTER_ADDRESS, Network
 from harness.build import LDFS_PROGRAM
 from harness.cluster import Cluster, set_config_value
+from harness.etcd import connect_to_etcd
 from harness.process import DEFAULT_TIMEOUT
 
 CHECK_PATH = "/check"
 COLLECTOR_ADDRESS = f"{ROUTER_ADDRESS}:7390"
 SERVER_PORT = 7410
 PROXIED_SERVER_PORT = 7420
-ETCD_CLIENT_PORT = 7402
 CLIENTS_PER_HOST = 2
 # The clients overwrite this many times over, so compaction runs throughout.
 SERVER_CAPACITY = "128MiB"
@@ -57,11 +56,6 @@ class Configuration:
 
 def get_role(name: str) -> str:
     return name.partition("-")[0]
-
-
-def get_child_pids(pid: int) -> list[int]:
-    result = subprocess.run(["pgrep", "--parent", str(pid)], capture_output=True, check=False)
-    return [int(child) for child in result.stdout.split()]
 
 
 class IsolatedCluster(Cluster):
@@ -169,14 +163,9 @@ class IsolatedCluster(Cluster):
 
     def is_etcd_voter(self, manager: str) -> bool:
         """Return whether the manager's member serves linearizable reads, which no learner does."""
-        keys = self.directory / manager
-        context = ssl.create_default_context(cafile=keys / "etcd-ca.crt")
-        context.load_cert_chain(keys / "etcd.crt", keys / "etcd.key")
-        connection = http.client.HTTPSConnection(
-            self.network.addresses[manager], ETCD_CLIENT_PORT, timeout=5, context=context
-        )
+        host = self.network.addresses[manager]
         with (
-            contextlib.closing(connection),
+            connect_to_etcd(self.directory / manager, host, timeout=5) as connection,
             contextlib.suppress(OSError, http.client.HTTPException),
         ):
             connection.request("POST", "/v3/kv/range", '{"key": "AA=="}')

@@ -14,8 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from faults.hosts import IsolatedCluster, get_child_pids, get_role
-from harness.process import is_stopped, wait_until
+from faults.hosts import IsolatedCluster, get_role
+from harness.process import get_child_pids, is_stopped, send_signal, wait_until
 
 T = TypeVar("T")
 
@@ -30,12 +30,6 @@ LOGGER = logging.getLogger(__name__)
 
 class NoTargetError(Exception):
     """The fault does not apply now, so another is drawn."""
-
-
-def send_signal(pids: list[int], signal_number: signal.Signals) -> None:
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal_number)
 
 
 class FaultInjector:

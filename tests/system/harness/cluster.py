@@ -34,6 +34,11 @@ def set_config_value(path: Path, key: str, value: str) -> None:
     path.write_text(f'{key} = "{value}"\n{other_lines}')
 
 
+def format_flags(options: dict[str, object]) -> list[str]:
+    """Convert `record_size=1` to `--record-size=1`."""
+    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+
+
 class Cluster:
     """The nodes under `directory`. Node names are "server-0", ..., "manager-0", ...."""
 
@@ -44,9 +49,8 @@ class Cluster:
         self._clients: list[Client] = []
 
     def up(self, **options: object) -> None:
-        """Run `ldfs cluster up`; `servers=4` becomes `--servers=4`. Restarts stopped nodes."""
-        flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
-        self.run("cluster", "up", self.directory, *flags)
+        """Run `ldfs cluster up` with `options`. Restarts stopped nodes."""
+        self.run("cluster", "up", self.directory, *format_flags(options))
 
     def down(self) -> None:
         self.run("cluster", "down", self.directory)

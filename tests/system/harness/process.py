@@ -63,11 +63,20 @@ def wait_for_exit(pid: int, timeout: float) -> bool:
         os.close(descriptor)
 
 
-def end_processes(pids: list[int], signal_number: signal.Signals) -> None:
-    """Send `signal_number` to all `pids`, then wait until they have exited."""
+def get_child_pids(pid: int) -> list[int]:
+    result = subprocess.run(["pgrep", "--parent", str(pid)], capture_output=True, check=False)
+    return [int(child) for child in result.stdout.split()]
+
+
+def send_signal(pids: list[int], signal_number: signal.Signals) -> None:
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal_number)
+
+
+def end_processes(pids: list[int], signal_number: signal.Signals) -> None:
+    """Send `signal_number` to all `pids`, then wait until they have exited."""
+    send_signal(pids, signal_number)
     for pid in pids:
         if not wait_for_exit(pid, DEFAULT_TIMEOUT):
             raise TimeoutError(f"process {pid} did not exit after {signal_number.name}")

@@ -81,9 +81,9 @@ TEST_F(ConfigTest, ClusterKeyRoundTrips) {
 TEST_F(ConfigTest, ReadsEscapedRelativePathsAndSizes) {
   const std::string name = "d\"a\\t'a\n\xC3\xA9";
   const std::string path =
-      write_file("[[disk]]\nsize = '4gib'\nbytes = 7\npath = " + format_toml_string(name));
+      write_file("[disk]\nsize = '4gib'\nbytes = 7\npath = " + format_toml_string(name));
   const auto read_root = [&](ConfigTable root) {
-    const ConfigTable disk = root.get_tables("disk").at(0);
+    const ConfigTable disk = root.get_table("disk");
     EXPECT_EQ(disk.get_size("size"), 4 * kGiB);
     EXPECT_EQ(disk.get_size("bytes"), 7);
     EXPECT_EQ(disk.get_path("path"), directory_.get_path() + "/" + name);
