@@ -22,9 +22,6 @@ constexpr size_t kMaxFileBytes = kMiB;
 constexpr ptrdiff_t kMaxDotsPerLine = 256;
 
 StatusOr<toml::table> parse_text(const std::string& text, const std::string& path) {
-  if (text.find('\0') != std::string::npos) {
-    return make_error(EINVAL, "{}: the file is UTF-16 or binary; save it as UTF-8 text", path);
-  }
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
     if (std::ranges::count(line, '.') > kMaxDotsPerLine) {
@@ -86,6 +83,15 @@ StatusOr<std::vector<T>> convert_array(const toml::node& node, Converter<T> conv
 
 }  // namespace
 
+StatusOr<std::string> read_text_file(const std::string& path) {
+  StatusOr<std::string> text = read_local_file(path, kMaxFileBytes);
+  if (!text.ok()) return add_context(text.status(), "cannot load the configuration");
+  if (text->find('\0') != std::string::npos) {
+    return make_error(EINVAL, "{}: the file is UTF-16 or binary; save it as UTF-8 text", path);
+  }
+  return text;
+}
+
 struct ConfigTable::State {
   // Returns the converted value of `key`, or else `fallback`.
   template <typename T>
@@ -140,8 +146,8 @@ struct ConfigTable::State {
 
 Status ConfigTable::read_file(const std::string& path,
                               absl::FunctionRef<void(ConfigTable)> read_root) {
-  const auto text = read_local_file(path, kMaxFileBytes);
-  if (!text.ok()) return add_context(text.status(), "cannot load the configuration");
+  const auto text = read_text_file(path);
+  if (!text.ok()) return text.status();
   const auto table = parse_text(*text, path);
   if (!table.ok()) return table.status();
   Status first_error;

@@ -13,6 +13,9 @@
 
 namespace ldfs {
 
+// Reads a configuration file of at most 1 MiB. Refuses UTF-16 and binary files.
+StatusOr<std::string> read_text_file(const std::string& path);
+
 // A table of a file that is being read. A getter without `fallback` requires its key. After an
 // error a getter returns an arbitrary value, and read_file() reports the first error.
 class ConfigTable {

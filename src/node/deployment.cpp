@@ -16,7 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kAuthorityKeyName = "etcd-ca.key";
-constexpr uint64_t kMinCapacityBytes = 4 * kMiB;  // 32 segments of the smallest size.
 
 using Files = std::vector<std::pair<fs::path, std::string>>;
 

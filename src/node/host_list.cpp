@@ -5,12 +5,13 @@
 #include <absl/strings/strip.h>
 #include <arpa/inet.h>
 
-#include "common/local_file.h"
+#include "config/config_table.h"
 
 namespace ldfs {
 namespace {
 
 constexpr const char* kByteOrderMark = "\xEF\xBB\xBF";
+constexpr const char* kNoBreakSpace = "\xC2\xA0";
 
 bool is_valid_host(const std::string& host) {
   in6_addr ipv6_address{};
@@ -39,9 +40,29 @@ StatusOr<NodePlan> parse_entry(const std::string& entry, uint16_t default_port) 
       return make_error(EINVAL, "{:?} in {:?} is neither domain=NAME nor data=DIR", fields[index],
                         entry);
     }
+    if (value.find_first_of("\"';") != std::string::npos ||
+        absl::StrContains(value, kNoBreakSpace)) {
+      return make_error(EINVAL, "{:?} in {:?} has a quote, a semicolon or a no-break space",
+                        fields[index], entry);
+    }
     (key == "domain" ? node.failure_domain : node.data_directory) = value;
   }
+  // "Rack1" and "rack1" must not hold both copies of a byte.
+  absl::AsciiStrToLower(&node.failure_domain);
   return node;
+}
+
+StatusOr<std::vector<std::string>> read_entries(const std::string& path) {
+  const StatusOr<std::string> text = read_text_file(path);
+  if (!text.ok()) return text.status();
+  std::vector<std::string> entries;
+  for (absl::string_view line :
+       absl::StrSplit(absl::StripPrefix(*text, kByteOrderMark), absl::ByAnyChar("\r\n"))) {
+    line = absl::StripAsciiWhitespace(line.substr(0, line.find('#')));
+    if (!line.empty()) entries.emplace_back(line);
+  }
+  if (entries.empty()) return make_error(EINVAL, "{:?} lists no host", path);
+  return entries;
 }
 
 }  // namespace
@@ -49,12 +70,9 @@ StatusOr<NodePlan> parse_entry(const std::string& entry, uint16_t default_port) 
 StatusOr<std::vector<NodePlan>> parse_host_list(const HostList& list) {
   std::vector<std::string> entries = list.entries;
   if (!list.file.empty()) {
-    const StatusOr<std::string> text = read_local_file(list.file);
-    if (!text.ok()) return text.status();
-    for (absl::string_view line : absl::StrSplit(absl::StripPrefix(*text, kByteOrderMark), '\n')) {
-      line = absl::StripAsciiWhitespace(line.substr(0, line.find('#')));
-      if (!line.empty()) entries.emplace_back(line);
-    }
+    const StatusOr<std::vector<std::string>> file_entries = read_entries(list.file);
+    if (!file_entries.ok()) return file_entries.status();
+    entries.insert(entries.end(), file_entries->begin(), file_entries->end());
   }
   std::vector<NodePlan> nodes;
   for (const std::string& entry : entries) {

@@ -1,6 +1,7 @@
 #include "node/node_config.h"
 
 #include "common/address.h"
+#include "common/units.h"
 #include "config/client_config.h"
 #include "config/cluster_key_file.h"
 #include "config/config_table.h"
@@ -89,6 +90,13 @@ StatusOr<ServerConfig> load_server_config(const fs::path& path) {
     StoreOptions& store = server.store;
     store.capacity_bytes = table.get_size("capacity", store.capacity_bytes);
     store.memory_budget_bytes = table.get_size("index_memory", store.memory_budget_bytes);
+    if (server.scrub_interval < 1s) table.reject_value("scrub_interval", "expected at least 1s");
+    if (store.memory_budget_bytes < kMiB) {
+      table.reject_value("index_memory", "expected at least 1MiB");
+    }
+    if (store.capacity_bytes != 0 && store.capacity_bytes < kMinCapacityBytes) {
+      table.reject_value("capacity", "expected 0, or at least " + format_size(kMinCapacityBytes));
+    }
   }));
   const StatusOr<ClusterConfig> cluster = load_cluster_config(path.parent_path());
   if (!cluster.ok()) return cluster.status();

@@ -18,6 +18,7 @@ inline constexpr const char* kBootstrapFileName = "bootstrap";
 
 inline constexpr uint32_t kMaxManagerCount = 5;
 inline constexpr uint32_t kMaxServerCount = 1024;
+inline constexpr uint64_t kMinCapacityBytes = 4 * kMiB;  // 32 segments of the smallest size.
 
 // A manager listens on consecutive ports, starting with the one in its address.
 enum class ManagerPort : uint8_t { kService, kLauncher, kEtcdClient, kEtcdPeer, kCount };

@@ -11,7 +11,7 @@ from functools import partial
 import pytest
 
 from harness.build import LDFS_PROGRAM
-from harness.cluster import Cluster, copy_directory
+from harness.cluster import Cluster, copy_directory, set_config_value
 from harness.load import run_workloads
 from harness.metrics import read_node_config
 from harness.process import run_ldfs, wait_until
@@ -220,6 +220,33 @@ def test_a_servers_file_may_have_crlf_a_byte_order_mark_and_comments(tmp_path):
         ("store1:7420", "store1", "/mnt/b"),
         ("[::1]:7410", "::1", "/var/lib/ldfs/server-2"),
     ]
+
+
+@pytest.mark.parametrize(
+    ("contents", "expected_message"),
+    [
+        (b"# none\n", "lists no host"),
+        ("a\nb\n".encode("utf-16"), "UTF-16"),
+        (b"# racks\ra domain=Rack1\rb domain=rack1\r", "2 failure domains, but there are 1"),
+        (b'a domain="rack1"\nb domain=rack1\n', "a quote"),
+        ("a domain=rack1\u00a0data=/mnt\nb domain=rack1\n".encode(), "no-break space"),
+    ],
+)
+def test_an_invalid_servers_file_names_the_cause(tmp_path, contents, expected_message):
+    (tmp_path / "servers").write_bytes(contents)
+    arguments = ["cluster", "init", "site", "--manager=admin", "--servers-file=servers"]
+    assert expected_message in run_ldfs(*arguments, cwd=tmp_path, expected_status=1).stderr
+
+
+@pytest.mark.parametrize(
+    ("key", "value"), [("capacity", "100"), ("index_memory", "512"), ("scrub_interval", "0s")]
+)
+def test_a_server_refuses_a_setting_below_its_minimum(tmp_path, key, value):
+    servers = [f"--server={get_host(number)}" for number in (10, 11)]
+    run_ldfs("cluster", "init", tmp_path, *format_managers(1), *servers)
+    set_config_value(tmp_path / "server-0/server.toml", key, value)
+    arguments = ["server", "run", "--config=server-0/server.toml", "--data-directory=data"]
+    assert f"{key}: expected" in run_ldfs(*arguments, cwd=tmp_path, expected_status=1).stderr
 
 
 @pytest.mark.parametrize(
