@@ -151,6 +151,18 @@ def test_add_a_server_and_retire_another(site, is_working):
     site.check_contents()
 
 
+def test_replace_a_server_at_the_same_address(site):
+    with site.run_writer():
+        site.kill("server-0")
+        site.run("server", "remove", "server-0")
+        site.wait_until_settled(server_count=2)
+        shutil.rmtree(site.directory / "server-0")
+        site.deploy("server-0")
+        site.wait_until_settled()
+    site.kill("server-1")
+    site.check_contents()
+
+
 @pytest.mark.parametrize("has_new_address", [False, True])
 def test_replace_a_manager(site, has_new_address):
     with site.run_writer():
@@ -223,19 +235,19 @@ def test_a_servers_file_may_have_crlf_a_byte_order_mark_and_comments(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("contents", "expected_message"),
+    ("contents", "status", "expected_message"),
     [
-        (b"# none\n", "lists no host"),
-        ("a\nb\n".encode("utf-16"), "UTF-16"),
-        (b"# racks\ra domain=Rack1\rb domain=rack1\r", "2 failure domains, but there are 1"),
-        (b'a domain="rack1"\nb domain=rack1\n', "a quote"),
-        ("a domain=rack1\u00a0data=/mnt\nb domain=rack1\n".encode(), "no-break space"),
+        (b"# none\n", 2, "lists no host"),
+        ("a\nb\n".encode("utf-16"), 2, "UTF-16"),
+        (b"# racks\ra domain=Rack1\rb domain=rack1\r", 1, "2 failure domains, but there are 1"),
+        (b'a domain="rack1"\nb domain=rack1\n', 2, "a quote"),
+        ("a domain=rack1\u00a0data=/mnt\nb domain=rack1\n".encode(), 2, "no-break space"),
     ],
 )
-def test_an_invalid_servers_file_names_the_cause(tmp_path, contents, expected_message):
+def test_an_invalid_servers_file_names_the_cause(tmp_path, contents, status, expected_message):
     (tmp_path / "servers").write_bytes(contents)
     arguments = ["cluster", "init", "site", "--manager=admin", "--servers-file=servers"]
-    assert expected_message in run_ldfs(*arguments, cwd=tmp_path, expected_status=1).stderr
+    assert expected_message in run_ldfs(*arguments, cwd=tmp_path, expected_status=status).stderr
 
 
 @pytest.mark.parametrize(
