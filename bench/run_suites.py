@@ -14,6 +14,7 @@ from suites.measurement import Figures
 SUITES: dict[str, Callable[[Path], Figures]] = {
     "checkpoint": throughput.measure_checkpoint,
     "patterns": throughput.measure_patterns,
+    "routes": throughput.measure_routes,
     "ingest": throughput.measure_ingest,
     "mount": mount.measure_mount,
     "failover": failover.measure_failover,
