@@ -1,5 +1,8 @@
 #include "etcd/membership.h"
 
+#include <protozero/pbf_writer.hpp>
+
+#include "etcd/protobuf_fields.h"
 #include "etcd/transaction_format.h"
 
 namespace ldfs::etcd {
@@ -8,14 +11,34 @@ namespace {
 constexpr size_t kMaxConcurrentRequests = 4;
 constexpr Duration kRequestTimeout = 2s;
 
-StatusOr<std::vector<MemberEntry>> decode_members(const StatusOr<Json>& response) {
+constexpr const char* kListMethod = "etcdserverpb.Cluster/MemberList";
+constexpr const char* kAddMethod = "etcdserverpb.Cluster/MemberAdd";
+
+// Field numbers of etcd's rpc.proto, named after their message and field.
+constexpr uint32_t kListResponseMembers = 2;
+constexpr uint32_t kAddRequestPeerUrls = 1;
+constexpr uint32_t kAddRequestIsLearner = 2;
+constexpr uint32_t kAddResponseMembers = 3;
+constexpr uint32_t kMemberId = 1;
+constexpr uint32_t kMemberName = 2;
+constexpr uint32_t kMemberPeerUrls = 3;
+constexpr uint32_t kMemberIsLearner = 5;
+
+StatusOr<std::vector<MemberEntry>> decode_members(const StatusOr<std::string>& response,
+                                                  uint32_t field) {
   if (!response.ok()) return response.status();
   std::vector<MemberEntry> members;
-  for (const Json& member : get_field(*response, "members")) {
-    members.push_back({.id = get_uint64(member, "ID"),
-                       .name = member.value("name", ""),
-                       .peer_url = member.at("peerURLs").at(0),
-                       .is_learner = member.value("isLearner", false)});
+  try {
+    for (protozero::pbf_reader reader(*response);
+         reader.next(field, protozero::pbf_wire_type::length_delimited);) {
+      const protozero::pbf_reader member = reader.get_message();
+      members.push_back({.id = get_integer(member, kMemberId),
+                         .name = get_bytes(member, kMemberName).to_string(),
+                         .peer_url = get_bytes(member, kMemberPeerUrls).to_string(),
+                         .is_learner = get_integer(member, kMemberIsLearner) != 0});
+    }
+  } catch (const protozero::exception&) {
+    return make_error(EIO, "malformed member list from etcd");
   }
   return members;
 }
@@ -24,8 +47,8 @@ StatusOr<std::vector<MemberEntry>> decode_members(const StatusOr<Json>& response
 
 Task<StatusOr<std::vector<MemberEntry>>> read_applied_members(Gateway& gateway, std::string url,
                                                               Duration timeout) {
-  co_return decode_members(
-      co_await gateway.call(std::move(url), "cluster/member/list", Json::object(), timeout));
+  co_return decode_members(co_await gateway.call_grpc(std::move(url), kListMethod, "", timeout),
+                           kListResponseMembers);
 }
 
 Membership::Membership(EventLoop& loop, const TlsFiles& tls_files)
@@ -53,9 +76,13 @@ Task<StatusOr<std::vector<MemberEntry>>> Membership::list_members(std::string ur
 
 Task<StatusOr<std::vector<MemberEntry>>> Membership::add_learner(std::string url,
                                                                  std::string peer_url) {
-  const Json request = {{"peerURLs", Json::array({std::move(peer_url)})}, {"isLearner", true}};
+  std::string request;
+  protozero::pbf_writer writer(request);
+  writer.add_string(kAddRequestPeerUrls, peer_url);
+  writer.add_bool(kAddRequestIsLearner, true);
   co_return decode_members(
-      co_await gateway_.call(std::move(url), "cluster/member/add", request, kRequestTimeout));
+      co_await gateway_.call_grpc(std::move(url), kAddMethod, request, kRequestTimeout),
+      kAddResponseMembers);
 }
 
 Task<Status> Membership::promote_member(std::string url, uint64_t id) {

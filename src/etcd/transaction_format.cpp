@@ -3,6 +3,8 @@
 #include <protozero/pbf_reader.hpp>
 #include <protozero/pbf_writer.hpp>
 
+#include "etcd/protobuf_fields.h"
+
 namespace ldfs::etcd {
 namespace {
 
@@ -40,15 +42,6 @@ void encode_read(pbf_writer& transaction, const Transaction::Read& read) {
   range.add_bytes(kRequestKey, read.key);
   if (!read.end_key.empty()) range.add_bytes(kRangeEnd, read.end_key);
   range.add_uint64(kRangeLimit, read.limit);
-}
-
-// These two return the default value if `message` lacks the field.
-uint64_t get_integer(pbf_reader message, uint32_t field) {
-  return message.next(field, protozero::pbf_wire_type::varint) ? message.get_uint64() : 0;
-}
-
-protozero::data_view get_bytes(pbf_reader message, uint32_t field) {
-  return message.next(field, protozero::pbf_wire_type::length_delimited) ? message.get_view() : "";
 }
 
 std::vector<KeyValue> decode_range(pbf_reader range) {
