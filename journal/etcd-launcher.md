@@ -39,6 +39,31 @@ Rough times, on one machine under unrelated load.
 
 A restart of all three takes about 2 s.
 
+## One voter after a late removal
+
+A joining manager removes an unreachable manager's learner, which may be promoted before the request
+arrives. Readiness was polled every 0.5 to 2.5 s, so the remaining voter kept serving. With removals
+injected through etcd's API, it acknowledged a create in 4 of 4 runs.
+
+| Option | Verdict |
+|---|---|
+| Remove only if still a learner | etcd has no conditional membership change. |
+| Decide between promotion and removal by a compare-and-swap | Not built. A manager that wins and then dies blocks every other join, and two concurrent removals of voters still leave one. |
+| List the members after each transaction | Chosen. Ids are never reused, so two ids that vote before and after it voted throughout. After a failed check, an empty write first replicates whatever one voter committed. |
+
+The list costs one more local call for each transaction, and none with one manager. Seconds on a
+shared machine with three managers, in alternating runs:
+
+| Member list | Load | 200 creates and unlinks, one client | 3,200 from 64 clients |
+|---|---|---|---|
+| None | Light | 2.55, 1.95, 1.77 | 2.36, 1.55, 1.49 |
+| JSON | Light | 3.73, 3.40, 3.25 | 2.35, 2.25, 2.03 |
+| None | Heavy | 5.53, 8.53, 10.33 | 4.63, 7.46, 8.53 |
+| JSON | Heavy | 11.37, 10.52, 11.75 | 8.09, 8.66, 9.77 |
+| gRPC (kept) | Heavy | 9.57, 10.19 | 7.42, 7.66 |
+
+The third gRPC run exceeded the 25 s limit on a run, which includes the start of the cluster.
+
 ## Losing the leader
 
 etcd reports a proposal that it forwarded to a dead leader only after 6 s. So the store polls the term
