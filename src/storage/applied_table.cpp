@@ -16,7 +16,11 @@ void AppliedTable::insert_write(const AppliedWrite& write, uint64_t low_water_ma
   context_.schedule.mark_dirty();
   if (blobs_.empty()) return;
   new_insertions_.push_back({write, low_water_mark});
-  if (new_insertions_.size() >= entries_.size() || blobs_.size() >= kMaxBlobCount) release_blobs();
+  if (new_insertions_.size() >= entries_.size()) {
+    release_blobs();
+  } else if (blobs_.size() >= kMaxBlobCount) {
+    release_incremental_blobs();
+  }
 }
 
 void AppliedTable::raise_expired_version(Version version) {
@@ -27,6 +31,13 @@ void AppliedTable::raise_expired_version(Version version) {
 
 void AppliedTable::expire_old_entries() {
   const TimePoint max_time = context_.clock.now() - context_.options.applied_entry_lifetime;
+  expire_entries([&](const Entry& entry) { return entry.insertion_time <= max_time; });
+}
+
+void AppliedTable::expire_entries_early() {
+  const TimePoint max_time =
+      last_insertion_time_ - context_.options.low_space_applied_entry_lifetime;
+  if (max_time < epoch_start_time_) return;
   expire_entries([&](const Entry& entry) { return entry.insertion_time <= max_time; });
 }
 
@@ -48,8 +59,15 @@ std::vector<AppliedWrite> AppliedTable::list_writes() const {
   return writes;
 }
 
+uint64_t AppliedTable::get_snapshot_bytes() const {
+  return entries_.size() * encode(Insertion{}).size() * Blob{}.copies.size();
+}
+
 AppliedSnapshot AppliedTable::take_snapshot() {
-  std::vector<Insertion> insertions = std::exchange(new_insertions_, {});
+  std::vector<Insertion> insertions(
+      new_insertions_.begin() + static_cast<ptrdiff_t>(stored_insertion_count_),
+      new_insertions_.end());
+  stored_insertion_count_ = new_insertions_.size();
   if (blobs_.empty()) {
     for (const AppliedWrite& write : list_writes()) insertions.push_back({write});
   }
@@ -66,23 +84,34 @@ Task<StatusOr<bool>> AppliedTable::restore(AppliedSnapshot snapshot) {
     reads.push_back(context_.blobs.read_blob(blob, BlobCheck::kAllCopies));
   }
   bool is_complete = true;
+  bool is_first_blob = true;
   for (const auto& stored : co_await wait_for_all(context_.clock, std::move(reads))) {
     if (!stored.ok()) co_return stored.status();
     const auto insertions = decode<std::vector<Insertion>>(stored->bytes.value_or(Buffer()));
     if (stored->has_damaged_copy || !insertions.ok()) release_blobs();
     if (insertions.ok()) {
       for (const Insertion& insertion : *insertions) apply_insertion(insertion);
+      if (!is_first_blob && !blobs_.empty()) {
+        new_insertions_.insert(new_insertions_.end(), insertions->begin(), insertions->end());
+      }
     } else {
       is_complete = false;
     }
+    is_first_blob = false;
   }
+  stored_insertion_count_ = new_insertions_.size();
   enforce_entry_limit();
   co_return is_complete;
 }
 
 void AppliedTable::evacuate_segments(const SegmentSet& segments) {
-  if (std::ranges::any_of(blobs_, [&](const Blob& blob) { return blob.uses_any(segments); })) {
+  const auto found =
+      std::ranges::find_if(blobs_, [&](const Blob& blob) { return blob.uses_any(segments); });
+  if (found == blobs_.end()) return;
+  if (found == blobs_.begin()) {
     release_blobs();
+  } else {
+    release_incremental_blobs();
   }
 }
 
@@ -93,7 +122,12 @@ void AppliedTable::apply_insertion(const Insertion& insertion) {
          next->first < WriteId{write_id.session, insertion.low_water_mark}) {
     next = entries_.erase(next);
   }
-  entries_.try_emplace(next, write_id, Entry{insertion.write.version, context_.clock.now()});
+  last_insertion_time_ = context_.clock.now();
+  entries_.try_emplace(next, write_id, Entry{insertion.write.version, last_insertion_time_});
+  if (insertion.write.version.epoch > max_epoch_) {
+    max_epoch_ = insertion.write.version.epoch;
+    epoch_start_time_ = last_insertion_time_;
+  }
 }
 
 void AppliedTable::enforce_entry_limit() {
@@ -120,6 +154,14 @@ void AppliedTable::expire_entries(absl::FunctionRef<bool(const Entry&)> should_e
 void AppliedTable::release_blobs() {
   for (Blob& blob : std::exchange(blobs_, {})) context_.blobs.release_blob(blob);
   new_insertions_.clear();
+  new_insertions_.shrink_to_fit();
+  stored_insertion_count_ = 0;
+  context_.schedule.mark_dirty();
+}
+
+void AppliedTable::release_incremental_blobs() {
+  for (; blobs_.size() > 1; blobs_.pop_back()) context_.blobs.release_blob(blobs_.back());
+  stored_insertion_count_ = 0;
   context_.schedule.mark_dirty();
 }
 

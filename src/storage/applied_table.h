@@ -15,11 +15,16 @@ class AppliedTable {
   void raise_expired_version(Version version);
   // An entry's age counts from its insertion or its recovery.
   void expire_old_entries();
+  // Applies low_space_applied_entry_lifetime. Clients cannot resend during an outage, so only the
+  // time between the first and the last insertion of the newest epoch counts toward an entry's age.
+  void expire_entries_early();
   void clear();
 
   std::optional<Version> find_version(const WriteId& write_id) const;
   Version get_expired_version() const { return expired_version_; }
   std::vector<AppliedWrite> list_writes() const;
+  // The disk space that all copies of the entries take after a rewrite of the table.
+  uint64_t get_snapshot_bytes() const;
 
   AppliedSnapshot take_snapshot();
   // Returns false if some entries are lost.
@@ -41,13 +46,21 @@ class AppliedTable {
   void expire_entries(absl::FunctionRef<bool(const Entry&)> should_expire);
   // Makes the next checkpoint store the whole table.
   void release_blobs();
+  // Makes the next checkpoint store all of `new_insertions_` in one blob after the first.
+  void release_incremental_blobs();
 
   StoreContext& context_;
   absl::btree_map<WriteId, Entry> entries_;
   Version expired_version_;
+  Epoch max_epoch_ = 0;
+  // The time of the first insertion of `max_epoch_`.
+  TimePoint epoch_start_time_;
+  TimePoint last_insertion_time_;
   std::vector<Blob> blobs_;
-  // The insertions that `blobs_` lacks, unless that is empty.
+  // The insertions that the first of `blobs_` lacks; empty if there is no blob. The other blobs
+  // hold the first `stored_insertion_count_` of them.
   std::vector<Insertion> new_insertions_;
+  size_t stored_insertion_count_ = 0;
 };
 
 }  // namespace ldfs::storage

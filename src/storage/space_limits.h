@@ -22,6 +22,10 @@ struct SpaceLimits {
   uint64_t low_space_bytes = 0;
   // With less space available, every segment with measurable garbage is compacted.
   uint64_t critical_space_bytes = 0;
+  // Applied entries expire early while less than `applied_expiry_space_bytes` is available and the
+  // tables of all groups take more than `applied_table_bytes`.
+  uint64_t applied_expiry_space_bytes = 0;
+  uint64_t applied_table_bytes = 0;
 };
 
 SpaceLimits derive_space_limits(const StoreOptions& options, uint64_t capacity_bytes);

@@ -1,5 +1,6 @@
 #include "storage/store.h"
 
+#include "storage/applied_expiry.h"
 #include "storage/checkpointer.h"
 #include "storage/compactor.h"
 #include "storage/extent_reader.h"
@@ -78,7 +79,8 @@ class LogStore final : public Store {
     tasks_.spawn(run_checkpoints(context_, groups_, *log_, root_files_));
     tasks_.spawn(maintain_files());
     tasks_.spawn(monitor_segment_files(context_, disk_, *compactor_));
-    tasks_.spawn(expire_applied_entries());
+    tasks_.spawn(expire_applied_entries(context_, groups_));
+    tasks_.spawn(limit_applied_table_space(context_, groups_));
     context_.segments.report_change();
     co_return OkStatus();
   }
@@ -305,14 +307,6 @@ class LogStore final : public Store {
           context_.segments.get_available_bytes() < context_.limits.low_space_bytes;
       co_await sleep_for(context_.clock,
                          has_low_space ? kLowSpaceMaintenanceInterval : kMaintenanceInterval);
-    }
-  }
-
-  Task<> expire_applied_entries() {
-    while (true) {
-      co_await sleep_for(context_.clock,
-                         std::max<Duration>(context_.options.applied_entry_lifetime / 8, 10ms));
-      for (auto& [id, group] : groups_) group.get_applied().expire_old_entries();
     }
   }
 

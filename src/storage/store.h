@@ -121,7 +121,8 @@ class Store {
   virtual Task<StatusOr<FileSize>> get_file_size(GroupId group, InodeId inode) = 0;
 
   // The applied table holds the write ids of committed records. An entry is dropped when its
-  // session's low-water mark passes it, and expires after an hour or when the table is full.
+  // session's low-water mark passes it, and expires after an hour, when the table is full, or
+  // after StoreOptions::low_space_applied_entry_lifetime.
   virtual std::optional<Version> find_applied(GroupId group, const WriteId& write_id) const = 0;
   // The highest version whose entry has expired.
   virtual Version get_expired_version(GroupId group) const = 0;

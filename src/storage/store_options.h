@@ -30,6 +30,9 @@ struct StoreOptions {
   // The limits of one group's applied table.
   uint32_t max_applied_entries = 100'000;
   Duration applied_entry_lifetime = 1h;
+  // The lifetime while the tables take a large part of a nearly full disk. It exceeds the client's
+  // keepalive_timeout, after which an unanswered write is resent.
+  Duration low_space_applied_entry_lifetime = 15s;
 };
 
 }  // namespace ldfs

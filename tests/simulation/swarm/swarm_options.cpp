@@ -37,6 +37,7 @@ StoreOptions draw_store_options(SeededRandom& random, const WorkloadOptions& wor
       .checkpoint_interval = random.draw_choice<Duration>({100ms, 1s}),
       .max_applied_entries = random.draw_choice({4U, 100'000U, 100'000U}),
       .applied_entry_lifetime = random.draw_choice<Duration>({1s, 1h, 1h}),
+      .low_space_applied_entry_lifetime = 500ms,
   };
 }
 

@@ -11,6 +11,19 @@ class AppliedTableTest : public StoreFixture {
       store->merge_applied(kGroup, {{{{session, 0}, 1}, {2, session}}}, {});
     }
   }
+  void fill_disk() { write_file(kInode, options.capacity_bytes * 4 / 5); }
+  // One more session commits a write of `epoch` each second.
+  void commit_periodically(Epoch epoch, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1s) {
+      ++request_number;
+      store->merge_applied(kGroup, {{{{0, 2}, request_number}, {epoch, request_number}}}, {});
+      simulator.run_for(1s);
+    }
+  }
+
+  // Their entries take more than 1/256 of the capacity.
+  static constexpr uint64_t kLargeSessionCount = 4000;
+  uint64_t request_number = kLargeSessionCount;
 };
 
 TEST_F(AppliedTableTest, LowWaterMarkDropsEntriesAcrossIncrementalCheckpoints) {
@@ -44,6 +57,47 @@ TEST_F(AppliedTableTest, EntriesExpireAfterTheirLifetime) {
   reopen_store();
   EXPECT_TRUE(store->list_applied(kGroup).empty());
   EXPECT_EQ(store->get_expired_version(kGroup), (Version{2, 3}));
+}
+
+TEST_F(AppliedTableTest, MergingIncrementalBlobsKeepsEveryEntry) {
+  open_store();
+  merge_sessions(100);
+  for (const Duration duration : {5s, 40s, 10s, 40s}) {
+    commit_periodically(2, duration);
+    sync_store();
+    reopen_store();
+    EXPECT_EQ(store->list_applied(kGroup).size(), 100 + request_number - kLargeSessionCount);
+  }
+}
+
+TEST_F(AppliedTableTest, LargeTableExpiresEarlyOnlyOnNearlyFullDisk) {
+  open_store();
+  merge_sessions(kLargeSessionCount);
+  commit_periodically(2, 60s);
+  EXPECT_EQ(store->get_expired_version(kGroup), Version{});
+  fill_disk();
+  commit_periodically(2, 5s);
+  EXPECT_GT(store->get_expired_version(kGroup), (Version{2, kLargeSessionCount}));
+  EXPECT_LT(store->get_expired_version(kGroup), (Version{2, request_number - 10}));
+  EXPECT_LT(store->list_applied(kGroup).size(), 30);
+}
+
+TEST_F(AppliedTableTest, SmallTableDoesNotExpireEarly) {
+  open_store();
+  fill_disk();
+  commit_periodically(2, 60s);
+  EXPECT_EQ(store->get_expired_version(kGroup), Version{});
+}
+
+TEST_F(AppliedTableTest, OutageDoesNotCountTowardEarlyExpiry) {
+  open_store();
+  fill_disk();
+  merge_sessions(kLargeSessionCount);
+  simulator.run_for(5min);
+  commit_periodically(3, 14s);
+  EXPECT_EQ(store->get_expired_version(kGroup), Version{});
+  commit_periodically(3, 5s);
+  EXPECT_GE(store->get_expired_version(kGroup), (Version{2, kLargeSessionCount}));
 }
 
 }  // namespace
