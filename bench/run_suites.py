@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
-from suites import failover, longevity, mount, scale, throughput
+from suites import failover, longevity, mount, partition, scale, throughput
 from suites.measurement import Figures
 
 SUITES: dict[str, Callable[[Path], Figures]] = {
@@ -17,7 +17,9 @@ SUITES: dict[str, Callable[[Path], Figures]] = {
     "routes": throughput.measure_routes,
     "ingest": throughput.measure_ingest,
     "mount": mount.measure_mount,
+    "names": mount.measure_names,
     "failover": failover.measure_failover,
+    "partition": partition.measure_partition,
     "slow-server": failover.measure_slow_server,
     "saturation": failover.measure_saturation,
     "retention": longevity.measure_retention,
