@@ -95,7 +95,7 @@ void print_json_report(const check::History& history,
                                 {"files", history.stripe_sizes.size()},
                                 {"writes", summary.acknowledged_write_count},
                                 {"written_bytes", summary.written_bytes},
-                                {"max_write_ms", summary.longest_acknowledged_write / 1ms},
+                                {"max_write_ms", summary.max_write_duration / 1ms},
                                 {"reads", summary.successful_read_count},
                                 {"read_bytes", summary.read_bytes},
                                 {"unread_bytes", summary.unread_bytes},
@@ -112,9 +112,9 @@ void print_text_report(const check::History& history,
                        const std::vector<check::Violation>& violations) {
   const check::HistorySummary summary = check::summarize_history(history);
   fmt::print("{} calls on {} files\n", history.operations.size(), history.stripe_sizes.size());
-  fmt::print("{} acknowledged writes ({}); the longest took at most {} ms\n",
+  fmt::print("{} acknowledged writes ({}); no write, failed ones included, took over {} ms\n",
              summary.acknowledged_write_count, format_size(summary.written_bytes),
-             summary.longest_acknowledged_write / 1ms + 1);
+             summary.max_write_duration / 1ms + 1);
   fmt::print("{} successful reads ({})\n", summary.successful_read_count,
              format_size(summary.read_bytes));
   for (const auto& [name, count] : summary.error_counts) fmt::print("{} with {}\n", count, name);

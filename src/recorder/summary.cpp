@@ -50,14 +50,17 @@ uint64_t count_unread_bytes(const History& history) {
 HistorySummary summarize_history(const History& history) {
   HistorySummary summary{.unread_bytes = count_unread_bytes(history)};
   for (const Operation& operation : history.operations) {
+    if (operation.kind == OperationKind::kWrite && operation.error != kNoResult) {
+      // Without a later clock sample, a call that returned has no bound on its end.
+      const Duration duration =
+          operation.end == kNever ? operation.elapsed : operation.end - operation.start;
+      summary.max_write_duration = std::max(summary.max_write_duration, duration);
+    }
     if (operation.error != 0) {
       ++summary.error_counts[get_error_name(operation.error)];
     } else if (operation.kind == OperationKind::kWrite) {
       ++summary.acknowledged_write_count;
       summary.written_bytes += operation.range.size();
-      if (operation.end == kNever) continue;
-      summary.longest_acknowledged_write =
-          std::max(summary.longest_acknowledged_write, operation.end - operation.start);
     } else if (operation.kind == OperationKind::kRead) {
       ++summary.successful_read_count;
       summary.read_bytes += operation.get_content_end() - operation.range.begin;
