@@ -47,8 +47,7 @@ StatusOr<NodePlan> parse_entry(const std::string& entry, uint16_t default_port) 
     }
     (key == "domain" ? node.failure_domain : node.data_directory) = value;
   }
-  // "Rack1" and "rack1" must not hold both copies of a byte.
-  absl::AsciiStrToLower(&node.failure_domain);
+  node.failure_domain = normalize_failure_domain(node.failure_domain);
   return node;
 }
 

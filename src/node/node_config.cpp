@@ -1,5 +1,7 @@
 #include "node/node_config.h"
 
+#include <absl/strings/ascii.h>
+
 #include "common/address.h"
 #include "common/units.h"
 #include "config/client_config.h"
@@ -43,6 +45,10 @@ std::string get_manager_name(size_t index) { return fmt::format("manager-{}", in
 
 std::string get_server_name(size_t index) { return fmt::format("server-{}", index); }
 
+std::string normalize_failure_domain(const std::string& name) {
+  return absl::AsciiStrToLower(absl::StripAsciiWhitespace(name));
+}
+
 std::vector<etcd::ManagerEndpoints> get_manager_endpoints(const ClusterConfig& cluster) {
   std::vector<etcd::ManagerEndpoints> managers;
   managers.reserve(cluster.manager_addresses.size());
@@ -83,7 +89,7 @@ StatusOr<ServerConfig> load_server_config(const fs::path& path) {
   LDFS_RETURN_IF_ERROR(ConfigTable::read_file(path, [&](ConfigTable table) {
     read_node_keys(table, config);
     server.name = table.get_string("name");
-    server.failure_domain = table.get_string("failure_domain");
+    server.failure_domain = normalize_failure_domain(table.get_string("failure_domain"));
     server.listen_address = table.get_address("listen_address");
     server.advertised_address = table.get_address("advertised_address");
     server.scrub_interval = table.get_duration("scrub_interval", server.scrub_interval);

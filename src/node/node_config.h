@@ -46,6 +46,8 @@ struct ManagerConfig : NodeConfig {
 
 std::string get_manager_name(size_t index);
 std::string get_server_name(size_t index);
+// Drops case and surrounding whitespace: "Rack1" and "rack1" must not hold both copies of a byte.
+std::string normalize_failure_domain(const std::string& name);
 std::vector<etcd::ManagerEndpoints> get_manager_endpoints(const ClusterConfig& cluster);
 
 StatusOr<ClusterConfig> load_cluster_config(const std::filesystem::path& directory);
