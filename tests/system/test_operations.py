@@ -70,12 +70,12 @@ class Site(Cluster):
         for process in self.processes.values():
             process.wait()
 
-    def wait_until_settled(self, manager_count=3, server_count=3):
+    def wait_until_settled(self, manager_count=3, server_count=3, expected_health="ok"):
         def is_settled():
             status = self.get_status()
             return (
-                status["health"] == "ok"
-                and status["groups"]["moving"] == 0
+                status["health"] == expected_health
+                and status["groups"]["moving"] == status["groups"]["degraded"] == 0
                 and sum(node["state"] != "down" for node in status["managers"]) == manager_count
                 and sum(node["member_count"] > 0 for node in status["servers"]) == server_count
             )
@@ -207,7 +207,7 @@ def test_recover_from_a_power_cut_that_destroys_two_nodes(site):
         "the other servers are up",
     )
     site.run("server", "remove", "server-0")
-    site.wait_until_settled(manager_count=2, server_count=2)
+    site.wait_until_settled(manager_count=2, server_count=2, expected_health="degraded")
     site.check_contents()
 
 

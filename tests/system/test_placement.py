@@ -8,6 +8,7 @@ from functools import partial
 
 import pytest
 
+from harness.cluster import set_config_value
 from harness.load import run_workloads
 from harness.process import wait_until
 
@@ -213,3 +214,38 @@ def test_status_names_what_is_wrong(cluster):
     cluster.kill("manager-0")
     assert cluster.get_health() == "unavailable"
     assert "ldfs manager run" in cluster.run("status", expected_status=1).stdout
+
+
+def test_status_is_degraded_while_a_manager_is_down(start_cluster):
+    cluster = start_cluster(servers=2, managers=3, capacity="64MiB")
+    cluster.kill("manager-0")
+    wait_until(lambda: "leader" in cluster.run("status").stdout, "another manager leads")
+    status = cluster.get_status()
+    assert status["health"] == "degraded"
+    assert [status["managers"][0][key] for key in ("name", "state")] == ["manager-0", "down"]
+    (problem,) = status["problems"]
+    assert problem["description"].startswith("manager-0 at ")
+    assert "ldfs cluster start DIR manager-0" in problem["remedy"]
+
+    first, second, _ = (f'"{manager["address"]}"' for manager in status["managers"])
+    config = cluster.config_path.read_text()
+    cluster.config_path.write_text(config.replace(f"{first}, {second}", f"{second}, {first}"))
+    names = [manager["name"] for manager in cluster.get_status()["managers"]]
+    assert names == ["manager-1", "", "manager-2"]
+
+    cluster.start("manager-0")
+    cluster.wait_until_health("ok")
+
+
+def test_failure_domains_ignore_case_and_surrounding_spaces(start_cluster):
+    cluster = start_cluster(servers=2, capacity="64MiB")
+    for name, domain in (("server-0", "Rack1 "), ("server-1", "rack1")):
+        cluster.kill(name)
+        set_config_value(cluster.directory / name / "server.toml", "failure_domain", domain)
+        cluster.start(name)
+
+    def list_domains_and_states():
+        return [(node["failure_domain"], node["state"]) for node in get_servers(cluster).values()]
+
+    wait_until(lambda: list_domains_and_states() == [("rack1", "up")] * 2, "both are in rack1")
+    assert "2 failure domains, and 1 have one" in cluster.run("status").stdout

@@ -1,6 +1,7 @@
 #include "cli/admin/admin_session.h"
 
 #include "cli/loop_action.h"
+#include "node/node_config.h"
 
 namespace ldfs::cli {
 namespace {
@@ -20,6 +21,33 @@ bool is_from_leader(const ManagerAnswer& answer) {
   return answer.status.ok() && answer.status->is_leader;
 }
 
+// A manager's name follows from its index in the cluster's list. A client's list may have been
+// reordered, so the names of the managers that answer must confirm its order.
+void assign_names(std::vector<ManagerAnswer>& managers) {
+  bool has_answer = false;
+  bool is_ordered = true;
+  for (size_t index = 0; index < managers.size(); ++index) {
+    ManagerAnswer& manager = managers[index];
+    if (!manager.status.ok()) continue;
+    manager.name = manager.status->manager_name;
+    has_answer = true;
+    is_ordered &= manager.name == get_manager_name(index);
+  }
+  for (size_t index = 0; has_answer && is_ordered && index < managers.size(); ++index) {
+    managers[index].name = get_manager_name(index);
+  }
+}
+
+Problem describe_down_manager(const ManagerAnswer& manager) {
+  return {fmt::format("{} at {} is down or has not rejoined etcd: {}",
+                      manager.name.empty() ? "the manager" : manager.name, manager.address,
+                      get_message(manager.status.status())),
+          fmt::format("start it (`ldfs manager run`, or `ldfs cluster start DIR {0}` in a local "
+                      "cluster); if its host is gone for good, run `ldfs manager remove {0}` and "
+                      "replace it",
+                      manager.name.empty() ? "NAME" : manager.name)};
+}
+
 void choose_status(ClusterReport& report) {
   const auto best = std::ranges::min_element(report.managers, {}, [](const ManagerAnswer& answer) {
     return std::tuple(!is_from_leader(answer), !answer.status.ok(),
@@ -32,11 +60,11 @@ void choose_status(ClusterReport& report) {
         {"no manager answers, so only open files work and no group can fail over",
          "check the client configuration, or start the managers"});
   }
-  for (const auto& [address, status] : report.managers) {
-    if (status.ok()) continue;
-    report.status.problems.push_back(
-        {fmt::format("the manager at {} is down: {}", address, get_message(status.status())),
-         "start it (`ldfs manager run`, or `ldfs cluster start DIR NAME` in a local cluster)"});
+  for (const ManagerAnswer& manager : report.managers) {
+    if (manager.status.ok()) continue;
+    // Each manager holds a copy of the namespace.
+    report.status.health = std::max(report.status.health, Health::kDegraded);
+    report.status.problems.push_back(describe_down_manager(manager));
   }
 }
 
@@ -67,6 +95,7 @@ Task<ClusterReport> AdminSession::fetch_report() const {
     if (!co_await answered.wait_for(has_leader ? kFollowerTimeout : kStatusTimeout)) break;
   }
   calls.cancel_all();
+  assign_names(report.managers);
   choose_status(report);
   co_return report;
 }

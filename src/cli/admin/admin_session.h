@@ -11,11 +11,12 @@ namespace ldfs::cli {
 struct ManagerAnswer {
   std::string address;
   StatusOr<ClusterStatus> status;
+  std::string name;  // Empty if unknown.
 };
 
 struct ClusterReport {
   std::vector<ManagerAnswer> managers;
-  // The leader's status, or else another manager's, with a problem for each manager that is down.
+  // The leader's status, or else another manager's, degraded by each manager that is down.
   ClusterStatus status;
   Status error;  // Set if no manager answered.
 };

@@ -31,10 +31,6 @@ std::string get_manager_state(const ManagerAnswer& manager) {
   return manager.status->is_leader ? "leader" : "up";
 }
 
-std::string get_manager_name(const ManagerAnswer& manager) {
-  return manager.status.ok() ? manager.status->manager_name : "";
-}
-
 template <typename Space>
 Json add_space(Json object, const Space& space) {
   object["capacity_bytes"] = space.capacity_bytes;
@@ -55,7 +51,7 @@ Json convert_to_json(const ClusterReport& report) {
   object["groups"]["total"] = status.groups.total;
   for (const char* key : {"managers", "servers", "problems"}) object[key] = Json::array();
   for (const ManagerAnswer& manager : report.managers) {
-    object["managers"].push_back({{"name", get_manager_name(manager)},
+    object["managers"].push_back({{"name", manager.name},
                                   {"address", manager.address},
                                   {"state", get_manager_state(manager)}});
   }
@@ -92,7 +88,7 @@ void print_summary(const ClusterStatus& status) {
 void print_nodes(const ClusterReport& report) {
   Table managers{{"MANAGER", "ADDRESS", "STATE"}};
   for (const ManagerAnswer& manager : report.managers) {
-    managers.push_back({get_manager_name(manager), manager.address, get_manager_state(manager)});
+    managers.push_back({manager.name, manager.address, get_manager_state(manager)});
   }
   Table servers{{"SERVER", "ADDRESS", "DOMAIN", "STATE", "MODE", "GROUPS", "PRIMARY", "DATA",
                  "USED", "AVAILABLE"}};
