@@ -36,8 +36,8 @@ class CreditBalance {
 
 // What a backup has granted to all of its connections.
 struct CreditPool {
-  uint64_t window_bytes = 0;  // The limit on granted and not yet durable bytes.
-  uint64_t granted_bytes = 0;
+  uint64_t window_bytes = 0;   // The limit on granted and not yet durable bytes.
+  uint64_t granted_bytes = 0;  // Unused credit, and records that the store does not have yet.
   uint64_t account_count = 0;
 
   uint64_t get_ungranted_bytes(uint64_t available_bytes) const;
@@ -53,6 +53,9 @@ class CreditAccount {
 
   // A record has arrived, or the primary has returned credit.
   void note_spent(uint64_t bytes);
+  // A record that has arrived keeps its space in the pool until it is passed to the store.
+  void hold_space(uint64_t cost);
+  void release_space(uint64_t cost);
   // A record occupies memory from start_write() to finish_write().
   void start_write(uint64_t cost) { unsynced_bytes_ += cost; }
   void finish_write(uint64_t cost) { unsynced_bytes_ -= cost; }
@@ -70,6 +73,7 @@ class CreditAccount {
   CreditPool& pool_;
   uint64_t limit_ = 0;
   uint64_t spent_ = 0;
+  uint64_t held_bytes_ = 0;
   uint64_t unsynced_bytes_ = 0;
 };
 

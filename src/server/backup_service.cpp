@@ -53,7 +53,8 @@ Status BackupService::handle(Session& session, Append message) {
   PrimaryLink& link = **found;
   const Record& record = message.record;
   const GroupVersion position{record.group, record.extent.version};
-  link.credit.note_spent(get_record_cost(record.extent.get_data_size()));
+  const uint64_t cost = get_record_cost(record.extent.get_data_size());
+  link.credit.note_spent(cost);
 
   if (message.is_staged) {
     std::optional<Payload> payload = staged_payloads_.take(record.write_id);
@@ -63,7 +64,10 @@ Status BackupService::handle(Session& session, Append message) {
   } else if (!record.extent.has_valid_payload()) {
     return make_error(EBADMSG, "a record of group {} does not match its checksum", record.group);
   }
-  link.held[position.group][position.version] = {std::move(message), context_.now()};
+  HeldRecord& held = link.held[position.group][position.version];
+  link.credit.release_space(held.cost);  // Nonzero if `message` answers a RequestPayload.
+  link.credit.hold_space(cost);
+  held = {std::move(message), context_.now(), cost};
   store_held_records(link, position.group);
   return OkStatus();
 }
@@ -93,6 +97,7 @@ void BackupService::store_held_records(PrimaryLink& link, GroupId group) {
     const bool is_active = groups_.is_active(group, version.epoch);
     if (is_active && first.message.is_staged) return;
     awaited_payloads_.erase(first.message.record.write_id);
+    link.credit.release_space(first.cost);
     if (is_active) store_record(link, std::move(first.message));
     held.erase(held.begin());
   }

@@ -31,6 +31,7 @@ class BackupService {
   struct HeldRecord {
     Append message;
     TimePoint arrival_time;
+    uint64_t cost = 0;
     bool is_payload_requested = false;
   };
   struct UnsyncedRecord {

@@ -111,6 +111,28 @@ TEST_P(AvailabilityTest, FullServerGivesEnospcAndRecoversAfterDeletion) {
   verify_full_cluster();
 }
 
+TEST_P(AvailabilityTest, RecordsThatAwaitTheirPayloadKeepTheirSpace) {
+  options_.server.store.capacity_bytes = 64 * kMiB;
+  start_cluster();
+  ServerNode& backup = find_member(1);
+  backup.get_options().store.capacity_bytes = 4 * kMiB;
+  backup.restart();
+  require_ok(cluster_->wait_until_healthy());
+  const Epoch epoch = load_group().epoch;
+  const ClientFile file = open_file();
+  proxy_->hold_messages({.type = MessageType::kStagePayload}, SIZE_MAX);
+  std::vector<Mutation> writes;
+  for (uint64_t offset = 0; writes.size() < 6 * kMiB / kStripeSize; offset += kStripeSize) {
+    if (locate_group(file.get_layout(), offset) != group_) continue;
+    writes.push_back(start_write(file, {offset, offset + kStripeSize}));
+  }
+
+  std::set<int> results;
+  for (const Mutation& write : writes) results.insert(wait_for_result(write));
+  EXPECT_EQ(results, (std::set{0, ENOSPC}));
+  EXPECT_EQ(load_group().epoch, epoch);
+}
+
 TEST_P(AvailabilityTest, FullClusterSurvivesPowerLossAndFailover) {
   options_.server.store.capacity_bytes = 4 * kMiB;
   start_cluster();
