@@ -303,10 +303,12 @@ class LogStore final : public Store {
     while (context_.health.get_status().ok()) {
       co_await context_.files.adjust_free_files();
       context_.segments.report_change();
-      const bool has_low_space =
-          context_.segments.get_available_bytes() < context_.limits.low_space_bytes;
-      co_await sleep_for(context_.clock,
-                         has_low_space ? kLowSpaceMaintenanceInterval : kMaintenanceInterval);
+      // The allocation of a segment may find the file system full between two passes.
+      const TimePoint next_time = context_.clock.now() + kMaintenanceInterval;
+      do {
+        co_await sleep_for(context_.clock, kLowSpaceMaintenanceInterval);
+      } while (context_.clock.now() < next_time &&
+               context_.segments.get_available_bytes() >= context_.limits.low_space_bytes);
     }
   }
 

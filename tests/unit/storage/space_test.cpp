@@ -52,6 +52,20 @@ TEST_F(SpaceTest, SurvivesFileSystemFilledByAnotherProgram) {
   EXPECT_EQ(count_intact_bytes(kInode + 2, {0, kMaxStripeSize}), kMaxStripeSize);
 }
 
+TEST_F(SpaceTest, SeesTheEndOfAShortageBetweenTwoMaintenancePasses) {
+  open_store();
+  simulator.run_for(50ms);
+  const uint64_t segment_bytes = options.capacity_bytes / 256;
+  const uint64_t capacity =
+      std::exchange(disk.get_options().capacity, disk.get_used_bytes() + segment_bytes);
+  ASSERT_TRUE(install_extents(kGroup, {make_data_extent(kInode, {0, 100}, {1, 1})}).ok());
+  simulator.run_for(50ms);
+  ASSERT_EQ(store->get_space().available_bytes, 0);
+  disk.get_options().capacity = capacity;
+  simulator.run_for(400ms);
+  EXPECT_GT(store->get_space().available_bytes, options.capacity_bytes / 2);
+}
+
 TEST_F(SpaceTest, RestartsRepeatedlyOnFullFileSystem) {
   open_store();
   write_file(kInode, 20 * kMiB);
