@@ -38,6 +38,7 @@ void AppliedTable::expire_entries_early() {
   const TimePoint max_time =
       last_insertion_time_ - context_.options.low_space_applied_entry_lifetime;
   if (max_time < epoch_start_time_) return;
+  hit_probe<"storage.early_expiry_pass">();
   expire_entries([&](const Entry& entry) { return entry.insertion_time <= max_time; });
 }
 

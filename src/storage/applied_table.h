@@ -18,6 +18,8 @@ class AppliedTable {
   // Applies low_space_applied_entry_lifetime. Clients cannot resend during an outage, so only the
   // time between the first and the last insertion of the newest epoch counts toward an entry's age.
   void expire_entries_early();
+  // Makes the time until now not count toward early expiry.
+  void restart_early_expiry() { epoch_start_time_ = context_.clock.now(); }
   void clear();
 
   std::optional<Version> find_version(const WriteId& write_id) const;
@@ -53,7 +55,7 @@ class AppliedTable {
   absl::btree_map<WriteId, Entry> entries_;
   Version expired_version_;
   Epoch max_epoch_ = 0;
-  // The time of the first insertion of `max_epoch_`.
+  // The time of the first insertion of `max_epoch_`, or of a later restart_early_expiry().
   TimePoint epoch_start_time_;
   TimePoint last_insertion_time_;
   std::vector<Blob> blobs_;

@@ -47,6 +47,8 @@ uint64_t GroupState::get_commit_index(Epoch epoch) const {
 void GroupState::close_epoch(Epoch epoch, std::optional<uint64_t> end_index) {
   if (end_index) {
     commit_pending({epoch, *end_index});
+    // The tail commits after the outage, although it belongs to the epoch before it.
+    applied_.restart_early_expiry();
     if (coverage_.contains({{epoch, 1}, {epoch, *end_index + 1}})) {
       add_coverage({{epoch, 0}, {epoch + 1, 0}});
     }

@@ -66,6 +66,47 @@ TEST_P(PrimaryChangeTest, W1_ResendOfAppliedWriteSucceedsWithoutEffect) {
   EXPECT_TRUE(is_stored(b));
 }
 
+class ExpiredEntryTest : public PrimaryChangeTest {
+ protected:
+  ExpiredEntryTest() { options_.server.store.applied_entry_lifetime = 1s; }
+
+  // A is applied, B replaces it, and both entries expire before `change_primary` and A's resend.
+  void check_resend_is_refused(absl::FunctionRef<void()> change_primary) {
+    const ClientFile file_a = open_file();
+    const HeldMessages& reply = proxy_->hold_messages(match_write_replies(file_a));
+    const Mutation a = start_write(file_a);
+    wait_until_held(reply);
+    const Mutation b = write_range(open_file());
+    file_a.client->pause();
+    run_for(5s);
+    change_primary();
+    file_a.client->resume();
+
+    EXPECT_EQ(wait_for_result(a), ESTALE);
+    EXPECT_EQ(get_probe_count("server.write_id_expired"), 1);
+    EXPECT_TRUE(is_stored(b));
+  }
+};
+LDFS_INSTANTIATE_VARIANTS(ExpiredEntryTest, Values(PrimaryChange{{"Restart"}, true},
+                                                   PrimaryChange{{"Failover"}, false}));
+
+TEST_P(ExpiredEntryTest, W1_ResendFailsWithEstale) {
+  check_resend_is_refused([&] { replace_primary(); });
+}
+
+TEST_P(ExpiredEntryTest, W1_BackfilledPrimaryKnowsTheExpiredVersion) {
+  check_resend_is_refused([&] {
+    ServerNode& primary = find_member(0);
+    replace_primary();
+    primary.kill();
+    primary.wipe_disk();
+    primary.start();
+    require_ok(cluster_->wait_until_healthy());
+    ASSERT_EQ(&find_member(0), &primary);
+  });
+  EXPECT_TRUE(are_replicas_equal());
+}
+
 TEST_P(WriteOrderingTest, W1_BackfilledPrimaryKnowsAppliedWrites) {
   const ClientFile file_a = open_file();
   const HeldMessages& reply = proxy_->hold_messages(match_write_replies(file_a));

@@ -100,5 +100,18 @@ TEST_F(AppliedTableTest, OutageDoesNotCountTowardEarlyExpiry) {
   EXPECT_GE(store->get_expired_version(kGroup), (Version{2, kLargeSessionCount}));
 }
 
+TEST_F(AppliedTableTest, TailCommittedAfterOutageDoesNotTriggerEarlyExpiry) {
+  open_store();
+  fill_disk();
+  for (uint64_t session = 1; session <= kLargeSessionCount; ++session) {
+    store->merge_applied(kGroup, {{{{session, 0}, 1}, {1, session}}}, {});
+  }
+  wait_until_durable(append_data(kInode, {0, 100}));
+  simulator.run_for(5min);
+  store->close_epoch(kGroup, 1, last_index);
+  simulator.run_for(5s);
+  EXPECT_EQ(store->get_expired_version(kGroup), Version{});
+}
+
 }  // namespace
 }  // namespace ldfs
