@@ -6,12 +6,13 @@
 namespace ldfs {
 
 EpochChanger::EpochChanger(Clock& clock, PlacementStore& store, ServerMonitor& monitor,
-                           NamespaceService& namespace_service, Duration probe_timeout)
+                           NamespaceService& namespace_service, const ManagerOptions& options)
     : clock_(clock),
       store_(store),
       monitor_(monitor),
       namespace_service_(namespace_service),
-      probe_timeout_(probe_timeout),
+      probe_timeout_(options.failure_timeout),
+      spare_timeout_(options.eviction.stall_timeout),
       send_call_(clock, [this] { send_batches(); }) {}
 
 Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, EpochPlan plan) {
@@ -111,6 +112,12 @@ Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
     answers.push_back(batch.answers.emplace_back(clock_));
   }
   send_call_.schedule();
+  // A failover does not probe its spares, and no primary notices the hung disk of an idle server.
+  // The retry has no such timeout, since all disks may be slow.
+  Timer spare_timer(clock_);
+  if (change.plan.is_failover && !change.plan.is_retry) {
+    spare_timer.start(spare_timeout_, [&] { fail_pending_spares(change, answers); });
+  }
   std::vector<Member> members;  // The complete ones first.
   std::vector<Member> incomplete;
   for (size_t index = 0; index < answers.size(); ++index) {
@@ -130,6 +137,17 @@ Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
   GroupEntry successor = make_writable_successor(tail.group, members, tail.end_index);
   successor.is_backfill_deferred = is_deferred;
   co_return successor;
+}
+
+void EpochChanger::fail_pending_spares(const Change& change,
+                                       std::span<const Future<Answer<PrepareResult>>> answers) {
+  for (size_t index = 0; index < answers.size(); ++index) {
+    const ServerId server = change.plan.members[index].server;
+    const bool is_spare = !contains_server(change.context.group.write_members, server);
+    if (!is_spare || answers[index].is_ready()) continue;
+    hit_probe<"manager.spare_timed_out">();
+    answers[index].set_value(std::nullopt);
+  }
 }
 
 void EpochChanger::send_batches() {

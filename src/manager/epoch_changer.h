@@ -19,7 +19,7 @@ class EpochChanger {
   };
 
   EpochChanger(Clock& clock, PlacementStore& store, ServerMonitor& monitor,
-               NamespaceService& namespace_service, Duration probe_timeout);
+               NamespaceService& namespace_service, const ManagerOptions& options);
 
   // What `context` refers to must not change or go away, except for its view.
   Task<Outcome> change_epoch(PlanningContext context, EpochPlan plan);
@@ -46,6 +46,9 @@ class EpochChanger {
   Task<Status> start_read_only_epoch(Change& change);
   Task<Status> start_writable_epoch(Change& change);
   Task<StatusOr<GroupEntry>> prepare_members(Change& change);
+  // `answers` is in the order of the plan's members.
+  static void fail_pending_spares(const Change& change,
+                                  std::span<const Future<Answer<PrepareResult>>> answers);
 
   void send_batches();
   template <typename Request, typename Result>
@@ -56,6 +59,7 @@ class EpochChanger {
   ServerMonitor& monitor_;
   NamespaceService& namespace_service_;
   Duration probe_timeout_;
+  Duration spare_timeout_;
   std::map<ServerId, Batch<SealRequest, SealResult>> seal_batches_;
   // By member and source, so that a source that hangs delays only its own groups.
   std::map<std::pair<ServerId, ServerId>, Batch<PrepareRequest, PrepareResult>> prepare_batches_;

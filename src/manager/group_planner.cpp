@@ -269,7 +269,7 @@ bool can_keep_deferring(const PlanningContext& context) {
 std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
                                     std::span<const ServerLoad> loads) {
   if (is_awaiting_heartbeat(context)) return std::nullopt;
-  EpochPlan plan;
+  EpochPlan plan{.is_retry = !context.avoided_servers.empty()};
   if (!context.is_backing_off) {
     plan.members = MemberSelector(context, loads).select_members();
   } else if (is_epoch_running(context.group, context.view)) {

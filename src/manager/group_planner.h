@@ -34,6 +34,7 @@ struct EpochPlan {
   std::vector<Member> members;
   std::vector<Member> servers_to_seal;
   bool is_failover = false;
+  bool is_retry = false;  // Some server has failed a recent change of this group.
   bool discards_data = false;
 };
 

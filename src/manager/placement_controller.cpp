@@ -31,7 +31,7 @@ PlacementController::PlacementController(const Dependencies& dependencies)
       deletions_(clock_, dependencies.key_value_store, dependencies.monitor,
                  options_.failure_timeout / 2, [this] { schedule_planning(); }),
       epoch_changer_(clock_, store_, dependencies.monitor, dependencies.namespace_service,
-                     options_.failure_timeout),
+                     options_),
       tick_timer_(clock_) {
   handle_tick();
 }

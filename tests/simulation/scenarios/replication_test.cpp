@@ -305,5 +305,39 @@ TEST_P(ReplicationTest, RemovedServerIsNoSpare) {
   EXPECT_EQ(wait_for_result(start_write(open_file(), kRange, 5s)), ETIMEDOUT);
 }
 
+TEST_P(ReplicationTest, FailoverSkipsIdleSpareWithAHungDisk) {
+  options_.server_count = 4;
+  start_group();
+  const ClientFile file = open_file();
+  write_to_primary_only({kNeighborRange});
+  ServerNode* hung_spare = nullptr;
+  proxy_->add_observer({.type = MessageType::kFetchTail}, [&](const ObservedMessage& message) {
+    if (hung_spare != nullptr) return;
+    hung_spare = &cluster_->find_server(message.flow.get_source().get_name());
+    hung_spare->get_disk().get_options() = {.min_latency = 1h, .max_latency = 1h};
+  });
+  const Duration start = get_simulator().now();
+  b_->kill();
+  const Mutation w = write_range(file);
+
+  EXPECT_LE((get_simulator().now() - start) / 1ms, 2500);
+  EXPECT_NE(hung_spare, nullptr);
+  EXPECT_TRUE(is_stored(w));
+}
+
+TEST_P(ReplicationTest, FailoverWaitsForSparesThatAreAllSlow) {
+  options_.server_count = 5;
+  start_group();
+  write_to_primary_only({kNeighborRange});
+  for (const ServerNode& server : cluster_->get_servers()) {
+    server.get_disk().get_options() = {.min_latency = 2200ms, .max_latency = 2200ms};
+  }
+  b_->kill();
+  wait_for_failover(*b_);
+
+  EXPECT_EQ(get_probe_count("manager.spare_timed_out"), 1);
+  EXPECT_EQ(get_probe_count("manager.read_only_epoch"), 0);
+}
+
 }  // namespace
 }  // namespace ldfs
