@@ -55,17 +55,46 @@ class SwarmRun {
     if (options_.mode == SwarmMode::kFullCluster) return OkStatus();
     for (ClientNode& client : cluster_.get_clients()) {
       Status status = simulator_.run_task(write_to_all_groups(client));
-      // The capacity is sized for the files in use.
-      const auto is_orphaned = [&](const std::string& path) {
-        return !workload.uses_path(path) && path.starts_with("/file");
-      };
-      if (get_errno(status) == ENOSPC && unlink_files(client, is_orphaned).value_or(0) > 0) {
-        hit_probe<"fault.orphaned_files_unlinked">();
+      if (get_errno(status) == ENOSPC) {
+        LDFS_RETURN_IF_ERROR(
+            add_context(unlink_orphaned_files(client, workload), "ENOSPC after the faults"));
         status = simulator_.run_task(write_to_all_groups(client));
       }
       LDFS_RETURN_IF_ERROR(add_context(status, "write after the faults by " + client.get_name()));
     }
     return OkStatus();
+  }
+
+  // The capacity is sized for the files in use, without those that failed replacements left behind.
+  Status unlink_orphaned_files(ClientNode& client, const Workload& workload) {
+    LDFS_RETURN_IF_ERROR(check_files_fill_a_server(client));
+    const StatusOr<size_t> file_count = unlink_files(client, [&](const std::string& path) {
+      return !workload.uses_path(path) && path.starts_with("/file");
+    });
+    LDFS_RETURN_IF_ERROR(file_count.status());
+    if (*file_count == 0) return make_error(ENOSPC, "no file is orphaned");
+    hit_probe<"fault.orphaned_files_unlinked">();
+    return OkStatus();
+  }
+
+  // Fails if garbage or the data of deleted files, and not readable data, explains an ENOSPC.
+  Status check_files_fill_a_server(ClientNode& client) {
+    const std::vector<check::Operation>& calls = cluster_.get_recorder().get_history().operations;
+    const size_t first_index = calls.size();
+    LDFS_RETURN_IF_ERROR(read_all_files(client));
+    uint64_t file_bytes = 0;
+    for (const check::Operation& call : std::span(calls).subspan(first_index)) {
+      if (call.kind == check::OperationKind::kGetSize) file_bytes += call.size;
+    }
+    const auto status = simulator_.run_task(cluster_.call_manager(GetStatusRequest{}));
+    LDFS_RETURN_IF_ERROR(status.status());
+    const ServerStatus server =
+        std::ranges::min(status->servers, {}, &ServerStatus::available_bytes);
+    if (server.live_bytes >= server.capacity_bytes / 2 && server.live_bytes <= file_bytes) {
+      return OkStatus();
+    }
+    return make_error(ENOSPC, "{} has live_bytes={} and capacity_bytes={}; the files have {} bytes",
+                      server.name, server.live_bytes, server.capacity_bytes, file_bytes);
   }
 
   Status recover_cluster() {
