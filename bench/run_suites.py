@@ -14,6 +14,7 @@ from suites.measurement import Figures
 SUITES: dict[str, Callable[[Path], Figures]] = {
     "checkpoint": throughput.measure_checkpoint,
     "patterns": throughput.measure_patterns,
+    "overwrite": throughput.measure_overwrite,
     "routes": throughput.measure_routes,
     "ingest": throughput.measure_ingest,
     "mount": mount.measure_mount,
@@ -35,8 +36,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "suites",
         nargs="*",
-        default=["checkpoint", "patterns"],
-        help=f"any of {', '.join(SUITES)}; the default is the first two",
+        default=["checkpoint", "patterns", "overwrite"],
+        help=f"any of {', '.join(SUITES)}; the default is the first three",
     )
     parser.add_argument("--directory", type=Path, default=Path("build"), help="on the disk to use")
     parser.add_argument("--repeats", type=int, default=3)

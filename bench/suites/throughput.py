@@ -108,19 +108,41 @@ def measure_patterns(directory: Path) -> Figures:
             rate = run_pattern("records_per_second", record_size=size, size=400_000 * size)
             yield f"{size}_byte_records_per_s", rate
 
-        run_bench(cluster, "checkpoint", "/state", writers=200, size=CHECKPOINT_SIZE, seed=2)
-        result = write_and_verify(cluster, "/state", size=CHECKPOINT_SIZE)
-        yield "overwrite_ratio", result["mib_per_second"] / reference
-        options = {"writers": 256, "readers": 32, "size": CHECKPOINT_SIZE, "duration": "5s"}
-        result = run_bench(cluster, "checkpoint", "/state", pattern="zipf", **options)
-        yield "zipf_ratio", result["mib_per_second"] / reference
-        yield "zipf_slowest_to_fastest", result["min_rank_records"] / result["max_rank_records"]
 
+def measure_overwrite(directory: Path) -> Figures:
+    """`ldfs put`, Zipf overlap and the overwrite of a checkpoint, each on an emptied cluster."""
+    with start_cluster(directory) as cluster:
+
+        def run_checkpoint() -> float:
+            result = write_and_verify(cluster, "/state", size=CHECKPOINT_SIZE)
+            remove_files(cluster, "/state")
+            return float(result["mib_per_second"])
+
+        rates = {}
+        run_bench(cluster, "checkpoint", "/state", writers=256, size=CHECKPOINT_SIZE)
         with tempfile.NamedTemporaryFile(dir="/dev/shm") as local_file:
             cluster.run("get", "/state", local_file.name)
             remove_files(cluster, "/state")
-            yield "put_ratio", time_copy(cluster, "put", local_file.name, "/state") / reference
+            first_reference = run_checkpoint()
+            rates["put"] = time_copy(cluster, "put", local_file.name, "/state")
         run_bench(cluster, "restore", "/state", readers=100, size=CHECKPOINT_SIZE)
+        remove_files(cluster, "/state")
+
+        # A small file, so that with its garbage it takes about as much space as the other runs.
+        run_bench(cluster, "checkpoint", "/state", writers=256, size=GIB)
+        options = {"writers": 256, "readers": 32, "size": GIB, "duration": "4s"}
+        result = run_bench(cluster, "checkpoint", "/state", pattern="zipf", **options)
+        rates["zipf"] = result["mib_per_second"]
+        yield "zipf_slowest_to_fastest", result["min_rank_records"] / result["max_rank_records"]
+        run_bench(cluster, "restore", "/state", readers=100, size=GIB)
+        remove_files(cluster, "/state")
+
+        run_bench(cluster, "checkpoint", "/state", writers=200, size=CHECKPOINT_SIZE, seed=2)
+        rates["overwrite"] = run_checkpoint()
+        reference = (first_reference + run_checkpoint()) / 2
+        yield "new_file_mib_s", reference
+        for name, rate in rates.items():
+            yield f"{name}_ratio", rate / reference
 
 
 def measure_routes(directory: Path) -> Figures:
