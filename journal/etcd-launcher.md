@@ -64,6 +64,11 @@ shared machine with three managers, in alternating runs:
 
 The third gRPC run exceeded the 25 s limit on a run, which includes the start of the cluster.
 
+One window remained. The second voter can apply its own promotion before the leader does, and etcd applies an
+entry while it is still writing it. So that voter listed two members and answered a transaction that only the
+leader's disk held. With exactly two voters, the guard now first asks both for their lists. Both are needed for a
+quorum anyway. This was found by reading; no test can delay the leader's apply loop, so none reproduces it.
+
 ## Losing the leader
 
 etcd reports a proposal that it forwarded to a dead leader only after 6 s. So the store polls the term

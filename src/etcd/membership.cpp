@@ -22,6 +22,7 @@ constexpr uint32_t kAddResponseMembers = 3;
 constexpr uint32_t kMemberId = 1;
 constexpr uint32_t kMemberName = 2;
 constexpr uint32_t kMemberPeerUrls = 3;
+constexpr uint32_t kMemberClientUrls = 4;
 constexpr uint32_t kMemberIsLearner = 5;
 
 StatusOr<std::vector<MemberEntry>> decode_members(const StatusOr<std::string>& response,
@@ -35,6 +36,7 @@ StatusOr<std::vector<MemberEntry>> decode_members(const StatusOr<std::string>& r
       members.push_back({.id = get_integer(member, kMemberId),
                          .name = get_bytes(member, kMemberName).to_string(),
                          .peer_url = get_bytes(member, kMemberPeerUrls).to_string(),
+                         .client_url = get_bytes(member, kMemberClientUrls).to_string(),
                          .is_learner = get_integer(member, kMemberIsLearner) != 0});
     }
   } catch (const protozero::exception&) {

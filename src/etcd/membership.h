@@ -10,6 +10,7 @@ struct MemberEntry {
   uint64_t id = 0;
   std::string name;  // Empty until the member has started.
   std::string peer_url;
+  std::string client_url;
   bool is_learner = false;
 };
 

@@ -7,47 +7,58 @@ namespace ldfs::etcd {
 
 Task<StatusOr<std::string>> VoterGuard::send_transaction(std::string url, std::string request,
                                                          Duration timeout) {
-  if (voter_ids_.empty()) {
+  if (voters_.empty()) {
     const Status status = co_await establish_voters(url, timeout);
     if (!status.ok()) co_return make_status(EAGAIN, get_message(status));
   }
-  const MemberIds previous_ids = voter_ids_;
+  const Voters previous_voters = voters_;
   StatusOr<std::string> response =
       co_await gateway_.call_grpc(url, kTransactionMethod, std::move(request), timeout);
   if (!response.ok()) co_return response;
 
-  const StatusOr<MemberIds> ids = co_await read_voter_ids(url, timeout);
-  if (!ids.ok()) co_return make_status(EIO, get_message(ids.status()));
-  if (std::ranges::count_if(*ids, [&](uint64_t id) { return previous_ids.contains(id); }) < 2) {
-    voter_ids_.clear();
+  const StatusOr<Voters> voters = co_await read_voters(url, timeout);
+  if (!voters.ok()) co_return make_status(EIO, get_message(voters.status()));
+  if (std::ranges::count_if(
+          *voters, [&](const auto& voter) { return previous_voters.contains(voter.first); }) < 2) {
+    voters_.clear();
     co_return make_error(EIO, "etcd may have had only one voter during the transaction");
   }
-  voter_ids_ = *ids;
+  voters_ = *voters;
   co_return response;
 }
 
 Task<Status> VoterGuard::establish_voters(std::string url, Duration timeout) {
-  const StatusOr<MemberIds> ids = co_await read_voter_ids(url, timeout);
-  if (!ids.ok()) co_return ids.status();
-  if (ids->size() < 2) co_return make_error(EAGAIN, "etcd has only one voter");
+  const StatusOr<Voters> voters = co_await read_voters(url, timeout);
+  if (!voters.ok()) co_return voters.status();
+  if (voters->size() < 2) co_return make_error(EAGAIN, "etcd has only one voter");
+  // A leader commits alone until it has applied the second voter's promotion, which that voter may
+  // apply first. A third voter is promoted only after that.
+  if (voters->size() == 2) {
+    for (const auto& [id, voter_url] : *voters) {
+      const StatusOr<Voters> applied_voters = co_await read_voters(voter_url, timeout);
+      if (!applied_voters.ok()) co_return applied_voters.status();
+      if (*applied_voters != *voters) {
+        co_return make_error(EAGAIN, "etcd member {:x} lists other voters", id);
+      }
+    }
+  }
   // Committing a log entry replicates the entries before it, which one voter may have committed.
   // The key never exists.
   const std::string barrier = encode_transaction({.removals = {"barrier"}});
   LDFS_CO_RETURN_IF_ERROR(
       (co_await gateway_.call_grpc(url, kTransactionMethod, barrier, timeout)).status());
-  voter_ids_ = *ids;
+  voters_ = *voters;
   co_return OkStatus();
 }
 
-Task<StatusOr<VoterGuard::MemberIds>> VoterGuard::read_voter_ids(std::string url,
-                                                                 Duration timeout) {
+Task<StatusOr<VoterGuard::Voters>> VoterGuard::read_voters(std::string url, Duration timeout) {
   const auto members = co_await read_applied_members(gateway_, std::move(url), timeout);
   if (!members.ok()) co_return members.status();
-  MemberIds ids;
+  Voters voters;
   for (const MemberEntry& member : *members) {
-    if (!member.is_learner) ids.insert(member.id);
+    if (!member.is_learner) voters.emplace(member.id, member.client_url);
   }
-  co_return ids;
+  co_return voters;
 }
 
 }  // namespace ldfs::etcd

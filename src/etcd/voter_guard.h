@@ -5,7 +5,7 @@
 // after a transaction have voted throughout.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "etcd/gateway.h"
 
@@ -21,13 +21,13 @@ class VoterGuard {
                                                Duration timeout);
 
  private:
-  using MemberIds = std::set<uint64_t>;
+  using Voters = std::map<uint64_t, std::string>;  // The client URL for each member id.
 
   Task<Status> establish_voters(std::string url, Duration timeout);
-  Task<StatusOr<MemberIds>> read_voter_ids(std::string url, Duration timeout);
+  Task<StatusOr<Voters>> read_voters(std::string url, Duration timeout);
 
   Gateway& gateway_;
-  MemberIds voter_ids_;  // At least two, or none if they must be established again.
+  Voters voters_;  // At least two, or none if they must be established again.
 };
 
 }  // namespace ldfs::etcd
