@@ -62,7 +62,8 @@ bool LogWriter::should_submit_batch() const {
 void LogWriter::refill_segments() {
   while (!segments_.empty() && !context_.segments.is_writable(segments_.front()))
     segments_.pop_front();
-  while (segments_.size() <= lookahead_count_ && context_.segments.can_allocate_log_segment()) {
+  while (segments_.size() <= lookahead_count_ &&
+         context_.segments.can_allocate_log_segment(segments_.empty() && !queue_.empty())) {
     segments_.push_back(context_.segments.allocate_segment(SegmentKind::kLog));
   }
 }

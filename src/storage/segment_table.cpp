@@ -23,6 +23,9 @@ void SegmentTable::update_totals(SegmentId id, const Segment& segment, Operation
   }
   if (kind == SegmentKind::kIndex) {
     update(totals_.used_bytes, segment.live_bytes);
+    if (segment.is_sealed) {
+      update(totals_.index_garbage_bytes, subtract_saturating(segment.size, segment.live_bytes));
+    }
   } else if (segment.live_bytes > 0 || segment.write_pin_count > 0) {
     update(totals_.used_bytes, segment.written_bytes);
   }
@@ -126,9 +129,18 @@ uint64_t SegmentTable::get_capacity_bytes() const {
 }
 
 uint64_t SegmentTable::get_writable_bytes() const {
+  return get_log_space(limits_.internal_reserve_bytes);
+}
+
+uint64_t SegmentTable::get_max_writable_bytes() const {
+  return get_log_space(limits_.internal_reserve_bytes -
+                       std::min(totals_.index_garbage_bytes, limits_.index_reserve_bytes));
+}
+
+uint64_t SegmentTable::get_log_space(uint64_t reserve_bytes) const {
   if (files_.is_blocked()) return 0;
   const uint64_t unallocated_bytes =
-      subtract_saturating(get_usable_bytes(), totals_.file_bytes + limits_.internal_reserve_bytes);
+      subtract_saturating(get_usable_bytes(), totals_.file_bytes + reserve_bytes);
   return unallocated_bytes - (unallocated_bytes % limits_.segment_bytes) +
          totals_.unwritten_log_bytes;
 }
@@ -137,8 +149,9 @@ uint64_t SegmentTable::get_available_bytes() const {
   return subtract_saturating(get_writable_bytes(), limits_.log_reserve_bytes);
 }
 
-bool SegmentTable::can_allocate_log_segment() const {
-  return get_writable_bytes() > totals_.unwritten_log_bytes;
+bool SegmentTable::can_allocate_log_segment(bool has_waiting_record) const {
+  return (has_waiting_record ? get_max_writable_bytes() : get_writable_bytes()) >
+         totals_.unwritten_log_bytes;
 }
 
 uint64_t SegmentTable::get_usable_bytes() const {

@@ -86,12 +86,17 @@ class SegmentTable {
   uint64_t get_writable_bytes() const;
   // What the log can still take, its reserve excluded.
   uint64_t get_available_bytes() const;
-  bool can_allocate_log_segment() const;
+  // Like get_writable_bytes(), but charges the garbage of index segments to the internal reserve.
+  // That garbage would otherwise displace the log's reserve until it is compacted.
+  uint64_t get_max_writable_bytes() const;
+  // A segment that no record waits for stays within get_writable_bytes().
+  bool can_allocate_log_segment(bool has_waiting_record) const;
 
  private:
   struct Totals {
     uint64_t file_bytes = 0;
     uint64_t unwritten_log_bytes = 0;
+    uint64_t index_garbage_bytes = 0;  // In sealed segments.
     uint64_t used_bytes = 0;
     uint64_t unreferenced_count = 0;
     uint64_t unreferenced_bytes = 0;
@@ -103,6 +108,8 @@ class SegmentTable {
   void update_totals(SegmentId id, const Segment& segment, Operation operation);
   // The capacity, lowered to what the file system can provide.
   uint64_t get_usable_bytes() const;
+  // What the log can take while it leaves `reserve_bytes` unallocated.
+  uint64_t get_log_space(uint64_t reserve_bytes) const;
 
   SegmentFiles& files_;
   SpaceLimits limits_;

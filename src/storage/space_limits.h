@@ -16,6 +16,8 @@ struct SpaceLimits {
   uint64_t compaction_round_bytes = 0;
   // Space that the log never takes: for checkpoint files, index pages and one compaction round.
   uint64_t internal_reserve_bytes = 0;
+  // The part of `internal_reserve_bytes` that is for index pages.
+  uint64_t index_reserve_bytes = 0;
   // Space that the log may take although StoreSpace::available_bytes is 0.
   uint64_t log_reserve_bytes = 0;
   // With less space available, segments with much garbage are compacted also under load.

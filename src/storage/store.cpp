@@ -129,7 +129,7 @@ class LogStore final : public Store {
   }
 
   bool has_reserve(uint64_t cost) const override {
-    return cost <= deduct_queued_records(context_.segments.get_writable_bytes());
+    return cost <= deduct_queued_records(context_.segments.get_max_writable_bytes());
   }
 
   const Record* find_pending(GroupId group, Version version) const override {

@@ -32,6 +32,25 @@ TEST_F(SpaceTest, FullStoreKeepsItsReserveAndRecoversAfterDeletion) {
   expect_deletion_makes_room(file_size);
 }
 
+TEST_F(SpaceTest, IndexGarbageDoesNotTakeTheReserveForTombstones) {
+  options.segment_bytes = 16 * kKiB;
+  options.capacity_bytes = 48 * options.segment_bytes;
+  open_store();
+  const uint64_t file_size = write_file(kInode, kGiB, kKiB);
+  // Each checkpoint leaves a live page of another group in the index segments.
+  for (GroupId group = 10; group < 30; ++group) {
+    sync_store();
+    reopen_store();  // Gives up the preallocated log segments.
+    ASSERT_TRUE(install_extents(group, {make_tombstone(kInode, 0, {1, 1})}).ok());
+    sync_store();
+    simulator.run_for(5s);
+    ASSERT_TRUE(store->has_reserve(get_record_cost(0))) << group;
+    append_extent(make_tombstone(kInode, file_size, {1, ++last_index}));
+    commit_all();
+  }
+  EXPECT_EQ(count_intact_bytes(kInode, {0, file_size}), file_size);
+}
+
 TEST_F(SpaceTest, CapacityZeroStopsBeforeTheFileSystemIsFull) {
   options.capacity_bytes = 0;
   disk.get_options().capacity = 32 * kMiB;
