@@ -111,6 +111,12 @@ Status run_mount(const ClientConfig& config, const MountOptions& options) {
   std::error_code error;
   const std::string mount_point =
       std::filesystem::canonical(std::filesystem::path(options.mount_point) / "", error);
+  if (error == std::errc::not_connected) {
+    return make_error(
+        ENOTCONN,
+        "mount point {:?} has a mount whose process has died; run `fusermount3 -uz` on it",
+        options.mount_point);
+  }
   if (error) {
     return make_error(error.value(), "mount point {:?}: {}", options.mount_point, error.message());
   }

@@ -1,13 +1,16 @@
 """Ordinary system calls and tools on two mounts, and the mount's life cycle."""
 
+import configparser
 import errno
 import os
+import shlex
 import stat
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.build import REPOSITORY_ROOT
 from harness.mount import APPLICATION_DIRECTORY, is_mounted
 
 
@@ -24,6 +27,21 @@ def test_command_returns_once_mounted(cluster, tmp_path):
     finally:
         subprocess.run(["fusermount3", "-u", path], check=True)
     assert cluster.connect().open("/file").pread(10, 0) == b"data"
+
+
+def test_systemd_unit_clears_the_mount_of_a_killed_process(cluster, start_mount):
+    mount = start_mount(cluster.config_path)
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(REPOSITORY_ROOT / "packaging/systemd/ldfs-mount@.service")
+    cleanup_command = shlex.split(unit["Service"]["ExecStopPost"].replace("%f", str(mount.path)))
+    mount.process.kill()
+    mount.process.wait()
+    try:
+        assert "fusermount3 -uz" in cluster.run("mount", mount.path, expected_status=1).stderr
+    finally:
+        subprocess.run(cleanup_command, check=True)
+    assert not is_mounted(mount.path)
+    subprocess.run(cleanup_command, check=True)  # It also runs after a clean unmount.
 
 
 @pytest.mark.sanitizer
