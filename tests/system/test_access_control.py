@@ -68,8 +68,8 @@ def test_credential_of_another_user(cluster):
         other.open("/own").pwrite(b"other contents", 0)
         with pytest.raises(PermissionError):
             other.rename("/own", "/secret")
-    result = cluster.run("--config", path, "server", "drain", "server-0", expected_status=1)
-    assert "admin" in result.stderr
+    for command in (["server", "drain", "server-0"], ["scrub"]):
+        assert "admin" in cluster.run("--config", path, *command, expected_status=1).stderr
 
 
 def test_edited_credential(cluster, tmp_path):

@@ -26,6 +26,7 @@ class AdminSession {
   AdminSession(Runtime runtime, ClientConfig config);
 
   Clock& get_clock() const { return runtime_.clock; }
+  Role get_role() const { return config_.credential.identity.role; }
   std::shared_ptr<Connection> connect(const std::string& address) const;
 
   template <typename Request>

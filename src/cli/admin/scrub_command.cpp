@@ -112,6 +112,10 @@ class ClusterScrub {
 };
 
 Task<Status> scrub_cluster(AdminSession& session, bool is_json) {
+  // The servers' refusals would read as data without a verifiable copy.
+  if (session.get_role() != Role::kAdmin) {
+    co_return make_error(EACCES, "only an admin credential may scrub");
+  }
   const ClusterReport report = co_await session.fetch_report();
   LDFS_CO_RETURN_IF_ERROR(report.error);
   StatusOr<RouteDelta> routes = co_await session.call_manager(GetRoutesRequest{});
