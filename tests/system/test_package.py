@@ -89,9 +89,11 @@ def check_completion(installation):
     completions = installation.run_shell(
         """source $PREFIX/share/bash-completion/completions/ldfs
         COMP_WORDS=(ldfs cluster d) COMP_CWORD=2; _ldfs ldfs d cluster; echo ${COMPREPLY[*]}
-        COMP_WORDS=(ldfs cluster up --s) COMP_CWORD=3; _ldfs ldfs --s up; echo ${COMPREPLY[*]}"""
+        COMP_WORDS=(ldfs cluster up --s) COMP_CWORD=3; _ldfs ldfs --s up; echo ${COMPREPLY[*]}
+        COMP_WORDS=('~/bin/ldfs' credential issue --role n) COMP_CWORD=4
+        HOME=$PREFIX _ldfs '~/bin/ldfs' n --role && echo ${COMPREPLY[*]}"""
     )
-    assert completions.split() == ["down", "--servers"]
+    assert completions.split() == ["down", "--servers", "node"]
 
 
 def test_the_package_runs_the_main_job_without_root():
