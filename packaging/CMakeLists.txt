@@ -32,5 +32,6 @@ set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 # The launcher reads and extends etcd's log, and is tested with that release series alone.
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, etcd-server (>= 3.4.23), etcd-server (<< 3.5), fuse3")
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
 include(CPack)
