@@ -29,4 +29,6 @@ def write_checkpoint(path: Path) -> None:
 
 
 if __name__ == "__main__":
+    if len(sys.argv) != 2:
+        sys.exit("usage: checkpoint.py PATH")
     write_checkpoint(Path(sys.argv[1]))
