@@ -113,7 +113,11 @@ Task<StatusOr<ScrubReply>> Repairer::scrub_group(GroupId group, ScrubMode mode) 
 }
 
 Task<uint64_t> Repairer::compare_with_members(GroupId group, std::vector<Extent> extents) {
-  std::erase_if(extents, [](const Extent& extent) { return extent.kind != ExtentKind::kData; });
+  // An accepted data loss leaves partial copies of the older inodes, which no client can read.
+  const InodeId first_inode = groups_.get_entry(group).first_inode;
+  std::erase_if(extents, [&](const Extent& extent) {
+    return extent.kind != ExtentKind::kData || extent.inode < first_inode;
+  });
   for (Extent& extent : extents) extent.payload.data = {};
   const CompareExtentsRequest request{group, std::move(extents)};
   uint64_t mismatched_bytes = 0;

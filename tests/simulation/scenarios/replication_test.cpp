@@ -305,6 +305,30 @@ TEST_P(ReplicationTest, RemovedServerIsNoSpare) {
   EXPECT_EQ(wait_for_result(start_write(open_file(), kRange, 5s)), ETIMEDOUT);
 }
 
+// Partial copies may differ although their coverage overlaps.
+TEST_P(ReplicationTest, ScrubDoesNotCompareDiscardedData) {
+  start_group();
+  write_range(open_file());
+  a_->kill();
+  wait_for_failover(*a_);
+  write_range(open_file(), kNeighborRange);
+  for (ServerNode* server : {a_, b_}) {
+    server->kill();
+    server->wipe_disk();
+    server->start();
+  }
+  require_ok(cluster_->wait_for_status([&](const ClusterStatus& status) {
+    get_simulator().run_task(cluster_->call_manager(AcceptDataLossRequest{})).IgnoreError();
+    return status.health == Health::kOk;
+  }));
+  size_t comparison_count = 0;
+  proxy_->add_observer({.type = MessageType::kCompareExtents},
+                       [&](const ObservedMessage& /*message*/) { ++comparison_count; });
+
+  EXPECT_TRUE(are_replicas_equal());
+  EXPECT_EQ(comparison_count, 0);
+}
+
 TEST_P(ReplicationTest, FailoverSkipsIdleSpareWithAHungDisk) {
   options_.server_count = 4;
   start_group();
