@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kReconnectDelay = 50ms;
 constexpr Duration kKeepaliveInterval = 1s;
+// Shorter than the time for which a write waits before it gets ENOSPC.
+constexpr Duration kFullKeepaliveInterval = 100ms;
 constexpr Duration kIdleTimeout = 5s;
 
 }  // namespace
@@ -77,6 +79,10 @@ Admission BackupLink::request_admission(uint64_t cost) {
   const Admission admission = credit_.check_admission(cost);
   if (admission == Admission::kWaiting) {
     if (const auto request = credit_.request_credit(cost)) connection_->send(*request);
+  } else if (admission == Admission::kFull && context_.now() >= next_full_keepalive_time_) {
+    // The grant may be from a process whose host has since restarted, which sends no reset.
+    next_full_keepalive_time_ = context_.now() + kFullKeepaliveInterval;
+    connection_->send_keepalive();
   }
   return admission;
 }

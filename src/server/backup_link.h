@@ -49,6 +49,7 @@ class BackupLink {
   CreditBalance credit_;
   absl::flat_hash_map<GroupId, Epoch> announced_epochs_;
   TimePoint progress_time_;
+  TimePoint next_full_keepalive_time_;
   Timer timer_;
 };
 

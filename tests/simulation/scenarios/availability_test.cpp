@@ -133,6 +133,25 @@ TEST_P(AvailabilityTest, RecordsThatAwaitTheirPayloadKeepTheirSpace) {
   EXPECT_EQ(load_group().epoch, epoch);
 }
 
+// A host without power sends no reset, so the primary keeps the old process's connection.
+TEST_P(AvailabilityTest, BackupThatRestartsWithSpaceIsNoLongerFull) {
+  options_.server_count = 2;
+  start_cluster();
+  ServerNode& backup = find_member(1);
+  SimulatedDisk& disk = backup.get_disk();
+  const ClientFile file = open_file();
+  // Varies the time of the restart between two periodic keepalives.
+  for (Duration delay = 3s; delay < 5s; delay += 200ms) {
+    const uint64_t capacity = std::exchange(disk.get_options().capacity, disk.get_used_bytes());
+    run_for(delay);
+    backup.lose_power();
+    disk.get_options().capacity = capacity;
+    backup.start();
+    require_ok(cluster_->wait_until_healthy());
+    ASSERT_EQ(wait_for_result(start_write(file)), 0);
+  }
+}
+
 TEST_P(AvailabilityTest, FullClusterSurvivesPowerLossAndFailover) {
   options_.server.store.capacity_bytes = 4 * kMiB;
   start_cluster();
