@@ -10,6 +10,7 @@ target_link_libraries(ldfs_cli PRIVATE
   ldfs_client
   ldfs_common
   ldfs_fuse
+  ldfs_manager
   ldfs_node
   ldfs_recorder
   nlohmann_json::nlohmann_json

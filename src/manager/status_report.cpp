@@ -1,5 +1,7 @@
 #include "manager/status_report.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <set>
 
 #include "manager/epoch_rules.h"
@@ -135,7 +137,7 @@ class StatusBuilder {
       add_problem(fmt::format("etcd does not answer, so only open files work and no group can "
                               "fail over: {}",
                               get_message(store_status)),
-                  "start the managers that are down (`ldfs manager run`)");
+                  "start the managers that are down with " + format_start_commands("manager-N"));
     }
   }
 
@@ -144,11 +146,12 @@ class StatusBuilder {
     if (state_.targets.groups.empty() && state_.servers.size() < options_.initial_server_count) {
       add_problem(fmt::format("only {} of the first {} servers have registered",
                               state_.servers.size(), options_.initial_server_count),
-                  "start the other servers (`ldfs server run`)");
+                  "start the other servers with " + format_start_commands("server-N"));
     } else if (live_domains_.size() < options_.replicas) {
       add_problem(fmt::format("writes need servers in {} failure domains, and {} have one",
                               options_.replicas, live_domains_.size()),
-                  "start or add a server in another failure domain (`ldfs server run`)");
+                  "add a server in another failure domain, or start one with " +
+                      format_start_commands("server-N"));
     }
     if (counts.lost != 0) {
       add_problem(fmt::format("{} groups have data that is on no known disk", counts.lost),
@@ -181,9 +184,9 @@ class StatusBuilder {
       const uint32_t count = waiting_group_counts_[id];
       add_problem(fmt::format("server {} at {} is down{}", name, server.address,
                               count == 0 ? "" : fmt::format(", and {} groups wait for it", count)),
-                  fmt::format("start it (`ldfs server run`); if its disk is gone for good, run "
+                  fmt::format("start it with {}; if its disk is gone for good, run "
                               "`ldfs server remove {}`",
-                              name));
+                              format_start_commands(name), name));
     } else if (server.state == ServerState::kSlow || server.state == ServerState::kStalled) {
       add_problem(fmt::format("server {} is evicted because its replication was {}", name,
                               server.state == ServerState::kSlow ? "slow" : "stalled"),
@@ -211,6 +214,11 @@ class StatusBuilder {
 ClusterStatus build_cluster_status(const PlacementState& state, const ClusterView& view,
                                    const ManagerOptions& options, const Status& store_status) {
   return StatusBuilder(state, view, options).build_status(store_status);
+}
+
+std::string format_start_commands(std::string_view name) {
+  return fmt::format("`systemctl start ldfs-{}` (`ldfs cluster start DIR {}` in a local cluster)",
+                     absl::StrReplaceAll(std::string(name), {{"-", "@"}}), name);
 }
 
 }  // namespace ldfs

@@ -11,4 +11,7 @@ namespace ldfs {
 ClusterStatus build_cluster_status(const PlacementState& state, const ClusterView& view,
                                    const ManagerOptions& options, const Status& store_status);
 
+// Returns the commands that start the node `name`, which has the form KIND-NUMBER.
+std::string format_start_commands(std::string_view name);
+
 }  // namespace ldfs

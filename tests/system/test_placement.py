@@ -213,7 +213,7 @@ def test_status_names_what_is_wrong(cluster):
     assert "ldfs server remove server-2" in cluster.run("status").stdout
     cluster.kill("manager-0")
     assert cluster.get_health() == "unavailable"
-    assert "ldfs manager run" in cluster.run("status", expected_status=1).stdout
+    assert "systemctl start ldfs-manager@" in cluster.run("status", expected_status=1).stdout
 
 
 def test_status_is_degraded_while_a_manager_is_down(start_cluster):

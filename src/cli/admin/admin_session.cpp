@@ -1,6 +1,7 @@
 #include "cli/admin/admin_session.h"
 
 #include "cli/loop_action.h"
+#include "manager/status_report.h"
 #include "node/node_config.h"
 
 namespace ldfs::cli {
@@ -39,13 +40,13 @@ void assign_names(std::vector<ManagerAnswer>& managers) {
 }
 
 Problem describe_down_manager(const ManagerAnswer& manager) {
+  const std::string name = manager.name.empty() ? "manager-N" : manager.name;
   return {fmt::format("{} at {} is down or has not rejoined etcd: {}",
                       manager.name.empty() ? "the manager" : manager.name, manager.address,
                       get_message(manager.status.status())),
-          fmt::format("start it (`ldfs manager run`, or `ldfs cluster start DIR {0}` in a local "
-                      "cluster); if its host is gone for good, run `ldfs manager remove {0}` and "
-                      "replace it",
-                      manager.name.empty() ? "NAME" : manager.name)};
+          fmt::format("start it with {}; if its host is gone for good, replace it, starting with "
+                      "`ldfs manager remove {}`",
+                      format_start_commands(name), name)};
 }
 
 void choose_status(ClusterReport& report) {
