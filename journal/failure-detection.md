@@ -28,6 +28,11 @@ checkpoints of about 10 s.
 - **Readmitting a hung disk** sealed its groups, then waited 5 s for its prepare (longest simulated
   write: 5,170 ms). A voluntary change now probes the new member's disk before it seals, which
   leaves the 2 s of the first detection.
+- **An idle spare with a hung disk** delayed a failover by the same request timeout (5,005 ms
+  simulated), since a failover does not probe. Its first attempt now gives a spare the 2 s of a stall.
+  With 1 s for every attempt, disks that took 1.2 s made the group read-only. A limit below 2 s gains
+  little: groups with an empty tail accept that spare and then wait for its eviction. The cost is a
+  second attempt where a healthy spare needs over 2 s.
 - **A slow server passed as busy.** To spare a hot server, a window with more than twice the median
   record count did not count as slow. But a disk at a third of its speed gathers all writers in one
   batch and acknowledges them in a burst: 45 records against 14 in one window, at 1,404 ms against

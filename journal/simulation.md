@@ -40,6 +40,46 @@ disk fault in which it began. Files left by failed replacements took three times
 A full cluster that lost a group's only complete copy had no space to merge the partial ones; that
 is a real limit, and loses nothing.
 
+## The first 100,000 seeds
+
+Seeds 0 to 99,999 all pass on commit dc64b48: 39.6 million calls in 299 virtual hours, which took
+16 minutes with 16 jobs. Three seeds deleted orphaned files, and resends met an expired entry 39,745 times.
+
+Each fix changes the traces, so the partial runs before the full one covered about 150,000 different
+runs. Six failed, from five causes. None lost or misread a byte. Each now has a scripted test that
+failed before its fix.
+
+| Seed | Symptom | Cause and fix |
+|---|---|---|
+| 17028 | A full group stayed read-only; after a restart, reads of its undecided tail timed out. | On the direct route a backup released a record's credit on arrival, and granted that space again while the record waited for its payload. The first guess, backfill taking the space, was wrong. Such records now keep their space. |
+| 23680 | The same, from a truncate. | Garbage in index segments counted against the log's reserve, although the internal reserve is set aside for it. A waiting record may now use that part. Compacting the index until the reserve returns would not end, because each round creates index garbage. |
+| 18604 | `ENOSPC` after the file system had been freed. | A segment allocation saw it full during the 1 s sleep between two maintenance passes. Low space now shortens a sleep that has begun. |
+| 85681, 99042 | `ENOSPC` on nearly empty disks. | The primary believed the last grant of a process whose host had lost power. A full backup's connection is now probed. |
+| 73908 | A scrub found different replicas after an accepted data loss. | It compared the partial copies of discarded files. It now skips them. |
+
+**Still open.** If an ordered record fits on too few servers, its group is read-only until files are
+deleted, and once the primary restarts the record's range is unreadable for that time. Reading the code
+shows two more ways there, which no seed hit: backfill ignores granted credit, and a broken connection
+releases the credit of the records in flight.
+
+The four fuzzers ran for 10 minutes each under asan and ubsan without a finding: 815,000 frame, 3.5 million
+message, 64,000 log and 78,000 index inputs. libFuzzer kept the last two below 81 bytes, so they ran 10 more
+minutes with `-len_control=0 -max_len=1024` (45,000 and 83,000 inputs).
+
+## Independent reviews
+
+**Deleting orphaned files on `ENOSPC`** had weakened the liveness check: any orphan, even an empty one,
+excused the error, and it was deleted unread. A permanent leak would still have failed the last phase,
+but late reclamation would not. Now all files are read first, and the fullest server's live bytes must
+be at least half of its capacity and at most the total size of the files.
+
+**Early expiry of applied entries** cannot apply a resend twice. Every expiry raises the expired version,
+which is checkpointed with the entries and backfilled with the coverage, and a write's version is above
+its fence. Replicas may expire different entries, but only the primary consults its table. One flaw gave
+a needless `ESTALE`: an epoch's tail commits after the outage, which aged all entries by the outage's
+length. Closing an epoch now restarts the period. No scenario had resent an expired write; W1 now does,
+after a restart, a failover and a backfill.
+
 ## Do the tests detect broken rules?
 
 Thousands of seeds passed almost at once, which could also mean weak tests. So ten rules were
