@@ -17,6 +17,13 @@ constexpr size_t kInlineTransfersPerIteration = 2;
 // Each background read holds a buffer that its connection has not accounted for yet.
 constexpr size_t kMaxReadsPerIteration = 64;
 
+// Writes, which the loop does not wait for, also move after a kSaturationPeriod in which the loop's
+// thread ran for the first percentage, and until it runs for less than the second.
+constexpr int64_t kStartUtilization = 90;
+constexpr int64_t kStopUtilization = 75;
+// A stream whose peer does not read holds this much beyond two writes.
+constexpr size_t kMaxAppendedSize = 256 * kKiB;
+
 }  // namespace
 
 TransferResult receive_bytes(int socket, std::span<char> destination) {
@@ -50,26 +57,45 @@ void BackgroundRead::cancel() {
   result_ = TransferResult{};
 }
 
+bool BackgroundWrite::try_append(absl::FunctionRef<std::vector<Buffer>()> take_buffers) {
+  const std::lock_guard lock(append_mutex_);
+  size_t appended_size = 0;
+  for (const Buffer& buffer : appended_buffers_) appended_size += buffer.size();
+  if (!is_appendable_ || appended_size >= kMaxAppendedSize) return false;
+  std::ranges::move(take_buffers(), std::back_inserter(appended_buffers_));
+  return true;
+}
+
 int BackgroundWrite::send_remainder() {
   const std::lock_guard lock(mutex_);
-  if (buffers_.empty() || error_number_ != 0) return error_number_;
+  while (true) {
+    const bool is_sent = error_number_ == 0 && (buffers_.empty() || send_buffers());
+    const std::lock_guard append_lock(append_mutex_);
+    std::ranges::move(std::exchange(appended_buffers_, {}), std::back_inserter(buffers_));
+    if (is_sent && !buffers_.empty()) continue;
+    is_appendable_ = false;
+    return is_sent || error_number_ != 0 ? error_number_ : EAGAIN;
+  }
+}
+
+bool BackgroundWrite::send_buffers() {
   absl::InlinedVector<std::string_view, 8> sources;
   for (const Buffer& buffer : buffers_) sources.push_back(buffer.view());
   auto [size, error_number] = send_bytes(socket_, {sources.data(), sources.size()});
   error_number_ = error_number;
-  if (error_number != 0) return error_number;
   for (Buffer& buffer : buffers_) {
     const size_t sent_size = std::min(size, buffer.size());
     buffer = buffer.slice(sent_size, buffer.size() - sent_size);
     size -= sent_size;
   }
   std::erase_if(buffers_, std::mem_fn(&Buffer::empty));
-  return buffers_.empty() ? 0 : EAGAIN;
+  return buffers_.empty();
 }
 
 void BackgroundWrite::cancel() {
   const std::lock_guard lock(mutex_);
   buffers_.clear();
+  error_number_ = ECANCELED;
 }
 
 SocketOffload::SocketOffload(EventLoop& loop, size_t thread_count)
@@ -78,6 +104,14 @@ SocketOffload::SocketOffload(EventLoop& loop, size_t thread_count)
       submit_to_loop_(loop.get_submitter()),
       readers_(loop, thread_count),
       writers_(loop, thread_count) {}
+
+int64_t SocketOffload::sample_utilization(TimePoint now) {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  const Duration cpu_time = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  return (cpu_time - std::exchange(sampled_cpu_time_, cpu_time)) /
+         ((now - std::exchange(sample_time_, now)) / 100);
+}
 
 bool SocketOffload::admit_transfer() {
   reset_counts_.schedule();
@@ -89,6 +123,14 @@ bool SocketOffload::admit_transfer() {
 
 bool SocketOffload::admit_read() {
   return admit_transfer() && ++background_read_count_ <= kMaxReadsPerIteration;
+}
+
+bool SocketOffload::admit_write() {
+  const TimePoint now = clock_.now();
+  if (now - sample_time_ >= kSaturationPeriod) {
+    is_busy_ = sample_utilization(now) >= (is_busy_ ? kStopUtilization : kStartUtilization);
+  }
+  return admit_transfer() || is_busy_;
 }
 
 void SocketOffload::submit_read(std::shared_ptr<BackgroundRead> transfer) {

@@ -42,16 +42,25 @@ class BackgroundWrite {
   BackgroundWrite(int socket, std::vector<Buffer> buffers)
       : socket_(socket), buffers_(std::move(buffers)) {}
 
+  // Adds bytes for the first send_remainder(), and never waits for a system call. Returns false if
+  // that call has returned, or if many bytes are waiting already.
+  bool try_append(absl::FunctionRef<std::vector<Buffer>()> take_buffers);
   // Returns 0 once the kernel has all bytes, EAGAIN if the socket is full, or the socket's errno.
   int send_remainder();
   // Afterwards no thread uses the socket.
   void cancel();
 
  private:
+  // Makes one system call, and returns whether the kernel accepted all of `buffers_`.
+  bool send_buffers();
+
   int socket_;
-  std::mutex mutex_;
+  std::mutex mutex_;  // Guards the next two, and is held during a system call.
   std::vector<Buffer> buffers_;
   int error_number_ = 0;
+  std::mutex append_mutex_;  // Guards the next two.
+  std::vector<Buffer> appended_buffers_;
+  bool is_appendable_ = true;
 };
 
 // The threads, and the rule for using them. They add CPU time, so only a saturated loop gets them.
@@ -61,7 +70,7 @@ class SocketOffload {
 
   // Each counts one transfer, and returns whether it belongs on another thread.
   bool admit_read();
-  bool admit_write() { return admit_transfer(); }
+  bool admit_write();
 
   void submit_read(std::shared_ptr<BackgroundRead> transfer);
   // `on_incomplete` runs on the loop if the socket was full or has failed.
@@ -69,6 +78,8 @@ class SocketOffload {
 
  private:
   bool admit_transfer();
+  // Returns the percentage of the time since the previous call for which this thread has run.
+  int64_t sample_utilization(TimePoint now);
 
   Clock& clock_;
   // Both counts are of the current loop iteration.
@@ -76,6 +87,9 @@ class SocketOffload {
   size_t background_read_count_ = 0;
   DeferredCall reset_counts_;
   TimePoint saturated_until_;
+  bool is_busy_ = false;
+  TimePoint sample_time_;
+  Duration sampled_cpu_time_{};          // Of the loop's thread, at `sample_time_`.
   EventLoop::Submitter submit_to_loop_;  // Declared before the pools, whose jobs use it.
   WorkerPool readers_;
   WorkerPool writers_;

@@ -134,7 +134,7 @@ class TcpNetwork final : public Network {
   }
 
   std::unique_ptr<Stream> connect(const std::string& address) override {
-    auto stream = std::make_unique<TcpStream>(loop_, nullptr);
+    auto stream = std::make_unique<TcpStream>(loop_, offload_.get());
     resolver_.resolve(address, [stream = stream.get(), token = stream->get_lifetime_token()](
                                    const StatusOr<SocketAddress>& resolved) {
       if (token.expired()) return;
@@ -147,7 +147,7 @@ class TcpNetwork final : public Network {
   EventLoop& loop_;
   Resolver resolver_;
   size_t socket_thread_count_;
-  std::unique_ptr<SocketOffload> offload_;  // For accepted streams. Null without socket threads.
+  std::unique_ptr<SocketOffload> offload_;  // Null without socket threads or a listener.
 };
 
 }  // namespace

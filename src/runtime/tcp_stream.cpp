@@ -70,10 +70,9 @@ bool TcpStream::start_read(std::span<char> destination) {
 }
 
 bool TcpStream::start_write(absl::FunctionRef<std::vector<Buffer>()> take_buffers) {
-  if (offload_ == nullptr || !error_.ok() || !finish_background_write() ||
-      !offload_->admit_write()) {
-    return false;
-  }
+  if (offload_ == nullptr || !watch_ || !error_.ok() || !offload_->admit_write()) return false;
+  if (background_write_ && background_write_->try_append(take_buffers)) return true;
+  if (!finish_background_write()) return false;
   background_write_ = std::make_shared<BackgroundWrite>(socket_.get(), take_buffers());
   offload_->submit_write(background_write_, [this, token = get_lifetime_token()] {
     if (!token.expired()) finish_background_write();

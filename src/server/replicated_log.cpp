@@ -81,7 +81,8 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
   }
   if (!committed.empty()) {
     context_.store.commit(group_, {epoch_, commit_index_});
-    // Ahead of the replies, so that a backup that survives alone can serve what was acknowledged.
+    // Queued before the replies, so that a backup that survives alone can normally serve all that
+    // was acknowledged.
     for (const Backup& backup : backups_) backup.link->send_commit(group_, {epoch_, commit_index_});
   }
   return committed;

@@ -21,8 +21,9 @@ constexpr size_t kServerReadQuantum = 8 * kMiB;
 constexpr size_t kMaxSmallFrameSize = kKiB;
 // A client's requests are not read while more than this of its replies is unsent.
 constexpr size_t kMaxUnsentReplyBytes = kMiB;
-// Limits the unsent bytes that a stream holds, which get_unsent_bytes() does not count.
-constexpr size_t kMaxBackgroundWriteSize = 128 * kKiB;
+// These limit the unsent bytes that a stream holds, which get_unsent_bytes() does not count.
+constexpr size_t kMaxBackgroundReplySize = 128 * kKiB;  // For a client.
+constexpr size_t kMaxBackgroundWriteSize = 4 * kMiB;
 constexpr Duration kPausedKeepaliveInterval = 200ms;
 // An incomplete frame that advances more slowly than this loses its reservation.
 constexpr Duration kStallCheckInterval = 50ms;
@@ -131,9 +132,9 @@ void Connection::schedule_flush() {
 
 void Connection::flush_frames() {
   if (is_closed()) return;
-  // Frames for servers are written at once, so a commit still leaves ahead of its replies.
-  const bool is_started = request_memory_ && writer_.get_size() > 0 &&
-                          writer_.get_size() <= kMaxBackgroundWriteSize &&
+  const size_t max_size = request_memory_ ? kMaxBackgroundReplySize : kMaxBackgroundWriteSize;
+  const bool is_started = is_established_ && writer_.get_size() > 0 &&
+                          writer_.get_size() <= max_size &&
                           stream_->start_write([this] { return writer_.take_buffers(); });
   // The reading side reports a failure, after the frames that arrived before it.
   if (!is_started && !writer_.write_to(*stream_).ok()) writer_ = {};

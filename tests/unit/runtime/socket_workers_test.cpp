@@ -52,6 +52,22 @@ TEST_F(SocketWorkersTest, LaterWriteFollowsBackgroundWrite) {
   EXPECT_TRUE(received_ == large_text_ + "c");
 }
 
+TEST_F(SocketWorkersTest, ConsecutiveWritesArriveInOrderAndStopAtAFullSocket) {
+  constexpr size_t kOfferCount = 100'000;
+  std::string expected;
+  for (size_t index = 0; index < kOfferCount; ++index) {
+    server_->start_write([&] {
+      const std::string text = fmt::format("{:1000}", index);
+      expected += text;
+      return std::vector{Buffer::copy_from(text)};
+    });
+  }
+  EXPECT_GT(expected.size(), 10'000);
+  EXPECT_LT(expected.size(), large_text_.size());
+  while (received_.size() < expected.size()) ASSERT_EQ(receive_on_client(), OkStatus());
+  EXPECT_TRUE(received_ == expected);
+}
+
 TEST_F(SocketWorkersTest, DestructionDuringTransfersResetsTheConnection) {
   std::vector<char> destination(100);
   while (!server_->start_read(destination)) {
