@@ -44,8 +44,11 @@ With gRPC and three managers: 9.3 s on 128 mounts and 19.4 s on 32. The kernel h
 and the create or unlink, so a mount runs four transactions in sequence for each name, and each first waits for the one in
 flight. Not tried: a second transaction in flight for lookups.
 
-At a load average of about 20, with three managers, three runs each: 5.2, 5.6 and 7.0 s through 128 mounts, which misses the
+At a load average of about 20, with one manager, three runs each: 5.2, 5.6 and 7.0 s through 128 mounts, which misses the
 goal of 5 s; 3.1 s from 4,000 library clients; and 1.2 to 1.3 s for their 4,000 opens with `O_CREAT`, connecting included.
+
+On an idle machine, with three managers and the check for two voters after each transaction, the 128 mounts took 4.51, 4.88 and
+5.02 s at `a38d918`. There is no margin, and a second transaction in flight remains the next thing to try.
 
 The first gRPC version kept HTTP/1.1 for the JSON calls, and no cluster started until both used HTTP/2; libcurl apparently
 reused the HTTP/1.1 connection for gRPC.

@@ -71,6 +71,24 @@ pattern is not the slower one. With more than 12 GiB written and not deleted, ev
 starts with an unmeasured run, and surrounds the other patterns with two reference runs. fio was fastest with
 256 KiB blocks, so the reference is now the better of 256 KiB and 1 MiB.
 
+## Payload routes
+
+On one machine, forwarding through the primary gave 1,275 MiB/s (1,179-1,351), and sending to each copy directly
+1,159 (1,035-1,292). Forwarding won all six pairs.
+
+## Variation between machines
+
+| Measure | Earlier series | Final series (`a38d918`) |
+|---|--:|--:|
+| Checkpoint against fio | 1.00 (0.99-1.02), at `2bfbe4d` | 1.06 (0.97-1.26) |
+| The baseline's, run alternately | 0.87 | 0.77 (0.62-0.85) |
+| Cold restore against fio | 0.63 | 0.75 (0.69-0.77) |
+| Sustained ingest on tmpfs, GB/s | 2.10 (2.09-2.18) | 1.99 (1.95-2.16) |
+| The same before tuning | 0.85 | 0.75 (0.73-0.77) |
+
+No change between the series was aimed at these paths. So the restore and the ingest rate are at their
+targets, and the machine decides on which side. The manual reports the final series for both.
+
 ## Targets that were missed
 
 - **One writer** stayed at 0.62 to 0.81 ms in new segments, with every variant and without any. Event loops
@@ -79,3 +97,12 @@ starts with an unmeasured run, and surrounds the other patterns with two referen
 - **CPU time** has no single cause left. Sends are 28% of the loop, receives 16% and sleeping 10%.
 - **Small records** still take 35 to 40 µs of loop time each, summed over both servers, mostly in sends
   and wakeups. Offloading all but 2 transfers of each iteration gave 80 (71-80) k/s.
+- **4,700-byte records under Ceph's load driver** ran at 62, 15 and 18 k/s, with the same median latency (3.7 to
+  3.9 ms) but a p99 of 21, 160 and 169 ms. `ldfs bench` gave 71 to 82 k/s. RADOS had a p99 of 113 to 138 ms
+  in the same case, so the disk is a suspect, but the stalls were not traced. The target needs 104 k/s.
+- **Interleaved against aligned writes** did not improve, because the changes sped up both: the aligned writes
+  reach 1,252 to 1,694 MiB/s, against 1,311 in the baseline's one complete run.
+- **4,000 opens with 64 servers.** Opening for writing connects to every primary for its fences. In a profile of
+  all processes on a loaded machine, the kernel took 58%, libcrypto 19%, ldfs itself 13% and etcd under 2%.
+  So even free authentication would not reach 2 s. Connecting on first use was not built: a checkpoint needs
+  every connection within its first writes, so it would only move the cost.
