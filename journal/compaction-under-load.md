@@ -1,6 +1,6 @@
 # Compaction under load
 
-Figures are from single runs of 4 servers on one shared, overloaded machine. The disks are small, so the
+Unless stated otherwise, figures are from single runs of 4 servers on one shared, overloaded machine. The disks are small, so the
 reserve and the low-space threshold take 10% or more of each.
 
 ## Overwriting one file at 80% full
@@ -20,10 +20,15 @@ A segment holds what the ranks wrote at one moment. It dies without copying only
 overwrites those records at about one moment too. Ranks that drift apart, presumably the cause of the second
 row, or blocks that move break this. The log cannot avoid it without rewriting sectors in place.
 
-**Still open.** All 100 rounds together wrote 2.1 bytes per stored byte, and the last ten ran at 39% of the first.
+All 100 rounds together wrote 2.1 bytes per stored byte, and the last ten ran at 39% of the first.
 The likely cause is the applied tables: a session that has ended keeps one entry per group for an hour. 4,000 such
 sessions left 10.7 MiB on each server after their file was deleted. The suite has 17,750 within that hour, so about
 48 MiB of the 68 MiB that the data and the reserve leave on a 512 MiB disk. The cost does not grow with the disk.
+
+Since `7734101`, entries expire after 15 s while the tables exceed 1/256 of a nearly full disk, and incremental blobs are
+merged without rewriting the table. On an idle machine the 100 rounds then wrote 1.110, 1.124 and 1.132 bytes per stored
+byte, and the last ten ran at 1.06 to 1.11 of the first. That still misses the target of 1.1. The two changes were not
+timed separately, nor alternately with the old code, so the idle machine may account for part of the gain.
 
 ## Starvation while space is scarce
 

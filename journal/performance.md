@@ -71,6 +71,19 @@ pattern is not the slower one. With more than 12 GiB written and not deleted, ev
 starts with an unmeasured run, and surrounds the other patterns with two reference runs. fio was fastest with
 256 KiB blocks, so the reference is now the better of 256 KiB and 1 MiB.
 
+fio alone confirms the slowdown: five runs of 4 GiB without a deletion gave 1,720, 1,516, 2,023, 488 and 425 MiB/s.
+It probably spoiled two more measurements:
+
+| Measure, against its reference | First form | Other forms |
+|---|---|---|
+| `ldfs put` | Last of the suite: 0.61, 0.67, 1.30 | On an emptied cluster (kept): 1.05, 1.31, 1.02 |
+| Zipf overlap | 4 GiB file, after 16 GiB of writes: 0.38, 0.45, 0.73 | New 1 GiB file (kept): 1.00, 0.99, 0.69 |
+| Throughput with a slow server | 8 GiB file (kept): 0.25, 0.20, 1.57 | On tmpfs: 1.59, 0.69, 1.09. 3 GiB file: 0.66, 1.19, 0.79 |
+
+The other forms ran while the host's CPUs were contended, which lowered some references too. The slow server was
+evicted in eight of the nine runs; in the last, throughput had fallen only to 0.65. So eviction works, but one
+machine with one shared disk does not show reliably that throughput returns to 80%.
+
 ## Payload routes
 
 On one machine, forwarding through the primary gave 1,275 MiB/s (1,179-1,351), and sending to each copy directly
