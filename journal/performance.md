@@ -91,7 +91,7 @@ On one machine, forwarding through the primary gave 1,275 MiB/s (1,179-1,351), a
 
 ## Variation between machines
 
-| Measure | Earlier series | Final series (`a38d918`) |
+| Measure | Earlier series | Later series (`a38d918`) |
 |---|--:|--:|
 | Checkpoint against fio | 1.00 (0.99-1.02), at `2bfbe4d` | 1.06 (0.97-1.26) |
 | The baseline's, run alternately | 0.87 | 0.77 (0.62-0.85) |
@@ -100,7 +100,9 @@ On one machine, forwarding through the primary gave 1,275 MiB/s (1,179-1,351), a
 | The same before tuning | 0.85 | 0.75 (0.73-0.77) |
 
 No change between the series was aimed at these paths. So the restore and the ingest rate are at their
-targets, and the machine decides on which side. The manual reports the final series for both.
+targets, and the machine decides on which side. A last series, at `60ede1c` on a faster disk, gave 0.85 for the
+checkpoint and 0.60 for the restore, with no less MiB/s. It includes `89e0a84`, which starts the socket threads
+sooner; server CPU time was 3.02 s/GiB (2.87-3.07) against 2.79, but the two did not run alternately.
 
 ## Targets that were missed
 
