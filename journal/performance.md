@@ -62,6 +62,30 @@ the offer, so only tests on real sockets cover this path. Below 8 cores there ar
 The first rule offloaded all but 8 transfers of every iteration, which cost a disk-bound checkpoint a
 quarter more CPU time. Now an iteration with 64 transfers enables the threads for 10 ms.
 
+### Two copies never reached the threads
+
+The ingest benchmark has one copy and 4,000 writers for one server. The real job has two copies and 62 writers for
+each. In that shape, on tmpfs, a server took only 0.7 to 0.8 GB/s: its loop was fully busy, 47% of it in `sendmsg`, yet
+no iteration had 64 transfers, and connections between servers were excluded. We had tuned the wrong benchmark.
+
+Sends now also move when the loop's thread runs for 90% of 10 ms, on all connections. A send that is in progress
+accepts further bytes, so the loop does not wait for it. 4 servers and 256 writers on tmpfs, on a shared machine:
+
+| Variant | MiB/s |
+|---|---|
+| Before | 1,337, 1,321 |
+| Sends and receives of clients | 1,771, 1,610 |
+| Also sends to servers | 1,991, 1,892 |
+| Also receives from servers | 1,864, 1,908 |
+| All sends, and no receives (kept) | 1,892, 2,033; later 2,071, 2,041, 1,944 |
+| Receives collected one iteration later | 2,153, 2,024, 1,901 |
+
+On the idle machine, in five alternating runs, it gave 1,972 (1,549-2,044) against 1,537 (1,501-1,638) MiB/s. On the
+disk it gave 998 (943-1,195) against 1,090 (1,073-1,171), and in seven more runs 1,143 (731-1,276) against 1,162
+(960-1,251), so a small loss there is possible. It costs 13% more CPU time on tmpfs. With 4,700-byte records on the
+disk it cost 28% and lost 5%; stopping at 45% utilization instead of 75% cost 34%. A commit notice may now leave after
+its replies, which matters only to a backup that survives with no spare. Receives, a third of the loop, are next.
+
 ## The benchmark's order
 
 The first checkpoint on a new cluster was 10 to 13% slower than the second, with a slowest write of 110 to
@@ -106,6 +130,9 @@ sooner; server CPU time was 3.02 s/GiB (2.87-3.07) against 2.79, but the two did
 
 ## Targets that were missed
 
+- **Cold restore.** The first guess was the latency of 100 synchronous readers, but 300 were no faster: 1,707
+  against 1,693 MiB/s. fio's random 48 KiB reads, 100 in flight, gave 41,600/s, and the restore 40,100 records/s.
+  Reading ahead in the log would help only while readers keep the writers' order. It was not built.
 - **One writer** stayed at 0.62 to 0.81 ms in new segments, with every variant and without any. Event loops
   that never sleep gave 0.59 to 0.63 ms, for a core each. Writing from the loop would save two wakeups, but
   a stuck disk would then stop heartbeats and seals; it was not built.
