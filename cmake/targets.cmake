@@ -7,9 +7,9 @@ function(ldfs_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# ldfs_add_library(NAME DEPENDENCY...): a static library of the current directory's sources.
+# ldfs_add_library(NAME DEPENDENCY...): a static library of the current directory tree's sources.
 function(ldfs_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_library(${name} STATIC ${sources})
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(${name} PUBLIC ${ARGN})

@@ -1,4 +1,5 @@
-// The units of data that servers store and exchange. They are part of the disk and wire formats.
+// The units of data that servers exchange. The structs are part of the wire format only: the store
+// converts them to structs of its own. The values of ExtentKind are also stored.
 #pragma once
 
 #include <vector>

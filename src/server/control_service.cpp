@@ -171,7 +171,7 @@ Task<Status> ControlService::copy_tail(TailCopy tail) {
       store.append(std::move(record));
     }
   }
-  // No checkpoint is needed: recovery finds these records in the log, and the end index in the map
+  // No snapshot is needed: recovery finds these records in the log, and the end index in the map
   // commits them. Holders keep their copies until a heartbeat reports the coverage as synced.
   co_return co_await store.sync_pending(group);
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "storage/chunk.h"
+#include "storage/segments/chunk.h"
 
 namespace ldfs::storage {
 namespace {
@@ -24,17 +24,17 @@ SpaceLimits derive_space_limits(const StoreOptions& options, uint64_t capacity_b
 
   SpaceLimits limits;
   limits.segment_bytes = segment_bytes;
-  limits.checkpoint_interval_bytes =
-      std::min(options.checkpoint_interval_bytes, std::max(capacity_bytes / 8, segment_bytes));
-  limits.checkpoint_file_bytes = round_up_to_block(segment_bytes / 32);
+  limits.snapshot_interval_bytes =
+      std::min(options.snapshot_interval_bytes, std::max(capacity_bytes / 8, segment_bytes));
+  limits.snapshot_file_bytes = round_up_to_block(segment_bytes / 32);
   limits.max_lookahead_segments = reserve_unit;
   limits.compaction_round_bytes = reserve_unit * segment_bytes;
   limits.index_reserve_bytes = 2 * segment_bytes;
-  // One segment is for compaction's partly filled output, and one is for the checkpoint files.
+  // One segment is for compaction's partly filled output, and one is for the snapshot files.
   // The index entries of tiny records take up to a quarter of their log size.
   limits.internal_reserve_bytes = limits.index_reserve_bytes + (2 * segment_bytes) +
                                   limits.compaction_round_bytes +
-                                  (limits.checkpoint_interval_bytes / 4);
+                                  (limits.snapshot_interval_bytes / 4);
   limits.log_reserve_bytes = (reserve_unit + 1) * segment_bytes;
   limits.critical_space_bytes =
       std::min(capacity_bytes / 8, std::max(uint64_t{2} * kMaxStripeSize, 4 * segment_bytes));

@@ -7,14 +7,14 @@ namespace ldfs::storage {
 // The sizes and thresholds that follow from a store's capacity.
 struct SpaceLimits {
   uint64_t segment_bytes = 0;
-  uint64_t checkpoint_interval_bytes = 0;
-  // The preallocated size of each checkpoint file.
-  uint64_t checkpoint_file_bytes = 0;
+  uint64_t snapshot_interval_bytes = 0;
+  // The preallocated size of each snapshot file.
+  uint64_t snapshot_file_bytes = 0;
   // The limit on the log segments that are prepared ahead of the current one.
   uint64_t max_lookahead_segments = 0;
   // The limit on the live bytes that one compaction round copies.
   uint64_t compaction_round_bytes = 0;
-  // Space that the log never takes: for checkpoint files, index pages and one compaction round.
+  // Space that the log never takes: for snapshot files, index pages and one compaction round.
   uint64_t internal_reserve_bytes = 0;
   // The part of `internal_reserve_bytes` that is for index pages.
   uint64_t index_reserve_bytes = 0;

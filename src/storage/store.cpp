@@ -1,13 +1,13 @@
 #include "storage/store.h"
 
-#include "storage/applied_expiry.h"
-#include "storage/checkpointer.h"
-#include "storage/compactor.h"
-#include "storage/extent_reader.h"
-#include "storage/index_queries.h"
-#include "storage/installer.h"
-#include "storage/recovery.h"
-#include "storage/segment_monitor.h"
+#include "storage/applied/applied_expiry.h"
+#include "storage/compaction/compactor.h"
+#include "storage/extents/extent_reader.h"
+#include "storage/extents/installer.h"
+#include "storage/index/index_queries.h"
+#include "storage/segments/segment_monitor.h"
+#include "storage/snapshot/recovery.h"
+#include "storage/snapshot/snapshot_writer.h"
 
 namespace ldfs {
 namespace storage {
@@ -31,9 +31,9 @@ Status validate_options(const StoreOptions& options) {
   return OkStatus();
 }
 
-// The segments in `listing` are left from a store that lost all copies of its checkpoint.
-Checkpoint make_initial_checkpoint(const StoreOptions& options, Random& random,
-                                   const std::vector<FileEntry>& listing) {
+// The segments in `listing` are left from a store that lost all copies of its snapshot.
+StoreSnapshot make_initial_snapshot(const StoreOptions& options, Random& random,
+                                    const std::vector<FileEntry>& listing) {
   uint64_t next_number = 1;
   for (const FileEntry& file : listing) {
     const SegmentId id = parse_segment_name(file.name).value_or(0);
@@ -49,7 +49,7 @@ Checkpoint make_initial_checkpoint(const StoreOptions& options, Random& random,
 
 // Awaits `task`, and fails if `group` loses metadata meanwhile: a lost page looks like a hole.
 template <typename T>
-Task<StatusOr<T>> fail_on_loss(const GroupState& group, Task<StatusOr<T>> task) {
+Task<StatusOr<T>> fail_on_loss(const GroupStore& group, Task<StatusOr<T>> task) {
   const uint64_t loss_count = group.get_loss_count();
   StatusOr<T> result = co_await task;
   if (group.get_loss_count() == loss_count) co_return result;
@@ -59,24 +59,24 @@ Task<StatusOr<T>> fail_on_loss(const GroupState& group, Task<StatusOr<T>> task) 
 class LogStore final : public Store {
  public:
   LogStore(Clock& clock, Disk& disk, StoreOptions options, const SpaceLimits& limits,
-           const Checkpoint& checkpoint, RootFiles root_files, Handlers handlers)
+           const StoreSnapshot& snapshot, RootFiles root_files, Handlers handlers)
       : disk_(disk),
         handlers_(std::move(handlers)),
         root_files_(std::move(root_files)),
-        context_(clock, disk, std::move(options), limits, checkpoint,
+        context_(clock, disk, std::move(options), limits, snapshot,
                  {.on_failure = [this] { handle_failure(); },
                   .on_space_change = [this] { handle_space_change(); }}) {}
 
-  Task<Status> recover(Checkpoint checkpoint, std::vector<FileEntry> listing) {
-    LDFS_CO_RETURN_IF_ERROR(co_await root_files_.repair_files(
-        context_.health, checkpoint, context_.limits.checkpoint_file_bytes));
+  Task<Status> recover(StoreSnapshot snapshot, std::vector<FileEntry> listing) {
+    LDFS_CO_RETURN_IF_ERROR(co_await root_files_.repair_files(context_.health, snapshot,
+                                                              context_.limits.snapshot_file_bytes));
     const StatusOr<uint64_t> last_sequence =
-        co_await recover_state(context_, groups_, std::move(checkpoint), std::move(listing));
+        co_await recover_state(context_, groups_, std::move(snapshot), std::move(listing));
     LDFS_CO_RETURN_IF_ERROR(last_sequence.status());
     co_await context_.files.refresh_free_bytes();
     log_ = std::make_unique<LogWriter>(context_, *last_sequence, [this] { handle_durable(); });
     compactor_ = std::make_unique<Compactor>(context_, groups_);
-    tasks_.spawn(run_checkpoints(context_, groups_, *log_, root_files_));
+    tasks_.spawn(run_snapshots(context_, groups_, *log_, root_files_));
     tasks_.spawn(maintain_files());
     tasks_.spawn(monitor_segment_files(context_, disk_, *compactor_));
     tasks_.spawn(expire_applied_entries(context_, groups_));
@@ -165,12 +165,12 @@ class LogStore final : public Store {
   }
 
   Task<StatusOr<RangeContents>> read(GroupId group, InodeId inode, ByteRange range) override {
-    GroupState& state = get_group(group);
+    GroupStore& state = get_group(group);
     return fail_on_loss(state, read_range(context_, state.get_index(), inode, range));
   }
 
   Task<StatusOr<FileSize>> get_file_size(GroupId group, InodeId inode) override {
-    GroupState& state = get_group(group);
+    GroupStore& state = get_group(group);
     return fail_on_loss(state, load_file_size(state.get_index(), inode, {}));
   }
 
@@ -207,8 +207,8 @@ class LogStore final : public Store {
 
   Task<StatusOr<ScanPage>> scan(GroupId group, VersionSet versions, ScanCursor cursor,
                                 uint64_t max_bytes) override {
-    return scan_extents(context_, get_group(group).get_index(), std::move(versions), cursor,
-                        max_bytes);
+    return scan_extents(context_, get_group(group).get_index(), std::move(versions),
+                        {cursor.inode, cursor.offset}, max_bytes);
   }
 
   Task<Status> install(GroupId group, std::vector<Extent> extents) override {
@@ -248,9 +248,9 @@ class LogStore final : public Store {
   const InodeSet& get_deleted_inodes() const override { return context_.deleted_inodes; }
 
  private:
-  GroupState& get_group(GroupId id) { return groups_.try_emplace(id, context_).first->second; }
+  GroupStore& get_group(GroupId id) { return groups_.try_emplace(id, context_).first->second; }
 
-  const GroupState& get_group(GroupId id) const {
+  const GroupStore& get_group(GroupId id) const {
     const auto found = groups_.find(id);
     return found == groups_.end() ? empty_group_ : found->second;
   }
@@ -293,7 +293,7 @@ class LogStore final : public Store {
     if (!context_.segments.has_unreferenced_segments() || context_.schedule.is_in_progress())
       return;
     if (context_.segments.get_available_bytes() < 2 * context_.limits.low_space_bytes) {
-      context_.schedule.request_checkpoint();
+      context_.schedule.request_snapshot();
     } else {
       context_.schedule.mark_dirty();
     }
@@ -317,7 +317,7 @@ class LogStore final : public Store {
   RootFiles root_files_;
   StoreContext context_;
   GroupMap groups_;
-  GroupState empty_group_{context_};
+  GroupStore empty_group_{context_};
   Installer installer_{context_};
   Condition log_progress_{context_.clock};
   // Both are null until recovery has ended.
@@ -335,10 +335,10 @@ Task<StatusOr<std::unique_ptr<Store>>> Store::open(Runtime runtime, Disk& disk,
   StatusOr<std::vector<FileEntry>> listing = co_await disk.list_files();
   LDFS_CO_RETURN_IF_ERROR(listing.status());
   storage::RootFiles root_files(runtime.clock, disk);
-  auto stored = co_await root_files.read_checkpoint(*listing, options);
+  auto stored = co_await root_files.read_snapshot(*listing, options);
   LDFS_CO_RETURN_IF_ERROR(stored.status());
-  storage::Checkpoint checkpoint = std::move(*stored).value_or(
-      storage::make_initial_checkpoint(options, runtime.random, *listing));
+  storage::StoreSnapshot snapshot = std::move(*stored).value_or(
+      storage::make_initial_snapshot(options, runtime.random, *listing));
 
   const StatusOr<uint64_t> free_bytes = co_await disk.get_free_bytes();
   LDFS_CO_RETURN_IF_ERROR(free_bytes.status());
@@ -349,9 +349,9 @@ Task<StatusOr<std::unique_ptr<Store>>> Store::open(Runtime runtime, Disk& disk,
   const storage::SpaceLimits limits = storage::derive_space_limits(options, capacity_bytes);
 
   auto store =
-      std::make_unique<storage::LogStore>(runtime.clock, disk, std::move(options), limits,
-                                          checkpoint, std::move(root_files), std::move(handlers));
-  LDFS_CO_RETURN_IF_ERROR(co_await store->recover(std::move(checkpoint), *std::move(listing)));
+      std::make_unique<storage::LogStore>(runtime.clock, disk, std::move(options), limits, snapshot,
+                                          std::move(root_files), std::move(handlers));
+  LDFS_CO_RETURN_IF_ERROR(co_await store->recover(std::move(snapshot), *std::move(listing)));
   co_return store;
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "storage/blob_store.h"
-#include "storage/checkpoint_format.h"
-#include "storage/checkpoint_schedule.h"
-#include "storage/chunk_cache.h"
-#include "storage/page_cache.h"
+#include "storage/index/page_cache.h"
+#include "storage/segments/blob_store.h"
+#include "storage/segments/chunk_cache.h"
+#include "storage/snapshot/snapshot_format.h"
+#include "storage/snapshot/snapshot_schedule.h"
 
 namespace ldfs::storage {
 
@@ -16,14 +16,14 @@ struct StoreContext {
   };
 
   StoreContext(Clock& event_clock, Disk& disk, StoreOptions store_options,
-               const SpaceLimits& space_limits, const Checkpoint& checkpoint, Handlers handlers)
+               const SpaceLimits& space_limits, const StoreSnapshot& snapshot, Handlers handlers)
       : clock(event_clock),
         options(std::move(store_options)),
         limits(space_limits),
-        identity(checkpoint.identity),
-        map_revision(checkpoint.map_revision),
+        identity(snapshot.identity),
+        map_revision(snapshot.map_revision),
         health(clock, std::move(handlers.on_failure)),
-        schedule(clock, options.checkpoint_interval, checkpoint.generation),
+        schedule(clock, options.snapshot_interval, snapshot.generation),
         files(clock, disk, health, limits.segment_bytes),
         segments(clock, files, limits, options.capacity_bytes, std::move(handlers.on_space_change)),
         reader(clock, files, segments),
@@ -44,7 +44,7 @@ struct StoreContext {
   size_t buffered_entry_count = 0;
 
   DiskHealth health;
-  CheckpointSchedule schedule;
+  SnapshotSchedule schedule;
   SegmentFiles files;
   SegmentTable segments;
   ChunkReader reader;

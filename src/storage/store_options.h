@@ -23,10 +23,10 @@ struct StoreOptions {
   uint64_t max_batch_bytes = 2 * kMiB;
   // The number of extents at which an index page is split; at least 4.
   uint32_t max_page_extents = 1024;
-  // The amount of log after which a checkpoint starts. It bounds what recovery reads.
-  uint64_t checkpoint_interval_bytes = 256 * kMiB;
-  // The longest time between a mutation and the start of the checkpoint that makes it durable.
-  Duration checkpoint_interval = 1s;
+  // The amount of log after which a snapshot starts. It bounds what recovery reads.
+  uint64_t snapshot_interval_bytes = 256 * kMiB;
+  // The longest time between a mutation and the start of the snapshot that makes it durable.
+  Duration snapshot_interval = 1s;
   // The limits of one group's applied table.
   uint32_t max_applied_entries = 100'000;
   Duration applied_entry_lifetime = 1h;

@@ -1,4 +1,4 @@
-// The input edits the index pages, directory blocks, applied table and checkpoint of a small store.
+// The input edits the index pages, directory blocks, applied table and snapshot of a small store.
 // Each is stored again with a valid checksum, so that the edits reach the parsers.
 #include <fuzzer/FuzzedDataProvider.h>
 
@@ -12,7 +12,7 @@ class MetadataEditor {
   MetadataEditor(FuzzedStore& fuzzed, FuzzedDataProvider& input) : fuzzed_(fuzzed), input_(input) {}
 
   void edit_store() {
-    GroupSnapshot& group = fuzzed_.checkpoint.groups.at(0);
+    GroupSnapshot& group = fuzzed_.snapshot.groups.at(0);
     for (DirectoryBlock& block : group.index.directory) {
       auto descriptors =
           get_checked_value(decode<std::vector<PageDescriptor>>(read_blob(block.blob)));
@@ -22,7 +22,7 @@ class MetadataEditor {
     for (Blob& blob : group.applied.blobs) blob = write_blob(edit_bytes(read_blob(blob)));
     group.index.updates = {
         {make_damaged_entry({1, {0, 30}, {2, 1}})}, {{{2, 0}, {2, 2}}}, {{{3, 4}}}};
-    const Buffer envelope = encode_envelope(edit_bytes(encode(fuzzed_.checkpoint)));
+    const Buffer envelope = encode_envelope(edit_bytes(encode(fuzzed_.snapshot)));
     for (const auto& [name, image] : fuzzed_.disk.get_files()) {
       if (name.starts_with("checkpoint")) image->write(0, envelope.view(), Durability::kSynced);
     }
@@ -67,7 +67,7 @@ class MetadataEditor {
 
   FuzzedStore& fuzzed_;
   FuzzedDataProvider& input_;
-  SegmentPosition position_ = fuzzed_.checkpoint.replay_position;
+  SegmentPosition position_ = fuzzed_.snapshot.replay_position;
 };
 
 }  // namespace

@@ -7,7 +7,7 @@
 namespace ldfs::storage {
 namespace {
 
-// Mostly small values, so that entries collide with each other and with the checkpoint.
+// Mostly small values, so that entries collide with each other and with the snapshot.
 uint64_t consume_number(FuzzedDataProvider& input) {
   const auto value = input.ConsumeIntegral<uint8_t>();
   return value < 250 ? value : input.ConsumeIntegral<uint64_t>();
@@ -28,19 +28,19 @@ RecordHeader consume_header(FuzzedDataProvider& input) {
   return header;
 }
 
-void append_entry(FuzzedDataProvider& input, const Checkpoint& checkpoint, std::string& log) {
+void append_entry(FuzzedDataProvider& input, const StoreSnapshot& snapshot, std::string& log) {
   LogEntry entry{consume_header(input)};
   const bool is_whole = input.ConsumeBool();
   const std::string payload(
       (is_whole ? entry.record.get_payload_size() : consume_number(input)) % 256, 'x');
-  const SegmentPosition start = checkpoint.replay_position;
+  const SegmentPosition start = snapshot.replay_position;
   entry.record.payload_checksum =
       compute_crc32c(std::string(entry.record.get_payload_size() % 256, 'x'));
   entry.part = {is_whole ? 0 : static_cast<uint32_t>(consume_number(input)),
                 {start.segment, static_cast<uint32_t>(start.offset + log.size() + kLogHeaderSize),
                  static_cast<uint32_t>(payload.size()), compute_crc32c(payload)}};
   std::string header(kLogHeaderSize, '\0');
-  encode_log_header(entry, checkpoint.identity.log_secret, header.data());
+  encode_log_header(entry, snapshot.identity.log_secret, header.data());
   log += header + payload;
 }
 
@@ -48,12 +48,12 @@ void fuzz_log(FuzzedDataProvider& input) {
   FuzzedStore fuzzed;
   std::string log;
   while (input.remaining_bytes() > 0 && log.size() < 16 * kKiB) {
-    append_entry(input, fuzzed.checkpoint, log);
+    append_entry(input, fuzzed.snapshot, log);
     if (input.ConsumeIntegral<uint8_t>() < 224) continue;
     const std::string bytes = input.ConsumeRandomLengthString(64);
     log.replace(input.ConsumeIntegralInRange<size_t>(0, log.size()), bytes.size(), bytes);
   }
-  fuzzed.write_segment(fuzzed.checkpoint.replay_position, log);
+  fuzzed.write_segment(fuzzed.snapshot.replay_position, log);
   fuzzed.recover_and_use();
   LDFS_CHECK(fuzzed.store != nullptr, "no log contents may prevent recovery");
 }

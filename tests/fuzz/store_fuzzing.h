@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/codec.h"
-#include "storage/root_files.h"
+#include "storage/snapshot/root_files.h"
 #include "unit/storage/store_harness.h"
 
 namespace ldfs {
@@ -25,8 +25,8 @@ struct FuzzedStore : StoreHarness {
     kill_store();
     storage::RootFiles root_files(process.get_clock(), disk);
     const auto listing = get_checked_value(simulator.run_task(disk.list_files()));
-    checkpoint = get_checked_value(simulator.run_task(root_files.read_checkpoint(listing, options)))
-                     .value_or(storage::Checkpoint{});
+    snapshot = get_checked_value(simulator.run_task(root_files.read_snapshot(listing, options)))
+                   .value_or(storage::StoreSnapshot{});
   }
 
   void write_segment(storage::SegmentPosition position, std::string bytes) {
@@ -56,7 +56,7 @@ struct FuzzedStore : StoreHarness {
     restart_store();
   }
 
-  storage::Checkpoint checkpoint;
+  storage::StoreSnapshot snapshot;
 };
 
 }  // namespace ldfs

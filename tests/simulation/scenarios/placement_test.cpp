@@ -169,8 +169,8 @@ class SaturationTest : public PlacementTest, public testing::WithParamInterface<
  protected:
   void start_saturating_load(int speed_percentage) {
     options_.server_count = 8;
-    // The disks are a thousand times slower than real ones, so index checkpoints must be rarer too.
-    options_.server.store.checkpoint_interval = 1000s;
+    // The disks are a thousand times slower than real ones, so index snapshots must be rarer too.
+    options_.server.store.snapshot_interval = 1000s;
     start_load(128, 0s, kMiB);
     for (size_t index = 0; index < 8; ++index)
       set_speed(index, index == 3 ? speed_percentage : 100);

@@ -270,7 +270,7 @@ TEST_P(ReplicationTest, R10_OneOfTwoConfirmationsServesNoRead) {
   EXPECT_EQ(read_range(reader).value(), make_content(w.tag, w.range));
 }
 
-TEST_P(ReplicationTest, CopiedTailSurvivesPowerLossWithoutCheckpoint) {
+TEST_P(ReplicationTest, CopiedTailSurvivesPowerLossWithoutSnapshot) {
   start_group();
   write_to_primary_only({kRange});
   ServerNode& spare = *std::ranges::find_if(

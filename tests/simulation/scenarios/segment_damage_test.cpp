@@ -58,7 +58,7 @@ TEST_P(SegmentDamageTest, R12_DamagedSegmentIsRepaired) {
   const Mutation v = write_range(file, kRange);
   if (!variant_.is_in_last_batch) {
     write_range(file, kNeighborRange);
-    run_for(5 * options_.server.store.checkpoint_interval);
+    run_for(5 * options_.server.store.snapshot_interval);
   }
   damaged.kill();
   intact.kill();

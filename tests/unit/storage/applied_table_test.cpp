@@ -26,7 +26,7 @@ class AppliedTableTest : public StoreFixture {
   uint64_t request_number = kLargeSessionCount;
 };
 
-TEST_F(AppliedTableTest, LowWaterMarkDropsEntriesAcrossIncrementalCheckpoints) {
+TEST_F(AppliedTableTest, LowWaterMarkDropsEntriesAcrossIncrementalSnapshots) {
   open_store();
   merge_sessions(100);
   while (last_index < 40) {

@@ -1,4 +1,4 @@
-#include "storage/root_files.h"
+#include "storage/snapshot/root_files.h"
 #include "unit/storage/store_fixture.h"
 
 namespace ldfs {
@@ -62,7 +62,7 @@ TEST_F(RecoveryTest, ReadErrorsDoNotFormatTheDisk) {
   expect_open_is_refused("read");
 }
 
-TEST_F(RecoveryTest, OneCheckpointCopySuffices) {
+TEST_F(RecoveryTest, OneSnapshotCopySuffices) {
   write_small_records(3);
   sync_store();
   for (const std::string& kept_name : list_files("checkpoint")) {
@@ -75,7 +75,7 @@ TEST_F(RecoveryTest, OneCheckpointCopySuffices) {
   }
 }
 
-TEST_F(RecoveryTest, LossOfAllCheckpointsYieldsNewEmptyDisk) {
+TEST_F(RecoveryTest, LossOfAllSnapshotsYieldsNewEmptyDisk) {
   write_small_records(3);
   const DiskId disk_id = store->get_disk_id();
   for (const std::string& name : list_files("checkpoint")) disk.delete_file(name);

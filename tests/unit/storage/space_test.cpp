@@ -37,7 +37,7 @@ TEST_F(SpaceTest, IndexGarbageDoesNotTakeTheReserveForTombstones) {
   options.capacity_bytes = 48 * options.segment_bytes;
   open_store();
   const uint64_t file_size = write_file(kInode, kGiB, kKiB);
-  // Each checkpoint leaves a live page of another group in the index segments.
+  // Each snapshot leaves a live page of another group in the index segments.
   for (GroupId group = 10; group < 30; ++group) {
     sync_store();
     reopen_store();  // Gives up the preallocated log segments.

@@ -50,8 +50,8 @@ class ModelRun : private StoreHarness {
     options.memory_budget_bytes = random_.draw_choice<uint64_t>({0, 16 * kKiB, kGiB});
     options.max_batch_bytes = random_.draw_choice<uint64_t>({1, 8 * kKiB, kMiB});
     options.max_page_extents = random_.draw_choice({4, 9, 32, 1024});
-    options.checkpoint_interval_bytes = random_.draw_choice({16 * kKiB, kGiB});
-    options.checkpoint_interval = random_.draw_choice<Duration>({2ms, 50ms, 1s});
+    options.snapshot_interval_bytes = random_.draw_choice({16 * kKiB, kGiB});
+    options.snapshot_interval = random_.draw_choice<Duration>({2ms, 50ms, 1s});
     options.max_applied_entries = random_.draw_choice({10, 100'000});
     disk.get_options().max_latency = random_.draw_choice<Duration>({100us, 2ms, 30ms});
     for (GroupId id = 0; id < kGroupCount; ++id) groups_.push_back({id, {cell_size_}});

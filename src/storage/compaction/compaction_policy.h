@@ -1,0 +1,20 @@
+#pragma once
+
+#include "storage/segments/segment_table.h"
+
+namespace ldfs::storage {
+
+// How much garbage makes a segment worth compacting. Each level includes the lower ones.
+enum class CompactionLevel : uint8_t {
+  kNone,       // Only damaged segments: ongoing overwrites may free the others without copying.
+  kIdle,       // 40% of the written bytes.
+  kLowSpace,   // 40% of the size, if the segment is sealed.
+  kAfterDrop,  // 1/16 of the size. A dropped group leaves a little garbage in every segment.
+  kCritical,   // More than the padding that compaction itself adds.
+};
+
+// Returns the segments with the fewest live bytes, as many as one round can copy.
+SegmentSet select_victims(const SegmentTable& segments, const SpaceLimits& limits,
+                          CompactionLevel level, bool includes_index);
+
+}  // namespace ldfs::storage

@@ -1,0 +1,165 @@
+#include "storage/compaction/compactor.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "storage/extents/extent_reader.h"
+#include "storage/index/index_queries.h"
+
+namespace ldfs::storage {
+namespace {
+
+// The get_record_cost() of the entries that are copied at a time, which bounds memory.
+constexpr uint64_t kCopyBatchBytes = 4 * kMiB;
+// The search for live entries yields to the event loop after this many pages.
+constexpr size_t kPagesPerSlice = 256;
+
+}  // namespace
+
+Compactor::Compactor(StoreContext& context, GroupMap& groups)
+    : context_(context), groups_(groups), writer_(context), last_write_time_(context.clock.now()) {
+  tasks_.spawn(run_rounds());
+}
+
+void Compactor::check_segments() {
+  if (needs_selection()) check_requested_.notify_all();
+}
+
+void Compactor::salvage_segment(SegmentId id) {
+  context_.segments.mark_damaged(id);
+  check_requested_.notify_all();
+}
+
+void Compactor::note_write() { last_write_time_ = context_.clock.now(); }
+
+bool Compactor::is_idle() const {
+  return context_.clock.now() - last_write_time_ >= 2 * context_.options.snapshot_interval;
+}
+
+CompactionLevel Compactor::get_level() const {
+  if (context_.files.is_blocked()) return CompactionLevel::kNone;
+  // Copying gains nothing while the log only waits for a snapshot to free whole segments.
+  const uint64_t available_bytes =
+      context_.segments.get_available_bytes() + context_.segments.get_unreferenced_bytes();
+  if (available_bytes < context_.limits.critical_space_bytes) return CompactionLevel::kCritical;
+  if (has_dropped_group_ && is_idle()) return CompactionLevel::kAfterDrop;
+  if (available_bytes < context_.limits.low_space_bytes) return CompactionLevel::kLowSpace;
+  return is_idle() ? CompactionLevel::kIdle : CompactionLevel::kNone;
+}
+
+bool Compactor::needs_selection() const {
+  const CompactionLevel level = get_level();
+  return level > selection_level_ ||
+         (level != CompactionLevel::kNone &&
+          context_.segments.get_change_count() != selection_change_count_);
+}
+
+Task<> Compactor::run_rounds() {
+  while (context_.health.get_status().ok()) {
+    const CompactionLevel level = get_level();
+    const SegmentSet victims =
+        select_victims(context_.segments, context_.limits, level,
+                       context_.schedule.get_durable_generation() >= min_index_generation_);
+    is_compacting_ = !victims.empty();
+    if (victims.empty()) {
+      if (level >= CompactionLevel::kAfterDrop) has_dropped_group_ = false;
+      selection_level_ = level;
+      selection_change_count_ = context_.segments.get_change_count();
+      co_await check_requested_.wait();
+      continue;
+    }
+    hit_probe<"storage.compaction_round">();
+    if (const Status status = co_await evacuate_segments(victims); !status.ok()) {
+      log_warning("compaction failed: {}", get_message(status));
+      co_await sleep_for(context_.clock, kResourceRetryDelay);
+    }
+    context_.schedule.request_snapshot();
+    co_await context_.schedule.flush_mutations();
+    if (std::ranges::all_of(
+            victims, [](SegmentId id) { return get_segment_kind(id) == SegmentKind::kIndex; })) {
+      min_index_generation_ = context_.schedule.get_durable_generation() + 1;
+    }
+  }
+}
+
+Task<Status> Compactor::evacuate_segments(SegmentSet victims) {
+  for (const SegmentId id : victims) {
+    context_.segments.add_read_pin(id);
+    context_.segments.seal_segment(id);
+  }
+  Status status;
+  for (auto& [id, group] : groups_) {
+    group.get_applied().evacuate_segments(victims);
+    group.get_index().get_directory().evacuate_segments(victims);
+    status.Update(co_await evacuate_index(group.get_index(), victims));
+  }
+  status.Update(co_await copy_batch());
+  for (const SegmentId id : victims) context_.segments.remove_read_pin(id);
+  co_return status;
+}
+
+Task<Status> Compactor::evacuate_index(ExtentIndex& index, const SegmentSet& victims) {
+  size_t page_count = 0;
+  for (IndexKey key; key < kEndKey;) {
+    if (++page_count % kPagesPerSlice == 0) co_await sleep_for(context_.clock, 1us);
+    const auto [page, page_keys] = index.find_page(key);
+    if (!page) break;
+    if (!page->uses_any(victims)) {
+      key = page_keys.end;
+      continue;
+    }
+    if (!page->contents) {
+      co_await context_.page_cache.wait_for_memory();
+      LDFS_CO_RETURN_IF_ERROR(co_await index.load_pages({make_key_range(key)}));
+      continue;
+    }
+    if (page->descriptor.blob.uses_any(victims)) index.mark_dirty(page);
+    std::vector<IndexEntry> entries;
+    const KeyRange keys{std::exchange(key, page_keys.end), page_keys.end};
+    for (const IndexEntry& entry : page->contents->find_entries(keys)) {
+      if (!victims.contains(entry.chunk.segment)) continue;
+      entries.push_back(entry);
+      batch_cost_ += get_record_cost(entry.chunk.size);
+      if (batch_cost_ >= kCopyBatchBytes) {
+        key = entry.get_keys().end;
+        break;
+      }
+    }
+    batch_.push_back({&index, std::move(entries)});
+    if (batch_cost_ >= kCopyBatchBytes) LDFS_CO_RETURN_IF_ERROR(co_await copy_batch());
+  }
+  co_return OkStatus();
+}
+
+Task<Status> Compactor::copy_batch() {
+  std::vector<Relocation> batch = std::exchange(batch_, {});
+  batch_cost_ = 0;
+  std::vector<Task<Status>> copies;
+  copies.reserve(batch.size());
+  for (Relocation& relocation : batch) copies.push_back(copy_payload(relocation));
+  Status status = co_await run_concurrently(context_.clock, std::move(copies));
+  status.Update(co_await writer_.flush());
+  for (const Relocation& relocation : batch) {
+    if (status.ok()) {
+      status = co_await relocation.index->load_pages(list_key_ranges(relocation.new_entries));
+    }
+    for (size_t index = 0; status.ok() && index < relocation.new_entries.size(); ++index) {
+      relocation.index->replace_entry(relocation.old_chunks[index], relocation.new_entries[index]);
+    }
+    writer_.unpin_entries(relocation.new_entries);
+  }
+  co_return status;
+}
+
+Task<Status> Compactor::copy_payload(Relocation& relocation) {
+  const auto extents = co_await read_entries(context_, *relocation.index, relocation.old_entries,
+                                             CacheMode::kBypass);
+  if (!extents.ok()) co_return extents.status();
+  for (size_t index = 0; index < extents->size(); ++index) {
+    writer_.append_extent((*extents)[index], relocation.new_entries);
+    relocation.old_chunks.resize(relocation.new_entries.size(),
+                                 relocation.old_entries[index].chunk);
+  }
+  co_return OkStatus();
+}
+
+}  // namespace ldfs::storage

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "storage/compaction/compaction_policy.h"
+#include "storage/extents/extent_writer.h"
+#include "storage/group_store.h"
+
+namespace ldfs::storage {
+
+// Frees segments that are partly garbage by copying their live bytes, which it finds through the
+// indexes, so it depends on no header in the segments.
+class Compactor {
+ public:
+  Compactor(StoreContext& context, GroupMap& groups);
+
+  // Starts a round if one may be worthwhile now.
+  void check_segments();
+  // Has a segment whose file is missing or short evacuated, whatever the available space.
+  void salvage_segment(SegmentId id);
+  // Notes that the store's user added data, which postpones idle compaction.
+  void note_write();
+  // Lowers the threshold of idle compaction until the space of the dropped group is free.
+  void note_dropped_group() { has_dropped_group_ = true; }
+  bool is_idle() const;
+  // Whether a round is in progress, or may be about to start.
+  bool is_active() const {
+    return !context_.files.is_blocked() && (is_compacting_ || needs_selection());
+  }
+
+ private:
+  struct Relocation {
+    ExtentIndex* index = nullptr;
+    std::vector<IndexEntry> old_entries;
+    std::vector<IndexEntry> new_entries;
+    // The chunk that each of `new_entries` replaces.
+    std::vector<Chunk> old_chunks;
+  };
+
+  CompactionLevel get_level() const;
+  bool needs_selection() const;
+  Task<> run_rounds();
+  Task<Status> evacuate_segments(SegmentSet victims);
+  Task<Status> evacuate_index(ExtentIndex& index, const SegmentSet& victims);
+  Task<Status> copy_batch();
+  Task<Status> copy_payload(Relocation& relocation);
+
+  StoreContext& context_;
+  GroupMap& groups_;
+  ExtentWriter writer_;
+  std::vector<Relocation> batch_;
+  uint64_t batch_cost_ = 0;
+  TimePoint last_write_time_;
+  bool is_compacting_ = false;
+  bool has_dropped_group_ = false;
+  // The conditions under which the last selection found no victim.
+  uint64_t selection_change_count_ = 0;
+  CompactionLevel selection_level_ = CompactionLevel::kNone;
+  // Evacuating index segments creates index garbage. So that this cannot go on forever, they are
+  // victims only after this snapshot, which another cause must start.
+  uint64_t min_index_generation_ = 0;
+  Condition check_requested_{context_.clock};
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs::storage

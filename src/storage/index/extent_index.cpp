@@ -1,0 +1,218 @@
+// The mutations of ExtentIndex. Loading and writing of pages is in extent_index_paging.cpp.
+#include "storage/index/extent_index.h"
+
+#include "common/probe.h"
+
+namespace ldfs::storage {
+
+void ExtentIndex::insert_entry(const IndexEntry& entry) {
+  if (context_.deleted_inodes.contains_value(entry.inode)) return;
+  if (pages_.empty()) add_page({}, {});
+  retain_entry(entry);
+  modify_pages(entry.get_keys(), [&](IndexPage& page, const KeyRange& keys) {
+    page.descriptor.max_version = std::max(page.descriptor.max_version, entry.version);
+    if (page.contents) return page.contents->insert_entry(entry.clip(keys), make_releaser());
+    get_updates(page).entries.push_back(entry.clip(keys));
+    ++context_.buffered_entry_count;
+    return false;
+  });
+}
+
+void ExtentIndex::insert_tombstone(const Tombstone& tombstone) {
+  if (context_.deleted_inodes.contains_value(tombstone.key.inode)) return;
+  if (pages_.empty()) add_page({}, {});
+  modify_pages(tombstone.get_keys(), [&](IndexPage& page, const KeyRange& keys) {
+    PageDescriptor& descriptor = page.descriptor;
+    if (tombstone.key < descriptor.first_key && keys.end <= tombstone.get_keys().end &&
+        descriptor.max_version < tombstone.version) {
+      remove_page(page);  // The preceding page has the tombstone already.
+      return false;
+    }
+    descriptor.max_version = std::max(descriptor.max_version, tombstone.version);
+    if (page.contents) {
+      return page.contents->insert_tombstone(tombstone, descriptor.first_key, make_releaser());
+    }
+    get_updates(page).tombstones.push_back(tombstone);
+    return false;
+  });
+}
+
+void ExtentIndex::delete_inodes(Interval<InodeId> inodes) {
+  const KeyRange deleted_keys{{inodes.begin, 0}, {inodes.end, 0}};
+  modify_pages(deleted_keys, [&](IndexPage& page, const KeyRange& keys) {
+    if (deleted_keys.begin < page.descriptor.first_key && keys.end <= deleted_keys.end) {
+      remove_page(page);
+      return false;
+    }
+    if (page.contents) return page.contents->delete_inodes(inodes, make_releaser());
+    get_updates(page).deleted_inodes.insert(inodes);
+    return false;
+  });
+}
+
+void ExtentIndex::clear() {
+  modify_pages({{}, kEndKey}, [&](IndexPage& page, const KeyRange& /*keys*/) {
+    remove_page(page);
+    return false;
+  });
+}
+
+void ExtentIndex::replace_entry(const Chunk& old_chunk, const IndexEntry& replacement) {
+  modify_pages(replacement.get_keys(), [&](IndexPage& page, const KeyRange& keys) {
+    std::vector<IndexEntry> parts;
+    for (const IndexEntry& entry :
+         page.contents->find_entries(replacement.get_keys().intersect(keys))) {
+      if (entry.chunk == old_chunk) parts.push_back(replacement.clip(entry.get_keys()));
+    }
+    for (const IndexEntry& part : parts) {
+      retain_entry(part);
+      page.contents->overwrite_range(part, make_releaser());
+    }
+    return !parts.empty();
+  });
+}
+
+void ExtentIndex::visit_pages(const KeyRange& keys, PageVisitor visit) {
+  if (pages_.empty() || keys.empty()) return;
+  for (auto next = std::prev(pages_.upper_bound(keys.begin));
+       next != pages_.end() && next->first < keys.end; ++next) {
+    if (next->second->contents) context_.page_cache.touch_page(next->second);
+    visit(next->second, get_page_keys(next));
+  }
+}
+
+std::pair<PagePointer, KeyRange> ExtentIndex::find_page(IndexKey key) const {
+  if (pages_.empty()) return {nullptr, {{}, kEndKey}};
+  const auto position = std::prev(pages_.upper_bound(key));
+  return {position->second, get_page_keys(position)};
+}
+
+void ExtentIndex::mark_dirty(const PagePointer& page) {
+  context_.page_cache.touch_page(page);
+  if (!dirty_keys_.insert(page->descriptor.first_key).second) return;
+  context_.blobs.release_blob(page->descriptor.blob);
+  directory_.invalidate_block(page->descriptor.first_key);
+}
+
+KeyRange ExtentIndex::get_page_keys(PageMap::const_iterator position) const {
+  const auto next = std::next(position);
+  return {position->first, next == pages_.end() ? kEndKey : next->first};
+}
+
+void ExtentIndex::retain_entry(const IndexEntry& entry) {
+  (entry.is_damaged ? damaged_bytes_ : live_bytes_) += entry.range.size();
+  context_.segments.add_live_bytes(entry.chunk.segment, entry.range.size());
+}
+
+void ExtentIndex::release_entry(const IndexEntry& entry) {
+  (entry.is_damaged ? damaged_bytes_ : live_bytes_) -= entry.range.size();
+  context_.segments.remove_live_bytes(entry.chunk.segment, entry.range.size());
+}
+
+void ExtentIndex::release_usage(const PageUsage& usage) {
+  live_bytes_ -= usage.live_bytes;
+  damaged_bytes_ -= usage.damaged_bytes;
+  usage.visit_segments(
+      [&](SegmentId id, uint64_t size) { context_.segments.remove_live_bytes(id, size); });
+}
+
+void ExtentIndex::modify_pages(
+    const KeyRange& keys, absl::FunctionRef<bool(IndexPage& page, const KeyRange& keys)> modify) {
+  for (IndexKey key = keys.begin; key < keys.end && !pages_.empty();) {
+    const auto [page, page_keys] = find_page(key);
+    if (modify(*page, {key, page_keys.end})) rebalance_page(page);
+    key = page_keys.end;
+  }
+}
+
+IndexUpdates& ExtentIndex::get_updates(IndexPage& page) {
+  context_.schedule.mark_dirty();
+  if (!page.updates) {
+    hit_probe<"storage.update_buffered">();
+    page.updates = std::make_unique<IndexUpdates>();
+    buffered_keys_.insert(page.descriptor.first_key);
+    ++context_.buffered_page_count;
+    updates_buffered_.notify_all();
+  }
+  return *page.updates;
+}
+
+PagePointer ExtentIndex::add_page(IndexKey first_key, PageContents contents) {
+  auto page = std::make_shared<IndexPage>();
+  page->descriptor = {.first_key = first_key, .max_version = contents.compute_max_version()};
+  page->contents = std::make_unique<PageContents>(std::move(contents));
+  const bool is_inserted = pages_.emplace(first_key, page).second;
+  LDFS_CHECK(is_inserted, "inode={} offset={}", first_key.inode, first_key.offset);
+  mark_dirty(page);
+  return page;
+}
+
+void ExtentIndex::remove_page(IndexPage& page) {
+  if (page.contents) {
+    std::ranges::for_each(page.contents->get_entries(), make_releaser());
+  } else {
+    release_usage(page.descriptor.usage);
+  }
+  if (page.updates) {
+    std::ranges::for_each(page.updates->entries, make_releaser());
+    context_.buffered_entry_count -= page.updates->entries.size();
+  }
+  const IndexKey key = page.descriptor.first_key;
+  page.is_removed = true;
+  context_.blobs.release_blob(page.descriptor.blob);
+  context_.page_cache.remove_page(page);
+  directory_.invalidate_block(key);
+  dirty_keys_.erase(key);
+  context_.buffered_page_count -= buffered_keys_.erase(key);
+  pages_.erase(key);
+}
+
+void ExtentIndex::rebalance_page(const PagePointer& page) {
+  mark_dirty(page);
+  const size_t item_count = page->contents->get_item_count();
+  if (item_count >= context_.options.max_page_extents) {
+    split_page(page);
+  } else if (item_count <= context_.options.max_page_extents / 4) {
+    merge_page(page);
+  }
+}
+
+void ExtentIndex::split_page(const PagePointer& page) {
+  // Extents arrive roughly in key order, so the lower page gets few more.
+  const size_t lower_count = size_t{context_.options.max_page_extents} * 5 / 8;
+  for (std::vector<PagePointer> pages = {page}; !pages.empty();) {
+    const size_t item_count = pages.back()->contents->get_item_count();
+    if (item_count < context_.options.max_page_extents) {
+      context_.page_cache.touch_page(pages.back());
+      pages.pop_back();
+      continue;
+    }
+    PageContents& contents = *pages.back()->contents;
+    const IndexKey key = contents.find_split_key(std::max(lower_count, item_count / 2));
+    pages.push_back(add_page(key, contents.split_at(key)));
+  }
+}
+
+void ExtentIndex::merge_page(const PagePointer& page) {
+  const IndexKey key = page->descriptor.first_key;
+  if (key != IndexKey{}) {
+    const PagePointer previous = std::prev(pages_.find(key))->second;
+    if (page->contents->has_items_from(key)) {
+      if (!previous->contents ||
+          previous->contents->get_item_count() > context_.options.max_page_extents / 2) {
+        return;
+      }
+      hit_probe<"storage.pages_merged">();
+      previous->contents->append_page(std::exchange(*page->contents, {}), key);
+      previous->descriptor.max_version = previous->contents->compute_max_version();
+      mark_dirty(previous);
+    }
+    remove_page(*page);
+  }
+  const PagePointer first_page = pages_.begin()->second;
+  if (pages_.size() == 1 && first_page->contents && first_page->contents->get_item_count() == 0) {
+    remove_page(*first_page);
+  }
+}
+
+}  // namespace ldfs::storage

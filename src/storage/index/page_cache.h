@@ -1,0 +1,35 @@
+#pragma once
+
+#include "storage/index/index_page.h"
+#include "storage/snapshot/snapshot_schedule.h"
+
+namespace ldfs::storage {
+
+// Bounds the memory of the loaded index pages of all groups by unloading the least recently used.
+// It evicts only from a timer, so a loaded page stays loaded until its user suspends.
+class PageCache {
+ public:
+  PageCache(Clock& clock, SnapshotSchedule& schedule, const BlobStore& blobs, uint64_t budget_bytes)
+      : clock_(clock), schedule_(schedule), blobs_(blobs), budget_bytes_(budget_bytes) {}
+
+  // Notes a use of a loaded page, and its current size.
+  void touch_page(const PagePointer& page);
+  void remove_page(IndexPage& page);
+  // Delays background loading, for a bounded time, while the cache exceeds its budget.
+  Task<> wait_for_memory();
+
+ private:
+  void schedule_eviction();
+  void evict_pages();
+
+  Clock& clock_;
+  SnapshotSchedule& schedule_;
+  const BlobStore& blobs_;
+  uint64_t budget_bytes_;
+  uint64_t cached_bytes_ = 0;
+  std::list<std::weak_ptr<IndexPage>> pages_;  // Least recently used first.
+  Timer eviction_timer_{clock_};
+  Condition within_budget_{clock_};
+};
+
+}  // namespace ldfs::storage

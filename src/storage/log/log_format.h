@@ -1,0 +1,65 @@
+// The log is a sequence of entries. Each has a self-contained header and one chunk of one record's
+// payload, so damage to one entry affects no other. See docs/disk-format.md.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/record.h"
+#include "storage/segments/chunk.h"
+
+namespace ldfs::storage {
+
+// Whether a store can hold an extent with these fields.
+bool is_valid_extent(InodeId inode, ByteRange range, ExtentKind kind);
+
+// A Record without its payload bytes.
+struct RecordHeader {
+  uint64_t sequence = 0;
+  GroupId group = 0;
+  uint64_t commit_index = 0;
+  WriteId write_id;
+  uint64_t low_water_mark = 0;
+  InodeId inode = 0;
+  ByteRange range;
+  Version version;
+  ExtentKind kind = ExtentKind::kData;
+  uint32_t payload_checksum = 0;
+
+  bool operator==(const RecordHeader&) const = default;
+  bool is_valid() const { return is_valid_extent(inode, range, kind); }
+  uint64_t get_payload_size() const { return kind == ExtentKind::kData ? range.size() : 0; }
+};
+
+RecordHeader make_record_header(const Record& record, uint64_t sequence);
+// The result has no payload bytes.
+Record make_record(const RecordHeader& header);
+
+// A stored part of a record's payload.
+struct RecordChunk {
+  uint32_t payload_offset = 0;
+  Chunk chunk;
+
+  uint64_t get_payload_end() const { return uint64_t{payload_offset} + chunk.size; }
+};
+
+struct LogEntry {
+  RecordHeader record;
+  RecordChunk part;  // Starts directly after the header. Its size is 0 if there is no payload.
+};
+
+inline constexpr size_t kLogHeaderSize = 117;
+
+// Returns the first 8 bytes of each header in `segment`. `log_secret` is random and never leaves
+// the disk, so a client cannot forge a header, and those of a file's earlier uses do not match.
+constexpr uint64_t get_log_marker(uint64_t log_secret, SegmentId segment) {
+  return log_secret ^ (segment * 0x9E37'79B9'7F4A'7C15);
+}
+
+// Writes kLogHeaderSize bytes to `output`.
+void encode_log_header(const LogEntry& entry, uint64_t log_secret, char* output);
+// Returns nothing unless `bytes` is a valid header that was written at `position`.
+std::optional<LogEntry> decode_log_header(const Buffer& bytes, uint64_t log_secret,
+                                          SegmentPosition position);
+
+}  // namespace ldfs::storage

@@ -1,0 +1,163 @@
+#include "storage/log/log_writer.h"
+
+#include "common/probe.h"
+#include "storage/store.h"
+
+namespace ldfs::storage {
+namespace {
+
+// With this many writes in flight, records wait for a completion or for a full batch.
+constexpr size_t kMaxPartialBatchesInFlight = 1;
+constexpr size_t kMaxBatchesInFlight = 16;
+
+}  // namespace
+
+LogWriter::LogWriter(StoreContext& context, uint64_t last_sequence, Callback on_durable)
+    : context_(context),
+      last_sequence_(last_sequence),
+      durable_sequence_(last_sequence),
+      submit_batches_(context.clock, [this] { submit_batches(); }),
+      report_durable_(context.clock, std::move(on_durable)) {
+  refill_segments();
+}
+
+void LogWriter::append(std::shared_ptr<PendingRecord> pending) {
+  pending->sequence = ++last_sequence_;
+  queued_cost_ += get_record_cost(pending->record.extent.payload.data.size());
+  queue_.push_back(std::move(pending));
+  submit_batches_.schedule();
+}
+
+SegmentPosition LogWriter::get_replay_position() const {
+  if (!batches_.empty()) return batches_.front().position;
+  for (const SegmentId id : segments_) {
+    if (context_.segments.is_writable(id))
+      return {id, context_.segments.get_segment(id).written_bytes};
+  }
+  return {make_segment_id(context_.files.get_next_number(), SegmentKind::kLog), 0};
+}
+
+void LogWriter::submit_batches() {
+  refill_segments();
+  while (should_submit_batch()) {
+    if (segments_.empty()) {
+      hit_probe<"storage.log_waits_for_space">();
+      return;
+    }
+    // An idle server preallocates one segment; a busy one as many as it needs to never wait.
+    if (lookahead_count_ == 0 || !context_.files.is_ready(segments_.front())) {
+      lookahead_count_ = std::min(lookahead_count_ + 1, context_.limits.max_lookahead_segments);
+    }
+    tasks_.spawn(write_batch(&batches_.emplace_back(take_batch(segments_.front()))));
+    refill_segments();
+  }
+}
+
+bool LogWriter::should_submit_batch() const {
+  const bool is_full = queued_cost_ >= context_.options.max_batch_bytes;
+  return !queue_.empty() && context_.health.get_status().ok() &&
+         in_flight_count_ < (is_full ? kMaxBatchesInFlight : kMaxPartialBatchesInFlight);
+}
+
+void LogWriter::refill_segments() {
+  while (!segments_.empty() && !context_.segments.is_writable(segments_.front()))
+    segments_.pop_front();
+  while (segments_.size() <= lookahead_count_ &&
+         context_.segments.can_allocate_log_segment(segments_.empty() && !queue_.empty())) {
+    segments_.push_back(context_.segments.allocate_segment(SegmentKind::kLog));
+  }
+}
+
+LogWriter::Batch LogWriter::take_batch(SegmentId segment) {
+  const uint64_t remaining_bytes = context_.segments.get_segment(segment).get_remaining_bytes();
+  Batch batch{.position = {segment, context_.segments.get_segment(segment).written_bytes}};
+  while (!queue_.empty() && batch.size + kLogHeaderSize < remaining_bytes) {
+    if (batch.size >= context_.options.max_batch_bytes && front_payload_offset_ == 0) break;
+    const uint64_t payload_size = queue_.front()->record.extent.payload.data.size();
+    batch.size += kLogHeaderSize;
+    const uint64_t size = std::min(
+        {payload_size - front_payload_offset_, kMaxChunkSize, remaining_bytes - batch.size});
+    const Chunk chunk{.segment = segment, .size = static_cast<uint32_t>(size)};
+    batch.entries.push_back(
+        {queue_.front(), {static_cast<uint32_t>(front_payload_offset_), chunk}});
+    batch.size += size;
+    front_payload_offset_ += size;
+    if (front_payload_offset_ == payload_size) {
+      front_payload_offset_ = 0;
+      queued_cost_ -= get_record_cost(payload_size);
+      queue_.pop_front();
+    }
+  }
+  context_.segments.add_write_pin(segment);
+  context_.segments.advance_segment(segment, round_up_to_block(batch.size));
+  return batch;
+}
+
+std::vector<Buffer> LogWriter::encode_batch(Batch& batch) const {
+  // A restore reads a group's records at about the same time, or not at all.
+  std::vector<std::pair<GroupId, size_t>> order;
+  order.reserve(batch.entries.size());
+  for (const BatchEntry& entry : batch.entries) {
+    order.emplace_back(entry.pending->record.group, order.size());
+  }
+  std::ranges::sort(order);
+
+  Buffer headers = Buffer::allocate(batch.entries.size() * kLogHeaderSize);
+  size_t header_offset = 0;
+  uint64_t entry_offset = batch.position.offset;
+  std::vector<Buffer> buffers;
+  buffers.reserve((2 * batch.entries.size()) + 1);
+  for (const auto& [group, index] : order) {
+    auto& [pending, part] = batch.entries[index];
+    part.chunk.offset = static_cast<uint32_t>(entry_offset + kLogHeaderSize);
+    entry_offset = part.chunk.get_end();
+    const Payload& payload = pending->record.extent.payload;
+    Buffer bytes = payload.data.slice(part.payload_offset, part.chunk.size);
+    part.chunk.checksum =
+        bytes.size() == payload.data.size() ? payload.checksum : compute_crc32c(bytes.view());
+    encode_log_header({make_record_header(pending->record, pending->sequence), part},
+                      context_.identity.log_secret, headers.data() + header_offset);
+    buffers.push_back(headers.slice(header_offset, kLogHeaderSize));
+    buffers.push_back(std::move(bytes));
+    header_offset += kLogHeaderSize;
+  }
+  buffers.push_back(get_block_padding(batch.size));
+  return buffers;
+}
+
+Task<> LogWriter::write_batch(Batch* batch) {
+  ++in_flight_count_;
+  const Status status = co_await context_.files.write(batch->position.segment,
+                                                      batch->position.offset, encode_batch(*batch));
+  --in_flight_count_;
+  if (!status.ok()) co_return;
+  batch->is_written = true;
+  for (; !batches_.empty() && batches_.front().is_written; batches_.pop_front()) {
+    retire_batch(batches_.front());
+  }
+  submit_batches_.schedule();
+}
+
+void LogWriter::retire_batch(const Batch& batch) {
+  for (const auto& [pending, part] : batch.entries) {
+    if (!pending->is_discarded && part.chunk.size > 0) {
+      context_.segments.add_write_pin(part.chunk.segment);
+      pending->parts.push_back(part);
+    }
+    if (part.get_payload_end() == pending->record.extent.payload.data.size()) {
+      pending->is_durable = true;
+      durable_sequence_ = pending->sequence;
+      report_durable_.schedule();
+    }
+  }
+  context_.segments.remove_write_pin(batch.position.segment);
+
+  const uint64_t generation = context_.schedule.get_next_generation();
+  if (std::exchange(snapshot_generation_, generation) != generation) bytes_since_snapshot_ = 0;
+  bytes_since_snapshot_ += round_up_to_block(batch.size);
+  if (bytes_since_snapshot_ >= context_.limits.snapshot_interval_bytes) {
+    context_.schedule.request_snapshot();
+  }
+}
+
+}  // namespace ldfs::storage

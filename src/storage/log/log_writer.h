@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "storage/log/pending_record.h"
+#include "storage/store_context.h"
+
+namespace ldfs::storage {
+
+// Writes records to log segments in batches, several at a time, and reports them durable in order.
+// It never appends to a segment of an earlier process.
+class LogWriter {
+ public:
+  // `on_durable` runs from the event loop after get_durable_sequence() has risen.
+  LogWriter(StoreContext& context, uint64_t last_sequence, Callback on_durable);
+
+  // Sets `pending->sequence`, and later its `parts` and `is_durable`.
+  void append(std::shared_ptr<PendingRecord> pending);
+  // Continues if the writer was waiting for space.
+  void resume_writing() { submit_batches_.schedule(); }
+
+  uint64_t get_last_sequence() const { return last_sequence_; }
+  uint64_t get_durable_sequence() const { return durable_sequence_; }
+  // The get_record_cost() of the records that are not yet wholly assigned to a segment.
+  uint64_t get_queued_cost() const { return queued_cost_; }
+  // Every entry before the result is in its record's `parts`; no entry after it is.
+  SegmentPosition get_replay_position() const;
+
+ private:
+  struct BatchEntry {
+    std::shared_ptr<PendingRecord> pending;
+    RecordChunk part;
+  };
+  struct Batch {
+    SegmentPosition position;
+    uint64_t size = 0;
+    std::vector<BatchEntry> entries;
+    bool is_written = false;
+  };
+
+  void submit_batches();
+  bool should_submit_batch() const;
+
+  void refill_segments();
+  Batch take_batch(SegmentId segment);
+  // Also sets the offset and checksum of each chunk.
+  std::vector<Buffer> encode_batch(Batch& batch) const;
+  Task<> write_batch(Batch* batch);
+  void retire_batch(const Batch& batch);
+
+  StoreContext& context_;
+  uint64_t last_sequence_;
+  uint64_t durable_sequence_;
+  std::deque<std::shared_ptr<PendingRecord>> queue_;
+  // The payload bytes of the first record of `queue_` that are in a batch already.
+  uint64_t front_payload_offset_ = 0;
+  uint64_t queued_cost_ = 0;
+  std::deque<SegmentId> segments_;  // The current segment, then those prepared ahead.
+  uint64_t lookahead_count_ = 0;
+  std::deque<Batch> batches_;  // Submitted and not yet retired, in log order.
+  size_t in_flight_count_ = 0;
+  uint64_t bytes_since_snapshot_ = 0;
+  uint64_t snapshot_generation_ = 0;
+  DeferredCall submit_batches_;
+  DeferredCall report_durable_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs::storage

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "storage/log/log_format.h"
+
+namespace ldfs::storage {
+
+// A record between append() and its commit. Its group and the log writer share it.
+struct PendingRecord {
+  Record record;
+  uint64_t sequence = 0;
+  // The durable parts of the payload, sorted by offset. Each holds a write pin. Those of a
+  // recovered record can overlap and have gaps.
+  absl::InlinedVector<RecordChunk, 1> parts;
+  bool is_durable = false;
+  // The group has dropped the record, so it takes no further parts.
+  bool is_discarded = false;
+};
+
+}  // namespace ldfs::storage

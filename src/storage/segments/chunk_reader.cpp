@@ -1,0 +1,93 @@
+#include "storage/segments/chunk_reader.h"
+
+#include "common/checksum.h"
+
+namespace ldfs::storage {
+namespace {
+
+constexpr size_t kMaxReadsInFlight = 16;
+constexpr uint64_t kMaxReadSize = kMiB;
+// Reading a gap of this size costs about as much as a separate request.
+constexpr uint64_t kMaxGapSize = 16 * kKiB;
+
+}  // namespace
+
+ChunkReader::ChunkReader(Clock& clock, SegmentFiles& files, SegmentTable& segments)
+    : clock_(clock),
+      files_(files),
+      segments_(segments),
+      start_reads_(clock, [this] { start_reads(); }) {}
+
+Task<StatusOr<std::vector<ChunkBytes>>> ChunkReader::read_chunks(std::vector<Chunk> chunks) {
+  const auto call =
+      std::make_shared<Call>(std::vector<ChunkBytes>(chunks.size()), 0, Future<Status>(clock_));
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    const Chunk& chunk = chunks[index];
+    if (chunk.size == 0 || !segments_.is_referenced(chunk.segment)) continue;
+    segments_.add_read_pin(chunk.segment);
+    arrival_order_.emplace_back(SegmentPosition{chunk.segment, chunk.offset}, ++request_count_);
+    queue_.emplace(arrival_order_.back(), Request{chunk, call, index});
+    ++call->remaining_count;
+  }
+  if (call->remaining_count > 0) {
+    start_reads_.schedule();
+    LDFS_CO_RETURN_IF_ERROR(co_await call->completion);
+  }
+  co_return std::move(call->results);
+}
+
+void ChunkReader::start_reads() {
+  while (!queue_.empty() && in_flight_count_ < kMaxReadsInFlight) {
+    tasks_.spawn(run_read(take_next_read()));
+  }
+}
+
+bool ChunkReader::MergedRead::try_add(const Request& request) {
+  const ByteRange blocks{round_down_to_block(request.chunk.offset),
+                         round_up_to_block(request.chunk.get_end())};
+  if (requests.empty()) {
+    segment = request.chunk.segment;
+    range = blocks;
+  }
+  const ByteRange merged{std::min(range.begin, blocks.begin), std::max(range.end, blocks.end)};
+  if (request.chunk.segment != segment ||
+      merged.size() > std::min(kMaxReadSize, range.size() + blocks.size() + kMaxGapSize)) {
+    return false;
+  }
+  range = merged;
+  requests.push_back(request);
+  return true;
+}
+
+ChunkReader::MergedRead ChunkReader::take_next_read() {
+  auto next = queue_.end();
+  for (; next == queue_.end(); arrival_order_.pop_front()) {
+    next = queue_.find(arrival_order_.front());
+  }
+  MergedRead read;
+  while (next != queue_.end() && read.try_add(next->second)) next = queue_.erase(next);
+  while (next != queue_.begin() && read.try_add(std::prev(next)->second)) {
+    next = queue_.erase(std::prev(next));
+  }
+  return read;
+}
+
+Task<> ChunkReader::run_read(MergedRead read) {
+  ++in_flight_count_;
+  const StatusOr<Buffer> data =
+      co_await files_.read(read.segment, read.range.begin, read.range.size());
+  --in_flight_count_;
+  start_reads_.schedule();
+  for (const auto& [chunk, call, result_index] : read.requests) {
+    segments_.remove_read_pin(chunk.segment);
+    if (data.ok()) {
+      Buffer bytes = data->slice(chunk.offset - read.range.begin, chunk.size);
+      if (compute_crc32c(bytes.view()) == chunk.checksum) {
+        call->results[result_index] = std::move(bytes);
+      }
+    }
+    if (!data.ok() || --call->remaining_count == 0) call->completion.set_value(data.status());
+  }
+}
+
+}  // namespace ldfs::storage

@@ -1,0 +1,186 @@
+#include "storage/segments/segment_files.h"
+
+#include <array>
+#include <charconv>
+
+#include "common/log.h"
+#include "common/probe.h"
+
+namespace ldfs::storage {
+namespace {
+
+constexpr std::array<std::string_view, kSegmentKindCount> kExtensions = {"log", "data", "index",
+                                                                         "spare"};
+// Free files that only index segments may take, so that a deletion can be snapshotted when another
+// program has filled the file system.
+constexpr size_t kSpareFileCount = 2;
+constexpr Duration kFreeFileRetention = 10s;
+constexpr size_t kMaxOpenFiles = 512;
+
+}  // namespace
+
+std::string format_segment_name(SegmentId id) {
+  return fmt::format("segment-{:012}.{}", get_segment_number(id),
+                     kExtensions.at(static_cast<size_t>(get_segment_kind(id))));
+}
+
+std::optional<SegmentId> parse_segment_name(const std::string& name) {
+  uint64_t number = 0;
+  std::from_chars(name.data() + (name.find('-') + 1), name.data() + name.size(), number);
+  for (uint64_t kind = 0; kind < kSegmentKindCount; ++kind) {
+    const SegmentId id = make_segment_id(number, static_cast<SegmentKind>(kind));
+    if (number != 0 && number < kMaxSegmentNumber && format_segment_name(id) == name) return id;
+  }
+  return std::nullopt;
+}
+
+SegmentId SegmentFiles::create_segment(SegmentKind kind) {
+  const SegmentId id = make_segment_id(next_number_++, kind);
+  preparing_.insert(id);
+  tasks_.spawn(prepare_segment(id));
+  return id;
+}
+
+void SegmentFiles::recycle_segment(SegmentId id, uint64_t file_bytes) {
+  open_files_.erase(id);
+  blocked_.clear();
+  if (file_bytes == segment_bytes_) {
+    free_files_.push_back({id, clock_.now()});
+  } else {
+    tasks_.spawn(remove_file(id, file_bytes));
+  }
+}
+
+Task<Status> SegmentFiles::write(SegmentId id, uint64_t offset, std::vector<Buffer> parts) {
+  while (!is_ready(id)) co_await prepared_.wait();
+  auto file = co_await open_file(id, OpenMode::kExisting);
+  while (is_resource_shortage(file.status())) {
+    co_await sleep_for(clock_, kResourceRetryDelay);
+    file = co_await open_file(id, OpenMode::kExisting);
+  }
+  if (!file.ok()) {
+    health_.set_failed(file.status());
+    co_return file.status();
+  }
+  co_return co_await health_.write_durably(*file, offset, std::move(parts));
+}
+
+Task<StatusOr<Buffer>> SegmentFiles::read(SegmentId id, uint64_t offset, size_t length) {
+  const auto file = co_await open_file(id, OpenMode::kExisting);
+  if (file.ok()) co_return co_await read_or_zero_fill(*file, offset, length);
+  if (get_errno(file.status()) != ENOENT) co_return file.status();
+  co_return Buffer::copy_from(std::string(length, '\0'));
+}
+
+Task<Status> SegmentFiles::sync(SegmentId id) {
+  const auto file = co_await open_file(id, OpenMode::kExisting);
+  if (!file.ok()) co_return file.status();
+  co_return co_await (*file)->sync();
+}
+
+uint64_t SegmentFiles::get_obtainable_bytes() const {
+  return file_system_free_bytes_ + removing_bytes_ + (free_files_.size() * segment_bytes_);
+}
+
+Task<> SegmentFiles::refresh_free_bytes() {
+  const StatusOr<uint64_t> free_bytes = co_await disk_.get_free_bytes();
+  if (free_bytes.ok()) file_system_free_bytes_ = *free_bytes;
+}
+
+Task<> SegmentFiles::adjust_free_files() {
+  if (health_.has_blocked_write()) {
+    // A snapshot file needs to grow.
+    if (!free_files_.empty()) co_await remove_oldest_free_file();
+    co_return;
+  }
+  while (free_files_.size() > kSpareFileCount &&
+         clock_.now() - free_files_.front().free_since >= kFreeFileRetention) {
+    co_await remove_oldest_free_file();
+  }
+  while (free_files_.size() < kSpareFileCount && file_system_free_bytes_ >= segment_bytes_) {
+    const SegmentId id = make_segment_id(next_number_++, SegmentKind::kSpare);
+    if (!(co_await allocate_file(id)).ok()) {
+      co_await remove_file(id, 0);
+      break;
+    }
+    recycle_segment(id, segment_bytes_);
+    file_system_free_bytes_ -= std::min(file_system_free_bytes_, segment_bytes_);
+  }
+  co_await refresh_free_bytes();
+}
+
+Task<> SegmentFiles::prepare_segment(SegmentId id) {
+  Status status = co_await try_prepare_segment(id);
+  while (is_resource_shortage(status)) {
+    hit_probe<"storage.file_system_full">();
+    blocked_.insert(id);
+    co_await sleep_for(clock_, kResourceRetryDelay);
+    status = co_await try_prepare_segment(id);
+  }
+  blocked_.erase(id);
+  if (!status.ok()) health_.set_failed(status);
+  preparing_.erase(id);
+  prepared_.notify_all();
+  co_await refresh_free_bytes();
+}
+
+Task<Status> SegmentFiles::try_prepare_segment(SegmentId id) {
+  LDFS_CO_RETURN_IF_ERROR(health_.get_status());
+  const size_t retained_count = get_segment_kind(id) == SegmentKind::kIndex ? 0 : kSpareFileCount;
+  if (free_files_.size() > retained_count) {
+    LDFS_CO_RETURN_IF_ERROR(co_await reuse_free_file(id));
+  } else {
+    file_system_free_bytes_ -= std::min(file_system_free_bytes_, segment_bytes_);
+  }
+  LDFS_CO_RETURN_IF_ERROR(co_await allocate_file(id));
+  co_return co_await disk_.sync_directory();
+}
+
+Task<Status> SegmentFiles::reuse_free_file(SegmentId id) {
+  hit_probe<"storage.segment_recycled">();
+  const FreeFile free_file = free_files_.back();
+  free_files_.pop_back();
+  open_files_.erase(id);  // An earlier attempt may have created the file that the rename replaces.
+  const Status status =
+      co_await disk_.rename_file(format_segment_name(free_file.id), format_segment_name(id));
+  if (is_resource_shortage(status)) free_files_.push_back(free_file);
+  co_return get_errno(status) == ENOENT ? OkStatus() : status;
+}
+
+Task<Status> SegmentFiles::allocate_file(SegmentId id) {
+  const auto file = co_await open_file(id, OpenMode::kCreateIfMissing);
+  if (!file.ok()) co_return file.status();
+  co_return co_await (*file)->allocate(segment_bytes_);
+}
+
+Task<> SegmentFiles::remove_oldest_free_file() {
+  const SegmentId id = free_files_.front().id;
+  free_files_.pop_front();
+  return remove_file(id, segment_bytes_);
+}
+
+Task<> SegmentFiles::remove_file(SegmentId id, uint64_t file_bytes) {
+  open_files_.erase(id);
+  removing_bytes_ += file_bytes;
+  const Status status = co_await disk_.remove_file(format_segment_name(id));
+  co_await refresh_free_bytes();
+  removing_bytes_ -= file_bytes;
+  if (!status.ok() && get_errno(status) != ENOENT) {
+    log_warning("cannot remove {}: {}", format_segment_name(id), get_message(status));
+  }
+}
+
+Task<StatusOr<std::shared_ptr<File>>> SegmentFiles::open_file(SegmentId id, OpenMode mode) {
+  if (const auto found = open_files_.find(id); found != open_files_.end()) co_return found->second;
+  auto file = co_await disk_.open_file(format_segment_name(id), mode);
+  if (!file.ok()) co_return file;
+  if (open_files_.size() >= kMaxOpenFiles) {
+    // The index is pseudo-random, so that no access pattern misses every time.
+    open_files_.erase(std::next(open_files_.begin(),
+                                static_cast<int>(get_segment_number(id) * 97 % kMaxOpenFiles)));
+  }
+  open_files_.emplace(id, *file);
+  co_return file;
+}
+
+}  // namespace ldfs::storage

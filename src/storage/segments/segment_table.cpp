@@ -1,0 +1,162 @@
+#include "storage/segments/segment_table.h"
+
+#include <functional>
+
+namespace ldfs::storage {
+
+SegmentTable::SegmentTable(Clock& clock, SegmentFiles& files, const SpaceLimits& limits,
+                           uint64_t capacity_bytes, Callback on_change)
+    : files_(files),
+      limits_(limits),
+      capacity_bytes_(capacity_bytes),
+      report_change_(clock, std::move(on_change)) {}
+
+template <typename Operation>
+void SegmentTable::update_totals(SegmentId id, const Segment& segment, Operation operation) {
+  const auto update = [&](uint64_t& total, uint64_t value) { total = operation(total, value); };
+  const SegmentKind kind = get_segment_kind(id);
+  update(totals_.file_bytes, segment.size);
+  if (kind == SegmentKind::kLog) update(totals_.unwritten_log_bytes, segment.get_remaining_bytes());
+  if (segment.is_unreferenced()) {
+    update(totals_.unreferenced_count, 1);
+    update(totals_.unreferenced_bytes, segment.size);
+  }
+  if (kind == SegmentKind::kIndex) {
+    update(totals_.used_bytes, segment.live_bytes);
+    if (segment.is_sealed) {
+      update(totals_.index_garbage_bytes, subtract_saturating(segment.size, segment.live_bytes));
+    }
+  } else if (segment.live_bytes > 0 || segment.write_pin_count > 0) {
+    update(totals_.used_bytes, segment.written_bytes);
+  }
+}
+
+template <typename Modifier>
+void SegmentTable::modify_segment(SegmentId id, Modifier modify) {
+  const auto found = segments_.find(id);
+  if (found == segments_.end()) {
+    if (id != 0) has_dangling_reference_ = true;
+    return;
+  }
+  update_totals(id, found->second, std::minus());
+  modify(found->second);
+  update_totals(id, found->second, std::plus());
+  report_change_.schedule();
+}
+
+SegmentId SegmentTable::allocate_segment(SegmentKind kind) {
+  const SegmentId id = files_.create_segment(kind);
+  segments_.try_emplace(id);
+  modify_segment(id, [&](Segment& segment) { segment.size = limits_.segment_bytes; });
+  return id;
+}
+
+void SegmentTable::restore_segment(SegmentId id, uint64_t size, uint64_t written_bytes,
+                                   bool is_damaged) {
+  segments_.try_emplace(id);
+  modify_segment(id, [&](Segment& segment) {
+    segment.size = size;
+    segment.written_bytes = written_bytes;
+    segment.is_damaged = is_damaged;
+  });
+  seal_segment(id);
+}
+
+void SegmentTable::advance_segment(SegmentId id, uint64_t size) {
+  LDFS_CHECK(size <= get_segment(id).size - get_segment(id).written_bytes, "size={}", size);
+  modify_segment(id, [&](Segment& segment) { segment.written_bytes += size; });
+  if (get_segment(id).get_remaining_bytes() == 0) seal_segment(id);
+}
+
+void SegmentTable::seal_segment(SegmentId id) {
+  modify_segment(id, [](Segment& segment) { segment.is_sealed = true; });
+  ++change_count_;
+}
+
+void SegmentTable::mark_damaged(SegmentId id) {
+  modify_segment(id, [](Segment& segment) { segment.is_damaged = true; });
+  seal_segment(id);
+}
+
+bool SegmentTable::try_unseal_segment(SegmentId id) {
+  if (!contains(id)) return false;
+  const Segment& stored = get_segment(id);
+  if (!stored.is_sealed || stored.is_damaged || stored.written_bytes >= stored.size) return false;
+  modify_segment(id, [](Segment& segment) { segment.is_sealed = false; });
+  return true;
+}
+
+void SegmentTable::add_live_bytes(SegmentId id, uint64_t size) {
+  modify_segment(id, [&](Segment& segment) { segment.live_bytes += size; });
+}
+
+void SegmentTable::remove_live_bytes(SegmentId id, uint64_t size) {
+  modify_segment(id, [&](Segment& segment) {
+    LDFS_CHECK(size <= segment.live_bytes, "size={} live_bytes={}", size, segment.live_bytes);
+    segment.live_bytes -= size;
+  });
+  ++change_count_;
+}
+
+void SegmentTable::add_write_pin(SegmentId id) {
+  modify_segment(id, [](Segment& segment) { ++segment.write_pin_count; });
+}
+
+void SegmentTable::remove_write_pin(SegmentId id) {
+  modify_segment(id, [](Segment& segment) { --segment.write_pin_count; });
+  ++change_count_;
+}
+
+void SegmentTable::add_read_pin(SegmentId id) {
+  modify_segment(id, [](Segment& segment) { ++segment.read_pin_count; });
+}
+
+void SegmentTable::remove_read_pin(SegmentId id) {
+  modify_segment(id, [](Segment& segment) { --segment.read_pin_count; });
+}
+
+void SegmentTable::free_segment(SegmentId id) {
+  const Segment segment = get_segment(id);
+  LDFS_CHECK(segment.is_unreferenced(), "segment={}", id);
+  update_totals(id, segment, std::minus());
+  segments_.erase(id);
+  files_.recycle_segment(id, segment.is_damaged ? 0 : segment.size);
+  report_change_.schedule();
+}
+
+uint64_t SegmentTable::get_capacity_bytes() const {
+  return capacity_bytes_ != 0 ? capacity_bytes_ : get_usable_bytes();
+}
+
+uint64_t SegmentTable::get_writable_bytes() const {
+  return get_log_space(limits_.internal_reserve_bytes);
+}
+
+uint64_t SegmentTable::get_max_writable_bytes() const {
+  return get_log_space(limits_.internal_reserve_bytes -
+                       std::min(totals_.index_garbage_bytes, limits_.index_reserve_bytes));
+}
+
+uint64_t SegmentTable::get_log_space(uint64_t reserve_bytes) const {
+  if (files_.is_blocked()) return 0;
+  const uint64_t unallocated_bytes =
+      subtract_saturating(get_usable_bytes(), totals_.file_bytes + reserve_bytes);
+  return unallocated_bytes - (unallocated_bytes % limits_.segment_bytes) +
+         totals_.unwritten_log_bytes;
+}
+
+uint64_t SegmentTable::get_available_bytes() const {
+  return subtract_saturating(get_writable_bytes(), limits_.log_reserve_bytes);
+}
+
+bool SegmentTable::can_allocate_log_segment(bool has_waiting_record) const {
+  return (has_waiting_record ? get_max_writable_bytes() : get_writable_bytes()) >
+         totals_.unwritten_log_bytes;
+}
+
+uint64_t SegmentTable::get_usable_bytes() const {
+  const uint64_t physical_bytes = totals_.file_bytes + files_.get_obtainable_bytes();
+  return capacity_bytes_ != 0 ? std::min(capacity_bytes_, physical_bytes) : physical_bytes;
+}
+
+}  // namespace ldfs::storage

@@ -1,0 +1,200 @@
+#include "storage/snapshot/recovery.h"
+
+#include "common/probe.h"
+#include "storage/log/log_reader.h"
+#include "storage/packed_rows.h"
+
+namespace ldfs::storage {
+namespace {
+
+class Recovery {
+ public:
+  Recovery(StoreContext& context, GroupMap& groups, StoreSnapshot snapshot)
+      : context_(context),
+        groups_(groups),
+        snapshot_(std::move(snapshot)),
+        last_sequence_(snapshot_.last_sequence) {}
+
+  Task<StatusOr<uint64_t>> run(std::vector<FileEntry> listing) {
+    restore_segments(listing);
+    LDFS_CO_RETURN_IF_ERROR(co_await restore_groups());
+    for (const auto& [id, file_bytes] : file_sizes_) {
+      if (is_in_log_tail(id)) LDFS_CO_RETURN_IF_ERROR(co_await replay_segment(id, file_bytes));
+    }
+    std::vector<Task<Status>> loads;
+    for (auto& [id, group] : groups_) {
+      for (const auto& [epoch, index] : commit_indexes_[id]) group.commit({epoch, index});
+      for (PendingRecord* pending : group.list_pending()) {
+        loads.push_back(load_payload(group, *pending));
+      }
+    }
+    LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(context_.clock, std::move(loads)));
+    if (context_.segments.has_dangling_reference()) {
+      co_return make_error(EBADMSG, "snapshot {} references a segment that it does not list",
+                           snapshot_.generation);
+    }
+    context_.blobs.resume_segments(snapshot_.open_index_segments);
+    co_return last_sequence_;
+  }
+
+ private:
+  GroupStore& get_group(GroupId id) { return groups_.try_emplace(id, context_).first->second; }
+
+  bool is_in_log_tail(SegmentId id) const {
+    return get_segment_kind(id) == SegmentKind::kLog && id >= snapshot_.replay_position.segment;
+  }
+
+  void restore_segments(const std::vector<FileEntry>& listing) {
+    context_.files.raise_next_number(snapshot_.next_segment_number);
+    for (const FileEntry& file : listing) {
+      if (const std::optional<SegmentId> id = parse_segment_name(file.name)) {
+        file_sizes_[*id] = std::min(file.size, kMaxSegmentSize);
+        context_.files.raise_next_number(get_segment_number(*id) + 1);
+      }
+    }
+    unpack_rows<3>(snapshot_.packed_segments, [&](const Row<3>& row) {
+      const auto [id, size, written_bytes] = row;
+      const auto file = file_sizes_.find(id);
+      const uint64_t file_bytes = file == file_sizes_.end() ? 0 : file->second;
+      restore_segment(id, std::min(file_bytes, size), written_bytes);
+    });
+    for (const auto& [id, file_bytes] : file_sizes_) {
+      if (context_.segments.contains(id)) continue;
+      if (is_in_log_tail(id)) {
+        restore_segment(id, file_bytes, 0);
+      } else {
+        context_.files.recycle_segment(id, file_bytes);
+      }
+    }
+  }
+
+  // A power loss may undo the preallocation of the unwritten part, which is not damage.
+  void restore_segment(SegmentId id, uint64_t file_bytes, uint64_t written_bytes) {
+    const uint64_t size = std::max(round_up_to_block(file_bytes), written_bytes);
+    if (file_bytes < size) hit_probe<"storage.segment_missing_or_short">();
+    context_.segments.restore_segment(id, size, written_bytes, file_bytes < size);
+  }
+
+  Task<Status> restore_groups() {
+    std::vector<Task<Status>> restores;
+    for (GroupSnapshot& snapshot : snapshot_.groups) {
+      for (const Version& version : snapshot.commit_versions) {
+        raise_commit_index(snapshot.group, version);
+      }
+      for (const PendingSnapshot& stored : snapshot.pending) {
+        PendingRecord& pending = restore_record(stored.header);
+        for (const RecordChunk& part : stored.parts) add_part(pending, part);
+      }
+      GroupStore& group = get_group(snapshot.group);
+      restores.push_back(group.restore(std::move(snapshot)));
+    }
+    return run_concurrently(context_.clock, std::move(restores));
+  }
+
+  Task<Status> replay_segment(SegmentId id, uint64_t file_bytes) {
+    // A process crash leaves writes that are visible but not durable.
+    LDFS_CO_RETURN_IF_ERROR(co_await context_.files.sync(id));
+    const SegmentPosition start = std::max(snapshot_.replay_position, SegmentPosition{id, 0});
+    const StatusOr<uint64_t> end = co_await read_log_segment(
+        context_.files, context_.identity.log_secret, start, file_bytes,
+        [this](const LogEntry& entry, bool is_intact) { replay_entry(entry, is_intact); });
+    if (!end.ok()) co_return end.status();
+    const Segment segment = context_.segments.get_segment(id);
+    context_.segments.restore_segment(id, segment.size, round_up_to_block(*end),
+                                      segment.is_damaged);
+    co_return OkStatus();
+  }
+
+  void replay_entry(const LogEntry& entry, bool is_intact) {
+    const RecordHeader& header = entry.record;
+    GroupStore& group = get_group(header.group);
+    if (header.sequence <= snapshot_.last_sequence) {
+      const PendingRecord* pending = group.find_pending(header.version);
+      if (pending == nullptr || pending->sequence != header.sequence) return;
+    }
+    last_sequence_ = std::max(last_sequence_, header.sequence);
+    PendingRecord& pending = restore_record(header);
+    if (is_intact) add_part(pending, entry.part);
+    context_.schedule.mark_dirty();
+  }
+
+  // A version that was discarded and appended again is in the log twice, with the same contents. It
+  // becomes one record, with the intact parts of both.
+  PendingRecord& restore_record(const RecordHeader& header) {
+    GroupStore& group = get_group(header.group);
+    raise_commit_index(header.group, {header.version.epoch, header.commit_index});
+    if (PendingRecord* existing = group.find_pending(header.version)) {
+      const Extent& extent = existing->record.extent;
+      if (extent.inode == header.inode && extent.range == header.range &&
+          extent.kind == header.kind && extent.payload.checksum == header.payload_checksum) {
+        return *existing;
+      }
+      group.discard_pending(header.version);
+    }
+    const auto pending = std::make_shared<PendingRecord>(make_record(header), header.sequence);
+    pending->is_durable = true;
+    group.add_pending(pending);
+    return *pending;
+  }
+
+  void add_part(PendingRecord& pending, const RecordChunk& part) {
+    if (part.chunk.size == 0 || part.chunk.segment == 0 ||
+        part.get_payload_end() > pending.record.extent.range.size())
+      return;
+    context_.segments.add_write_pin(part.chunk.segment);
+    pending.parts.insert(std::ranges::upper_bound(pending.parts, part.payload_offset, {},
+                                                  &RecordChunk::payload_offset),
+                         part);
+  }
+
+  void raise_commit_index(GroupId group, Version version) {
+    uint64_t& index = commit_indexes_[group][version.epoch];
+    index = std::max(index, version.index);
+  }
+
+  // Discards `pending`, which is not known to be committed, unless its whole payload is intact.
+  Task<Status> load_payload(GroupStore& group, PendingRecord& pending) {
+    Extent& extent = pending.record.extent;
+    if (extent.kind != ExtentKind::kData) co_return OkStatus();
+    std::vector<Chunk> chunks(pending.parts.size());
+    std::ranges::transform(pending.parts, chunks.begin(), &RecordChunk::chunk);
+    const auto results = co_await context_.reader.read_chunks(std::move(chunks));
+    if (!results.ok()) co_return results.status();
+
+    extent.payload.data = Buffer::allocate(extent.range.size());
+    uint64_t intact_size = 0;
+    auto result = results->begin();
+    for (const RecordChunk& part : std::exchange(pending.parts, {})) {
+      if (const ChunkBytes& bytes = *result++; bytes && part.payload_offset <= intact_size) {
+        std::copy_n(bytes->data(), bytes->size(), extent.payload.data.data() + part.payload_offset);
+        intact_size = std::max(intact_size, part.get_payload_end());
+        pending.parts.push_back(part);
+      } else {
+        context_.segments.remove_write_pin(part.chunk.segment);
+      }
+    }
+    if (intact_size < extent.range.size() || !extent.payload.has_valid_checksum()) {
+      hit_probe<"storage.torn_record_dropped">();
+      group.discard_pending(extent.version);
+    }
+    co_return OkStatus();
+  }
+
+  StoreContext& context_;
+  GroupMap& groups_;
+  StoreSnapshot snapshot_;
+  uint64_t last_sequence_;
+  std::map<SegmentId, uint64_t> file_sizes_;
+  // The highest commit index that the snapshot or any record shows.
+  std::map<GroupId, std::map<Epoch, uint64_t>> commit_indexes_;
+};
+
+}  // namespace
+
+Task<StatusOr<uint64_t>> recover_state(StoreContext& context, GroupMap& groups,
+                                       StoreSnapshot snapshot, std::vector<FileEntry> listing) {
+  Recovery recovery(context, groups, std::move(snapshot));
+  co_return co_await recovery.run(std::move(listing));
+}
+
+}  // namespace ldfs::storage

@@ -1,0 +1,144 @@
+#include "storage/snapshot/root_files.h"
+
+#include "common/codec.h"
+#include "common/log.h"
+#include "common/probe.h"
+
+namespace ldfs::storage {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {'l', 'd', 'f', 's', 'd', 'i', 's', 'k'};
+
+// The version is not the CRC's seed: equal flips in the seed and the first bytes would cancel.
+uint32_t compute_envelope_checksum(uint32_t format_version, std::string_view body) {
+  return compute_crc32c(body, compute_crc32c(encode(format_version)));
+}
+
+// The same in every format version, so that an unknown version is distinct from corruption.
+struct Envelope {
+  std::array<char, 8> magic{};
+  uint32_t format_version = 0;
+  uint32_t checksum = 0;  // Of `format_version` and `body`.
+  Buffer body;
+
+  bool is_valid() const {
+    return magic == kMagic && checksum == compute_envelope_checksum(format_version, body.view());
+  }
+};
+
+Status check_identity(const DiskIdentity& identity, const StoreOptions& options) {
+  if (identity.cluster_id != options.cluster_id) {
+    return make_error(EINVAL, "the data directory belongs to another cluster: {:016x}, not {:016x}",
+                      identity.cluster_id, options.cluster_id);
+  }
+  if (identity.server_name != options.server_name) {
+    return make_error(EINVAL, "the data directory belongs to another server: {:?}, not {:?}",
+                      identity.server_name, options.server_name);
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+Buffer encode_envelope(std::string_view body, uint32_t format_version) {
+  const std::string bytes =
+      encode(Envelope{kMagic, format_version, compute_envelope_checksum(format_version, body),
+                      Buffer::copy_from(body)});
+  Buffer buffer = Buffer::allocate_aligned(round_up_to_block(bytes.size()));
+  std::fill(std::copy_n(bytes.data(), bytes.size(), buffer.data()), buffer.data() + buffer.size(),
+            0);
+  return buffer;
+}
+
+Task<StatusOr<std::optional<StoreSnapshot>>> RootFiles::read_snapshot(
+    std::vector<FileEntry> listing, StoreOptions options) {
+  std::vector<Task<Status>> reads;
+  reads.push_back(read_file(identity_, listing));
+  for (RootFile& copy : copies_) reads.push_back(read_file(copy, listing));
+  Status read_error;
+  for (const Status& status : co_await wait_for_all(clock_, std::move(reads))) {
+    if (!status.ok() && get_errno(status) != EIO) co_return status;
+    read_error.Update(status);
+  }
+
+  const StatusOr<DiskIdentity> identity = decode<DiskIdentity>(identity_.body);
+  if (identity.ok()) LDFS_CO_RETURN_IF_ERROR(check_identity(*identity, options));
+  std::optional<StoreSnapshot> newest;
+  for (const RootFile& copy : copies_) {
+    if (copy.body.empty()) continue;
+    StatusOr<StoreSnapshot> snapshot = decode<StoreSnapshot>(copy.body);
+    // With a valid checksum this is a program error, which must not cause the disk to be formatted.
+    LDFS_CO_RETURN_IF_ERROR(add_context(snapshot.status(), copy.name));
+    LDFS_CO_RETURN_IF_ERROR(check_identity(snapshot->identity, options));
+    if (!newest || snapshot->generation > newest->generation) newest = *std::move(snapshot);
+  }
+  // A read error may be transient, so it never causes the disk to be formatted.
+  if (!newest) LDFS_CO_RETURN_IF_ERROR(read_error);
+  if (!newest && identity.ok()) {
+    log_error("disk {:016x} has no valid snapshot; formatting it as a new disk", identity->disk_id);
+  }
+  co_return newest;
+}
+
+Task<Status> RootFiles::repair_files(DiskHealth& health, const StoreSnapshot& snapshot,
+                                     uint64_t snapshot_file_bytes) {
+  const std::string snapshot_body = encode(snapshot);
+  const std::string identity_body = encode(snapshot.identity);
+  std::vector<Task<Status>> syncs;
+  std::vector<Task<Status>> rewrites;
+  const auto plan_repair = [&](RootFile& root, std::string_view body, uint64_t file_bytes) {
+    if (std::exchange(root.body, {}).view() == body) {
+      syncs.push_back(root.file->sync());
+    } else {
+      rewrites.push_back(rewrite_file(health, root, body, file_bytes));
+    }
+  };
+  for (RootFile& copy : copies_) plan_repair(copy, snapshot_body, snapshot_file_bytes);
+  plan_repair(identity_, identity_body, kBlockSize);
+  if (!syncs.empty() && !rewrites.empty()) hit_probe<"storage.root_file_repaired">();
+
+  // The valid copies become durable before any other is overwritten.
+  LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(syncs)));
+  LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(rewrites)));
+  co_return co_await disk_.sync_directory();
+}
+
+Task<Status> RootFiles::write_snapshot(DiskHealth& health, Buffer envelope) {
+  for (size_t first = 0; first < copies_.size(); first += 2) {
+    std::vector<Task<Status>> writes;
+    writes.push_back(health.write_durably(copies_.at(first).file, 0, {envelope}));
+    writes.push_back(health.write_durably(copies_.at(first + 1).file, 0, {envelope}));
+    LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(writes)));
+  }
+  co_return OkStatus();
+}
+
+Task<Status> RootFiles::read_file(RootFile& root, const std::vector<FileEntry>& listing) {
+  const auto entry = std::ranges::find(listing, root.name, &FileEntry::name);
+  if (entry == listing.end() || entry->size == 0) co_return OkStatus();
+  auto file = co_await disk_.open_file(root.name, OpenMode::kExisting);
+  if (!file.ok()) co_return file.status();
+  root.file = *std::move(file);
+  const StatusOr<Buffer> bytes =
+      co_await root.file->read(0, round_up_to_block(std::min(entry->size, kGiB)));
+  if (!bytes.ok()) co_return bytes.status();
+  Envelope envelope;
+  if (!Decoder(*bytes).read(envelope)) co_return OkStatus();
+  if (envelope.format_version != kFormatVersion) {
+    co_return make_error(ENOTSUP, "{} has disk format version {}; this program supports version {}",
+                         root.name, envelope.format_version, kFormatVersion);
+  }
+  root.body = envelope.body;
+  co_return OkStatus();
+}
+
+Task<Status> RootFiles::rewrite_file(DiskHealth& health, RootFile& root, std::string_view body,
+                                     uint64_t file_bytes) {
+  auto file = co_await disk_.open_file(root.name, OpenMode::kCreateIfMissing);
+  if (!file.ok()) co_return file.status();
+  root.file = *std::move(file);
+  LDFS_CO_RETURN_IF_ERROR(co_await root.file->allocate(file_bytes));
+  co_return co_await health.write_durably(root.file, 0, {encode_envelope(body)});
+}
+
+}  // namespace ldfs::storage

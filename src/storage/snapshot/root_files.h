@@ -1,0 +1,51 @@
+// The files with fixed names: the identity and the copies of the snapshot.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "storage/segments/disk_health.h"
+#include "storage/snapshot/snapshot_format.h"
+#include "storage/store_options.h"
+
+namespace ldfs::storage {
+
+// Adds a header with a checksum to `body`, and pads the result to a multiple of kBlockSize.
+Buffer encode_envelope(std::string_view body, uint32_t format_version = kFormatVersion);
+
+// Every snapshot overwrites all four copies, two at a time. So an interrupted write together with
+// one damaged file leaves a valid copy, and no copy is older than the last completed snapshot.
+class RootFiles {
+ public:
+  RootFiles(Clock& clock, Disk& disk) : clock_(clock), disk_(disk) {}
+
+  // Returns the newest valid snapshot, if any. Fails if the disk belongs to another server than
+  // that of `options`, or has an unknown format version. Writes nothing.
+  Task<StatusOr<std::optional<StoreSnapshot>>> read_snapshot(std::vector<FileEntry> listing,
+                                                             StoreOptions options);
+  // Makes every file durably hold `snapshot`, which is the recovered one or that of a new store.
+  Task<Status> repair_files(DiskHealth& health, const StoreSnapshot& snapshot,
+                            uint64_t snapshot_file_bytes);
+  // `envelope` is an encoded snapshot.
+  Task<Status> write_snapshot(DiskHealth& health, Buffer envelope);
+
+ private:
+  struct RootFile {
+    std::string name;
+    std::shared_ptr<File> file;
+    // The valid body that read_snapshot() found; cleared by repair_files().
+    Buffer body;
+  };
+
+  Task<Status> read_file(RootFile& root, const std::vector<FileEntry>& listing);
+  Task<Status> rewrite_file(DiskHealth& health, RootFile& root, std::string_view body,
+                            uint64_t file_bytes);
+
+  Clock& clock_;
+  Disk& disk_;
+  RootFile identity_{"identity"};
+  std::array<RootFile, 4> copies_{
+      {{"checkpoint-0"}, {"checkpoint-1"}, {"checkpoint-2"}, {"checkpoint-3"}}};
+};
+
+}  // namespace ldfs::storage
