@@ -4,6 +4,7 @@
 
 #include "common/codec.h"
 #include "namespace/deletion_record.h"
+#include "namespace/etcd_format.h"
 
 namespace ldfs {
 namespace {
@@ -30,7 +31,8 @@ void add_interval_changes(const InodeSet& stored, const InodeSet& updated,
                           Transaction& transaction) {
   for (const Interval<InodeId>& interval : updated.intervals) {
     if (stored.contains(interval)) continue;
-    transaction.puts.push_back({make_interval_key(interval.begin), encode(interval)});
+    transaction.puts.push_back({make_interval_key(interval.begin),
+                                encode(StoredInodeRange{interval.begin, interval.end})});
   }
   for (const Interval<InodeId>& interval : stored.intervals) {
     if (find_interval(updated, interval.begin) != nullptr) continue;
@@ -97,10 +99,10 @@ Task<Status> DeletionLog::read_intervals() {
     if (!pairs.ok()) co_return pairs.status();
     InodeSet stored;
     for (const KeyValue& pair : *pairs) {
-      const auto interval = decode<Interval<InodeId>>(pair.value);
+      const auto interval = decode<StoredInodeRange>(pair.value);
       if (!interval.ok()) co_return add_context(interval.status(), pair.key);
-      stored.insert(*interval);
-      add_inodes(*interval);
+      stored.insert({interval->begin, interval->end});
+      add_inodes({interval->begin, interval->end});
     }
     stored_ = std::move(stored);
     guard_revision_ = revision;

@@ -5,25 +5,15 @@
 #include "common/codec.h"
 #include "common/log.h"
 #include "common/probe.h"
+#include "manager/placement_format.h"
 
 namespace ldfs {
 namespace {
-
-// Covers every key under "placement/".
-constexpr uint32_t kFormatVersion = 1;
 
 constexpr const char* kHeadKey = "placement/head";
 constexpr const char* kTargetsKey = "placement/targets";
 constexpr const char* kServerDirectory = "placement/servers";
 constexpr const char* kGroupDirectory = "placement/groups";
-
-// The version is the first field in every format.
-struct Head {
-  uint32_t format_version = kFormatVersion;
-  ClusterId cluster_id = 0;
-  Revision map_revision = 0;
-  bool is_rolled_back = false;
-};
 
 Transaction::Read make_directory_read(const std::string& directory) {
   return {directory + "/", directory + "0"};
@@ -33,26 +23,33 @@ std::string make_key(const char* directory, uint32_t id) {
   return fmt::format("{}/{:08x}", directory, id);
 }
 
-template <typename T>
+template <typename Stored>
+StatusOr<Stored> decode_value(const KeyValue& pair) {
+  StatusOr<Stored> value = decode<Stored>(pair.value);
+  if (value.ok()) return value;
+  return make_error(EPROTO, "etcd key {:?} is not in placement format version {}: {}", pair.key,
+                    kPlacementFormatVersion, get_message(value.status()));
+}
+
+template <typename Stored, typename T>
 Status decode_values(const std::vector<KeyValue>& pairs, std::vector<T>& values) {
   for (const KeyValue& pair : pairs) {
-    StatusOr<T> value = decode<T>(pair.value);
-    if (!value.ok()) {
-      return make_error(EPROTO, "etcd key {:?} is not in placement format version {}: {}", pair.key,
-                        kFormatVersion, get_message(value.status()));
-    }
-    values.push_back(*std::move(value));
+    const StatusOr<Stored> value = decode_value<Stored>(pair);
+    LDFS_RETURN_IF_ERROR(value.status());
+    values.push_back(convert_from_stored(*value));
   }
   return OkStatus();
 }
 
-StatusOr<Head> decode_head(const std::vector<KeyValue>& pairs, ClusterId cluster_id) {
-  std::vector<Head> heads;
-  LDFS_RETURN_IF_ERROR(decode_values(pairs, heads));
-  const Head head = heads.empty() ? Head{.cluster_id = cluster_id} : heads.front();
-  if (head.format_version != kFormatVersion) {
+StatusOr<StoredPlacementHead> decode_head(const std::vector<KeyValue>& pairs,
+                                          ClusterId cluster_id) {
+  if (pairs.empty()) return StoredPlacementHead{.cluster_id = cluster_id};
+  const auto decoded = decode_value<StoredPlacementHead>(pairs.front());
+  LDFS_RETURN_IF_ERROR(decoded.status());
+  const StoredPlacementHead& head = *decoded;
+  if (head.format_version != kPlacementFormatVersion) {
     return make_error(EPROTO, "etcd has placement format version {}; this program reads version {}",
-                      head.format_version, kFormatVersion);
+                      head.format_version, kPlacementFormatVersion);
   }
   if (head.cluster_id != cluster_id) {
     return make_error(EPROTO, "etcd has the state of cluster {:016x}, not of cluster {:016x}",
@@ -81,12 +78,14 @@ StateChange assign_revision(StateChange change, Revision revision, ServerId& nex
 std::vector<Transaction::Put> make_puts(const StateChange& change) {
   std::vector<Transaction::Put> puts;
   if (change.server) {
-    puts.push_back({make_key(kServerDirectory, change.server->entry.id), encode(*change.server)});
+    puts.push_back({make_key(kServerDirectory, change.server->entry.id),
+                    encode(convert_to_stored(*change.server))});
   }
   if (change.group) {
-    puts.push_back({make_key(kGroupDirectory, change.group->id), encode(*change.group)});
+    puts.push_back(
+        {make_key(kGroupDirectory, change.group->id), encode(convert_to_stored(*change.group))});
   }
-  if (change.targets) puts.push_back({kTargetsKey, encode(*change.targets)});
+  if (change.targets) puts.push_back({kTargetsKey, encode(convert_to_stored(*change.targets))});
   return puts;
 }
 
@@ -187,14 +186,14 @@ Task<Status> PlacementStore::load_if_changed() {
 }
 
 Status PlacementStore::adopt_snapshot(const TransactionResult& snapshot) {
-  const StatusOr<Head> head = decode_head(snapshot.reads[0], cluster_id_);
+  const StatusOr<StoredPlacementHead> head = decode_head(snapshot.reads[0], cluster_id_);
   if (!head.ok()) return head.status();
   std::vector<TargetTable> tables;
   std::vector<ServerRecord> servers;
   MapDelta delta{.revision = head->map_revision};
-  LDFS_RETURN_IF_ERROR(decode_values(snapshot.reads[1], tables));
-  LDFS_RETURN_IF_ERROR(decode_values(snapshot.reads[2], servers));
-  LDFS_RETURN_IF_ERROR(decode_values(snapshot.reads[3], delta.groups));
+  LDFS_RETURN_IF_ERROR(decode_values<StoredTargetTable>(snapshot.reads[1], tables));
+  LDFS_RETURN_IF_ERROR(decode_values<StoredServer>(snapshot.reads[2], servers));
+  LDFS_RETURN_IF_ERROR(decode_values<StoredGroup>(snapshot.reads[3], delta.groups));
 
   head_revision_ = snapshot.reads[0].empty() ? 0 : snapshot.reads[0][0].revision;
   is_rollback_stored_ = head->is_rolled_back;
@@ -212,9 +211,9 @@ Status PlacementStore::adopt_snapshot(const TransactionResult& snapshot) {
 }
 
 Task<> PlacementStore::commit_batch() {
-  const Head head{.cluster_id = cluster_id_,
-                  .map_revision = state_.map.get_revision() + 1,
-                  .is_rolled_back = state_.is_rolled_back};
+  const StoredPlacementHead head{.cluster_id = cluster_id_,
+                                 .map_revision = state_.map.get_revision() + 1,
+                                 .is_rolled_back = state_.is_rolled_back};
   Transaction transaction{.comparisons = {{kHeadKey, head_revision_}},
                           .puts = {{kHeadKey, encode(head)}}};
   const std::vector<PendingChange> batch = take_batch(transaction);

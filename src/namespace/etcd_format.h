@@ -1,5 +1,6 @@
 // The keys and values of the namespace; see docs/etcd-format.md. A value is the format version
-// followed by the encoding of one struct, so changing these structs or Attributes needs a new one.
+// followed by the encoding of one struct. No struct here is part of the wire format, and changing
+// one needs a new format version and a migration.
 #pragma once
 
 #include <string>
@@ -19,6 +20,29 @@ struct EntryName {
   std::string name;
 };
 
+struct StoredFileLayout {
+  InodeId inode = 0;
+  uint32_t stripe_size = kDefaultStripeSize;
+  uint32_t group_count = 0;
+};
+
+struct StoredAttributes {
+  StoredFileLayout layout;
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  Duration access_time{};
+  Duration modification_time{};
+  Duration change_time{};
+  std::string link_target;
+};
+
+// The inode numbers in [begin, end).
+struct StoredInodeRange {
+  InodeId begin = 0;
+  InodeId end = 0;
+};
+
 struct DirectoryTimes {
   Duration modification_time{};
   Duration change_time{};
@@ -35,7 +59,7 @@ struct SessionRecord {
   std::vector<StoredResult> results;
 };
 
-// Holds Attributes.
+// Holds StoredAttributes.
 inline std::string make_entry_key(const EntryName& entry) {
   return fmt::format("namespace/entry/{:016x}/{}", entry.parent, entry.name);
 }
@@ -53,7 +77,7 @@ inline std::string make_times_key(InodeId directory) {
 // Holds the lowest InodeId that no block has contained.
 inline std::string make_inode_counter_key() { return "namespace/inode_counter"; }
 
-// Holds an Interval<InodeId> of unused numbers.
+// Holds a StoredInodeRange of unused numbers.
 inline std::string make_inode_block_key(uint32_t block_index) {
   return fmt::format("namespace/inode_block/{}", block_index);
 }

@@ -20,10 +20,10 @@ StatusOr<InodeId> advance_counter(StoreView& view, uint64_t inode_count) {
 
 StatusOr<InodeId> allocate_inode(StoreView& view, uint32_t block_index) {
   const std::string key = make_inode_block_key(block_index);
-  const auto stored_block = read_stored_value<Interval<InodeId>>(view, key);
+  const auto stored_block = read_stored_value<StoredInodeRange>(view, key);
   LDFS_RETURN_IF_ERROR(stored_block.status());
-  Interval<InodeId> block = stored_block->value;
-  if (block.empty()) {
+  StoredInodeRange block = stored_block->value;
+  if (block.begin == block.end) {
     const StatusOr<InodeId> first = advance_counter(view, kInodesPerBlock);
     LDFS_RETURN_IF_ERROR(first.status());
     block = {*first, *first + kInodesPerBlock};

@@ -109,9 +109,9 @@ Status PathResolver::check_access(const NamespaceEntry& entry, uint32_t access_m
 }
 
 StatusOr<NamespaceEntry> PathResolver::read_entry(const EntryName& name) {
-  auto stored = read_stored_value<Attributes>(view_, make_entry_key(name));
+  const auto stored = read_stored_value<StoredAttributes>(view_, make_entry_key(name));
   LDFS_RETURN_IF_ERROR(stored.status());
-  return NamespaceEntry{name, std::move(stored->value), stored->revision};
+  return NamespaceEntry{name, convert_attributes<Attributes>(stored->value), stored->revision};
 }
 
 StatusOr<NamespaceEntry> PathResolver::read_inode(InodeId inode) {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "namespace/etcd_format.h"
-#include "protocol/namespace_messages.h"
+#include "namespace/stored_attributes.h"
 
 namespace ldfs {
 

@@ -58,9 +58,10 @@ StatusOr<ReadDirectoryReply> RequestExecutor::execute(const ReadDirectoryRequest
   ReadDirectoryReply reply{.parent = std::max(directory->name.parent, kRootInode),
                            .has_more = page->entries.size() == kDirectoryPageSize};
   for (const KeyValue& stored : page->entries) {
-    auto attributes = decode_stored_value<Attributes>(stored.key, stored.value);
+    const auto attributes = decode_stored_value<StoredAttributes>(stored.key, stored.value);
     LDFS_RETURN_IF_ERROR(attributes.status());
-    reply.entries.push_back({stored.key.substr(prefix.size()), *std::move(attributes)});
+    reply.entries.push_back(
+        {stored.key.substr(prefix.size()), convert_attributes<Attributes>(*attributes)});
   }
   return reply;
 }
@@ -283,7 +284,8 @@ void RequestExecutor::link_entry(const EntryName& name, const Attributes& attrib
 }
 
 void RequestExecutor::write_attributes(const EntryName& name, const Attributes& attributes) {
-  view_.put_key(make_entry_key(name), encode_stored_value(attributes));
+  view_.put_key(make_entry_key(name),
+                encode_stored_value(convert_attributes<StoredAttributes>(attributes)));
 }
 
 void RequestExecutor::write_directory_times(InodeId directory, Duration modification_time) {

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "namespace/etcd_format.h"
+#include "protocol/namespace_messages.h"
+
+namespace ldfs {
+
+// Converts between Attributes and StoredAttributes, in either direction.
+template <typename To, typename From>
+To convert_attributes(const From& attributes) {
+  return {.layout = {.inode = attributes.layout.inode,
+                     .stripe_size = attributes.layout.stripe_size,
+                     .group_count = attributes.layout.group_count},
+          .mode = attributes.mode,
+          .uid = attributes.uid,
+          .gid = attributes.gid,
+          .access_time = attributes.access_time,
+          .modification_time = attributes.modification_time,
+          .change_time = attributes.change_time,
+          .link_target = attributes.link_target};
+}
+
+}  // namespace ldfs
