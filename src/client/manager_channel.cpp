@@ -74,8 +74,8 @@ bool ManagerChannel::finish_attempt(const Connection& connection, const Status& 
   const int error_number = get_errno(status);
   // The call's own timeout says nothing about the manager; silence is detected separately.
   if (error_number == ETIMEDOUT && !connection.is_closed()) return false;
-  // EACCES is final also from the handshake: all managers have the same cluster key.
-  if (status.ok() || error_number == EACCES ||
+  // Two errors of the handshake are final: all managers have one cluster key and wire version.
+  if (status.ok() || error_number == EACCES || error_number == EPROTONOSUPPORT ||
       (error_number != EAGAIN && !connection.is_closed())) {
     silent_manager_count_ = 0;
     last_failure_ = OkStatus();

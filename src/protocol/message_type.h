@@ -5,7 +5,7 @@
 
 namespace ldfs {
 
-inline constexpr uint16_t kWireFormatVersion = 1;
+inline constexpr uint16_t kWireFormatVersion = 2;
 
 enum class MessageType : uint16_t {
   // Values below 100 belong to the transport.

@@ -55,7 +55,10 @@ AcceptorHandshake::AcceptorHandshake(const ClusterKey& cluster_key, Random& rand
 StatusOr<ChallengeMessage> AcceptorHandshake::answer_hello(const Buffer& hello_body) {
   uint16_t version = 0;
   if (Decoder(hello_body).read(version) && version != kWireFormatVersion) {
-    return make_error(EPROTONOSUPPORT, "wire format version {} is not supported: expected {}",
+    // EACCES is the only error of a handshake that a client of version 1 reports without retries.
+    return make_error(version == 1 ? EACCES : EPROTONOSUPPORT,
+                      "wire format version {} is not supported: expected {}; install the same "
+                      "release of ldfs on all clients, servers and managers",
                       version, kWireFormatVersion);
   }
   const auto hello = decode<HelloMessage>(hello_body);
