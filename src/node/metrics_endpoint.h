@@ -11,7 +11,7 @@ namespace ldfs {
 
 using MetricFamilies = std::vector<prometheus::MetricFamily>;
 
-// Serves http://`address`/metrics, on threads of its own, until it is destroyed.
+// Serves http://`address`/metrics, on a thread of its own, until it is destroyed.
 class MetricsEndpoint {
  public:
   // `collect` runs on `loop` for each request. Returns null if `address` is empty.
