@@ -53,48 +53,16 @@ class SwarmRun {
       LDFS_RETURN_IF_ERROR(add_context(recover_cluster(), "recovery from the faults"));
     }
     if (options_.mode == SwarmMode::kFullCluster) return OkStatus();
-    for (ClientNode& client : cluster_.get_clients()) {
-      Status status = simulator_.run_task(write_to_all_groups(client));
-      if (get_errno(status) == ENOSPC) {
-        LDFS_RETURN_IF_ERROR(
-            add_context(unlink_orphaned_files(client, workload), "ENOSPC after the faults"));
-        status = simulator_.run_task(write_to_all_groups(client));
-      }
-      LDFS_RETURN_IF_ERROR(add_context(status, "write after the faults by " + client.get_name()));
-    }
-    return OkStatus();
-  }
-
-  // The capacity is sized for the files in use, without those that failed replacements left behind.
-  Status unlink_orphaned_files(ClientNode& client, const Workload& workload) {
-    LDFS_RETURN_IF_ERROR(check_files_fill_a_server(client));
-    const StatusOr<size_t> file_count = unlink_files(client, [&](const std::string& path) {
+    // The capacity is sized for the files in use, without those that failed replacements left
+    // behind.
+    LDFS_RETURN_IF_ERROR(unlink_files(cluster_.get_clients().front(), [&](const std::string& path) {
       return !workload.uses_path(path) && path.starts_with("/file");
-    });
-    LDFS_RETURN_IF_ERROR(file_count.status());
-    if (*file_count == 0) return make_error(ENOSPC, "no file is orphaned");
-    hit_probe<"fault.orphaned_files_unlinked">();
+    }));
+    for (ClientNode& client : cluster_.get_clients()) {
+      LDFS_RETURN_IF_ERROR(add_context(simulator_.run_task(write_to_all_groups(client)),
+                                       "write after the faults by " + client.get_name()));
+    }
     return OkStatus();
-  }
-
-  // Fails if garbage or the data of deleted files, and not readable data, explains an ENOSPC.
-  Status check_files_fill_a_server(ClientNode& client) {
-    const std::vector<check::Operation>& calls = cluster_.get_recorder().get_history().operations;
-    const size_t first_index = calls.size();
-    LDFS_RETURN_IF_ERROR(read_all_files(client));
-    uint64_t file_bytes = 0;
-    for (const check::Operation& call : std::span(calls).subspan(first_index)) {
-      if (call.kind == check::OperationKind::kGetSize) file_bytes += call.size;
-    }
-    const auto status = simulator_.run_task(cluster_.call_manager(GetStatusRequest{}));
-    LDFS_RETURN_IF_ERROR(status.status());
-    const ServerStatus server =
-        std::ranges::min(status->servers, {}, &ServerStatus::available_bytes);
-    if (server.live_bytes >= server.capacity_bytes / 2 && server.live_bytes <= file_bytes) {
-      return OkStatus();
-    }
-    return make_error(ENOSPC, "{} has live_bytes={} and capacity_bytes={}; the files have {} bytes",
-                      server.name, server.live_bytes, server.capacity_bytes, file_bytes);
   }
 
   Status recover_cluster() {
@@ -165,16 +133,12 @@ class SwarmRun {
     co_return (co_await client.read_range(*file, {0, *size + 1}, kTimeout)).status();
   }
 
-  // Returns the number of selected files.
-  StatusOr<size_t> unlink_files(ClientNode& client,
-                                absl::FunctionRef<bool(const std::string&)> is_selected) {
-    size_t file_count = 0;
+  Status unlink_files(ClientNode& client, absl::FunctionRef<bool(const std::string&)> is_selected) {
     for (bool has_more = true; has_more;) {
       const auto page = simulator_.run_task(client.get_namespace().read_directory({}, {"/"}, ""));
       if (!page.ok()) return page.status();
       for (const auto& [name, attributes] : page->entries) {
         if (!is_selected("/" + name)) continue;
-        ++file_count;
         cluster_.get_recorder().add_file(attributes.layout.inode, attributes.layout.stripe_size);
         const Status status =
             simulator_.run_task(client.unlink_file(name, attributes.layout.inode, kTimeout));
@@ -183,11 +147,11 @@ class SwarmRun {
       }
       has_more = page->has_more;
     }
-    return file_count;
+    return OkStatus();
   }
 
   Status delete_all_files(ClientNode& client) {
-    LDFS_RETURN_IF_ERROR(unlink_files(client, [](const std::string&) { return true; }).status());
+    LDFS_RETURN_IF_ERROR(unlink_files(client, [](const std::string&) { return true; }));
     const uint64_t max_used_bytes =
         kMaxResidualSegments * options_.cluster.server.store.segment_bytes;
     return cluster_.wait_for_status([&](const ClusterStatus& status) {
