@@ -29,7 +29,7 @@ Task<> SpaceCache::refresh_space() {
   const StatusOr<ClusterStatus> status = co_await channel_.call(GetStatusRequest{}, kStatusTimeout);
   if (status.ok() && status->replicas > 0) {
     space_.f_blocks = status->capacity_bytes / status->replicas / kBlockSize;
-    space_.f_bfree = space_.f_bavail = status->available_bytes / status->replicas / kBlockSize;
+    space_.f_bfree = space_.f_bavail = status->writable_bytes / kBlockSize;
   }
   expiration_time_ = clock_.now() + kSpaceLifetime;
   refreshed_.notify_all();

@@ -37,6 +37,12 @@ bool ServerView::has_full_copy(const GroupEntry& group) const {
   return report != nullptr && report->is_complete && !report->is_unsynced && !report->has_damage;
 }
 
+uint64_t ServerView::get_live_bytes() const {
+  uint64_t bytes = 0;
+  for (const GroupReport& report : heartbeat.groups) bytes += report.live_bytes;
+  return bytes;
+}
+
 bool contains_server(const std::vector<Member>& members, ServerId server) {
   return std::ranges::find(members, server, &Member::server) != members.end();
 }

@@ -19,6 +19,8 @@ struct ServerView {
   std::optional<ServerState> eviction;           // kSlow or kStalled.
   // It answers heartbeats, but left a map update unanswered.
   bool is_map_overdue = false;
+  // It is full, and other servers have the space to take its groups.
+  bool is_avoided_for_space = false;
   // Whether `heartbeat` is set. It stays set while the server is down; its `groups` are sorted.
   bool has_answered = false;
   HeartbeatReply heartbeat;
@@ -39,6 +41,7 @@ struct ServerView {
   bool is_complete(const GroupEntry& group) const;
   // Complete, durable and undamaged.
   bool has_full_copy(const GroupEntry& group) const;
+  uint64_t get_live_bytes() const;
 };
 
 // Indexed by ServerId.

@@ -20,6 +20,7 @@ enum class Rank : uint8_t {
   kIncompleteMember,
   kSpare,
   kDraining,
+  kFullMember,
   kSuspectedMember,
   kFullSpare,
   kSuspectedSpare,
@@ -120,13 +121,14 @@ class MemberSelector {
     const bool is_target = absl::c_linear_search(context_.target, server);
     if (is_member(server)) {
       if (!is_trusted(context_, server)) return Rank::kSuspectedMember;
+      if (view_[server].is_avoided_for_space) return Rank::kFullMember;
       if (is_complete(server)) return is_target ? Rank::kCompleteTarget : Rank::kCompleteMember;
       return is_target ? Rank::kIncompleteTarget : Rank::kIncompleteMember;
     }
     // The disk of a removed server counts as lost whenever its process is down.
     if (view_[server].mode == ServerMode::kRemoved) return Rank::kIneligible;
     if (!is_trusted(context_, server)) return Rank::kSuspectedSpare;
-    if (!has_space(server)) return Rank::kFullSpare;
+    if (view_[server].is_avoided_for_space || !has_space(server)) return Rank::kFullSpare;
     if (is_target) return Rank::kNewTarget;
     return view_[server].mode == ServerMode::kActive ? Rank::kSpare : Rank::kDraining;
   }

@@ -1,6 +1,7 @@
 #include "manager/placement_controller.h"
 
 #include "common/log.h"
+#include "manager/space_policy.h"
 
 namespace ldfs {
 namespace {
@@ -58,6 +59,7 @@ void PlacementController::handle_tick() {
 
 void PlacementController::plan_groups() {
   deletions_.check_servers();
+  mark_full_servers(view_);
   // A server with a newer map shows that the state is outdated, or even rolled back.
   if (!election_.has_recent_renewal() || !deletions_.is_initialized() || state_.is_rolled_back ||
       monitor_.get_highest_revision() > state_.map.get_revision()) {
@@ -163,11 +165,13 @@ TargetParameters PlacementController::get_target_parameters() const {
     if (server.mode != ServerMode::kActive) continue;
     parameters.servers.push_back({server.entry.id, server.entry.failure_domain});
   }
+  assign_weights(parameters.servers, state_.targets.parameters.servers, view_);
   return parameters;
 }
 
 bool PlacementController::is_rebalancing_due(const TargetParameters& parameters) {
-  if (parameters != pending_parameters_) {
+  if (!std::ranges::equal(parameters.servers, pending_parameters_.servers, {}, &TargetServer::id,
+                          &TargetServer::id)) {
     pending_parameters_ = parameters;
     parameter_change_time_ = clock_.now();
   }

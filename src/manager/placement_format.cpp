@@ -61,12 +61,23 @@ StoredServer convert_to_stored(const ServerRecord& server) {
 StoredGroup convert_to_stored(const GroupEntry& group) { return convert_group<StoredGroup>(group); }
 
 StoredTargetTable convert_to_stored(const TargetTable& table) {
+  std::vector<StoredTargetServer> servers;
+  servers.reserve(table.parameters.servers.size());
+  for (const TargetServer& server : table.parameters.servers) {
+    servers.push_back({server.id, server.failure_domain});
+  }
   return {.revision = table.revision,
-          .servers = convert_pairs<StoredTargetServer>(table.parameters.servers),
+          .servers = std::move(servers),
           .replicas = table.parameters.replicas,
           .groups_per_server = table.parameters.groups_per_server,
           .group_counts = table.group_counts,
           .groups = table.groups};
+}
+
+StoredTargetWeights list_weights(const TargetTable& table) {
+  StoredTargetWeights weights(table.parameters.servers.size());
+  std::ranges::transform(table.parameters.servers, weights.begin(), &TargetServer::weight);
+  return weights;
 }
 
 ServerRecord convert_from_stored(const StoredServer& server) {

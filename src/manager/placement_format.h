@@ -70,6 +70,9 @@ struct StoredTargetTable {
   std::vector<std::vector<ServerId>> groups;
 };
 
+// In the order of StoredTargetTable::servers. A server without an element has the full weight.
+using StoredTargetWeights = std::vector<uint32_t>;
+
 struct GroupEntry;
 struct ServerRecord;
 struct TargetTable;
@@ -77,6 +80,7 @@ struct TargetTable;
 StoredServer convert_to_stored(const ServerRecord& server);
 StoredGroup convert_to_stored(const GroupEntry& group);
 StoredTargetTable convert_to_stored(const TargetTable& table);
+StoredTargetWeights list_weights(const TargetTable& table);
 
 ServerRecord convert_from_stored(const StoredServer& server);
 GroupEntry convert_from_stored(const StoredGroup& group);

@@ -12,6 +12,7 @@ namespace {
 
 constexpr const char* kHeadKey = "placement/head";
 constexpr const char* kTargetsKey = "placement/targets";
+constexpr const char* kWeightsKey = "placement/weights";
 constexpr const char* kServerDirectory = "placement/servers";
 constexpr const char* kGroupDirectory = "placement/groups";
 
@@ -37,6 +38,15 @@ Status decode_values(const std::vector<KeyValue>& pairs, std::vector<T>& values)
     const StatusOr<Stored> value = decode_value<Stored>(pair);
     LDFS_RETURN_IF_ERROR(value.status());
     values.push_back(convert_from_stored(*value));
+  }
+  return OkStatus();
+}
+
+Status decode_weights(const KeyValue& pair, std::vector<TargetServer>& servers) {
+  const auto weights = decode_value<StoredTargetWeights>(pair);
+  LDFS_RETURN_IF_ERROR(weights.status());
+  for (size_t index = 0; index < std::min(weights->size(), servers.size()); ++index) {
+    servers[index].weight = (*weights)[index];
   }
   return OkStatus();
 }
@@ -85,7 +95,10 @@ std::vector<Transaction::Put> make_puts(const StateChange& change) {
     puts.push_back(
         {make_key(kGroupDirectory, change.group->id), encode(convert_to_stored(*change.group))});
   }
-  if (change.targets) puts.push_back({kTargetsKey, encode(convert_to_stored(*change.targets))});
+  if (change.targets) {
+    puts.push_back({kTargetsKey, encode(convert_to_stored(*change.targets))});
+    puts.push_back({kWeightsKey, encode(list_weights(*change.targets))});
+  }
   return puts;
 }
 
@@ -181,7 +194,8 @@ Task<Status> PlacementStore::load_if_changed() {
       co_await store_.execute({.reads = {{kHeadKey},
                                          {kTargetsKey},
                                          make_directory_read(kServerDirectory),
-                                         make_directory_read(kGroupDirectory)}});
+                                         make_directory_read(kGroupDirectory),
+                                         {kWeightsKey}}});
   co_return snapshot.ok() ? adopt_snapshot(*snapshot) : snapshot.status();
 }
 
@@ -192,6 +206,10 @@ Status PlacementStore::adopt_snapshot(const TransactionResult& snapshot) {
   std::vector<ServerRecord> servers;
   MapDelta delta{.revision = head->map_revision};
   LDFS_RETURN_IF_ERROR(decode_values<StoredTargetTable>(snapshot.reads[1], tables));
+  if (!tables.empty() && !snapshot.reads[4].empty()) {
+    LDFS_RETURN_IF_ERROR(
+        decode_weights(snapshot.reads[4].front(), tables.front().parameters.servers));
+  }
   LDFS_RETURN_IF_ERROR(decode_values<StoredServer>(snapshot.reads[2], servers));
   LDFS_RETURN_IF_ERROR(decode_values<StoredGroup>(snapshot.reads[3], delta.groups));
 

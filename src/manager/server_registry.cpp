@@ -54,7 +54,7 @@ Status check_drain(const PlacementState& state, const ClusterView& view, ServerI
       domains.insert(view[id].failure_domain);
       available_bytes += view[id].heartbeat.available_bytes;
     } else if (view[id].is_answering()) {
-      for (const GroupReport& report : view[id].heartbeat.groups) moving_bytes += report.live_bytes;
+      moving_bytes += view[id].get_live_bytes();
     }
   }
   if (domains.size() < state.targets.parameters.replicas) {

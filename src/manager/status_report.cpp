@@ -6,9 +6,12 @@
 
 #include "manager/epoch_rules.h"
 #include "manager/group_planner.h"
+#include "manager/space_policy.h"
 
 namespace ldfs {
 namespace {
+
+constexpr const char* kSpaceRemedy = "delete files (`ldfs rm`) or add servers";
 
 class StatusBuilder {
  public:
@@ -19,6 +22,7 @@ class StatusBuilder {
     status_.manager_name = options_.name;
     status_.map_revision = state_.map.get_revision();
     status_.replicas = options_.replicas;
+    status_.writable_bytes = compute_writable_bytes(view_, options_.replicas);
     for (const ServerRecord& server : state_.servers) add_server(server);
     for (const GroupEntry& group : state_.map.get_groups()) add_group(group);
     describe_store(store_status);
@@ -28,7 +32,7 @@ class StatusBuilder {
     const GroupCounts& counts = status_.groups;
     if (store_status.ok() && !state_.is_rolled_back && started_group_count_ != 0 &&
         counts.read_only + counts.unavailable + counts.lost == 0) {
-      status_.health = counts.degraded == 0 ? Health::kOk : Health::kDegraded;
+      status_.health = counts.degraded + full_group_count_ == 0 ? Health::kOk : Health::kDegraded;
     }
     return std::move(status_);
   }
@@ -44,10 +48,8 @@ class StatusBuilder {
                                .state = view.get_state(),
                                .capacity_bytes = heartbeat.capacity_bytes,
                                .used_bytes = heartbeat.used_bytes,
-                               .available_bytes = heartbeat.available_bytes});
-    for (const GroupReport& report : heartbeat.groups) {
-      status_.servers.back().live_bytes += report.live_bytes;
-    }
+                               .available_bytes = heartbeat.available_bytes,
+                               .live_bytes = view.get_live_bytes()});
     if (!view.is_answering()) return;
     live_domains_.insert(view.failure_domain);
     status_.used_bytes += heartbeat.used_bytes;
@@ -59,8 +61,10 @@ class StatusBuilder {
   void add_group(const GroupEntry& group) {
     const uint64_t group_bytes = estimate_group_bytes(group, view_);
     bool has_damage = false;
+    bool has_full_member = false;
     for (const Member& member : group.members) {
       ++status_.servers[member.server].member_count;
+      has_full_member |= view_[member.server].heartbeat.is_full;
       const GroupReport* report = view_[member.server].find_report(group);
       if (report == nullptr) continue;
       has_damage |= report->has_damage;
@@ -68,6 +72,7 @@ class StatusBuilder {
         status_.backfill_remaining_bytes += group_bytes - report->live_bytes;
     }
     if (has_damage) ++damaged_group_count_;
+    if (has_full_member) ++full_group_count_;
     if (!group.members.empty()) ++status_.servers[group.members.front().server].primary_count;
     for (const ServerId holder : group.holders) ++status_.servers[holder].holder_count;
     classify_group(group);
@@ -170,6 +175,11 @@ class StatusBuilder {
                               "after {} s",
                               options_.backfill_grace_period / 1s));
     }
+    if (full_group_count_ != 0) {
+      add_problem(fmt::format("{} groups have a full server, so writes may fail with ENOSPC",
+                              full_group_count_),
+                  kSpaceRemedy);
+    }
     if (damaged_group_count_ != 0) {
       add_problem(fmt::format("{} groups have a damaged copy", damaged_group_count_),
                   "run `ldfs scrub`");
@@ -193,9 +203,12 @@ class StatusBuilder {
                   fmt::format("check its disk, CPU and network; it is readmitted by itself unless "
                               "you run `ldfs server drain {}`",
                               name));
-    } else if (view_[id].is_answering() && server.available_bytes < server.capacity_bytes / 20) {
-      add_problem(fmt::format("server {} has less than 5% of its space left", name),
-                  "delete files (`ldfs rm`) or add servers");
+    } else if (view_[id].is_answering() && server.available_bytes < server.capacity_bytes / 10) {
+      add_problem(
+          fmt::format(
+              "server {} has less than 10% of its space left; at 6% it stops taking further copies",
+              name),
+          kSpaceRemedy);
     }
   }
 
@@ -207,6 +220,7 @@ class StatusBuilder {
   std::set<std::string_view> live_domains_;
   std::vector<uint32_t> waiting_group_counts_;  // Indexed by ServerId.
   uint32_t damaged_group_count_ = 0;
+  uint32_t full_group_count_ = 0;
 };
 
 }  // namespace

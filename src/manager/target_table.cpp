@@ -18,6 +18,30 @@ using PairCounts = std::vector<std::vector<int>>;
 
 size_t get_id_limit(const TargetParameters& parameters) { return parameters.servers.back().id + 1; }
 
+// Each server's number of roles, to be compared in proportion to the servers' weights.
+class WeightedCounts {
+ public:
+  explicit WeightedCounts(const TargetParameters& parameters)
+      : weights_(get_id_limit(parameters), kFullWeight), counts_(weights_.size()) {
+    for (const TargetServer& server : parameters.servers) weights_[server.id] = server.weight;
+  }
+
+  size_t size() const { return counts_.size(); }
+  void add_roles(ServerId server, int difference) { counts_[server] += difference; }
+  double get_load(ServerId server, int added_count = 0) const {
+    return (counts_[server] + added_count) / weights_[server];
+  }
+  // Whether moving one role lowers the higher of the two loads.
+  bool should_move_role(ServerId donor, ServerId receiver) const {
+    return get_load(receiver, 1) < get_load(donor);
+  }
+
+ private:
+  // Indexed by ServerId.
+  std::vector<double> weights_;
+  std::vector<int> counts_;
+};
+
 // Chooses the servers of each group.
 class MemberBalancer {
  public:
@@ -25,10 +49,10 @@ class MemberBalancer {
       : groups_(groups),
         group_size_(std::min<size_t>(parameters.replicas, parameters.count_failure_domains())),
         domains_(get_id_limit(parameters)),
-        member_counts_(domains_.size()),
+        member_counts_(parameters),
         pair_counts_(domains_.size(), std::vector<int>(domains_.size())) {
     std::map<std::string, size_t> domain_indexes;
-    for (const auto& [id, domain] : parameters.servers) {
+    for (const auto& [id, domain, weight] : parameters.servers) {
       servers_.push_back(id);
       domains_[id] = domain_indexes.try_emplace(domain, domain_indexes.size()).first->second;
     }
@@ -40,15 +64,15 @@ class MemberBalancer {
     for (GroupId group = tier.begin; group < tier.end; ++group) fill_group(group);
     std::vector<ServerId> donors = servers_;
     while (!donors.empty()) {
-      const auto donor =
-          std::ranges::max_element(donors, {}, [&](ServerId id) { return member_counts_[id]; });
+      const auto donor = std::ranges::max_element(
+          donors, {}, [&](ServerId id) { return member_counts_.get_load(id); });
       if (!move_one_member(*donor)) donors.erase(donor);
     }
   }
 
  private:
-  // The member count, the groups shared with the other members, and the adjacent groups joined.
-  using Cost = std::tuple<int, int, int>;
+  // The resulting load, the groups shared with the other members, and the adjacent groups joined.
+  using Cost = std::tuple<double, int, int>;
 
   void keep_valid_members(GroupId group) {
     for (const ServerId server : std::exchange(groups_[group], {})) {
@@ -67,11 +91,11 @@ class MemberBalancer {
     }
   }
 
-  // Moves one of `donor`'s groups to a server that has at least two groups less, if it can.
+  // Moves one of `donor`'s groups to a server with a lower load, if it can.
   bool move_one_member(ServerId donor) {
     std::optional<std::tuple<Cost, GroupId, ServerId>> best;
     for (const ServerId receiver : servers_) {
-      if (member_counts_[receiver] + 2 > member_counts_[donor]) continue;
+      if (!member_counts_.should_move_role(donor, receiver)) continue;
       for (const GroupId group : tier_groups_[donor]) {
         if (!can_join(group, receiver, donor)) continue;
         Cost cost = get_cost(group, receiver, donor);
@@ -105,7 +129,7 @@ class MemberBalancer {
     const auto count_in = [&](GroupId other) {
       return other < groups_.size() && absl::c_linear_search(groups_[other], server) ? 1 : 0;
     };
-    return {member_counts_[server], count_shared_groups(group, server, replaced),
+    return {member_counts_.get_load(server, 1), count_shared_groups(group, server, replaced),
             count_in(group - 1) + count_in(group + 1)};
   }
 
@@ -122,7 +146,7 @@ class MemberBalancer {
   }
 
   void update_counts(GroupId group, ServerId server, int difference) {
-    member_counts_[server] += difference;
+    member_counts_.add_roles(server, difference);
     for (const ServerId partner : groups_[group]) {
       pair_counts_[server][partner] += difference;
       pair_counts_[partner][server] += difference;
@@ -134,7 +158,7 @@ class MemberBalancer {
   std::vector<ServerId> servers_;
   // Indexed by ServerId.
   std::vector<size_t> domains_;
-  std::vector<int> member_counts_;
+  WeightedCounts member_counts_;
   PairCounts pair_counts_;
   std::vector<std::vector<GroupId>> tier_groups_;
 };
@@ -144,11 +168,11 @@ class MemberBalancer {
 class PrimaryBalancer {
  public:
   // Construct it before `groups` changes.
-  PrimaryBalancer(Groups& groups, size_t id_limit)
+  PrimaryBalancer(Groups& groups, const TargetParameters& parameters)
       : groups_(groups),
         previous_groups_(groups),
-        primary_counts_(id_limit),
-        backup_counts_(id_limit, std::vector<int>(id_limit)) {}
+        primary_counts_(parameters),
+        backup_counts_(primary_counts_.size(), std::vector<int>(primary_counts_.size())) {}
 
   void balance_tier(Tier tier) {
     tier_groups_.assign(primary_counts_.size(), {});
@@ -160,7 +184,7 @@ class PrimaryBalancer {
                        return std::tuple(leads_adjacent_group(group, server),
                                          is_unchanged && server != previous.front(),
                                          count_groups_with_same_backups(group, server),
-                                         primary_counts_[server]);
+                                         primary_counts_.get_load(server, 1));
                      }));
     }
     // Equal counts matter more than different neighbours, so each round ends with them.
@@ -191,14 +215,14 @@ class PrimaryBalancer {
   }
 
   // Searches breadth-first for a chain of groups along which one role of `donor` can pass to a
-  // server that has at least two roles less. The counts of the servers in between stay the same.
+  // server with a lower load. The counts of the servers in between stay the same.
   bool shift_one_role(ServerId donor, bool allows_adjacent_groups) {
     std::vector<bool> is_visited(primary_counts_.size());
     std::vector<GroupId> incoming_groups(primary_counts_.size());
     std::vector<ServerId> queue{donor};
     is_visited[donor] = true;
     for (size_t index = 0; index < queue.size(); ++index) {
-      if (primary_counts_[queue[index]] + 2 <= primary_counts_[donor]) {
+      if (primary_counts_.should_move_role(donor, queue[index])) {
         reassign_chain(donor, queue[index], incoming_groups);
         return true;
       }
@@ -249,7 +273,7 @@ class PrimaryBalancer {
 
   void update_counts(GroupId group, int difference) {
     const ServerId primary = groups_[group].front();
-    primary_counts_[primary] += difference;
+    primary_counts_.add_roles(primary, difference);
     for (const ServerId backup : groups_[group]) {
       if (backup != primary) backup_counts_[primary][backup] += difference;
     }
@@ -259,7 +283,7 @@ class PrimaryBalancer {
   Groups previous_groups_;
   GroupId assigned_count_ = 0;
   // Indexed by ServerId.
-  std::vector<int> primary_counts_;
+  WeightedCounts primary_counts_;
   PairCounts backup_counts_;
   std::vector<std::vector<GroupId>> tier_groups_;
 };
@@ -281,7 +305,7 @@ TargetTable balance_targets(TargetTable table, const TargetParameters& parameter
     table.groups.resize(group_count);
   }
   MemberBalancer members(table.groups, parameters);
-  PrimaryBalancer primaries(table.groups, get_id_limit(parameters));
+  PrimaryBalancer primaries(table.groups, parameters);
   Tier tier;
   for (const uint32_t end : table.group_counts) {
     tier = {tier.end, end};

@@ -11,9 +11,13 @@ namespace ldfs {
 // Keeps the whole map within one etcd reply and one frame.
 inline constexpr uint32_t kMaxGroupCount = 8192;
 
+inline constexpr uint32_t kFullWeight = 1000;
+
 struct TargetServer {
   ServerId id = 0;
   std::string failure_domain;
+  // From 1 to kFullWeight. The server's number of groups is proportional to it.
+  uint32_t weight = kFullWeight;
 
   bool operator==(const TargetServer&) const = default;
 };

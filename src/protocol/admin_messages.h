@@ -12,7 +12,7 @@ namespace ldfs {
 
 enum class Health : uint8_t {
   kOk,           // All data has all of its copies.
-  kDegraded,     // Every group serves reads and writes, but some data lacks a copy.
+  kDegraded,     // Some data lacks a copy, or some group has a full member.
   kUnavailable,  // Some group does not serve reads, or does not serve writes.
 };
 
@@ -81,6 +81,8 @@ struct ClusterStatus {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
+  // The file data that still fits, given the replicas and the failure domains.
+  uint64_t writable_bytes = 0;
   // An estimate of what incomplete members have yet to copy.
   uint64_t backfill_remaining_bytes = 0;
   uint64_t failover_count = 0;  // Groups that this manager process has failed over.

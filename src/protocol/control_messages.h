@@ -68,6 +68,8 @@ struct HeartbeatReply {
   Revision map_revision = 0;
   // The server got SIGTERM. It exits once it is a member of no group, or after a few seconds.
   bool is_stopping = false;
+  // Writes to its groups fail with ENOSPC, or are about to.
+  bool is_full = false;
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;

@@ -18,6 +18,11 @@ namespace ldfs {
 // The first message of a replication connection. The backup answers with Acknowledge.
 struct OpenReplication {
   static constexpr MessageType kType = MessageType::kOpenReplication;
+
+  Member primary;
+  // Random, and the same on a reconnection, which takes over the old connection's credit.
+  uint64_t link_id = 0;
+  uint64_t connection_number = 0;  // Increases with each reconnection.
 };
 
 // Precedes an epoch's first record on a connection, since the backup's map may be older.
@@ -48,7 +53,7 @@ struct Commit {
 // Credit is disk space and memory that a backup has set aside for one connection. It is counted in
 // units of get_record_cost(), cumulatively since the connection opened.
 struct CreditGrant {
-  // The total cost of the records that the primary may send.
+  // The total cost of the records that the primary may send. It falls if a recall stays unanswered.
   uint64_t limit = 0;
   // The most that a RequestCredit could obtain now.
   uint64_t obtainable_bytes = 0;

@@ -50,7 +50,7 @@ CreditAccount::CreditAccount(CreditPool& pool) : pool_(pool) { ++pool_.account_c
 
 CreditAccount::~CreditAccount() {
   --pool_.account_count;
-  pool_.granted_bytes -= get_unused_bytes() + held_bytes_;
+  pool_.granted_bytes -= get_reserved_bytes();
 }
 
 uint64_t CreditAccount::get_unused_bytes() const { return subtract_saturating(limit_, spent_); }
@@ -64,6 +64,11 @@ uint64_t CreditAccount::get_space_share(uint64_t available_bytes) const {
 void CreditAccount::note_spent(uint64_t bytes) {
   pool_.granted_bytes -= std::min(bytes, get_unused_bytes());
   spent_ += bytes;
+}
+
+void CreditAccount::revoke_unused() {
+  pool_.granted_bytes -= get_unused_bytes();
+  limit_ = std::min(limit_, spent_);
 }
 
 void CreditAccount::hold_space(uint64_t cost) {

@@ -41,6 +41,8 @@ struct CreditPool {
   uint64_t account_count = 0;
 
   uint64_t get_ungranted_bytes(uint64_t available_bytes) const;
+  // Whether some account has excess credit, which its recall will return.
+  bool has_excess(uint64_t available_bytes) const { return granted_bytes > available_bytes / 2; }
 };
 
 // The backup's end. Its unused credit returns to the pool on destruction.
@@ -53,6 +55,10 @@ class CreditAccount {
 
   // A record has arrived, or the primary has returned credit.
   void note_spent(uint64_t bytes);
+  // Takes the unused credit back without the primary's consent.
+  void revoke_unused();
+  // The space that the pool has set aside for this account.
+  uint64_t get_reserved_bytes() const { return get_unused_bytes() + held_bytes_; }
   // A record that has arrived keeps its space in the pool until it is passed to the store.
   void hold_space(uint64_t cost);
   void release_space(uint64_t cost);

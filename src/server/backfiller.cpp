@@ -77,6 +77,20 @@ Task<> Backfiller::backfill_group(GroupId group) {
   running_groups_.erase(group);
 }
 
+// A new copy leaves room for the next writes. A copy that only catches up needs little space, and
+// the clients of a primary wait for it.
+uint64_t Backfiller::compute_retained_bytes(GroupId group) const {
+  const VersionSet missing = groups_.get_missing_versions(group);
+  const VersionSet stored =
+      context_.store.get_coverage(group).subtract(get_empty_versions(groups_.get_entry(group)));
+  const bool is_catching_up =
+      missing.empty() ||
+      (!stored.empty() && stored.intervals.front().begin < missing.intervals.front().begin);
+  if (is_catching_up || groups_.is_primary(group)) return context_.credit_pool.granted_bytes;
+  return std::max(context_.credit_pool.granted_bytes,
+                  context_.store.get_space().capacity_bytes / 16);
+}
+
 Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
   // An empty request first, so that an unresponsive source does not occupy the page slots.
   LDFS_CO_RETURN_IF_ERROR(
@@ -103,7 +117,8 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
     state.is_unrecoverable = false;
     state.ages.set_recovery_time(context_.now());
     store.delete_inodes(page->deleted_inodes);
-    LDFS_CO_RETURN_IF_ERROR(co_await store.install(group, std::move(page->extents)));
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await store.install(group, std::move(page->extents), compute_retained_bytes(group)));
     if (store.get_loss_count(group) != loss_count || !groups_.holds_copy(group)) {
       co_return make_error(ECANCELED, "the local copy lost extents during the backfill");
     }

@@ -19,6 +19,7 @@ class Backfiller {
   bool needs_backfill(GroupId group) const;
   void start_backfills();
   Task<> backfill_group(GroupId group);
+  uint64_t compute_retained_bytes(GroupId group) const;
   Task<Status> copy_from(GroupId group, ServerId source);
 
   ServerContext& context_;

@@ -37,7 +37,7 @@ void BackupLink::connect() {
                                            if (!handle_frame(frame).ok()) disconnect();
                                          },
                                      .on_close = [this](const Status&) { disconnect(); }});
-  connection_->send(OpenReplication{});
+  connection_->send(OpenReplication{context_.self, link_id_, ++connection_count_});
   timer_.start(kKeepaliveInterval, [this] { check_liveness(); });
   handlers_.on_connect(*this);
 }

@@ -45,6 +45,8 @@ class BackupLink {
   const GroupTable& groups_;
   ServerId server_;
   Handlers& handlers_;
+  uint64_t link_id_ = context_.runtime.random.generate_uint64();
+  uint64_t connection_count_ = 0;
   std::shared_ptr<Connection> connection_;  // Null between connection attempts.
   CreditBalance credit_;
   absl::flat_hash_map<GroupId, Epoch> announced_epochs_;

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kTimerInterval = 50ms;
 // Under load, a client's two connections can be this far apart, and a fallback adds to the load.
 constexpr Duration kStagedPayloadTimeout = 200ms;
+// How long a silent primary keeps its credit, without and with an active group on this server.
+constexpr Duration kFormerPrimaryCreditTimeout = 200ms;
+constexpr Duration kActivePrimaryCreditTimeout = 10s;
 
 // Gives `message` its data if `payload`, whose checksum is verified, is the one that was ordered.
 bool attach_payload(Append& message, Payload payload) {
@@ -36,9 +39,24 @@ StatusOr<BackupService::PrimaryLink*> BackupService::find_link(uint64_t session_
   return &found->second;
 }
 
-Status BackupService::handle(Session& session, const OpenReplication& /*message*/) {
-  send_acknowledge(
-      links_.try_emplace(session.id, session.connection, context_.credit_pool).first->second);
+Status BackupService::handle(Session& session, const OpenReplication& message) {
+  uint64_t inherited_bytes = 0;
+  const auto predecessor = std::ranges::find(
+      links_, message.link_id, [](const auto& entry) { return entry.second.origin.link_id; });
+  if (predecessor != links_.end()) {
+    if (predecessor->second.origin.connection_number >= message.connection_number) {
+      return make_error(ESTALE, "the primary has opened a newer connection");
+    }
+    hit_probe<"server.credit_inherited">();
+    inherited_bytes = predecessor->second.credit.get_reserved_bytes();
+    forget_awaited_payloads(predecessor->first);
+    links_.erase(predecessor);
+  }
+  PrimaryLink& link = links_.try_emplace(session.id, context_.credit_pool).first->second;
+  link.origin = message;
+  link.connection = session.connection;
+  link.needed_bytes = inherited_bytes;
+  send_acknowledge(link);
   return OkStatus();
 }
 
@@ -141,14 +159,25 @@ Status BackupService::handle(Session& session, const RequestCredit& message) {
   PrimaryLink& link = **found;
   link.credit.note_spent(message.returned_bytes);
   link.needed_bytes = message.needed_bytes;
+  link.silent_since.reset();
   if (link.unsynced.empty()) send_acknowledge(link);
   return OkStatus();
 }
 
 void BackupService::handle_close(const Session& session) {
-  if (links_.erase(session.id) == 0) return;
+  const auto found = links_.find(session.id);
+  if (found == links_.end()) return;
+  PrimaryLink& link = found->second;
+  link.connection.reset();
+  link.silent_since = link.silent_since.value_or(context_.now());
+  link.held.clear();
+  link.unsynced.clear();
+  forget_awaited_payloads(session.id);
+}
+
+void BackupService::forget_awaited_payloads(uint64_t session_id) {
   std::erase_if(awaited_payloads_,
-                [&](const auto& entry) { return entry.second.session_id == session.id; });
+                [&](const auto& entry) { return entry.second.session_id == session_id; });
 }
 
 void BackupService::handle_durable(uint64_t sequence) {
@@ -172,7 +201,7 @@ void BackupService::handle_durable(uint64_t sequence) {
 CreditGrant BackupService::grant_credit(PrimaryLink& link) const {
   const StoreSpace space = context_.store.get_space();
   const uint64_t needed_bytes = link.unsynced.empty() ? std::exchange(link.needed_bytes, 0) : 0;
-  return link.credit.grant(space.available_bytes, space.is_reclaiming, needed_bytes);
+  return link.credit.grant(space.available_bytes, context_.expects_space(space), needed_bytes);
 }
 
 void BackupService::send_acknowledge(PrimaryLink& link, std::vector<GroupVersion> versions) {
@@ -180,24 +209,52 @@ void BackupService::send_acknowledge(PrimaryLink& link, std::vector<GroupVersion
   link.connection->send(Acknowledge{std::move(versions), link.last_grant});
 }
 
-void BackupService::handle_timer() {
+void BackupService::request_missing_payloads(PrimaryLink& link) {
   const TimePoint now = context_.now();
-  for (auto& [session_id, link] : links_) {
-    for (auto& [group, records] : link.held) {
-      store_held_records(link, group);  // Drops the records of an ended epoch.
-      for (auto& [version, record] : records) {
-        if (record.message.is_staged && now - record.arrival_time >= kStagedPayloadTimeout &&
-            !std::exchange(record.is_payload_requested, true)) {
-          hit_probe<"server.payload_requested">();
-          link.connection->send(RequestPayload{group, version});
-        }
+  for (auto& [group, records] : link.held) {
+    store_held_records(link, group);  // Drops the records of an ended epoch.
+    for (auto& [version, record] : records) {
+      if (record.message.is_staged && now - record.arrival_time >= kStagedPayloadTimeout &&
+          !std::exchange(record.is_payload_requested, true)) {
+        hit_probe<"server.payload_requested">();
+        link.connection->send(RequestPayload{group, version});
       }
     }
-    CreditGrant grant = grant_credit(link);
-    grant.is_recalled = link.credit.has_excess(context_.store.get_space().available_bytes);
-    if (std::exchange(link.last_grant, grant) != grant) {
-      link.connection->send(Acknowledge{.credit = grant});
-    }
+  }
+}
+
+void BackupService::update_credit(PrimaryLink& link) const {
+  const uint64_t available_bytes = context_.store.get_space().available_bytes;
+  if (link.credit.has_excess(available_bytes) && has_credit_expired(link)) {
+    hit_probe<"server.credit_revoked">();
+    link.credit.revoke_unused();
+  }
+  CreditGrant grant = grant_credit(link);
+  grant.is_recalled = link.credit.has_excess(available_bytes);
+  if (grant.is_recalled && !link.silent_since) link.silent_since = context_.now();
+  if (std::exchange(link.last_grant, grant) != grant) {
+    link.connection->send(Acknowledge{.credit = grant});
+  }
+}
+
+bool BackupService::has_credit_expired(const PrimaryLink& link) const {
+  if (!link.silent_since) return false;
+  const bool has_active_group = std::ranges::any_of(groups_.get_held_groups(), [&](GroupId group) {
+    const GroupEntry& entry = groups_.get_entry(group);
+    return groups_.is_active(group, entry.epoch) && entry.members.front() == link.origin.primary;
+  });
+  return context_.now() - *link.silent_since >=
+         (has_active_group ? kActivePrimaryCreditTimeout : kFormerPrimaryCreditTimeout);
+}
+
+void BackupService::handle_timer() {
+  std::erase_if(links_, [this](const auto& entry) {
+    return !entry.second.connection && has_credit_expired(entry.second);
+  });
+  for (auto& [session_id, link] : links_) {
+    if (!link.connection) continue;
+    request_missing_payloads(link);
+    update_credit(link);
   }
   timer_.start(kTimerInterval, [this] { handle_timer(); });
 }

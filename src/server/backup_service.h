@@ -39,12 +39,15 @@ class BackupService {
     uint64_t store_sequence = 0;
     uint64_t cost = 0;
   };
-  // The replication connection of one primary.
+  // The replication connection of one primary. It outlives a broken connection, because the
+  // primary will resend the records that it has ordered on the strength of its credit.
   struct PrimaryLink {
-    PrimaryLink(std::shared_ptr<Connection> primary_connection, CreditPool& pool)
-        : connection(std::move(primary_connection)), credit(pool) {}
+    explicit PrimaryLink(CreditPool& pool) : credit(pool) {}
 
-    std::shared_ptr<Connection> connection;
+    OpenReplication origin;
+    std::shared_ptr<Connection> connection;  // Null once it is closed.
+    // When the connection closed, or a recall was sent that the primary has not answered.
+    std::optional<TimePoint> silent_since;
     CreditAccount credit;
     CreditGrant last_grant;
     // A RequestCredit that is answered when `unsynced` has drained.
@@ -58,10 +61,14 @@ class BackupService {
   };
 
   StatusOr<PrimaryLink*> find_link(uint64_t session_id);
+  void forget_awaited_payloads(uint64_t session_id);
   void store_held_records(PrimaryLink& link, GroupId group);
   void store_record(PrimaryLink& link, Append message);
   CreditGrant grant_credit(PrimaryLink& link) const;
   void send_acknowledge(PrimaryLink& link, std::vector<GroupVersion> versions = {});
+  void request_missing_payloads(PrimaryLink& link);
+  void update_credit(PrimaryLink& link) const;
+  bool has_credit_expired(const PrimaryLink& link) const;
   void handle_timer();
 
   ServerContext& context_;

@@ -45,6 +45,7 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
   const StoreSpace space = store.get_space();
   HeartbeatReply reply{.sender = context_.self,
                        .map_revision = groups_.get_map().get_revision(),
+                       .is_full = full_detector_.is_full(space, context_.now()),
                        .capacity_bytes = space.capacity_bytes,
                        .used_bytes = space.used_bytes,
                        .available_bytes = space.available_bytes};

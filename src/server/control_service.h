@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/control_messages.h"
+#include "server/full_detector.h"
 #include "server/peer_channels.h"
 
 namespace ldfs {
@@ -44,6 +45,7 @@ class ControlService {
   GroupTable& groups_;
   PeerChannels channels_;
   SyncedStates synced_states_;
+  FullDetector full_detector_;
   Condition sync_finished_;
   TaskGroup sync_task_;
 };

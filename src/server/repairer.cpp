@@ -43,7 +43,7 @@ Task<StatusOr<std::vector<Extent>>> Repairer::repair_extent(GroupId group, Exten
   }
   std::ranges::sort(parts, {}, [](const Extent& part) { return part.range.begin; });
   if (!parts.empty() && groups_.holds_copy(group) &&
-      (co_await context_.store.install(group, parts)).ok()) {
+      (co_await context_.store.install(group, parts, context_.credit_pool.granted_bytes)).ok()) {
     hit_probe<"server.extent_repaired">();
     for (const Extent& part : parts) context_.metrics.repaired_bytes += part.range.size();
   }

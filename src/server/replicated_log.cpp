@@ -30,13 +30,13 @@ const UncommittedWrite& ReplicatedLog::get_write(uint64_t index) const {
 Admission ReplicatedLog::request_admission(const WriteAttempt& attempt) {
   if (uncommitted_.size() >= kMaxUncommittedRecords) return Admission::kWaiting;
   if (attempt.request.is_truncate) {
-    return context_.store.has_reserve(get_record_cost(0)) ? Admission::kAdmitted
-                                                          : Admission::kWaiting;
+    if (context_.store.has_reserve(get_record_cost(0))) return Admission::kAdmitted;
+    return context_.store.get_space().is_reclaiming ? Admission::kWaiting : Admission::kFull;
   }
   const uint64_t cost = get_record_cost(attempt.target.range.size());
   const StoreSpace space = context_.store.get_space();
   if (cost > context_.credit_pool.get_ungranted_bytes(space.available_bytes)) {
-    return space.is_reclaiming ? Admission::kWaiting : Admission::kFull;
+    return context_.expects_space(space) ? Admission::kWaiting : Admission::kFull;
   }
   Admission admission = Admission::kAdmitted;
   for (const Backup& backup : backups_) {

@@ -23,6 +23,10 @@ struct ServerContext {
   bool has_earlier_deletions = false;
 
   TimePoint now() const { return runtime.clock.now(); }
+  // Whether the store's reclamation or a recall of credit will free space.
+  bool expects_space(const StoreSpace& space) const {
+    return space.is_reclaiming || credit_pool.has_excess(space.available_bytes);
+  }
   // Whether a record that is already ordered fits, if necessary into the store's reserve.
   bool has_space(uint64_t cost) const {
     return cost <= store.get_space().available_bytes || store.has_reserve(cost);

@@ -89,7 +89,7 @@ class LogStore final : public Store {
 
   StoreSpace get_space() const override {
     const SegmentTable& segments = context_.segments;
-    return {.capacity_bytes = segments.get_capacity_bytes(),
+    return {.capacity_bytes = segments.get_usable_bytes(),
             .used_bytes = segments.get_used_bytes(),
             .available_bytes = deduct_queued_records(segments.get_available_bytes()),
             .is_reclaiming = is_reclaiming()};
@@ -211,9 +211,11 @@ class LogStore final : public Store {
                         {cursor.inode, cursor.offset}, max_bytes);
   }
 
-  Task<Status> install(GroupId group, std::vector<Extent> extents) override {
+  Task<Status> install(GroupId group, std::vector<Extent> extents,
+                       uint64_t retained_bytes) override {
     compactor_->note_write();
-    return installer_.install_extents(get_group(group), std::move(extents));
+    return installer_.install_extents(get_group(group), std::move(extents),
+                                      retained_bytes + log_->get_queued_cost());
   }
 
   bool has_damage(GroupId group) const override {

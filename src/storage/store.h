@@ -27,6 +27,7 @@
 namespace ldfs {
 
 struct StoreSpace {
+  // The configured capacity, lowered to what the file system can provide.
   uint64_t capacity_bytes = 0;
   // Includes garbage; excludes preallocated free space.
   uint64_t used_bytes = 0;
@@ -142,8 +143,10 @@ class Store {
   virtual Task<StatusOr<ScanPage>> scan(GroupId group, VersionSet versions, ScanCursor cursor,
                                         uint64_t max_bytes) = 0;
   // Merges committed extents from another server. At equal versions kData replaces kDamaged; an
-  // extent that changes nothing takes no space. Fails with ENOSPC if they do not fit.
-  virtual Task<Status> install(GroupId group, std::vector<Extent> extents) = 0;
+  // extent that changes nothing takes no space. Fails with ENOSPC if they would leave less than
+  // `retained_bytes` available.
+  virtual Task<Status> install(GroupId group, std::vector<Extent> extents,
+                               uint64_t retained_bytes) = 0;
   // Whether `group` has an extent that is known to be kDamaged. Cheap.
   virtual bool has_damage(GroupId group) const = 0;
 

@@ -128,15 +128,14 @@ Task<Status> show_space(AdminSession& session, bool is_json) {
   const ClusterReport report = co_await session.fetch_report();
   LDFS_CO_RETURN_IF_ERROR(report.error);
   const ClusterStatus& status = report.status;
-  const uint64_t writable_bytes = status.available_bytes / std::max(status.replicas, 1U);
   if (is_json) {
-    print_json(
-        add_space({{"replicas", status.replicas}, {"writable_bytes", writable_bytes}}, status));
+    print_json(add_space({{"replicas", status.replicas}, {"writable_bytes", status.writable_bytes}},
+                         status));
   } else {
     print_table({{"CAPACITY", "USED", "AVAILABLE", "REPLICAS", "WRITABLE"},
                  {format_size(status.capacity_bytes), format_size(status.used_bytes),
                   format_size(status.available_bytes), std::to_string(status.replicas),
-                  format_size(writable_bytes)}});
+                  format_size(status.writable_bytes)}});
   }
   co_return OkStatus();
 }

@@ -40,7 +40,8 @@ std::vector<Extent> select_new_parts(ExtentIndex& index, const std::vector<Exten
 
 }  // namespace
 
-Task<Status> Installer::install_extents(GroupStore& group, std::vector<Extent> extents) {
+Task<Status> Installer::install_extents(GroupStore& group, std::vector<Extent> extents,
+                                        uint64_t retained_bytes) {
   for (const Extent& extent : extents) LDFS_CO_RETURN_IF_ERROR(validate_extent(extent));
   for (const Extent& extent : extents) {
     if (extent.kind != ExtentKind::kTombstone) continue;
@@ -51,11 +52,12 @@ Task<Status> Installer::install_extents(GroupStore& group, std::vector<Extent> e
            context_.deleted_inodes.contains_value(extent.inode);
   });
   const Future<Status> result(context_.clock);
-  tasks_.spawn(forward_result(run_install(group, std::move(extents)), result));
+  tasks_.spawn(forward_result(run_install(group, std::move(extents), retained_bytes), result));
   co_return co_await result;
 }
 
-Task<Status> Installer::run_install(GroupStore& group, std::vector<Extent> extents) {
+Task<Status> Installer::run_install(GroupStore& group, std::vector<Extent> extents,
+                                    uint64_t retained_bytes) {
   const uint64_t drop_count = group.get_drop_count();
   std::vector<KeyRange> key_ranges;
   key_ranges.reserve(extents.size());
@@ -69,9 +71,11 @@ Task<Status> Installer::run_install(GroupStore& group, std::vector<Extent> exten
   for (const Extent& part : parts) {
     if (part.kind == ExtentKind::kData) cost += get_record_cost(part.range.size());
   }
-  if (cost > context_.segments.get_available_bytes()) {
+  const uint64_t available_bytes =
+      subtract_saturating(context_.segments.get_available_bytes(), retained_bytes);
+  if (cost > available_bytes) {
     co_return make_error(ENOSPC, "the extents need {} bytes, and {} are available", cost,
-                         context_.segments.get_available_bytes());
+                         available_bytes);
   }
   std::vector<IndexEntry> entries;
   for (const Extent& part : parts) writer_.append_extent(part, entries);

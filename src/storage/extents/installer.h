@@ -11,10 +11,11 @@ class Installer {
   explicit Installer(StoreContext& context) : context_(context), writer_(context) {}
 
   // Runs to completion even if the caller is cancelled, since it holds write pins.
-  Task<Status> install_extents(GroupStore& group, std::vector<Extent> extents);
+  Task<Status> install_extents(GroupStore& group, std::vector<Extent> extents,
+                               uint64_t retained_bytes);
 
  private:
-  Task<Status> run_install(GroupStore& group, std::vector<Extent> extents);
+  Task<Status> run_install(GroupStore& group, std::vector<Extent> extents, uint64_t retained_bytes);
 
   StoreContext& context_;
   ExtentWriter writer_;

@@ -124,10 +124,6 @@ void SegmentTable::free_segment(SegmentId id) {
   report_change_.schedule();
 }
 
-uint64_t SegmentTable::get_capacity_bytes() const {
-  return capacity_bytes_ != 0 ? capacity_bytes_ : get_usable_bytes();
-}
-
 uint64_t SegmentTable::get_writable_bytes() const {
   return get_log_space(limits_.internal_reserve_bytes);
 }

@@ -80,7 +80,8 @@ class SegmentTable {
   // Schedules `on_change`.
   void report_change() { report_change_.schedule(); }
 
-  uint64_t get_capacity_bytes() const;
+  // The capacity, lowered to what the file system can provide.
+  uint64_t get_usable_bytes() const;
   uint64_t get_used_bytes() const { return totals_.used_bytes; }
   // What the log can still take, its reserve included.
   uint64_t get_writable_bytes() const;
@@ -106,8 +107,6 @@ class SegmentTable {
   void modify_segment(SegmentId id, Modifier modify);
   template <typename Operation>
   void update_totals(SegmentId id, const Segment& segment, Operation operation);
-  // The capacity, lowered to what the file system can provide.
-  uint64_t get_usable_bytes() const;
   // What the log can take while it leaves `reserve_bytes` unallocated.
   uint64_t get_log_space(uint64_t reserve_bytes) const;
 

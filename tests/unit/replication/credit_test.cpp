@@ -51,5 +51,21 @@ TEST(CreditTest, RecallReturnsIdleCredit) {
   EXPECT_EQ(pool.granted_bytes, 0);
 }
 
+TEST(CreditTest, RevokedCreditStaysConsistentWithALateReturn) {
+  CreditPool pool{.window_bytes = kMiB};
+  CreditAccount account(pool);
+  CreditBalance balance;
+  CreditGrant recall = account.grant(kGiB, false, 0);
+  recall.is_recalled = true;
+  account.revoke_unused();
+  EXPECT_EQ(pool.granted_bytes, 0);
+
+  account.note_spent(balance.apply_grant(recall).value_or(RequestCredit{}).returned_bytes);
+  balance.apply_grant(account.grant(4000, false, 0));
+  EXPECT_EQ(pool.granted_bytes, 1000);
+  EXPECT_EQ(balance.check_admission(1000), Admission::kAdmitted);
+  EXPECT_EQ(balance.check_admission(1001), Admission::kWaiting);
+}
+
 }  // namespace
 }  // namespace ldfs

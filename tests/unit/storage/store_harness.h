@@ -93,7 +93,7 @@ struct StoreHarness {
     return extents;
   }
   Status install_extents(GroupId group, std::vector<Extent> extents) {
-    return simulator.run_task(store->install(group, std::move(extents)));
+    return simulator.run_task(store->install(group, std::move(extents), 0));
   }
 
   Simulator simulator;

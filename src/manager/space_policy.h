@@ -1,0 +1,20 @@
+// How the servers' capacities and free space affect placement.
+#pragma once
+
+#include "manager/cluster_view.h"
+#include "manager/target_table.h"
+
+namespace ldfs {
+
+// Sets the weights of `servers`. They are equal, which gives the fastest checkpoint, except for
+// servers that an equal share would soon fill. Those of `previous_servers` stay if they still fit.
+void assign_weights(std::vector<TargetServer>& servers,
+                    const std::vector<TargetServer>& previous_servers, const ClusterView& view);
+
+// Updates ServerView::is_avoided_for_space.
+void mark_full_servers(ClusterView& view);
+
+// Returns how much more file data fits with `replicas` copies in different failure domains.
+uint64_t compute_writable_bytes(const ClusterView& view, uint32_t replicas);
+
+}  // namespace ldfs

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "storage/store.h"
+
+namespace ldfs {
+
+// Decides HeartbeatReply::is_full, with hysteresis.
+class FullDetector {
+ public:
+  bool is_full(const StoreSpace& space, TimePoint now) {
+    // Reclamation makes no progress on a file system that another program has filled.
+    constexpr Duration kReclamationTimeout = 2s;
+    const uint64_t min_bytes = std::min(space.capacity_bytes / 64, uint64_t{4} * kMaxStripeSize);
+    if (space.available_bytes >= (is_full_ ? 2 : 1) * min_bytes) {
+      is_full_ = false;
+      shortage_start_.reset();
+    } else {
+      shortage_start_ = shortage_start_.value_or(now);
+      is_full_ |= !space.is_reclaiming || now - *shortage_start_ >= kReclamationTimeout;
+    }
+    return is_full_;
+  }
+
+ private:
+  bool is_full_ = false;
+  std::optional<TimePoint> shortage_start_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,236 @@
+// Full and unequal servers, and the credit that backups grant.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace ldfs {
+namespace {
+
+class ClusterSpaceTest : public RouteScenario {
+ protected:
+  // Has a stripe in every group.
+  static constexpr ByteRange kCheckpointRange{0, 16 * kStripeSize};
+
+  ClusterStatus query_status() {
+    return get_simulator().run_task(cluster_->call_manager(GetStatusRequest{})).value();
+  }
+
+  static void set_capacity(ServerNode& server, uint64_t capacity_bytes) {
+    server.get_options().store.capacity_bytes = capacity_bytes;
+    server.restart();
+  }
+
+  // Returns ranges of `total_bytes` in the group of kRange.
+  std::vector<ByteRange> list_group_stripes(const ClientFile& file, uint64_t total_bytes) const {
+    std::vector<ByteRange> ranges;
+    for (uint64_t offset = 0; ranges.size() < total_bytes / kStripeSize; offset += kStripeSize) {
+      if (locate_group(file.get_layout(), offset) == group_)
+        ranges.push_back({offset, offset + kStripeSize});
+    }
+    return ranges;
+  }
+
+  // Appends to `file` until ENOSPC, and returns the acknowledged writes.
+  std::vector<Mutation> fill_file(const ClientFile& file, uint64_t record_size = 4'700) {
+    std::vector<Mutation> writes;
+    for (uint64_t offset = 0;; offset += record_size) {
+      const Mutation write = start_write(file, {offset, offset + record_size});
+      if (wait_for_result(write) == ENOSPC) return writes;
+      require_ok(**write.result);
+      writes.push_back(write);
+    }
+  }
+
+  // Fills the cluster, verifies the data, and writes again straight after a truncate and an unlink.
+  void verify_full_cluster() {
+    const ClientFile file = open_file();
+    const std::vector<Mutation> writes = fill_file(file);
+    ASSERT_GT(writes.back().range.end, options_.server.store.capacity_bytes / 2);
+    for (const Mutation& write : writes) {
+      ASSERT_EQ(read_range(file, write.range).value(), make_content(write.tag, write.range));
+    }
+    ASSERT_EQ(wait_for_result(start_truncate(file, 0, kTimeout)), 0);
+    EXPECT_GT(fill_file(file).size(), writes.size() * 3 / 4);
+
+    ClientNode& client = *file.client;
+    Simulator& simulator = get_simulator();
+    require_ok(simulator.run_task(client.unlink_file(kPath, file.get_layout().inode, kTimeout)));
+    const auto next_file = simulator.run_task(client.create_file(kPath, kStripeSize, kTimeout));
+    EXPECT_TRUE(is_stored(write_range(next_file.value(), kCheckpointRange)));
+  }
+};
+LDFS_INSTANTIATE_ROUTES(ClusterSpaceTest);
+
+TEST_P(ClusterSpaceTest, FullClusterGivesEnospcAndRecoversAfterDeletion) {
+  options_.server.store.capacity_bytes = 4 * kMiB;
+  start_cluster();
+  verify_full_cluster();
+}
+
+TEST_P(ClusterSpaceTest, FullServerWithoutSpareGivesEnospcAndRecoversAfterDeletion) {
+  options_.server_count = 2;
+  options_.server.store.capacity_bytes = 4 * kMiB;
+  start_cluster();
+  const ServerNode& small_server = find_member(1);
+  for (ServerNode& server : cluster_->get_servers()) {
+    if (&server != &small_server) server.get_options().store.capacity_bytes *= 16;
+    server.restart();
+  }
+  require_ok(cluster_->wait_until_healthy());
+  verify_full_cluster();
+}
+
+TEST_P(ClusterSpaceTest, RecordsThatAwaitTheirPayloadKeepTheirSpace) {
+  options_.server_count = 2;
+  options_.server.store.capacity_bytes = 64 * kMiB;
+  start_cluster();
+  set_capacity(find_member(1), 4 * kMiB);
+  require_ok(cluster_->wait_until_healthy());
+  const Epoch epoch = load_group().epoch;
+  const ClientFile file = open_file();
+  proxy_->hold_messages({.type = MessageType::kStagePayload}, SIZE_MAX);
+  std::vector<Mutation> writes;
+  for (const ByteRange range : list_group_stripes(file, 6 * kMiB)) {
+    writes.push_back(start_write(file, range));
+  }
+
+  std::set<int> results;
+  for (const Mutation& write : writes) results.insert(wait_for_result(write));
+  EXPECT_EQ(results, (std::set{0, ENOSPC}));
+  EXPECT_EQ(load_group().epoch, epoch);
+}
+
+// A host without power sends no reset, so the primary keeps the old process's connection.
+TEST_P(ClusterSpaceTest, BackupThatRestartsWithSpaceIsNoLongerFull) {
+  options_.server_count = 2;
+  start_cluster();
+  ServerNode& backup = find_member(1);
+  SimulatedDisk& disk = backup.get_disk();
+  const ClientFile file = open_file();
+  // Varies the time of the restart between two periodic keepalives.
+  for (Duration delay = 3s; delay < 5s; delay += 200ms) {
+    const uint64_t capacity = std::exchange(disk.get_options().capacity, disk.get_used_bytes());
+    run_for(delay);
+    backup.lose_power();
+    disk.get_options().capacity = capacity;
+    backup.start();
+    require_ok(cluster_->wait_until_healthy());
+    ASSERT_EQ(wait_for_result(start_write(file)), 0);
+  }
+}
+
+TEST_P(ClusterSpaceTest, FullClusterSurvivesPowerLossAndFailover) {
+  options_.server.store.capacity_bytes = 4 * kMiB;
+  start_cluster();
+  const std::vector<Mutation> writes = fill_file(open_file());
+  for (Node* node : cluster_->get_nodes()) node->lose_power();
+  for (Node* node : cluster_->get_nodes()) node->start();
+  require_ok(cluster_->wait_for_status([](const ClusterStatus& status) {
+    return status.health != Health::kUnavailable &&
+           status.groups.degraded + status.groups.moving == 0;
+  }));
+  find_member(0).kill();
+
+  const ClientFile file = open_file();
+  for (const Mutation& write : writes) {
+    ASSERT_EQ(read_range(file, write.range).value(), make_content(write.tag, write.range));
+  }
+}
+
+TEST_P(ClusterSpaceTest, CreditOfAPausedPrimaryIsRevoked) {
+  options_.server.store.capacity_bytes = 8 * kMiB;
+  start_cluster();
+  const ClientFile file = open_file();
+  write_range(file, kCheckpointRange);
+  ServerNode& paused = find_member(0);
+  paused.pause();
+  wait_for_failover(paused);
+  fill_file(file);
+  const ClusterStatus status = query_status();
+  EXPECT_LT(std::ranges::min(status.servers, {}, &ServerStatus::available_bytes).available_bytes,
+            kStripeSize);
+}
+
+TEST_P(ClusterSpaceTest, CreditOutlivesABrokenConnection) {
+  options_.server.store.capacity_bytes = 8 * kMiB;
+  start_cluster();
+  const ClientFile file = open_file();
+  write_range(file, kCheckpointRange);
+  const ClientFile filler = open_file();
+  const ClusterMap map = cluster_->load_map();
+  const std::vector<Member> members = load_group().members;
+  ServerNode& primary = find_member(0);
+  for (ManagerNode& manager : cluster_->get_managers()) manager.kill();
+
+  // The primary orders records on its credit, but they do not reach the backup.
+  primary.pause();
+  std::vector<Mutation> writes;
+  for (const ByteRange range : list_group_stripes(file, 512 * kKiB))
+    writes.push_back(start_write(file, range));
+  run_for(50ms);
+  proxy_->hold_messages({.type = MessageType::kAppend});
+  primary.resume();
+  run_for(50ms);
+  primary.pause();
+  for (const NetworkFlow& flow : primary.get_host().list_flows()) flow.reset();
+
+  // Other groups take all the space that the backup offers.
+  for (uint64_t offset = 0;; offset += kStripeSize) {
+    const GroupEntry& group = map.get_groups()[locate_group(file.get_layout(), offset)];
+    if (std::ranges::count(group.members, members[0]) != 0) continue;
+    if (wait_for_result(start_write(filler, {offset, offset + kStripeSize}, 2s)) != 0) break;
+  }
+  primary.resume();
+  for (const Mutation& write : writes) ASSERT_EQ(wait_for_result(write), 0);
+}
+
+TEST_P(ClusterSpaceTest, UnequalServersFillUpAsReported) {
+  options_.server_count = 5;
+  options_.manager.groups_per_server = 16;
+  options_.server.store.segment_bytes = 16 * kKiB;
+  start_cluster();
+  const std::array<uint64_t, 5> capacities_mib{1, 4, 4, 8, 12};
+  for (size_t index = 0; index < capacities_mib.size(); ++index) {
+    set_capacity(cluster_->get_servers()[index], capacities_mib[index] * kMiB);
+  }
+  run_for(5s);
+  require_ok(cluster_->wait_until_healthy());
+  const uint64_t writable_bytes = query_status().writable_bytes;
+  EXPECT_GT(writable_bytes, 13 * kMiB);
+
+  // Large calls, because the padding of small batches is a large part of these small segments.
+  const uint64_t written_bytes = fill_file(open_file(), 256 * kKiB).back().range.end;
+  EXPECT_GT(written_bytes, writable_bytes * 85 / 100);
+  EXPECT_LE(written_bytes, writable_bytes);
+  EXPECT_EQ(query_status().health, Health::kDegraded);
+}
+
+TEST_P(ClusterSpaceTest, OtherServersTakeOverFromAFullFileSystem) {
+  start_cluster();
+  const ClientFile file = open_file();
+  const Mutation checkpoint = write_range(file, kCheckpointRange);
+  SimulatedDisk& disk = find_member(0).get_disk();
+  disk.get_options().capacity = disk.get_used_bytes();
+  for (uint64_t offset = kMiB; offset < 5 * kMiB; offset += kStripeSize) {
+    write_range(file, {offset, offset + kStripeSize});
+  }
+  EXPECT_EQ(wait_for_result(start_truncate(file, kMiB, 5s)), 0);
+  EXPECT_TRUE(is_stored(checkpoint));
+}
+
+TEST_P(ClusterSpaceTest, BackfillLeavesSpaceForWrites) {
+  options_.server_count = 4;
+  options_.manager.groups_per_server = 16;
+  options_.server.store.capacity_bytes = 8 * kMiB;
+  options_.server.store.segment_bytes = 16 * kKiB;
+  start_cluster();
+  const ClientFile file = open_file();
+  for (uint64_t offset = 0; offset < 12 * kMiB; offset += kMiB)
+    write_range(file, {offset, offset + kMiB});
+  find_member(0).kill();
+  run_for(1min);
+  EXPECT_GT(get_probe_count("server.backfill_finished"), 0);
+  EXPECT_TRUE(is_stored(write_range(file, {12 * kMiB, (12 * kMiB) + (384 * kKiB)})));
+}
+
+}  // namespace
+}  // namespace ldfs
