@@ -1,13 +1,16 @@
 #include "fuse/attribute_operations.h"
 
+#include <sys/syscall.h>
+
 #include "common/log.h"
+#include "fuse/caller.h"
 
 namespace ldfs {
 namespace {
 
 Task<uint64_t> query_entry_size(FileSystem& file_system, const LookupReply& entry) {
   if (!entry.attributes.is_regular_file()) co_return entry.attributes.link_target.size();
-  co_return co_await file_system.query_size_for_cache(entry.capability);
+  co_return co_await file_system.get_sizes().query_size_for_cache(entry.capability);
 }
 
 std::optional<TimeChange> convert_time(const timespec& time, int field_mask, int set_flag,
@@ -30,10 +33,12 @@ AttributeChanges convert_changes(const struct stat& values, int field_mask) {
   return changes;
 }
 
-Task<Status> truncate_descriptor(FuseRequest& request, std::shared_ptr<OpenFile> file,
-                                 uint64_t size, bool is_announced) {
+Task<Status> truncate_descriptor(FileSystem& file_system, FuseRequest& request,
+                                 std::shared_ptr<OpenFile> file, uint64_t size, bool is_announced) {
   const Attributes& attributes = file->get_inode().attributes;
-  if (!is_announced) {
+  const SystemCall call =
+      co_await read_system_call(file_system.get_clock(), request.get_thread_id());
+  if (call.number == SYS_io_submit || (call.number != SYS_ftruncate && !is_announced)) {
     log_warning("inode {}: refused the kernel's truncate to {} bytes after a failed write",
                 attributes.layout.inode, size);
     co_return make_error(EIO, "no application asked for this truncate");
@@ -106,6 +111,11 @@ Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeI
                            bool is_size_query) {
   StatusOr<LookupReply> entry;
   if (const auto open_inode = file_system.find_open_inode(inode)) {
+    if (KernelCache& cache = file_system.get_kernel_cache();
+        cache.is_own_thread(request.get_thread_id())) {
+      request.reply_attributes(open_inode->attributes, cache.get_last_size(inode));
+      co_return OkStatus();
+    }
     entry = co_await look_up_open_inode(file_system, request, *open_inode, is_size_query);
   } else {
     entry = co_await file_system.get_namespace().look_up(file_system.make_context(request),
@@ -113,8 +123,12 @@ Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeI
   }
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(entry.status()));
   StatusOr<uint64_t> size = entry->attributes.link_target.size();
-  if (entry->attributes.is_regular_file())
-    size = co_await file_system.query_size(entry->capability);
+  if (entry->attributes.is_regular_file()) {
+    SizeReporter& sizes = file_system.get_sizes();
+    size = co_await (is_size_query
+                         ? sizes.query_size_for_seek(entry->capability, request.get_thread_id())
+                         : sizes.query_size(entry->capability));
+  }
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(size.status()));
   request.reply_attributes(entry->attributes, *size);
   co_return OkStatus();
@@ -125,19 +139,23 @@ Task<Status> serve_setattr(FileSystem& file_system, FuseRequest& request, InodeI
   const auto open_inode = file_system.find_open_inode(inode);
   const bool is_announced =
       open_inode && open_inode->truncate_guard.consume_announcement(request.get_thread_id());
+  // chown(path, -1, -1) changes nothing, so it needs no permission.
+  if (field_mask == 0) {
+    co_return co_await serve_getattr(file_system, request, inode, /*is_size_query=*/false);
+  }
   if ((field_mask & FUSE_SET_ATTR_SIZE) == 0) {
     co_return request_new_lookup_if_deleted(co_await change_attributes(
         file_system, request, inode, convert_changes(values, field_mask)));
   }
   if (!handle) co_return co_await truncate_inode(file_system, request, inode, values.st_size);
-  co_return co_await truncate_descriptor(request, file_system.get_file(*handle), values.st_size,
-                                         is_announced);
+  co_return co_await truncate_descriptor(file_system, request, file_system.get_file(*handle),
+                                         values.st_size, is_announced);
 }
 
 Task<Status> serve_getxattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
-                            std::string name) {
+                            std::string name, size_t max_size) {
   const auto open_inode = file_system.find_open_inode(inode);
-  if (open_inode && name == "security.capability") {
+  if (open_inode && name == "security.capability" && max_size == 0) {
     open_inode->truncate_guard.announce_truncate(request.get_thread_id());
   }
   // After ENOSYS the kernel would never ask again.

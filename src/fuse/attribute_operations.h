@@ -15,7 +15,7 @@ Task<Status> serve_setattr(FileSystem& file_system, FuseRequest& request, InodeI
                            struct stat values, int field_mask, std::optional<uint64_t> handle);
 // Extended attributes are not supported, but the request also announces a truncate.
 Task<Status> serve_getxattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
-                            std::string name);
+                            std::string name, size_t max_size);
 Task<Status> serve_access(FileSystem& file_system, FuseRequest& request, InodeId inode, int mask);
 Task<Status> serve_readlink(FileSystem& file_system, FuseRequest& request, InodeId inode);
 Task<Status> serve_statfs(FileSystem& file_system, FuseRequest& request);

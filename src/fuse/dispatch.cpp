@@ -3,6 +3,7 @@
 #include "fuse/attribute_operations.h"
 #include "fuse/directory_operations.h"
 #include "fuse/file_operations.h"
+#include "fuse/preload_operations.h"
 
 namespace ldfs {
 namespace {
@@ -13,9 +14,10 @@ FileSystem& get_file_system(fuse_req_t request) {
 
 template <auto kOperation, typename... Arguments>
 Task<> run_operation(fuse_req_t raw_request, Arguments... arguments) {
-  FuseRequest request(raw_request);
-  request.reply_status(
-      co_await kOperation(get_file_system(raw_request), request, std::move(arguments)...));
+  FileSystem& file_system = get_file_system(raw_request);
+  FuseRequest request(raw_request, file_system.get_clock(), file_system.get_kernel_cache());
+  request.reply_status(co_await request.run_interruptibly(
+      kOperation(file_system, request, std::move(arguments)...)));
 }
 
 // `arguments` must own their data, because libfuse reuses its buffer for the next request.
@@ -41,6 +43,10 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
     start_operation<serve_lookup>(request, Location{name, parent});
   };
+  operations.forget = [](fuse_req_t request, fuse_ino_t inode, uint64_t count) {
+    get_file_system(request).get_kernel_cache().remove_references(inode, count);
+    fuse_reply_none(request);
+  };
   operations.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
     start_operation<serve_getattr>(request, inode, file != nullptr);
   };
@@ -49,8 +55,9 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     start_operation<serve_setattr>(request, inode, *values, field_mask,
                                    file ? std::optional(file->fh) : std::nullopt);
   };
-  operations.getxattr = [](fuse_req_t request, fuse_ino_t inode, const char* name, size_t) {
-    start_operation<serve_getxattr>(request, inode, std::string(name));
+  operations.getxattr = [](fuse_req_t request, fuse_ino_t inode, const char* name,
+                           size_t max_size) {
+    start_operation<serve_getxattr>(request, inode, std::string(name), max_size);
   };
   operations.access = start_operation<serve_access>;
   operations.readlink = start_operation<serve_readlink>;
@@ -124,9 +131,8 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.ioctl = [](fuse_req_t request, fuse_ino_t, unsigned command, void*,
                         fuse_file_info* file, unsigned, const void* input, size_t input_size,
                         size_t) {
-    FileSystem& file_system = get_file_system(request);
-    file_system.get_preload_service().handle_ioctl(request, file_system.get_file(file->fh), command,
-                                                   {static_cast<const char*>(input), input_size});
+    start_operation<serve_ioctl>(request, file->fh, command,
+                                 std::string(static_cast<const char*>(input), input_size));
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
     start_operation<serve_flush>(request, file->fh);

@@ -1,6 +1,9 @@
 #include "fuse/file_operations.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "fuse/attribute_operations.h"
+#include "fuse/caller.h"
 
 namespace ldfs {
 namespace {
@@ -18,8 +21,9 @@ Status check_append_flag(FileSystem& file_system, const FuseRequest& request, in
 // Returns the size of a file that a create request found to exist, after applying O_TRUNC.
 Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
                                                std::shared_ptr<OpenFile> file, int flags) {
-  if ((flags & O_TRUNC) == 0)
-    co_return co_await file_system.query_size_for_cache(file->get_capability());
+  if ((flags & O_TRUNC) == 0) {
+    co_return co_await file_system.get_sizes().query_size_for_cache(file->get_capability());
+  }
   LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(0));
   co_return 0;
 }
@@ -52,12 +56,13 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
 
   const StatusOr<uint64_t> handle = co_await file_system.add_file(*opened);
   LDFS_CO_RETURN_IF_ERROR(handle.status());
+  absl::Cleanup remove_file = [&] { file_system.remove_file(*handle); };
   StatusOr<uint64_t> size = 0;
   if (!opened->is_created) {
     size = co_await prepare_existing_file(file_system, file_system.get_file(*handle), flags);
   }
-  if (!size.ok() || !request.reply_create(opened->attributes, *size, *handle)) {
-    file_system.remove_file(*handle);
+  if (size.ok() && request.reply_create(opened->attributes, *size, *handle)) {
+    std::move(remove_file).Cancel();
   }
   co_return size.status();
 }
@@ -79,9 +84,20 @@ Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosit
 Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosition position,
                          Buffer data, int flags) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
+  const InodeId inode = file->get_capability().layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  if ((flags & O_APPEND) == 0 &&
+      std::cmp_greater_equal(position.offset, cache.get_min_size(inode)) &&
+      co_await has_append_flag(file_system.get_clock(), request.get_thread_id(), position.offset)) {
+    flags |= O_APPEND;
+  }
   Status status = check_append_flag(file_system, request, flags);
-  if (status.ok()) status = co_await file->write(data.view(), position.offset);
   if (status.ok()) {
+    status = co_await file->write(data.view(), position.offset,
+                                  [&request] { return request.is_caller_alive(); });
+  }
+  if (status.ok()) {
+    cache.record_write(inode, position.offset + data.size());
     request.reply_written(data.size());
   } else {
     file->get_inode().truncate_guard.discard_announcements(request.get_thread_id());
@@ -89,16 +105,19 @@ Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosi
   co_return status;
 }
 
-Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& /*request*/, FilePosition end,
+Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, FilePosition end,
                              int mode) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(end.handle);
+  file->get_inode().truncate_guard.consume_announcement(request.get_thread_id());
   if (mode != 0) co_return make_error(EOPNOTSUPP, "fallocate mode {:#x} is not supported", mode);
-  co_return co_await file_system.get_file(end.handle)->extend(end.offset);
+  co_return co_await file->extend(end.offset);
 }
 
 Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request,
                                    FilePosition source, FilePosition target, size_t length) {
   const std::shared_ptr<OpenFile> source_file = file_system.get_file(source.handle);
   const std::shared_ptr<OpenFile> target_file = file_system.get_file(target.handle);
+  target_file->get_inode().truncate_guard.consume_announcement(request.get_thread_id());
   length = std::min(length, kMaxCopyLength);
   Buffer buffer = Buffer::allocate(std::min(length, kCopyBufferSize));
   size_t copied = 0;
@@ -112,16 +131,19 @@ Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request
     copied += *count;
   }
   // The kernel cuts `length` at its cached size, where the next call would see the end of the file.
-  const StatusOr<uint64_t> size = co_await file_system.query_size(source_file->get_capability());
+  const StatusOr<uint64_t> size =
+      co_await file_system.get_sizes().query_size(source_file->get_capability());
   LDFS_CO_RETURN_IF_ERROR(size.status());
   if (*size > source.offset + copied) {
-    co_await file_system.raise_cached_size(source_file->get_capability().layout.inode, *size);
+    co_await file_system.get_kernel_cache().raise_size(source_file->get_capability().layout.inode,
+                                                       *size);
   }
   request.reply_written(copied);
   co_return OkStatus();
 }
 
-Task<Status> serve_flush(FileSystem& file_system, FuseRequest& /*request*/, uint64_t handle) {
+Task<Status> serve_flush(FileSystem& file_system, FuseRequest& request, uint64_t handle) {
+  request.ignore_signals();
   const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
   co_await file_system.try_update_modification_time(file);
   co_return file->get_write_error();

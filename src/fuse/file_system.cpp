@@ -1,8 +1,5 @@
 #include "fuse/file_system.h"
 
-#include <linux/fuse.h>
-#include <sys/uio.h>
-
 #include "common/log.h"
 
 namespace ldfs {
@@ -13,18 +10,6 @@ namespace {
 constexpr Duration kOptionalCallTimeout = 3s;
 constexpr Duration kOptionalCallTimeoutInOutage = 100ms;
 constexpr Duration kOutageDuration = 30s;
-constexpr Duration kOptionalSizeTimeout = 500ms;
-
-// No notification sets the size alone. A store of the last byte raises it before it copies that
-// byte, so a null source raises the size, fails with EFAULT and leaves no data in the page cache.
-ssize_t send_size_notification(int descriptor, InodeId inode, uint64_t size) {
-  struct {
-    fuse_out_header header;
-    fuse_notify_store_out store;
-  } message{{sizeof(message) + 1, FUSE_NOTIFY_STORE}, {inode, size - 1, 1}};
-  const std::array<iovec, 2> parts = {{{&message, sizeof(message)}, {nullptr, 1}}};
-  return writev(descriptor, parts.data(), parts.size());
-}
 
 }  // namespace
 
@@ -32,11 +17,11 @@ FileSystem::FileSystem(EventLoop& loop, const ClientConfig& config, fuse_session
     : clock_(loop.get_runtime().clock),
       role_(config.credential.identity.role),
       timeout_(config.timeout),
-      session_(session),
-      notifier_(loop, /*max_thread_count=*/1),
+      kernel_cache_(loop, fuse_session_fd(session)),
       client_(loop.get_runtime(), {config}),
+      sizes_(clock_, client_, kernel_cache_, timeout_),
       space_cache_(clock_, get_namespace().get_channel()),
-      preload_service_(loop) {}
+      preload_regions_(loop) {}
 
 CallContext FileSystem::make_context(const FuseRequest& request) const {
   if (role_ == Role::kUser) return {timeout_};
@@ -97,26 +82,6 @@ Task<> FileSystem::try_update_modification_time(std::shared_ptr<OpenFile> file) 
   if (!attributes.ok()) co_return;
   inode.attributes = *attributes;
   inode.marked_change_count = std::max(inode.marked_change_count, change_count);
-}
-
-Task<StatusOr<uint64_t>> FileSystem::query_size(Capability capability, Duration max_timeout) {
-  StatusOr<uint64_t> size =
-      co_await client_.get_size({capability}, {std::min(timeout_, max_timeout)});
-  const std::shared_ptr<OpenInode> inode = find_open_inode(capability.layout.inode);
-  if (inode && size.ok()) inode->last_known_size = *size;
-  co_return size;
-}
-
-Task<uint64_t> FileSystem::query_size_for_cache(Capability capability) {
-  const StatusOr<uint64_t> size = co_await query_size(capability, kOptionalSizeTimeout);
-  const std::shared_ptr<OpenInode> inode = find_open_inode(capability.layout.inode);
-  co_return size.value_or(inode ? inode->last_known_size : 0);
-}
-
-// The notification locks a page, whose holder may be waiting for this loop to answer a read.
-Task<> FileSystem::raise_cached_size(InodeId inode, uint64_t size) {
-  co_await notifier_.run(
-      std::bind_front(send_size_notification, fuse_session_fd(session_), inode, size));
 }
 
 Status FileSystem::refuse_request(const FuseRequest& request, int error_number,

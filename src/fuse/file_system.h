@@ -5,20 +5,23 @@
 #include "fuse/directory_stream.h"
 #include "fuse/fuse_request.h"
 #include "fuse/open_file.h"
-#include "fuse/preload_service.h"
+#include "fuse/preload_regions.h"
+#include "fuse/size_reporter.h"
 #include "fuse/space_cache.h"
-#include "runtime/worker_pool.h"
 
 namespace ldfs {
 
-// The state of one mount. A FUSE node id is the inode number, so only open inodes have any state.
+// The state of one mount. A FUSE node id is the inode number.
 class FileSystem {
  public:
   FileSystem(EventLoop& loop, const ClientConfig& config, fuse_session* session);
 
   NamespaceClient& get_namespace() { return client_.get_namespace(); }
+  Clock& get_clock() { return clock_; }
+  KernelCache& get_kernel_cache() { return kernel_cache_; }
+  SizeReporter& get_sizes() { return sizes_; }
   SpaceCache& get_space_cache() { return space_cache_; }
-  PreloadService& get_preload_service() { return preload_service_; }
+  PreloadRegions& get_preload_regions() { return preload_regions_; }
   // Acts for the caller of `request`, unless the credential is a user's.
   CallContext make_context(const FuseRequest& request) const;
   void spawn_operation(Task<> operation) { operations_.spawn(std::move(operation)); }
@@ -42,14 +45,6 @@ class FileSystem {
   Task<StatusOr<LookupReply>> try_look_up(CallContext context, InodeId inode);
   Task<> try_update_modification_time(std::shared_ptr<OpenFile> file);
 
-  Task<StatusOr<uint64_t>> query_size(Capability capability,
-                                      Duration max_timeout = Duration::max());
-  // For replies other than that of getattr, whose size only updates the kernel's cache. Opening and
-  // removing a file must work while its servers are down, so it falls back to the last known size.
-  Task<uint64_t> query_size_for_cache(Capability capability);
-  // Raises the size that the kernel has cached for `inode` to at least `size`, which is not 0.
-  Task<> raise_cached_size(InodeId inode, uint64_t size);
-
   // Returns an error for an unsafe call, and logs `reason`, at most once per second.
   Status refuse_request(const FuseRequest& request, int error_number, const std::string& reason);
 
@@ -60,11 +55,11 @@ class FileSystem {
   Clock& clock_;
   Role role_;
   Duration timeout_;
-  fuse_session* session_;
-  WorkerPool notifier_;
+  KernelCache kernel_cache_;
   Client client_;
+  SizeReporter sizes_;
   SpaceCache space_cache_;
-  PreloadService preload_service_;
+  PreloadRegions preload_regions_;
   uint64_t next_handle_ = 1;
   absl::flat_hash_map<uint64_t, std::shared_ptr<OpenFile>> files_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> open_inodes_;

@@ -45,8 +45,27 @@ bool send_struct(fuse_req_t request, const Reply& reply) {
 
 }  // namespace
 
+FuseRequest::FuseRequest(fuse_req_t request, Clock& clock, KernelCache& cache)
+    : request_(request), cache_(cache), interruption_(clock, get_thread_id()) {}
+
 FuseRequest::~FuseRequest() {
-  if (request_) fuse_reply_err(request_, EIO);
+  if (request_) fuse_reply_err(take_request(), EIO);
+}
+
+Task<Status> FuseRequest::run_interruptibly(Task<Status> operation) {
+  const auto handle_interrupt = [](fuse_req_t, void* interruption) {
+    static_cast<Interruption*>(interruption)->check_signals();
+  };
+  fuse_req_interrupt_func(request_, handle_interrupt, &interruption_);
+  return interruption_.run_operation(std::move(operation));
+}
+
+template <typename Reply>
+bool FuseRequest::send_entry(const Attributes& attributes, uint64_t size, const Reply& reply) {
+  if (!send_struct(take_request(), reply)) return false;
+  if (attributes.is_regular_file()) cache_.add_reference(attributes.layout.inode);
+  cache_.record_reported_size(attributes.layout.inode, size);
+  return true;
 }
 
 User FuseRequest::read_user() const {
@@ -78,10 +97,11 @@ bool FuseRequest::append_directory_entry(std::string& buffer, size_t max_size,
 }
 
 void FuseRequest::reply_entry(const Attributes& attributes, uint64_t size) {
-  send_struct(take_request(), convert_entry(attributes, size));
+  send_entry(attributes, size, convert_entry(attributes, size));
 }
 
 void FuseRequest::reply_attributes(const Attributes& attributes, uint64_t size) {
+  cache_.record_reported_size(attributes.layout.inode, size);
   send_struct(take_request(), fuse_attr_out{.attr = convert_attributes(attributes, size)});
 }
 
@@ -94,8 +114,8 @@ bool FuseRequest::reply_create(const Attributes& attributes, uint64_t size, uint
     fuse_entry_out entry;
     fuse_open_out open;
   };
-  return send_struct(take_request(),
-                     CreateReply{convert_entry(attributes, size), {handle, kFileOpenFlags}});
+  return send_entry(attributes, size,
+                    CreateReply{convert_entry(attributes, size), {handle, kFileOpenFlags}});
 }
 
 void FuseRequest::reply_data(std::string_view data) {
@@ -103,6 +123,10 @@ void FuseRequest::reply_data(std::string_view data) {
 }
 
 void FuseRequest::reply_written(size_t byte_count) { fuse_reply_write(take_request(), byte_count); }
+
+void FuseRequest::reply_ioctl(size_t result, std::span<const std::byte> output) {
+  fuse_reply_ioctl(take_request(), static_cast<int>(result), output.data(), output.size());
+}
 
 void FuseRequest::reply_space(const struct statvfs& space) {
   fuse_reply_statfs(take_request(), &space);

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "fuse/interruption.h"
+#include "fuse/kernel_cache.h"
 #include "protocol/namespace_messages.h"
 
 namespace ldfs {
@@ -11,10 +13,18 @@ namespace ldfs {
 // A request from the kernel. It gets exactly one reply: EIO on destruction if it has none.
 class FuseRequest {
  public:
-  explicit FuseRequest(fuse_req_t request) : request_(request) {}
+  // Replies record in `cache` what they tell the kernel.
+  FuseRequest(fuse_req_t request, Clock& clock, KernelCache& cache);
   FuseRequest(const FuseRequest&) = delete;
   FuseRequest& operator=(const FuseRequest&) = delete;
   ~FuseRequest();
+
+  // Returns the result of `operation`, unless a signal cancels it; see Interruption.
+  Task<Status> run_interruptibly(Task<Status> operation);
+  // For an operation that must finish even for a killed caller.
+  void ignore_signals() { interruption_.disable(); }
+  // A thread cannot exit before the reply, so this only reports a fatal signal early.
+  bool is_caller_alive() const { return !interruption_.is_caller_killed(); }
 
   // Of the calling thread; 0 if it is outside this process's pid namespace.
   pid_t get_thread_id() const { return fuse_req_ctx(request_)->pid; }
@@ -32,14 +42,20 @@ class FuseRequest {
   [[nodiscard]] bool reply_create(const Attributes& attributes, uint64_t size, uint64_t handle);
   void reply_data(std::string_view data);
   void reply_written(size_t byte_count);
+  void reply_ioctl(size_t result, std::span<const std::byte> output = {});
   void reply_space(const struct statvfs& space);
   // Does nothing if the request has a reply.
   void reply_status(const Status& status);
 
  private:
   fuse_req_t take_request() { return std::exchange(request_, nullptr); }
+  // Sends `reply`, which starts with the entry of `attributes` and `size`.
+  template <typename Reply>
+  bool send_entry(const Attributes& attributes, uint64_t size, const Reply& reply);
 
   fuse_req_t request_;
+  KernelCache& cache_;
+  Interruption interruption_;
 };
 
 }  // namespace ldfs

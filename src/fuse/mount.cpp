@@ -96,7 +96,11 @@ Status serve_session(fuse_session* session, const ClientConfig& config,
     signal_watches.push_back(*std::move(watch));
   }
   file_system.emplace(loop, config, session);
-  const absl::Cleanup destroy_file_system = [&file_system] { file_system.reset(); };
+  const absl::Cleanup destroy_file_system = [&] {
+    // This releases the threads of the file system that wait for the kernel.
+    fuse_session_unmount(session);
+    file_system.reset();
+  };
   return RequestReader(loop, session).run_until_stopped();
 }
 

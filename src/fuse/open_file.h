@@ -10,7 +10,6 @@ struct OpenInode {
   // The last that a manager reported. They answer fstat only while no manager does.
   Attributes attributes;
   Capability capability;  // Of any of the handles; for size queries.
-  uint64_t last_known_size = 0;
   size_t handle_count = 0;
   // The number of writes and size changes, and how many of them the modification time reflects.
   uint64_t change_count = 0;

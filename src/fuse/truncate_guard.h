@@ -10,8 +10,10 @@ namespace ldfs {
 //
 // When an asynchronous direct write beyond the cached size fails, the kernel truncates the file to
 // that size (fuse_direct_IO), which would destroy what other nodes wrote. Its request looks like
-// that of ftruncate, and the write may have failed before it reached this process. But only a real
-// truncate is preceded by the same thread's request for "security.capability" (do_truncate).
+// that of ftruncate, and the write may have failed before it reached this process. /proc shows the
+// real call, except for io_uring and for a thread that this process may not trace. For those, a
+// real truncate is announced by the same thread's request for the size of "security.capability"
+// (do_truncate). fallocate and copy_file_range send that request too, so they consume it.
 class TruncateGuard {
  public:
   // All threads of other pid namespaces have id 0, so their announcements accumulate.

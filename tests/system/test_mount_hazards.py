@@ -8,6 +8,8 @@ import signal
 import subprocess
 import sys
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -130,8 +132,59 @@ def test_fsync_and_close_repeat_write_error(cluster, short_timeout_mount):
         os.close(descriptor)
 
 
+def test_rwf_append_does_not_overwrite(descriptors):
+    local, remote = descriptors
+    os.write(remote, RECORD)
+    with expect_errno(errno.EOPNOTSUPP):
+        os.pwritev(local, [b"appended"], 0, os.RWF_APPEND)
+    assert os.pread(remote, MIB, 0) == RECORD
+
+
+def test_asynchronous_rwf_append_does_not_overwrite(mounts, descriptors):
+    command = [build_application("asynchronous_io"), "append", mounts[0] / "file"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"open\n"
+        os.write(descriptors[1], RECORD)
+        assert int(process.communicate(b"\n")[0]) == -errno.EOPNOTSUPP
+    assert os.pread(descriptors[1], MIB, 0) == RECORD
+
+
+def test_asynchronous_read_returns_preloaded_write(cluster, mounts):
+    (mounts[0] / "file").touch()
+    command = [build_application("asynchronous_io"), "read-own-write", mounts[0] / "file"]
+    assert cluster.run("run", "--", *command, input="\n").stdout == "open\n4096\n"
+
+
+@pytest.mark.parametrize("sizes", [range(1, 13), range(12, 0, -1)], ids=["growing", "shrinking"])
+def test_seek_end_during_stat_is_current(cluster, mounts, descriptors, sizes):
+    local, remote = descriptors
+
+    def resize_and_seek(size):
+        if sizes.step > 0:
+            os.write(remote, b"x")
+        else:
+            os.ftruncate(remote, size)
+        return os.lseek(local, 0, os.SEEK_END)
+
+    with ThreadPoolExecutor(2) as executor:
+        for size, server in zip(sizes, cluster.get_node_names("server") * 3, strict=True):
+            # A paused server without a copy of the stripe delays stat until after the write.
+            cluster.pause(server)
+            stat_call = executor.submit((mounts[0] / "file").stat)
+            time.sleep(0.03)
+            seek_call = executor.submit(resize_and_seek, size)
+            time.sleep(0.03)
+            cluster.resume(server)
+            stat_call.result()
+            assert seek_call.result() == size
+
+
+BAD_BUFFER_MODES = ["bad-buffer", "after-fallocate", "after-copy", "after-getxattr"]
+
+
 @pytest.mark.parametrize(
-    ("mode", "error_number"), [("write", errno.ETIMEDOUT), ("bad-buffer", errno.EFAULT)]
+    ("mode", "error_number"),
+    [("write", errno.ETIMEDOUT), *((mode, errno.EFAULT) for mode in BAD_BUFFER_MODES)],
 )
 def test_failed_asynchronous_write_does_not_truncate(
     cluster, short_timeout_mount, mode, error_number

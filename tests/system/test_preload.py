@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import random
 import re
 import signal
@@ -276,7 +277,10 @@ def test_w3_queued_write_of_a_killed_rank_never_replaces_a_later_write(
     assert (mount.path / "file").read_bytes() == b"newer"
 
 
-def test_w3_mount_returns_no_ticket_for_a_killed_rank(start_cluster, start_mount, start_rank):
+@pytest.mark.parametrize("waits_for_exit", [False, True])
+def test_w3_mount_returns_no_ticket_for_a_killed_rank(
+    start_cluster, start_mount, start_rank, waits_for_exit
+):
     cluster = start_cluster(servers=1, replicas=1)
     mount = start_mount(cluster.config_path)
     with (mount.path / "file").open("wb") as observer:
@@ -291,6 +295,17 @@ def test_w3_mount_returns_no_ticket_for_a_killed_rank(start_cluster, start_mount
             start_blocked_write(rank)
             # The mount reads requests in order, so it has the write once it answers this ioctl.
             assert not observer.isatty()
-            kill_rank(rank)
-        wait_until(lambda: "has exited" in mount.read_log(), "the mount drops the ticket")
+            if waits_for_exit:
+                kill_rank(rank)
+            else:
+                rank.kill()
+                # The thread waits uninterruptibly once it has reported the signal to the mount.
+                status = Path(f"/proc/{rank.pid}/status")
+                wait_until(
+                    lambda: "disk sleep" in status.read_text() or "cancelled" in mount.read_log(),
+                    "the signal is reported",
+                )
+                assert not observer.isatty()
+        rank.wait(DEFAULT_TIMEOUT)
+        assert re.search("has exited|cancelled its call", mount.read_log())
     assert (mount.path / "file").read_bytes() == b"newer"

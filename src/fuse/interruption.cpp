@@ -1,0 +1,39 @@
+#include "fuse/interruption.h"
+
+#include <csignal>
+
+#include "common/log.h"
+#include "fuse/caller.h"
+
+namespace ldfs {
+namespace {
+
+constexpr uint64_t kInterruptingSignals = get_signal_bit(SIGKILL) | get_signal_bit(SIGINT) |
+                                          get_signal_bit(SIGQUIT) | get_signal_bit(SIGABRT);
+constexpr Duration kPollInterval = 100ms;
+// Cancelling a write resets its connection, which the node's other writers share.
+constexpr Duration kCancellationDelay = 1s;
+
+}  // namespace
+
+Task<Status> Interruption::run_operation(Task<Status> operation) {
+  TaskGroup group;
+  group.spawn(forward_result(std::move(operation), result_));
+  co_return co_await result_;
+}
+
+void Interruption::check_signals() {
+  const uint64_t signals = read_pending_signals(thread_id_);
+  is_caller_killed_ = (signals & get_signal_bit(SIGKILL)) != 0;
+  if ((signals & kInterruptingSignals) == 0) {
+    timer_.start(kPollInterval, [this] { check_signals(); });
+    return;
+  }
+  timer_.start(kCancellationDelay, [this] {
+    if (!is_enabled_) return;
+    log_warning("thread {}: cancelled its call after a signal", thread_id_);
+    result_.set_value(make_error(EINTR, "the caller got a signal"));
+  });
+}
+
+}  // namespace ldfs

@@ -1,0 +1,56 @@
+#include "fuse/preload_operations.h"
+
+#include <cstring>
+
+namespace ldfs {
+namespace {
+
+static_assert(preload::kSlotSize >= kMaxStripeSize);
+
+Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request,
+                            std::shared_ptr<OpenFile> file, preload::Transfer transfer) {
+  const auto& [token, offset, remaining_length, slot_index, operation] = transfer;
+  const std::shared_ptr<char> region = file_system.get_preload_regions().find_region(token);
+  if (!region) co_return make_error(ENXIO, "unknown region token");
+  if (slot_index >= preload::kSlotCount || operation > preload::Operation::kWrite) {
+    co_return make_error(EINVAL, "invalid slot_index or operation");
+  }
+  char* const slot = region.get() + slot_index * preload::kSlotSize;
+  const FileLayout& layout = file->get_capability().layout;
+  const size_t length =
+      remaining_length <= preload::kSlotSize
+          ? remaining_length
+          : preload::kSlotSize - (offset + preload::kSlotSize) % layout.stripe_size;
+
+  StatusOr<size_t> count = length;
+  if (operation == preload::Operation::kRead) {
+    count = co_await file->read({slot, length}, offset);
+    LDFS_CO_RETURN_IF_ERROR(count.status());
+  } else {
+    const auto is_caller_alive = [&request] { return request.is_caller_alive(); };
+    LDFS_CO_RETURN_IF_ERROR(co_await file->write({slot, length}, offset, is_caller_alive));
+    if (length > 0)
+      co_await file_system.get_kernel_cache().raise_size(layout.inode, offset + length);
+  }
+  const bool is_incomplete = *count == length && length < remaining_length;
+  request.reply_ioctl(is_incomplete ? length | preload::kIsIncomplete : *count);
+  co_return OkStatus();
+}
+
+}  // namespace
+
+Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t handle,
+                         unsigned command, std::string input) {
+  if (command == preload::kTransfer && input.size() == sizeof(preload::Transfer)) {
+    preload::Transfer transfer;
+    std::memcpy(&transfer, input.data(), sizeof(transfer));
+    co_return co_await serve_transfer(file_system, request, file_system.get_file(handle), transfer);
+  }
+  if (command != preload::kGetEndpoint)
+    co_return make_error(ENOTTY, "unknown ioctl {:#x}", command);
+  const StatusOr<preload::Endpoint> endpoint = file_system.get_preload_regions().open_endpoint();
+  if (endpoint.ok()) request.reply_ioctl(0, std::as_bytes(std::span(&*endpoint, 1)));
+  co_return endpoint.status();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,47 @@
+#include "fuse/size_reporter.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kOptionalSizeTimeout = 500ms;
+
+}  // namespace
+
+Task<StatusOr<uint64_t>> SizeReporter::query_size(Capability capability, Duration max_timeout) {
+  const Duration timeout = std::min(timeout_, max_timeout);
+  const StatusOr<uint64_t> size = co_await client_.get_size({capability}, {timeout});
+  const auto found = seeks_.find(capability.layout.inode);
+  if (!size.ok() || found == seeks_.end()) co_return size;
+  // This reply would displace that of a later seek, so it must carry the same size.
+  const std::shared_ptr<Seek> seek = found->second;
+  co_await seek->finished.wait_for(timeout);
+  co_return seek->size.value_or(*size);
+}
+
+Task<uint64_t> SizeReporter::query_size_for_cache(Capability capability) {
+  const StatusOr<uint64_t> size = co_await query_size(capability, kOptionalSizeTimeout);
+  co_return size.value_or(cache_.get_last_size(capability.layout.inode));
+}
+
+Task<StatusOr<uint64_t>> SizeReporter::query_size_for_seek(Capability capability, pid_t thread_id) {
+  const StatusOr<uint64_t> size = co_await run_seek_query(capability);
+  // The kernel may not have taken an earlier reply yet, if its thread is waiting for a core.
+  if (size.ok()) co_await cache_.set_size(capability.layout.inode, *size, thread_id);
+  co_return size;
+}
+
+Task<StatusOr<uint64_t>> SizeReporter::run_seek_query(Capability capability) {
+  const auto seek = std::make_shared<Seek>(Condition(clock_));
+  seeks_[capability.layout.inode] = seek;
+  const absl::Cleanup finish_seek = [&] {
+    seeks_.erase(capability.layout.inode);
+    seek->finished.notify_all();
+  };
+  const StatusOr<uint64_t> size = co_await client_.get_size({capability}, {timeout_});
+  if (size.ok()) seek->size = *size;
+  co_return size;
+}
+
+}  // namespace ldfs
