@@ -63,13 +63,34 @@ struct IntervalSet {
     insert(tail);
   }
 
+  // Takes linear time.
   void insert_all(const IntervalSet& other) {
-    for (const auto& interval : other.intervals) insert(interval);
+    if (other.empty()) return;
+    const auto first =
+        std::ranges::lower_bound(intervals, other.intervals.front().begin, {}, &Interval<T>::end);
+    std::vector<Interval<T>> tail;
+    std::ranges::merge(std::ranges::subrange(first, intervals.end()), other.intervals,
+                       std::back_inserter(tail), {}, &Interval<T>::begin, &Interval<T>::begin);
+    intervals.erase(first, intervals.end());
+    for (const Interval<T>& interval : tail) {
+      if (empty() || intervals.back().end < interval.begin) intervals.push_back(interval);
+      intervals.back().end = std::max(intervals.back().end, interval.end);
+    }
   }
 
+  // Visits only those intervals of `other` that overlap this set.
   [[nodiscard]] IntervalSet subtract(const IntervalSet& other) const {
-    IntervalSet difference = *this;
-    for (const auto& interval : other.intervals) difference.erase(interval);
+    IntervalSet difference;
+    for (Interval<T> remainder : intervals) {
+      for (auto next = other.find_first_ending_after(remainder.begin);
+           next != other.intervals.end() && next->begin < remainder.end; ++next) {
+        if (remainder.begin < next->begin) {
+          difference.intervals.push_back({remainder.begin, next->begin});
+        }
+        remainder.begin = next->end;
+      }
+      if (!remainder.empty()) difference.intervals.push_back(remainder);
+    }
     return difference;
   }
 

@@ -51,7 +51,9 @@ struct DirectoryTimes {
 struct StoredResult {
   uint64_t request_number = 0;
   int32_t error_number = 0;
-  std::string body;  // The encoded reply, or the error message.
+  // A digest of the request, and the reply or the error message. These bytes are in the wire
+  // format: no session outlives a wire version.
+  std::string body;
 };
 
 struct SessionRecord {

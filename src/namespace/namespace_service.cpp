@@ -1,5 +1,6 @@
 #include "namespace/namespace_service.h"
 
+#include "namespace/deletion_record.h"
 #include "namespace/inode_allocator.h"
 #include "namespace/permissions.h"
 #include "namespace/request_executor.h"
@@ -21,11 +22,14 @@ bool needs_stored_result(const Request& request, const StatusOr<typename Request
   return request.id.is_resend || reply.ok();
 }
 
-// These return the inode that an applied request deleted, or 0.
-InodeId get_deleted_inode(const RemoveEntryRequest& request) { return request.expected.inode; }
-
-InodeId get_deleted_inode(const RenameRequest& request) {
-  return request.expected_target == request.expected_source ? 0 : request.expected_target.inode;
+InodeSet find_deleted_inodes(const WriteSet& writes) {
+  InodeSet inodes;
+  for (const auto& [key, value] : writes) {
+    if (!key.starts_with(kDeletionRecordPrefix)) continue;
+    const InodeId inode = parse_deletion_record_key(key).value();
+    inodes.insert({inode, inode + 1});
+  }
+  return inodes;
 }
 
 }  // namespace
@@ -75,12 +79,15 @@ class NamespaceService::Implementation {
   Task<StatusOr<typename Request::Reply>> compute_reply(const Connection& connection, Buffer body) {
     const StatusOr<Request> request = decode<Request>(body);
     LDFS_CO_RETURN_IF_ERROR(request.status());
-    StatusOr<typename Request::Reply> reply = co_await batcher_.execute(
-        [&](StoreView& view) { return run_request(view, connection, *request); });
-    if constexpr (std::is_same_v<typename Request::Reply, ConditionalReply>) {
-      const InodeId inode = get_deleted_inode(*request);
-      if (reply.ok() && reply->is_applied && inode != 0) co_await queue_deletion(inode);
-    }
+    // Only the writes of the last run are committed. Every effect outside the store derives from
+    // them, and none from the request or the reply: a resend gets a reply without any write.
+    InodeSet deleted_inodes;
+    StatusOr<typename Request::Reply> reply = co_await batcher_.execute([&](StoreView& view) {
+      auto result = run_request(view, connection, *request);
+      deleted_inodes = find_deleted_inodes(view.get_accesses().writes);
+      return result;
+    });
+    if (reply.ok() && !deleted_inodes.empty()) co_await queue_deletion(deleted_inodes);
     co_return reply;
   }
 
@@ -103,15 +110,15 @@ class NamespaceService::Implementation {
     if (!reply.ok()) view.discard_writes();
     if constexpr (requires { request.id; }) {
       if (needs_stored_result(request, reply)) {
-        return store_first_reply(view, connection.get_session(), request.id, reply);
+        return store_first_reply(view, connection.get_session(), request, reply);
       }
     }
     return reply;
   }
 
-  // The future is set once the hook has processed `inode`.
-  Future<bool> queue_deletion(InodeId inode) {
-    deleted_inodes_.insert({inode, inode + 1});
+  // The future is set once the hook has processed `inodes`.
+  Future<bool> queue_deletion(const InodeSet& inodes) {
+    deleted_inodes_.insert_all(inodes);
     deletion_flush_.schedule();
     return deletion_waiters_.emplace_back(clock_);
   }

@@ -85,11 +85,10 @@ Attributes make_initial_attributes(const User& user, const Attributes& directory
                         .access_time = now,
                         .modification_time = now,
                         .change_time = now};
-  if ((directory.mode & S_ISGID) != 0) {
-    attributes.gid = directory.gid;
-    clear_unauthorized_setgid(user, attributes);
-    if (attributes.is_directory()) attributes.mode |= S_ISGID;
-  }
+  const bool inherits_group = (directory.mode & S_ISGID) != 0;
+  if (inherits_group) attributes.gid = directory.gid;
+  clear_unauthorized_setgid(user, attributes);
+  if (inherits_group && attributes.is_directory()) attributes.mode |= S_ISGID;
   return attributes;
 }
 

@@ -57,9 +57,13 @@ StatusOr<ReadDirectoryReply> RequestExecutor::execute(const ReadDirectoryRequest
   LDFS_RETURN_IF_ERROR(page.status());
   ReadDirectoryReply reply{.parent = std::max(directory->name.parent, kRootInode),
                            .has_more = page->entries.size() == kDirectoryPageSize};
+  const bool can_search = has_access(environment_.user, directory->attributes, X_OK);
   for (const KeyValue& stored : page->entries) {
-    const auto attributes = decode_stored_value<StoredAttributes>(stored.key, stored.value);
+    auto attributes = decode_stored_value<StoredAttributes>(stored.key, stored.value);
     LDFS_RETURN_IF_ERROR(attributes.status());
+    if (!can_search) {
+      *attributes = {.layout = {attributes->layout.inode}, .mode = attributes->mode & S_IFMT};
+    }
     reply.entries.push_back(
         {stored.key.substr(prefix.size()), convert_attributes<Attributes>(*attributes)});
   }

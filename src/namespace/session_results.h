@@ -2,6 +2,7 @@
 // the transaction of the modification and holds the results that the client may still ask for.
 #pragma once
 
+#include "common/checksum.h"
 #include "namespace/etcd_format.h"
 #include "namespace/transaction_batcher.h"
 #include "protocol/namespace_messages.h"
@@ -13,20 +14,29 @@ namespace ldfs {
 StatusOr<StoredResult> store_first_result(StoreView& view, const SessionId& session,
                                           const MutationId& id, StoredResult result);
 
-// As store_first_result(), for a reply or an error.
-template <typename Reply>
-StatusOr<Reply> store_first_reply(StoreView& view, const SessionId& session, const MutationId& id,
+// As store_first_result(), for a reply or an error. Fails with EINVAL if the first result is that
+// of a different request.
+template <typename Request, typename Reply>
+StatusOr<Reply> store_first_reply(StoreView& view, const SessionId& session, Request request,
                                   const StatusOr<Reply>& reply) {
-  const StatusOr<StoredResult> first =
-      store_first_result(view, session, id,
-                         {id.request_number, get_errno(reply.status()),
-                          reply.ok() ? encode(*reply) : get_message(reply.status())});
+  const MutationId id = std::exchange(request.id, {});
+  const std::string request_digest =
+      encode(Request::kType) + encode(compute_crc32c(encode(request)));
+  const StatusOr<StoredResult> first = store_first_result(
+      view, session, id,
+      {id.request_number, get_errno(reply.status()),
+       request_digest + (reply.ok() ? encode(*reply) : get_message(reply.status()))});
   if (!first.ok()) {
     view.discard_writes();
     return first.status();
   }
-  if (first->error_number != 0) return make_status(first->error_number, first->body);
-  return decode<Reply>(first->body);
+  if (!first->body.starts_with(request_digest)) {
+    return make_error(EINVAL, "request number {} belongs to a different request",
+                      id.request_number);
+  }
+  const std::string body = first->body.substr(request_digest.size());
+  if (first->error_number != 0) return make_status(first->error_number, body);
+  return decode<Reply>(body);
 }
 
 // Every `retention`, removes the sessions that did not change in that period. It never ends.

@@ -23,6 +23,7 @@ inline constexpr size_t kMaxPathLength = 4095;  // Also of a symbolic link's tar
 inline constexpr size_t kMaxDirectoryDepth = 128;
 inline constexpr size_t kMaxSymbolicLinks = 40;  // Followed in one path.
 inline constexpr size_t kDirectoryPageSize = 256;
+inline constexpr size_t kMaxUserGids = 65537;  // The primary group and Linux's NGROUPS_MAX.
 // The limit on `request_number - low_water_mark`.
 inline constexpr uint64_t kMaxPendingMutations = 256;
 
@@ -32,6 +33,7 @@ struct User {
   std::vector<uint32_t> gids;  // The primary group first.
 
   bool operator==(const User&) const = default;
+  bool is_valid() const { return gids.size() <= kMaxUserGids; }
 };
 
 // `path` is relative to the directory `base` unless it starts with a slash. An empty `path` names
@@ -95,7 +97,9 @@ struct LookupRequest {
 
 struct DirectoryEntry {
   std::string name;
-  Attributes attributes;  // The times of a directory here ignore changes of its entries.
+  // The times of a directory here ignore changes of its entries. Without search permission on the
+  // listed directory, only the inode and the type are set.
+  Attributes attributes;
 };
 
 struct ReadDirectoryReply {

@@ -200,7 +200,9 @@ WriteOrderer::Outcome WriteOrderer::resolve_tickets(WriteAttempt& attempt,
   WriteRequest& request = attempt.request;
   const Ticket* ticket =
       tickets_.find(request.ticket, attempt.session->id, attempt.write_id, attempt.target);
-  if (request.payload_source == PayloadSource::kTicket && ticket != nullptr && ticket->payload) {
+  // The ticket of a truncate has no payload, and its range may also be that of a piece.
+  if (request.payload_source == PayloadSource::kTicket && ticket != nullptr && ticket->payload &&
+      ticket->payload->data.size() == attempt.target.range.size()) {
     request.payload = *ticket->payload;
     request.payload_source = PayloadSource::kRequest;
   }

@@ -1,6 +1,7 @@
 #include "simulation/swarm/swarm_run.h"
 
 #include "common/probe.h"
+#include "simulation/swarm/dishonest_client.h"
 #include "simulation/swarm/fault_injector.h"
 #include "simulation/swarm/workload.h"
 
@@ -44,12 +45,15 @@ class SwarmRun {
     Workload workload(cluster_, options_.workload);
     LDFS_RETURN_IF_ERROR(add_context(workload.create_files(), "creation of the files"));
     if (options_.mode == SwarmMode::kFullCluster) LDFS_RETURN_IF_ERROR(workload.fill_cluster());
+    DishonestClient dishonest_client(cluster_, options_.round_duration);
     for (uint32_t round = 0; round < options_.round_count; ++round) {
       workload.set_enabled(true);
+      dishonest_client.start();
       faults_.start_round();
       simulator_.run_for(options_.round_duration);
       workload.set_enabled(false);
       faults_.end_faults();
+      LDFS_RETURN_IF_ERROR(dishonest_client.stop());
       LDFS_RETURN_IF_ERROR(add_context(recover_cluster(), "recovery from the faults"));
     }
     if (options_.mode == SwarmMode::kFullCluster) return OkStatus();
