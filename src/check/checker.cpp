@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "check/diagnosis.h"
+#include "check/lock_check.h"
+#include "check/log_check.h"
 #include "check/order_check.h"
 #include "check/result_check.h"
 #include "check/size_check.h"
@@ -53,8 +55,11 @@ std::vector<Violation> check_history(const History& history, const CheckOptions&
 
   std::vector<Violation> violations = check_paths(history);
   std::vector<StripeHistory> stripes;
-  for (const auto& [inode, operations] : files) {
+  std::deque<Operation> fenced_calls;
+  for (auto& [inode, operations] : files) {
     check_results(operations, options, violations);
+    check_log(operations, violations);
+    check_locks(operations, fenced_calls, violations);
     const uint32_t stripe_size = history.stripe_sizes.at(inode);
     const auto piece_end_calls = check_sizes(operations, stripe_size, violations);
     std::ranges::move(split_into_stripes(operations, piece_end_calls, stripe_size),
@@ -93,6 +98,12 @@ std::string_view get_violation_name(ViolationKind kind) {
       return "not linearizable (P6)";
     case ViolationKind::kWrongSize:
       return "wrong size (P3)";
+    case ViolationKind::kOpenFileDeleted:
+      return "open file deleted (P9)";
+    case ViolationKind::kBrokenLog:
+      return "broken log (P10)";
+    case ViolationKind::kConflictingLocks:
+      return "conflicting locks (P11)";
     case ViolationKind::kUnreadableData:
       break;
   }

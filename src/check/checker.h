@@ -1,4 +1,4 @@
-// Checks a history against the promises P1-P8. It reports only what no correct file system could
+// Checks a history against the promises P1-P11. It reports only what no correct file system could
 // have returned. docs/checking.md describes the model and the algorithm.
 #pragma once
 
@@ -7,22 +7,26 @@
 #include <vector>
 
 #include "check/history.h"
+#include "protocol/lease_messages.h"
 
 namespace ldfs::check {
 
 enum class ViolationKind : uint8_t {
-  kLostWrite,        // P1, P4, P7, P8: a hole or the end of the file in acknowledged data.
-  kCorruptData,      // P1: bytes that no write stored.
-  kOutOfRange,       // P2: a write's bytes outside its range.
-  kForeignData,      // P2: bytes of another file.
-  kStaleRead,        // P3: bytes that an acknowledged write had replaced.
-  kResurrectedData,  // P3: truncated bytes, or an unlinked file.
-  kRejectedWrite,    // P4: bytes of a write whose error promises that nothing was written.
-  kTimeoutExceeded,  // P4: a call that outlasted its timeout.
-  kLateWrite,        // P5: a failed write replaced one that started after the failure.
-  kNotLinearizable,  // P6: no order of a stripe's pieces explains the reads.
-  kWrongSize,        // P1, P3: a size or read length that no write or truncate explains.
-  kUnreadableData,   // P7: EIO from a read, or ENOENT for a file that was not unlinked.
+  kLostWrite,         // P1, P4, P7, P8: a hole or the end of the file in acknowledged data.
+  kCorruptData,       // P1: bytes that no write stored.
+  kOutOfRange,        // P2: a write's bytes outside its range.
+  kForeignData,       // P2: bytes of another file.
+  kStaleRead,         // P3: bytes that an acknowledged write had replaced.
+  kResurrectedData,   // P3: truncated bytes, or an unlinked file.
+  kRejectedWrite,     // P4: bytes of a write whose error promises that nothing was written.
+  kTimeoutExceeded,   // P4: a call that outlasted its timeout.
+  kLateWrite,         // P5: a failed write replaced one that started after the failure.
+  kNotLinearizable,   // P6: no order of a stripe's pieces explains the reads.
+  kWrongSize,         // P1, P3: a size or read length that no write or truncate explains.
+  kUnreadableData,    // P7: EIO from a read, or ENOENT for a file that was not unlinked.
+  kOpenFileDeleted,   // P9: ENOENT on an open file before its client's lease can have expired.
+  kBrokenLog,         // P10: a record that is torn, missing, repeated, moved or out of order.
+  kConflictingLocks,  // P11: a call succeeded under a lock that had passed to another owner.
 };
 
 struct Violation {
@@ -36,6 +40,8 @@ struct CheckOptions {
   bool is_eio_allowed = false;
   // By how much Operation::elapsed may exceed Operation::timeout.
   Duration timeout_tolerance = 1s;
+  // The managers' setting. An open file must stay usable for a quarter of it after its open.
+  Duration lease_duration = kDefaultLeaseDuration;
   // The limit on the violations returned. Each stripe yields at most one.
   size_t max_violations = 20;
   // Stripes are checked in parallel. With 1, no thread is started.

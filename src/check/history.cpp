@@ -26,6 +26,14 @@ std::string describe_call(const Operation& operation) {
       return "get size";
     case OperationKind::kOpen:
       return "open";
+    case OperationKind::kAppend:
+      return fmt::format("append {} bytes with tag {:#x}", end - begin, operation.tag);
+    case OperationKind::kReadLog:
+      return fmt::format("read the log up to {}", end);
+    case OperationKind::kLock:
+      return operation.size != 0 ? "lock exclusively" : "lock shared";
+    case OperationKind::kUnlock:
+      return "unlock";
     case OperationKind::kUnlink:
       break;
   }
@@ -35,7 +43,7 @@ std::string describe_call(const Operation& operation) {
 std::string describe_result(const Operation& operation) {
   if (operation.error != 0) return get_error_name(operation.error);
   if (operation.kind == OperationKind::kGetSize) return fmt::format("size {}", operation.size);
-  if (operation.kind != OperationKind::kRead) return "success";
+  if (!operation.is_read()) return "success";
   return fmt::format("{} bytes", operation.get_content_end() - operation.range.begin);
 }
 

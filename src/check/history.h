@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -23,6 +24,11 @@ enum class OperationKind : uint8_t {
   kGetSize,
   kOpen,    // A successful open for writing that returned `inode`. Recording it is optional.
   kUnlink,  // An unlink of `inode`, or a rename over it.
+  // A file that has these two has no writes, reads, truncates or size queries.
+  kAppend,   // Of make_log_record(`tag`, `range.size()`), or a sequential write of it.
+  kReadLog,  // A read from offset 0, whose `content` is from summarize_log().
+  kLock,     // `size` is 1 for an exclusive lock, and 0 for a shared one.
+  kUnlock,
 };
 
 // One call, or one range of a list call.
@@ -46,9 +52,14 @@ struct Operation {
   Duration timeout{};
   Duration elapsed{};
 
+  // Identifies the open file description in the history, and gives the start of its open. Optional.
+  uint64_t description = 0;
+  std::optional<Duration> open_start;
+
   bool is_mutation() const {
     return kind == OperationKind::kWrite || kind == OperationKind::kTruncate;
   }
+  bool is_read() const { return kind == OperationKind::kRead || kind == OperationKind::kReadLog; }
   // Whether `error` promises that the call changed nothing.
   bool is_rejected() const;
   // Of a read: the offset after the last byte returned.

@@ -44,9 +44,13 @@ void check_results(const std::vector<const Operation*>& operations, const CheckO
                     fmt::format("a call with a timeout of {} ms ran for {} ms",
                                 operation->timeout / 1ms, operation->elapsed / 1ms));
     }
-    if (operation->kind == OperationKind::kRead && operation->error == EIO &&
-        !options.is_eio_allowed) {
+    if (operation->is_read() && operation->error == EIO && !options.is_eio_allowed) {
       add_violation(ViolationKind::kUnreadableData, "a read found no valid copy");
+    }
+    if (operation->error == ENOENT && operation->kind != OperationKind::kUnlink &&
+        operation->open_start &&
+        operation->end < *operation->open_start + options.lease_duration / 4) {
+      add_violation(ViolationKind::kOpenFileDeleted, "a file was deleted while it was open");
     }
     if (operation->kind == OperationKind::kOpen) {
       if (operation->error == 0 && unlink_interval.end < operation->start) {

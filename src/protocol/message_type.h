@@ -63,6 +63,13 @@ enum class MessageType : uint16_t {
   kSetAttributes = 506,
   kMarkModified = 507,
 
+  // Client to manager, and between managers: lease_messages.h.
+  kUpdateLease = 520,
+  kEndLease = 521,
+  kWatchLocks = 522,
+  kTestLock = 523,
+  kReportUnlinked = 524,
+
   // To the launchers of etcd members: etcd/launcher_messages.h.
   kGetLauncherReport = 600,
   kRemoveManager = 601,

@@ -1,0 +1,112 @@
+#include "check/log_check.h"
+
+#include "check/log_content.h"
+#include "common/status.h"
+
+namespace ldfs::check {
+namespace {
+
+Status report_calls(const std::string& finding, std::initializer_list<const Operation*> calls) {
+  std::string explanation = finding;
+  for (const Operation* call : calls) explanation += "\n  " + describe_operation(*call);
+  return make_status(EIO, explanation);
+}
+
+class LogCheck {
+ public:
+  explicit LogCheck(const std::vector<const Operation*>& operations) {
+    for (const Operation* operation : operations) {
+      if (operation->kind == OperationKind::kAppend) appends_[operation->tag] = operation;
+      if (operation->kind == OperationKind::kReadLog && operation->error == 0) {
+        reads_.push_back(operation);
+      }
+    }
+  }
+
+  Status check_calls() {
+    for (const Operation* read : reads_) LDFS_RETURN_IF_ERROR(merge_records(*read));
+    LDFS_RETURN_IF_ERROR(check_record_order());
+    return check_read_lengths();
+  }
+
+ private:
+  // Every read must return a prefix of one sequence of distinct records.
+  Status merge_records(const Operation& read) {
+    uint64_t offset = 0;
+    for (size_t index = 0; index < read.content.size(); offset += read.content[index++].length) {
+      const auto [length, tag] = read.content[index];
+      if (tag == kIncompleteRecord) break;
+      const auto found = appends_.find(tag);
+      const Operation* append = found == appends_.end() ? nullptr : found->second;
+      if (!append || append->range.size() != length || read.end < append->start ||
+          append->is_rejected()) {
+        return report_calls(fmt::format("offset {} has zeros, or no whole record", offset),
+                            {&read});
+      }
+      if (index == records_.size()) {
+        records_.push_back(append);
+        if (!record_ends_.emplace(tag, offset + length).second) {
+          return report_calls(fmt::format("offset {} repeats a record", offset), {append, &read});
+        }
+      } else if (records_[index] != append) {
+        return report_calls(fmt::format("reads show two records at offset {}", offset),
+                            {records_[index], append, &read});
+      }
+    }
+    return OkStatus();
+  }
+
+  Status check_record_order() const {
+    const Operation* last_started = nullptr;
+    for (const Operation* append : records_) {
+      if (last_started && append->error == 0 && append->end < last_started->start) {
+        return report_calls("a record follows that of a later call", {append, last_started});
+      }
+      if (!last_started || append->start > last_started->start) last_started = append;
+    }
+    return OkStatus();
+  }
+
+  // A read must include each append that succeeded, and each read that ended, before its start.
+  Status check_read_lengths() {
+    struct SizeBound {
+      const Operation* call = nullptr;
+      uint64_t size = 0;
+    };
+    std::multimap<Duration, SizeBound> bounds;
+    for (const Operation* read : reads_)
+      bounds.insert({read->end, {read, read->get_content_end()}});
+    for (const auto& [tag, append] : appends_) {
+      if (append->error != 0) continue;
+      bounds.insert(
+          {append->end, {append, record_ends_.try_emplace(tag, kMaxFileSize).first->second}});
+    }
+    std::ranges::sort(reads_, {}, &Operation::start);
+    SizeBound highest;
+    for (const Operation* read : reads_) {
+      for (; !bounds.empty() && bounds.begin()->first < read->start; bounds.erase(bounds.begin())) {
+        if (bounds.begin()->second.size > highest.size) highest = bounds.begin()->second;
+      }
+      if (highest.call && read->get_content_end() < std::min(highest.size, read->range.end)) {
+        return report_calls("a read ends before the bytes of an earlier call",
+                            {highest.call, read});
+      }
+    }
+    return OkStatus();
+  }
+
+  std::map<uint64_t, const Operation*> appends_;  // By tag.
+  std::vector<const Operation*> reads_;
+  std::vector<const Operation*> records_;     // The appends in file order.
+  std::map<uint64_t, uint64_t> record_ends_;  // By tag.
+};
+
+}  // namespace
+
+void check_log(const std::vector<const Operation*>& operations,
+               std::vector<Violation>& violations) {
+  const Status status = LogCheck(operations).check_calls();
+  if (!status.ok()) violations.push_back({ViolationKind::kBrokenLog, get_message(status)});
+}
+
+}  // namespace ldfs::check

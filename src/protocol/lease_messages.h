@@ -1,0 +1,137 @@
+// Messages about a client's lease, on which it holds its open files and its locks. Any manager
+// takes them, and forwards them to the leader. All are idempotent. EAGAIN means that this manager
+// reaches no leader.
+#pragma once
+
+#include <vector>
+
+#include "protocol/credential.h"
+#include "protocol/message_type.h"
+
+namespace ldfs {
+
+using LeaseId = uint64_t;  // Random, not 0, and known only to its client and the managers.
+using TermId = uint64_t;   // Random for each period in which one manager keeps the leases.
+
+inline constexpr Duration kDefaultLeaseDuration = 20s;
+inline constexpr Duration kMinLeaseDuration = 4s;
+inline constexpr size_t kMaxOpenFilesPerLease = 262144;
+inline constexpr size_t kMaxLocksPerLease = 65536;
+// The limit on the files and locks of one UpdateLeaseRequest together.
+inline constexpr size_t kMaxLeaseUpdateCount = 4096;
+inline constexpr Duration kMaxLockWatchTime = 5s;
+
+enum class LockMode : uint8_t { kUnlocked, kShared, kExclusive };
+
+constexpr bool are_conflicting(LockMode left, LockMode right) {
+  return std::min(left, right) != LockMode::kUnlocked &&
+         std::max(left, right) == LockMode::kExclusive;
+}
+
+// Locks of different kinds do not conflict, as on a local Linux file system.
+enum class LockKind : uint8_t { kFlock, kFcntl };
+
+// One owner's lock on one file. Owners are numbered within a lease.
+struct LockKey {
+  InodeId inode = 0;
+  LockKind kind = LockKind::kFlock;
+  uint64_t owner = 0;
+
+  auto operator<=>(const LockKey&) const = default;
+  bool is_valid() const { return kind <= LockKind::kFcntl; }
+};
+
+struct FileUpdate {
+  Capability capability;
+  bool is_open = false;
+};
+
+struct LockUpdate {
+  LockKey key;
+  LockMode held = LockMode::kUnlocked;  // What the owner relies on.
+  LockMode requested = LockMode::kUnlocked;
+
+  bool is_valid() const { return held <= requested && requested <= LockMode::kExclusive; }
+};
+
+enum class LockResult : uint8_t {
+  kGranted,
+  kQueued,     // Another owner has a conflicting lock.
+  kUndecided,  // Other clients have yet to reclaim their locks.
+  kDeadlock,   // Another holder of the shared lock waits for the exclusive one.
+  kRefused,    // The lease does not have the `held` lock or its file, or has too many locks.
+};
+
+enum class LeaseState : uint8_t {
+  kValid,
+  kNeedsReclaim,  // The term has changed. Nothing was applied; send all files and locks again.
+  kEnded,
+};
+
+struct UpdateLeaseReply {
+  LeaseState state = LeaseState::kValid;
+  LeaseId lease = 0;
+  TermId term = 0;
+  // For this long after the request was sent, no other client gets a lock that this lease has.
+  Duration validity{};
+  Duration renewal_interval{};
+  // Those of the request's open files that were deleted in the last `deletion_history`.
+  std::vector<InodeId> deleted_inodes;
+  Duration deletion_history{};
+  std::vector<LockResult> lock_results;  // In the order of the request's `locks`.
+  uint64_t lock_event_count = 0;
+};
+
+// Renews a lease, and applies the changes since the last acknowledged request.
+struct UpdateLeaseRequest {
+  static constexpr MessageType kType = MessageType::kUpdateLease;
+  using Reply = UpdateLeaseReply;
+
+  LeaseId lease = 0;  // 0 creates a lease. If the reply is lost, that lease expires unused.
+  TermId term = 0;
+  uint64_t sequence_number = 0;  // A request that a later one has overtaken is refused.
+  std::vector<FileUpdate> files;
+  std::vector<LockUpdate> locks;
+  bool has_more = false;  // A reclaim ends with the first request in which this is false.
+
+  bool is_valid() const { return files.size() + locks.size() <= kMaxLeaseUpdateCount; }
+};
+
+// Releases all files and locks.
+struct EndLeaseRequest {
+  static constexpr MessageType kType = MessageType::kEndLease;
+  using Reply = EmptyReply;
+
+  LeaseId lease = 0;
+};
+
+// Answered when a queued or undecided lock may have a new result, or after kMaxLockWatchTime.
+struct WatchLocksRequest {
+  static constexpr MessageType kType = MessageType::kWatchLocks;
+  using Reply = EmptyReply;
+
+  LeaseId lease = 0;
+  uint64_t lock_event_count = 0;  // From the last UpdateLeaseReply.
+};
+
+struct TestLockReply {
+  LockMode mode = LockMode::kUnlocked;  // The strongest lock of any other owner.
+};
+
+struct TestLockRequest {
+  static constexpr MessageType kType = MessageType::kTestLock;
+  using Reply = TestLockReply;
+
+  LeaseId lease = 0;
+  LockKey key;
+};
+
+// From a manager that has committed the unlinks. The leader also finds these files by itself.
+struct ReportUnlinkedRequest {
+  static constexpr MessageType kType = MessageType::kReportUnlinked;
+  using Reply = EmptyReply;
+
+  std::vector<InodeId> inodes;
+};
+
+}  // namespace ldfs
