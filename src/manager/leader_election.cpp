@@ -16,6 +16,7 @@ Task<> LeaderElection::run_round(uint32_t reachable_server_count) {
     const KeyValue stored = read->reads[0].empty() ? KeyValue{} : read->reads[0][0];
     // Without a record, and after its own restart, a manager leads at once.
     const auto leader = decode<LeaderRecord>(stored.value).value_or(LeaderRecord{options_.name});
+    leader_name_ = leader.name;
     const bool is_due = should_take_over(leader, stored.revision, reachable_server_count);
     if (leader.name != options_.name) {
       is_leader_ = false;

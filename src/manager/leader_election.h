@@ -17,6 +17,8 @@ class LeaderElection {
   Task<> run_round(uint32_t reachable_server_count);
 
   bool is_leader() const { return is_leader_; }
+  // As last read from the store.
+  const std::string& get_leader_name() const { return leader_name_; }
   // Whether the store answered a moment ago. Without it a seal would only stop a working group.
   bool has_recent_renewal() const;
 
@@ -33,6 +35,7 @@ class LeaderElection {
   KeyValueStore& store_;
   const ManagerOptions& options_;
   bool is_leader_ = false;
+  std::string leader_name_;
   Revision key_revision_ = 0;
   TimePoint key_change_time_;
   std::optional<TimePoint> better_connected_since_;

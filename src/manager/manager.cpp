@@ -5,6 +5,7 @@
 #include <list>
 
 #include "common/log.h"
+#include "lease/lease_service.h"
 #include "manager/placement_controller.h"
 #include "manager/server_registry.h"
 #include "manager/status_report.h"
@@ -24,6 +25,12 @@ class Manager::Implementation {
         monitor_(runtime, options_, store_.get_state(), [this] { schedule_planning(); }),
         registry_(store_, monitor_),
         election_(runtime.clock, store, options_),
+        lease_service_(runtime, store,
+                       {options_.cluster_key, options_.lease_duration, 2 * options_.leader_timeout},
+                       [this](InodeSet inodes) {
+                         return announce_deletions(runtime_.clock, monitor_, std::move(inodes),
+                                                   options_.failure_timeout / 2);
+                       }),
         namespace_service_(runtime, store, options_.cluster_key, make_namespace_hooks(),
                            options_.namespace_service) {}
 
@@ -82,6 +89,11 @@ class Manager::Implementation {
       log_info("manager {:?} no longer leads placement", options_.name);
       controller_.reset();
     }
+    if (should_lead) {
+      lease_service_.take_lead();
+    } else {
+      lease_service_.follow_leader(options_.manager_addresses[election_.get_leader_name()]);
+    }
     schedule_planning();
   }
 
@@ -102,6 +114,7 @@ class Manager::Implementation {
         !status.ok()) {
       connection->send_error(frame.request_id, status);
     } else if (frame.type >= MessageType::kLookup) {
+      if (lease_service_.try_serve(connection, frame)) return;
       namespace_service_.handle_frame(connection, frame);
     } else if (!try_serve<GetRoutesRequest>(connection, frame) &&
                !try_serve<RegisterServerRequest>(connection, frame) &&
@@ -219,6 +232,7 @@ class Manager::Implementation {
   ServerMonitor monitor_;
   ServerRegistry registry_;
   LeaderElection election_;
+  LeaseService lease_service_;
   NamespaceService namespace_service_;
   std::optional<PlacementController> controller_;
   std::list<std::shared_ptr<Connection>> connections_;

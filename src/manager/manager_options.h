@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "namespace/namespace_service.h"
 #include "protocol/credential.h"
+#include "protocol/lease_messages.h"
 
 namespace ldfs {
 
@@ -31,8 +33,10 @@ struct EvictionOptions {
 
 struct ManagerOptions {
   ClusterKey cluster_key;
-  std::string name;  // Unique among the managers, which communicate only through the store.
+  std::string name;  // Unique among the managers.
   std::string listen_address;
+  // By name. Lease requests go to the leader's; all else is shared through the store.
+  std::map<std::string, std::string> manager_addresses;
   uint32_t replicas = 2;
   // The first groups are created once this many servers have registered.
   uint32_t initial_server_count = 1;
@@ -49,6 +53,8 @@ struct ManagerOptions {
   Duration backfill_grace_period = 30s;
   // Servers that register within this time of each other cause one rebalancing.
   Duration rebalance_delay = 2s;
+  // A client that is silent for this long loses its locks and its unlinked files.
+  Duration lease_duration = kDefaultLeaseDuration;
   EvictionOptions eviction;
   NamespaceOptions namespace_service;
 };

@@ -1,0 +1,93 @@
+#pragma once
+
+#include "client/lock_client.h"
+#include "client/log_tail.h"
+#include "client/manager_channel.h"
+
+namespace ldfs {
+
+// What a client's open file descriptions of one inode share.
+struct HeldFile {
+  Capability capability;
+  size_t description_count = 0;
+  // Set once the leader knows the file as open. If it was deleted since this time, `is_deleted`
+  // says so.
+  std::optional<TimePoint> deletion_history_start;
+  bool is_deleted = false;
+  LogTail tail;
+};
+
+// One open of a file. Its destruction releases its locks and closes the file.
+struct FileDescription {
+  std::shared_ptr<HeldFile> file;
+  uint64_t number = 0;  // The owner of its flock lock.
+  LockKeySet lock_keys;
+};
+
+// Keeps a client's lease, from its first open until end_lease(), and tells the managers which files
+// and locks it has. One request is in flight at a time, and changes meanwhile share the next.
+class LeaseClient {
+ public:
+  LeaseClient(Clock& clock, ManagerChannel& managers);
+  LeaseClient(const LeaseClient&) = delete;
+  LeaseClient& operator=(const LeaseClient&) = delete;
+
+  LockClient& get_locks() { return locks_; }
+
+  // The result may outlive this object. Fails with EMFILE.
+  StatusOr<std::shared_ptr<FileDescription>> add_description(const Capability& capability);
+  // Returns null unless `inode` is open.
+  HeldFile* find_file(InodeId inode);
+  // Waits until the leader knows `file` as open, on a recently renewed lease. Fails with ETIMEDOUT.
+  Task<Status> wait_until_registered(const HeldFile& file, TimePoint deadline);
+  // Waits until the leader has all earlier changes. It gives up after `timeout`, or earlier if the
+  // managers are down; the changes are then sent later.
+  Task<> flush_changes(Duration timeout);
+  // Returns the strongest lock of the owners other than that of `key`.
+  Task<StatusOr<LockMode>> test_lock(LockKey key, TimePoint deadline);
+  // For an event loop that runs only during calls. Waits for a renewal that is due, and returns
+  // the time after which to call it again.
+  Task<Duration> wait_until_idle();
+  // Releases all files and locks. The client must not be used afterwards.
+  Task<> end_lease(Duration timeout);
+
+ private:
+  void remove_description(FileDescription& description);
+  void mark_file_unsent(InodeId inode);
+  bool has_unsent_updates() const { return !unsent_inodes_.empty() || locks_.has_unsent_updates(); }
+  bool is_request_due() const { return has_unsent_updates() || clock_.now() >= renewal_time_; }
+  TimePoint get_flush_deadline(Duration timeout) const;
+
+  Task<> send_requests();
+  Task<> watch_locks();
+  UpdateLeaseRequest make_request();
+  void apply_reply(const UpdateLeaseRequest& request, const UpdateLeaseReply& reply,
+                   TimePoint send_time);
+  void restore_updates(const UpdateLeaseRequest& request);
+  void start_reclaim(const UpdateLeaseReply& reply);
+
+  Clock& clock_;
+  ManagerChannel& managers_;
+  LeaseId lease_ = 0;
+  TermId term_ = 0;
+  uint64_t lock_event_count_ = 0;
+  uint64_t sequence_number_ = 0;
+  // Of the last applied request that left no change unsent.
+  uint64_t flushed_sequence_number_ = 0;
+  TimePoint renewal_time_ = TimePoint::max();
+  TimePoint overdue_time_;  // A whole renewal interval after that.
+  Status last_failure_;
+  // When the first request since the last applied one was sent.
+  std::optional<TimePoint> unanswered_since_;
+
+  std::map<InodeId, std::shared_ptr<HeldFile>> files_;
+  std::set<InodeId> unsent_inodes_;
+  uint64_t last_description_number_ = 0;
+  Condition request_due_;
+  Condition reply_applied_;
+  LockClient locks_;
+  std::shared_ptr<LeaseClient*> self_ = std::make_shared<LeaseClient*>(this);
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs

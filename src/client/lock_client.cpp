@@ -1,0 +1,183 @@
+#include "client/lock_client.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+using enum LockMode;
+
+// The kernel reports a close to the mount only after close() has returned, so a conflicting lock
+// may be one whose release is still on its way.
+constexpr Duration kConflictDelay = 50ms;
+
+Status make_lost_error() { return make_error(ENOLCK, "the lock was lost when the lease expired"); }
+
+Status make_timeout_error() { return make_error(ETIMEDOUT, "no manager confirmed the lock"); }
+
+}  // namespace
+
+Task<Status> LockClient::acquire_lock(LockKeySet& description, LockKey key, LockMode mode,
+                                      bool waits, TimePoint deadline) {
+  if (locks_.size() >= kMaxLocksPerLease && !has_lock(key)) {
+    co_return make_error(ENOLCK, "the client has its limit of {} locks", kMaxLocksPerLease);
+  }
+  Lock& lock = locks_[key];
+  if (lock.is_lost) co_return make_lost_error();
+  // As flock(2) does, so that two upgrades cannot deadlock.
+  if (key.kind == LockKind::kFlock && lock.held < mode) clear_lock(key, lock);
+  const LockMode previous_mode = lock.held;
+  const auto request = lock.requested_modes.insert(mode);
+  bool is_granted = false;
+  const absl::Cleanup finish_request = [&] {
+    lock.requested_modes.erase(request);
+    if (is_granted) return;
+    if (lock.requested_modes.empty()) lock.held = std::min(lock.held, lock.reported_mode);
+    mark_unsent(key);
+    erase_if_unused(key);
+  };
+  if (previous_mode < mode) {
+    lock.result = LockResult::kUndecided;
+    mark_unsent(key);
+  }
+  LDFS_CO_RETURN_IF_ERROR(co_await wait_for_grant(lock, mode, waits, deadline));
+  is_granted = true;
+  if (previous_mode > mode) {
+    lock.held = mode;
+    mark_unsent(key);
+  }
+  lock.reported_mode = lock.held;
+  if (description.insert(key).second) lock.descriptions.push_back(&description);
+  co_return OkStatus();
+}
+
+Task<Status> LockClient::wait_for_grant(const Lock& lock, LockMode mode, bool waits,
+                                        TimePoint deadline) {
+  while (!lock.is_lost) {
+    const TimePoint now = clock_.now();
+    if (lock.held >= mode && now < validity_end_) co_return OkStatus();
+    if (lock.result == LockResult::kRefused) {
+      co_return make_error(ENOLCK, "the managers refused the lock");
+    }
+    if (lock.result == LockResult::kDeadlock) {
+      co_return make_error(waits ? EDEADLK : EAGAIN, "another holder waits to upgrade its lock");
+    }
+    const bool has_conflict = lock.result == LockResult::kQueued;
+    if (has_conflict && !waits) deadline = std::min(deadline, now + kConflictDelay);
+    if (now >= deadline) {
+      if (!has_conflict) co_return make_timeout_error();
+      co_return make_error(waits ? ETIMEDOUT : EAGAIN, "another owner has a conflicting lock");
+    }
+    co_await changed_.wait_for(deadline - now);
+  }
+  co_return make_lost_error();
+}
+
+Status LockClient::release_lock(LockKey key) {
+  const auto found = locks_.find(key);
+  if (found == locks_.end()) return OkStatus();
+  const bool was_lost = found->second.is_lost;
+  clear_lock(key, found->second);
+  mark_unsent(key);
+  erase_if_unused(key);
+  changed_.notify_all();
+  return was_lost ? make_lost_error() : OkStatus();
+}
+
+bool LockClient::are_locks_valid(const LockKeySet& keys) const {
+  return keys.empty() || (clock_.now() < validity_end_ && !has_lost_lock(keys));
+}
+
+Task<Status> LockClient::confirm_locks(const LockKeySet& keys, TimePoint deadline) {
+  while (!are_locks_valid(keys)) {
+    if (has_lost_lock(keys)) co_return make_lost_error();
+    if (clock_.now() >= deadline) co_return make_timeout_error();
+    hit_probe<"client.lease_renewal_awaited">();
+    co_await changed_.wait_for(deadline - clock_.now());
+  }
+  co_return OkStatus();
+}
+
+std::vector<LockUpdate> LockClient::take_updates(size_t max_count) {
+  std::vector<LockUpdate> updates;
+  while (updates.size() < max_count && has_unsent_updates()) {
+    LockUpdate update{unsent_keys_.extract(unsent_keys_.begin()).value()};
+    if (const auto found = locks_.find(update.key); found != locks_.end()) {
+      const Lock& lock = found->second;
+      update.held = update.requested = lock.held;
+      if (!lock.requested_modes.empty()) {
+        update.requested = std::max(lock.held, *lock.requested_modes.rbegin());
+      }
+    }
+    updates.push_back(update);
+  }
+  return updates;
+}
+
+void LockClient::finish_update(const LockUpdate& update, std::optional<LockResult> result) {
+  if (!result) mark_unsent(update.key);
+  // The result of a lock that has changed since says nothing about it.
+  if (!result || unsent_keys_.contains(update.key) || !has_lock(update.key)) return;
+  Lock& lock = locks_.at(update.key);
+  lock.result = *result;
+  if (result == LockResult::kGranted) lock.held = update.requested;
+  if (result == LockResult::kRefused) mark_lost(lock);
+  if (result == LockResult::kQueued || result == LockResult::kUndecided) {
+    waiting_keys_.insert(update.key);
+  }
+  changed_.notify_all();
+}
+
+void LockClient::resend_waiting_requests() {
+  for (const LockKey& key : std::exchange(waiting_keys_, {})) mark_unsent(key);
+}
+
+void LockClient::resend_all_locks() {
+  for (const auto& [key, lock] : locks_) mark_unsent(key);
+}
+
+void LockClient::extend_validity(TimePoint end_time) {
+  validity_end_ = std::max(validity_end_, end_time);
+  changed_.notify_all();
+}
+
+void LockClient::handle_lease_end() {
+  validity_end_ = TimePoint::min();
+  for (auto& [key, lock] : locks_) mark_lost(lock);
+  changed_.notify_all();
+}
+
+void LockClient::mark_unsent(const LockKey& key) {
+  unsent_keys_.insert(key);
+  waiting_keys_.erase(key);
+  on_change_();
+}
+
+void LockClient::erase_if_unused(const LockKey& key) {
+  const Lock& lock = locks_.at(key);
+  if (lock.requested_modes.empty() && lock.descriptions.empty()) locks_.erase(key);
+}
+
+bool LockClient::has_lost_lock(const LockKeySet& keys) const {
+  return std::ranges::any_of(keys, [this](const LockKey& key) {
+    const auto found = locks_.find(key);
+    return found != locks_.end() && found->second.is_lost;
+  });
+}
+
+void LockClient::clear_lock(const LockKey& key, Lock& lock) {
+  for (LockKeySet* description : std::exchange(lock.descriptions, {})) description->erase(key);
+  lock.held = lock.reported_mode = kUnlocked;
+  lock.is_lost = false;
+}
+
+// A grant that no call has returned yet is just requested again.
+void LockClient::mark_lost(Lock& lock) {
+  lock.held = kUnlocked;
+  lock.is_lost = lock.reported_mode != kUnlocked;
+  if (lock.is_lost) hit_probe<"client.lock_lost">();
+}
+
+}  // namespace ldfs

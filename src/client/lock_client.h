@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/lease_messages.h"
+#include "runtime/future.h"
+
+namespace ldfs {
+
+// The locks that were taken through one open file description.
+using LockKeySet = std::set<LockKey>;
+
+// A client's locks and lock requests. LeaseClient exchanges them with the managers.
+class LockClient {
+ public:
+  // `on_change` runs whenever there is a new update to send.
+  LockClient(Clock& clock, Callback on_change)
+      : clock_(clock), on_change_(std::move(on_change)), changed_(clock) {}
+
+  // Takes or converts a lock, and adds it to `description`, which must outlive the lock and the
+  // task. Fails with EAGAIN on a conflict unless `waits`, and with EDEADLK, ENOLCK or ETIMEDOUT.
+  Task<Status> acquire_lock(LockKeySet& description, LockKey key, LockMode mode, bool waits,
+                            TimePoint deadline);
+  // Fails with ENOLCK if the lock had been lost.
+  Status release_lock(LockKey key);
+  bool has_lock(const LockKey& key) const { return locks_.contains(key); }
+
+  // Whether no other client can have a conflicting lock now.
+  bool are_locks_valid(const LockKeySet& keys) const;
+  // Waits until are_locks_valid(). Fails with ENOLCK if one of them is lost, or with ETIMEDOUT.
+  Task<Status> confirm_locks(const LockKeySet& keys, TimePoint deadline);
+
+  bool has_unsent_updates() const { return !unsent_keys_.empty(); }
+  std::vector<LockUpdate> take_updates(size_t max_count);
+  // Without a `result`, the update is sent again.
+  void finish_update(const LockUpdate& update, std::optional<LockResult> result);
+  bool has_waiting_requests() const { return !waiting_keys_.empty(); }
+  void resend_waiting_requests();
+  void resend_all_locks();
+  void extend_validity(TimePoint end_time);
+  void handle_lease_end();
+
+ private:
+  struct Lock {
+    LockMode held = LockMode::kUnlocked;
+    LockMode reported_mode = LockMode::kUnlocked;  // What the last successful call left.
+    std::multiset<LockMode> requested_modes;       // Of the running calls.
+    LockResult result = LockResult::kUndecided;
+    std::vector<LockKeySet*> descriptions;
+    bool is_lost = false;
+  };
+
+  Task<Status> wait_for_grant(const Lock& lock, LockMode mode, bool waits, TimePoint deadline);
+  void mark_unsent(const LockKey& key);
+  void erase_if_unused(const LockKey& key);
+  bool has_lost_lock(const LockKeySet& keys) const;
+  static void clear_lock(const LockKey& key, Lock& lock);
+  static void mark_lost(Lock& lock);
+
+  Clock& clock_;
+  Callback on_change_;
+  std::map<LockKey, Lock> locks_;
+  std::set<LockKey> unsent_keys_;
+  std::set<LockKey> waiting_keys_;  // Whose last result was kQueued or kUndecided.
+  TimePoint validity_end_ = TimePoint::min();
+  Condition changed_;
+};
+
+}  // namespace ldfs

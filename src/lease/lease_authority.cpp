@@ -1,0 +1,284 @@
+#include "lease/lease_authority.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "protocol/data_messages.h"
+
+namespace ldfs {
+namespace {
+
+constexpr size_t kMaxLeaseCount = 262144;
+constexpr int kRenewalsPerLease = 4;
+constexpr int kExpiryChecksPerLease = 20;
+// A leader that is cut off sends its clients away while they can still reclaim their leases.
+constexpr int kMinConfirmationsPerLease = 8;
+// A client stops relying on its locks this much before they can pass to another, so that its write
+// tickets have expired by then. The rest covers the drift of clocks.
+constexpr Duration kValidityMargin = kTicketLifetime;
+constexpr int kClockDriftDivisor = 100;
+constexpr Duration kRetryDelay = 100ms;
+// Finds the files whose manager died between the unlink and its report.
+constexpr Duration kUnlinkedScanInterval = 10s;
+constexpr size_t kMaxDeletionsPerTransaction = 128;
+
+}  // namespace
+
+LeaseAuthority::LeaseAuthority(Runtime runtime, KeyValueStore& store, Duration lease_duration,
+                               DeletionAnnouncer announce_deletions)
+    : runtime_(runtime),
+      lease_duration_(lease_duration),
+      announce_deletions_(std::move(announce_deletions)),
+      store_(runtime.clock, store, runtime.random.generate_uint64() | 1U),
+      open_files_(runtime.clock.now()),
+      locks_([this](LeaseId id) { report_lock_event(leases_.at(id)); }),
+      deletion_due_(runtime.clock) {
+  tasks_.spawn(run_term());
+}
+
+void LeaseAuthority::stop() {
+  is_serving_ = false;
+  tasks_.cancel_all();
+  for (auto& [id, lease] : leases_) report_lock_event(lease);
+}
+
+Task<> LeaseAuthority::run_term() {
+  auto durations = co_await store_.start_term();
+  while (!durations.ok()) {
+    co_await sleep_for(runtime_.clock, kRetryDelay);
+    durations = co_await store_.start_term();
+  }
+  for (const auto& [id, duration] : *durations) {
+    leases_.emplace(id, Lease{duration, serving_time_, Condition(runtime_.clock)});
+    unreclaimed_leases_.insert(id);
+  }
+  // The previous term could delete files until now.
+  open_files_ = OpenFileTable(runtime_.clock.now());
+  is_serving_ = true;
+  tasks_.spawn(find_unlinked_files());
+  tasks_.spawn(delete_unused_files());
+  co_await expire_leases();
+}
+
+Task<> LeaseAuthority::expire_leases() {
+  const Duration interval = lease_duration_ / kExpiryChecksPerLease;
+  while (true) {
+    co_await sleep_for(runtime_.clock, interval);
+    if (leases_.empty() || !(co_await store_.confirm_term()).ok()) continue;
+    serving_time_ += interval;
+    for (auto& [id, lease] : leases_) {
+      // The first interval after a renewal is partial.
+      if (lease.is_ending || serving_time_ - lease.renewal_time < lease.duration + interval) {
+        continue;
+      }
+      hit_probe<"lease.expired">();
+      if (!lease.lock_keys.empty()) {
+        log_warning("a lease has expired with {} locks, the first on inode {}",
+                    lease.lock_keys.size(), lease.lock_keys.begin()->inode);
+      }
+      lease.is_ending = true;
+      tasks_.spawn(end_lease(id));
+    }
+  }
+}
+
+Task<> LeaseAuthority::find_unlinked_files() {
+  while (true) {
+    if (const auto inodes = co_await store_.list_unlinked_files(); inodes.ok()) {
+      for (const InodeId inode : *inodes) open_files_.mark_unlinked(inode);
+      deletion_due_.notify_all();
+    }
+    co_await sleep_for(runtime_.clock, kUnlinkedScanInterval);
+  }
+}
+
+Task<> LeaseAuthority::delete_unused_files() {
+  while (true) {
+    while (is_in_grace_period() || !open_files_.has_deletable_files()) {
+      co_await deletion_due_.wait();
+    }
+    std::vector<InodeId> inodes = open_files_.start_deletion(kMaxDeletionsPerTransaction);
+    StatusOr<InodeSet> deleted_inodes = co_await store_.delete_unlinked_files(inodes);
+    while (!deleted_inodes.ok()) {
+      co_await sleep_for(runtime_.clock, kRetryDelay);
+      deleted_inodes = co_await store_.delete_unlinked_files(inodes);
+    }
+    open_files_.finish_deletion(std::move(inodes), runtime_.clock.now());
+    if (!deleted_inodes->empty()) tasks_.spawn(announce_deletions_(*std::move(deleted_inodes)));
+  }
+}
+
+Status LeaseAuthority::check_serving() const {
+  if (is_serving_ && !is_superseded()) return OkStatus();
+  return make_error(EAGAIN, "the leader's term has not started, or has ended");
+}
+
+LeaseAuthority::Lease* LeaseAuthority::find_lease(LeaseId id) {
+  const auto found = leases_.find(id);
+  return found == leases_.end() || found->second.is_ending ? nullptr : &found->second;
+}
+
+Task<StatusOr<LeaseId>> LeaseAuthority::create_lease() {
+  if (leases_.size() >= kMaxLeaseCount) {
+    co_return make_error(EUSERS, "the cluster has its limit of {} leases", kMaxLeaseCount);
+  }
+  const LeaseId id = runtime_.random.generate_uint64() | 1U;
+  const Status status = co_await store_.add_lease(id, lease_duration_);
+  if (!status.ok()) {
+    tasks_.spawn(end_lease(id));
+    co_return status;
+  }
+  leases_.emplace(id, Lease{lease_duration_, serving_time_, Condition(runtime_.clock)});
+  co_return id;
+}
+
+// A lock passes to another lease only after the removal, so that no later term restores it.
+Task<> LeaseAuthority::end_lease(LeaseId id) {
+  while (!(co_await store_.remove_lease(id)).ok()) co_await sleep_for(runtime_.clock, kRetryDelay);
+  const auto found = leases_.find(id);
+  if (found == leases_.end()) co_return;
+  release_files_and_locks(id, found->second);
+  leases_.erase(found);
+}
+
+void LeaseAuthority::release_files_and_locks(LeaseId id, Lease& lease) {
+  for (const LockKey& key : std::exchange(lease.lock_keys, {})) locks_.update_lock(id, {key});
+  for (const InodeId inode : std::exchange(lease.open_inodes, {})) open_files_.remove_holder(inode);
+  report_lock_event(lease);
+  finish_reclaim(id);
+  deletion_due_.notify_all();
+}
+
+void LeaseAuthority::finish_reclaim(LeaseId id) {
+  if (unreclaimed_leases_.erase(id) == 0 || is_in_grace_period()) return;
+  hit_probe<"lease.grace_period_ended">();
+  for (auto& [other_id, lease] : leases_) report_lock_event(lease);
+}
+
+void LeaseAuthority::report_lock_event(Lease& lease) {
+  ++lease.lock_event_count;
+  lease.lock_event.notify_all();
+}
+
+Task<StatusOr<UpdateLeaseReply>> LeaseAuthority::handle_request(const UpdateLeaseRequest& request) {
+  LDFS_CO_RETURN_IF_ERROR(check_serving());
+  if (request.lease == 0) {
+    const StatusOr<LeaseId> id = co_await create_lease();
+    LDFS_CO_RETURN_IF_ERROR(id.status());
+    co_return apply_update(*id, request);
+  }
+  const Lease* lease = find_lease(request.lease);
+  if (lease == nullptr || request.term != store_.get_term()) {
+    // A former leader must neither end a newer lease nor take a client back to its own term.
+    LDFS_CO_RETURN_IF_ERROR(co_await store_.confirm_term());
+    const bool has_ended = find_lease(request.lease) == nullptr;
+    co_return UpdateLeaseReply{has_ended ? LeaseState::kEnded : LeaseState::kNeedsReclaim,
+                               request.lease, store_.get_term()};
+  }
+  if (runtime_.clock.now() - store_.get_confirmation_time() >
+      lease_duration_ / kMinConfirmationsPerLease) {
+    co_return make_error(EAGAIN, "the leader has not reached etcd recently");
+  }
+  if (request.sequence_number < lease->sequence_number) {
+    co_return make_error(EALREADY, "sequence_number {} is below {}", request.sequence_number,
+                         lease->sequence_number);
+  }
+  co_return apply_update(request.lease, request);
+}
+
+UpdateLeaseReply LeaseAuthority::apply_update(LeaseId id, const UpdateLeaseRequest& request) {
+  const TimePoint now = runtime_.clock.now();
+  Lease& lease = leases_.at(id);
+  lease.sequence_number = request.sequence_number;
+  const Duration history = now - open_files_.get_history_start();
+  UpdateLeaseReply reply{.lease = id,
+                         .term = store_.get_term(),
+                         .renewal_interval = lease.duration / kRenewalsPerLease,
+                         .deletion_history = history - history / kClockDriftDivisor};
+  for (const FileUpdate& file : request.files) {
+    if (!update_file(lease, file)) reply.deleted_inodes.push_back(file.capability.layout.inode);
+  }
+  reply.lock_event_count = lease.lock_event_count;
+  for (const LockUpdate& lock : request.locks) {
+    reply.lock_results.push_back(update_lock(id, lease, lock));
+  }
+  if (!request.has_more) finish_reclaim(id);
+  // A client that never completes its reclaim must not prolong the grace period.
+  if (!unreclaimed_leases_.contains(id)) {
+    lease.renewal_time = serving_time_;
+    // Another term may have started right after the last confirmation.
+    reply.validity = lease.duration - (now - store_.get_confirmation_time()) - kValidityMargin -
+                     lease.duration / kClockDriftDivisor;
+  }
+  if (open_files_.has_deletable_files()) deletion_due_.notify_all();
+  return reply;
+}
+
+// The limits have slack, because a client may send a close after a later open.
+bool LeaseAuthority::update_file(Lease& lease, const FileUpdate& update) {
+  const InodeId inode = update.capability.layout.inode;
+  if (!update.is_open) {
+    if (lease.open_inodes.erase(inode) != 0) open_files_.remove_holder(inode);
+  } else if (!lease.open_inodes.contains(inode) &&
+             lease.open_inodes.size() < 2 * kMaxOpenFilesPerLease) {
+    if (!open_files_.add_holder(inode)) return false;
+    lease.open_inodes.insert(inode);
+  }
+  return true;
+}
+
+LockResult LeaseAuthority::update_lock(LeaseId id, Lease& lease, LockUpdate update) {
+  const LockMode requested = update.requested;
+  if (requested == LockMode::kUnlocked) {
+    lease.lock_keys.erase(update.key);
+  } else if (lease.open_inodes.contains(update.key.inode) &&
+             lease.lock_keys.size() <= 2 * kMaxLocksPerLease) {
+    lease.lock_keys.insert(update.key);
+  } else {
+    return LockResult::kRefused;
+  }
+  if (unreclaimed_leases_.contains(id)) locks_.reclaim_lock(id, update.key, update.held);
+  if (is_in_grace_period()) update.requested = update.held;
+  const LockResult result = locks_.update_lock(id, update);
+  return result == LockResult::kGranted && update.requested < requested ? LockResult::kUndecided
+                                                                        : result;
+}
+
+Task<StatusOr<EmptyReply>> LeaseAuthority::handle_request(EndLeaseRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(check_serving());
+  if (Lease* lease = find_lease(request.lease)) {
+    // The client will reclaim nothing, so the release need not wait for the store.
+    release_files_and_locks(request.lease, *lease);
+    lease->is_ending = true;
+    tasks_.spawn(end_lease(request.lease));
+  }
+  co_return EmptyReply{};
+}
+
+Task<StatusOr<EmptyReply>> LeaseAuthority::handle_request(WatchLocksRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(check_serving());
+  Lease* lease = find_lease(request.lease);
+  if (lease != nullptr && !unreclaimed_leases_.contains(request.lease) &&
+      lease->lock_event_count == request.lock_event_count) {
+    co_await lease->lock_event.wait_for(kMaxLockWatchTime);
+  }
+  co_return EmptyReply{};
+}
+
+Task<StatusOr<TestLockReply>> LeaseAuthority::handle_request(TestLockRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(check_serving());
+  LDFS_CO_RETURN_IF_ERROR(co_await store_.confirm_term());
+  const Lease* lease = find_lease(request.lease);
+  if (is_in_grace_period() || lease == nullptr || !lease->open_inodes.contains(request.key.inode)) {
+    co_return make_error(EBUSY, "the locks of inode {} are not known yet", request.key.inode);
+  }
+  co_return TestLockReply{locks_.find_other_mode(request.lease, request.key)};
+}
+
+Task<StatusOr<EmptyReply>> LeaseAuthority::handle_request(const ReportUnlinkedRequest& request) {
+  LDFS_CO_RETURN_IF_ERROR(check_serving());
+  for (const InodeId inode : request.inodes) open_files_.mark_unlinked(inode);
+  deletion_due_.notify_all();
+  co_return EmptyReply{};
+}
+
+}  // namespace ldfs

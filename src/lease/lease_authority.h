@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+
+#include "lease/lease_store.h"
+#include "lease/lock_table.h"
+#include "lease/open_file_table.h"
+#include "runtime/runtime.h"
+
+namespace ldfs {
+
+// Tells the servers about inodes whose deletion records are committed.
+using DeletionAnnouncer = std::function<Task<>(InodeSet)>;
+
+// Keeps all leases for one term, and deletes the unlinked files that none of them has open.
+//
+// The store has only the ids of the leases. Their files and locks are in memory, so a term starts
+// with a grace period: no lock is granted and no file is deleted until each lease of the previous
+// term has been reclaimed by its client or has expired.
+class LeaseAuthority {
+ public:
+  LeaseAuthority(Runtime runtime, KeyValueStore& store, Duration lease_duration,
+                 DeletionAnnouncer announce_deletions);
+
+  bool is_superseded() const { return store_.is_superseded(); }
+  size_t get_lease_count() const { return leases_.size(); }
+  // Ends the background work, and answers the WatchLocksRequests.
+  void stop();
+
+  // The caller has verified the capabilities, and keeps this object alive. After EAGAIN or ESTALE
+  // it may repeat the request, in this term or the next.
+  Task<StatusOr<UpdateLeaseReply>> handle_request(const UpdateLeaseRequest& request);
+  Task<StatusOr<EmptyReply>> handle_request(EndLeaseRequest request);
+  Task<StatusOr<EmptyReply>> handle_request(WatchLocksRequest request);
+  Task<StatusOr<TestLockReply>> handle_request(TestLockRequest request);
+  Task<StatusOr<EmptyReply>> handle_request(const ReportUnlinkedRequest& request);
+
+ private:
+  struct Lease {
+    Duration duration{};
+    Duration renewal_time{};  // On the scale of `serving_time_`.
+    Condition lock_event;
+    uint64_t lock_event_count = 0;
+    uint64_t sequence_number = 0;
+    std::set<InodeId> open_inodes;
+    std::set<LockKey> lock_keys;
+    bool is_ending = false;
+  };
+
+  Task<> run_term();
+  Task<> expire_leases();
+  Task<> find_unlinked_files();
+  Task<> delete_unused_files();
+
+  Status check_serving() const;
+  bool is_in_grace_period() const { return !unreclaimed_leases_.empty(); }
+  // Returns null if the lease has ended or is ending.
+  Lease* find_lease(LeaseId id);
+  Task<StatusOr<LeaseId>> create_lease();
+  Task<> end_lease(LeaseId id);
+  void release_files_and_locks(LeaseId id, Lease& lease);
+  void finish_reclaim(LeaseId id);
+  static void report_lock_event(Lease& lease);
+
+  UpdateLeaseReply apply_update(LeaseId id, const UpdateLeaseRequest& request);
+  // Returns false if the file is deleted.
+  bool update_file(Lease& lease, const FileUpdate& update);
+  LockResult update_lock(LeaseId id, Lease& lease, LockUpdate update);
+
+  Runtime runtime_;
+  Duration lease_duration_;
+  DeletionAnnouncer announce_deletions_;
+  LeaseStore store_;
+  bool is_serving_ = false;
+  // Advances only while this process runs and reaches the store, so an outage expires no lease.
+  Duration serving_time_{};
+  std::map<LeaseId, Lease> leases_;
+  std::set<LeaseId> unreclaimed_leases_;
+  OpenFileTable open_files_;
+  LockTable locks_;
+  Condition deletion_due_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs

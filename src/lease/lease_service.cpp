@@ -1,0 +1,123 @@
+#include "lease/lease_service.h"
+
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kRetryDelay = 50ms;
+
+// Any other error is that of a connection, or of a manager that does not lead.
+bool is_final(const Status& status) {
+  const int error_number = get_errno(status);
+  return status.ok() || error_number == EALREADY || error_number == EBUSY || error_number == EUSERS;
+}
+
+// Without the right to read or write a file, a client can neither keep it nor lock it.
+void verify_capabilities(const ClusterKey& cluster_key, const Identity& client,
+                         UpdateLeaseRequest& request) {
+  for (auto& [capability, is_open] : request.files) {
+    is_open = is_open && (capability.can_read || capability.can_write) &&
+              verify_capability(cluster_key, client, capability);
+  }
+}
+
+}  // namespace
+
+LeaseService::LeaseService(Runtime runtime, KeyValueStore& store, LeaseServiceOptions options,
+                           DeletionAnnouncer announce_deletions)
+    : runtime_(runtime),
+      store_(store),
+      options_(std::move(options)),
+      announce_deletions_(std::move(announce_deletions)) {}
+
+void LeaseService::take_lead() {
+  if (authority_ && !authority_->is_superseded()) return;
+  follow_leader("");
+  authority_ = std::make_shared<LeaseAuthority>(runtime_, store_, options_.lease_duration,
+                                                announce_deletions_);
+}
+
+void LeaseService::follow_leader(const std::string& address) {
+  if (authority_) std::exchange(authority_, nullptr)->stop();
+  if (leader_channel_ && leader_channel_->get_address() == address) return;
+  leader_channel_.reset();
+  if (address.empty()) return;
+  leader_channel_.emplace(runtime_, address,
+                          issue_credential(options_.cluster_key, {.role = Role::kServer}));
+}
+
+template <typename Request>
+Task<StatusOr<typename Request::Reply>> LeaseService::call_authority(const Request& request) {
+  const std::shared_ptr<LeaseAuthority> authority = authority_;
+  if (!authority) co_return make_error(EAGAIN, "the manager does not lead");
+  co_return co_await authority->handle_request(request);
+}
+
+template <typename Request>
+Task<StatusOr<typename Request::Reply>> LeaseService::call_leader(const Request& request) {
+  const Duration timeout =
+      options_.leader_timeout +
+      (std::is_same_v<Request, WatchLocksRequest> ? kMaxLockWatchTime : Duration());
+  for (const TimePoint deadline = runtime_.clock.now() + timeout;;) {
+    if (leader_channel_) hit_probe<"lease.request_forwarded">();
+    StatusOr<typename Request::Reply> reply = co_await (
+        leader_channel_ ? leader_channel_->call(request, timeout) : call_authority(request));
+    if (is_final(reply.status())) co_return reply;
+    if (runtime_.clock.now() >= deadline) {
+      co_return make_error(EAGAIN, "the leading manager is unavailable: {}",
+                           get_message(reply.status()));
+    }
+    co_await sleep_for(runtime_.clock, kRetryDelay);
+  }
+}
+
+template <typename Request>
+Task<> LeaseService::serve_request(std::shared_ptr<Connection> connection, Frame frame) {
+  const Identity& peer = connection->get_peer_identity();
+  StatusOr<Request> request = decode<Request>(frame.body);
+  StatusOr<typename Request::Reply> reply;
+  if (!request.ok()) {
+    reply = request.status();
+  } else if (peer.role == Role::kServer) {
+    reply = co_await call_authority(*request);
+  } else if constexpr (std::is_same_v<Request, ReportUnlinkedRequest>) {
+    reply = make_error(EPERM, "only a manager may report unlinked files");
+  } else {
+    if constexpr (std::is_same_v<Request, UpdateLeaseRequest>) {
+      verify_capabilities(options_.cluster_key, peer, *request);
+    }
+    reply = co_await call_leader(*request);
+  }
+  if (reply.ok()) {
+    connection->send_reply(frame.request_id, *reply);
+  } else {
+    connection->send_error(frame.request_id, reply.status());
+  }
+}
+
+template <typename Request>
+bool LeaseService::start_request(const std::shared_ptr<Connection>& connection,
+                                 const Frame& frame) {
+  if (frame.type != Request::kType) return false;
+  tasks_.spawn(serve_request<Request>(connection, frame));
+  return true;
+}
+
+bool LeaseService::try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame) {
+  return start_request<UpdateLeaseRequest>(connection, frame) ||
+         start_request<EndLeaseRequest>(connection, frame) ||
+         start_request<WatchLocksRequest>(connection, frame) ||
+         start_request<TestLockRequest>(connection, frame) ||
+         start_request<ReportUnlinkedRequest>(connection, frame);
+}
+
+void LeaseService::report_unlinked_files(std::vector<InodeId> inodes) {
+  tasks_.spawn(send_report({std::move(inodes)}));
+}
+
+Task<> LeaseService::send_report(ReportUnlinkedRequest request) {
+  (co_await call_leader(request)).IgnoreError();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "lease/lease_authority.h"
+#include "transport/channel.h"
+
+namespace ldfs {
+
+struct LeaseServiceOptions {
+  ClusterKey cluster_key;
+  Duration lease_duration{};
+  // How long a request waits for a leader before its client is sent to another manager.
+  Duration leader_timeout{};
+};
+
+// Serves protocol/lease_messages.h on every manager: with its own LeaseAuthority while it leads,
+// and otherwise by forwarding, so that a client needs a connection to only one manager.
+class LeaseService {
+ public:
+  LeaseService(Runtime runtime, KeyValueStore& store, LeaseServiceOptions options,
+               DeletionAnnouncer announce_deletions);
+
+  // Call one of these after each round of the election. `address` is empty if no leader is known.
+  void take_lead();
+  void follow_leader(const std::string& address);
+
+  // Returns false, and does nothing, if `frame` is not a lease message.
+  bool try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame);
+  // The unlinks of `inodes` are committed.
+  void report_unlinked_files(std::vector<InodeId> inodes);
+  size_t get_lease_count() const { return authority_ ? authority_->get_lease_count() : 0; }
+
+ private:
+  template <typename Request>
+  bool start_request(const std::shared_ptr<Connection>& connection, const Frame& frame);
+  template <typename Request>
+  Task<> serve_request(std::shared_ptr<Connection> connection, Frame frame);
+  // Repeats `request` until a leader serves it.
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> call_leader(const Request& request);
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> call_authority(const Request& request);
+  Task<> send_report(ReportUnlinkedRequest request);
+
+  Runtime runtime_;
+  KeyValueStore& store_;
+  LeaseServiceOptions options_;
+  DeletionAnnouncer announce_deletions_;
+  std::shared_ptr<LeaseAuthority> authority_;  // Shared with the requests that it is serving.
+  std::optional<Channel> leader_channel_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs

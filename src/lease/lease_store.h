@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+
+#include "common/interval_set.h"
+#include "namespace/transaction_batcher.h"
+#include "protocol/lease_messages.h"
+
+namespace ldfs {
+
+// One term's access to the stored leases and unlinked files; see docs/etcd-format.md. A call fails
+// with EAGAIN, and an unknown outcome, while the store is unavailable, and with ESTALE once another
+// term has started.
+class LeaseStore {
+ public:
+  LeaseStore(Clock& clock, KeyValueStore& store, TermId term);
+
+  TermId get_term() const { return term_; }
+  bool is_superseded() const { return is_superseded_; }
+  // No other term had started by this time.
+  TimePoint get_confirmation_time() const { return confirmation_time_; }
+
+  // Ends the previous term, and returns the duration of each lease.
+  Task<StatusOr<std::map<LeaseId, Duration>>> start_term();
+  Task<Status> confirm_term();
+  Task<Status> add_lease(LeaseId lease, Duration duration);
+  Task<Status> remove_lease(LeaseId lease);
+
+  Task<StatusOr<std::vector<InodeId>>> list_unlinked_files();
+  // Returns those of `inodes` that this call deleted.
+  Task<StatusOr<InodeSet>> delete_unlinked_files(std::vector<InodeId> inodes);
+
+ private:
+  // Runs `operation` in a transaction that commits only in this term.
+  Task<Status> run_in_term(absl::AnyInvocable<Status(StoreView&)> operation);
+  // Returns the keys that consist of `prefix` and a hexadecimal number, by that number.
+  Task<StatusOr<std::map<uint64_t, KeyValue>>> read_numbered_keys(std::string prefix);
+
+  Clock& clock_;
+  TermId term_;
+  bool is_superseded_ = false;
+  TimePoint confirmation_time_;
+  TransactionBatcher batcher_;
+};
+
+}  // namespace ldfs

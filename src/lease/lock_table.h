@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <map>
+#include <optional>
+
+#include "protocol/lease_messages.h"
+
+namespace ldfs {
+
+// The whole-file locks of all leases. Waiters get a lock in arrival order, but as on Linux, a
+// request that conflicts with no holder passes them.
+class LockTable {
+ public:
+  // `on_grant` runs when a queued request of the lease is granted. It must not call the table.
+  explicit LockTable(absl::AnyInvocable<void(LeaseId)> on_grant) : on_grant_(std::move(on_grant)) {}
+
+  // Restores a lock of an earlier term, unless it conflicts.
+  void reclaim_lock(LeaseId lease, const LockKey& key, LockMode mode);
+  // Replaces the owner's previous request. After kRefused the owner has no lock.
+  LockResult update_lock(LeaseId lease, const LockUpdate& update);
+  // Returns the strongest lock of the other owners.
+  LockMode find_other_mode(LeaseId lease, const LockKey& key) const;
+
+ private:
+  using Owner = std::pair<LeaseId, uint64_t>;
+
+  struct Waiter {
+    Owner owner;
+    LockMode mode = LockMode::kUnlocked;
+  };
+
+  // The locks of one kind on one file.
+  struct FileLocks {
+    std::map<Owner, LockMode> holders;  // One exclusive holder, or any number of shared ones.
+    std::map<uint64_t, Waiter> waiters;
+    std::map<Owner, uint64_t> waiter_numbers;
+    std::optional<Owner> upgrading_owner;  // The waiter that is also a holder.
+
+    LockMode get_mode(const Owner& owner) const;
+    LockMode find_other_mode(const Owner& owner) const;
+    bool can_grant(const Owner& owner, LockMode mode) const;
+    void set_mode(const Owner& owner, LockMode mode);
+    void remove_waiter(const Owner& owner);
+  };
+
+  LockResult apply_request(FileLocks& file, const Owner& owner, LockMode held, LockMode requested);
+  void grant_waiters(FileLocks& file);
+
+  absl::AnyInvocable<void(LeaseId)> on_grant_;
+  std::map<std::pair<InodeId, LockKind>, FileLocks> files_;
+  uint64_t next_waiter_number_ = 0;
+};
+
+}  // namespace ldfs
