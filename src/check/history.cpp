@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <cerrno>
-#include <cstring>
 
 namespace ldfs::check {
 namespace {
@@ -69,8 +68,13 @@ std::set<InodeId> find_unlinked_inodes(const History& history) {
 
 std::string get_error_name(int32_t error) {
   if (error == kNoResult) return "no result";
-  const char* name = strerrorname_np(error);
-  return name ? name : fmt::format("errno {}", error);
+  // The errors of the C API. strerrorname_np() needs glibc 2.32.
+  static const std::map<int32_t, std::string> names{
+      {EACCES, "EACCES"}, {EAGAIN, "EAGAIN"}, {EBADF, "EBADF"},   {EFBIG, "EFBIG"},
+      {EINVAL, "EINVAL"}, {EIO, "EIO"},       {ENOENT, "ENOENT"}, {ENOLCK, "ENOLCK"},
+      {ENOSPC, "ENOSPC"}, {EPERM, "EPERM"},   {ESTALE, "ESTALE"}, {ETIMEDOUT, "ETIMEDOUT"}};
+  const auto found = names.find(error);
+  return found != names.end() ? found->second : fmt::format("errno {}", error);
 }
 
 std::string describe_operation(const Operation& operation) {
