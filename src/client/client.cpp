@@ -117,6 +117,33 @@ Task<StatusOr<size_t>> Client::read(const FileHandle& file, std::span<char> dest
   co_return describe_io_error(status, "read", file, destination.size(), offset);
 }
 
+Task<Status> Client::write_list(const FileHandle& file, std::span<const IoRange> ranges,
+                                IoOptions options) {
+  const auto is_descending = [](const IoRange& left, const IoRange& right) {
+    return right.offset < left.get_range().end;
+  };
+  const bool is_sorted = std::ranges::adjacent_find(ranges, is_descending) == ranges.end();
+  co_return co_await run_in_window(
+      components_->clock, ranges.size(), is_sorted ? kMaxWindowSize : 1, [&](size_t index) {
+        const auto& [offset, bytes] = ranges[index];
+        return write(file, {bytes.data(), bytes.size()}, offset, options);
+      });
+}
+
+Task<StatusOr<uint64_t>> Client::read_list(const FileHandle& file, std::span<const IoRange> ranges,
+                                           IoOptions options) {
+  uint64_t end_offset = kMaxFileSize;
+  const auto read_range = [&](size_t index) -> Task<Status> {
+    const auto& [offset, bytes] = ranges[index];
+    const StatusOr<size_t> count = co_await read(file, bytes, offset, options);
+    if (count.ok() && *count < bytes.size()) end_offset = std::min(end_offset, offset + *count);
+    co_return count.status();
+  };
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await run_in_window(components_->clock, ranges.size(), kMaxWindowSize, read_range));
+  co_return end_offset;
+}
+
 Task<Status> Client::truncate(const FileHandle& file, uint64_t size, IoOptions options) {
   Status status = check_modification(file, size, 0);
   if (status.ok()) {

@@ -34,6 +34,14 @@ class Client {
   // Returns the byte count, which is short only at the end of the file.
   Task<StatusOr<size_t>> read(const FileHandle& file, std::span<char> destination, uint64_t offset,
                               IoOptions options);
+  // Sends the ranges of each stripe together. They may be in any order; those that overlap apply in
+  // list order.
+  Task<Status> write_list(const FileHandle& file, std::span<const IoRange> ranges,
+                          IoOptions options);
+  // Returns an offset: the bytes below it have been read, and the others are past the end of the
+  // file.
+  Task<StatusOr<uint64_t>> read_list(const FileHandle& file, std::span<const IoRange> ranges,
+                                     IoOptions options);
   Task<Status> truncate(const FileHandle& file, uint64_t size, IoOptions options);
   // Makes the size at least `size`, and never cuts or replaces the bytes of a concurrent write.
   Task<Status> extend(const FileHandle& file, uint64_t size, IoOptions options);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <string>
 
 #include "protocol/credential.h"
@@ -11,6 +12,17 @@ namespace ldfs {
 struct FileHandle {
   Capability capability;
   std::string path;  // For error messages, which name the inode if it is empty.
+};
+
+// One element of a list call. A write does not modify `bytes`.
+struct IoRange {
+  uint64_t offset = 0;
+  std::span<char> bytes;
+
+  ByteRange get_range() const { return {offset, offset + bytes.size()}; }
+  size_t count_bytes_below(uint64_t end_offset) const {
+    return std::min(bytes.size(), end_offset - std::min(offset, end_offset));
+  }
 };
 
 struct IoOptions {

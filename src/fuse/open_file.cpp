@@ -18,6 +18,20 @@ Task<Status> OpenFile::write(std::string_view data, uint64_t offset,
   co_return status;
 }
 
+Task<StatusOr<uint64_t>> OpenFile::read_list(std::span<const IoRange> ranges) {
+  const StatusOr<uint64_t> end_offset = co_await client_.read_list(file_, ranges, {timeout_});
+  LDFS_CO_RETURN_IF_ERROR(report_failure(end_offset.status()));
+  co_return end_offset;
+}
+
+Task<Status> OpenFile::write_list(std::span<const IoRange> ranges,
+                                  std::function<bool()> is_caller_alive) {
+  const Status status = finish_change(
+      co_await client_.write_list(file_, ranges, {timeout_, std::move(is_caller_alive)}));
+  write_error_.Update(status);
+  co_return status;
+}
+
 Task<Status> OpenFile::truncate(uint64_t size) {
   co_return finish_change(co_await client_.truncate(file_, size, {timeout_}));
 }

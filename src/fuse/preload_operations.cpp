@@ -7,15 +7,63 @@ namespace {
 
 static_assert(preload::kSlotSize >= kMaxStripeSize);
 
+// The process can change the slot at any time, so each range is read from it once.
+StatusOr<std::vector<IoRange>> parse_list(char* slot, size_t range_count) {
+  if (range_count > preload::kMaxTransferRanges) return make_error(EINVAL, "invalid range_count");
+  std::vector<IoRange> ranges;
+  ranges.reserve(range_count);
+  size_t position = range_count * sizeof(preload::ListRange);
+  for (size_t index = 0; index < range_count; ++index) {
+    preload::ListRange range;
+    std::memcpy(&range, slot + index * sizeof(range), sizeof(range));
+    if (range.length > preload::kSlotSize - position) {
+      return make_error(EINVAL, "range {} exceeds the slot", index);
+    }
+    ranges.push_back({range.offset, {slot + position, range.length}});
+    position += range.length;
+  }
+  return ranges;
+}
+
+Task<Status> serve_list(FileSystem& file_system, FuseRequest& request, OpenFile& file,
+                        preload::Operation operation, std::vector<IoRange> ranges) {
+  StatusOr<uint64_t> end_offset = 0;
+  if (operation == preload::Operation::kRead) {
+    end_offset = co_await file.read_list(ranges);
+    LDFS_CO_RETURN_IF_ERROR(end_offset.status());
+  } else {
+    const auto is_caller_alive = [&request] { return request.is_caller_alive(); };
+    LDFS_CO_RETURN_IF_ERROR(co_await file.write_list(ranges, is_caller_alive));
+    for (const IoRange& range : ranges) {
+      if (!range.bytes.empty()) *end_offset = std::max(*end_offset, range.get_range().end);
+    }
+    const InodeId inode = file.get_capability().layout.inode;
+    if (*end_offset > 0) co_await file_system.get_kernel_cache().raise_size(inode, *end_offset);
+  }
+  size_t total_count = 0;
+  for (const IoRange& range : ranges) {
+    const size_t count = range.count_bytes_below(*end_offset);
+    std::ranges::fill(range.bytes.subspan(count), 0);
+    total_count += count;
+  }
+  request.reply_ioctl(total_count);
+  co_return OkStatus();
+}
+
 Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request,
                             std::shared_ptr<OpenFile> file, preload::Transfer transfer) {
-  const auto& [token, offset, remaining_length, slot_index, operation] = transfer;
+  const auto& [token, offset, remaining_length, slot_index, operation, range_count] = transfer;
   const std::shared_ptr<char> region = file_system.get_preload_regions().find_region(token);
   if (!region) co_return make_error(ENXIO, "unknown region token");
   if (slot_index >= preload::kSlotCount || operation > preload::Operation::kWrite) {
     co_return make_error(EINVAL, "invalid slot_index or operation");
   }
   char* const slot = region.get() + slot_index * preload::kSlotSize;
+  if (range_count > 0) {
+    StatusOr<std::vector<IoRange>> ranges = parse_list(slot, range_count);
+    LDFS_CO_RETURN_IF_ERROR(ranges.status());
+    co_return co_await serve_list(file_system, request, *file, operation, *std::move(ranges));
+  }
   const FileLayout& layout = file->get_capability().layout;
   const size_t length =
       remaining_length <= preload::kSlotSize

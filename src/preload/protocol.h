@@ -16,8 +16,8 @@
 
 namespace ldfs::preload {
 
-// Changes with the protocol. Its bytes spell "ldfspre1".
-inline constexpr uint64_t kProtocolId = 0x316572707366646c;
+// Changes with the protocol. Its bytes spell "ldfspre2".
+inline constexpr uint64_t kProtocolId = 0x326572707366646c;
 
 // A region has one slot for each concurrent call. Only the pages that are used take memory.
 inline constexpr size_t kSlotSize = size_t{8} << 20U;
@@ -34,6 +34,14 @@ struct Endpoint {
 
 enum class Operation : uint32_t { kRead, kWrite };  // NOLINT(performance-enum-size): no padding.
 
+struct ListRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+// Bounds the time for which one transfer occupies the mount's event loop.
+inline constexpr size_t kMaxTransferRanges = 65'536;
+
 struct Transfer {
   RegionToken token{};
   uint64_t offset = 0;
@@ -41,6 +49,9 @@ struct Transfer {
   uint64_t remaining_length = 0;
   uint32_t slot_index = 0;
   Operation operation{};
+  // If not 0, the slot holds this many ListRange and then their bytes, and `offset` and
+  // `remaining_length` are unused.
+  uint64_t range_count = 0;
 };
 
 inline constexpr unsigned kGetEndpoint = _IOR(0xd7, 0x6c, Endpoint);

@@ -1,0 +1,67 @@
+#include "preload/list_transfer.h"
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <climits>
+
+#include "preload/slot.h"
+
+namespace ldfs::preload {
+namespace {
+
+bool is_valid_list(std::span<const ListRange> ranges, std::span<const iovec> vectors) {
+  uint64_t total_length = 0;
+  for (const auto& [offset, length] : ranges) {
+    if (offset > SSIZE_MAX || length > SSIZE_MAX - std::max(offset, total_length)) return false;
+    total_length += length;
+  }
+  for (const auto& [base, size] : vectors) {
+    if (size > total_length || (!base && size > 0)) return false;
+    total_length -= size;
+  }
+  return total_length == 0;
+}
+
+ssize_t transfer_through_kernel(Operation operation, int descriptor,
+                                std::span<const ListRange> ranges, MemoryCursor memory) {
+  ssize_t total_count = 0;
+  for (auto [offset, length] : ranges) {
+    while (length > 0) {
+      const std::span<char> bytes = MemoryCursor(memory).take_bytes(length);
+      const auto file_offset = static_cast<off_t>(offset);
+      const ssize_t count = operation == Operation::kRead
+                                ? pread(descriptor, bytes.data(), bytes.size(), file_offset)
+                                : pwrite(descriptor, bytes.data(), bytes.size(), file_offset);
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return -1;
+      if (count == 0 && operation == Operation::kRead) break;
+      memory.skip_bytes(count);
+      offset += count;
+      length -= count;
+      total_count += count;
+    }
+    memory.clear_bytes(length);
+  }
+  return total_count;
+}
+
+}  // namespace
+
+extern "C" ssize_t ldfs_preload_transfer_list(int descriptor, Operation operation,
+                                              const ListRange* ranges, size_t range_count,
+                                              const iovec* vectors, size_t vector_count) {
+  const std::span range_list(ranges, range_count);
+  if (operation > Operation::kWrite || !is_valid_list(range_list, {vectors, vector_count})) {
+    errno = EINVAL;
+    return -1;
+  }
+  const MemoryCursor memory({vectors, vector_count});
+  if (Slot slot(operation, descriptor); slot.is_acquired()) {
+    const ssize_t result = slot.transfer_list(range_list, memory);
+    if (result >= 0 || !slot.should_use_kernel()) return result;
+  }
+  return transfer_through_kernel(operation, descriptor, range_list, memory);
+}
+
+}  // namespace ldfs::preload

@@ -1,0 +1,104 @@
+#include "preload/slot.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <cstring>
+
+namespace ldfs::preload {
+
+Attachment* find_attachment(Operation operation, int descriptor) {
+  // This reads cached attributes, and sends no request to any file system. FUSE has major number 0.
+  struct statx status;
+  if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0 ||
+      !S_ISREG(status.stx_mode) || status.stx_dev_major != 0) {
+    return nullptr;
+  }
+  const int flags = fcntl(descriptor, F_GETFL);
+  const int excluded_mode = operation == Operation::kWrite ? O_RDONLY : O_WRONLY;
+  if (flags < 0 || (flags & (O_APPEND | O_PATH)) != 0 || (flags & O_ACCMODE) == excluded_mode) {
+    return nullptr;
+  }
+  return Attachment::find_or_create(descriptor, status.stx_dev_minor);
+}
+
+Slot::Slot(Operation operation, int descriptor)
+    : operation_(operation),
+      descriptor_(descriptor),
+      attachment_(find_attachment(operation, descriptor)) {
+  const std::optional<uint32_t> index = attachment_ ? attachment_->acquire_slot() : std::nullopt;
+  index_ = index.value_or(0);
+  if (!index) attachment_ = nullptr;
+}
+
+Slot::~Slot() {
+  if (attachment_) attachment_->release_slot(index_);
+}
+
+ssize_t Slot::transfer_range(ListRange range, MemoryCursor memory) const {
+  char* const slot = attachment_->get_slot(index_);
+  for (size_t position = 0;;) {
+    const size_t remaining_length = range.length - position;
+    if (operation_ == Operation::kWrite) {
+      MemoryCursor(memory).gather_bytes(slot, std::min(remaining_length, kSlotSize));
+    }
+    const Transfer transfer{attachment_->get_token(), range.offset + position, remaining_length,
+                            index_, operation_};
+    const int result = ioctl(descriptor_, kTransfer, &transfer);
+    if (result < 0) return -1;
+    const size_t count = result & ~kIsIncomplete;
+    if (operation_ == Operation::kRead) MemoryCursor(memory).scatter_bytes(slot, count);
+    position += count;
+    if ((result & kIsIncomplete) == 0) return static_cast<ssize_t>(position);
+    memory.skip_bytes(count);
+  }
+}
+
+ssize_t Slot::transfer_list(std::span<const ListRange> ranges, MemoryCursor memory) const {
+  ssize_t total_count = 0;
+  while (!ranges.empty()) {
+    size_t range_count = 0;
+    size_t length = 0;
+    while (range_count < std::min(ranges.size(), kMaxTransferRanges) &&
+           length + ranges[range_count].length <=
+               kSlotSize - (range_count + 1) * sizeof(ListRange)) {
+      length += ranges[range_count++].length;
+    }
+    const ssize_t count = range_count > 0
+                              ? transfer_batch(ranges.first(range_count), length, memory)
+                              : transfer_range(ranges.front(), memory);
+    if (count < 0) return -1;
+    if (range_count == 0) {
+      memory.skip_bytes(count);
+      memory.clear_bytes(ranges[range_count++].length - count);
+    }
+    total_count += count;
+    ranges = ranges.subspan(range_count);
+  }
+  return total_count;
+}
+
+ssize_t Slot::transfer_batch(std::span<const ListRange> ranges, size_t length,
+                             MemoryCursor& memory) const {
+  char* const slot = attachment_->get_slot(index_);
+  char* const data = slot + ranges.size_bytes();
+  std::memcpy(slot, ranges.data(), ranges.size_bytes());
+  if (operation_ == Operation::kWrite) memory.gather_bytes(data, length);
+  const Transfer transfer{.token = attachment_->get_token(),
+                          .slot_index = index_,
+                          .operation = operation_,
+                          .range_count = ranges.size()};
+  const int result = ioctl(descriptor_, kTransfer, &transfer);
+  if (result >= 0 && operation_ == Operation::kRead) memory.scatter_bytes(data, length);
+  return result;
+}
+
+bool Slot::should_use_kernel() {
+  const bool is_other_mount = errno == ENXIO || errno == ENOTTY;
+  if (is_other_mount) attachment_->invalidate();
+  // The kernel refuses ioctls, but not I/O, to a process that inherited another user's descriptor.
+  return is_other_mount || errno == EACCES;
+}
+
+}  // namespace ldfs::preload

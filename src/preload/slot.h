@@ -1,0 +1,39 @@
+#pragma once
+
+#include "preload/attachment.h"
+#include "preload/memory_cursor.h"
+
+namespace ldfs::preload {
+
+// Returns null unless `descriptor` is a file on a mount, open for `operation`.
+Attachment* find_attachment(Operation operation, int descriptor);
+
+// Holds a slot of the shared memory region for the duration of one call.
+class Slot {
+ public:
+  Slot(Operation operation, int descriptor);
+  Slot(const Slot&) = delete;
+  Slot& operator=(const Slot&) = delete;
+  ~Slot();
+
+  // If false, the call is for the kernel.
+  bool is_acquired() const { return attachment_ != nullptr; }
+  // Has the result and errno of pread or pwrite.
+  ssize_t transfer_range(ListRange range, MemoryCursor memory) const;
+  // As ldfs_preload_transfer_list().
+  ssize_t transfer_list(std::span<const ListRange> ranges, MemoryCursor memory) const;
+  // After a failed transfer, returns whether the kernel should run the call instead.
+  bool should_use_kernel();
+
+ private:
+  // `ranges` and their `length` bytes fit into the slot.
+  ssize_t transfer_batch(std::span<const ListRange> ranges, size_t length,
+                         MemoryCursor& memory) const;
+
+  Operation operation_;
+  int descriptor_;
+  Attachment* attachment_;
+  uint32_t index_ = 0;
+};
+
+}  // namespace ldfs::preload

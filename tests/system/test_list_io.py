@@ -1,0 +1,83 @@
+"""List I/O through a mount and through ldfs_run_list."""
+
+import errno
+import os
+import random
+
+import pytest
+
+from harness.list_io import transfer_list
+
+MIB = 1 << 20
+
+
+def draw_ascending_ranges(generator, count, max_length=512, offset=0):
+    ranges = []
+    for _ in range(count):
+        offset += generator.choice((0, generator.randint(1, max_length)))
+        ranges.append((offset, generator.randint(0, max_length)))
+        offset += ranges[-1][1]
+    return ranges
+
+
+def draw_data(generator, ranges):
+    return bytearray(generator.randbytes(sum(length for _, length in ranges)))
+
+
+def apply_writes(contents, ranges, data):
+    position = 0
+    for offset, length in ranges:
+        if length > 0:
+            contents.extend(bytes(max(0, offset - len(contents))))
+            contents[offset : offset + length] = data[position : position + length]
+        position += length
+
+
+def check_random_lists(write_path, read_path):
+    generator = random.Random(1)
+    shuffled = draw_ascending_ranges(generator, 3000, offset=MIB - 5000)
+    generator.shuffle(shuffled)
+    lists = [
+        draw_ascending_ranges(generator, 6000),
+        shuffled,
+        [(generator.randrange(3000), generator.randrange(200)) for _ in range(100)],
+        draw_ascending_ranges(generator, 70_000, max_length=4),
+        [(7, 5), (100, 9 * MIB), (10 * MIB, 5 * MIB), (16 * MIB + 1, 4 * MIB)],
+    ]
+    expected = bytearray()
+    with write_path.open("wb") as writer, read_path.open("rb") as reader:
+        for ranges in lists:
+            data = draw_data(generator, ranges)
+            assert transfer_list(writer.fileno(), ranges, data, is_write=True) == len(data)
+            apply_writes(expected, ranges, data)
+            assert read_path.read_bytes() == expected
+
+            shifted = [(offset + 3, length) for offset, length in ranges]
+            shifted += [(len(expected) - 2, 9), (len(expected) + MIB, 9 * MIB)]
+            parts = [(expected[offset : offset + length], length) for offset, length in shifted]
+            actual = draw_data(generator, shifted)
+            count = transfer_list(reader.fileno(), shifted, actual, is_write=False)
+            assert count == sum(len(part) for part, _ in parts)
+            assert actual == b"".join(part.ljust(length, b"\0") for part, length in parts)
+        assert writer.tell() == reader.tell() == 0
+
+
+def test_lists_on_two_mounts_match_oracle(mounts):
+    check_random_lists(mounts[0] / "file", mounts[1] / "file")
+
+
+def test_lists_on_local_file_match_oracle(tmp_path):
+    check_random_lists(tmp_path / "file", tmp_path / "file")
+
+
+def test_invalid_list_writes_nothing(mounts):
+    path = mounts[0] / "file"
+    path.write_bytes(b"original")
+    for mode, ranges, expected_errno in (
+        ("rb", [(0, 4)], errno.EBADF),
+        ("r+b", [(0, 3)], errno.EINVAL),
+        ("r+b", [(0, 2), (2**63 - 1, 2)], errno.EINVAL),
+    ):
+        with path.open(mode) as file, pytest.raises(OSError, match=os.strerror(expected_errno)):
+            transfer_list(file.fileno(), ranges, bytearray(b"data"), is_write=True)
+    assert path.read_bytes() == b"original"
