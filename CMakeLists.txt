@@ -5,7 +5,7 @@ if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   set(CMAKE_CXX_COMPILER clang++-19)
 endif()
 
-project(ldfs VERSION 0.1.0 LANGUAGES C CXX
+project(ldfs VERSION 0.2.0 LANGUAGES C CXX
         DESCRIPTION "Cluster file system for shared-file checkpoints")
 
 include(GNUInstallDirs)
@@ -14,6 +14,7 @@ include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME client)
 ldfs_add_subdirectories(src)
 ldfs_add_aggregate_target(product)
 add_subdirectory(packaging)

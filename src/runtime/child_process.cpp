@@ -11,6 +11,10 @@
 namespace ldfs {
 namespace {
 
+// The headers of glibc 2.28 lack close_range(). Only managers and local clusters need the call.
+constexpr int kCloseRangeCall = 436;
+constexpr unsigned kCloseRangeCloexec = 4;
+
 std::vector<char*> get_pointers(std::vector<std::string>& strings) {
   std::vector<char*> pointers;
   pointers.reserve(strings.size() + 1);
@@ -36,7 +40,7 @@ void execute_program(const SpawnOptions& options, pid_t parent, char** arguments
       dup2(open("/dev/null", O_RDONLY), STDIN_FILENO) < 0) {
     return;
   }
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  syscall(kCloseRangeCall, STDERR_FILENO + 1, ~0U, kCloseRangeCloexec);
   if (options.inherited_descriptor >= 0) fcntl(options.inherited_descriptor, F_SETFD, 0);
   execvpe(arguments[0], arguments, environment);
 }

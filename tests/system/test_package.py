@@ -1,4 +1,4 @@
-"""The Debian package, extracted outside the checkout and used without root."""
+"""The Debian packages, extracted outside the checkout and used without root."""
 
 import json
 import os
@@ -40,8 +40,12 @@ class Installation:
     def __init__(self, root):
         config_path = BUILD_DIRECTORY / "CPackConfig.cmake"
         subprocess.run(["cpack", "-G", "DEB", "--config", config_path, "-B", root], check=True)
-        (package,) = root.glob("ldfs_*.deb")
-        subprocess.run(["dpkg-deb", "--extract", package, root], check=True)
+        self.dependencies = {}
+        for package in root.glob("*.deb"):
+            subprocess.run(["dpkg-deb", "--extract", package, root], check=True)
+            self.dependencies[package.name.split("_")[0]] = subprocess.check_output(
+                ["dpkg-deb", "--field", package, "Depends"], text=True
+            )
         root.chmod(0o755)
         self.home = root / "home"
         self.home.mkdir()
@@ -100,6 +104,8 @@ def test_the_package_runs_the_main_job_without_root():
     # Other users cannot enter pytest's own temporary directory.
     with tempfile.TemporaryDirectory(prefix="ldfs-package-") as root:
         installation = Installation(Path(root))
+        assert "etcd" not in installation.dependencies["ldfs-client"]
+        assert all(name in installation.dependencies["ldfs"] for name in ("etcd", "ldfs-client"))
         try:
             installation.run_shell("ldfs cluster up demo --capacity 256MiB")
             check_checkpoint_and_restore(installation)
