@@ -3,6 +3,7 @@
 #include "fuse/attribute_operations.h"
 #include "fuse/directory_operations.h"
 #include "fuse/file_operations.h"
+#include "fuse/page_operations.h"
 #include "fuse/preload_operations.h"
 
 namespace ldfs {
@@ -32,12 +33,8 @@ void reply_with_error(fuse_req_t request, Arguments... /*arguments*/) {
   fuse_reply_err(request, kErrorNumber);
 }
 
-// Among the capabilities left out, ASYNC_DIO would let the kernel cut asynchronous reads at its
-// cached size, and WRITEBACK_CACHE would rewrite whole pages.
-void select_capabilities(void* /*user_data*/, fuse_conn_info* connection) {
-  connection->want = connection->capable & (FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
-                                            FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_HANDLE_KILLPRIV);
-}
+// answer_init_request() negotiates with the kernel. This turns off libfuse's own features.
+void clear_capabilities(void* /*user_data*/, fuse_conn_info* connection) { connection->want = 0; }
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
@@ -109,13 +106,22 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   // Only a direct read has a lock owner.
   operations.read = [](fuse_req_t request, fuse_ino_t, size_t length, off_t offset,
                        fuse_file_info* file) {
-    start_operation<serve_read>(request, FilePosition{file->fh, offset}, length,
-                                file->lock_owner == 0);
+    const FilePosition position{file->fh, offset};
+    if (file->lock_owner == 0) {
+      start_operation<serve_page_read>(request, position, length);
+    } else {
+      start_operation<serve_read>(request, position, length);
+    }
   };
   operations.write = [](fuse_req_t request, fuse_ino_t, const char* data, size_t length,
                         off_t offset, fuse_file_info* file) {
-    start_operation<serve_write>(request, FilePosition{file->fh, offset},
-                                 Buffer::copy_from({data, length}), file->flags);
+    const FilePosition position{file->fh, offset};
+    Buffer buffer = Buffer::copy_from({data, length});
+    if (file->writepage) {
+      start_operation<serve_page_write>(request, position, std::move(buffer));
+    } else {
+      start_operation<serve_write>(request, position, std::move(buffer), file->flags);
+    }
   };
   operations.fallocate = [](fuse_req_t request, fuse_ino_t, int mode, off_t offset, off_t length,
                             fuse_file_info* file) {
@@ -159,7 +165,7 @@ void add_refused_operations(fuse_lowlevel_ops& operations) {
 }  // namespace
 
 fuse_lowlevel_ops make_fuse_operations() {
-  fuse_lowlevel_ops operations{.init = select_capabilities};
+  fuse_lowlevel_ops operations{.init = clear_capabilities};
   add_attribute_operations(operations);
   add_directory_operations(operations);
   add_file_operations(operations);

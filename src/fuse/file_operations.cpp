@@ -8,6 +8,7 @@
 namespace ldfs {
 namespace {
 
+constexpr int kExecuteFlag = 0x20;  // The kernel's __FMODE_EXEC.
 constexpr size_t kCopyBufferSize = 16 * kMiB;
 // The caller cannot be interrupted during a request, so a longer copy returns a short count.
 constexpr size_t kMaxCopyLength = 256 * kMiB;
@@ -32,6 +33,10 @@ Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
 
 Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags) {
   LDFS_CO_RETURN_IF_ERROR(check_append_flag(file_system, request, flags));
+  // The kernel only checks that somebody may execute the file.
+  if ((flags & kExecuteFlag) != 0) {
+    LDFS_CO_RETURN_IF_ERROR(co_await serve_access(file_system, request, inode, X_OK));
+  }
   const StatusOr<OpenParameters> parameters = make_open_parameters(flags & O_ACCMODE, 0);
   LDFS_CO_RETURN_IF_ERROR(parameters.status());
   const StatusOr<OpenReply> opened = co_await file_system.get_namespace().open_file(
@@ -68,12 +73,7 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
 }
 
 Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
-                        size_t length, bool is_for_page_cache) {
-  if (is_for_page_cache) {
-    // On EINVAL, callers of sendfile and splice fall back to read.
-    co_return file_system.refuse_request(
-        request, EINVAL, "mmap, sendfile or splice: the page cache would return outdated bytes");
-  }
+                        size_t length) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
   Buffer buffer = Buffer::allocate(length);
   const StatusOr<size_t> count = co_await file->read(buffer.span(), position.offset);
@@ -145,6 +145,7 @@ Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request
 Task<Status> serve_flush(FileSystem& file_system, FuseRequest& request, uint64_t handle) {
   request.ignore_signals();
   const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+  co_await file_system.get_kernel_cache().drop_pages(file->get_capability().layout.inode);
   co_await file_system.try_update_modification_time(file);
   co_return file->get_write_error();
 }

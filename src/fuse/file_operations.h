@@ -16,7 +16,7 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
                           int flags, mode_t mode);
 
 Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
-                        size_t length, bool is_for_page_cache);
+                        size_t length);
 // `flags` are the descriptor's current status flags.
 Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosition position,
                          Buffer data, int flags);

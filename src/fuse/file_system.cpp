@@ -18,6 +18,7 @@ FileSystem::FileSystem(EventLoop& loop, const ClientConfig& config, fuse_session
       role_(config.credential.identity.role),
       timeout_(config.timeout),
       kernel_cache_(loop, fuse_session_fd(session)),
+      disk_worker_(loop, /*max_thread_count=*/1),
       client_(loop.get_runtime(), {config}),
       sizes_(clock_, client_, kernel_cache_, timeout_),
       space_cache_(clock_, get_namespace().get_channel()),
@@ -34,6 +35,9 @@ Task<StatusOr<uint64_t>> FileSystem::add_file(OpenReply opened) {
   std::shared_ptr<OpenInode>& inode = open_inodes_[opened.attributes.layout.inode];
   if (!inode) inode = std::make_shared<OpenInode>(opened.attributes, opened.capability);
   ++inode->handle_count;
+  if (opened.capability.can_read && opened.capability.can_write && !inode->page_originals) {
+    inode->page_originals.emplace();
+  }
   files_.emplace(next_handle_,
                  std::make_shared<OpenFile>(client_, opened.capability, timeout_, inode));
   co_return next_handle_++;

@@ -19,6 +19,7 @@ class FileSystem {
   NamespaceClient& get_namespace() { return client_.get_namespace(); }
   Clock& get_clock() { return clock_; }
   KernelCache& get_kernel_cache() { return kernel_cache_; }
+  WorkerPool& get_disk_worker() { return disk_worker_; }
   SizeReporter& get_sizes() { return sizes_; }
   SpaceCache& get_space_cache() { return space_cache_; }
   PreloadRegions& get_preload_regions() { return preload_regions_; }
@@ -56,6 +57,7 @@ class FileSystem {
   Role role_;
   Duration timeout_;
   KernelCache kernel_cache_;
+  WorkerPool disk_worker_;
   Client client_;
   SizeReporter sizes_;
   SpaceCache space_cache_;

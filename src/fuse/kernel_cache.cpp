@@ -22,6 +22,14 @@ ssize_t send_size_notification(int device, InodeId inode, uint64_t size) {
   return writev(device, parts.data(), parts.size());
 }
 
+ssize_t send_invalidation(int device, InodeId inode) {
+  const struct {
+    fuse_out_header header;
+    fuse_notify_inval_inode_out range;
+  } message{{sizeof(message), FUSE_NOTIFY_INVAL_INODE}, {inode}};
+  return write(device, &message, sizeof(message));
+}
+
 }  // namespace
 
 void KernelCache::add_reference(InodeId inode) { ++entries_[inode].reference_count; }
@@ -88,6 +96,16 @@ Task<> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id) {
     }
   }
   co_await raise_size(inode, size);
+}
+
+void KernelCache::record_page_read(InodeId inode) {
+  if (Entry* entry = find_entry(inode)) entry->has_pages = true;
+}
+
+Task<> KernelCache::drop_pages(InodeId inode) {
+  Entry* entry = find_entry(inode);
+  if (!entry || !std::exchange(entry->has_pages, false)) co_return;
+  co_await notifier_.run(std::bind_front(send_invalidation, device_, inode));
 }
 
 KernelCache::Entry* KernelCache::find_entry(InodeId inode) {

@@ -40,6 +40,10 @@ class KernelCache {
   // Whether set_size() sent a GETATTR request. Answer it at once with get_last_size().
   bool is_own_thread(pid_t thread_id) const { return thread_id == own_thread_id_; }
 
+  void record_page_read(InodeId inode);
+  // Removes the pages that mappings have read from the page cache, where sendfile could find them.
+  Task<> drop_pages(InodeId inode);
+
  private:
   struct Entry {
     uint64_t reference_count = 0;
@@ -47,6 +51,7 @@ class KernelCache {
     uint64_t min_size = UINT64_MAX;
     uint64_t max_reported_size = 0;  // Of the replies that the kernel may still take.
     uint64_t report_count = 0;
+    bool has_pages = false;
   };
 
   // Returns null unless the kernel has a reference to `inode`.

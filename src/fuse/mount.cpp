@@ -10,6 +10,7 @@
 #include "common/log.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_system.h"
+#include "fuse/negotiation.h"
 #include "runtime/signal_watch.h"
 
 namespace ldfs {
@@ -43,7 +44,11 @@ class RequestReader {
       const int result = fuse_session_receive_buf(session_, &buffer_);
       if (result == -EAGAIN || result == -EINTR) return;
       if (result < 0) status_ = make_error(-result, "read /dev/fuse: {}", std::strerror(-result));
-      if (result <= 0) {
+      if (result > 0 && !std::exchange(is_initialized_, true)) {
+        status_ = answer_init_request(fuse_session_fd(session_), {static_cast<char*>(buffer_.mem),
+                                                                  static_cast<size_t>(result)});
+      }
+      if (result == 0 || !status_.ok()) {
         loop_.stop();
         return;
       }
@@ -54,6 +59,7 @@ class RequestReader {
   EventLoop& loop_;
   fuse_session* session_;
   fuse_buf buffer_{};  // libfuse allocates its memory.
+  bool is_initialized_ = false;
   Status status_;
 };
 
@@ -72,9 +78,8 @@ Status check_cluster_access(const ClientConfig& config) {
 }
 
 fuse_session* create_session(bool allows_other_users, std::optional<FileSystem>& file_system) {
-  // With noexec, running a program fails with EACCES instead of a fault on its first page.
   std::string program = "ldfs";
-  std::string mount_flags = "-ofsname=ldfs,subtype=ldfs,noexec,nosuid,nodev,noatime";
+  std::string mount_flags = "-ofsname=ldfs,subtype=ldfs,nosuid,nodev,noatime";
   if (allows_other_users) mount_flags += ",allow_other";
   std::array arguments = {program.data(), mount_flags.data()};
   fuse_args parsed = FUSE_ARGS_INIT(arguments.size(), arguments.data());

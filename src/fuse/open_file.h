@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "fuse/page_originals.h"
 #include "fuse/truncate_guard.h"
 
 namespace ldfs {
@@ -15,6 +16,7 @@ struct OpenInode {
   uint64_t change_count = 0;
   uint64_t marked_change_count = 0;
   TruncateGuard truncate_guard;
+  std::optional<PageOriginals> page_originals;  // Set once a handle allows a writable mapping.
 };
 
 // An open file description. Errors are those that the application gets.

@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 
+#include <csignal>
 #include <cstring>
 
 #include "common/log.h"
@@ -13,6 +13,8 @@ namespace ldfs {
 namespace {
 
 constexpr size_t kMaxAttachedProcesses = 4096;
+// Linux 4.18 has no pidfd to wait on.
+constexpr Duration kExitCheckInterval = 1s;
 
 // The seals keep the other process from causing SIGBUS in this one.
 StatusOr<std::shared_ptr<char>> map_region(const FileDescriptor& memory) {
@@ -83,16 +85,11 @@ Status PreloadRegions::attach_process(int connection) {
   ucred peer{};
   socklen_t size = sizeof(peer);
   getsockopt(connection, SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  if (peer.pid == 0) return make_error(ESRCH, "it is in another pid namespace");
   detach_process(peer.pid);
   if (processes_.size() >= kMaxAttachedProcesses) {
     return make_error(EMFILE, "{} processes are attached already", processes_.size());
   }
-  FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, peer.pid, 0)));
-  if (!pidfd.is_open()) return make_system_error(fmt::format("pidfd_open({})", peer.pid));
-  auto exit_watch = loop_.watch_descriptor(pidfd.get(), EPOLLIN,
-                                           [this, peer](uint32_t) { detach_process(peer.pid); });
-  LDFS_RETURN_IF_ERROR(exit_watch.status());
-
   const FileDescriptor memory(memfd_create("ldfs-preload", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   const auto region = map_region(memory);
   LDFS_RETURN_IF_ERROR(region.status());
@@ -100,12 +97,23 @@ Status PreloadRegions::attach_process(int connection) {
   const preload::RegionToken token{random.generate_uint64(), random.generate_uint64()};
   LDFS_RETURN_IF_ERROR(send_region(connection, token, memory.get()));
   regions_.emplace(token, *region);
-  processes_.emplace(peer.pid, Process{token, std::move(pidfd), *std::move(exit_watch)});
+  processes_.emplace(peer.pid, token);
+  if (!exit_check_timer_.is_pending()) schedule_exit_check();
   return OkStatus();
 }
 
 void PreloadRegions::detach_process(pid_t pid) {
-  if (const auto process = processes_.extract(pid)) regions_.erase(process.mapped().token);
+  if (const auto process = processes_.extract(pid)) regions_.erase(process.mapped());
+}
+
+void PreloadRegions::schedule_exit_check() {
+  exit_check_timer_.start(kExitCheckInterval, [this] {
+    for (auto position = processes_.begin(); position != processes_.end();) {
+      const pid_t pid = position++->first;
+      if (kill(pid, 0) != 0 && errno == ESRCH) detach_process(pid);
+    }
+    if (!processes_.empty()) schedule_exit_check();
+  });
 }
 
 }  // namespace ldfs

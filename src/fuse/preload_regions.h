@@ -9,10 +9,11 @@
 namespace ldfs {
 
 // Gives a shared memory region to each process that uses the preload library, and drops it when the
-// process exits or, after exec(), attaches again.
+// process has exited or, after exec(), attaches again.
 class PreloadRegions {
  public:
-  explicit PreloadRegions(EventLoop& loop) : loop_(loop) {}
+  explicit PreloadRegions(EventLoop& loop)
+      : loop_(loop), exit_check_timer_(loop.get_runtime().clock) {}
 
   // Starts listening on first use.
   StatusOr<preload::Endpoint> open_endpoint();
@@ -20,22 +21,18 @@ class PreloadRegions {
   std::shared_ptr<char> find_region(const preload::RegionToken& token) const;
 
  private:
-  struct Process {
-    preload::RegionToken token;
-    FileDescriptor pidfd;
-    std::unique_ptr<Watch> exit_watch;
-  };
-
   void accept_connection();
   Status attach_process(int connection);
   void detach_process(pid_t pid);
+  void schedule_exit_check();
 
   EventLoop& loop_;
   preload::Endpoint endpoint_;
   FileDescriptor listener_;
   std::unique_ptr<Watch> listener_watch_;
-  absl::flat_hash_map<pid_t, Process> processes_;
+  absl::flat_hash_map<pid_t, preload::RegionToken> processes_;
   absl::flat_hash_map<preload::RegionToken, std::shared_ptr<char>> regions_;
+  Timer exit_check_timer_;
 };
 
 }  // namespace ldfs

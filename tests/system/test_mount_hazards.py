@@ -2,9 +2,7 @@
 
 import errno
 import fcntl
-import mmap
 import os
-import signal
 import subprocess
 import sys
 import threading
@@ -21,13 +19,6 @@ MIB = 1 << 20
 
 def expect_errno(error_number):
     return pytest.raises(OSError, match=rf"\[Errno {error_number}\]")
-
-
-@pytest.fixture
-def descriptors(mounts):
-    """Descriptors of one empty file on two mounts. A write to one outdates the other's size."""
-    with (mounts[0] / "file").open("w+b") as local, (mounts[1] / "file").open("r+b") as remote:
-        yield local.fileno(), remote.fileno()
 
 
 @pytest.fixture
@@ -74,22 +65,6 @@ def test_preload_library_refuses_append_flag_of_one_call(cluster, mounts, descri
     os.close(local)
     assert os.strerror(errno.EOPNOTSUPP) in result.stderr
     assert os.pread(remote, MIB, 0) == RECORD
-
-
-def test_page_cache_is_never_filled(descriptors):
-    local, _ = descriptors
-    os.write(local, RECORD)
-    with expect_errno(errno.ENODEV):
-        mmap.mmap(local, len(RECORD), mmap.MAP_SHARED)
-    read_end, write_end = os.pipe()
-    with expect_errno(errno.EINVAL):
-        os.sendfile(write_end, local, 0, 100)
-    with expect_errno(errno.EINVAL):
-        os.splice(local, write_end, 100, offset_src=0)
-    os.close(read_end)
-    os.close(write_end)
-    script = f"import mmap; mmap.mmap({local}, 100, mmap.MAP_PRIVATE)[0]"
-    assert subprocess.call([sys.executable, "-c", script], pass_fds=[local]) == -signal.SIGBUS
 
 
 def test_copy_file_range_continues_past_cached_size(mounts, descriptors):

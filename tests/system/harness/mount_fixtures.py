@@ -2,7 +2,7 @@
 
 import itertools
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -30,3 +30,10 @@ def start_mount(request: pytest.FixtureRequest, tmp_path: Path) -> Callable[...,
 def mounts(cluster: Cluster, start_mount: Callable[..., Mount]) -> list[Path]:
     """Two mount points of `cluster`. A single mount hides the effects of the kernel's caches."""
     return [start_mount(cluster.config_path).path for _ in range(2)]
+
+
+@pytest.fixture
+def descriptors(mounts: list[Path]) -> Iterator[tuple[int, int]]:
+    """Descriptors of one empty file on two mounts. A write to one outdates the other's size."""
+    with (mounts[0] / "file").open("w+b") as local, (mounts[1] / "file").open("r+b") as remote:
+        yield local.fileno(), remote.fileno()

@@ -1,0 +1,59 @@
+#include "fuse/negotiation.h"
+
+#include <linux/fuse.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "common/types.h"
+
+namespace ldfs {
+namespace {
+
+// The headers of Linux 4.18 lack these flags, and the last fields of the two structs.
+constexpr uint32_t kMaxPagesFlag = 1U << 22U;
+constexpr uint32_t kExtendedFlag = 1U << 30U;
+constexpr uint32_t kAllowMmapExtendedFlag = 1U << 4U;  // Linux 6.6.
+
+// Among the flags left out, ASYNC_DIO would let the kernel cut asynchronous reads at its cached
+// size, ASYNC_READ would hide which call reads a page, and WRITEBACK_CACHE would rewrite pages.
+constexpr uint32_t kFlags = FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS | FUSE_PARALLEL_DIROPS |
+                            FUSE_HANDLE_KILLPRIV | FUSE_BIG_WRITES | FUSE_AUTO_INVAL_DATA |
+                            kMaxPagesFlag | kExtendedFlag;
+constexpr uint32_t kMinorVersion = 31;
+// What libfuse allows for.
+constexpr uint16_t kMaxRequestPages = 256;
+
+struct InitRequest {
+  fuse_in_header header;
+  uint32_t major, minor, max_readahead, flags, extended_flags;
+};
+
+struct InitReply {
+  fuse_out_header header;
+  uint32_t major, minor, max_readahead, flags;
+  uint16_t max_background, congestion_threshold;
+  uint32_t max_write, time_granularity;
+  uint16_t max_pages, map_alignment;
+  uint32_t extended_flags;
+  std::array<uint32_t, 7> unused;
+};
+
+}  // namespace
+
+Status answer_init_request(int device, std::string_view request) {
+  InitRequest offer{};
+  request.copy(reinterpret_cast<char*>(&offer), sizeof(offer));
+  const InitReply reply{.header = {sizeof(InitReply), 0, offer.header.unique},
+                        .major = FUSE_KERNEL_VERSION,
+                        .minor = kMinorVersion,
+                        .max_readahead = offer.max_readahead,
+                        .flags = offer.flags & kFlags,
+                        .max_write = kMiB,
+                        .max_pages = kMaxRequestPages,
+                        .extended_flags = offer.extended_flags & kAllowMmapExtendedFlag};
+  return write(device, &reply, sizeof(reply)) < 0 ? make_system_error("write /dev/fuse")
+                                                  : OkStatus();
+}
+
+}  // namespace ldfs

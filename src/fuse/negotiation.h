@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string_view>
+
+#include "common/status.h"
+
+namespace ldfs {
+
+// Answers the kernel's INIT `request` on the descriptor `device`. libfuse before 3.16 cannot allow
+// shared mappings, so call this before libfuse processes `request`; the kernel ignores its reply.
+Status answer_init_request(int device, std::string_view request);
+
+}  // namespace ldfs

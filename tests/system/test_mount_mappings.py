@@ -1,0 +1,104 @@
+"""mmap and executing files on a mount, and the calls that could see their pages."""
+
+import errno
+import mmap
+import os
+import random
+import shutil
+import subprocess
+
+import pytest
+
+DATA = random.Random(1).randbytes(300_000)
+
+
+def read_through_pipe(descriptor, call_name):
+    """Return the first three bytes, or None if the call is refused."""
+    read_end, write_end = os.pipe()
+    try:
+        if call_name == "sendfile":
+            os.sendfile(write_end, descriptor, 0, 3)
+        else:
+            os.splice(descriptor, write_end, 3, offset_src=0)
+        return os.read(read_end, 3)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return None
+    finally:
+        os.close(read_end)
+        os.close(write_end)
+
+
+@pytest.mark.parametrize("access", [mmap.ACCESS_READ, mmap.ACCESS_COPY], ids=["shared", "private"])
+def test_new_mapping_and_other_calls_return_current_data(mounts, descriptors, access):
+    local, remote = descriptors
+    for contents in (b"one", b"two", b"end"):
+        os.pwrite(remote, contents + DATA, 0)
+        os.lseek(local, 0, os.SEEK_END)
+        for call_name in ("sendfile", "splice"):
+            assert read_through_pipe(local, call_name) in {contents, None}
+        with mmap.mmap(local, 0, access=access) as mapping:
+            assert mapping[:] == contents + DATA
+            os.pwrite(remote, b"new", 0)
+            assert os.pread(local, 3, 0) == b"new"
+            with (mounts[0] / "copy").open("w+b") as copy:
+                os.copy_file_range(local, copy.fileno(), 3, 0, 0)
+                assert copy.read() == b"new"
+            with mmap.mmap(local, 0, access=access) as second_mapping:
+                assert second_mapping[:3] == b"new"
+
+
+@pytest.mark.parametrize("call_name", ["sendfile", "splice"])
+def test_call_leaves_no_pages(descriptors, call_name):
+    local, remote = descriptors
+    os.pwrite(local, b"old", 0)
+    assert read_through_pipe(local, call_name) in {b"old", None}
+    os.pwrite(remote, b"new", 0)
+    assert read_through_pipe(local, call_name) in {b"new", None}
+
+
+def test_private_changes_survive_other_calls_and_stay_private(cluster, mounts, descriptors):
+    local, remote = descriptors
+    os.write(remote, DATA)
+    with mmap.mmap(local, 0, access=mmap.ACCESS_COPY) as mapping:
+        mapping[:3] = b"own"
+        assert (mounts[0] / "file").read_bytes() == DATA
+        # This lookup gets no size from the servers.
+        cluster.pause(*cluster.get_node_names("server"))
+        assert os.access(mounts[0] / "file", os.F_OK)
+        cluster.resume(*cluster.get_node_names("server"))
+        assert mapping[:] == b"own" + DATA[3:]
+
+
+def test_shared_mappings_of_two_nodes_write_only_their_changes(descriptors):
+    os.write(descriptors[0], DATA)
+    expected = bytearray(DATA)
+    with mmap.mmap(descriptors[0], 0) as first, mmap.mmap(descriptors[1], 0) as second:
+        for index, offset in enumerate(range(0, len(DATA), 1000)):
+            record = bytes([index % 256]) * 900
+            (first, second)[index % 2][offset : offset + 900] = record
+            expected[offset : offset + 900] = record
+        first.flush()
+        os.pwrite(descriptors[1], b"later", 0)
+        expected[:5] = b"later"
+        first[10:20] = expected[10:20] = DATA[10:20]
+    assert os.pread(descriptors[0], len(DATA) + 1, 0) == expected
+
+
+def test_program_runs_from_mount(mounts):
+    for name, exit_status in (("false", 1), ("true", 0)):
+        shutil.copy(f"/bin/{name}", mounts[1] / "program")
+        processes = [subprocess.Popen([mounts[0] / "program"]) for _ in range(16)]
+        assert {process.wait() for process in processes} == {exit_status}
+
+
+def test_program_needs_execute_permission_of_its_caller(cluster, start_mount, tmp_path):
+    config_path = tmp_path / "user.toml"
+    cluster.run("credential", "issue", "--uid", 1000, "--gid", 1000, "--output", config_path)
+    path = start_mount(config_path).path / "program"
+    shutil.copy("/bin/true", path)
+    assert subprocess.call([path]) == 0
+    path.chmod(0o655)
+    with pytest.raises(PermissionError):
+        subprocess.call([path])
