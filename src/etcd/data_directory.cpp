@@ -1,6 +1,11 @@
 #include "etcd/data_directory.h"
 
+#include <absl/strings/numbers.h>
+
 #include <nlohmann/json.hpp>
+
+#include "common/checksum.h"
+#include "common/log.h"
 
 namespace ldfs::etcd {
 
@@ -12,22 +17,63 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DataDirectory::State, format, cluster_id, nam
 namespace {
 
 constexpr const char* kStateFileName = "state.json";
-constexpr const char* kMemberPrefix = "etcd-";
+constexpr std::string_view kMemberPrefix = "etcd-";
 // The etcd process of a killed manager takes a moment to exit.
 constexpr Duration kLockTimeout = 5s;
 
-StatusOr<DataDirectory::State> load_state(const fs::path& path,
-                                          const DataDirectory::State& expected) {
-  const StatusOr<std::string> text = read_local_file(path);
-  if (get_errno(text.status()) == ENOENT) return expected;
-  if (!text.ok()) return text.status();
-  DataDirectory::State state;
+std::string format_state(const DataDirectory::State& state) {
+  nlohmann::json object(state);
+  object["checksum"] = compute_crc32c(nlohmann::json(state).dump());
+  return object.dump() + "\n";
+}
+
+// Returns nothing if `text` is damaged. Format 1 has no checksum.
+std::optional<DataDirectory::State> parse_state(const std::string& text) {
   try {
-    nlohmann::json::parse(*text).get_to(state);
-  } catch (const nlohmann::json::exception& error) {
-    return make_error(EINVAL, "{:?} is corrupt: {}", path.string(), error.what());
+    nlohmann::json object = nlohmann::json::parse(text);
+    const nlohmann::json checksum = object["checksum"];
+    object.erase("checksum");
+    if (checksum.is_null() ? object.at("format") != 1 : checksum != compute_crc32c(object.dump())) {
+      return std::nullopt;
+    }
+    const uint32_t format = object.at("format");
+    if (format > DataDirectory::State().format) return DataDirectory::State{.format = format};
+    return object.get<DataDirectory::State>();
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
   }
-  if (state.format != expected.format) {
+}
+
+// Of two members, the later one has not voted yet. Returns 0 if there is none.
+uint64_t find_first_member_number(const fs::path& directory) {
+  std::set<uint64_t> numbers;
+  std::error_code error;
+  for (const fs::path& path : fs::directory_iterator(directory, error)) {
+    const std::string name = path.filename();
+    uint64_t number = 0;
+    if (name.starts_with(kMemberPrefix) &&
+        absl::SimpleAtoi(name.substr(kMemberPrefix.size()), &number)) {
+      numbers.insert(number);
+    }
+  }
+  return numbers.empty() ? 0 : *numbers.begin();
+}
+
+StatusOr<DataDirectory::State> load_state(const fs::path& path, DataDirectory::State expected) {
+  const StatusOr<std::string> text = read_local_file(path);
+  const int error_number = get_errno(text.status());
+  if (!text.ok() && error_number != ENOENT && error_number != EIO) return text.status();
+  std::optional<DataDirectory::State> parsed = parse_state(text.value_or(""));
+  if (!parsed) {
+    // The checksums of the member's records cover the cluster id.
+    expected.member_number = find_first_member_number(path.parent_path());
+    if (error_number != ENOENT || expected.member_number != 0) {
+      log_error("{:?} is damaged or missing, and is rebuilt", path.string());
+    }
+    return expected;
+  }
+  DataDirectory::State& state = *parsed;
+  if (state.format > expected.format) {
     return make_error(EINVAL, "{:?} has the unknown format {}", path.string(), state.format);
   }
   if (state.cluster_id != expected.cluster_id) {
@@ -36,6 +82,7 @@ StatusOr<DataDirectory::State> load_state(const fs::path& path,
   if (state.name != expected.name) {
     return make_error(EINVAL, "{:?} belongs to the manager {:?}", path.string(), state.name);
   }
+  state.format = expected.format;
   return state;
 }
 
@@ -49,6 +96,8 @@ StatusOr<DataDirectory> DataDirectory::open(const fs::path& path, ClusterId clus
   StatusOr<State> state =
       load_state(path / kStateFileName, {.cluster_id = cluster_id, .name = name});
   if (!state.ok()) return state.status();
+  // From here on a program that reads only etcd format 1 refuses the directory.
+  LDFS_RETURN_IF_ERROR(write_private_file(path / kStateFileName, format_state(*state)));
   return DataDirectory(path, std::move(*lock), std::move(*state));
 }
 
@@ -64,9 +113,16 @@ StatusOr<fs::path> DataDirectory::prepare_next_member() const {
 
 Status DataDirectory::commit_next_member() {
   State state = state_;
-  // etcd does not sync the directories that it creates above its log.
-  LDFS_RETURN_IF_ERROR(sync_path(get_member_path(++state.member_number)));
-  LDFS_RETURN_IF_ERROR(sync_path(get_member_path(state.member_number) / "member" / "snap"));
+  // etcd syncs neither copied files nor the directories that it creates above its log.
+  const fs::path member_path = get_member_path(++state.member_number);
+  LDFS_RETURN_IF_ERROR(sync_path(member_path));
+  std::error_code error;
+  for (const fs::path& path : fs::recursive_directory_iterator(member_path, error)) {
+    // etcd may delete a file meanwhile.
+    if (Status status = sync_path(path); !status.ok() && get_errno(status) != ENOENT) return status;
+  }
+  if (error)
+    return make_error(error.value(), "list {:?}: {}", member_path.string(), error.message());
   LDFS_RETURN_IF_ERROR(save_state(std::move(state)));
   return delete_other_members();
 }
@@ -80,6 +136,13 @@ Status DataDirectory::set_removed(const std::string& name, bool is_removed) {
     state.removed_managers.erase(name);
   }
   return save_state(std::move(state));
+}
+
+Status DataDirectory::repair_state_file() {
+  const fs::path path = path_ / kStateFileName;
+  if (read_local_file(path).value_or("") == format_state(state_)) return OkStatus();
+  log_error("{:?} is damaged or missing, and is rewritten", path.string());
+  return save_state(state_);
 }
 
 fs::path DataDirectory::get_member_path(uint64_t member_number) const {
@@ -99,8 +162,7 @@ Status DataDirectory::delete_other_members() const {
 }
 
 Status DataDirectory::save_state(State state) {
-  LDFS_RETURN_IF_ERROR(
-      write_private_file(path_ / kStateFileName, nlohmann::json(state).dump() + "\n"));
+  LDFS_RETURN_IF_ERROR(write_private_file(path_ / kStateFileName, format_state(state)));
   state_ = std::move(state);
   return OkStatus();
 }

@@ -12,6 +12,7 @@ namespace ldfs::etcd {
 class DataDirectory {
  public:
   // Creates and locks the directory. Fails if it is in use or belongs to another manager.
+  // Rebuilds a damaged or missing `state.json`, without the names of removed managers.
   static StatusOr<DataDirectory> open(const std::filesystem::path& path, ClusterId cluster_id,
                                       const std::string& name);
 
@@ -27,8 +28,11 @@ class DataDirectory {
   const std::set<std::string>& get_removed_names() const { return state_.removed_managers; }
   Status set_removed(const std::string& name, bool is_removed);
 
+  // Rewrites `state.json` if it differs from the state in memory.
+  Status repair_state_file();
+
   struct State {
-    uint32_t format = 1;
+    uint32_t format = 2;
     ClusterId cluster_id = 0;
     std::string name;
     uint64_t member_number = 0;  // Of the current member; 0 if there is none.

@@ -1,43 +1,50 @@
 #pragma once
 
-#include <functional>
-#include <string>
-#include <vector>
+#include <map>
 
-#include "etcd/voter_guard.h"
-#include "runtime/future.h"
-#include "runtime/key_value_store.h"
+#include "etcd/member_client.h"
+#include "etcd/record_format.h"
+#include "runtime/semaphore.h"
 
 namespace ldfs::etcd {
 
-// Runs transactions on whichever member answers. A transaction that writes moves on to another
-// member only if it certainly had no effect.
+// A KeyValueStore that trusts no byte of the local member's database.
+//
+// A write reads the head and the records that it depends on, verifies them, and evaluates its
+// comparisons here. Its commit is conditional only on the head being unchanged.
 class EtcdStore final : public KeyValueStore {
  public:
-  // `urls` are the members' client URLs, the nearest first. While `allows_single_voter` returns
-  // false, a transaction succeeds only on two or more voters.
-  EtcdStore(EventLoop& loop, const TlsFiles& tls_files, std::vector<std::string> urls,
-            std::function<bool()> allows_single_voter);
+  struct Hooks {
+    // Fails unless the member's database is known to have no missing or obsolete record.
+    std::function<Status()> check_database;
+    std::function<void(const Status&)> on_damage;
+  };
+
+  EtcdStore(Clock& clock, MemberClient& client, const LauncherOptions& options, Hooks hooks);
 
   Task<StatusOr<TransactionResult>> execute(Transaction transaction) override;
 
  private:
-  Task<StatusOr<std::string>> send_transaction(size_t url_index, std::string request,
-                                               Duration timeout);
-  Task<> fail_after_election(Future<StatusOr<std::string>> response);
-  Task<> poll_term();
-  void record_term(uint64_t term);
+  // The verified inputs of a transaction.
+  struct Snapshot {
+    Head head;
+    std::vector<KeyValue> waiters;            // The longest waiting manager is first.
+    std::map<std::string, KeyValue> records;  // Of the compared and written keys that exist.
+    TransactionResult result;
+  };
+
+  Task<StatusOr<TransactionResult>> execute_read(const Transaction& transaction);
+  Task<StatusOr<TransactionResult>> execute_write(const Transaction& transaction);
+  Task<StatusOr<Snapshot>> read_snapshot(const Transaction& transaction, bool allows_stale_reads);
+  Task<StatusOr<Snapshot>> read_after_waiters(const Transaction& transaction);
+  MemberTransaction make_commit(const Transaction& transaction, Snapshot& snapshot) const;
 
   Clock& clock_;
-  Gateway gateway_;
-  Gateway status_gateway_;  // Separate, because stalled transactions can occupy all of `gateway_`.
-  VoterGuard voter_guard_{gateway_};
-  std::vector<std::string> urls_;
-  std::function<bool()> allows_single_voter_;
-  size_t preferred_index_ = 0;
-  uint64_t term_ = 0;  // The highest raft term in any response.
-  Condition term_changed_{clock_};
-  TaskGroup polls_;
+  MemberClient& client_;
+  RecordCodec codec_;
+  std::string waiter_key_;
+  Hooks hooks_;
+  Semaphore write_mutex_;
 };
 
 }  // namespace ldfs::etcd

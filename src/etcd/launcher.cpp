@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "common/log.h"
+#include "etcd/member_files.h"
 #include "etcd/recovery_rule.h"
 
 namespace ldfs::etcd {
@@ -12,7 +13,6 @@ constexpr Duration kStartPollInterval = 20ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kSupervisionInterval = 500ms;
 constexpr Duration kLearnerStartTimeout = 300ms;
-constexpr Duration kShutdownTimeout = 2s;
 // In election timeouts: how long a quorum must be absent before it counts as lost.
 constexpr int kQuorumLossFactor = 5;
 constexpr const char* kJoinFlag = "--initial-cluster-state=existing";
@@ -20,8 +20,6 @@ constexpr const char* kJoinFlag = "--initial-cluster-state=existing";
 Status make_retryable(const Status& status) {
   return status.ok() ? status : make_status(EAGAIN, get_message(status));
 }
-
-Status make_exit_error() { return make_error(EAGAIN, "the etcd process exited"); }
 
 size_t count_voters(const std::vector<MemberEntry>& members) {
   return std::ranges::count(members, false, &MemberEntry::is_learner);
@@ -53,10 +51,12 @@ Launcher::Launcher(EventLoop& loop, LauncherOptions options, DataDirectory direc
       options_(std::move(options)),
       directory_(std::move(directory)),
       on_readiness_change_(std::move(on_readiness_change)),
-      membership_(loop, options_.tls_files),
+      member_(loop, options_, directory_,
+              [this] { return phase_ == Phase::kStarting || allows_single_voter(); }),
       peers_(runtime_, options_.cluster_key, options_.peers) {}
 
 Task<Status> Launcher::run() {
+  LDFS_CO_RETURN_IF_ERROR(check_etcd_version());
   stop_member();
   const auto acceptor = Acceptor::listen(
       runtime_, {options_.listen.launcher_address, options_.cluster_key},
@@ -77,11 +77,7 @@ Task<Status> Launcher::run() {
 
 Task<> Launcher::shut_down() {
   set_ready(false);
-  process_.request_stop();
-  const TimePoint deadline = runtime_.clock.now() + kShutdownTimeout;
-  while (process_.is_running() && runtime_.clock.now() < deadline) {
-    co_await sleep_for(runtime_.clock, kStartPollInterval);
-  }
+  co_await member_.shut_down();
 }
 
 Task<Status> Launcher::start_member() {
@@ -105,34 +101,43 @@ Task<Status> Launcher::recover_cluster(Reports reports) {
   if (*source != options_.local.name) co_return make_error(EAGAIN, "{} starts first", *source);
   // Equal second reports show that all members were stopped at one time. Changing the phase first
   // keeps any other launcher from reaching the same conclusion.
-  set_phase(Phase::kRunning);
+  set_phase(Phase::kStarting);
   reports.front() = make_report();
   if (co_await collect_reports() != reports) {
     co_return make_error(EAGAIN, "the state of another manager changed");
   }
-  co_return co_await start_first_member();
+  const Status status = co_await start_first_member();
+  if (get_errno(status) != kDamageErrno) co_return status;
+  log_error("the etcd data is damaged, so it cannot start the cluster: {}", get_message(status));
+  is_damaged_ = true;
+  co_return make_retryable(status);
 }
 
 Task<Status> Launcher::start_first_member() {
-  const int lock = directory_.get_lock_descriptor();
-  if (position_.index == 0) {
+  const std::filesystem::path current_path = directory_.get_current_member().value_or("");
+  const bool has_data = log_.end.index != 0;
+  if (has_data) {
+    log_info("starting etcd from the local log, at term {} and index {}", log_.end.term,
+             log_.end.index);
+  } else {
     log_info("creating the etcd cluster");
-    const StatusOr<std::filesystem::path> path = directory_.prepare_next_member();
-    if (!path.ok()) co_return path.status();
-    LDFS_CO_RETURN_IF_ERROR(process_.start(options_, *path, lock));
-    LDFS_CO_RETURN_IF_ERROR((co_await wait_until_serving()).status());
-    co_return directory_.commit_next_member();
   }
-  log_info("starting etcd from the local log, at term {} and index {}", position_.term,
-           position_.index);
-  const std::filesystem::path path = *directory_.get_current_member();
+  if (has_data && options_.peers.empty()) {
+    LDFS_CO_RETURN_IF_ERROR(member_.start_process(current_path));
+    co_return co_await member_.verify_first_member(current_path, log_.revision);
+  }
+  const StatusOr<std::filesystem::path> path = directory_.prepare_next_member();
+  if (!path.ok()) co_return path.status();
   std::vector<std::string> flags;
-  if (!options_.peers.empty()) {
-    LDFS_CO_RETURN_IF_ERROR(prepare_forced_start(path));
+  if (has_data) {
+    // A forced start raises the term. On a copy, a failed one cannot win a later recovery.
+    LDFS_CO_RETURN_IF_ERROR(copy_member_files(current_path, *path));
+    LDFS_CO_RETURN_IF_ERROR(prepare_forced_start(*path));
     flags = {"--force-new-cluster"};
   }
-  LDFS_CO_RETURN_IF_ERROR(process_.start(options_, path, lock, flags));
-  co_return (co_await wait_until_serving()).status();
+  LDFS_CO_RETURN_IF_ERROR(member_.start_process(*path, flags));
+  LDFS_CO_RETURN_IF_ERROR(co_await member_.verify_first_member(*path, log_.revision));
+  co_return directory_.commit_next_member();
 }
 
 Task<Status> Launcher::join_cluster(std::string url) {
@@ -144,9 +149,8 @@ Task<Status> Launcher::join_cluster(std::string url) {
       co_await membership_.add_learner(url, options_.local.get_peer_url());
   if (!new_members.ok()) co_return make_retryable(new_members.status());
   log_info("joining the etcd cluster as a learner");
-  LDFS_CO_RETURN_IF_ERROR(
-      process_.start(options_, *path, directory_.get_lock_descriptor(),
-                     {kJoinFlag, format_initial_cluster(*new_members, options_.local)}));
+  LDFS_CO_RETURN_IF_ERROR(member_.start_process(
+      *path, {kJoinFlag, format_initial_cluster(*new_members, options_.local)}));
 
   const Future<Status> result(runtime_.clock);
   TaskGroup tasks;
@@ -182,26 +186,28 @@ Task<Status> Launcher::catch_up_and_promote(std::string url,
   const StatusOr<MemberStatus> source = co_await membership_.get_status(url);
   if (!source.ok()) co_return make_retryable(source.status());
   // The log is checked, because etcd applies entries while it is still writing them.
-  while (read_log_position(member_directory).value_or(LogPosition{}).index < source->commit_index) {
-    if (!process_.is_running()) co_return make_exit_error();
+  while (read_log_summary(member_directory).value_or(LogSummary{}).end.index <
+         source->commit_index) {
+    if (!member_.is_running()) co_return make_exit_error();
     co_await sleep_for(runtime_.clock, kStartPollInterval);
   }
   StatusOr<MemberStatus> status =
-      co_await run_with_timeout(runtime_.clock, wait_until_serving(), kLearnerStartTimeout,
+      co_await run_with_timeout(runtime_.clock, member_.wait_until_serving(), kLearnerStartTimeout,
                                 make_error(ETIMEDOUT, "timed out"));
   if (get_errno(status.status()) == ETIMEDOUT) {
     // If a learner gets its own first proposal as part of a snapshot, it waits 6 s to repeat it.
-    process_.kill();
-    LDFS_CO_RETURN_IF_ERROR(
-        process_.start(options_, member_directory, directory_.get_lock_descriptor(), {kJoinFlag}));
-    status = co_await wait_until_serving();
+    member_.kill_process();
+    LDFS_CO_RETURN_IF_ERROR(member_.start_process(member_directory, {kJoinFlag}));
+    status = co_await member_.wait_until_serving();
   }
   if (!status.ok()) co_return status.status();
+  LDFS_CO_RETURN_IF_ERROR(co_await verify_learner(source->commit_index));
   LDFS_CO_RETURN_IF_ERROR(directory_.commit_next_member());
+  is_damaged_ = false;
   while (status.ok() && status->is_learner) {
-    std::ignore = co_await membership_.promote_member(url, member_id_);
+    std::ignore = co_await membership_.promote_member(url, member_.get_id());
     co_await sleep_for(runtime_.clock, kStartPollInterval);
-    status = co_await wait_until_serving();
+    status = co_await member_.wait_until_serving();
   }
   co_return status.status();
 }
@@ -216,29 +222,39 @@ Task<Status> Launcher::wait_for_quorum_loss(std::string url) {
   co_return make_error(EAGAIN, "the quorum was lost during the join");
 }
 
-Task<StatusOr<MemberStatus>> Launcher::wait_until_serving() {
-  while (process_.is_running()) {
-    StatusOr<MemberStatus> status =
-        co_await membership_.get_status(options_.local.get_client_url());
-    if (status.ok()) {
-      member_id_ = status->id;
-      co_return status;
-    }
+Task<Status> Launcher::verify_learner(uint64_t commit_index) {
+  while (true) {
+    const StatusOr<MemberStatus> status = co_await member_.wait_until_serving();
+    if (!status.ok()) co_return status.status();
+    if (status->applied_index >= commit_index) break;
     co_await sleep_for(runtime_.clock, kStartPollInterval);
   }
-  // Limits the rate of restarts if etcd cannot start at all.
-  co_await sleep_for(runtime_.clock, kSupervisionInterval);
-  co_return make_exit_error();
+  const StatusOr<Revision> revision = co_await member_.get_contents().verify_records();
+  co_return make_retryable(add_context(revision.status(), "verify the copy from the etcd leader"));
 }
 
 Task<Status> Launcher::supervise_member() {
   set_phase(Phase::kRunning);
   LDFS_CO_RETURN_IF_ERROR(delete_bootstrap_file());
+  const Future<Status> result(runtime_.clock);
+  TaskGroup tasks;
+  tasks.spawn(forward_result(member_.get_auditor().watch_member(directory_), result));
+  tasks.spawn(forward_result(watch_membership(), result));
+  const Status status = co_await result;
+  if (get_errno(status) == kDamageErrno) {
+    log_error("the etcd data is damaged, so the member stops: {}", get_message(status));
+  }
+  co_return make_retryable(status);
+}
+
+Task<Status> Launcher::watch_membership() {
   Clock& clock = runtime_.clock;
-  for (TimePoint quorum_time = clock.now(); process_.is_running();) {
+  for (TimePoint quorum_time = clock.now(); member_.is_running();) {
     const StatusOr<Members> members =
         co_await membership_.list_members(options_.local.get_client_url());
-    if (members.ok()) set_ready(count_voters(*members) >= 2 || allows_single_voter());
+    if (members.ok() && member_.get_auditor().check_database().ok()) {
+      set_ready(count_voters(*members) >= 2 || allows_single_voter());
+    }
     const Reports reports = co_await collect_reports();
     if (members.ok()) {
       co_await update_membership(*members);
@@ -257,7 +273,7 @@ Task<Status> Launcher::supervise_member() {
 Task<> Launcher::update_membership(Members members) {
   const ManagerEndpoints& local = options_.local;
   for (const MemberEntry& member : members) {
-    if (member.id == member_id_ && member.peer_url != local.get_peer_url()) {
+    if (member.id == member_.get_id() && member.peer_url != local.get_peer_url()) {
       std::ignore = co_await membership_.set_peer_url(local.get_client_url(), member.id,
                                                       local.get_peer_url());
     } else if (directory_.get_removed_names().contains(member.name) && count_voters(members) > 2) {
@@ -271,7 +287,8 @@ Task<> Launcher::update_membership(Members members) {
 Task<bool> Launcher::is_restart_needed(Reports reports) {
   for (const ManagerEndpoints& peer : options_.peers) {
     const StatusOr<Members> members = co_await membership_.list_members(peer.get_client_url());
-    if (members.ok()) co_return std::ranges::count(*members, member_id_, &MemberEntry::id) == 0;
+    if (members.ok())
+      co_return std::ranges::count(*members, member_.get_id(), &MemberEntry::id) == 0;
   }
   co_return should_stop_for_recovery(reports);
 }
@@ -297,12 +314,12 @@ Status Launcher::delete_bootstrap_file() const {
 void Launcher::stop_member() {
   if (phase_ == Phase::kStopped) return;
   set_ready(false);
-  process_.kill();
+  member_.kill_process();
   set_phase(Phase::kStopped);
   const std::optional<std::filesystem::path> path = directory_.get_current_member();
-  const StatusOr<LogPosition> position = path ? read_log_position(*path) : LogPosition{};
-  if (!position.ok()) log_error("the etcd log counts as empty: {}", get_message(position.status()));
-  position_ = position.value_or(LogPosition{});
+  const StatusOr<LogSummary> log = path ? read_log_summary(*path) : LogSummary{};
+  if (!log.ok()) log_error("the etcd log counts as empty: {}", get_message(log.status()));
+  log_ = log.value_or(LogSummary{});
 }
 
 void Launcher::set_phase(Phase phase) {
@@ -327,7 +344,8 @@ LauncherReport Launcher::make_report() const {
   LauncherReport report{.name = options_.local.name,
                         .phase = phase_,
                         .phase_id = phase_id_,
-                        .position = position_,
+                        .log = log_,
+                        .is_damaged = is_damaged_,
                         .may_bootstrap = !directory_.get_current_member() &&
                                          access(options_.bootstrap_path.c_str(), F_OK) == 0,
                         .manager_names = {options_.local.name},

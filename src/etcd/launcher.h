@@ -3,13 +3,13 @@
 // etcd lets a member with an old or empty disk vote, and then loses committed data. So a member
 // with peers never resumes from its own data. If the peers have a quorum, it joins them as a new
 // learner. Otherwise all members stop, the one with the best log restarts alone, and the others
-// join it.
+// join it. A member's data is verified before it replaces any other copy, and a member that finds
+// damage stops and joins again.
 #pragma once
 
 #include "etcd/data_directory.h"
 #include "etcd/launcher_client.h"
-#include "etcd/member_process.h"
-#include "etcd/membership.h"
+#include "etcd/local_member.h"
 #include "transport/acceptor.h"
 
 namespace ldfs::etcd {
@@ -23,12 +23,12 @@ class Launcher {
   Launcher(EventLoop& loop, LauncherOptions options, DataDirectory directory,
            ReadinessHandler on_readiness_change);
 
-  // Returns only if the launcher cannot listen or start etcd, or if its disk fails.
+  // Returns only if the launcher cannot listen or start etcd, if its disk fails, or if it has
+  // neither usable data nor peers.
   Task<Status> run();
   // Lets the member transfer its leadership and exit. Cancel the task of run() first.
   Task<> shut_down();
-  // Returns whether the manager has no peers other than removed ones.
-  bool allows_single_voter() const;
+  KeyValueStore& get_store() { return member_.get_store(); }
 
  private:
   using Reports = std::vector<LauncherReport>;
@@ -42,9 +42,12 @@ class Launcher {
   Task<Status> remove_obsolete_members(std::string url);
   Task<Status> catch_up_and_promote(std::string url, std::filesystem::path member_directory);
   Task<Status> wait_for_quorum_loss(std::string url);
-  Task<StatusOr<MemberStatus>> wait_until_serving();
+  Task<Status> verify_learner(uint64_t commit_index);
   Task<Status> supervise_member();
+  Task<Status> watch_membership();
 
+  // Returns whether the manager has no peers other than removed ones.
+  bool allows_single_voter() const;
   Task<> update_membership(Members members);
   Task<bool> is_restart_needed(Reports reports);
   Task<Reports> collect_reports();
@@ -60,13 +63,13 @@ class Launcher {
   LauncherOptions options_;
   DataDirectory directory_;
   ReadinessHandler on_readiness_change_;
-  Membership membership_;
+  LocalMember member_;
+  Membership& membership_ = member_.get_membership();
   LauncherClient peers_;
-  MemberProcess process_;
-  Phase phase_ = Phase::kRunning;  // Until run() has read the log.
+  Phase phase_ = Phase::kStarting;  // Until run() has read the log.
   uint64_t phase_id_ = 0;
-  LogPosition position_;
-  uint64_t member_id_ = 0;
+  LogSummary log_;
+  bool is_damaged_ = false;
   bool is_ready_ = false;
   std::list<std::shared_ptr<Connection>> connections_;
 };

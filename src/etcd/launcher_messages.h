@@ -10,16 +10,18 @@
 namespace ldfs::etcd {
 
 enum class Phase : uint8_t {
-  kStopped,  // No member runs, and the log does not change.
-  kJoining,  // The member is being added to a quorum, or catches up as a learner.
-  kRunning,  // The member votes, or may be about to start a cluster of its own.
+  kStopped,   // No member runs, and the log does not change.
+  kJoining,   // The member is being added to a quorum, or catches up as a learner.
+  kStarting,  // The member may be starting a cluster of its own, which is not verified yet.
+  kRunning,   // The member votes.
 };
 
 struct LauncherReport {
   std::string name;
   Phase phase = Phase::kStopped;
-  uint64_t phase_id = 0;  // Random for each change of `phase`.
-  LogPosition position;   // In Phase::kStopped.
+  uint64_t phase_id = 0;    // Random for each change of `phase`.
+  LogSummary log;           // In Phase::kStopped.
+  bool is_damaged = false;  // The member's data has failed its verification as a source.
   bool may_bootstrap = false;
   std::vector<std::string> manager_names;  // Of all configured managers, sorted.
   std::vector<std::string> removed_names;  // Of those that an administrator has declared lost.

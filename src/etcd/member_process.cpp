@@ -1,16 +1,20 @@
 #include "etcd/member_process.h"
 
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 
+#include "common/file_descriptor.h"
 #include "runtime/child_process.h"
 #include "runtime/key_value_store.h"
 
 namespace ldfs::etcd {
 namespace {
 
+// The launcher depends on the log format, on error messages and on how etcd evaluates comparisons.
+constexpr std::string_view kTestedVersion = "3.4.23";
 constexpr int kHeartbeatsPerElectionTimeout = 10;
 // Without peers the timeout only delays the start.
 constexpr Duration kSoleMemberElectionTimeout = 100ms;
@@ -34,7 +38,8 @@ std::vector<std::string> make_arguments(const LauncherOptions& options,
       // The check refuses any change for 5 s after a member connects. The launcher removes only
       // stopped members and promotes only learners that have caught up.
       "--strict-reconfig-check=false",
-      fmt::format("--max-txn-ops={}", kMaxTransactionOperations),
+      // EtcdStore reads every compared and written key, and adds keys of its own.
+      fmt::format("--max-txn-ops={}", 3 * kMaxTransactionOperations),
       fmt::format("--max-request-bytes={}", 2 * kMaxTransactionBytes),
       fmt::format("--quota-backend-bytes={}", 8 * kGiB),
       // Nothing reads old revisions.
@@ -56,7 +61,36 @@ std::vector<std::string> make_arguments(const LauncherOptions& options,
   return arguments;
 }
 
+StatusOr<pid_t> spawn_etcd(SpawnOptions options) {
+  // etcd would take settings and proxies from an inherited environment.
+  options.environment.emplace();
+#ifdef __aarch64__
+  options.environment->emplace_back("ETCD_UNSUPPORTED_ARCH=arm64");
+#endif
+  options.dies_with_parent = true;
+  StatusOr<pid_t> pid = spawn_process(std::move(options));
+  if (!pid.ok()) return add_context(pid.status(), "a manager needs the etcd-server package");
+  return pid;
+}
+
 }  // namespace
+
+Status check_etcd_version() {
+  const FileDescriptor output(memfd_create("etcd-version", MFD_CLOEXEC));
+  if (output.get() < 0) return make_system_error("create a file for `etcd --version`");
+  const StatusOr<pid_t> pid =
+      spawn_etcd({.arguments = {"etcd", "--version"}, .output_descriptor = output.get()});
+  if (!pid.ok()) return pid.status();
+  TEMP_FAILURE_RETRY(waitpid(*pid, nullptr, 0));
+  std::string line(kKiB, '\0');
+  line.resize(std::max<ssize_t>(pread(output.get(), line.data(), line.size(), 0), 0));
+  line = line.substr(0, line.find('\n'));
+  if (line == fmt::format("etcd Version: {}", kTestedVersion)) return OkStatus();
+  return make_error(ENOTSUP,
+                    "`etcd --version` prints {:?}, but ldfs is tested only with etcd {}; put that "
+                    "version first in PATH",
+                    line, kTestedVersion);
+}
 
 Status MemberProcess::start(const LauncherOptions& options,
                             const std::filesystem::path& member_directory, int lock_descriptor,
@@ -64,23 +98,21 @@ Status MemberProcess::start(const LauncherOptions& options,
   LDFS_CHECK(pid_ == 0);
   std::vector<std::string> arguments = make_arguments(options, member_directory);
   arguments.insert(arguments.end(), extra_flags.begin(), extra_flags.end());
-  // etcd would take settings and proxies from an inherited environment.
-  std::vector<std::string> environment;
-#ifdef __aarch64__
-  environment.emplace_back("ETCD_UNSUPPORTED_ARCH=arm64");
-#endif
-  const StatusOr<pid_t> pid = spawn_process({.arguments = std::move(arguments),
-                                             .environment = environment,
-                                             .inherited_descriptor = lock_descriptor,
-                                             .dies_with_parent = true});
-  if (!pid.ok()) return add_context(pid.status(), "a manager needs the etcd-server package");
+  const StatusOr<pid_t> pid =
+      spawn_etcd({.arguments = std::move(arguments), .inherited_descriptor = lock_descriptor});
+  if (!pid.ok()) return pid.status();
+  wait_status_ = 0;
   pid_ = *pid;
   return OkStatus();
 }
 
 bool MemberProcess::is_running() {
-  if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) != 0) pid_ = 0;
+  if (pid_ != 0 && waitpid(pid_, &wait_status_, WNOHANG) != 0) pid_ = 0;
   return pid_ != 0;
+}
+
+bool MemberProcess::has_exited_with_error() const {
+  return WIFEXITED(wait_status_) && WEXITSTATUS(wait_status_) != 0;
 }
 
 void MemberProcess::request_stop() const {

@@ -6,6 +6,9 @@
 
 namespace ldfs::etcd {
 
+// Fails unless the etcd in PATH has a version that the launcher was tested with.
+Status check_etcd_version();
+
 // The etcd process of a manager. It is killed on destruction, and when the calling thread ends.
 class MemberProcess {
  public:
@@ -18,6 +21,8 @@ class MemberProcess {
   Status start(const LauncherOptions& options, const std::filesystem::path& member_directory,
                int lock_descriptor, const std::vector<std::string>& extra_flags = {});
   bool is_running();
+  // Returns false if a signal ended the process. Call it after is_running() has returned false.
+  bool has_exited_with_error() const;
   // Sends SIGTERM, on which a leader first transfers its leadership.
   void request_stop() const;
   // Returns once the process has exited.
@@ -25,6 +30,7 @@ class MemberProcess {
 
  private:
   pid_t pid_ = 0;
+  int wait_status_ = 0;
 };
 
 }  // namespace ldfs::etcd

@@ -68,6 +68,7 @@ Task<StatusOr<MemberStatus>> Membership::get_status(std::string url) {
   if (!response.ok()) co_return response.status();
   co_return MemberStatus{.id = get_uint64(get_field(*response, "header"), "member_id"),
                          .commit_index = get_uint64(*response, "raftIndex"),
+                         .applied_index = get_uint64(*response, "raftAppliedIndex"),
                          .is_learner = response->value("isLearner", false)};
 }
 

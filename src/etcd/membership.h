@@ -17,6 +17,7 @@ struct MemberEntry {
 struct MemberStatus {
   uint64_t id = 0;
   uint64_t commit_index = 0;
+  uint64_t applied_index = 0;
   bool is_learner = false;
 };
 
@@ -29,7 +30,7 @@ class Membership {
  public:
   Membership(EventLoop& loop, const TlsFiles& tls_files);
 
-  // Succeeds if the member completes a linearizable read.
+  // Succeeds if the member commits and applies a new log entry.
   Task<Status> check_quorum(std::string url);
   // A member answers once it has applied an entry that it proposed after its start.
   Task<StatusOr<MemberStatus>> get_status(std::string url);

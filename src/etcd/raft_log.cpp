@@ -4,6 +4,7 @@
 
 #include <unistd.h>
 
+#include <deque>
 #include <fstream>
 #include <protozero/pbf_reader.hpp>
 #include <protozero/pbf_writer.hpp>
@@ -12,6 +13,7 @@
 #include "common/checksum.h"
 #include "common/codec.h"
 #include "common/local_file.h"
+#include "etcd/record_format.h"
 
 namespace ldfs::etcd {
 namespace {
@@ -67,11 +69,20 @@ std::string encode_message(std::initializer_list<uint64_t> integers,
 
 uint64_t get_padding_size(uint64_t record_size) { return -record_size % 8; }
 
+// A commit of an EtcdStore. It or an earlier entry raises the head to `revision`.
+struct LoggedWrite {
+  LogPosition position;
+  Revision revision = 0;
+};
+
 // The state after the records that have been read.
 struct LogState {
   uint64_t member_id = 0;
   LogPosition last_entry;
   LogPosition last_snapshot;
+  LogPosition committed_snapshot;
+  LoggedWrite committed_write;
+  std::deque<LoggedWrite> uncommitted_writes;
   uint64_t term = 0;
   uint64_t commit_index = 0;
   uint32_t checksum = 0;
@@ -84,18 +95,52 @@ struct LogState {
     const bool is_first_seed = type == kChecksumSeed && checksum == 0;
     const std::optional<Message> data = parse_message(record.bytes);
     if (!data || (!is_first_seed && record.integers[2] != next_checksum)) return false;
-    checksum = record.integers[2];
     const auto& fields = data->integers;
+    // The checksum does not cover the type, and one bit separates an entry from a hard state.
+    if (type < kMetadata || type > kSnapshot || (type == kHardState && fields[1] < term) ||
+        (type == kEntry && fields[1] > kConfigurationEntryType)) {
+      return false;
+    }
+    checksum = record.integers[2];
     if (type == kMetadata) member_id = fields[1];
-    if (type == kEntry) last_entry = {.term = fields[2], .index = fields[3]};
+    if (type == kEntry) apply_entry({.term = fields[2], .index = fields[3]}, data->bytes);
     if (type == kSnapshot) last_snapshot = {.term = fields[2], .index = fields[1]};
     if (type == kHardState) {
       term = fields[1];
-      commit_index = fields[3];
-      // A snapshot from the leader replaces the log once the commit index has reached it.
-      if (commit_index >= last_snapshot.index) last_entry = std::max(last_entry, last_snapshot);
+      apply_commit_index(fields[3]);
     }
     return true;
+  }
+
+  // An entry replaces all entries from its index on.
+  void apply_entry(LogPosition position, std::string_view data) {
+    last_entry = position;
+    while (!uncommitted_writes.empty() &&
+           uncommitted_writes.back().position.index >= position.index) {
+      uncommitted_writes.pop_back();
+    }
+    const std::optional<Revision> base_revision = parse_token_key(find_compared_key(data));
+    if (base_revision && *base_revision >= get_revision()) {
+      uncommitted_writes.push_back({position, *base_revision + 1});
+    }
+  }
+
+  void apply_commit_index(uint64_t index) {
+    commit_index = index;
+    if (index >= last_snapshot.index) committed_snapshot = last_snapshot;
+    // A snapshot from the leader replaces the log once the commit index has reached it.
+    if (last_entry < committed_snapshot) {
+      last_entry = committed_snapshot;
+      uncommitted_writes.clear();
+    }
+    while (!uncommitted_writes.empty() && uncommitted_writes.front().position.index <= index) {
+      committed_write = uncommitted_writes.front();
+      uncommitted_writes.pop_front();
+    }
+  }
+
+  Revision get_revision() const {
+    return (uncommitted_writes.empty() ? committed_write : uncommitted_writes.back()).revision;
   }
 
   std::string encode_frame(RecordType type, const std::string& data) {
@@ -145,16 +190,17 @@ StatusOr<LogState> read_log(const fs::path& member_directory) {
 
 }  // namespace
 
-StatusOr<LogPosition> read_log_position(const fs::path& member_directory) {
+StatusOr<LogSummary> read_log_summary(const fs::path& member_directory) {
   const StatusOr<LogState> state = read_log(member_directory);
   if (!state.ok()) return state.status();
-  return state->last_entry;
+  return LogSummary{state->last_entry, state->committed_snapshot, state->committed_write.position,
+                    state->get_revision()};
 }
 
-Status prepare_forced_start(const fs::path& member_directory) {
+Status prepare_forced_start(const fs::path& member_directory, uint64_t min_term) {
   StatusOr<LogState> state = read_log(member_directory);
   if (!state.ok()) return state.status();
-  const uint64_t term = state->term + kTermIncrement;
+  const uint64_t term = std::max(state->term, min_term) + kTermIncrement;
   const uint64_t index = state->last_entry.index + 1;
   // etcd ignores the promotion of a member that is already a voter.
   const std::string promotion =

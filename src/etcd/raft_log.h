@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "common/status.h"
+#include "common/types.h"
 
 namespace ldfs::etcd {
 
@@ -16,12 +17,22 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
-// The log ends before its first invalid record. It is durable up to the returned position.
-StatusOr<LogPosition> read_log_position(const std::filesystem::path& member_directory);
+struct LogSummary {
+  LogPosition end;
+  LogPosition snapshot;         // The last committed raft snapshot.
+  LogPosition committed_write;  // The last commit of an EtcdStore below the stored commit index.
+  Revision revision = 0;        // Of the head after all entries; 0 if none of them changes it.
+
+  bool operator==(const LogSummary&) const = default;
+};
+
+// The log ends before its first invalid record. It is durable up to that end.
+StatusOr<LogSummary> read_log_summary(const std::filesystem::path& member_directory);
 
 // Prepares the log of a stopped member for `etcd --force-new-cluster`, which discards the entries
 // above the stored commit index even if they were acknowledged. Commits every entry, makes the
-// member a voter, and raises its term above that of any log that took no part in the recovery.
-Status prepare_forced_start(const std::filesystem::path& member_directory);
+// member a voter, and raises its term above `min_term` and that of any log that took no part in the
+// recovery.
+Status prepare_forced_start(const std::filesystem::path& member_directory, uint64_t min_term = 0);
 
 }  // namespace ldfs::etcd

@@ -46,9 +46,18 @@ StatusOr<std::string> choose_recovery_source(std::span<const LauncherReport> rep
   }
   const LauncherReport& source =
       *absl::c_max_element(reports, [](const auto& left, const auto& right) {
-        return std::tie(left.position, right.name) < std::tie(right.position, left.name);
+        return std::tie(right.is_damaged, left.log.end, right.name) <
+               std::tie(left.is_damaged, right.log.end, left.name);
       });
-  if (source.position.index == 0 &&
+  for (const LauncherReport& report : reports) {
+    if (report.is_damaged && (source.is_damaged || source.log.end < report.log.committed_write)) {
+      return make_error(ENODATA,
+                        "the data of {} is damaged, and no other manager has all of it; "
+                        "stop all managers and run `ldfs manager recover`",
+                        report.name);
+    }
+  }
+  if (source.log.end.index == 0 &&
       !absl::c_all_of(reports, std::mem_fn(&LauncherReport::may_bootstrap))) {
     return make_error(ENODATA,
                       "this cluster has run before, but no manager has any data; "

@@ -8,7 +8,8 @@
 
 namespace ldfs::etcd {
 
-// Returns the name of the manager whose log has every committed entry, or the reason to wait.
+// Returns the name of an undamaged manager whose log has every committed entry, or the reason to
+// wait.
 StatusOr<std::string> choose_recovery_source(std::span<const LauncherReport> reports);
 
 // Fails unless every later recovery will wait for the local manager, as it must for a voter.

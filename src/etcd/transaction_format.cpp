@@ -14,17 +14,21 @@ using protozero::pbf_writer;
 // Field numbers, named after their message and field.
 constexpr uint32_t kTxnCompare = 1;
 constexpr uint32_t kTxnSuccess = 2;
+constexpr uint32_t kTxnFailure = 3;
+constexpr uint32_t kCompareResult = 1;
 constexpr uint32_t kCompareTarget = 2;
 constexpr uint32_t kCompareKey = 3;
-constexpr uint32_t kCompareModRevision = 6;
+constexpr uint32_t kCompareValue = 7;
 constexpr uint32_t kOperationRange = 1;
 constexpr uint32_t kOperationPut = 2;
 constexpr uint32_t kOperationDeleteRange = 3;
 constexpr uint32_t kRequestKey = 1;  // Of all three operations.
 constexpr uint32_t kRangeEnd = 2;
 constexpr uint32_t kRangeLimit = 3;
+constexpr uint32_t kRangeRevision = 4;
+constexpr uint32_t kRangeSerializable = 7;
 constexpr uint32_t kPutValue = 2;
-constexpr uint32_t kTxnHeader = 1;
+constexpr uint32_t kResponseHeader = 1;
 constexpr uint32_t kTxnSucceeded = 2;
 constexpr uint32_t kTxnResponses = 3;
 constexpr uint32_t kHeaderRevision = 3;
@@ -33,16 +37,10 @@ constexpr uint32_t kRangeKeyValues = 2;
 constexpr uint32_t kKeyValueKey = 1;
 constexpr uint32_t kKeyValueModRevision = 3;
 constexpr uint32_t kKeyValueValue = 5;
+constexpr uint32_t kRaftRequestTxn = 6;
 
-constexpr int32_t kTargetModRevision = 2;
-
-void encode_read(pbf_writer& transaction, const Transaction::Read& read) {
-  pbf_writer operation(transaction, kTxnSuccess);
-  pbf_writer range(operation, kOperationRange);
-  range.add_bytes(kRequestKey, read.key);
-  if (!read.end_key.empty()) range.add_bytes(kRangeEnd, read.end_key);
-  range.add_uint64(kRangeLimit, read.limit);
-}
+constexpr int32_t kTargetValue = 3;
+constexpr int32_t kResultNotEqual = 3;
 
 std::vector<KeyValue> decode_range(pbf_reader range) {
   std::vector<KeyValue> entries;
@@ -56,7 +54,7 @@ std::vector<KeyValue> decode_range(pbf_reader range) {
 }
 
 TransactionResponse decode_response(pbf_reader message, size_t read_count) {
-  const pbf_reader header(get_bytes(message, kTxnHeader));
+  const pbf_reader header(get_bytes(message, kResponseHeader));
   TransactionResult result{.succeeded = get_integer(message, kTxnSucceeded) != 0,
                            .revision = get_integer(header, kHeaderRevision)};
   while (result.reads.size() < read_count &&
@@ -71,30 +69,37 @@ Status make_malformed_error() { return make_error(EIO, "malformed transaction re
 
 }  // namespace
 
-std::string encode_transaction(const Transaction& transaction) {
+std::string encode_transaction(const MemberTransaction& transaction) {
   std::string message;
   pbf_writer writer(message);
-  for (const auto& [key, revision] : transaction.comparisons) {
-    pbf_writer comparison(writer, kTxnCompare);  // The default relation is equality.
-    comparison.add_enum(kCompareTarget, kTargetModRevision);
-    comparison.add_bytes(kCompareKey, key);
-    comparison.add_uint64(kCompareModRevision, revision);
+  if (!transaction.required_key.empty()) {
+    // Every comparison of the value fails if the key does not exist.
+    pbf_writer comparison(writer, kTxnCompare);
+    comparison.add_enum(kCompareResult, kResultNotEqual);
+    comparison.add_enum(kCompareTarget, kTargetValue);
+    comparison.add_bytes(kCompareKey, transaction.required_key);
+    comparison.add_bytes(kCompareValue, "never stored");
   }
-  for (const Transaction::Read& read : transaction.reads) encode_read(writer, read);
-  for (const auto& [key, value] : transaction.puts) {
-    pbf_writer operation(writer, kTxnSuccess);
-    pbf_writer put(operation, kOperationPut);
-    put.add_bytes(kRequestKey, key);
-    put.add_bytes(kPutValue, value);
+  for (const Transaction::Read& read : transaction.reads) {
+    pbf_writer(writer, kTxnSuccess).add_message(kOperationRange, encode_range_request(read, 0));
   }
-  for (const std::string& key : transaction.removals) {
-    pbf_writer operation(writer, kTxnSuccess);
+  const auto add_puts = [&](uint32_t branch, const std::vector<Transaction::Put>& puts) {
+    for (const auto& [key, value] : puts) {
+      pbf_writer operation(writer, branch);
+      pbf_writer put(operation, kOperationPut);
+      put.add_bytes(kRequestKey, key);
+      put.add_bytes(kPutValue, value);
+    }
+  };
+  add_puts(kTxnSuccess, transaction.puts);
+  add_puts(kTxnFailure, transaction.failure_puts);
+  const auto add_removal = [&](uint32_t branch, const std::string& key) {
+    pbf_writer operation(writer, branch);
     pbf_writer(operation, kOperationDeleteRange).add_bytes(kRequestKey, key);
-  }
-  // etcd evaluates a transaction without operations on the member's own, possibly stale, copy.
-  if (transaction.reads.empty() && transaction.puts.empty() && transaction.removals.empty()) {
-    encode_read(writer, {.key = "linearizable"});
-  }
+  };
+  for (const std::string& key : transaction.removals) add_removal(kTxnSuccess, key);
+  // A write in either branch sends a transaction through the log. The key never exists.
+  if (transaction.is_read_only() && !transaction.is_local()) add_removal(kTxnFailure, "barrier");
   return message;
 }
 
@@ -109,6 +114,39 @@ StatusOr<TransactionResponse> decode_transaction_response(const std::string& mes
     return response;
   } catch (const protozero::exception&) {
     return make_malformed_error();
+  }
+}
+
+std::string encode_range_request(const Transaction::Read& read, Revision revision) {
+  std::string message;
+  pbf_writer range(message);
+  range.add_bytes(kRequestKey, read.key);
+  if (!read.end_key.empty()) range.add_bytes(kRangeEnd, read.end_key);
+  range.add_uint64(kRangeLimit, read.limit);
+  range.add_uint64(kRangeRevision, revision);
+  range.add_bool(kRangeSerializable, true);
+  return message;
+}
+
+StatusOr<TransactionResult> decode_range_response(const std::string& message) {
+  try {
+    const pbf_reader response(message);
+    const pbf_reader header(get_bytes(response, kResponseHeader));
+    TransactionResult result{.succeeded = true, .revision = get_integer(header, kHeaderRevision)};
+    result.reads.push_back(decode_range(response));
+    return result;
+  } catch (const protozero::exception&) {
+    return make_malformed_error();
+  }
+}
+
+std::string find_compared_key(std::string_view entry_data) {
+  try {
+    const pbf_reader request(entry_data.data(), entry_data.size());
+    const pbf_reader transaction(get_bytes(request, kRaftRequestTxn));
+    return get_bytes(pbf_reader(get_bytes(transaction, kTxnCompare)), kCompareKey).to_string();
+  } catch (const protozero::exception&) {
+    return "";  // The entry is not an InternalRaftRequest.
   }
 }
 

@@ -43,8 +43,7 @@ Task<Status> VoterGuard::establish_voters(std::string url, Duration timeout) {
     }
   }
   // Committing a log entry replicates the entries before it, which one voter may have committed.
-  // The key never exists.
-  const std::string barrier = encode_transaction({.removals = {"barrier"}});
+  const std::string barrier = encode_transaction({});
   LDFS_CO_RETURN_IF_ERROR(
       (co_await gateway_.call_grpc(url, kTransactionMethod, barrier, timeout)).status());
   voters_ = *voters;

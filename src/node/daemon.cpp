@@ -1,6 +1,5 @@
 #include "node/daemon.h"
 
-#include "etcd/etcd_store.h"
 #include "etcd/launcher.h"
 #include "manager/manager.h"
 #include "node/metric_families.h"
@@ -11,12 +10,6 @@
 namespace ldfs {
 namespace {
 
-std::vector<std::string> get_client_urls(const etcd::LauncherOptions& options) {
-  std::vector<std::string> urls = {options.local.get_client_url()};
-  for (const etcd::ManagerEndpoints& peer : options.peers) urls.push_back(peer.get_client_url());
-  return urls;
-}
-
 // Runs an etcd member, and a Manager while that member is ready.
 class ManagerNode {
  public:
@@ -24,8 +17,6 @@ class ManagerNode {
       : loop_(loop),
         config_(config),
         result_(loop.get_runtime().clock),
-        store_(loop, config.launcher.tls_files, get_client_urls(config.launcher),
-               [this] { return launcher_.allows_single_voter(); }),
         launcher_(loop, config.launcher, std::move(directory),
                   [this](bool is_ready) { set_serving(is_ready); }) {}
 
@@ -50,17 +41,16 @@ class ManagerNode {
     manager_task_.cancel_all();
     manager_.reset();
     if (!is_serving) return;
-    manager_.emplace(loop_.get_runtime(), store_, config_.manager);
+    manager_.emplace(loop_.get_runtime(), launcher_.get_store(), config_.manager);
     manager_task_.spawn(forward_result(manager_->run(), result_));
   }
 
   EventLoop& loop_;
   const ManagerConfig& config_;
   Future<Status> result_;
-  etcd::EtcdStore store_;
+  etcd::Launcher launcher_;
   std::optional<Manager> manager_;
   TaskGroup manager_task_;
-  etcd::Launcher launcher_;
 };
 
 Status run_node(EventLoop& loop, const NodeConfig& config, auto& node, auto export_metrics) {

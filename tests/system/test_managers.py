@@ -140,7 +140,7 @@ def test_a_late_member_removal_acknowledges_nothing_on_one_voter(cluster):
 def append_etcd_entries(node_directory, count):
     with connect_to_etcd(node_directory) as connection:
         while count > 0:
-            connection.request("POST", "/v3/kv/put", '{"key": "dGVzdA=="}')
+            connection.request("POST", "/v3/kv/deleterange", '{"key": "dGVzdA=="}')
             count -= b"revision" in connection.getresponse().read()
 
 

@@ -1,16 +1,8 @@
 // Tests of the store and the log reader against a real etcd process.
-#include <gmock/gmock.h>
-
 #include <fstream>
 
-#include "common/local_file.h"
-#include "etcd/etcd_store.h"
-#include "etcd/member_process.h"
-#include "etcd/membership.h"
 #include "etcd/raft_log.h"
-#include "node/deployment.h"
-#include "node/port_allocator.h"
-#include "unit/temporary_directory.h"
+#include "unit/etcd/etcd_fixture.h"
 
 namespace ldfs::etcd {
 namespace {
@@ -29,7 +21,7 @@ class ResettingProxy {
                               })
                       .value()) {}
 
-  std::string get_url() const { return fmt::format("https://127.0.0.1:{}", listener_->get_port()); }
+  std::string get_address() const { return fmt::format("127.0.0.1:{}", listener_->get_port()); }
   size_t get_connection_count() const { return links_.size(); }
   void drop_next_response() { drops_next_response_ = true; }
 
@@ -67,53 +59,7 @@ class ResettingProxy {
   bool drops_next_response_ = false;
 };
 
-class EtcdMemberTest : public testing::Test {
- protected:
-  void SetUp() override {
-    options_ = create_deployment("cluster");
-    start_member();
-    connect_store({options_.local.get_client_url()});
-  }
-
-  HostAndPort allocate_address() {
-    return {kLoopbackHost, allocate_loopback_ports(kManagerPortCount, runtime_.random).value()};
-  }
-
-  LauncherOptions create_deployment(const std::string& name) {
-    const DeploymentPlan plan{
-        .managers = {{allocate_address()}}, .servers = {{allocate_address()}}, .replicas = 1};
-    EXPECT_EQ(write_deployment(directory_ / name, plan, runtime_.random).status(), OkStatus());
-    return load_manager_config(directory_ / name / "manager-0" / kManagerConfigName)->launcher;
-  }
-
-  void start_member(const std::vector<std::string>& flags = {}) {
-    ASSERT_EQ(process_.start(options_, member_directory_, -1, flags), OkStatus());
-    Membership membership(*loop_, options_.tls_files);
-    while (!loop_->run_task(membership.check_quorum(options_.local.get_client_url())).ok()) {
-      ASSERT_TRUE(process_.is_running());
-      loop_->run_task(sleep_for(runtime_.clock, 10ms));
-    }
-  }
-
-  void connect_store(std::vector<std::string> urls) {
-    store_.emplace(*loop_, options_.tls_files, std::move(urls),
-                   [this] { return allows_single_voter_; });
-  }
-
-  TransactionResult execute_transaction(Transaction transaction) {
-    return loop_->run_task(store_->execute(std::move(transaction))).value();
-  }
-
-  std::unique_ptr<EventLoop> loop_ = EventLoop::create().value();
-  Runtime runtime_ = loop_->get_runtime();
-  TemporaryDirectory temporary_directory_;
-  fs::path directory_ = temporary_directory_.get_path();
-  fs::path member_directory_ = directory_ / "member";
-  LauncherOptions options_;
-  MemberProcess process_;
-  bool allows_single_voter_ = true;
-  std::optional<EtcdStore> store_;
-};
+using EtcdMemberTest = EtcdFixture;
 
 TEST_F(EtcdMemberTest, StoresArbitraryBytesAndReadsRangesBeforeWriting) {
   const Revision revision =
@@ -167,32 +113,36 @@ TEST_F(EtcdMemberTest, ExactlyOneOfManyConcurrentCreatesSucceeds) {
             1);
 }
 
-TEST_F(EtcdMemberTest, MovesPastAnEndpointThatRefusesConnections) {
-  const std::string unused_url = fmt::format("https://127.0.0.1:{}", allocate_address().port);
-  connect_store({unused_url, options_.local.get_client_url()});
-  EXPECT_TRUE(execute_transaction({.puts = {{"key", "value"}}}).succeeded);
+// etcd's linearizable reads, which add no log entry, can be stale after a process pause.
+TEST_F(EtcdMemberTest, OrdersReadsAndFailedComparisonsThroughTheLog) {
+  for (const Transaction& transaction :
+       {Transaction{.reads = {{"key"}}},
+        Transaction{.comparisons = {{"key", 1}}, .puts = {{"key", "value"}}}}) {
+    const uint64_t index = loop_->run_task(member_->wait_until_serving()).value().commit_index;
+    execute_transaction(transaction);
+    EXPECT_GT(loop_->run_task(member_->wait_until_serving()).value().commit_index, index);
+  }
 }
 
 TEST_F(EtcdMemberTest, ResendsAReadButNeverAWriteWhoseResponseWasLost) {
   ResettingProxy proxy(runtime_.network, options_.local.client_address);
-  connect_store({proxy.get_url()});
-  execute_transaction({});
+  connect_store(proxy.get_address());
+  execute_on_member({});
   const size_t connection_count = proxy.get_connection_count();
-  const Revision revision = execute_transaction({}).revision;
+  const Revision revision = execute_on_member({}).revision;
   EXPECT_EQ(proxy.get_connection_count(), connection_count);
 
   proxy.drop_next_response();
-  EXPECT_EQ(get_errno(loop_->run_task(store_->execute({.puts = {{"key", "value"}}})).status()),
+  EXPECT_EQ(get_errno(loop_->run_task(client_->execute({.puts = {{"key", "value"}}})).status()),
             EIO);
-  EXPECT_EQ(execute_transaction({}).revision, revision + 1);
+  EXPECT_EQ(execute_on_member({}).revision, revision + 1);
   proxy.drop_next_response();
-  EXPECT_EQ(execute_transaction({.reads = {{"key"}}}).reads[0].size(), 1);
+  EXPECT_EQ(execute_on_member({.reads = {{"key"}}}).reads[0].size(), 1);
 }
 
 TEST_F(EtcdMemberTest, SendsNoTransactionToASingleVoterUnlessAllowed) {
   allows_single_voter_ = false;
-  EXPECT_EQ(get_errno(loop_->run_task(store_->execute({.puts = {{"key", "value"}}})).status()),
-            EAGAIN);
+  EXPECT_EQ(get_transaction_errno({.puts = {{"key", "value"}}}), EAGAIN);
   allows_single_voter_ = true;
   EXPECT_THAT(execute_transaction({.reads = {{"key"}}}).reads[0], testing::IsEmpty());
 }
@@ -210,19 +160,19 @@ TEST_F(EtcdMemberTest, ForcedStartKeepsAnEntryWhoseCommitIndexWasLost) {
   const std::string marker = "the last acknowledged value";
   execute_transaction({.puts = {{"key", marker}}});
   execute_transaction({});
-  process_.kill();
-  const LogPosition position = read_log_position(member_directory_).value();
+  member_->kill_process();
+  const LogPosition position = read_log_summary(member_directory_).value().end;
 
   const fs::path path = member_directory_ / "member/wal/0000000000000000-0000000000000000.wal";
   const std::string log = read_local_file(path).value();
   size_t size = log.rfind(marker);
   do {
     std::ofstream(path) << log.substr(0, ++size) << "torn";
-  } while (read_log_position(member_directory_).value() < position);
+  } while (read_log_summary(member_directory_).value().end < position);
 
   ASSERT_EQ(prepare_forced_start(member_directory_), OkStatus());
-  EXPECT_GT(read_log_position(member_directory_).value(), position);
-  start_member({"--force-new-cluster"});
+  EXPECT_GT(read_log_summary(member_directory_).value().end, position);
+  ASSERT_EQ(start_member({"--force-new-cluster"}), OkStatus());
   EXPECT_EQ(execute_transaction({.reads = {{"key"}}}).reads[0].at(0).value, marker);
 }
 

@@ -8,7 +8,7 @@ namespace {
 using testing::HasSubstr;
 
 LauncherReport make_report(std::string name, LogPosition position = {}) {
-  return {.name = std::move(name), .position = position, .manager_names = {"a", "b", "c"}};
+  return {.name = std::move(name), .log = {position}, .manager_names = {"a", "b", "c"}};
 }
 
 // Returns the source's name or the error message.
@@ -28,6 +28,19 @@ TEST(RecoveryRuleTest, BreaksATieEquallyInEveryOrder) {
   do {
     EXPECT_EQ(describe_choice(reports), "b");
   } while (std::ranges::next_permutation(reports, {}, &LauncherReport::name).found);
+}
+
+TEST(RecoveryRuleTest, SkipsADamagedManagerOnlyIfAnotherHasItsCommittedWrites) {
+  std::vector reports{make_report("a", {2, 9}), make_report("b", {2, 7}), make_report("c", {2, 6})};
+  reports[0].is_damaged = true;
+  reports[0].log.committed_write = {2, 7};
+  EXPECT_EQ(describe_choice(reports), "b");
+  reports[1].is_damaged = true;
+  EXPECT_THAT(describe_choice(reports), HasSubstr("the data of a is damaged"));
+  reports[2].log.end = {2, 7};
+  EXPECT_EQ(describe_choice(reports), "c");
+  reports[2].is_damaged = true;
+  EXPECT_THAT(describe_choice(reports), HasSubstr("ldfs manager recover"));
 }
 
 TEST(RecoveryRuleTest, WaitsForAnAbsentManagerUntilAllOthersMarkItRemoved) {

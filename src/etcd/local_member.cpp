@@ -1,0 +1,112 @@
+#include "etcd/local_member.h"
+
+#include "etcd/member_files.h"
+
+namespace ldfs::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kPollInterval = 20ms;
+// Limits the rate of restarts if etcd cannot start at all.
+constexpr Duration kRestartDelay = 500ms;
+constexpr Duration kShutdownTimeout = 2s;
+
+// A damaged database can make etcd loop forever, or skip every new log entry.
+Duration compute_start_timeout(const fs::path& member_directory) {
+  std::error_code error;
+  const uint64_t size = fs::file_size(get_database_path(member_directory), error);
+  return 90s + (error ? 0 : static_cast<int64_t>(size / kMiB)) * 200ms;
+}
+
+}  // namespace
+
+Status make_exit_error() { return make_error(EAGAIN, "the etcd process exited"); }
+
+LocalMember::LocalMember(EventLoop& loop, const LauncherOptions& options, DataDirectory& directory,
+                         std::function<bool()> allows_single_voter)
+    : runtime_(loop.get_runtime()),
+      options_(options),
+      directory_(directory),
+      membership_(loop, options.tls_files),
+      client_(loop, options, std::move(allows_single_voter)),
+      contents_(client_, options.cluster_key.cluster_id),
+      auditor_(loop, options, contents_, membership_),
+      store_(runtime_.clock, client_, options,
+             {.check_database = [this] { return auditor_.check_database(); },
+              .on_damage = [this](const Status& damage) { auditor_.report_damage(damage); }}) {}
+
+Status LocalMember::start_process(const fs::path& member_directory,
+                                  const std::vector<std::string>& extra_flags) {
+  return process_.start(options_, member_directory, directory_.get_lock_descriptor(), extra_flags);
+}
+
+void LocalMember::kill_process() {
+  process_.kill();
+  auditor_.reset_state();
+}
+
+Task<> LocalMember::shut_down() {
+  process_.request_stop();
+  const TimePoint deadline = runtime_.clock.now() + kShutdownTimeout;
+  while (is_running() && runtime_.clock.now() < deadline) {
+    co_await sleep_for(runtime_.clock, kPollInterval);
+  }
+}
+
+Task<StatusOr<MemberStatus>> LocalMember::wait_until_serving() {
+  while (is_running()) {
+    StatusOr<MemberStatus> status =
+        co_await membership_.get_status(options_.local.get_client_url());
+    if (status.ok()) {
+      id_ = status->id;
+      co_return status;
+    }
+    co_await sleep_for(runtime_.clock, kPollInterval);
+  }
+  co_await sleep_for(runtime_.clock, kRestartDelay);
+  co_return make_exit_error();
+}
+
+Task<Status> LocalMember::verify_first_member(fs::path member_directory, Revision min_revision) {
+  const Duration timeout = compute_start_timeout(member_directory);
+  Status status = co_await run_with_timeout(
+      runtime_.clock, wait_until_applying(), timeout,
+      make_error(kDamageErrno, "etcd applied no log entry within {} s of its start", timeout / 1s));
+  if (status.ok()) status = co_await contents_.migrate_format();
+  if (status.ok()) {
+    const StatusOr<Revision> revision = co_await auditor_.verify_database(member_directory);
+    if (revision.ok() && *revision < min_revision) {
+      co_return make_error(kDamageErrno, "the etcd database has revision {}, but its log has {}",
+                           *revision, min_revision);
+    }
+    status = revision.status();
+  }
+  if (status.ok() || get_errno(status) == kDamageErrno || get_errno(status) == EPROTO) {
+    co_return status;
+  }
+  if (is_running()) co_await sleep_for(runtime_.clock, kRestartDelay);  // It may be exiting.
+  co_return has_failed_on_data() ? make_error(kDamageErrno, "etcd fails to load its files")
+                                 : make_status(EAGAIN, get_message(status));
+}
+
+Task<Status> LocalMember::wait_until_applying() {
+  while (true) {
+    LDFS_CO_RETURN_IF_ERROR((co_await wait_until_serving()).status());
+    if ((co_await membership_.check_quorum(options_.local.get_client_url())).ok()) {
+      co_return OkStatus();
+    }
+    co_await sleep_for(runtime_.clock, kPollInterval);
+  }
+}
+
+// Excludes the other common causes of an exit: a signal, and a port that is in use.
+bool LocalMember::has_failed_on_data() {
+  const auto can_listen = [this](const std::string& address) {
+    return runtime_.network.listen(address, [](std::unique_ptr<Stream>) {}).ok();
+  };
+  return !is_running() && process_.has_exited_with_error() &&
+         can_listen(options_.listen.client_address) && can_listen(options_.listen.peer_address);
+}
+
+}  // namespace ldfs::etcd

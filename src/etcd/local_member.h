@@ -1,0 +1,53 @@
+#pragma once
+
+#include "etcd/etcd_store.h"
+#include "etcd/member_auditor.h"
+#include "etcd/member_process.h"
+
+namespace ldfs::etcd {
+
+// A manager's etcd process, and verified access to its data.
+class LocalMember {
+ public:
+  // See MemberClient for `allows_single_voter`.
+  LocalMember(EventLoop& loop, const LauncherOptions& options, DataDirectory& directory,
+              std::function<bool()> allows_single_voter);
+
+  Status start_process(const std::filesystem::path& member_directory,
+                       const std::vector<std::string>& extra_flags = {});
+  bool is_running() { return process_.is_running(); }
+  void kill_process();
+  // Lets the member transfer its leadership and exit.
+  Task<> shut_down();
+
+  // Fails with EAGAIN if the process exits.
+  Task<StatusOr<MemberStatus>> wait_until_serving();
+  // Waits for a member that has started without peers, migrates its format, and verifies that it
+  // has every record and at least `min_revision`. Fails with kDamageErrno if its data is unusable.
+  Task<Status> verify_first_member(std::filesystem::path member_directory, Revision min_revision);
+
+  uint64_t get_id() const { return id_; }  // As of the last wait_until_serving().
+  Membership& get_membership() { return membership_; }
+  StoreContents& get_contents() { return contents_; }
+  MemberAuditor& get_auditor() { return auditor_; }
+  KeyValueStore& get_store() { return store_; }
+
+ private:
+  Task<Status> wait_until_applying();
+  bool has_failed_on_data();
+
+  Runtime runtime_;
+  const LauncherOptions& options_;
+  DataDirectory& directory_;
+  Membership membership_;
+  MemberClient client_;
+  StoreContents contents_;
+  MemberAuditor auditor_;
+  EtcdStore store_;
+  MemberProcess process_;
+  uint64_t id_ = 0;
+};
+
+Status make_exit_error();
+
+}  // namespace ldfs::etcd

@@ -1,0 +1,17 @@
+// The files of an etcd member other than its log.
+#pragma once
+
+#include "etcd/raft_log.h"
+
+namespace ldfs::etcd {
+
+std::filesystem::path get_database_path(const std::filesystem::path& member_directory);
+
+// Verifies the checksum of the raft snapshot at `position`. Index 0 needs no snapshot.
+Status verify_snapshot_file(const std::filesystem::path& member_directory, LogPosition position);
+
+// Copies the files of a stopped member to the new directory `destination`.
+Status copy_member_files(const std::filesystem::path& source,
+                         const std::filesystem::path& destination);
+
+}  // namespace ldfs::etcd
