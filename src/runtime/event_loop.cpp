@@ -44,9 +44,21 @@ class SubmissionQueue {
   void push(Callback callback) {
     std::unique_lock lock(mutex_);
     callbacks_.push_back(std::move(callback));
-    const bool was_empty = callbacks_.size() == 1;
+    const bool needs_wakeup = std::exchange(is_loop_blocking_, false);
     lock.unlock();
-    if (was_empty) wake_loop();
+    if (needs_wakeup) wake_loop();
+  }
+
+  // Returns whether the loop may block, in which case the next push() wakes it.
+  bool prepare_to_block() {
+    const std::lock_guard lock(mutex_);
+    is_loop_blocking_ = callbacks_.empty();
+    return is_loop_blocking_;
+  }
+
+  void finish_blocking() {
+    const std::lock_guard lock(mutex_);
+    is_loop_blocking_ = false;
   }
 
   std::vector<Callback> take_all() {
@@ -58,16 +70,16 @@ class SubmissionQueue {
   FileDescriptor event_;
   std::mutex mutex_;
   std::vector<Callback> callbacks_;
+  bool is_loop_blocking_ = false;
 };
 
 class EpollLoop final : public EventLoop, public Clock {
  public:
-  EpollLoop(FileDescriptor epoll, FileDescriptor event, FileDescriptor timer,
-            size_t socket_thread_count)
+  EpollLoop(FileDescriptor epoll, FileDescriptor event, FileDescriptor timer)
       : poller_(std::move(epoll)),
         submissions_(std::make_shared<SubmissionQueue>(std::move(event))),
         timer_descriptor_(std::move(timer)),
-        network_(create_tcp_network(*this, socket_thread_count)) {}
+        network_(create_tcp_network(*this)) {}
 
   // Pending callbacks may own objects whose destructors use the loop.
   ~EpollLoop() override {
@@ -113,6 +125,10 @@ class EpollLoop final : public EventLoop, public Clock {
     };
   }
 
+  void discard_submissions() override { submissions_->take_all(); }
+
+  Duration get_longest_iteration() const override { return longest_iteration_; }
+
   StatusOr<std::unique_ptr<Watch>> watch_descriptor(int descriptor, uint32_t events,
                                                     WatchHandler handler) override {
     return poller_.add_watch(descriptor, events, std::move(handler));
@@ -149,15 +165,22 @@ class EpollLoop final : public EventLoop, public Clock {
   void run_iteration() override {
     const TimePoint previous_poll_time = std::exchange(poll_time_, now());
     const bool was_paused = poll_time_ - previous_poll_time > kPauseThreshold;
-    const bool is_idle = posted_.empty() && !has_due_timer() && !is_stopping_;
+    const bool is_idle =
+        posted_.empty() && !has_due_timer() && !is_stopping_ && submissions_->prepare_to_block();
     if (is_idle) arm_timer_descriptor();
-    poller_.dispatch_events(was_paused ? SIZE_MAX : kEventsPerIteration, is_idle);
+    poller_.wait_for_events(was_paused ? SIZE_MAX : kEventsPerIteration, is_idle);
+    if (is_idle) submissions_->finish_blocking();
+    const TimePoint start_time = is_idle ? now() : poll_time_;
+    poller_.dispatch_events();
     for (Callback& callback : submissions_->take_all()) callback();
     if (has_due_timer() && (was_paused || now() - poll_time_ <= kPauseThreshold)) {
       run_posted_callbacks();
       while (has_due_timer()) timers_.extract(timers_.begin()).mapped()();
     }
     run_posted_callbacks();
+    if (const Duration duration = now() - start_time; duration > longest_iteration_.load()) {
+      longest_iteration_ = duration;
+    }
   }
 
   bool has_due_timer() const {
@@ -191,6 +214,7 @@ class EpollLoop final : public EventLoop, public Clock {
   FileDescriptor timer_descriptor_;
   std::vector<std::unique_ptr<Watch>> wakeup_watches_;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<Duration> longest_iteration_{};
   TimePoint poll_time_;
   TimePoint armed_deadline_;
   absl::btree_map<TimerId, Callback> timers_;
@@ -203,15 +227,14 @@ class EpollLoop final : public EventLoop, public Clock {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<EventLoop>> EventLoop::create(size_t socket_thread_count) {
+StatusOr<std::unique_ptr<EventLoop>> EventLoop::create() {
   FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   FileDescriptor event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   FileDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK));
   if (!epoll.is_open() || !event.is_open() || !timer.is_open()) {
     return make_system_error("cannot create an event loop");
   }
-  auto loop = std::make_unique<EpollLoop>(std::move(epoll), std::move(event), std::move(timer),
-                                          socket_thread_count);
+  auto loop = std::make_unique<EpollLoop>(std::move(epoll), std::move(event), std::move(timer));
   LDFS_RETURN_IF_ERROR(loop->watch_wakeups());
   return loop;
 }

@@ -28,9 +28,8 @@ class EventLoop {
   using WatchHandler = absl::AnyInvocable<void(uint32_t)>;
   using Submitter = std::function<void(Callback)>;
 
-  // Fails if the process is out of descriptors. When the loop is busy, up to `socket_thread_count`
-  // threads receive for its accepted streams, and as many send.
-  static StatusOr<std::unique_ptr<EventLoop>> create(size_t socket_thread_count = 0);
+  // Fails if the process is out of descriptors.
+  static StatusOr<std::unique_ptr<EventLoop>> create();
   virtual ~EventLoop() = default;
 
   virtual Runtime get_runtime() = 0;
@@ -58,6 +57,11 @@ class EventLoop {
   virtual void submit(Callback callback) = 0;
   // Returns a submit() for threads that may outlive the loop. It then drops the callback.
   virtual Submitter get_submitter() = 0;
+  // Destroys the submitted callbacks that have not run.
+  virtual void discard_submissions() = 0;
+
+  // Thread-safe. The duration of the longest iteration so far, without its wait for events.
+  virtual Duration get_longest_iteration() const = 0;
 
   // Level-triggered. `events` is a mask such as EPOLLIN; EPOLLERR and EPOLLHUP are always reported.
   virtual StatusOr<std::unique_ptr<Watch>> watch_descriptor(int descriptor, uint32_t events,

@@ -1,8 +1,6 @@
 // Non-blocking byte streams. An address is "HOST:PORT".
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <memory>
 #include <span>
 #include <string>
@@ -37,15 +35,9 @@ class Stream {
   virtual bool is_closed_by_peer() = 0;
   // A hint that the handlers of this established stream must not wait for other ready streams.
   virtual void raise_priority() {}
-
-  // The next two offer a transfer to another thread, and return false if the stream declines.
-
-  // If accepted, the next read() must get the same `destination`, and returns this read's result.
-  virtual bool start_read(std::span<char> /*destination*/) { return false; }
-  // If accepted, it has the effect of a write() that accepts all bytes of `take_buffers()`.
-  virtual bool start_write(absl::FunctionRef<std::vector<Buffer>()> /*take_buffers*/) {
-    return false;
-  }
+  // Ends the use of an accepted stream on its event loop, and drops the handlers. Any thread may
+  // then destroy it, or pass it to Network::attach_stream().
+  virtual void detach() { set_handlers({}, {}); }
 };
 
 // Accepts connections until it is destroyed.
@@ -65,6 +57,8 @@ class Network {
                                                      AcceptHandler on_accept) = 0;
   // Returns at once. A failure such as ECONNREFUSED is reported by read() or write().
   virtual std::unique_ptr<Stream> connect(const std::string& address) = 0;
+  // Continues a detached stream of another event loop of this process.
+  virtual void attach_stream(Stream& /*stream*/) {}
 };
 
 }  // namespace ldfs

@@ -46,16 +46,21 @@ StatusOr<std::unique_ptr<Watch>> Poller::add_watch(int descriptor, uint32_t even
   return std::make_unique<Registration>(*this, id, descriptor, events);
 }
 
-void Poller::dispatch_events(size_t max_event_count, bool should_block) {
+void Poller::wait_for_events(size_t max_event_count, bool should_block) {
   const size_t capacity = std::min(max_event_count, handlers_.size() + 1);
   if (events_.size() < capacity) events_.resize(capacity);
   const int count =
       epoll_wait(epoll_.get(), events_.data(), static_cast<int>(capacity), should_block ? -1 : 0);
   LDFS_CHECK(count >= 0 || errno == EINTR, "epoll_wait: errno={}", errno);
-  for (int index = 0; index < count; ++index) {
+  event_count_ = std::max(count, 0);
+  may_have_more_events_ = event_count_ == capacity;
+}
+
+void Poller::dispatch_events() {
+  for (size_t index = 0; index < event_count_; ++index) {
     run_handler(events_[index].data.u64, events_[index].events);
   }
-  if (std::cmp_equal(count, capacity)) dispatch_priority_events();
+  if (may_have_more_events_) dispatch_priority_events();
 }
 
 void Poller::dispatch_priority_events() {

@@ -18,9 +18,11 @@ class Poller {
 
   StatusOr<std::unique_ptr<Watch>> add_watch(int descriptor, uint32_t events,
                                              EventLoop::WatchHandler handler);
-  // Runs the handlers of up to `max_event_count` ready descriptors, which the kernel takes in
-  // round-robin order, and those of all ready priority descriptors.
-  void dispatch_events(size_t max_event_count, bool should_block);
+  // Collects up to `max_event_count` ready descriptors, which the kernel takes in round-robin
+  // order.
+  void wait_for_events(size_t max_event_count, bool should_block);
+  // Runs the handlers of the collected descriptors, and those of all ready priority descriptors.
+  void dispatch_events();
 
  private:
   class Registration;
@@ -34,6 +36,8 @@ class Poller {
   absl::flat_hash_map<uint64_t, std::shared_ptr<EventLoop::WatchHandler>> handlers_;
   absl::flat_hash_map<uint64_t, const pollfd*> priority_requests_;
   std::vector<epoll_event> events_;
+  size_t event_count_ = 0;
+  bool may_have_more_events_ = false;
 };
 
 }  // namespace ldfs

@@ -48,10 +48,8 @@ StatusOr<FileDescriptor> start_connecting(SocketAddress address) {
 
 class TcpListener final : public Listener {
  public:
-  TcpListener(EventLoop& loop, SocketOffload* offload, FileDescriptor socket,
-              Network::AcceptHandler on_accept)
+  TcpListener(EventLoop& loop, FileDescriptor socket, Network::AcceptHandler on_accept)
       : loop_(loop),
-        offload_(offload),
         socket_(std::move(socket)),
         on_accept_(std::make_shared<Network::AcceptHandler>(std::move(on_accept))),
         retry_timer_(loop.get_runtime().clock) {}
@@ -84,7 +82,7 @@ class TcpListener final : public Listener {
         if (errno != EAGAIN && errno != ECONNABORTED) pause_accepting();
         return;
       }
-      auto stream = std::make_unique<TcpStream>(loop_, offload_);
+      auto stream = std::make_unique<TcpStream>(loop_);
       stream->attach_socket(std::move(socket));
       (*on_accept.lock())(std::move(stream));
     }
@@ -100,7 +98,6 @@ class TcpListener final : public Listener {
   }
 
   EventLoop& loop_;
-  SocketOffload* offload_;
   FileDescriptor socket_;
   std::shared_ptr<Network::AcceptHandler> on_accept_;
   std::unique_ptr<Watch> watch_;
@@ -110,8 +107,7 @@ class TcpListener final : public Listener {
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(EventLoop& loop, size_t socket_thread_count)
-      : loop_(loop), resolver_(loop), socket_thread_count_(socket_thread_count) {}
+  explicit TcpNetwork(EventLoop& loop) : loop_(loop), resolver_(loop) {}
 
   StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
                                              AcceptHandler on_accept) override {
@@ -124,17 +120,13 @@ class TcpNetwork final : public Network {
         ::listen(socket->get(), INT_MAX) != 0) {
       return make_system_error("cannot listen on " + address);
     }
-    if (socket_thread_count_ > 0 && !offload_) {
-      offload_ = std::make_unique<SocketOffload>(loop_, socket_thread_count_);
-    }
-    auto listener = std::make_unique<TcpListener>(loop_, offload_.get(), *std::move(socket),
-                                                  std::move(on_accept));
+    auto listener = std::make_unique<TcpListener>(loop_, *std::move(socket), std::move(on_accept));
     LDFS_RETURN_IF_ERROR(listener->start_accepting());
     return listener;
   }
 
   std::unique_ptr<Stream> connect(const std::string& address) override {
-    auto stream = std::make_unique<TcpStream>(loop_, offload_.get());
+    auto stream = std::make_unique<TcpStream>(loop_);
     resolver_.resolve(address, [stream = stream.get(), token = stream->get_lifetime_token()](
                                    const StatusOr<SocketAddress>& resolved) {
       if (token.expired()) return;
@@ -143,17 +135,19 @@ class TcpNetwork final : public Network {
     return stream;
   }
 
+  void attach_stream(Stream& stream) override {
+    dynamic_cast<TcpStream&>(stream).attach_loop(loop_);
+  }
+
  private:
   EventLoop& loop_;
   Resolver resolver_;
-  size_t socket_thread_count_;
-  std::unique_ptr<SocketOffload> offload_;  // Null without socket threads or a listener.
 };
 
 }  // namespace
 
-std::unique_ptr<Network> create_tcp_network(EventLoop& loop, size_t socket_thread_count) {
-  return std::make_unique<TcpNetwork>(loop, socket_thread_count);
+std::unique_ptr<Network> create_tcp_network(EventLoop& loop) {
+  return std::make_unique<TcpNetwork>(loop);
 }
 
 }  // namespace ldfs

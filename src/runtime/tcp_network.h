@@ -7,6 +7,6 @@
 namespace ldfs {
 
 // The network of EventLoop::get_runtime().
-std::unique_ptr<Network> create_tcp_network(EventLoop& loop, size_t socket_thread_count);
+std::unique_ptr<Network> create_tcp_network(EventLoop& loop);
 
 }  // namespace ldfs

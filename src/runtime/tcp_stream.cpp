@@ -1,35 +1,36 @@
 #include "runtime/tcp_stream.h"
 
+#include <absl/container/inlined_vector.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <climits>
 #include <system_error>
 
 namespace ldfs {
-
-TcpStream::TcpStream(EventLoop& loop, SocketOffload* offload)
-    : loop_(loop), offload_(offload), error_timer_(loop.get_runtime().clock) {}
-
-TcpStream::~TcpStream() {
-  if (background_read_) background_read_->cancel();
-  if (background_write_) {
-    // A write() would have passed these bytes to the kernel already.
-    background_write_->send_remainder();
-    background_write_->cancel();
-  }
-}
 
 void TcpStream::attach_socket(StatusOr<FileDescriptor> socket) {
   error_ = socket.status();
   if (socket.ok()) {
     socket_ = *std::move(socket);
-    auto watch = loop_.watch_descriptor(socket_.get(), get_requested_events(),
-                                        [this](uint32_t events) { handle_events(events); });
+    auto watch = loop_->watch_descriptor(socket_.get(), get_requested_events(),
+                                         [this](uint32_t events) { handle_events(events); });
     error_ = watch.status();
     if (watch.ok()) watch_ = *std::move(watch);
   }
   update_events();
+}
+
+void TcpStream::detach() {
+  watch_.reset();
+  handlers_.reset();
+  error_timer_.reset();
+}
+
+void TcpStream::attach_loop(EventLoop& loop) {
+  loop_ = &loop;
+  attach_socket(std::move(socket_));
 }
 
 void TcpStream::set_handlers(Callback on_readable, Callback on_writable) {
@@ -44,63 +45,35 @@ void TcpStream::set_reading_enabled(bool is_enabled) {
 
 StatusOr<size_t> TcpStream::read(std::span<char> destination) {
   if (!watch_ || destination.empty()) return error_.ok() ? StatusOr<size_t>(0) : error_;
-  const auto [size, error_number] = background_read_
-                                        ? std::exchange(background_read_, nullptr)->receive_once()
-                                        : receive_bytes(socket_.get(), destination);
-  if (error_number != 0) return record_error(error_number);
-  return size > 0 || error_.ok() ? StatusOr<size_t>(size) : error_;
+  const ssize_t size = recv(socket_.get(), destination.data(), destination.size(), 0);
+  if (size > 0) return size;
+  if (size == 0 || errno != EAGAIN) return record_error(size == 0 ? ECONNRESET : errno);
+  return error_.ok() ? StatusOr<size_t>(0) : error_;
 }
 
 StatusOr<size_t> TcpStream::write(std::span<const std::string_view> sources) {
   if (!error_.ok()) return error_;
-  if (!finish_background_write()) return error_.ok() ? StatusOr<size_t>(0) : error_;
-  const auto [size, error_number] = watch_ ? send_bytes(socket_.get(), sources) : TransferResult{};
-  if (error_number != 0) return record_write_error(error_number);
+  absl::InlinedVector<iovec, 64> vectors;
   size_t total_size = 0;
-  for (const std::string_view source : sources) total_size += source.size();
-  if (size < total_size) wait_until_writable();
-  return size;
-}
-
-bool TcpStream::start_read(std::span<char> destination) {
-  if (offload_ == nullptr || !error_.ok() || !offload_->admit_read()) return false;
-  background_read_ = std::make_shared<BackgroundRead>(socket_.get(), destination);
-  offload_->submit_read(background_read_);
-  return true;
-}
-
-bool TcpStream::start_write(absl::FunctionRef<std::vector<Buffer>()> take_buffers) {
-  if (offload_ == nullptr || !watch_ || !error_.ok() || !offload_->admit_write()) return false;
-  if (background_write_ && background_write_->try_append(take_buffers)) return true;
-  if (!finish_background_write()) return false;
-  background_write_ = std::make_shared<BackgroundWrite>(socket_.get(), take_buffers());
-  offload_->submit_write(background_write_, [this, token = get_lifetime_token()] {
-    if (!token.expired()) finish_background_write();
-  });
-  return true;
-}
-
-bool TcpStream::finish_background_write() {
-  const int error_number = background_write_ ? background_write_->send_remainder() : 0;
-  if (error_number == 0) {
-    background_write_.reset();
-  } else if (error_number == EAGAIN) {
-    wait_until_writable();
-  } else {
-    record_write_error(error_number).IgnoreError();
+  for (const std::string_view source : sources) {
+    vectors.push_back({const_cast<char*>(source.data()), source.size()});
+    total_size += source.size();
   }
-  return error_number == 0;
-}
-
-void TcpStream::wait_until_writable() {
-  is_waiting_to_write_ = true;
-  update_events();
-}
-
-Status TcpStream::record_write_error(int error_number) {
-  // Makes the socket readable even after an error that is not fatal to it, such as ENOMEM.
-  shutdown(socket_.get(), SHUT_RD);
-  return record_error(error_number);
+  const msghdr message{.msg_iov = vectors.data(),
+                       .msg_iovlen = std::min<size_t>(vectors.size(), IOV_MAX)};
+  const ssize_t result = watch_ ? sendmsg(socket_.get(), &message, MSG_NOSIGNAL) : 0;
+  if (result < 0 && errno != EAGAIN) {
+    const int error_number = errno == EPIPE ? ECONNRESET : errno;
+    // Makes the socket readable even after an error that is not fatal to it, such as ENOMEM.
+    shutdown(socket_.get(), SHUT_RD);
+    return record_error(error_number);
+  }
+  const size_t size = std::max<ssize_t>(result, 0);
+  if (size < total_size) {
+    is_waiting_to_write_ = true;
+    update_events();
+  }
+  return size;
 }
 
 bool TcpStream::is_closed_by_peer() {
@@ -121,7 +94,7 @@ void TcpStream::update_events() {
   if (watch_) {
     watch_->set_events(get_requested_events());
   } else if (!error_.ok()) {
-    error_timer_.start(0s, [this] { handle_events(EPOLLERR); });
+    error_timer_.emplace(loop_->get_runtime().clock).start(0s, [this] { handle_events(EPOLLERR); });
   }
 }
 

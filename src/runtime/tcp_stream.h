@@ -1,19 +1,19 @@
 #pragma once
 
 #include "common/file_descriptor.h"
-#include "runtime/socket_workers.h"
+#include "runtime/event_loop.h"
 
 namespace ldfs {
 
 class TcpStream final : public Stream {
  public:
-  // Until attach_socket(), the stream behaves like one that is being established. With a null
-  // `offload` it declines start_read() and start_write().
-  TcpStream(EventLoop& loop, SocketOffload* offload);
-  ~TcpStream() override;
+  // Until attach_socket(), the stream behaves like one that is being established.
+  explicit TcpStream(EventLoop& loop) : loop_(&loop) {}
 
   // Takes a connected or connecting socket, or the reason that there is none.
   void attach_socket(StatusOr<FileDescriptor> socket);
+  // Follows detach().
+  void attach_loop(EventLoop& loop);
   // Expires when the stream is destroyed.
   std::weak_ptr<void> get_lifetime_token() const { return lifetime_token_; }
 
@@ -23,8 +23,7 @@ class TcpStream final : public Stream {
   StatusOr<size_t> write(std::span<const std::string_view> sources) override;
   bool is_closed_by_peer() override;
   void raise_priority() override;
-  bool start_read(std::span<char> destination) override;
-  bool start_write(absl::FunctionRef<std::vector<Buffer>()> take_buffers) override;
+  void detach() override;
 
  private:
   struct Handlers {
@@ -32,25 +31,18 @@ class TcpStream final : public Stream {
     Callback on_writable;
   };
 
-  // Returns whether the kernel has accepted the bytes of every start_write().
-  bool finish_background_write();
-  void wait_until_writable();
-  Status record_write_error(int error_number);
   uint32_t get_requested_events() const;
   void update_events();
   void handle_events(uint32_t events);
   // Returns the first error, because the kernel reports a cause such as ECONNREFUSED only once.
   Status record_error(int error_number);
 
-  EventLoop& loop_;
-  SocketOffload* offload_;
+  EventLoop* loop_;
   FileDescriptor socket_;
-  std::shared_ptr<BackgroundRead> background_read_;
-  std::shared_ptr<BackgroundWrite> background_write_;
   std::unique_ptr<Watch> watch_;  // Null without a socket.
   std::shared_ptr<Handlers> handlers_;
   Status error_;
-  Timer error_timer_;  // Reports an error that left the stream without a socket.
+  std::optional<Timer> error_timer_;  // Reports an error that left the stream without a socket.
   bool is_reading_enabled_ = true;
   bool is_waiting_to_write_ = false;
   std::shared_ptr<void> lifetime_token_ = std::make_shared<bool>();

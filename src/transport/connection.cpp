@@ -21,9 +21,6 @@ constexpr size_t kServerReadQuantum = 8 * kMiB;
 constexpr size_t kMaxSmallFrameSize = kKiB;
 // A client's requests are not read while more than this of its replies is unsent.
 constexpr size_t kMaxUnsentReplyBytes = kMiB;
-// These limit the unsent bytes that a stream holds, which get_unsent_bytes() does not count.
-constexpr size_t kMaxBackgroundReplySize = 128 * kKiB;  // For a client.
-constexpr size_t kMaxBackgroundWriteSize = 4 * kMiB;
 constexpr Duration kPausedKeepaliveInterval = 200ms;
 // An incomplete frame that advances more slowly than this loses its reservation.
 constexpr Duration kStallCheckInterval = 50ms;
@@ -51,8 +48,7 @@ Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream, HandshakeSt
       receive_time_(clock.now()),
       read_quantum_(kClientReadQuantum),
       timer_(clock) {
-  stream_->set_handlers([this] { shared_from_this()->handle_readable(); },
-                        [this] { flush_frames(); });
+  stream_->set_handlers([this] { shared_from_this()->read_frames(); }, [this] { flush_frames(); });
 }
 
 Connection::~Connection() { close(); }
@@ -132,26 +128,10 @@ void Connection::schedule_flush() {
 
 void Connection::flush_frames() {
   if (is_closed()) return;
-  const size_t max_size = request_memory_ ? kMaxBackgroundReplySize : kMaxBackgroundWriteSize;
-  const bool is_started = is_established_ && writer_.get_size() > 0 &&
-                          writer_.get_size() <= max_size &&
-                          stream_->start_write([this] { return writer_.take_buffers(); });
   // The reading side reports a failure, after the frames that arrived before it.
-  if (!is_started && !writer_.write_to(*stream_).ok()) writer_ = {};
+  if (!writer_.write_to(*stream_).ok()) writer_ = {};
   is_flush_pending_ = writer_.get_size() > 0;
   update_reading();
-}
-
-void Connection::handle_readable() {
-  if (is_read_started_) return;
-  is_read_started_ = request_memory_ && admit_read() && stream_->start_read(prepare_read());
-  if (!is_read_started_) {
-    read_frames();
-    return;
-  }
-  clock_.post([weak_self = weak_from_this()] {
-    if (const auto self = weak_self.lock(); self && !self->is_closed()) self->read_frames();
-  });
 }
 
 std::span<char> Connection::prepare_read() {
@@ -165,7 +145,7 @@ void Connection::read_frames() {
     return;
   }
   for (size_t total_size = 0; total_size < read_quantum_;) {
-    if (!std::exchange(is_read_started_, false) && !admit_read()) break;
+    if (!admit_read()) break;
     const std::span<char> destination = prepare_read();
     const StatusOr<size_t> size = stream_->read(destination);
     if (!size.ok()) {

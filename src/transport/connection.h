@@ -122,7 +122,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void schedule_flush();
   void flush_frames();
 
-  void handle_readable();
   std::span<char> prepare_read();
   void read_frames();
   // Returns false if the connection ended.
@@ -169,7 +168,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   bool is_established_ = false;
   bool is_reading_enabled_ = true;
-  bool is_read_started_ = false;   // The stream is filling the reader, and read_frames() is posted.
   bool is_flush_pending_ = false;  // A flush is posted, or waits for the stream to be writable.
 };
 

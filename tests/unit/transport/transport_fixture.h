@@ -80,7 +80,7 @@ class TransportFixture : public testing::TestWithParam<bool> {
   }
 
   Simulator simulator;
-  std::unique_ptr<EventLoop> loop = EventLoop::create(/*socket_thread_count=*/2).value();
+  std::unique_ptr<EventLoop> loop = EventLoop::create().value();
   SimulatedProcess& server_process = simulator.add_process("server");
   Runtime server_runtime = GetParam() ? loop->get_runtime() : server_process.get_runtime();
   Runtime client_runtime =
