@@ -49,3 +49,7 @@ groups:
         expr: increase(ldfs_server_repaired_bytes_total[1d]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} repaired corrupt data. Check its disk."}
+      - alert: LdfsDiskFailed
+        expr: ldfs_server_failed_disks > 0
+        labels: {severity: warning}
+        annotations: {summary: "A disk of {{ $labels.instance }} is out of service. See its log."}

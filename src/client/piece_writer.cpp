@@ -84,6 +84,7 @@ bool PieceWriter::stage_payload() {
   // A copy, because a slow backup's queue may outlast the call and its buffer.
   const StagePayload message{
       request_.capability,
+      request_.group,
       request_.request_number,
       {request_.payload.checksum, Buffer::copy_from(request_.payload.data.view())}};
   for (const ServerId backup : backups) pool.get_connection(backup)->send(message);

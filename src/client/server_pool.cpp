@@ -69,7 +69,8 @@ Connection& ServerPool::connect(ServerId server) {
   if (!link.connection) {
     link.connection = Connection::connect(
         runtime_, link.address, options_.config.credential, session_nonce_,
-        {.on_close = [this, server](Status error) { reset_connection(server, std::move(error)); }});
+        {.on_close = [this, server](Status error) { reset_connection(server, std::move(error)); }},
+        Destination::make(server));
   }
   return *link.connection;
 }

@@ -172,11 +172,23 @@ std::string ConfigTable::get_string(std::string_view key,
   return state_->get_value<std::string>(key, std::move(fallback), convert_string);
 }
 
-std::string ConfigTable::get_path(std::string_view key) const {
+std::string ConfigTable::resolve_path(std::string_view key, const std::string& path) const {
   std::error_code error;
   const std::filesystem::path file = std::filesystem::absolute(state_->path, error);
   if (error) reject_value(key, error.message());
-  return file.parent_path() / get_string(key);
+  return file.parent_path() / path;
+}
+
+std::string ConfigTable::get_path(std::string_view key) const {
+  return resolve_path(key, get_string(key));
+}
+
+std::vector<std::string> ConfigTable::get_paths(std::string_view key) const {
+  auto paths = state_->get_value<std::vector<std::string>>(key, {}, [](const toml::node& node) {
+    return convert_array<std::string>(node, convert_string);
+  });
+  for (std::string& path : paths) path = resolve_path(key, path);
+  return paths;
 }
 
 std::string ConfigTable::get_address(std::string_view key,

@@ -32,6 +32,7 @@ class ConfigTable {
   std::string get_string(std::string_view key, std::optional<std::string> fallback = {}) const;
   // Returns an absolute path. A relative value starts at the directory of the file.
   std::string get_path(std::string_view key) const;
+  std::vector<std::string> get_paths(std::string_view key) const;
   // "HOST:PORT".
   std::string get_address(std::string_view key, std::optional<std::string> fallback = {}) const;
   // At least one.
@@ -56,6 +57,8 @@ class ConfigTable {
   struct State;
 
   explicit ConfigTable(State& state) : state_(&state) {}
+
+  std::string resolve_path(std::string_view key, const std::string& path) const;
 
   State* state_;
 };

@@ -54,7 +54,8 @@ void ServerLink::send_heartbeat() {
     };
     connection_ =
         Connection::connect(runtime_, address_, credential_, {runtime_.random.generate_uint64(), 0},
-                            {.on_message = [](const Frame& /*frame*/) {}, .on_close = on_close});
+                            {.on_message = [](const Frame& /*frame*/) {}, .on_close = on_close},
+                            Destination::make(server_));
   }
   is_heartbeat_requested_ = false;
   ++sent_sequence_;

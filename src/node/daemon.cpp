@@ -3,9 +3,8 @@
 #include "etcd/launcher.h"
 #include "manager/manager.h"
 #include "node/metric_families.h"
-#include "runtime/posix_disk.h"
+#include "node/server_process.h"
 #include "runtime/signal_watch.h"
-#include "server/server.h"
 
 namespace ldfs {
 namespace {
@@ -36,6 +35,8 @@ class ManagerNode {
     return manager_->get_metrics();
   }
 
+  Duration get_longest_iteration() const { return loop_.get_longest_iteration(); }
+
  private:
   void set_serving(bool is_serving) {
     manager_task_.cancel_all();
@@ -59,8 +60,9 @@ Status run_node(EventLoop& loop, const NodeConfig& config, auto& node, auto expo
   const auto interrupt_watch = SignalWatch::create(loop, SIGINT, [&] { node.request_stop(); });
   LDFS_RETURN_IF_ERROR(interrupt_watch.status());
   std::signal(SIGPIPE, SIG_IGN);
-  const auto metrics = MetricsEndpoint::listen(loop, config.metrics_address,
-                                               [&] { return export_metrics(node.get_metrics()); });
+  const auto metrics = MetricsEndpoint::listen(loop, config.metrics_address, [&] {
+    return export_metrics(node.get_metrics(), node.get_longest_iteration());
+  });
   LDFS_RETURN_IF_ERROR(metrics.status());
   return loop.run_task(node.run());
 }
@@ -68,9 +70,10 @@ Status run_node(EventLoop& loop, const NodeConfig& config, auto& node, auto expo
 }  // namespace
 
 Status run_server(EventLoop& loop, const ServerConfig& config) {
-  const StatusOr<std::unique_ptr<Disk>> disk = open_posix_disk(loop, config.data_directory);
-  if (!disk.ok()) return disk.status();
-  Server server(loop.get_runtime(), **disk, config.server);
+  auto loops = ThreadedLoopGroup::create(
+      loop, config.thread_count != 0 ? config.thread_count : choose_thread_count(1));
+  if (!loops.ok()) return loops.status();
+  ServerProcess server(*std::move(loops), config);
   return run_node(loop, config, server, export_server_metrics);
 }
 

@@ -74,7 +74,9 @@ class DeploymentBuilder {
     cluster_.key.cluster_id = random_.generate_uint64();
     random_.fill_bytes({reinterpret_cast<char*>(cluster_.key.key.data()), cluster_.key.key.size()});
     cluster_.replicas = plan_.replicas != 0 ? plan_.replicas : ManagerOptions().replicas;
-    cluster_.initial_server_count = plan_.servers.size();
+    for (const NodePlan& node : plan_.servers) {
+      cluster_.initial_server_count += 1 + node.additional_data_directories.size();
+    }
     authority_ = etcd::create_authority();
     files_.emplace_back(directory_ / kAuthorityKeyName, authority_.private_key);
     files_.emplace_back(etcd::TlsFiles{directory_}.get_authority_path(), authority_.certificate);
@@ -173,7 +175,9 @@ class DeploymentBuilder {
 
   static Status check_unchanged(const ServerConfig& config, const NodePlan& node) {
     if (node.failure_domain == config.server.failure_domain &&
-        (node.data_directory.empty() || node.data_directory == config.data_directory)) {
+        (node.data_directory.empty() ||
+         (node.data_directory == config.data_directory &&
+          node.additional_data_directories == config.additional_data_directories))) {
       return OkStatus();
     }
     return make_error(EEXIST, "{} is the address of {}, with another domain or data directory",
@@ -191,7 +195,9 @@ class DeploymentBuilder {
          .failure_domain = node.failure_domain.empty() ? name : node.failure_domain,
          .listen_address = format_listen_address(node, 0),
          .advertised_address = format_address(node.address.host, node.address.port),
-         .store = {.capacity_bytes = plan_.capacity_bytes}}};
+         .store = {.capacity_bytes = plan_.capacity_bytes}},
+        node.additional_data_directories,
+        plan_.thread_count};
     add_node(name);
     files_.emplace_back(directory_ / name / kServerConfigName, format_server_config(config));
     return record_server(config.server);

@@ -18,6 +18,7 @@ struct NodePlan {
   HostAndPort address;
   std::string data_directory;  // Empty for the default.
   std::string failure_domain;  // Of a server. Empty for a domain of its own.
+  std::vector<std::string> additional_data_directories;  // Of a server.
 };
 
 struct DeploymentPlan {
@@ -31,6 +32,7 @@ struct DeploymentPlan {
   // The default data directory is `data_root`/NAME or, if this is empty, "data" in the node's
   // configuration directory.
   std::filesystem::path data_root;
+  uint32_t thread_count = 0;  // Of each new server. 0 leaves the choice to the server.
 };
 
 bool is_deployment(const std::filesystem::path& directory);

@@ -45,7 +45,11 @@ StatusOr<NodePlan> parse_entry(const std::string& entry, uint16_t default_port) 
       return make_error(EINVAL, "{:?} in {:?} has a quote, a semicolon or a no-break space",
                         fields[index], entry);
     }
-    (key == "domain" ? node.failure_domain : node.data_directory) = value;
+    if (key == "data" && !node.data_directory.empty()) {
+      node.additional_data_directories.push_back(value);
+    } else {
+      (key == "domain" ? node.failure_domain : node.data_directory) = value;
+    }
   }
   node.failure_domain = normalize_failure_domain(node.failure_domain);
   return node;

@@ -5,7 +5,7 @@
 namespace ldfs {
 
 // Each entry is HOST[:PORT], and then optionally domain=NAME and data=DIR, separated by commas or
-// white space.
+// white space. A server has one data=DIR for each of its disks.
 struct HostList {
   std::vector<std::string> entries;
   std::string file;  // If not empty, it has one more entry on each line. "#" starts a comment.

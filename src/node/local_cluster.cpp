@@ -94,6 +94,8 @@ Status add_missing_nodes(const fs::path& directory, LocalClusterOptions options,
   LDFS_RETURN_IF_ERROR(create_private_directory(directory));
   const StatusOr<FileDescriptor> lock = lock_path(directory, kLockTimeout);
   if (!lock.ok()) return lock.status();
+  const uint32_t total_server_count =
+      options.server_count != 0 ? options.server_count : kDefaultLocalServerCount;
   if (is_deployment(directory)) {
     const StatusOr<LocalClusterOptions> existing = load_existing_options(directory);
     if (!existing.ok()) return existing.status();
@@ -106,6 +108,8 @@ Status add_missing_nodes(const fs::path& directory, LocalClusterOptions options,
     if (options.manager_count == 0) options.manager_count = 1;
   }
   DeploymentPlan plan{.replicas = options.replicas, .capacity_bytes = options.capacity_bytes};
+  // The other half of the cores is for the clients.
+  plan.thread_count = choose_thread_count(size_t{2} * total_server_count);
   LDFS_RETURN_IF_ERROR(plan_nodes(options.manager_count, kManagerPortCount, random, plan.managers));
   LDFS_RETURN_IF_ERROR(plan_nodes(options.server_count, kServerPortCount, random, plan.servers));
   return write_deployment(directory, plan, random).status();

@@ -7,6 +7,8 @@ using prometheus::ClientMetric;
 using prometheus::MetricType;
 using Labels = std::vector<ClientMetric::Label>;
 
+constexpr const char* kIterationHelp = "Longest iteration of an event loop since the start.";
+
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
@@ -80,7 +82,7 @@ void add_cluster_status(FamilyBuilder& builder, const ClusterStatus& status) {
 
 }  // namespace
 
-MetricFamilies export_server_metrics(const ServerMetrics& metrics) {
+MetricFamilies export_server_metrics(const ServerMetrics& metrics, Duration longest_iteration) {
   FamilyBuilder builder;
   builder.add_counter("ldfs_server_written_bytes_total", "Bytes that clients wrote.",
                       metrics.written_bytes);
@@ -115,15 +117,22 @@ MetricFamilies export_server_metrics(const ServerMetrics& metrics) {
                     metrics.used_bytes);
   builder.add_gauge("ldfs_server_available_bytes", "Space available for new data.",
                     metrics.available_bytes);
+  builder.add_gauge("ldfs_server_failed_disks", "Disks that are out of service.",
+                    metrics.failed_disk_count);
+  builder.add_gauge("ldfs_server_longest_loop_iteration_seconds", kIterationHelp,
+                    convert_to_seconds(longest_iteration));
   return std::move(builder.families);
 }
 
-MetricFamilies export_manager_metrics(const std::optional<ManagerMetrics>& metrics) {
+MetricFamilies export_manager_metrics(const std::optional<ManagerMetrics>& metrics,
+                                      Duration longest_iteration) {
   FamilyBuilder builder;
   const bool is_leader = metrics && metrics->status.is_leader;
   builder.add_gauge("ldfs_manager_ready", "0 while the manager waits for its etcd member.",
                     metrics.has_value());
   builder.add_gauge("ldfs_manager_leader", "1 if this manager leads placement.", is_leader);
+  builder.add_gauge("ldfs_manager_longest_loop_iteration_seconds", kIterationHelp,
+                    convert_to_seconds(longest_iteration));
   if (!metrics) return std::move(builder.families);
   builder.add_counter("ldfs_manager_requests_total", "Requests received.", metrics->request_count);
   builder.add_counter("ldfs_manager_epoch_changes_total", "Epoch changes of groups.",

@@ -9,8 +9,9 @@
 
 namespace ldfs {
 
-MetricFamilies export_server_metrics(const ServerMetrics& metrics);
+MetricFamilies export_server_metrics(const ServerMetrics& metrics, Duration longest_iteration);
 // `metrics` is not set while the manager waits for its etcd member.
-MetricFamilies export_manager_metrics(const std::optional<ManagerMetrics>& metrics);
+MetricFamilies export_manager_metrics(const std::optional<ManagerMetrics>& metrics,
+                                      Duration longest_iteration);
 
 }  // namespace ldfs

@@ -7,6 +7,7 @@
 #include "config/client_config.h"
 #include "config/cluster_key_file.h"
 #include "config/config_table.h"
+#include "runtime/threaded_loop_group.h"
 
 namespace ldfs {
 namespace {
@@ -44,6 +45,11 @@ std::string format_node_keys(const NodeConfig& config, const std::string& name,
 std::string get_manager_name(size_t index) { return fmt::format("manager-{}", index); }
 
 std::string get_server_name(size_t index) { return fmt::format("server-{}", index); }
+
+uint32_t choose_thread_count(size_t divisor) {
+  constexpr size_t kMaxDefaultThreadCount = 16;
+  return std::clamp<size_t>(get_core_count() / divisor, 1, kMaxDefaultThreadCount);
+}
 
 std::string normalize_failure_domain(const std::string& name) {
   return absl::AsciiStrToLower(absl::StripAsciiWhitespace(name));
@@ -88,6 +94,11 @@ StatusOr<ServerConfig> load_server_config(const fs::path& path) {
   ServerOptions& server = config.server;
   LDFS_RETURN_IF_ERROR(ConfigTable::read_file(path, [&](ConfigTable table) {
     read_node_keys(table, config);
+    if (table.has_key("additional_data_directories")) {
+      config.additional_data_directories = table.get_paths("additional_data_directories");
+    }
+    config.thread_count = table.get_integer("threads", 0, kMaxThreadCount, 0);
+    config.shard_count = table.get_integer("shards", 0, kMaxShardCount, 0);
     server.name = table.get_string("name");
     server.failure_domain = normalize_failure_domain(table.get_string("failure_domain"));
     server.listen_address = table.get_address("listen_address");
@@ -158,7 +169,13 @@ std::string format_cluster_config(const ClusterConfig& config) {
 
 std::string format_server_config(const ServerConfig& config) {
   const ServerOptions& server = config.server;
-  return format_node_keys(config, server.name, server.listen_address) +
+  std::string text = format_node_keys(config, server.name, server.listen_address);
+  if (!config.additional_data_directories.empty()) {
+    text += fmt::format("additional_data_directories = {}\n",
+                        format_toml_strings(config.additional_data_directories));
+  }
+  if (config.thread_count != 0) text += fmt::format("threads = {}\n", config.thread_count);
+  return text +
          fmt::format(
              "advertised_address = {}\nfailure_domain = {}\n"
              "# In bytes, or with a unit as in \"4TiB\". 0 means what the file system can hold.\n"

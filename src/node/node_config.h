@@ -6,6 +6,7 @@
 
 #include "etcd/launcher_options.h"
 #include "manager/manager_options.h"
+#include "protocol/cluster_map.h"
 #include "server/server_options.h"
 
 namespace ldfs {
@@ -18,6 +19,7 @@ inline constexpr const char* kBootstrapFileName = "bootstrap";
 
 inline constexpr uint32_t kMaxManagerCount = 5;
 inline constexpr uint32_t kMaxServerCount = 1024;
+inline constexpr uint32_t kMaxThreadCount = 64;
 inline constexpr uint64_t kMinCapacityBytes = 4 * kMiB;  // 32 segments of the smallest size.
 
 // A manager listens on consecutive ports, starting with the one in its address.
@@ -37,6 +39,10 @@ struct NodeConfig {
 
 struct ServerConfig : NodeConfig {
   ServerOptions server;
+  std::vector<std::string> additional_data_directories;
+  // 0 means the default.
+  uint32_t thread_count = 0;
+  uint32_t shard_count = 0;  // Of each new data directory.
 };
 
 struct ManagerConfig : NodeConfig {
@@ -46,6 +52,8 @@ struct ManagerConfig : NodeConfig {
 
 std::string get_manager_name(size_t index);
 std::string get_server_name(size_t index);
+// The default number of event loops of a server that gets one in `divisor` of this machine's cores.
+uint32_t choose_thread_count(size_t divisor);
 // Drops case and surrounding whitespace: "Rack1" and "rack1" must not hold both copies of a byte.
 std::string normalize_failure_domain(const std::string& name);
 std::vector<etcd::ManagerEndpoints> get_manager_endpoints(const ClusterConfig& cluster);

@@ -17,12 +17,21 @@ struct ServerEntry {
   std::string failure_domain;
 };
 
+inline constexpr uint32_t kMaxShardCount = 32;
+
+// The low bits of a boot id hold the number of shards of the process's disk. So each group entry
+// tells its primary which shard of each backup to connect to.
+constexpr BootId make_boot_id(uint64_t random_bits, uint32_t shard_count) {
+  return random_bits - (random_bits % kMaxShardCount) + shard_count - 1;
+}
+
 struct Member {
   ServerId server = 0;
   BootId boot_id = 0;
   DiskId disk_id = 0;
 
   bool operator==(const Member&) const = default;
+  uint32_t get_shard_count() const { return (boot_id % kMaxShardCount) + 1; }
 };
 
 struct GroupEntry {

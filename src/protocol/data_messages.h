@@ -105,6 +105,7 @@ struct StagePayload {
   static constexpr MessageType kType = MessageType::kStagePayload;
 
   Capability capability;
+  GroupId group = 0;
   uint64_t request_number = 0;
   Payload payload;
 };

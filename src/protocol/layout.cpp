@@ -11,6 +11,15 @@ GroupId locate_group(const FileLayout& layout, uint64_t offset) {
   return static_cast<GroupId>((stripe + rotation) % layout.group_count);
 }
 
+// The sum of the digits in base `shard_count`. Unlike a remainder it also spreads groups with a
+// regular stride, as one server has them; unlike a hash it spreads consecutive groups exactly.
+uint32_t locate_shard(GroupId group, uint32_t shard_count) {
+  if (shard_count <= 1) return 0;
+  uint32_t digit_sum = 0;
+  for (; group != 0; group /= shard_count) digit_sum += group % shard_count;
+  return digit_sum % shard_count;
+}
+
 ByteRange get_first_piece(const FileLayout& layout, ByteRange range) {
   const uint64_t stripe_remainder = layout.stripe_size - (range.begin % layout.stripe_size);
   return {range.begin, range.begin + std::min(range.size(), stripe_remainder)};

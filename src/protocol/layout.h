@@ -1,4 +1,5 @@
-// The mapping from file offsets to groups. It is part of the stored format.
+// The mapping from file offsets to groups, and from groups to shards. It is part of the stored
+// format.
 #pragma once
 
 #include "common/types.h"
@@ -16,6 +17,8 @@ struct FileLayout {
 
 // Returns the group that stores the byte at `offset`.
 GroupId locate_group(const FileLayout& layout, uint64_t offset);
+// Returns the index of the shard that stores `group` on a disk with `shard_count` shards.
+uint32_t locate_shard(GroupId group, uint32_t shard_count);
 // Returns the part of `range` that lies in the stripe of `range.begin`.
 ByteRange get_first_piece(const FileLayout& layout, ByteRange range);
 

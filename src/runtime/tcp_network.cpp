@@ -7,6 +7,7 @@
 #include <climits>
 
 #include "common/log.h"
+#include "runtime/descriptor_budget.h"
 #include "runtime/resolver.h"
 #include "runtime/tcp_stream.h"
 
@@ -82,6 +83,12 @@ class TcpListener final : public Listener {
         if (errno != EAGAIN && errno != ECONNABORTED) pause_accepting();
         return;
       }
+      // The kernel assigns the lowest free descriptor.
+      if (socket.get() >= accept_limit_) {
+        log_warning("refusing connections: {} descriptors are open; raise the limit on open files",
+                    accept_limit_);
+        continue;
+      }
       auto stream = std::make_unique<TcpStream>(loop_);
       stream->attach_socket(std::move(socket));
       (*on_accept.lock())(std::move(stream));
@@ -102,6 +109,7 @@ class TcpListener final : public Listener {
   std::shared_ptr<Network::AcceptHandler> on_accept_;
   std::unique_ptr<Watch> watch_;
   Timer retry_timer_;
+  int accept_limit_ = get_descriptor_budget().accept_limit;
   bool has_logged_failure_ = false;
 };
 

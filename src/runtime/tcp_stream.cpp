@@ -105,8 +105,7 @@ void TcpStream::handle_events(uint32_t events) {
   const bool has_failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
   if (is_waiting_to_write_ && (has_failed || (events & EPOLLOUT) != 0)) {
     is_waiting_to_write_ = false;
-    const bool is_blocked = !finish_background_write() && error_.ok();
-    if (!is_blocked && handlers->on_writable) handlers->on_writable();
+    if (handlers->on_writable) handlers->on_writable();
     if (lifetime_token.expired()) return;
   }
   if (has_failed || (events & get_requested_events() & ~EPOLLOUT) != 0) {

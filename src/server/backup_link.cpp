@@ -15,10 +15,11 @@ constexpr Duration kIdleTimeout = 5s;
 }  // namespace
 
 BackupLink::BackupLink(ServerContext& context, const GroupTable& groups, ServerId server,
-                       Handlers& handlers)
+                       uint32_t shard_index, Handlers& handlers)
     : context_(context),
       groups_(groups),
       server_(server),
+      shard_index_(shard_index),
       handlers_(handlers),
       progress_time_(context.now()),
       timer_(context.runtime.clock) {
@@ -36,7 +37,8 @@ void BackupLink::connect() {
                                          [this](const Frame& frame) {
                                            if (!handle_frame(frame).ok()) disconnect();
                                          },
-                                     .on_close = [this](const Status&) { disconnect(); }});
+                                     .on_close = [this](const Status&) { disconnect(); }},
+                                    Destination::make(server_, shard_index_));
   connection_->send(OpenReplication{context_.self, link_id_, ++connection_count_});
   timer_.start(kKeepaliveInterval, [this] { check_liveness(); });
   handlers_.on_connect(*this);

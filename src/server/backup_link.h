@@ -9,8 +9,8 @@
 
 namespace ldfs {
 
-// A primary's replication connection to one backup, which all of their common groups share. It
-// reconnects for as long as it exists.
+// A primary's replication connection to one shard of a backup, which all of their common groups
+// share. It reconnects for as long as it exists.
 class BackupLink {
  public:
   struct Handlers {
@@ -21,7 +21,8 @@ class BackupLink {
     absl::AnyInvocable<void(BackupLink&, const RequestPayload&)> on_payload_request;
   };
 
-  BackupLink(ServerContext& context, const GroupTable& groups, ServerId server, Handlers& handlers);
+  BackupLink(ServerContext& context, const GroupTable& groups, ServerId server,
+             uint32_t shard_index, Handlers& handlers);
 
   ServerId get_server() const { return server_; }
   // Whether the backup has answered on the current connection.
@@ -44,6 +45,7 @@ class BackupLink {
   ServerContext& context_;
   const GroupTable& groups_;
   ServerId server_;
+  uint32_t shard_index_;
   Handlers& handlers_;
   uint64_t link_id_ = context_.runtime.random.generate_uint64();
   uint64_t connection_count_ = 0;

@@ -45,7 +45,7 @@ class BackupService {
     explicit PrimaryLink(CreditPool& pool) : credit(pool) {}
 
     OpenReplication origin;
-    std::shared_ptr<Connection> connection;  // Null once it is closed.
+    std::shared_ptr<SessionConnection> connection;  // Null once it is closed.
     // When the connection closed, or a recall was sent that the primary has not answered.
     std::optional<TimePoint> silent_since;
     CreditAccount credit;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/probe.h"
+#include "protocol/layout.h"
 #include "replication/epoch_history.h"
 
 namespace ldfs {
@@ -32,6 +33,7 @@ GroupState& GroupTable::get_state(GroupId group) {
 void GroupTable::apply_delta(const MapDelta& delta) {
   const Revision old_revision = map_.get_revision();
   for (const GroupId group : map_.apply_delta(delta)) {
+    if (!is_in_shard(group)) continue;
     update_store(get_entry(group));
     if (const auto state = states_.find(group); state != states_.end()) {
       state->second.is_unrecoverable = false;
@@ -80,13 +82,17 @@ void GroupTable::notify_change(GroupId group) {
   on_change_(group);
 }
 
+bool GroupTable::is_in_shard(GroupId group) const {
+  return locate_shard(group, context_.self.get_shard_count()) == context_.shard_index;
+}
+
 bool GroupTable::is_member(GroupId group) const {
-  return absl::c_linear_search(get_entry(group).members, context_.self);
+  return is_in_shard(group) && absl::c_linear_search(get_entry(group).members, context_.self);
 }
 
 bool GroupTable::is_primary(GroupId group) const {
   const std::vector<Member>& members = get_entry(group).members;
-  return !members.empty() && members.front() == context_.self;
+  return !members.empty() && members.front() == context_.self && is_in_shard(group);
 }
 
 bool GroupTable::holds_copy(GroupId group) const { return held_groups_.contains(group); }

@@ -25,8 +25,9 @@ struct GroupState {
   Condition changed;
 };
 
-// This server's copy of the cluster map and its role in each group. Keeps the store in step with
-// the map: closes ended epochs, and deletes copies that are no longer needed.
+// A shard's copy of the cluster map and its role in each group; it has none in the groups of other
+// shards. Keeps the store in step with the map: closes ended epochs, and deletes copies that are no
+// longer needed.
 class GroupTable {
  public:
   using ChangeHandler = absl::AnyInvocable<void(GroupId)>;
@@ -65,6 +66,7 @@ class GroupTable {
   StatusOr<bool> can_serve(GroupId group, InodeId inode);
 
  private:
+  bool is_in_shard(GroupId group) const;
   void update_store(const GroupEntry& entry);
   Interval<Version> get_required(GroupId group) const;
 

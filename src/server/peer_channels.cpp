@@ -11,7 +11,10 @@ std::shared_ptr<Channel> PeerChannels::get_channel(ServerId server) {
   if (address.empty()) return nullptr;
   Peer& peer = peers_[server];
   if (peer.address != address) {
-    peer = {address, std::make_shared<Channel>(context_.runtime, address, context_.credential)};
+    // With equal shard counts, this is the peer's shard for all groups of this one.
+    const Destination destination = Destination::make(server, context_.shard_index);
+    peer = {address,
+            std::make_shared<Channel>(context_.runtime, address, context_.credential, destination)};
   }
   return peer.channel;
 }

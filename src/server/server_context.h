@@ -9,7 +9,7 @@
 
 namespace ldfs {
 
-// The state that the parts of a registered server share. It outlives all of them.
+// The state that the parts of a registered shard share. It outlives all of them.
 struct ServerContext {
   Runtime runtime;
   const ServerOptions& options;
@@ -18,6 +18,7 @@ struct ServerContext {
   Store& store;
   ServerMetrics& metrics;
   CreditPool credit_pool;
+  uint32_t shard_index = 0;
   // The store forgets its deleted inodes at a restart. Until a manager has sent them again, it
   // cannot tell a peer whether a missing extent is a hole.
   bool has_earlier_deletions = false;

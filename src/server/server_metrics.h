@@ -43,6 +43,7 @@ struct ServerMetrics {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
+  uint64_t failed_disk_count = 0;
 };
 
 }  // namespace ldfs

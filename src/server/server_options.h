@@ -8,6 +8,7 @@
 
 namespace ldfs {
 
+// The limits are those of one disk, whose shards divide them.
 struct ServerOptions {
   ClusterKey cluster_key;
   std::string name;
@@ -27,6 +28,8 @@ struct ServerOptions {
   Duration scrub_interval = 24h;
   // How long a stopping server waits for the handover of its groups.
   Duration handover_timeout = 3s;
+  // Of the whole process. Further clients are refused with EMFILE.
+  uint64_t max_client_connections = UINT64_MAX;
 };
 
 }  // namespace ldfs

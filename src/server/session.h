@@ -5,14 +5,15 @@
 #include <memory>
 
 #include "protocol/credential.h"
-#include "transport/connection.h"
+#include "server/session_connection.h"
 
 namespace ldfs {
 
-// An accepted connection. Requests in progress keep it alive after the connection has closed.
+// A shard's state of an accepted connection. Requests in progress keep it alive after the
+// connection has closed.
 struct Session {
   uint64_t id = 0;
-  std::shared_ptr<Connection> connection;
+  std::shared_ptr<SessionConnection> connection;
   // When a reply last carried the fences of all groups.
   TimePoint fence_time;
   // The requests that are running as coroutines.

@@ -71,7 +71,7 @@ void WriteOrderer::handle_group_change() {
   // Obtained before the old log is destroyed, so that links to remaining backups stay connected.
   std::vector<std::shared_ptr<BackupLink>> links;
   for (size_t index = 1; is_primary && index < entry.members.size(); ++index) {
-    links.push_back(owner_.get_link(entry.members[index].server));
+    links.push_back(owner_.get_link(entry.members[index], group_));
   }
   if (log_ && (!is_primary || log_->get_epoch() != entry.write_epoch)) finish_epoch();
   if (!log_ && is_primary && entry.is_writable()) {

@@ -21,7 +21,7 @@ class WriteOrderer {
   class Owner {
    public:
     virtual ~Owner() = default;
-    virtual std::shared_ptr<BackupLink> get_link(ServerId server) = 0;
+    virtual std::shared_ptr<BackupLink> get_link(const Member& backup, GroupId group) = 0;
     virtual void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict) = 0;
   };
 

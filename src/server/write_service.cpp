@@ -78,7 +78,7 @@ Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame
       .session = session,
       .request_id = frame.request_id,
       .reservation = std::move(frame.reservation),
-      .arrival_time = context_.now(),
+      .arrival_time = frame.arrival_time,
   });
   return OkStatus();
 }
@@ -138,11 +138,12 @@ PeerReports WriteService::get_peer_reports() const {
   return reports;
 }
 
-std::shared_ptr<BackupLink> WriteService::get_link(ServerId server) {
-  std::shared_ptr<BackupLink> link = links_[server].lock();
+std::shared_ptr<BackupLink> WriteService::get_link(const Member& backup, GroupId group) {
+  const std::pair key(backup.server, locate_shard(group, backup.get_shard_count()));
+  std::shared_ptr<BackupLink> link = links_[key].lock();
   if (!link) {
-    link = std::make_shared<BackupLink>(context_, groups_, server, link_handlers_);
-    links_[server] = link;
+    link = std::make_shared<BackupLink>(context_, groups_, key.first, key.second, link_handlers_);
+    links_[key] = link;
   }
   return link;
 }

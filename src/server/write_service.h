@@ -26,7 +26,7 @@ class WriteService final : private WriteOrderer::Owner {
   PeerReports get_peer_reports() const;
 
  private:
-  std::shared_ptr<BackupLink> get_link(ServerId server) override;
+  std::shared_ptr<BackupLink> get_link(const Member& backup, GroupId group) override;
   void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict) override;
 
   Status validate_request(Session& session, const WriteRequest& request) const;
@@ -38,8 +38,8 @@ class WriteService final : private WriteOrderer::Owner {
   ServerContext& context_;
   GroupTable& groups_;
   BackupLink::Handlers link_handlers_;
-  // The logs own the links.
-  std::map<ServerId, std::weak_ptr<BackupLink>> links_;
+  // By server and shard index. The logs own the links.
+  std::map<std::pair<ServerId, uint32_t>, std::weak_ptr<BackupLink>> links_;
   std::map<GroupId, WriteOrderer> orderers_;
   PeerReports peer_reports_;
   uint64_t durable_sequence_ = 0;

@@ -92,7 +92,7 @@ class LogStore final : public Store {
     return {.capacity_bytes = segments.get_usable_bytes(),
             .used_bytes = segments.get_used_bytes(),
             .available_bytes = deduct_queued_records(segments.get_available_bytes()),
-            .is_reclaiming = is_reclaiming()};
+            .is_reclaiming = is_reclaiming() || context_.options.space_share.is_other_reclaiming()};
   }
 
   Revision get_map_revision() const override { return context_.map_revision; }
@@ -292,6 +292,7 @@ class LogStore final : public Store {
     if (!log_) return;
     if (log_->get_queued_cost() > 0) log_->resume_writing();
     compactor_->check_segments();
+    context_.segments.publish_space(is_reclaiming());
     if (!context_.segments.has_unreferenced_segments() || context_.schedule.is_in_progress())
       return;
     if (context_.segments.get_available_bytes() < 2 * context_.limits.low_space_bytes) {
@@ -303,7 +304,7 @@ class LogStore final : public Store {
 
   Task<> maintain_files() {
     while (context_.health.get_status().ok()) {
-      co_await context_.files.adjust_free_files();
+      co_await context_.files.adjust_free_files(context_.segments.is_shared_space_low());
       context_.segments.report_change();
       // The allocation of a segment may find the file system full between two passes.
       const TimePoint next_time = context_.clock.now() + kMaintenanceInterval;
@@ -344,10 +345,11 @@ Task<StatusOr<std::unique_ptr<Store>>> Store::open(Runtime runtime, Disk& disk,
 
   const StatusOr<uint64_t> free_bytes = co_await disk.get_free_bytes();
   LDFS_CO_RETURN_IF_ERROR(free_bytes.status());
-  uint64_t capacity_bytes = *free_bytes;
+  uint64_t capacity_bytes = options.space_share.divide_bytes(*free_bytes);
   for (const FileEntry& file : *listing) capacity_bytes += file.size;
   if (options.capacity_bytes != 0)
-    capacity_bytes = std::min(capacity_bytes, options.capacity_bytes);
+    capacity_bytes =
+        std::min(capacity_bytes, options.space_share.divide_bytes(options.capacity_bytes));
   const storage::SpaceLimits limits = storage::derive_space_limits(options, capacity_bytes);
 
   auto store =

@@ -24,7 +24,7 @@ struct StoreContext {
         map_revision(snapshot.map_revision),
         health(clock, std::move(handlers.on_failure)),
         schedule(clock, options.snapshot_interval, snapshot.generation),
-        files(clock, disk, health, limits.segment_bytes),
+        files(clock, disk, health, options, limits.segment_bytes),
         segments(clock, files, limits, options.capacity_bytes, std::move(handlers.on_space_change)),
         reader(clock, files, segments),
         blobs(clock, files, segments, reader),

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "common/types.h"
+#include "storage/space_share.h"
 
 namespace ldfs {
 
@@ -13,6 +14,10 @@ struct StoreOptions {
   uint64_t capacity_bytes = 0;
   // The limit on the memory of indexes, applied tables and caches.
   uint64_t memory_budget_bytes = 512 * kMiB;
+  // Stores that share a disk also share `capacity_bytes`.
+  SpaceShare space_share;
+  // The limit on the segment files that stay open.
+  uint32_t max_open_files = 512;
 
   // The remaining options exist so that tests can reach rare states with little data.
 

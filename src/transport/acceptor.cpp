@@ -1,6 +1,7 @@
 #include "transport/acceptor.h"
 
 #include "common/log.h"
+#include "transport/handshake.h"
 
 namespace ldfs {
 
@@ -8,7 +9,8 @@ Acceptor::Acceptor(Runtime runtime, AcceptorOptions options, AcceptHandler on_ac
     : runtime_(runtime),
       options_(std::move(options)),
       on_accept_(std::move(on_accept)),
-      request_memory_(std::make_shared<RequestMemory>(options_.request_memory_bytes)) {}
+      request_memory_(std::make_shared<RequestMemory>(options_.request_memory_bytes,
+                                                      options_.small_frame_memory_bytes)) {}
 
 StatusOr<std::unique_ptr<Acceptor>> Acceptor::listen(Runtime runtime, AcceptorOptions options,
                                                      AcceptHandler on_accept) {
@@ -23,23 +25,25 @@ StatusOr<std::unique_ptr<Acceptor>> Acceptor::listen(Runtime runtime, AcceptorOp
   return acceptor;
 }
 
-void Acceptor::start_handshake(std::unique_ptr<Stream> stream) {
+void Acceptor::start_handshake(std::unique_ptr<Stream> stream, std::string_view received_bytes) {
   const uint64_t id = next_handshake_id_++;
   auto connection =
-      Connection::accept(runtime_, std::move(stream), options_.cluster_key,
+      Connection::accept(runtime_.clock, std::move(stream), received_bytes,
+                         AcceptorHandshake(options_.cluster_key, runtime_.random),
                          options_.handshake_timeout, [this, id] { hand_over_connection(id); });
   connection->set_handlers({.on_close = [this, id](const Status& error) {
     log_failed_handshake(error);
     handshakes_.erase(id);
   }});
-  handshakes_[id] = std::move(connection);
+  handshakes_[id] = connection;
+  connection->dispatch_frames();  // Rejects an invalid header in `received_bytes`.
 }
 
 void Acceptor::hand_over_connection(uint64_t handshake_id) {
   std::shared_ptr<Connection> connection = std::move(handshakes_.extract(handshake_id).mapped());
   connection->handlers_.reset();
   if (connection->get_peer_identity().role != Role::kServer) {
-    connection->request_memory_ = request_memory_;
+    connection->limit_requests(request_memory_);
   }
   on_accept_(std::move(connection));
 }

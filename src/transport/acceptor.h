@@ -8,9 +8,10 @@ struct AcceptorOptions {
   std::string address;
   ClusterKey cluster_key;
   // The limit on the reserved frames of peers other than Role::kServer. Past it their connections
-  // wait in arrival order, unread, and get keepalives. Frames of up to 1 KiB have a further
-  // allowance.
+  // wait in arrival order, unread, and get keepalives.
   uint64_t request_memory_bytes = 128 * kMiB;
+  // A further allowance for frames of up to 1 KiB.
+  uint64_t small_frame_memory_bytes = 64 * kMiB;
   Duration handshake_timeout = 30s;
 };
 
@@ -23,15 +24,17 @@ class Acceptor {
 
   static StatusOr<std::unique_ptr<Acceptor>> listen(Runtime runtime, AcceptorOptions options,
                                                     AcceptHandler on_accept);
+  // Does not listen: its streams come from start_handshake().
+  Acceptor(Runtime runtime, AcceptorOptions options, AcceptHandler on_accept);
+
+  // `received_bytes`, at most a FrameHeader, were read from `stream` already.
+  void start_handshake(std::unique_ptr<Stream> stream, std::string_view received_bytes = {});
 
   // Whether a connection is waiting for request memory.
   bool is_memory_exhausted() const { return request_memory_->has_waiters(); }
   uint16_t get_port() const { return listener_->get_port(); }
 
  private:
-  Acceptor(Runtime runtime, AcceptorOptions options, AcceptHandler on_accept);
-
-  void start_handshake(std::unique_ptr<Stream> stream);
   void hand_over_connection(uint64_t handshake_id);
   void log_failed_handshake(const Status& error);
 

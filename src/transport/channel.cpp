@@ -4,15 +4,18 @@
 
 namespace ldfs {
 
-Channel::Channel(Runtime runtime, std::string address, Credential credential)
+Channel::Channel(Runtime runtime, std::string address, Credential credential,
+                 Destination destination)
     : runtime_(runtime),
       address_(std::move(address)),
       credential_(std::move(credential)),
+      destination_(destination),
       session_nonce_(generate_nonce(runtime.random)) {}
 
 std::shared_ptr<Connection> Channel::get_connection() {
   if (!connection_ || connection_->is_closed()) {
-    connection_ = Connection::connect(runtime_, address_, credential_, session_nonce_, {});
+    connection_ =
+        Connection::connect(runtime_, address_, credential_, session_nonce_, {}, destination_);
   }
   return connection_;
 }

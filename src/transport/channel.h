@@ -11,7 +11,8 @@ namespace ldfs {
 // its connections have the same session. It never resends a request.
 class Channel {
  public:
-  Channel(Runtime runtime, std::string address, Credential credential);
+  Channel(Runtime runtime, std::string address, Credential credential,
+          Destination destination = {});
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
   ~Channel() { close(); }
@@ -47,6 +48,7 @@ class Channel {
   Runtime runtime_;
   std::string address_;
   Credential credential_;
+  Destination destination_;
   SessionId session_nonce_;
   std::shared_ptr<Connection> connection_;
 };

@@ -1,13 +1,8 @@
 #include "transport/connection.h"
 
-#include <absl/cleanup/cleanup.h>
-
-#include <variant>
-
 #include "common/log.h"
 #include "common/probe.h"
-#include "common/units.h"
-#include "transport/handshake.h"
+#include "transport/handshake_driver.h"
 
 namespace ldfs {
 namespace {
@@ -17,16 +12,8 @@ constexpr size_t kClientReadQuantum = 32 * kKiB;
 constexpr size_t kReplyReadQuantum = kMiB;
 constexpr size_t kServerReadQuantum = 8 * kMiB;
 
-// Frames up to this size carry no payload worth limiting, and may be what frees memory.
-constexpr size_t kMaxSmallFrameSize = kKiB;
 // A client's requests are not read while more than this of its replies is unsent.
 constexpr size_t kMaxUnsentReplyBytes = kMiB;
-constexpr Duration kPausedKeepaliveInterval = 200ms;
-// An incomplete frame that advances more slowly than this loses its reservation.
-constexpr Duration kStallCheckInterval = 50ms;
-constexpr size_t kMinBytesPerStallCheck = 4 * kKiB;
-
-ErrorReply make_error_reply(const Status& error) { return {get_errno(error), get_message(error)}; }
 
 Status decode_error(const Buffer& body) {
   const auto reply = decode<ErrorReply>(body);
@@ -36,46 +23,61 @@ Status decode_error(const Buffer& body) {
 }  // namespace
 
 struct Connection::HandshakeState {
-  std::variant<ConnectorHandshake, AcceptorHandshake> side;
+  HandshakeState(Clock& clock, HandshakeDriver::Side side)
+      : driver(std::move(side)), timer(clock) {}
+
+  HandshakeDriver driver;
+  Timer timer;
   Callback on_established;
   FrameWriter queued_frames;
 };
 
-Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream, HandshakeState handshake)
+Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream)
     : clock_(clock),
       stream_(std::move(stream)),
-      handshake_(std::make_unique<HandshakeState>(std::move(handshake))),
       receive_time_(clock.now()),
-      read_quantum_(kClientReadQuantum),
-      timer_(clock) {
-  stream_->set_handlers([this] { shared_from_this()->read_frames(); }, [this] { flush_frames(); });
+      read_quantum_(kClientReadQuantum) {
+  stream_->set_handlers([this] { read_arrived_frames(); }, [this] { flush_frames(); });
 }
 
 Connection::~Connection() { close(); }
 
 std::shared_ptr<Connection> Connection::connect(Runtime runtime, const std::string& address,
                                                 const Credential& credential,
-                                                SessionId session_nonce, Handlers handlers) {
+                                                SessionId session_nonce, Handlers handlers,
+                                                Destination destination) {
   const ConnectorHandshake handshake(credential, session_nonce, runtime.random);
   std::shared_ptr<Connection> connection(
-      new Connection(runtime.clock, runtime.network.connect(address), {handshake}));
+      new Connection(runtime.clock, runtime.network.connect(address)));
+  connection->handshake_ = std::make_unique<HandshakeState>(runtime.clock, handshake);
   connection->set_handlers(std::move(handlers));
+  connection->destination_ = destination;
   connection->read_quantum_ = kReplyReadQuantum;
-  connection->writer_.append_frame(HelloMessage::kType, 0, handshake.get_hello());
+  connection->writer_.append_frame(HelloMessage::kType, 0, handshake.get_hello(), destination);
   connection->schedule_flush();
   return connection;
 }
 
-std::shared_ptr<Connection> Connection::accept(Runtime runtime, std::unique_ptr<Stream> stream,
-                                               const ClusterKey& cluster_key, Duration timeout,
+std::shared_ptr<Connection> Connection::accept(Clock& clock, std::unique_ptr<Stream> stream,
+                                               std::string_view received_bytes,
+                                               const AcceptorHandshake& handshake, Duration timeout,
                                                Callback on_established) {
-  std::shared_ptr<Connection> connection(
-      new Connection(runtime.clock, std::move(stream),
-                     {AcceptorHandshake(cluster_key, runtime.random), std::move(on_established)}));
-  connection->timer_.start(timeout, [&self = *connection] {
+  std::shared_ptr<Connection> connection(new Connection(clock, std::move(stream)));
+  if (!received_bytes.empty()) {
+    std::ranges::copy(received_bytes,
+                      connection->reader_.prepare_read(kMaxHandshakeFrameSize).begin());
+    connection->reader_.commit_read(received_bytes.size());
+  }
+  connection->handshake_ = std::make_unique<HandshakeState>(clock, handshake);
+  connection->handshake_->on_established = std::move(on_established);
+  connection->handshake_->timer.start(timeout, [&self = *connection] {
     self.shared_from_this()->reject_peer(make_error(ECONNRESET, "the handshake timed out"));
   });
   return connection;
+}
+
+void Connection::limit_requests(std::shared_ptr<RequestMemory> memory) {
+  throttle_.emplace(clock_, std::move(memory), reader_, static_cast<Owner&>(*this));
 }
 
 void Connection::set_handlers(Handlers handlers) {
@@ -83,7 +85,7 @@ void Connection::set_handlers(Handlers handlers) {
 }
 
 void Connection::send_error(uint64_t request_id, const Status& error) {
-  if (request_id != 0) send_frame(MessageType::kError, request_id, make_error_reply(error));
+  if (request_id != 0) send_frame(MessageType::kError, request_id, ErrorReply::make(error));
 }
 
 void Connection::send_keepalive() {
@@ -91,35 +93,18 @@ void Connection::send_keepalive() {
   if (is_established_) send_frame(MessageType::kKeepaliveRequest, 0, EmptyReply{});
 }
 
-size_t Connection::get_unsent_bytes() const {
-  return writer_.get_size() + (handshake_ ? handshake_->queued_frames.get_size() : 0);
-}
-
-Task<StatusOr<Buffer>> Connection::wait_for_reply(uint64_t request_id, Duration timeout) {
-  if (is_closed()) co_return close_error_;
-  const Future<StatusOr<Buffer>> reply(clock_);
-  // close() destroys the callback without calling it.
-  auto report_close = absl::MakeCleanup([this, reply] {
-    if (is_closed()) reply.set_value(close_error_);
-  });
-  calls_[request_id] = [reply, report_close = std::move(report_close)](
-                           const StatusOr<Buffer>& body) { reply.set_value(body); };
-  const absl::Cleanup remove_call = [&] { calls_.erase(request_id); };
-  Timer timer(clock_);
-  timer.start(timeout, [&] {
-    const Duration rounded = std::chrono::ceil<std::chrono::milliseconds>(timeout);
-    reply.set_value(make_error(ETIMEDOUT, "no reply within {}", format_duration(rounded)));
-  });
-  co_return co_await reply;
-}
-
-FrameWriter& Connection::prepare_writer() {
-  if (handshake_) return handshake_->queued_frames;
+void Connection::send_frames(FrameWriter frames) {
+  if (is_closed()) return;
+  get_send_queue().append_frames(std::move(frames));
   schedule_flush();
-  return writer_;
+}
+
+FrameWriter& Connection::get_send_queue() {
+  return handshake_ ? handshake_->queued_frames : writer_;
 }
 
 void Connection::schedule_flush() {
+  unsent_bytes_.store(get_send_queue().get_size(), std::memory_order_relaxed);
   if (std::exchange(is_flush_pending_, true)) return;
   clock_.post([weak_self = weak_from_this()] {
     if (const auto self = weak_self.lock()) self->flush_frames();
@@ -131,12 +116,14 @@ void Connection::flush_frames() {
   // The reading side reports a failure, after the frames that arrived before it.
   if (!writer_.write_to(*stream_).ok()) writer_ = {};
   is_flush_pending_ = writer_.get_size() > 0;
+  unsent_bytes_.store(get_send_queue().get_size(), std::memory_order_relaxed);
   update_reading();
 }
 
-std::span<char> Connection::prepare_read() {
-  const bool is_memory_full = request_memory_ && request_memory_->is_full();
-  return reader_.prepare_read(is_memory_full ? kMaxSmallFrameSize : SIZE_MAX);
+std::shared_ptr<void> Connection::read_arrived_frames() {
+  std::shared_ptr<Connection> self = shared_from_this();
+  read_frames();
+  return self;
 }
 
 void Connection::read_frames() {
@@ -144,9 +131,10 @@ void Connection::read_frames() {
     fail(make_error(ECONNRESET, "Connection reset by peer"));
     return;
   }
-  for (size_t total_size = 0; total_size < read_quantum_;) {
-    if (!admit_read()) break;
-    const std::span<char> destination = prepare_read();
+  for (size_t total_size = 0; total_size < read_quantum_ && !is_reading_paused();) {
+    const std::span<char> destination =
+        throttle_ ? throttle_->prepare_read() : reader_.prepare_read();
+    if (destination.empty()) break;
     const StatusOr<size_t> size = stream_->read(destination);
     if (!size.ok()) {
       fail(size.status());
@@ -154,12 +142,11 @@ void Connection::read_frames() {
     }
     if (*size > 0) receive_time_ = clock_.now();
     reader_.commit_read(*size);
-    bytes_since_stall_check_ += *size;
     total_size += *size;
     if (!dispatch_frames()) return;
+    if (throttle_) throttle_->finish_read(*size);
     if (*size < destination.size()) break;
   }
-  if (reservation_ && !timer_.is_pending()) start_stall_timer();
   update_reading();
 }
 
@@ -171,7 +158,7 @@ bool Connection::dispatch_frames() {
       reject_peer(frame.status());
     } else if (!frame->has_value()) {
       return true;
-    } else if (request_memory_ && !std::exchange(is_peer_verified_open, true) &&
+    } else if (throttle_ && !std::exchange(is_peer_verified_open, true) &&
                stream_->is_closed_by_peer()) {
       // P5: the client may have reported these requests as failed, or have died.
       hit_probe<"transport.frame_after_close">();
@@ -185,25 +172,20 @@ bool Connection::dispatch_frames() {
 
 size_t Connection::get_max_frame_size() const {
   if (!is_established_) return kMaxHandshakeFrameSize;
-  return request_memory_ ? kMaxClientFrameSize : kMaxServerFrameSize;
+  return throttle_ ? kMaxClientFrameSize : kMaxServerFrameSize;
 }
 
 void Connection::dispatch_frame(Frame frame) {
-  if (reservation_) {
-    timer_.cancel();
-    frame.reservation = std::exchange(reservation_, nullptr);
-  } else if (request_memory_) {
-    frame.reservation =
-        std::make_shared<RequestMemory::Reservation>(request_memory_, frame.body.size());
-  }
+  if (throttle_) frame.reservation = throttle_->take_reservation(frame.body.size());
+  frame.arrival_time = receive_time_;
   if (frame.type == MessageType::kError && frame.request_id == 0) {
     fail(add_context(decode_error(frame.body), "rejected by the peer"));
   } else if (!is_established_) {
-    if (const Status status = continue_handshake(frame); !status.ok()) reject_peer(status);
+    continue_handshake(frame);
   } else if (frame.type == MessageType::kReply) {
-    finish_call(frame.request_id, std::move(frame.body));
+    calls_.finish_call(frame.request_id, std::move(frame.body));
   } else if (frame.type == MessageType::kError) {
-    finish_call(frame.request_id, decode_error(frame.body));
+    calls_.finish_call(frame.request_id, decode_error(frame.body));
   } else if (frame.type == MessageType::kKeepaliveRequest) {
     send_liveness_frame();
   } else if (frame.type != MessageType::kKeepalive && handlers_ && handlers_->on_message) {
@@ -212,68 +194,27 @@ void Connection::dispatch_frame(Frame frame) {
   }
 }
 
-void Connection::finish_call(uint64_t request_id, const StatusOr<Buffer>& body) {
-  if (auto call = calls_.extract(request_id)) call.mapped()(body);
-}
-
-Status Connection::continue_handshake(const Frame& frame) {
-  const auto* connector = std::get_if<ConnectorHandshake>(&handshake_->side);
-  auto* acceptor = std::get_if<AcceptorHandshake>(&handshake_->side);
-  if (connector && frame.type == ChallengeMessage::kType) {
-    const auto proof = connector->answer_challenge(frame.body);
-    if (!proof.ok()) return proof.status();
-    writer_.append_frame(ProofMessage::kType, 0, *proof);
-    writer_.append_frames(std::move(handshake_->queued_frames));
-    schedule_flush();
-    finish_handshake(connector->get_hello().identity.role);
-  } else if (acceptor && frame.type == HelloMessage::kType && !acceptor->has_answered_hello()) {
-    const auto challenge = acceptor->answer_hello(frame.body);
-    if (!challenge.ok()) return challenge.status();
-    writer_.append_frame(ChallengeMessage::kType, 0, *challenge);
-    schedule_flush();
-  } else if (acceptor && frame.type == ProofMessage::kType) {
-    auto peer = acceptor->verify_proof(frame.body);
-    if (!peer.ok()) return peer.status();
-    peer_identity_ = std::move(peer->identity);
-    session_ = peer->session;
-    finish_handshake(peer_identity_.role);
-  } else {
-    return make_error(EPROTO, "unexpected message type {} during the handshake",
-                      static_cast<int>(frame.type));
+void Connection::continue_handshake(const Frame& frame) {
+  if (const Status status = handshake_->driver.handle_frame(frame, writer_); !status.ok()) {
+    reject_peer(status);
+    return;
   }
-  return OkStatus();
-}
-
-void Connection::finish_handshake(Role connector_role) {
+  schedule_flush();
+  if (!handshake_->driver.get_connector()) return;
+  const std::unique_ptr<HandshakeState> handshake = std::move(handshake_);
+  writer_.append_frames(std::move(handshake->queued_frames));
+  peer_identity_ = handshake->driver.get_connector()->identity;
+  session_ = handshake->driver.get_connector()->session;
   is_established_ = true;
-  timer_.cancel();
-  if (connector_role == Role::kServer) {
+  if (peer_identity_.role == Role::kServer) {
     read_quantum_ = kServerReadQuantum;
     stream_->raise_priority();
   }
-  const std::unique_ptr<HandshakeState> handshake = std::move(handshake_);
   if (handshake->on_established) handshake->on_established();
 }
 
-bool Connection::admit_read() {
-  if (is_reading_paused()) return false;
-  if (!request_memory_ || reservation_) return true;
-  const size_t frame_size = reader_.get_incomplete_frame_size();
-  if (frame_size <= kMaxSmallFrameSize && !request_memory_->is_full_for_small_frames()) return true;
-  reservation_ = std::make_shared<RequestMemory::Reservation>(request_memory_, frame_size, [this] {
-    start_stall_timer();
-    update_reading();
-  });
-  if (reservation_->is_granted()) return true;
-  hit_probe<"transport.wait_for_memory">();
-  reader_.shrink_buffer();
-  start_keepalive_timer();
-  return false;
-}
-
 bool Connection::is_reading_paused() const {
-  return request_memory_ && (writer_.get_size() > kMaxUnsentReplyBytes ||
-                             (reservation_ && !reservation_->is_granted()));
+  return throttle_ && (writer_.get_size() > kMaxUnsentReplyBytes || throttle_->is_waiting());
 }
 
 void Connection::update_reading() {
@@ -287,44 +228,25 @@ void Connection::send_liveness_frame() {
   if (writer_.get_size() == 0) send_frame(MessageType::kKeepalive, 0, EmptyReply{});
 }
 
-void Connection::start_keepalive_timer() {
-  timer_.start(kPausedKeepaliveInterval, [this] {
-    send_liveness_frame();
-    start_keepalive_timer();
-  });
-}
-
-void Connection::start_stall_timer() {
-  bytes_since_stall_check_ = 0;
-  timer_.start(kStallCheckInterval, [this] { shared_from_this()->check_for_stall(); });
-}
-
-void Connection::check_for_stall() {
-  const size_t earlier_size = bytes_since_stall_check_;
-  const std::weak_ptr<void> checked_reservation = reservation_;
-  start_stall_timer();
-  // Bytes that wait because this loop is busy are not the client's stall.
-  read_frames();
-  if (!reservation_ || reservation_ != checked_reservation.lock()) return;
-  // The client's keepalive requests wait behind this frame.
-  send_liveness_frame();
-  if (earlier_size + bytes_since_stall_check_ >= kMinBytesPerStallCheck) return;
-  hit_probe<"transport.stalled_frame">();
-  timer_.cancel();
-  reader_.shrink_buffer();
-  reservation_.reset();
-}
-
 void Connection::reject_peer(const Status& error) {
   if (is_established_) log_warning("closing a connection: {}", get_message(error));
-  writer_.append_frame(MessageType::kError, 0, make_error_reply(error));
-  flush_frames();
+  send_close_reason(error);
   fail(error);
+}
+
+void Connection::close_with_error(const Status& error) {
+  send_close_reason(error);
+  close();
+}
+
+void Connection::send_close_reason(const Status& error) {
+  writer_.append_frame(MessageType::kError, 0, ErrorReply::make(error));
+  flush_frames();
 }
 
 void Connection::fail(const Status& error) {
   release_resources(error);
-  while (!calls_.empty() && !is_unowned()) finish_call(calls_.begin()->first, error);
+  for (bool has_calls = true; has_calls && !is_unowned();) has_calls = calls_.fail_next_call(error);
   const std::shared_ptr<Handlers> handlers = std::exchange(handlers_, nullptr);
   if (handlers && handlers->on_close && !is_unowned()) handlers->on_close(error);
 }
@@ -332,16 +254,17 @@ void Connection::fail(const Status& error) {
 void Connection::close() {
   if (!is_closed()) release_resources(make_error(ECONNRESET, "the connection was closed locally"));
   // Destroyed last, because they may hold the last reference to this connection.
-  const auto calls = std::exchange(calls_, {});
   const auto handlers = std::exchange(handlers_, nullptr);
+  calls_.drop_calls();
 }
 
 void Connection::release_resources(const Status& error) {
   close_error_ = error;
   stream_.reset();
   handshake_.reset();
-  timer_.cancel();
-  reservation_.reset();
+  is_closed_ = true;
+  unsent_bytes_ = 0;
+  if (throttle_) throttle_->cancel_reservation();
   reader_ = {};
   writer_ = {};
 }

@@ -1,7 +1,7 @@
 // An authenticated, framed and checksummed connection that carries messages, requests and replies.
 #pragma once
 
-#include <map>
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -9,15 +9,19 @@
 #include "protocol/credential.h"
 #include "runtime/future.h"
 #include "runtime/runtime.h"
+#include "transport/call_table.h"
 #include "transport/frame_reader.h"
 #include "transport/frame_writer.h"
-#include "transport/request_memory.h"
+#include "transport/request_throttle.h"
 
 namespace ldfs {
 
+class AcceptorHandshake;
+
 // Handlers and callbacks run from the event loop, never inside a call to the connection, and may
 // close it or drop the last reference. None runs after close() or destruction.
-class Connection : public std::enable_shared_from_this<Connection> {
+class Connection final : public std::enable_shared_from_this<Connection>,
+                         private RequestThrottle::Owner {
  public:
   // Either may be empty.
   struct Handlers {
@@ -28,54 +32,62 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Returns at once; what is sent before the handshake ends is queued. Connections with the same
   // credential and `session_nonce` have the same session. The nonce must be random and secret.
+  // `destination` applies to the frames that are sent without one.
   static std::shared_ptr<Connection> connect(Runtime runtime, const std::string& address,
                                              const Credential& credential, SessionId session_nonce,
-                                             Handlers handlers);
-  ~Connection();
+                                             Handlers handlers, Destination destination = {});
+  ~Connection() override;
 
   void set_handlers(Handlers handlers);
 
   // Frames go out in order, batched at the end of the loop iteration, without a copy of large
   // buffers. On a closed connection they are dropped.
   template <typename Message>
-  void send(const Message& message) {
-    send_frame(Message::kType, 0, message);
+  void send(const Message& message, std::optional<Destination> destination = std::nullopt) {
+    send_frame(Message::kType, 0, message, destination);
   }
   template <typename Reply>
   void send_reply(uint64_t request_id, const Reply& reply) {
     if (request_id != 0) send_frame(MessageType::kReply, request_id, reply);
   }
   void send_error(uint64_t request_id, const Status& error);
+  // Sends frames that were encoded elsewhere.
+  void send_frames(FrameWriter frames);
 
   // `on_reply` gets the reply, the peer's error or the connection's error, in which case
   // is_closed() is true. It is dropped without a call on close() and on destruction, and if the
   // connection is closed already.
   template <typename Request>
   void start_call(const Request& request,
-                  absl::AnyInvocable<void(StatusOr<typename Request::Reply>)> on_reply) {
+                  absl::AnyInvocable<void(StatusOr<typename Request::Reply>)> on_reply,
+                  std::optional<Destination> destination = std::nullopt) {
     if (is_closed()) return;
-    calls_[send_request(request)] =
-        [on_reply = std::move(on_reply)](const StatusOr<Buffer>& body) mutable {
-          on_reply(decode_reply<Request>(body));
-        };
+    calls_.add_call(send_request(request, destination),
+                    [on_reply = std::move(on_reply)](const StatusOr<Buffer>& body) mutable {
+                      on_reply(decode_reply<Request>(body));
+                    });
   }
   // As start_call(). Also fails with ETIMEDOUT after `timeout`, and with ECONNRESET on close(). The
   // task keeps the connection alive.
   template <typename Request>
-  Task<StatusOr<typename Request::Reply>> call(Request request, Duration timeout) {
-    return run_call(shared_from_this(), std::move(request), timeout);
+  Task<StatusOr<typename Request::Reply>> call(
+      Request request, Duration timeout, std::optional<Destination> destination = std::nullopt) {
+    return run_call(shared_from_this(), std::move(request), timeout, destination);
   }
 
   // Resets the connection and discards unsent frames.
   void close();
-  bool is_closed() const { return !stream_; }
+  // Tells the peer the cause first, if the kernel takes it at once.
+  void close_with_error(const Status& error);
+  // Thread-safe. Any thread may destroy a connection after close().
+  bool is_closed() const { return is_closed_.load(std::memory_order_relaxed); }
   // Whether the handshake has succeeded. It stays true after a close, so false then means that no
   // frame was transmitted.
   bool is_established() const { return is_established_; }
-  // The size of the frames that the kernel has not accepted yet.
-  size_t get_unsent_bytes() const;
+  // Thread-safe. The size of the frames that the kernel has not accepted yet.
+  size_t get_unsent_bytes() const { return unsent_bytes_.load(std::memory_order_relaxed); }
 
-  // Of an accepted connection.
+  // Of an accepted connection. Thread-safe.
   const Identity& get_peer_identity() const { return peer_identity_; }
   const SessionId& get_session() const { return session_; }
 
@@ -88,19 +100,26 @@ class Connection : public std::enable_shared_from_this<Connection> {
   friend class Acceptor;
   struct HandshakeState;
 
-  Connection(Clock& clock, std::unique_ptr<Stream> stream, HandshakeState handshake);
-  static std::shared_ptr<Connection> accept(Runtime runtime, std::unique_ptr<Stream> stream,
-                                            const ClusterKey& cluster_key, Duration timeout,
+  Connection(Clock& clock, std::unique_ptr<Stream> stream);
+  // `received_bytes` were read from `stream` already, and are less than a frame.
+  static std::shared_ptr<Connection> accept(Clock& clock, std::unique_ptr<Stream> stream,
+                                            std::string_view received_bytes,
+                                            const AcceptorHandshake& handshake, Duration timeout,
                                             Callback on_established);
+  void limit_requests(std::shared_ptr<RequestMemory> memory);
 
   template <typename Body>
-  void send_frame(MessageType type, uint64_t request_id, const Body& body) {
-    if (!is_closed()) prepare_writer().append_frame(type, request_id, body);
+  void send_frame(MessageType type, uint64_t request_id, const Body& body,
+                  std::optional<Destination> destination = std::nullopt) {
+    if (is_closed()) return;
+    get_send_queue().append_frame(type, request_id, body, destination.value_or(destination_));
+    schedule_flush();
   }
   template <typename Request>
-  uint64_t send_request(const Request& request) {
-    send_frame(Request::kType, ++last_request_id_, request);
-    return last_request_id_;
+  uint32_t send_request(const Request& request, std::optional<Destination> destination) {
+    const uint32_t request_id = calls_.allocate_request_id();
+    send_frame(Request::kType, request_id, request, destination);
+    return request_id;
   }
   template <typename Request>
   static StatusOr<typename Request::Reply> decode_reply(const StatusOr<Buffer>& body) {
@@ -108,41 +127,37 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
   template <typename Request>
   static Task<StatusOr<typename Request::Reply>> run_call(std::shared_ptr<Connection> self,
-                                                          Request request, Duration timeout) {
-    const uint64_t request_id = self->send_request(request);
-    co_return decode_reply<Request>(co_await self->wait_for_reply(request_id, timeout));
+                                                          Request request, Duration timeout,
+                                                          std::optional<Destination> destination) {
+    if (self->is_closed()) co_return self->close_error_;
+    const uint32_t request_id = self->send_request(request, destination);
+    co_return decode_reply<Request>(
+        co_await self->calls_.wait_for_reply(self->clock_, request_id, timeout));
   }
-  Task<StatusOr<Buffer>> wait_for_reply(uint64_t request_id, Duration timeout);
 
   // An event that runs handlers holds one reference. Returns whether that is the only one left.
   bool is_unowned() const { return weak_from_this().use_count() == 1; }
 
-  // Returns the queue for new frames, and schedules their transmission.
-  FrameWriter& prepare_writer();
+  // Returns the queue for new frames.
+  FrameWriter& get_send_queue();
   void schedule_flush();
   void flush_frames();
 
-  std::span<char> prepare_read();
+  std::shared_ptr<void> read_arrived_frames() override;
   void read_frames();
   // Returns false if the connection ended.
   bool dispatch_frames();
   size_t get_max_frame_size() const;
   void dispatch_frame(Frame frame);
-  void finish_call(uint64_t request_id, const StatusOr<Buffer>& body);
-  Status continue_handshake(const Frame& frame);
-  void finish_handshake(Role connector_role);
+  void continue_handshake(const Frame& frame);
 
-  // Flow control of a client's requests. Returns whether the next read may proceed.
-  bool admit_read();
   bool is_reading_paused() const;
-  void update_reading();
-  void send_liveness_frame();
-  void start_keepalive_timer();
-  void start_stall_timer();
-  void check_for_stall();
+  void update_reading() override;
+  void send_liveness_frame() override;
 
-  // Tells the peer the cause, if the kernel takes it at once, and then fails.
+  // As close_with_error(), but runs the handlers.
   void reject_peer(const Status& error);
+  void send_close_reason(const Status& error);
   void fail(const Status& error);
   void release_resources(const Status& error);
 
@@ -156,16 +171,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   FrameReader reader_;
   FrameWriter writer_;
-  std::map<uint64_t, absl::AnyInvocable<void(const StatusOr<Buffer>&)>> calls_;
-  uint64_t last_request_id_ = 0;
+  CallTable calls_;
+  std::optional<RequestThrottle> throttle_;  // Set only if the peer is a client.
+  Destination destination_;
   TimePoint receive_time_;
   size_t read_quantum_;
 
-  std::shared_ptr<RequestMemory> request_memory_;            // Set only if the peer is a client.
-  std::shared_ptr<RequestMemory::Reservation> reservation_;  // For the next frame.
-  size_t bytes_since_stall_check_ = 0;
-  Timer timer_;  // The handshake timeout, the next keepalive or the next stall check.
-
+  std::atomic<size_t> unsent_bytes_ = 0;
+  std::atomic<bool> is_closed_ = false;
   bool is_established_ = false;
   bool is_reading_enabled_ = true;
   bool is_flush_pending_ = false;  // A flush is posted, or waits for the stream to be writable.

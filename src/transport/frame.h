@@ -2,9 +2,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/checksum.h"
+#include "common/status.h"
 #include "common/types.h"
 #include "protocol/message_type.h"
 
@@ -21,11 +23,24 @@ struct UncheckedRange {
   uint32_t size = 0;
 };
 
+// The receiver of a frame within a process that runs several servers, each with several shards.
+struct Destination {
+  // Each is the id or index plus 1, or 0 to leave the choice to the process.
+  uint16_t server_number = 0;
+  uint16_t shard_number = 0;
+
+  static Destination make(ServerId server, std::optional<uint32_t> shard_index = std::nullopt) {
+    return {static_cast<uint16_t>(server + 1),
+            static_cast<uint16_t>(shard_index ? *shard_index + 1 : 0)};
+  }
+};
+
 struct FrameHeader {
   uint32_t body_size = 0;
   MessageType type{};
   uint16_t unchecked_range_count = 0;
-  uint64_t request_id = 0;
+  uint32_t request_id = 0;
+  Destination destination;
   uint32_t body_checksum = 0;  // Also covers the list of unchecked ranges.
   uint32_t header_checksum = 0;
 
@@ -47,6 +62,8 @@ struct Frame {
   Buffer body;              // Pass to decode<Message>().
   // Counts against AcceptorOptions::request_memory_bytes until the last copy is dropped.
   std::shared_ptr<void> reservation;
+  Destination destination;
+  TimePoint arrival_time;
 };
 
 // The body of MessageType::kError. With request id 0 it says why the sender closes the connection.
@@ -54,6 +71,7 @@ struct ErrorReply {
   int32_t error_number = 0;
   std::string message;
 
+  static ErrorReply make(const Status& error) { return {get_errno(error), get_message(error)}; }
   bool is_valid() const { return error_number > 0; }
 };
 

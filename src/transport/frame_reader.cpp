@@ -66,7 +66,7 @@ StatusOr<std::optional<Frame>> FrameReader::take_frame(size_t max_frame_size) {
   } else if (frame_size >= kMinReadSize) {
     speculative_size_ = frame_size + sizeof(header);
   }
-  return Frame{header.type, header.request_id, std::move(body)};
+  return Frame{header.type, header.request_id, std::move(body), nullptr, header.destination};
 }
 
 void FrameReader::reallocate_buffer(size_t size) {

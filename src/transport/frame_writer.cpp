@@ -33,9 +33,10 @@ void FrameWriter::FrameSink::append(const Buffer& buffer) {
   finish_segment(buffer);
 }
 
-void FrameWriter::FrameSink::finish_frame(MessageType type, uint64_t request_id) {
+void FrameWriter::FrameSink::finish_frame(MessageType type, uint32_t request_id,
+                                          Destination destination) {
   const auto range_count = static_cast<uint16_t>(encoded_ranges_.size() / sizeof(UncheckedRange));
-  FrameHeader header{get_body_size(), type, range_count, request_id};
+  FrameHeader header{get_body_size(), type, range_count, request_id, destination};
   std::string& bytes = writer_.copied_bytes_;
   bytes.append(encoded_ranges_);
   header.body_checksum =
@@ -56,6 +57,10 @@ void FrameWriter::FrameSink::finish_segment(Buffer buffer) {
 }
 
 void FrameWriter::append_frames(FrameWriter other) {
+  if (size_ == 0) {
+    *this = std::move(other);
+    return;
+  }
   copied_bytes_.append(other.copied_bytes_);
   for (Segment& segment : other.segments_) append_segment(std::move(segment));
 }
@@ -87,19 +92,6 @@ Status FrameWriter::write_to(Stream& stream) {
     if (*written_size < offered_size) break;
   }
   return OkStatus();
-}
-
-std::vector<Buffer> FrameWriter::take_buffers() {
-  const Buffer copied = Buffer::copy_from(std::string_view(copied_bytes_).substr(copied_offset_));
-  size_t offset = 0;
-  std::vector<Buffer> buffers;
-  for (Segment& segment : std::span(segments_).subspan(segment_index_)) {
-    if (segment.copied_size > 0) buffers.push_back(copied.slice(offset, segment.copied_size));
-    if (!segment.buffer.empty()) buffers.push_back(std::move(segment.buffer));
-    offset += segment.copied_size;
-  }
-  const FrameWriter released = std::exchange(*this, {});
-  return buffers;
 }
 
 void FrameWriter::consume_bytes(size_t size) {

@@ -13,10 +13,11 @@ namespace ldfs {
 class FrameWriter {
  public:
   template <typename Body>
-  void append_frame(MessageType type, uint64_t request_id, const Body& body) {
+  void append_frame(MessageType type, uint64_t request_id, const Body& body,
+                    Destination destination = {}) {
     FrameSink sink(*this);
     Encoder(sink).write(body);
-    sink.finish_frame(type, request_id);
+    sink.finish_frame(type, request_id, destination);
   }
   // No byte of `other` may have been written.
   void append_frames(FrameWriter other);
@@ -24,8 +25,6 @@ class FrameWriter {
   size_t get_size() const { return size_; }
   // Writes until the queue is empty or a write is short.
   Status write_to(Stream& stream);
-  // Empties the queue, and returns its bytes in order.
-  std::vector<Buffer> take_buffers();
 
  private:
   // The next `copied_size` bytes of `copied_bytes_`, followed by `buffer`.
@@ -40,7 +39,7 @@ class FrameWriter {
 
     void append(std::string_view bytes) { writer_.copied_bytes_.append(bytes); }
     void append(const Buffer& buffer);
-    void finish_frame(MessageType type, uint64_t request_id);
+    void finish_frame(MessageType type, uint32_t request_id, Destination destination);
 
    private:
     uint32_t get_body_size() const;

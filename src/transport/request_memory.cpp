@@ -5,7 +5,6 @@ namespace {
 
 // An estimate of the receiver's state for one request.
 constexpr size_t kRequestOverhead = 512;
-constexpr uint64_t kSmallFrameAllowance = 64 * kMiB;
 
 }  // namespace
 
@@ -34,10 +33,6 @@ RequestMemory::Reservation::~Reservation() {
     waiter.queue_position_.reset();
     waiter.on_grant_();
   }
-}
-
-bool RequestMemory::is_full_for_small_frames() const {
-  return used_bytes_ >= limit_bytes_ + kSmallFrameAllowance;
 }
 
 }  // namespace ldfs

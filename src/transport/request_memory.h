@@ -31,15 +31,17 @@ class RequestMemory {
     std::optional<std::list<Reservation*>::iterator> queue_position_;
   };
 
-  explicit RequestMemory(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+  RequestMemory(uint64_t limit_bytes, uint64_t small_frame_bytes)
+      : limit_bytes_(limit_bytes), small_frame_bytes_(small_frame_bytes) {}
 
   bool is_full() const { return used_bytes_ >= limit_bytes_; }
   // Whether the additional allowance for small frames is used up as well.
-  bool is_full_for_small_frames() const;
+  bool is_full_for_small_frames() const { return used_bytes_ >= limit_bytes_ + small_frame_bytes_; }
   bool has_waiters() const { return !waiters_.empty(); }
 
  private:
   uint64_t limit_bytes_;
+  uint64_t small_frame_bytes_;
   uint64_t used_bytes_ = 0;
   std::list<Reservation*> waiters_;  // Empty unless is_full().
 };

@@ -8,12 +8,18 @@ SimulatedProcess::SimulatedProcess(const std::string& name, EventQueue& events,
       owner_{name},
       random_(seed),
       clock_(events, owner_, random_),
-      host_(network, owner_),
-      disk_(events, clock_, random_.generate_uint64()) {}
+      host_(network, owner_) {
+  get_disk();
+}
+
+SimulatedDisk& SimulatedProcess::get_disk(size_t index) {
+  while (disks_.size() <= index) disks_.emplace_back(events_, clock_, random_.generate_uint64());
+  return disks_[index];
+}
 
 void SimulatedProcess::kill() {
   host_.close_sockets();
-  disk_.abandon_operations();
+  for (SimulatedDisk& disk : disks_) disk.abandon_operations();
   ++owner_.incarnation;
   resume();
 }
@@ -21,7 +27,7 @@ void SimulatedProcess::kill() {
 void SimulatedProcess::lose_power() {
   host_.lose_power();
   kill();
-  disk_.lose_power();
+  for (SimulatedDisk& disk : disks_) disk.lose_power();
 }
 
 }  // namespace ldfs

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "runtime/runtime.h"
 #include "simulator/simulated_clock.h"
 #include "simulator/simulated_disk.h"
@@ -7,7 +9,7 @@
 
 namespace ldfs {
 
-// A host with one disk that runs one process at a time. Its name is its host name.
+// A host with one or more disks that runs one process at a time. Its name is its host name.
 class SimulatedProcess {
  public:
   SimulatedProcess(const std::string& name, EventQueue& events, SimulatedNetwork& network,
@@ -20,7 +22,8 @@ class SimulatedProcess {
   SimulatedClock& get_clock() { return clock_; }
   SeededRandom& get_random() { return random_; }
   SimulatedHost& get_host() { return host_; }
-  SimulatedDisk& get_disk() { return disk_; }
+  // Creates the disk on first use.
+  SimulatedDisk& get_disk(size_t index = 0);
 
   // SIGKILL: drops all pending callbacks and resets all connections; unsynced data survives.
   // Destroy the objects of the process next. Those constructed afterwards are the restarted
@@ -42,7 +45,7 @@ class SimulatedProcess {
   SeededRandom random_;
   SimulatedClock clock_;
   SimulatedHost host_;
-  SimulatedDisk disk_;
+  std::deque<SimulatedDisk> disks_;
   Runtime runtime_{clock_, host_, random_};
 };
 

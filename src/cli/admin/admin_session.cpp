@@ -76,9 +76,10 @@ AdminSession::AdminSession(Runtime runtime, ClientConfig config)
       config_(std::move(config)),
       channel_(runtime, {config_.manager_addresses, config_.credential}) {}
 
-std::shared_ptr<Connection> AdminSession::connect(const std::string& address) const {
+std::shared_ptr<Connection> AdminSession::connect(const std::string& address,
+                                                  Destination destination) const {
   return Connection::connect(runtime_, address, config_.credential,
-                             {runtime_.random.generate_uint64(), 0}, {});
+                             {runtime_.random.generate_uint64(), 0}, {}, destination);
 }
 
 Task<ClusterReport> AdminSession::fetch_report() const {

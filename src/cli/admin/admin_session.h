@@ -27,7 +27,8 @@ class AdminSession {
 
   Clock& get_clock() const { return runtime_.clock; }
   Role get_role() const { return config_.credential.identity.role; }
-  std::shared_ptr<Connection> connect(const std::string& address) const;
+  std::shared_ptr<Connection> connect(const std::string& address,
+                                      Destination destination = {}) const;
 
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> call_manager(Request request) {

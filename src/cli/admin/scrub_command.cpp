@@ -78,7 +78,8 @@ class ClusterScrub {
   // Returns the first error.
   Task<Status> scrub_server(ServerEntry server, std::vector<GroupId> groups) {
     if (groups.empty()) co_return OkStatus();
-    const std::shared_ptr<Connection> connection = session_.connect(server.address);
+    const std::shared_ptr<Connection> connection =
+        session_.connect(server.address, Destination::make(server.id));
     TaskGroup watchdog;
     watchdog.spawn(close_when_silent(session_.get_clock(), connection));
     Status result;

@@ -15,7 +15,6 @@ constexpr std::array<std::string_view, kSegmentKindCount> kExtensions = {"log", 
 // program has filled the file system.
 constexpr size_t kSpareFileCount = 2;
 constexpr Duration kFreeFileRetention = 10s;
-constexpr size_t kMaxOpenFiles = 512;
 
 }  // namespace
 
@@ -78,23 +77,30 @@ Task<Status> SegmentFiles::sync(SegmentId id) {
   co_return co_await (*file)->sync();
 }
 
-uint64_t SegmentFiles::get_obtainable_bytes() const {
-  return file_system_free_bytes_ + removing_bytes_ + (free_files_.size() * segment_bytes_);
+bool SegmentFiles::has_surplus_files() const {
+  return free_files_.size() > kSpareFileCount || removing_bytes_ > 0;
+}
+
+uint64_t SegmentFiles::get_file_system_free_bytes() const {
+  const uint64_t bytes = file_system_free_bytes_ + other_file_bytes_;
+  return bytes - std::min(bytes, get_space_share().get_other_file_bytes());
 }
 
 Task<> SegmentFiles::refresh_free_bytes() {
   const StatusOr<uint64_t> free_bytes = co_await disk_.get_free_bytes();
-  if (free_bytes.ok()) file_system_free_bytes_ = *free_bytes;
+  if (!free_bytes.ok()) co_return;
+  file_system_free_bytes_ = *free_bytes;
+  other_file_bytes_ = get_space_share().get_other_file_bytes();
 }
 
-Task<> SegmentFiles::adjust_free_files() {
+Task<> SegmentFiles::adjust_free_files(bool is_space_needed) {
   if (health_.has_blocked_write()) {
     // A snapshot file needs to grow.
     if (!free_files_.empty()) co_await remove_oldest_free_file();
     co_return;
   }
   while (free_files_.size() > kSpareFileCount &&
-         clock_.now() - free_files_.front().free_since >= kFreeFileRetention) {
+         (is_space_needed || clock_.now() - free_files_.front().free_since >= kFreeFileRetention)) {
     co_await remove_oldest_free_file();
   }
   while (free_files_.size() < kSpareFileCount && file_system_free_bytes_ >= segment_bytes_) {
@@ -174,10 +180,10 @@ Task<StatusOr<std::shared_ptr<File>>> SegmentFiles::open_file(SegmentId id, Open
   if (const auto found = open_files_.find(id); found != open_files_.end()) co_return found->second;
   auto file = co_await disk_.open_file(format_segment_name(id), mode);
   if (!file.ok()) co_return file;
-  if (open_files_.size() >= kMaxOpenFiles) {
+  if (open_files_.size() >= options_.max_open_files) {
     // The index is pseudo-random, so that no access pattern misses every time.
-    open_files_.erase(std::next(open_files_.begin(),
-                                static_cast<int>(get_segment_number(id) * 97 % kMaxOpenFiles)));
+    open_files_.erase(std::next(open_files_.begin(), static_cast<int>(get_segment_number(id) * 97 %
+                                                                      options_.max_open_files)));
   }
   open_files_.emplace(id, *file);
   co_return file;

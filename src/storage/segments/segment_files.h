@@ -9,6 +9,7 @@
 #include "runtime/future.h"
 #include "storage/segments/chunk.h"
 #include "storage/segments/disk_health.h"
+#include "storage/store_options.h"
 
 namespace ldfs::storage {
 
@@ -18,8 +19,13 @@ std::optional<SegmentId> parse_segment_name(const std::string& name);
 // The files behind segments: creation, recycling by rename, removal and I/O.
 class SegmentFiles {
  public:
-  SegmentFiles(Clock& clock, Disk& disk, DiskHealth& health, uint64_t segment_bytes)
-      : clock_(clock), disk_(disk), health_(health), segment_bytes_(segment_bytes) {}
+  SegmentFiles(Clock& clock, Disk& disk, DiskHealth& health, const StoreOptions& options,
+               uint64_t segment_bytes)
+      : clock_(clock),
+        disk_(disk),
+        health_(health),
+        options_(options),
+        segment_bytes_(segment_bytes) {}
 
   uint64_t get_next_number() const { return next_number_; }
   void raise_next_number(uint64_t number) { next_number_ = std::max(next_number_, number); }
@@ -36,13 +42,20 @@ class SegmentFiles {
   Task<StatusOr<Buffer>> read(SegmentId id, uint64_t offset, size_t length);
   Task<Status> sync(SegmentId id);
 
-  // The space that further segments can get from free files and from the file system.
-  uint64_t get_obtainable_bytes() const;
+  const SpaceShare& get_space_share() const { return options_.space_share; }
+  // The size of the files that belong to no segment.
+  uint64_t get_free_file_bytes() const {
+    return removing_bytes_ + (free_files_.size() * segment_bytes_);
+  }
+  // Whether removing free files would return space to the file system, or is doing so.
+  bool has_surplus_files() const;
+  uint64_t get_file_system_free_bytes() const;
   // Whether a segment is waiting for the file system to have space.
   bool is_blocked() const { return !blocked_.empty(); }
   Task<> refresh_free_bytes();
-  // Creates missing spare files, and removes the free files that have not been needed for a while.
-  Task<> adjust_free_files();
+  // Creates missing spare files, and removes the free files that have not been needed for a while
+  // or, with `is_space_needed`, all of them.
+  Task<> adjust_free_files(bool is_space_needed);
 
  private:
   struct FreeFile {
@@ -61,9 +74,11 @@ class SegmentFiles {
   Clock& clock_;
   Disk& disk_;
   DiskHealth& health_;
+  const StoreOptions& options_;
   uint64_t segment_bytes_;
   uint64_t next_number_ = 1;
   uint64_t file_system_free_bytes_ = 0;
+  uint64_t other_file_bytes_ = 0;  // Of the disk's other stores, when the free space was read.
   uint64_t removing_bytes_ = 0;
   // The segments whose last preparation failed, unless space was freed since.
   absl::btree_set<SegmentId> blocked_;

@@ -151,8 +151,25 @@ bool SegmentTable::can_allocate_log_segment(bool has_waiting_record) const {
 }
 
 uint64_t SegmentTable::get_usable_bytes() const {
-  const uint64_t physical_bytes = totals_.file_bytes + files_.get_obtainable_bytes();
-  return capacity_bytes_ != 0 ? std::min(capacity_bytes_, physical_bytes) : physical_bytes;
+  const SpaceShare& share = files_.get_space_share();
+  uint64_t limit_bytes = get_file_bytes() + files_.get_file_system_free_bytes();
+  if (capacity_bytes_ != 0) {
+    limit_bytes =
+        std::min(limit_bytes, subtract_saturating(capacity_bytes_, share.get_other_file_bytes()));
+  }
+  const uint64_t own_bytes = std::min(limit_bytes, get_file_bytes());
+  return own_bytes + share.divide_bytes(limit_bytes - own_bytes);
+}
+
+bool SegmentTable::is_shared_space_low() const {
+  return files_.get_space_share().has_other_stores() &&
+         get_usable_bytes() < get_file_bytes() + limits_.internal_reserve_bytes +
+                                  limits_.log_reserve_bytes + limits_.low_space_bytes;
+}
+
+void SegmentTable::publish_space(bool is_reclaiming) const {
+  files_.get_space_share().publish_state(
+      get_file_bytes(), files_.has_surplus_files() || (is_reclaiming && is_shared_space_low()));
 }
 
 }  // namespace ldfs::storage

@@ -80,7 +80,8 @@ class SegmentTable {
   // Schedules `on_change`.
   void report_change() { report_change_.schedule(); }
 
-  // The capacity, lowered to what the file system can provide.
+  uint64_t get_file_bytes() const { return totals_.file_bytes + files_.get_free_file_bytes(); }
+  // The capacity, lowered to what the file system and the disk's other stores leave.
   uint64_t get_usable_bytes() const;
   uint64_t get_used_bytes() const { return totals_.used_bytes; }
   // What the log can still take, its reserve included.
@@ -92,6 +93,10 @@ class SegmentTable {
   uint64_t get_max_writable_bytes() const;
   // A segment that no record waits for stays within get_writable_bytes().
   bool can_allocate_log_segment(bool has_waiting_record) const;
+  // Whether the disk's other stores are short of the space that this one could return.
+  bool is_shared_space_low() const;
+  // Tells the disk's other stores what this one occupies.
+  void publish_space(bool is_reclaiming) const;
 
  private:
   struct Totals {

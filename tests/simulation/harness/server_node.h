@@ -3,22 +3,36 @@
 #include "common/log.h"
 #include "server/server.h"
 #include "simulation/harness/node.h"
+#include "simulator/simulated_loop_group.h"
+#include "simulator/subdirectory_disk.h"
 
 namespace ldfs {
 
 // Returns a disk that wraps the given one.
 using DiskDecorator = std::function<std::unique_ptr<Disk>(Disk&)>;
 
+struct ServerTopology {
+  uint32_t loop_count = 3;
+  uint32_t disk_count = 1;
+  uint32_t shard_count = 2;  // Of each disk.
+  Duration max_queue_delay = 200us;
+};
+
 class ServerNode final : public Node {
  public:
-  ServerNode(Simulator& simulator, ServerOptions options, const DiskDecorator& decorate_disk)
-      : Node(simulator, options.name),
-        options_(std::move(options)),
-        decorated_disk_(decorate_disk ? decorate_disk(get_disk()) : nullptr) {}
+  ServerNode(Simulator& simulator, ServerOptions options, ServerTopology topology,
+             const DiskDecorator& decorate_disk)
+      : Node(simulator, options.name), options_(std::move(options)), topology_(topology) {
+    for (size_t index = 0; index < topology.disk_count; ++index) {
+      add_disk(decorate_disk ? *disk_views_.emplace_back(decorate_disk(get_disk(index)))
+                             : get_disk(index));
+    }
+  }
+  ~ServerNode() override { destroy_program(); }
 
   // Changes apply from the next start.
   ServerOptions& get_options() { return options_; }
-  SimulatedDisk& get_disk() const { return process_.get_disk(); }
+  SimulatedDisk& get_disk(size_t index = 0) const { return process_.get_disk(index); }
   ServerMetrics get_metrics() const { return server_->get_metrics(); }
   // Set if the process has exited by itself since its last start.
   const std::optional<Status>& get_exit_status() const { return exit_status_; }
@@ -33,15 +47,28 @@ class ServerNode final : public Node {
   }
 
  private:
+  void add_disk(Disk& disk) {
+    const uint32_t shard_count = topology_.shard_count;
+    std::vector<ShardDirectory> shards;
+    for (uint32_t index = 0; index < shard_count; ++index) {
+      disk_views_.push_back(std::make_unique<SubdirectoryDisk>(
+          disk, shard_count == 1 ? "" : get_shard_name(index, shard_count) + "/"));
+      shards.push_back({((disks_.size() * shard_count) + index) % topology_.loop_count,
+                        disk_views_.back().get()});
+    }
+    disks_.emplace_back(std::move(shards));
+  }
+
   void start_program() override {
     exit_status_.reset();
-    server_.emplace(process_.get_runtime(), decorated_disk_ ? *decorated_disk_ : get_disk(),
-                    options_);
+    loops_.emplace(process_, topology_.loop_count, topology_.max_queue_delay);
+    server_.emplace(*loops_, disks_, options_);
     tasks_.spawn(run_server());
   }
 
   void destroy_program() override {
     tasks_.cancel_all();
+    if (loops_) loops_->stop();
     server_.reset();
   }
 
@@ -55,7 +82,10 @@ class ServerNode final : public Node {
   }
 
   ServerOptions options_;
-  std::unique_ptr<Disk> decorated_disk_;
+  ServerTopology topology_;
+  std::vector<std::unique_ptr<Disk>> disk_views_;
+  std::vector<DiskDirectories> disks_;
+  std::optional<SimulatedLoopGroup> loops_;
   std::optional<Status> exit_status_;
   std::optional<Server> server_;
   TaskGroup tasks_;

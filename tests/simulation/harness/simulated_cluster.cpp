@@ -69,7 +69,8 @@ ServerNode& SimulatedCluster::add_server() {
   server.name = server.failure_domain = fmt::format("server-{}", servers_.size());
   server.listen_address = server.advertised_address = get_node_address(server.name);
   server.manager_addresses = manager_addresses_;
-  return start_node(servers_.emplace_back(simulator_, server, options_.decorate_disk));
+  return start_node(
+      servers_.emplace_back(simulator_, server, options_.topology, options_.decorate_disk));
 }
 
 ClientNode& SimulatedCluster::add_client(std::optional<Credential> credential) {

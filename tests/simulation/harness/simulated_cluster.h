@@ -23,6 +23,7 @@ struct ClusterOptions {
   ManagerOptions manager{.groups_per_server = 2};
   ClientOptions client;
   DiskDecorator decorate_disk;
+  ServerTopology topology;
 };
 
 // The methods that return a Status run the simulation, so they must not be called from an event.

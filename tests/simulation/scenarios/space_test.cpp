@@ -185,6 +185,7 @@ TEST_P(ClusterSpaceTest, CreditOutlivesABrokenConnection) {
 
 TEST_P(ClusterSpaceTest, UnequalServersFillUpAsReported) {
   options_.server_count = 5;
+  options_.topology.shard_count = 1;  // The smallest server has space for the reserve of only one.
   options_.manager.groups_per_server = 16;
   options_.server.store.segment_bytes = 16 * kKiB;
   start_cluster();

@@ -96,6 +96,13 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
     options.workload.max_file_size =
         store.capacity_bytes * cluster.server_count / cluster.manager.replicas;
   }
+  options.cluster.topology = {.loop_count = random.draw_choice({1U, 2U, 4U}),
+                              .shard_count = random.draw_choice({1U, 2U, 2U, 3U}),
+                              .max_queue_delay = random.draw_choice<Duration>({100us, 2ms, 30ms})};
+  // Each shard has its own reserve.
+  options.cluster.server.store.capacity_bytes *= options.cluster.topology.shard_count;
+  if (options.mode == SwarmMode::kFullCluster)
+    options.workload.max_file_size *= options.cluster.topology.shard_count;
   return options;
 }
 
@@ -106,11 +113,12 @@ std::string describe_options(const SwarmOptions& options) {
   return fmt::format(
       "mode={} replicas={} servers={} managers={} clients={} route={} stripe_size={} "
       "capacity_bytes={} "
-      "segment_bytes={} memory_budget_bytes={}",
+      "segment_bytes={} memory_budget_bytes={} loops={} disks={} shards={}",
       kModeNames.at(static_cast<size_t>(options.mode)), cluster.manager.replicas,
       cluster.server_count, cluster.manager_count, options.workload.client_count,
       get_route_name(cluster.client.config.payload_route), options.workload.stripe_size,
-      store.capacity_bytes, store.segment_bytes, store.memory_budget_bytes);
+      store.capacity_bytes, store.segment_bytes, store.memory_budget_bytes,
+      cluster.topology.loop_count, cluster.topology.disk_count, cluster.topology.shard_count);
 }
 
 }  // namespace ldfs

@@ -9,7 +9,7 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kTimeout = 60s;
-// What an empty server may still use: its open segments and its metadata.
+// What an empty shard may still use: its open segments and its metadata.
 constexpr uint64_t kMaxResidualSegments = 6;
 
 class SwarmRun {
@@ -156,8 +156,8 @@ class SwarmRun {
 
   Status delete_all_files(ClientNode& client) {
     LDFS_RETURN_IF_ERROR(unlink_files(client, [](const std::string&) { return true; }));
-    const uint64_t max_used_bytes =
-        kMaxResidualSegments * options_.cluster.server.store.segment_bytes;
+    const uint64_t max_used_bytes = kMaxResidualSegments * options_.cluster.topology.shard_count *
+                                    options_.cluster.server.store.segment_bytes;
     return cluster_.wait_for_status([&](const ClusterStatus& status) {
       return std::ranges::all_of(status.servers, [&](const ServerStatus& server) {
         return server.used_bytes <= max_used_bytes;

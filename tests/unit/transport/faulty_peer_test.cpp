@@ -6,8 +6,9 @@
 namespace ldfs {
 namespace {
 
-std::string encode_frame(MessageType type, const std::string& body, uint64_t request_id = 0) {
-  FrameHeader header{static_cast<uint32_t>(body.size()), type, 0, request_id, compute_crc32c(body)};
+std::string encode_frame(MessageType type, const std::string& body, uint32_t request_id = 0) {
+  FrameHeader header{
+      static_cast<uint32_t>(body.size()), type, 0, request_id, {}, compute_crc32c(body)};
   header.header_checksum = header.compute_header_checksum();
   return encode(header) + body;
 }

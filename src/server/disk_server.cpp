@@ -1,0 +1,142 @@
+#include "server/disk_server.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+#include "transport/channel.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kRegisterTimeout = 2s;
+constexpr Duration kRegisterRetryDelay = 50ms;
+
+// Divides the limits of a disk among its shards.
+ServerOptions divide_options(ServerOptions options, uint32_t shard_count) {
+  options.replication_window_bytes /= shard_count;
+  options.store.memory_budget_bytes /= shard_count;
+  options.store.cluster_id = options.cluster_key.cluster_id;
+  options.store.server_name = options.name;
+  return options;
+}
+
+Task<bool> start_shard(Shard& shard, Member self, std::shared_ptr<const MapDelta> map) {
+  shard.start_serving(self, *map);
+  co_return true;
+}
+
+}  // namespace
+
+DiskServer::DiskServer(LoopGroup& loops, Host& host, const DiskDirectories& directories,
+                       ServerOptions options)
+    : loops_(loops),
+      runtime_(loops.get_runtime(0)),
+      host_(host),
+      options_(std::move(options)),
+      exit_status_(runtime_.clock) {
+  if (!directories.ok()) {
+    exit_status_.set_value(directories.status());
+    return;
+  }
+  const uint32_t shard_count = directories->size();
+  ServerOptions shard_options = divide_options(options_, shard_count);
+  const std::vector<SpaceShare> shares = SpaceShare::divide_disk(shard_count);
+  for (const auto& [loop_index, disk] : *directories) {
+    shard_options.store.space_share = shares[shards_.size()];
+    // A directory that was renamed to that of another shard is then refused.
+    if (shard_count > 1) {
+      shard_options.store.server_name =
+          options_.name + "/" + get_shard_name(shards_.size(), shard_count);
+    }
+    const auto on_failure = [this, loop_index](const Status& error) {
+      loops_.send(loop_index, 0, [this, error] {
+        exit_status_.set_value(add_context(error, "the disk is out of service"));
+      });
+    };
+    shards_.push_back(&owned_shards_.emplace_back(loops, loop_index, shards_.size(), *disk,
+                                                  shard_options, on_failure));
+  }
+}
+
+auto DiskServer::call_shards(const auto& make_task) {
+  std::vector<decltype(make_task(*shards_.front()))> tasks;
+  tasks.reserve(shards_.size());
+  for (Shard* shard : shards_) tasks.push_back(shard->call(make_task));
+  return wait_for_all(runtime_.clock, std::move(tasks));
+}
+
+Task<Status> DiskServer::run() {
+  if (!exit_status_.is_ready()) tasks_.spawn(report_start_failure());
+  co_return co_await exit_status_;
+}
+
+Task<> DiskServer::report_start_failure() {
+  if (const Status status = co_await start(); !status.ok()) exit_status_.set_value(status);
+}
+
+Task<Status> DiskServer::start() {
+  RegisterServerRequest request{
+      .name = options_.name,
+      .address = options_.advertised_address,
+      .failure_domain = options_.failure_domain,
+      .boot_id = make_boot_id(runtime_.random.generate_uint64(), shards_.size())};
+  const auto states = co_await call_shards([](Shard& shard) { return shard.open_store(); });
+  for (const StatusOr<Shard::StoredState>& state : states) {
+    if (!state.ok()) co_return state.status();
+    // So the disk counts as lost if any of its shards had to be formatted.
+    request.disk_id ^= state->disk_id;
+    request.map_revision = std::max(request.map_revision, state->map_revision);
+  }
+  LDFS_CO_RETURN_IF_ERROR(host_.start_listening());
+
+  StatusOr<RegisterServerReply> reply = co_await register_with_manager(request);
+  if (!reply.ok()) co_return reply.status();
+  const Member self{reply->server, request.boot_id, request.disk_id};
+  const auto map = std::make_shared<const MapDelta>(std::move(reply->map));
+  co_await call_shards([self, map](Shard& shard) { return start_shard(shard, self, map); });
+  id_ = self.server;
+  host_.add_server(self.server, shards_);
+  log_info("server {:?} serves on {} with id {} at map revision {}", options_.name,
+           options_.listen_address, self.server, map->revision);
+  co_return OkStatus();
+}
+
+Task<StatusOr<RegisterServerReply>> DiskServer::register_with_manager(
+    RegisterServerRequest request) {
+  if (options_.manager_addresses.empty()) co_return make_error(EINVAL, "no manager is configured");
+  const Credential credential = issue_credential(options_.cluster_key, {.role = Role::kServer});
+  std::map<std::string, Status> last_errors;
+  for (size_t attempt = 0;; ++attempt) {
+    const std::string& address =
+        options_.manager_addresses[attempt % options_.manager_addresses.size()];
+    Channel channel(runtime_, address, credential);
+    StatusOr<RegisterServerReply> reply = co_await channel.call(request, kRegisterTimeout);
+    if (reply.ok() && reply->map.revision < request.map_revision) {
+      hit_probe<"server.old_manager_refused">();
+      co_return make_error(ESTALE, "manager {} has map revision {}, but this disk has seen {}",
+                           address, reply->map.revision, request.map_revision);
+    }
+    if (reply.ok() || get_errno(reply.status()) == EPERM) co_return reply;
+    if (std::exchange(last_errors[address], reply.status()) != reply.status()) {
+      log_warning("cannot register with manager {}: {}", address, get_message(reply.status()));
+    }
+    co_await sleep_for(runtime_.clock, kRegisterRetryDelay);
+  }
+}
+
+Task<Status> DiskServer::hand_over() {
+  if (!id_ || exit_status_.is_ready()) co_return OkStatus();
+  log_info("handing over the groups of server {:?}", options_.name);
+  const std::vector<Status> results =
+      co_await call_shards([](Shard& shard) { return shard.hand_over(); });
+  for (const Status& result : results) LDFS_CO_RETURN_IF_ERROR(result);
+  co_return OkStatus();
+}
+
+void DiskServer::shut_down() {
+  hit_probe<"server.disk_shut_down">();
+  tasks_.cancel_all();
+  for (Shard* shard : shards_)
+    loops_.send(0, shard->get_loop_index(), [shard] { shard->shut_down(); });
+}
+
+}  // namespace ldfs

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/control_messages.h"
+#include "server/server.h"
+#include "server/shard.h"
+
+namespace ldfs {
+
+// One disk, which the cluster map lists as a server. Starts, registers and stops its shards from
+// the main loop.
+class DiskServer {
+ public:
+  // What a disk needs from its process.
+  class Host {
+   public:
+    virtual ~Host() = default;
+    virtual Status start_listening() = 0;
+    // Frames for `server` may now go to `shards`.
+    virtual void add_server(ServerId server, const std::vector<Shard*>& shards) = 0;
+  };
+
+  DiskServer(LoopGroup& loops, Host& host, const DiskDirectories& directories,
+             ServerOptions options);
+
+  // Returns an error if the disk cannot start or fails, and success after request_stop().
+  Task<Status> run();
+  void request_stop() { tasks_.spawn(forward_result(hand_over(), exit_status_)); }
+  // Takes the disk out of service after run() has failed.
+  void shut_down();
+
+  const std::string& get_name() const { return options_.name; }
+  // Empty until the disk has registered.
+  std::optional<ServerId> get_id() const { return id_; }
+  const std::vector<Shard*>& get_shards() const { return shards_; }
+
+ private:
+  // Returns the results of Shard::call() on each shard.
+  auto call_shards(const auto& make_task);
+  Task<Status> start();
+  Task<> report_start_failure();
+  Task<StatusOr<RegisterServerReply>> register_with_manager(RegisterServerRequest request);
+  Task<Status> hand_over();
+
+  LoopGroup& loops_;
+  Runtime runtime_;
+  Host& host_;
+  ServerOptions options_;
+  std::optional<ServerId> id_;
+  Future<Status> exit_status_;
+  std::deque<Shard> owned_shards_;
+  std::vector<Shard*> shards_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+
+#include "server/shard.h"
+#include "server/shard_routing.h"
+#include "transport/acceptor.h"
+
+namespace ldfs {
+
+// The accepted connections of one event loop. Authenticates them, passes their frames to the
+// shards, and merges the replies of requests that concern several shards.
+class Frontend final : private SharedConnection::Owner {
+ public:
+  // All frontends of the process share `client_count`.
+  Frontend(LoopGroup& loops, size_t loop_index, const ServerOptions& options, size_t disk_count,
+           std::atomic<uint64_t>& client_count);
+  ~Frontend() override;
+
+  // Takes a stream of a StreamDistributor.
+  void add_stream(std::unique_ptr<Stream> stream, const FrameHeader& first_header);
+  void add_server(ServerId server, std::vector<Shard*> shards);
+  void remove_server(ServerId server) { servers_.erase(server); }
+  size_t get_connection_count() const { return peers_.size(); }
+
+ private:
+  struct LocalServer {
+    std::vector<Shard*> shards;
+    // The size of this loop's client requests that the shards hold.
+    std::shared_ptr<uint64_t> held_bytes = std::make_shared<uint64_t>();
+  };
+  // A request whose parts have consecutive ids.
+  struct SplitRequest {
+    uint64_t request_id = 0;
+    ShardRoute::Merger merge_replies;
+    std::vector<Buffer> replies;
+    size_t reply_count = 0;
+  };
+  struct Peer {
+    std::shared_ptr<SharedConnection> shared;
+    std::vector<Shard*> shards;  // Those that have a session for the connection.
+    std::map<uint64_t, SplitRequest, std::greater<>> split_requests;  // By first part id.
+  };
+
+  void add_connection(const std::shared_ptr<Connection>& connection);
+  void close_connection(uint64_t connection_id) override;
+  void handle_frame(Peer& peer, Frame frame);
+  Status forward_frame(Peer& peer, LocalServer& server, Frame frame);
+  Status limit_held_bytes(LocalServer& server, Frame& frame) const;
+  void send_to_shard(Peer& peer, Shard& shard, Frame frame);
+  void finish_part(uint64_t connection_id, uint64_t part_id, StatusOr<Buffer> reply) override;
+  void poll_memory();
+
+  LoopGroup& loops_;
+  size_t loop_index_;
+  Runtime runtime_;
+  std::atomic<uint64_t>& client_count_;
+  uint64_t max_client_count_;
+  std::optional<uint64_t> max_held_bytes_;  // Of one server, if there are several.
+  std::optional<Acceptor> acceptor_;
+  std::map<ServerId, LocalServer> servers_;
+  std::map<uint64_t, Peer> peers_;  // By connection id.
+  uint64_t accepted_count_ = 0;
+  uint64_t next_part_id_ = kFirstPartId;
+  Timer memory_timer_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,108 @@
+#include "server/shard.h"
+
+#include "server/dispatcher.h"
+
+namespace ldfs {
+
+Status make_unavailable_error(MessageType type) {
+  const bool is_client_request = type < MessageType::kOpenReplication;
+  return make_error(is_client_request ? EREMOTE : EAGAIN,
+                    "the server is waiting for a manager, or its disk is out of service");
+}
+
+Shard::Shard(LoopGroup& loops, size_t loop_index, uint32_t shard_index, Disk& disk,
+             ServerOptions options, absl::AnyInvocable<void(Status)> on_failure)
+    : loops_(loops),
+      loop_index_(loop_index),
+      shard_index_(shard_index),
+      runtime_(loops.get_runtime(loop_index)),
+      disk_(disk),
+      options_(std::move(options)),
+      credential_(issue_credential(options_.cluster_key, {.role = Role::kServer})),
+      on_failure_(std::move(on_failure)) {}
+
+Shard::~Shard() = default;
+
+Task<StatusOr<Shard::StoredState>> Shard::open_store() {
+  Store::Handlers handlers{
+      .on_durable =
+          [this](uint64_t sequence) {
+            if (dispatcher_) dispatcher_->handle_durable(sequence);
+          },
+      .on_failure = std::move(on_failure_),
+  };
+  auto store = co_await Store::open(runtime_, disk_, options_.store, std::move(handlers));
+  if (!store.ok()) co_return store.status();
+  store_ = *std::move(store);
+  co_return StoredState{store_->get_disk_id(), store_->get_map_revision()};
+}
+
+void Shard::start_serving(Member self, const MapDelta& map) {
+  dispatcher_ = std::make_unique<Dispatcher>(
+      ServerContext{runtime_, options_, credential_, self, *store_, metrics_,
+                    CreditPool{options_.replication_window_bytes}, shard_index_},
+      map);
+}
+
+Task<Status> Shard::hand_over() {
+  co_await dispatcher_->hand_over();
+  co_return co_await store_->sync();
+}
+
+void Shard::shut_down() {
+  calls_.cancel_all();
+  dispatcher_.reset();
+  store_.reset();
+  for (const auto& [id, session] : sessions_) {
+    const Role role = session->connection->get_peer_identity().role;
+    // A client's connection also leads to the other disks of the process.
+    if (role == Role::kServer) {
+      session->connection->close();
+    } else {
+      session->connection->fail_requests(make_unavailable_error(MessageType::kWrite));
+    }
+  }
+}
+
+void Shard::handle_frame(const std::shared_ptr<SharedConnection>& connection, Frame frame) {
+  std::shared_ptr<Session>& session = sessions_[connection->id];
+  if (!session) {
+    session = std::make_shared<Session>(Session{
+        connection->id, std::make_shared<SessionConnection>(loops_, loop_index_, connection),
+        frame.arrival_time});
+  }
+  SessionConnection& peer = *session->connection;
+  // P5: the connection may have ended while the frame was queued for this loop.
+  if (peer.is_closed()) return;
+  const uint64_t request_id = frame.request_id;
+  if (request_id != 0) peer.add_request(request_id);
+  const Role role = peer.get_peer_identity().role;
+  const Status status = dispatcher_ ? dispatcher_->dispatch(session, std::move(frame))
+                                    : make_unavailable_error(frame.type);
+  if (status.ok()) return;
+  if (request_id != 0) {
+    peer.send_error(request_id, status);
+  } else if (dispatcher_ || role == Role::kServer) {
+    peer.close();
+  }
+}
+
+void Shard::close_session(uint64_t connection_id) {
+  const auto session = sessions_.extract(connection_id);
+  if (session && dispatcher_) dispatcher_->handle_close(*session.mapped());
+}
+
+void Shard::release_memory() {
+  if (dispatcher_) dispatcher_->release_memory();
+}
+
+ServerMetrics Shard::get_metrics() const {
+  ServerMetrics metrics = metrics_;
+  const StoreSpace space = store_ ? store_->get_space() : StoreSpace{};
+  metrics.capacity_bytes = space.capacity_bytes;
+  metrics.used_bytes = space.used_bytes;
+  metrics.available_bytes = space.available_bytes;
+  return metrics;
+}
+
+}  // namespace ldfs

@@ -1,0 +1,196 @@
+#include "server/shard_routing.h"
+
+#include "protocol/control_messages.h"
+#include "protocol/layout.h"
+#include "protocol/peer_messages.h"
+#include "transport/connection.h"
+
+namespace ldfs {
+namespace {
+
+GroupId get_group(GroupId group) { return group; }
+GroupId get_group(const GroupEntry& entry) { return entry.id; }
+GroupId get_group(const ReadRequest& request) {
+  return locate_group(request.capability.layout, request.range.begin);
+}
+GroupId get_group(const auto& message) { return get_group(message.group); }
+
+template <typename T>
+void append_all(std::vector<T>& total, const std::vector<T>& part) {
+  total.insert(total.end(), part.begin(), part.end());
+}
+
+void merge_reply(GetFencesReply& total, const GetFencesReply& part) {
+  total.map_revision = std::max(total.map_revision, part.map_revision);
+  append_all(total.fences, part.fences);
+}
+
+void merge_reply(ConfirmEpochsReply& total, const ConfirmEpochsReply& part) {
+  append_all(total.refused_groups, part.refused_groups);
+}
+
+void merge_reply(UpdateMapReply& total, const UpdateMapReply& part) {
+  total.map_revision = std::min(total.map_revision, part.map_revision);
+}
+
+// All shards have the same boot id.
+void merge_reply(DeleteInodesReply& /*total*/, const DeleteInodesReply& /*part*/) {}
+
+void merge_peer_report(std::vector<PeerReport>& reports, const PeerReport& part) {
+  const auto total = std::ranges::find(reports, part.server, &PeerReport::server);
+  if (total == reports.end()) {
+    reports.push_back(part);
+    return;
+  }
+  total->record_count += part.record_count;
+  total->byte_count += part.byte_count;
+  total->total_latency += part.total_latency;
+  total->stall_time = std::max(total->stall_time, part.stall_time);
+}
+
+void merge_reply(HeartbeatReply& total, const HeartbeatReply& part) {
+  total.map_revision = std::min(total.map_revision, part.map_revision);
+  total.is_stopping |= part.is_stopping;
+  total.is_full |= part.is_full;
+  total.capacity_bytes += part.capacity_bytes;
+  total.used_bytes += part.used_bytes;
+  // A full shard stops the writes to the disk, whatever remains in the open segments of the others.
+  total.available_bytes = total.is_full ? std::min(total.available_bytes, part.available_bytes)
+                                        : total.available_bytes + part.available_bytes;
+  append_all(total.groups, part.groups);
+  for (const PeerReport& report : part.peers) merge_peer_report(total.peers, report);
+}
+
+template <typename Reply>
+void send_merged_reply(std::span<const Buffer> replies, Connection& connection,
+                       uint64_t request_id) {
+  Reply total = decode<Reply>(replies.front()).value();
+  for (const Buffer& reply : replies.subspan(1)) merge_reply(total, decode<Reply>(reply).value());
+  connection.send_reply(request_id, total);
+}
+
+class FrameRouter {
+ public:
+  FrameRouter(const Frame& frame, uint32_t shard_count)
+      : frame_(frame), shard_count_(shard_count) {}
+
+  ShardRoute route_to_destination() const {
+    const uint32_t number = frame_.destination.shard_number;
+    return {{{number == 0 ? 0 : (number - 1) % shard_count_, frame_.body}}};
+  }
+
+  template <typename Message>
+  StatusOr<ShardRoute> route_by_group() const {
+    const StatusOr<Message> message = decode<Message>(frame_.body);
+    if (!message.ok()) return message.status();
+    if constexpr (requires { message->capability; }) {
+      // No genuine capability has this layout, so any shard refuses it.
+      const FileLayout& layout = message->capability.layout;
+      if (layout.stripe_size == 0 || layout.group_count == 0) return route_to_destination();
+    }
+    return ShardRoute{{{locate_shard(get_group(*message), shard_count_), frame_.body}}};
+  }
+
+  ShardRoute route_to_all(ShardRoute::Merger merger) const {
+    ShardRoute route{.merge_replies = std::move(merger)};
+    for (uint32_t index = 0; index < shard_count_; ++index)
+      route.parts.push_back({index, frame_.body});
+    return route;
+  }
+
+  // Gives each shard a copy of the request with only its own `items`. `make_merger` gets the index
+  // of each item's part. A request without items, which is a probe, goes to all shards.
+  template <typename Request, typename Item>
+  StatusOr<ShardRoute> split_items(std::vector<Item> Request::* items, auto make_merger) const {
+    StatusOr<Request> request = decode<Request>(frame_.body);
+    if (!request.ok()) return request.status();
+    std::vector<uint32_t> shard_indexes;
+    std::vector<Request> requests;
+    std::vector<size_t> part_indexes;
+    for (Item& item : std::exchange((*request).*items, {})) {
+      const uint32_t shard_index = locate_shard(get_group(item), shard_count_);
+      part_indexes.push_back(std::ranges::find(shard_indexes, shard_index) - shard_indexes.begin());
+      if (part_indexes.back() == requests.size()) {
+        shard_indexes.push_back(shard_index);
+        requests.push_back(*request);
+      }
+      (requests[part_indexes.back()].*items).push_back(std::move(item));
+    }
+    ShardRoute route{.merge_replies = make_merger(std::move(part_indexes))};
+    if (requests.empty()) return route_to_all(std::move(route.merge_replies));
+    for (size_t index = 0; index < requests.size(); ++index) {
+      route.parts.push_back({shard_indexes[index], Buffer::copy_from(encode(requests[index]))});
+    }
+    return route;
+  }
+
+  // As split_items(), for a reply that has one of `results` for each item, in the same order.
+  template <typename Request, typename Item, typename Reply, typename Result>
+  StatusOr<ShardRoute> split_in_order(std::vector<Item> Request::* items,
+                                      std::vector<Result> Reply::* results) const {
+    return split_items(items, [results](std::vector<size_t> part_indexes) {
+      return [results, part_indexes = std::move(part_indexes)](
+                 std::span<const Buffer> bodies, Connection& connection, uint64_t request_id) {
+        std::vector<Reply> replies;
+        for (const Buffer& body : bodies) replies.push_back(decode<Reply>(body).value());
+        Reply total = replies.front();
+        (total.*results).clear();
+        std::vector<size_t> taken_counts(replies.size());
+        for (const size_t index : part_indexes) {
+          (total.*results).push_back((replies[index].*results).at(taken_counts[index]++));
+        }
+        connection.send_reply(request_id, total);
+      };
+    });
+  }
+
+ private:
+  const Frame& frame_;
+  uint32_t shard_count_;
+};
+
+}  // namespace
+
+StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
+  const FrameRouter router(frame, shard_count);
+  if (shard_count == 1) return router.route_to_destination();
+  switch (frame.type) {
+    case MessageType::kWrite:
+      return router.route_by_group<WriteRequest>();
+    case MessageType::kStagePayload:
+      return router.route_by_group<StagePayload>();
+    case MessageType::kRead:
+      return router.route_by_group<ReadRequest>();
+    case MessageType::kFetchTail:
+      return router.route_by_group<FetchTailRequest>();
+    case MessageType::kScan:
+      return router.route_by_group<ScanRequest>();
+    case MessageType::kFetchRange:
+      return router.route_by_group<FetchRangeRequest>();
+    case MessageType::kCompareExtents:
+      return router.route_by_group<CompareExtentsRequest>();
+    case MessageType::kScrub:
+      return router.route_by_group<ScrubRequest>();
+    case MessageType::kGetFences:
+      return router.route_to_all(send_merged_reply<GetFencesReply>);
+    case MessageType::kHeartbeat:
+      return router.route_to_all(send_merged_reply<HeartbeatReply>);
+    case MessageType::kUpdateMap:
+      return router.route_to_all(send_merged_reply<UpdateMapReply>);
+    case MessageType::kDeleteInodes:
+      return router.route_to_all(send_merged_reply<DeleteInodesReply>);
+    case MessageType::kGetSize:
+      return router.split_in_order(&GetSizeRequest::groups, &GetSizeReply::sizes);
+    case MessageType::kSeal:
+      return router.split_in_order(&SealRequest::groups, &SealReply::results);
+    case MessageType::kPrepare:
+      return router.split_in_order(&PrepareRequest::tails, &PrepareReply::results);
+    case MessageType::kConfirmEpochs:
+      return router.split_items(&ConfirmEpochsRequest::epochs,
+                                [](const auto&) { return send_merged_reply<ConfirmEpochsReply>; });
+    default:
+      return router.route_to_destination();
+  }
+}
+
+}  // namespace ldfs
