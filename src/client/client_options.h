@@ -4,8 +4,12 @@
 
 namespace ldfs {
 
+class IoLoops;
+
 struct ClientOptions {
   ClientConfig config;
+  // Optional. The client runs on its main loop, and must not outlive it.
+  IoLoops* io_loops = nullptr;
 
   // A request that has waited this long starts the polling of routes, and keepalives.
   Duration stall_threshold = 200ms;

@@ -35,7 +35,7 @@ class Stream {
   virtual bool is_closed_by_peer() = 0;
   // A hint that the handlers of this established stream must not wait for other ready streams.
   virtual void raise_priority() {}
-  // Ends the use of an accepted stream on its event loop, and drops the handlers. Any thread may
+  // Ends the use of an established stream on its event loop, and drops the handlers. Any thread may
   // then destroy it, or pass it to Network::attach_stream().
   virtual void detach() { set_handlers({}, {}); }
 };

@@ -2,6 +2,8 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "runtime/io_loops.h"
+#include "transport/frame_relay.h"
 #include "transport/handshake_driver.h"
 
 namespace ldfs {
@@ -37,7 +39,7 @@ Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream)
       stream_(std::move(stream)),
       receive_time_(clock.now()),
       read_quantum_(kClientReadQuantum) {
-  stream_->set_handlers([this] { read_arrived_frames(); }, [this] { flush_frames(); });
+  watch_stream();
 }
 
 Connection::~Connection() { close(); }
@@ -113,11 +115,50 @@ void Connection::schedule_flush() {
 
 void Connection::flush_frames() {
   if (is_closed()) return;
-  // The reading side reports a failure, after the frames that arrived before it.
-  if (!writer_.write_to(*stream_).ok()) writer_ = {};
+  if (io_loops_ && is_established_) {
+    if (!relay_ && io_loops_->is_active()) start_relay();
+    if (relay_ && !io_loops_->is_active()) try_stop_relay();
+  }
+  if (relay_) {
+    relay_->send_frames(std::exchange(writer_, {}));
+  } else if (!writer_.write_to(*stream_).ok()) {
+    // The reading side reports the failure, after the frames that arrived before it.
+    writer_ = {};
+  }
   is_flush_pending_ = writer_.get_size() > 0;
   unsent_bytes_.store(get_send_queue().get_size(), std::memory_order_relaxed);
   update_reading();
+}
+
+size_t Connection::get_unsent_bytes() const {
+  return unsent_bytes_.load(std::memory_order_relaxed) + (relay_ ? relay_->get_unsent_bytes() : 0);
+}
+
+void Connection::watch_stream() {
+  stream_->set_handlers([this] { read_arrived_frames(); }, [this] { flush_frames(); });
+}
+
+void Connection::start_relay() {
+  const auto handle_arrivals = [this](FrameRelay::Arrivals arrivals) {
+    const std::shared_ptr<Connection> self = shared_from_this();
+    receive_time_ = clock_.now();
+    for (Frame& frame : arrivals.frames) {
+      if (!is_closed() && !is_unowned()) dispatch_frame(std::move(frame));
+    }
+    if (!arrivals.error.ok() && !is_closed()) fail(arrivals.error);
+  };
+  relay_ = std::make_shared<FrameRelay>(io_loops_->get_group(), io_loops_->assign_descriptor(),
+                                        handle_arrivals);
+  relay_->start({std::move(stream_), std::exchange(reader_, {})});
+}
+
+void Connection::try_stop_relay() {
+  std::optional<FrameRelay::Input> input = relay_->try_stop();
+  if (!input) return;
+  relay_.reset();
+  stream_ = std::move(input->stream);
+  reader_ = std::move(input->reader);
+  watch_stream();
 }
 
 std::shared_ptr<void> Connection::read_arrived_frames() {
@@ -261,6 +302,7 @@ void Connection::close() {
 void Connection::release_resources(const Status& error) {
   close_error_ = error;
   stream_.reset();
+  if (relay_) std::exchange(relay_, nullptr)->stop();
   handshake_.reset();
   is_closed_ = true;
   unsent_bytes_ = 0;

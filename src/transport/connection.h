@@ -17,6 +17,8 @@
 namespace ldfs {
 
 class AcceptorHandshake;
+class FrameRelay;
+class IoLoops;
 
 // Handlers and callbacks run from the event loop, never inside a call to the connection, and may
 // close it or drop the last reference. None runs after close() or destruction.
@@ -39,6 +41,8 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   ~Connection() override;
 
   void set_handlers(Handlers handlers);
+  // For a connection from connect(). Another loop serves its socket while `io_loops` is active.
+  void set_io_loops(IoLoops* io_loops) { io_loops_ = io_loops; }
 
   // Frames go out in order, batched at the end of the loop iteration, without a copy of large
   // buffers. On a closed connection they are dropped.
@@ -85,7 +89,7 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   // frame was transmitted.
   bool is_established() const { return is_established_; }
   // Thread-safe. The size of the frames that the kernel has not accepted yet.
-  size_t get_unsent_bytes() const { return unsent_bytes_.load(std::memory_order_relaxed); }
+  size_t get_unsent_bytes() const;
 
   // Of an accepted connection. Thread-safe.
   const Identity& get_peer_identity() const { return peer_identity_; }
@@ -142,6 +146,9 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   FrameWriter& get_send_queue();
   void schedule_flush();
   void flush_frames();
+  void watch_stream();
+  void start_relay();
+  void try_stop_relay();
 
   std::shared_ptr<void> read_arrived_frames() override;
   void read_frames();
@@ -162,7 +169,10 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   void release_resources(const Status& error);
 
   Clock& clock_;
+  IoLoops* io_loops_ = nullptr;
+  // An open connection has one of these two.
   std::unique_ptr<Stream> stream_;
+  std::shared_ptr<FrameRelay> relay_;
   std::unique_ptr<HandshakeState> handshake_;  // Null once established or closed.
   std::shared_ptr<Handlers> handlers_;
   Identity peer_identity_;
