@@ -5,42 +5,20 @@
 #include "client/routed_request.h"
 
 namespace ldfs {
-namespace {
-
-// Lets a query with the same deadline report its error, which names the server, first.
-constexpr Duration kTimeoutSlack = 1ms;
-
-}  // namespace
 
 Task<SizeQuerier::Result> SizeQuerier::query_size(const Capability& capability,
                                                   TimePoint deadline) {
-  Clock& clock = router_.get_clock();
-  const Future<Result> result(clock);
-  Timer timer(clock);
-  timer.start(std::max(deadline - clock.now(), 0ns) + kTimeoutSlack, [&result] {
-    result.set_value(make_error(ETIMEDOUT, "timed out waiting for a shared size query"));
-  });
-  const auto [position, is_first] = next_waiters_.try_emplace(capability.layout.inode);
-  position->second.push_back({result, deadline});
-  if (is_first) queries_.spawn(serve_waiters(capability));
-  co_return co_await result;
+  return queries_.run_call(capability.layout.inode, deadline,
+                           std::bind_front(&SizeQuerier::run_query, this, capability));
 }
 
-Task<> SizeQuerier::serve_waiters(Capability capability) {
-  const auto position = next_waiters_.find(capability.layout.inode);
+Task<SizeQuerier::Result> SizeQuerier::run_query(Capability capability, TimePoint deadline) {
   std::vector<GroupId> groups(capability.layout.group_count);
   std::iota(groups.begin(), groups.end(), 0);
-  while (!position->second.empty()) {
-    const std::vector<Waiter> waiters = std::exchange(position->second, {});
-    Query query{capability, std::ranges::max(waiters, {}, &Waiter::deadline).deadline};
-    query.snapshot.tombstones.resize(groups.size());
-    const Status status = co_await query_groups(query, groups);
-    const Result result =
-        status.ok() ? Result(std::make_shared<const SizeSnapshot>(std::move(query.snapshot)))
-                    : Result(status);
-    for (const Waiter& waiter : waiters) waiter.result.set_value(result);
-  }
-  next_waiters_.erase(position);
+  Query query{capability, deadline};
+  query.snapshot.tombstones.resize(groups.size());
+  LDFS_CO_RETURN_IF_ERROR(co_await query_groups(query, std::move(groups)));
+  co_return std::make_shared<const SizeSnapshot>(std::move(query.snapshot));
 }
 
 Task<Status> SizeQuerier::query_groups(Query& query, std::vector<GroupId> groups) {

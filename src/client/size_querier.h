@@ -1,7 +1,6 @@
 #pragma once
 
-#include <map>
-
+#include "client/call_coalescer.h"
 #include "client/router.h"
 
 namespace ldfs {
@@ -11,36 +10,29 @@ struct SizeSnapshot {
   std::vector<Version> tombstones;  // The newest one of each group.
 };
 
-// Finds a file's size with one request to each server. Calls that arrive during a query of the same
-// file share the next one, since the running one may miss a write that preceded them.
+// Finds a file's size with one request to each server. Concurrent calls share requests.
 class SizeQuerier {
  public:
   using Result = StatusOr<std::shared_ptr<const SizeSnapshot>>;
 
-  explicit SizeQuerier(Router& router) : router_(router) {}
+  explicit SizeQuerier(Router& router) : router_(router), queries_(router.get_clock()) {}
 
   Task<Result> query_size(const Capability& capability, TimePoint deadline);
 
  private:
-  struct Waiter {
-    Future<Result> result;
-    TimePoint deadline;
-  };
   struct Query {
     Capability capability;
     TimePoint deadline;
     SizeSnapshot snapshot;
   };
 
-  Task<> serve_waiters(Capability capability);
+  Task<Result> run_query(Capability capability, TimePoint deadline);
   Task<Status> query_groups(Query& query, std::vector<GroupId> groups);
   // As query_groups(), for groups that have had the same primary.
   Task<Status> query_primary(Query& query, std::vector<GroupId> groups);
 
   Router& router_;
-  // Has an entry for each file with a running query.
-  std::map<InodeId, std::vector<Waiter>> next_waiters_;
-  TaskGroup queries_;
+  CallCoalescer<InodeId, Result::value_type> queries_;
 };
 
 }  // namespace ldfs
