@@ -5,7 +5,6 @@
 namespace ldfs {
 namespace {
 
-// Silence is counted in checks, not in elapsed time, so a pause of this process adds only one.
 constexpr size_t kChecksPerSilenceTimeout = 4;
 constexpr size_t kMaxSilenceDoublings = 3;
 constexpr Duration kResendDelayStep = 10ms;
@@ -38,25 +37,23 @@ void ManagerChannel::check_silence() {
   if (is_waiting) schedule_silence_check();
   const Duration check_interval = options_.silence_timeout / kChecksPerSilenceTimeout;
   if (!is_waiting || !connection_) {
-    silent_check_count_ = 0;
+    silence_ = {};
     return;
   }
-  silent_check_count_ = std::min(
-      silent_check_count_ + 1, static_cast<size_t>(connection_->get_idle_time() / check_interval));
+  const Duration silence =
+      silence_.check_connection(*connection_, runtime_.clock.now(), check_interval);
   const size_t doubling_count =
       std::min(silent_manager_count_ / options_.addresses.size(), kMaxSilenceDoublings);
-  if (silent_check_count_ >= kChecksPerSilenceTimeout << doubling_count) {
+  if (silence >= check_interval * (kChecksPerSilenceTimeout << doubling_count)) {
     hit_probe<"client.silent_manager">();
     ++silent_manager_count_;
     abandon_connection(make_error(ETIMEDOUT, "no answer to keepalives"));
-  } else if (silent_check_count_ > 0) {
-    connection_->send_keepalive();
   }
 }
 
 std::shared_ptr<Connection> ManagerChannel::get_connection() {
   if (!connection_ || connection_->is_closed()) {
-    silent_check_count_ = 0;
+    silence_ = {};
     connection_ =
         Connection::connect(runtime_, options_.addresses[address_index_], options_.credential,
                             session_nonce_, {[](const Frame&) {}, [](const Status&) {}});

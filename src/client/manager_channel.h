@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "transport/connection.h"
+#include "transport/silence_detector.h"
 
 namespace ldfs {
 
@@ -59,7 +59,7 @@ class ManagerChannel {
   size_t address_index_ = 0;
   std::shared_ptr<Connection> connection_;
   Status last_failure_;
-  size_t silent_check_count_ = 0;    // Consecutive checks that found `connection_` idle.
+  SilenceDetector silence_;
   size_t silent_manager_count_ = 0;  // Managers abandoned for silence since the last reply.
   std::weak_ptr<void> call_token_;
   Timer silence_timer_;

@@ -87,7 +87,8 @@ bool PieceWriter::stage_payload() {
       request_.group,
       request_.request_number,
       {request_.payload.checksum, Buffer::copy_from(request_.payload.data.view())}};
-  for (const ServerId backup : backups) pool.get_connection(backup)->send(message);
+  for (const ServerId backup : backups)
+    pool.get_connection(backup)->send(message, Destination::make(backup));
   return true;
 }
 

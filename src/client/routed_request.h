@@ -28,7 +28,8 @@ class RoutedRequest {
     state_.misrouted_time.reset();
     is_answered_ = false;
     const absl::Cleanup cleanup = [this] { finish_attempt(std::is_same_v<Request, WriteRequest>); };
-    auto reply = co_await connection_->call(std::move(request), timeout);
+    auto reply =
+        co_await connection_->call(std::move(request), timeout, Destination::make(get_server()));
     is_answered_ =
         reply.ok() || (!connection_->is_closed() && get_errno(reply.status()) != ETIMEDOUT);
     co_return reply;

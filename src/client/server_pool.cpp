@@ -4,11 +4,6 @@
 #include "transport/handshake.h"
 
 namespace ldfs {
-namespace {
-
-constexpr uint32_t kChecksPerKeepalive = 8;
-
-}  // namespace
 
 ServerPool::ServerPool(Runtime runtime, const ClientOptions& options, Handlers handlers)
     : runtime_(runtime),
@@ -66,11 +61,16 @@ void ServerPool::record_fences(ServerId sender, Revision map_revision,
 
 Connection& ServerPool::connect(ServerId server) {
   Link& link = links_[server];
-  if (!link.connection) {
+  if (link.connection) return *link.connection;
+  const auto sibling = std::ranges::find_if(
+      links_, [&](const Link& other) { return other.connection && other.address == link.address; });
+  if (sibling != links_.end()) {
+    link.connection = sibling->connection;
+  } else {
     link.connection = Connection::connect(
         runtime_, link.address, options_.config.credential, session_nonce_,
-        {.on_close = [this, server](Status error) { reset_connection(server, std::move(error)); }},
-        Destination::make(server));
+        {.on_close = [this, server](const Status& error) { reset_connection(server, error); }});
+    link.connection->set_io_loops(options_.io_loops);
   }
   return *link.connection;
 }
@@ -78,16 +78,19 @@ Connection& ServerPool::connect(ServerId server) {
 void ServerPool::query_fences(ServerId server) {
   if (links_[server].address.empty() || has_fence_query(server)) return;
   links_[server].has_fence_query = true;
-  connect(server).start_call(GetFencesRequest{}, [this, server](StatusOr<GetFencesReply> reply) {
-    links_[server].has_fence_query = false;
-    links_[server].last_failure = reply.status();
-    if (reply.ok()) {
-      // In a newer map, the groups that the reply leaves out may have another primary.
-      if (reply->map_revision > routes_.get_revision()) routes_.deactivate_server(server);
-      record_fences(server, reply->map_revision, reply->fences);
-    }
-    changed_.notify_all();
-  });
+  connect(server).start_call(
+      GetFencesRequest{},
+      [this, server](StatusOr<GetFencesReply> reply) {
+        links_[server].has_fence_query = false;
+        links_[server].last_failure = reply.status();
+        if (reply.ok()) {
+          // In a newer map, the groups that the reply leaves out may have another primary.
+          if (reply->map_revision > routes_.get_revision()) routes_.deactivate_server(server);
+          record_fences(server, reply->map_revision, reply->fences);
+        }
+        changed_.notify_all();
+      },
+      Destination::make(server));
 }
 
 TimePoint ServerPool::poll_fences(ServerId server) {
@@ -102,14 +105,16 @@ TimePoint ServerPool::poll_fences(ServerId server) {
 
 void ServerPool::query_routes(ServerId server, Duration max_wait) {
   links_[server].has_route_query = true;
-  connect(server).start_call(GetRoutesRequest{routes_.get_revision(), max_wait},
-                             [this, server](StatusOr<RouteDelta> delta) {
-                               links_[server].has_route_query = false;
-                               links_[server].last_failure = delta.status();
-                               if (!delta.ok()) return;
-                               ++route_reply_count_;
-                               apply_routes(*delta);
-                             });
+  connect(server).start_call(
+      GetRoutesRequest{routes_.get_revision(), max_wait},
+      [this, server](StatusOr<RouteDelta> delta) {
+        links_[server].has_route_query = false;
+        links_[server].last_failure = delta.status();
+        if (!delta.ok()) return;
+        ++route_reply_count_;
+        apply_routes(*delta);
+      },
+      Destination::make(server));
 }
 
 bool ServerPool::poll_routes(ServerId server, Duration max_wait) {
@@ -128,33 +133,35 @@ bool ServerPool::poll_routes(ServerId server, Duration max_wait) {
 void ServerPool::check_liveness(ServerId server) {
   Link& link = links_[server];
   const TimePoint now = runtime_.clock.now();
-  if (!link.connection || now < link.check_time + get_check_interval()) return;
-  link.check_time = now;
-  link.silent_check_count = std::min<int64_t>(
-      link.silent_check_count + 1, link.connection->get_idle_time() / get_check_interval());
-  if (link.silent_check_count * get_check_interval() > options_.keepalive_timeout) {
+  if (link.connection &&
+      link.silence.check_connection(*link.connection, now, get_check_interval()) >
+          options_.keepalive_timeout) {
     hit_probe<"client.dead_connection">();
     reset_connection(server, make_error(ETIMEDOUT, "no answer to keepalives"));
-  } else if (link.silent_check_count % kChecksPerKeepalive == 1) {
-    link.connection->send_keepalive();
   }
 }
 
 bool ServerPool::is_silent(ServerId server) const {
   const Link& link = links_[server];
-  return link.silent_check_count > 0 && link.connection->get_idle_time() >= get_check_interval();
+  return link.connection &&
+         link.silence.has_unanswered_keepalive(*link.connection, runtime_.clock.now());
 }
 
-void ServerPool::reset_connection(ServerId server, Status reason) {
-  Link& link = links_[server];
-  if (!link.connection) return;
-  std::exchange(link.connection, nullptr)->close();
-  link.last_failure = std::move(reason);
-  link.silent_check_count = 0;
-  link.has_fence_query = false;
-  link.has_route_query = false;
-  routes_.deactivate_server(server);
-  handlers_.on_disconnect(server);
+void ServerPool::reset_connection(ServerId server, const Status& reason) {
+  const std::shared_ptr<Connection> connection = links_[server].connection;
+  if (!connection) return;
+  connection->close();
+  for (ServerId id = 0; id < links_.size(); ++id) {
+    Link& link = links_[id];
+    if (link.connection != connection) continue;
+    link.connection.reset();
+    link.last_failure = reason;
+    link.silence = {};
+    link.has_fence_query = false;
+    link.has_route_query = false;
+    routes_.deactivate_server(id);
+    handlers_.on_disconnect(id);
+  }
   changed_.notify_all();
 }
 

@@ -7,12 +7,12 @@
 #include "client/client_options.h"
 #include "client/route_table.h"
 #include "protocol/data_messages.h"
-#include "transport/connection.h"
+#include "transport/silence_detector.h"
 
 namespace ldfs {
 
-// A session's connections to the storage servers, at most one to each, and the fences and routes
-// that arrive on them.
+// A session's connections to the storage servers, at most one to each address, and the fences and
+// routes that arrive on them.
 class ServerPool {
  public:
   struct Handlers {
@@ -27,7 +27,8 @@ class ServerPool {
   // Notified when routes or requested fences arrive, and when a connection ends.
   Condition& get_change_condition() { return changed_; }
   size_t get_server_count() const { return links_.size(); }
-  // Null if there is no open connection.
+  // Null if there is no open connection. The disks of a host share one, so each frame needs a
+  // Destination.
   const std::shared_ptr<Connection>& get_connection(ServerId server) const {
     return links_[server].connection;
   }
@@ -56,7 +57,8 @@ class ServerPool {
   Duration get_check_interval() const { return options_.stall_threshold / 2; }
   // Whether a keepalive is unanswered.
   bool is_silent(ServerId server) const;
-  void reset_connection(ServerId server, Status reason);
+  // Affects all servers at the address of `server`.
+  void reset_connection(ServerId server, const Status& reason);
 
  private:
   struct Link {
@@ -66,9 +68,7 @@ class ServerPool {
     std::shared_ptr<Connection> connection;
     Status last_failure;
     Backoff backoff;  // Of connection attempts and fence queries.
-    TimePoint check_time = TimePoint::min();
-    // Silence is counted in checks, so that a pause of this process adds only one.
-    uint32_t silent_check_count = 0;
+    SilenceDetector silence;
     bool has_fence_query = false;
     bool has_route_query = false;
   };

@@ -47,19 +47,18 @@ void BackupLink::connect() {
 void BackupLink::disconnect() {
   if (connection_) connection_->close();
   connection_.reset();
+  silence_ = {};
   credit_ = {};
   announced_epochs_.clear();
   timer_.start(kReconnectDelay, [this] { connect(); });
 }
 
 void BackupLink::check_liveness() {
-  const Duration idle_time = connection_->get_idle_time();
-  if (idle_time >= kIdleTimeout) {
+  if (silence_.check_connection(*connection_, context_.now(), kKeepaliveInterval) >= kIdleTimeout) {
     hit_probe<"server.backup_link_timeout">();
     disconnect();
     return;
   }
-  if (idle_time >= kKeepaliveInterval) connection_->send_keepalive();
   timer_.start(kKeepaliveInterval, [this] { check_liveness(); });
 }
 

@@ -5,7 +5,7 @@
 #include "protocol/peer_messages.h"
 #include "replication/credit.h"
 #include "server/group_table.h"
-#include "transport/connection.h"
+#include "transport/silence_detector.h"
 
 namespace ldfs {
 
@@ -50,6 +50,7 @@ class BackupLink {
   uint64_t link_id_ = context_.runtime.random.generate_uint64();
   uint64_t connection_count_ = 0;
   std::shared_ptr<Connection> connection_;  // Null between connection attempts.
+  SilenceDetector silence_;
   CreditBalance credit_;
   absl::flat_hash_map<GroupId, Epoch> announced_epochs_;
   TimePoint progress_time_;

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "transport/connection.h"
+#include "transport/silence_detector.h"
 
 namespace ldfs {
 
@@ -35,11 +35,10 @@ class Channel {
   static Task<StatusOr<typename Request::Reply>> call_on(Clock& clock,
                                                          std::shared_ptr<Connection> connection,
                                                          Request request, Duration timeout) {
-    // The keepalive distinguishes a slow request from a dead connection.
-    Timer keepalive_timer(clock);
-    keepalive_timer.start(timeout / 2, [&connection] { connection->send_keepalive(); });
+    TaskGroup silence_wait;
+    silence_wait.spawn(wait_for_silence(clock, connection, timeout * 7 / 8));
     auto reply = co_await connection->call(std::move(request), timeout);
-    if (get_errno(reply.status()) == ETIMEDOUT && connection->get_idle_time() >= timeout) {
+    if (get_errno(reply.status()) == ETIMEDOUT && silence_wait.empty()) {
       connection->close();
     }
     co_return reply;

@@ -9,6 +9,7 @@
 #include "common/units.h"
 #include "protocol/control_messages.h"
 #include "protocol/data_messages.h"
+#include "transport/silence_detector.h"
 
 namespace ldfs::cli {
 namespace {
@@ -18,10 +19,7 @@ constexpr Duration kGroupTimeout = 24h;
 constexpr Duration kSilenceTimeout = 10s;
 
 Task<> close_when_silent(Clock& clock, std::shared_ptr<Connection> connection) {
-  while (connection->get_idle_time() < kSilenceTimeout) {
-    connection->send_keepalive();
-    co_await sleep_for(clock, kSilenceTimeout / 10);
-  }
+  co_await wait_for_silence(clock, connection, kSilenceTimeout);
   connection->close();
 }
 

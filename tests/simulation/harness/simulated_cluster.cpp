@@ -1,6 +1,7 @@
 #include "simulation/harness/simulated_cluster.h"
 
 #include "manager/placement_store.h"
+#include "transport/channel.h"
 
 namespace ldfs {
 namespace {
@@ -31,6 +32,16 @@ std::string describe_status(const StatusOr<ClusterStatus>& status) {
       groups.degraded, groups.read_only, groups.unavailable, groups.lost, status->used_bytes);
   for (const Problem& problem : status->problems) description += "; " + problem.description;
   return description;
+}
+
+// Waits for a server that is starting.
+Task<StatusOr<ScrubReply>> scrub_group(Clock& clock, Channel& channel, GroupId group) {
+  for (const TimePoint deadline = clock.now() + 1min;; co_await sleep_for(clock, 50ms)) {
+    const std::shared_ptr<Connection> connection = channel.get_connection();
+    const StatusOr<ScrubReply> reply = co_await channel.call(ScrubRequest{group}, 1min);
+    const bool is_starting = connection->is_closed() || get_errno(reply.status()) == EAGAIN;
+    if (!is_starting || clock.now() >= deadline) co_return reply;
+  }
 }
 
 }  // namespace
@@ -105,15 +116,17 @@ Status SimulatedCluster::wait_until_healthy() {
 }
 
 StatusOr<ScrubReply> SimulatedCluster::scrub_servers() {
-  const size_t group_count = load_map().get_groups().size();
+  const ClusterMap map = load_map();
+  const size_t group_count = map.get_groups().size();
   ScrubReply total;
-  for (const ServerNode& server : servers_) {
-    if (!server.is_running()) continue;
-    ManagerChannel channel(admin_process_.get_runtime(),
-                           {{get_node_address(server.get_name())}, admin_credential_});
+  for (const ServerEntry& server : map.get_servers()) {
+    if (!find_server(server.name).is_running()) continue;
+    Channel channel(admin_process_.get_runtime(), server.address, admin_credential_,
+                    Destination::make(server.id));
     for (GroupId group = 0; group < group_count; ++group) {
-      const auto reply = simulator_.run_task(channel.call(ScrubRequest{group}, 1min));
-      if (!reply.ok()) return add_context(reply.status(), "scrub of " + server.get_name());
+      const auto reply =
+          simulator_.run_task(scrub_group(admin_process_.get_clock(), channel, group));
+      if (!reply.ok()) return add_context(reply.status(), "scrub of " + server.name);
       total.checked_bytes += reply->checked_bytes;
       total.repaired_bytes += reply->repaired_bytes;
       total.unrecoverable_bytes += reply->unrecoverable_bytes;
@@ -133,7 +146,7 @@ ClusterMap SimulatedCluster::load_map() {
 }
 
 ServerNode& SimulatedCluster::find_server(const std::string& name) {
-  return *std::ranges::find(servers_, name, &Node::get_name);
+  return *std::ranges::find(servers_, name.substr(0, name.find('.')), &Node::get_name);
 }
 
 void SimulatedCluster::partition_nodes(const std::vector<const Node*>& nodes) {

@@ -132,6 +132,11 @@ void FaultInjector::schedule_undo(Callback undo) {
 
 void FaultInjector::supervise_servers() {
   for (ServerNode& server : cluster_.get_servers()) {
+    // A process outlives the failure of one of its disks, until an administrator restarts it.
+    if (server.is_running() && server.get_metrics().failed_disk_count > 0 &&
+        (simulator_.now() >= round_end_ || random_.draw_bool(0.1))) {
+      server.restart();
+    }
     if (!server.get_exit_status()) continue;
     const Status status = *server.get_exit_status();
     if (!status.ok() && !is_injected_error(status)) {

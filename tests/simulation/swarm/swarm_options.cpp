@@ -58,8 +58,6 @@ ClusterOptions draw_cluster_options(SeededRandom& random, const WorkloadOptions&
                   .backfill_grace_period = random.draw_choice<Duration>({0s, 1s, 30s}),
                   .rebalance_delay = random.draw_choice<Duration>({100ms, 2s})},
   };
-  options.manager.eviction.slow_duration = 5s;
-  options.manager.eviction.max_duration = 10s;
   options.manager.namespace_service.max_cached_keys = random.draw_choice({2U, 65'536U});
   options.client.config.payload_route = random.draw_element(kPayloadRoutes);
   return options;
@@ -97,12 +95,14 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
         store.capacity_bytes * cluster.server_count / cluster.manager.replicas;
   }
   options.cluster.topology = {.loop_count = random.draw_choice({1U, 2U, 4U}),
+                              .disk_count = random.draw_choice({1U, 1U, 1U, 2U}),
                               .shard_count = random.draw_choice({1U, 2U, 2U, 3U}),
                               .max_queue_delay = random.draw_choice<Duration>({100us, 2ms, 30ms})};
   // Each shard has its own reserve.
   options.cluster.server.store.capacity_bytes *= options.cluster.topology.shard_count;
   if (options.mode == SwarmMode::kFullCluster)
-    options.workload.max_file_size *= options.cluster.topology.shard_count;
+    options.workload.max_file_size *=
+        uint64_t{options.cluster.topology.disk_count} * options.cluster.topology.shard_count;
   return options;
 }
 
