@@ -2,8 +2,9 @@
 
 ## Credit of a silent primary
 
-Reported: three 4 GiB servers with 39 MiB of live data gave `ENOSPC` while one was paused. Sequential overwrites did
-not reproduce it, because they free whole segments. Zipf overwrites leave a few live bytes in each, so garbage grows
+Reported: three 4 GiB servers with 39 MiB of live data gave `ENOSPC` while one was paused. Sequential and Zipf overwrites
+did not reproduce it, because they free whole segments. A second writer of scattered 8-byte records did, 4 s after the pause
+(after the fix: no `ENOSPC` in a pause of 50 s, longest write 1.0 s). It leaves a few live bytes in each segment, so garbage grows
 until compaction starts, at 128 MiB of free space. That is also the most that a backup grants, and a recall needs the
 primary's answer. So the store saw enough free space, and the writers saw none.
 
