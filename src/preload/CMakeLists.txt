@@ -1,5 +1,6 @@
 # It is loaded into every process of a job, so it depends on libc alone.
-add_library(ldfs_preload SHARED attachment.cpp interposers.cpp list_transfer.cpp slot.cpp transfer.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_library(ldfs_preload SHARED ${sources})
 target_include_directories(ldfs_preload PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(ldfs_preload PRIVATE -fno-exceptions -fno-rtti -U_FORTIFY_SOURCE)
 target_link_options(ldfs_preload PRIVATE -nostdlib++)

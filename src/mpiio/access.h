@@ -1,0 +1,41 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "common/file_descriptor.h"
+#include "mpiio/pattern.h"
+#include "preload/list_transfer.h"
+
+namespace ldfs::mpiio {
+
+using preload::ListRange;
+using preload::Operation;
+
+// A rank's descriptor of a file on its node's mount.
+struct MountFile {
+  FileDescriptor descriptor;
+  std::string path;
+
+  // Returns the number of bytes transferred, which is short only at the end of the file.
+  int64_t transfer_list(Operation operation, std::span<const ListRange> ranges,
+                        std::span<const iovec> vectors) const;
+  int64_t get_size() const;
+};
+
+// One rank's part of a read or write call. The offsets of `memory` are addresses.
+struct Access {
+  Operation operation{};
+  Pattern memory;
+  Pattern view;  // Byte i of `memory` belongs to the position `view_position` + i.
+  int64_t view_position = 0;
+
+  int64_t get_length() const { return memory.get_size(); }
+};
+
+inline char* convert_to_pointer(int64_t address) { return reinterpret_cast<char*>(address); }
+
+// Transfers exactly the ranges of `access`, without other ranks. Returns the number of bytes.
+int64_t transfer_independently(const MountFile& file, const Access& access);
+
+}  // namespace ldfs::mpiio

@@ -1,0 +1,150 @@
+// Adapts the signatures of the MPI_File_* functions to File.
+#include <map>
+
+#include "mpiio/file_table.h"
+#include "preload/mpi_backend.h"
+
+namespace ldfs::mpiio {
+namespace {
+
+using FunctionMap = std::map<std::string, void*>;
+
+int run_call(File& file, const auto& action) {
+  return report_result(file.get_handle(), catch_error(action));
+}
+
+void set_status(MPI_Status* status, int64_t byte_count) {
+  if (status == MPI_STATUS_IGNORE || status == nullptr) return;
+  PMPI_Status_set_elements_x(status, MPI_BYTE, byte_count);
+  PMPI_Status_set_cancelled(status, 0);
+}
+
+int run_blocking_call(File& file, MPI_Status* status, const auto& transfer) {
+  set_status(status, 0);
+  return run_call(file, [&] { set_status(status, transfer()); });
+}
+
+MPI_Request make_completed_request(int64_t byte_count) {
+  const auto query_status = [](void* state, MPI_Status* status) {
+    set_status(status, reinterpret_cast<intptr_t>(state));
+    return status->MPI_ERROR = MPI_SUCCESS;
+  };
+  MPI_Request request = MPI_REQUEST_NULL;
+  check_result(PMPI_Grequest_start(
+      query_status, [](void*) { return MPI_SUCCESS; }, [](void*, int) { return MPI_SUCCESS; },
+      convert_to_pointer(byte_count), &request));
+  check_result(PMPI_Grequest_complete(request));
+  return request;
+}
+
+int run_independent(File& file, const DataCall& call, MPI_Status* status) {
+  return run_blocking_call(file, status, [&] { return file.transfer(call); });
+}
+
+int run_collective(File& file, const DataCall& call, MPI_Status* status) {
+  return run_blocking_call(file, status, [&] { return file.transfer_collectively(call); });
+}
+
+// Also serves nonblocking collective calls, which must not wait for other ranks.
+int run_nonblocking(File& file, const DataCall& call, MPI_Request* request) {
+  return run_call(file, [&] {
+    check_condition(request != nullptr, MPI_ERR_ARG);
+    *request = MPI_REQUEST_NULL;
+    *request = make_completed_request(file.transfer(call));
+  });
+}
+
+int begin_split(File& file, const DataCall& call) {
+  return run_call(file, [&] { file.begin_split_transfer(call); });
+}
+
+int end_split(File& file, const void* /*buffer*/, MPI_Status* status) {
+  return run_blocking_call(file, status, [&] { return file.end_split_transfer(); });
+}
+
+// Returns a function with MPI's parameters that calls `kRun`, whose last parameters are `Outputs`.
+template <Operation kOperation, Positioning kPositioning, auto kRun, typename Count,
+          typename... Outputs>
+void* adapt_data_call(int (* /*run*/)(File&, const DataCall&, Outputs...)) {
+  constexpr auto kCallAtOffset = +[](File& file, MPI_Offset offset, const void* buffer, Count count,
+                                     MPI_Datatype type, Outputs... outputs) {
+    return kRun(file, {kOperation, kPositioning, offset, buffer, count, type}, outputs...);
+  };
+  if constexpr (kPositioning == Positioning::kExplicit) {
+    return reinterpret_cast<void*>(kCallAtOffset);
+  } else {
+    return reinterpret_cast<void*>(
+        +[](File& file, const void* buffer, Count count, MPI_Datatype type, Outputs... outputs) {
+          return kCallAtOffset(file, 0, buffer, count, type, outputs...);
+        });
+  }
+}
+
+template <Operation kOperation, Positioning kPositioning, auto kRun>
+void add_data_call(FunctionMap& functions, const std::string& name) {
+  functions[name] = adapt_data_call<kOperation, kPositioning, kRun, int>(kRun);
+  functions[name + "_c"] = adapt_data_call<kOperation, kPositioning, kRun, MPI_Count>(kRun);
+}
+
+template <Operation kOperation, Positioning kPositioning>
+void add_data_calls(FunctionMap& functions, const std::string& independent_name,
+                    const std::string& collective_name) {
+  add_data_call<kOperation, kPositioning, run_independent>(functions, independent_name);
+  add_data_call<kOperation, kPositioning, run_collective>(functions, collective_name);
+  add_data_call<kOperation, kPositioning, run_nonblocking>(functions, "i" + independent_name);
+  if (kPositioning != Positioning::kShared) {
+    add_data_call<kOperation, kPositioning, run_nonblocking>(functions, "i" + collective_name);
+  }
+  add_data_call<kOperation, kPositioning, begin_split>(functions, collective_name + "_begin");
+  functions[collective_name + "_end"] = reinterpret_cast<void*>(end_split);
+}
+
+template <Operation kOperation>
+void add_operation(FunctionMap& functions, const std::string& name) {
+  add_data_calls<kOperation, Positioning::kExplicit>(functions, name + "_at", name + "_at_all");
+  add_data_calls<kOperation, Positioning::kIndividual>(functions, name, name + "_all");
+  add_data_calls<kOperation, Positioning::kShared>(functions, name + "_shared", name + "_ordered");
+}
+
+template <auto kMethod, typename... Arguments>
+int call_method(File& file, Arguments... arguments) {
+  return run_call(file, [&] { (file.*kMethod)(arguments...); });
+}
+
+template <auto kMethod, typename... Arguments>
+void* adapt_method(void (File::* /*method*/)(Arguments...)) {
+  return reinterpret_cast<void*>(call_method<kMethod, Arguments...>);
+}
+
+template <auto kMethod, typename... Arguments>
+void* adapt_method(void (File::* /*method*/)(Arguments...) const) {
+  return reinterpret_cast<void*>(call_method<kMethod, Arguments...>);
+}
+
+FunctionMap make_function_map() {
+  FunctionMap functions{{"open", reinterpret_cast<void*>(open_file)},
+                        {"close", reinterpret_cast<void*>(close_file)}};
+#define LDFS_ADD_METHOD(name) functions[#name] = adapt_method<&File::name>(&File::name);
+  LDFS_FOR_EACH_MPI_CONTROL_CALL(LDFS_ADD_METHOD)
+#undef LDFS_ADD_METHOD
+  add_operation<Operation::kRead>(functions, "read");
+  add_operation<Operation::kWrite>(functions, "write");
+  return functions;
+}
+
+void* find_function(const char* name) {
+  // Never destroyed, because HDF5 closes its files in an exit handler.
+  static const FunctionMap& functions = *new FunctionMap(make_function_map());
+  return functions.at(name);
+}
+
+}  // namespace
+}  // namespace ldfs::mpiio
+
+void ldfs_mpiio_initialize(void* mpi_library, ldfs::preload::MpiBackend* backend) {
+  ldfs::mpiio::initialize_file_table(mpi_library);
+  backend->find_function = ldfs::mpiio::find_function;
+  backend->find_file = [](void* handle) -> void* {
+    return ldfs::mpiio::find_file(static_cast<MPI_File>(handle));
+  };
+}

@@ -1,0 +1,183 @@
+#include "mpiio/exchange.h"
+
+#include <cstring>
+#include <utility>
+
+namespace ldfs::mpiio {
+namespace {
+
+constexpr int kRangeTag = 0;
+constexpr int kDataTag = 1;
+// Shares overlap if ranks read the same bytes, so their sum has no bound.
+constexpr size_t kMaxStagedBytes = size_t{8} << 20U;
+
+void copy_packed_data(const Access& access, int64_t position, int64_t length, char* data) {
+  access.memory.visit_ranges(position, length, [&](int64_t address, size_t count) {
+    if (access.operation == Operation::kWrite) {
+      std::memcpy(data, convert_to_pointer(address), count);
+    } else {
+      std::memcpy(convert_to_pointer(address), data, count);
+    }
+    data += count;
+  });
+}
+
+}  // namespace
+
+// Even spacing spreads a few domains over the nodes, which usually hold consecutive ranks.
+int Exchange::get_aggregator(const Window& window, int64_t domain_index) const {
+  return static_cast<int>(domain_index * communicator_.get_rank_count() / window.domain_count);
+}
+
+void Exchange::divide_ranges(const Window& window, const Access& access, int64_t position,
+                             int64_t length) {
+  outgoing_shares_.assign(communicator_.get_rank_count(), {});
+  outgoing_ranges_.clear();
+  Share* share = nullptr;
+  int64_t domain_offset = window.offset - window.domain_size;
+  const auto add_range = [&](int64_t offset, int64_t remaining_length) {
+    while (remaining_length > 0) {
+      if (offset - domain_offset >= window.domain_size) {
+        const int64_t domain_index = (offset - window.offset) / window.domain_size;
+        domain_offset = window.offset + domain_index * window.domain_size;
+        share = &outgoing_shares_[get_aggregator(window, domain_index)];
+        share->begin = offset - domain_offset;
+      }
+      const uint32_t begin = offset - domain_offset;
+      const uint32_t count = std::min(remaining_length, window.domain_size - begin);
+      outgoing_ranges_.push_back({begin, count});
+      ++share->range_count;
+      share->byte_count += count;
+      share->end = begin + count;
+      offset += count;
+      remaining_length -= count;
+    }
+  };
+  access.view.visit_ranges(access.view_position + position, length, add_range);
+}
+
+Exchange::Result Exchange::run_round(const Window& window, const Access& access, int64_t position,
+                                     int64_t length) noexcept {
+  const MPI_Comm handle = communicator_.get();
+  divide_ranges(window, access, position, length);
+  incoming_shares_.resize(outgoing_shares_.size());
+  RequestSet sends;
+  PMPI_Ialltoall(outgoing_shares_.data(), sizeof(Share), MPI_BYTE, incoming_shares_.data(),
+                 sizeof(Share), MPI_BYTE, handle, sends.add_request());
+  const bool is_write = access.operation == Operation::kWrite;
+  const bool is_packed = !access.memory.is_contiguous();
+  char* const data = is_packed ? packed_data_.reserve(length)
+                               : convert_to_pointer(access.memory.get_lowest_offset() + position);
+  if (is_packed && is_write) copy_packed_data(access, position, length, data);
+  sends.wait_for_all();
+
+  // Every rank starts all its transfers before it serves, so aggregators never wait in a cycle.
+  RequestSet receives;
+  std::vector<MPI_Status> statuses;
+  const DomainRange* share_ranges = outgoing_ranges_.data();
+  char* share_data = data;
+  int64_t own_domain_offset = -1;
+  for (int64_t index = 0; index < window.domain_count; ++index) {
+    const int rank = get_aggregator(window, index);
+    if (rank == communicator_.get_rank()) {
+      own_domain_offset = window.offset + index * window.domain_size;
+    }
+    const Share& share = outgoing_shares_[rank];
+    if (share.range_count == 0) continue;
+    PMPI_Isend(share_ranges, share.range_count * sizeof(DomainRange), MPI_BYTE, rank, kRangeTag,
+               handle, sends.add_request());
+    if (is_write) {
+      PMPI_Isend(share_data, share.byte_count, MPI_BYTE, rank, kDataTag, handle,
+                 sends.add_request());
+    } else {
+      PMPI_Irecv(share_data, share.byte_count, MPI_BYTE, rank, kDataTag, handle,
+                 receives.add_request());
+      statuses.emplace_back();
+    }
+    share_ranges += share.range_count;
+    share_data += share.byte_count;
+  }
+
+  Result result{.byte_count = is_write ? length : 0};
+  if (own_domain_offset >= 0)
+    result.error_class = serve_domain(access.operation, own_domain_offset);
+  sends.wait_for_all();
+  receives.wait_for_all(statuses.data());
+  for (const MPI_Status& status : statuses) {
+    int count = 0;
+    PMPI_Get_count(&status, MPI_BYTE, &count);
+    result.byte_count += count;
+    if (std::cmp_less(count, outgoing_shares_[status.MPI_SOURCE].byte_count)) break;
+  }
+  if (is_packed && !is_write) copy_packed_data(access, position, result.byte_count, data);
+
+  // This comes last, because a rank that waits for its mount does not advance its messages.
+  if (own_domain_offset >= 0 && is_write) {
+    result.error_class = catch_error([&] { domain_.write_stored_ranges(file_); });
+  }
+  return result;
+}
+
+int Exchange::serve_domain(Operation operation, int64_t file_offset) {
+  uint32_t begin = UINT32_MAX;
+  uint32_t end = 0;
+  for (const Share& share : incoming_shares_) {
+    if (share.range_count > 0) begin = std::min(begin, share.begin);
+    end = std::max(end, share.end);
+  }
+  domain_.reset(file_offset, end);
+  int error_class = MPI_SUCCESS;
+  if (operation == Operation::kRead && end > 0) {
+    // After a failure, the replies are empty.
+    error_class = catch_error([&] { domain_.read_span(file_, begin, end); });
+  }
+  for (int next_rank = 0; next_rank < communicator_.get_rank_count();) {
+    RequestSet replies;
+    for (const auto& [rank, ranges, data] : receive_shares(operation, next_rank)) {
+      if (operation == Operation::kWrite) {
+        domain_.store_ranges(ranges, data.data());
+      } else {
+        PMPI_Isend(data.data(), domain_.load_ranges(ranges, data.data()), MPI_BYTE, rank, kDataTag,
+                   communicator_.get(), replies.add_request());
+      }
+    }
+    replies.wait_for_all();
+  }
+  return error_class;
+}
+
+std::vector<Exchange::StagedShare> Exchange::receive_shares(Operation operation, int& next_rank) {
+  const int first_rank = next_rank;
+  size_t range_count = 0;
+  size_t byte_count = 0;
+  for (; next_rank < communicator_.get_rank_count(); ++next_rank) {
+    const Share& share = incoming_shares_[next_rank];
+    const size_t staged_bytes =
+        (range_count + share.range_count) * sizeof(DomainRange) + byte_count + share.byte_count;
+    if (range_count > 0 && staged_bytes > kMaxStagedBytes) break;
+    range_count += share.range_count;
+    byte_count += share.byte_count;
+  }
+
+  DomainRange* ranges = staged_ranges_.reserve(range_count);
+  char* data = staged_data_.reserve(byte_count);
+  std::vector<StagedShare> shares;
+  RequestSet requests;
+  for (int rank = first_rank; rank < next_rank; ++rank) {
+    const Share& share = incoming_shares_[rank];
+    if (share.range_count == 0) continue;
+    shares.push_back({rank, {ranges, share.range_count}, {data, share.byte_count}});
+    PMPI_Irecv(ranges, share.range_count * sizeof(DomainRange), MPI_BYTE, rank, kRangeTag,
+               communicator_.get(), requests.add_request());
+    if (operation == Operation::kWrite) {
+      PMPI_Irecv(data, share.byte_count, MPI_BYTE, rank, kDataTag, communicator_.get(),
+                 requests.add_request());
+    }
+    ranges += share.range_count;
+    data += share.byte_count;
+  }
+  requests.wait_for_all();
+  return shares;
+}
+
+}  // namespace ldfs::mpiio

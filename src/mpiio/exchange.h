@@ -1,0 +1,67 @@
+#pragma once
+
+#include "mpiio/communicator.h"
+#include "mpiio/domain_buffer.h"
+
+namespace ldfs::mpiio {
+
+// The part of the file that one round of a collective call covers, divided into domains.
+struct Window {
+  int64_t offset;
+  int64_t domain_size;
+  int64_t domain_count;  // At most the number of ranks.
+};
+
+// One round of two-phase I/O. Each domain has one rank as its aggregator, which exchanges the
+// domain's data with the other ranks and makes one call to its mount.
+class Exchange {
+ public:
+  struct Result {
+    int64_t byte_count = 0;
+    int error_class = MPI_SUCCESS;  // Of this rank's work as an aggregator.
+  };
+
+  Exchange(const Communicator& communicator, const MountFile& file)
+      : communicator_(communicator), file_(file) {}
+
+  // Collective. Transfers `length` bytes of `access` from `position` on, which are ascending and
+  // lie in `window`. A failed allocation ends the process, since other ranks would wait forever.
+  Result run_round(const Window& window, const Access& access, int64_t position,
+                   int64_t length) noexcept;
+
+ private:
+  // What one rank transfers in one domain.
+  struct Share {
+    uint32_t range_count = 0;
+    uint32_t byte_count = 0;
+    uint32_t begin = 0;
+    uint32_t end = 0;
+  };
+
+  // A share in the aggregator's staging buffers.
+  struct StagedShare {
+    int rank;
+    std::span<DomainRange> ranges;
+    std::span<char> data;
+  };
+
+  int get_aggregator(const Window& window, int64_t domain_index) const;
+  void divide_ranges(const Window& window, const Access& access, int64_t position, int64_t length);
+  int serve_domain(Operation operation, int64_t file_offset);
+  // Receives as many shares from `next_rank` on as the staging buffers hold, and advances it.
+  std::vector<StagedShare> receive_shares(Operation operation, int& next_rank);
+
+  const Communicator& communicator_;
+  const MountFile& file_;
+
+  std::vector<Share> outgoing_shares_;  // By aggregator rank.
+  std::vector<DomainRange> outgoing_ranges_;
+  ScratchArray<char> packed_data_;
+
+  std::vector<Share> incoming_shares_;  // By source rank.
+  ScratchArray<DomainRange> staged_ranges_;
+  ScratchArray<char> staged_data_;
+  DomainBuffer domain_;
+};
+
+}  // namespace ldfs::mpiio

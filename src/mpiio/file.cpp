@@ -1,0 +1,219 @@
+#include "mpiio/file.h"
+
+#include <fcntl.h>
+#include <strings.h>
+#include <unistd.h>
+
+namespace ldfs::mpiio {
+namespace {
+
+template <typename Value>
+Value& get_output(Value* pointer) {
+  check_condition(pointer != nullptr, MPI_ERR_ARG);
+  return *pointer;
+}
+
+}  // namespace
+
+File::File(MPI_File handle, OpenedFile opened)
+    : handle_(handle),
+      communicator_(std::move(opened.communicator)),
+      file_(std::move(opened.file)),
+      access_mode_(opened.access_mode),
+      position_(opened.initial_position),
+      shared_pointer_(*communicator_, std::move(opened.pointer_log_path), opened.initial_position),
+      collective_(*communicator_, file_, opened.stripe_size) {}
+
+void File::check_random_access() const {
+  check_condition(!has_mode(MPI_MODE_SEQUENTIAL), MPI_ERR_UNSUPPORTED_OPERATION);
+}
+
+Pattern File::decode_memory(const DataCall& call) const {
+  check_result(view_error_class_);
+  check_condition(call.count >= 0, MPI_ERR_COUNT);
+  Pattern memory =
+      decode_datatype(call.type).repeat(call.count).shift(reinterpret_cast<intptr_t>(call.buffer));
+  if (call.operation == Operation::kWrite) {
+    check_condition(!has_mode(MPI_MODE_RDONLY), MPI_ERR_READ_ONLY);
+  } else {
+    check_condition(!has_mode(MPI_MODE_WRONLY), MPI_ERR_ACCESS);
+  }
+  if (call.positioning != Positioning::kShared) check_random_access();
+  check_condition(memory.get_size() == 0 || memory.get_lowest_offset() > 0, MPI_ERR_BUFFER);
+  return memory;
+}
+
+Access File::make_access(const DataCall& call) {
+  Pattern memory = decode_memory(call);
+  int64_t position = view_.convert_to_position(call.offset);
+  if (call.positioning == Positioning::kIndividual) {
+    position = position_.fetch_add(memory.get_size());
+  } else if (call.positioning == Positioning::kShared) {
+    position = shared_pointer_.advance(memory.get_size());
+  }
+  return view_.make_access(call.operation, std::move(memory), position);
+}
+
+int64_t File::transfer(const DataCall& call) {
+  return transfer_independently(file_, make_access(call));
+}
+
+int64_t File::transfer_collectively(const DataCall& call) {
+  if (call.positioning != Positioning::kShared) {
+    return collective_.transfer([&] { return make_access(call); });
+  }
+  Pattern memory;
+  const int64_t position = shared_pointer_.advance_in_rank_order([&] {
+    memory = decode_memory(call);
+    return memory.get_size();
+  });
+  return collective_.transfer([&] { return view_.make_access(call.operation, memory, position); });
+}
+
+void File::begin_split_transfer(const DataCall& call) {
+  check_condition(!split_result_ || split_result_->error_class != MPI_SUCCESS, MPI_ERR_IO);
+  Exchange::Result result;
+  result.error_class = catch_error([&] { result.byte_count = transfer_collectively(call); });
+  split_result_ = result;
+  check_result(result.error_class);
+}
+
+int64_t File::end_split_transfer() {
+  check_condition(split_result_.has_value(), MPI_ERR_IO);
+  const Exchange::Result result = *std::exchange(split_result_, std::nullopt);
+  check_result(result.error_class);
+  return result.byte_count;
+}
+
+// The mount fails close() and fsync() after a failed write, so all ranks learn of that here.
+void File::close() {
+  const int error_class = catch_error([&] {
+    shared_pointer_.close(
+        [&] { check_system_call(::close(file_.descriptor.release()) == 0, file_.path, "close"); });
+  });
+  if (has_mode(MPI_MODE_DELETE_ON_CLOSE)) {
+    communicator_->run_collectively([&] {
+      if (communicator_->get_rank() != 0) return;
+      check_system_call(unlink(file_.path.c_str()) == 0 || errno == ENOENT, file_.path, "unlink");
+    });
+  }
+  check_result(error_class);
+}
+
+void File::sync() {
+  communicator_->run_collectively(
+      [&] { check_system_call(fsync(file_.descriptor.get()) == 0, file_.path, "fsync"); });
+}
+
+void File::change_size(MPI_Offset size, int (*resize)(int, off_t), const char* call_name) {
+  const Reduction sizes = communicator_->reduce_values([&](Reduction& values) {
+    check_condition(size >= 0, MPI_ERR_ARG);
+    check_condition(!has_mode(MPI_MODE_RDONLY), MPI_ERR_READ_ONLY);
+    values.set_common_value(size);
+  });
+  size = sizes.get_common_value();
+  communicator_->run_collectively([&] {
+    if (communicator_->get_rank() != 0) return;
+    check_system_call(resize(file_.descriptor.get(), size) == 0, file_.path, call_name);
+  });
+}
+
+void File::set_size(MPI_Offset size) { change_size(size, ftruncate, "ftruncate"); }
+
+void File::preallocate(MPI_Offset size) {
+  const auto extend_file = [](int descriptor, off_t length) {
+    return length == 0 ? 0 : fallocate(descriptor, 0, 0, length);
+  };
+  change_size(size, extend_file, "fallocate");
+}
+
+void File::get_size(MPI_Offset* size) { get_output(size) = file_.get_size(); }
+
+void File::get_group(MPI_Group* group) {
+  PMPI_Comm_group(communicator_->get(), &get_output(group));
+}
+
+void File::get_amode(int* access_mode) { get_output(access_mode) = access_mode_; }
+
+void File::set_atomicity(int flag) {
+  communicator_->run_collectively([&] {
+    if (flag == 0) return;
+    check_condition(communicator_->get_rank() == 0, MPI_ERR_UNSUPPORTED_OPERATION);
+    throw_reported_error(MPI_ERR_UNSUPPORTED_OPERATION, file_.path,
+                         "atomic mode is not supported; order overlapping calls with a barrier");
+  });
+}
+
+void File::get_atomicity(int* flag) { get_output(flag) = 0; }
+
+void File::set_view(MPI_Offset displacement, MPI_Datatype elementary_type, MPI_Datatype file_type,
+                    const char* representation, MPI_Info info) {
+  const bool is_sequential = has_mode(MPI_MODE_SEQUENTIAL);
+  const int64_t shared_position =
+      is_sequential ? shared_pointer_.advance_in_rank_order([] { return 0; }) : 0;
+  View view;
+  const auto decode_view = [&] {
+    check_condition(representation != nullptr, MPI_ERR_ARG);
+    if (strcasecmp(representation, "native") != 0 && strcasecmp(representation, "internal") != 0) {
+      check_condition(communicator_->get_rank() == 0, MPI_ERR_UNSUPPORTED_DATAREP);
+      throw_reported_error(MPI_ERR_UNSUPPORTED_DATAREP, file_.path,
+                           std::string("the data representation \"") + representation +
+                               R"(" is not supported; use "native")");
+    }
+    if (is_sequential && displacement == MPI_DISPLACEMENT_CURRENT) {
+      displacement = view_.get_file_offset(shared_position);
+    }
+    view = View(displacement, elementary_type, file_type, representation);
+    return 0;
+  };
+  view_error_class_ =
+      catch_error([&] { shared_pointer_.seek(decode_view, /*is_relative=*/false); });
+  check_result(view_error_class_);
+  view_ = std::move(view);
+  position_ = 0;
+  if (info != MPI_INFO_NULL) PMPI_File_set_info(handle_, info);
+}
+
+void File::get_view(MPI_Offset* displacement, MPI_Datatype* elementary_type,
+                    MPI_Datatype* file_type, char* representation) {
+  view_.get_arguments(displacement, elementary_type, file_type, representation);
+}
+
+void File::get_byte_offset(MPI_Offset offset, MPI_Offset* file_offset) {
+  get_output(file_offset) = view_.get_file_offset(view_.convert_to_position(offset));
+}
+
+int64_t File::compute_seek_target(MPI_Offset offset, int whence) const {
+  check_random_access();
+  const int64_t distance = view_.convert_to_position(offset);
+  if (whence == MPI_SEEK_SET || whence == MPI_SEEK_CUR) return distance;
+  check_condition(whence == MPI_SEEK_END, MPI_ERR_ARG);
+  return add_checked(view_.find_end_position(file_.get_size()), distance);
+}
+
+void File::seek(MPI_Offset offset, int whence) {
+  const int64_t position = add_checked(compute_seek_target(offset, whence),
+                                       whence == MPI_SEEK_CUR ? position_.load() : 0);
+  check_condition(position >= 0, MPI_ERR_ARG);
+  position_ = position;
+}
+
+void File::seek_shared(MPI_Offset offset, int whence) {
+  // This also lets all ranks finish their writes before one of them reads the size.
+  offset = communicator_->reduce_values([&](Reduction& values) { values.set_common_value(offset); })
+               .get_common_value();
+  shared_pointer_.seek(
+      [&] { return communicator_->get_rank() == 0 ? compute_seek_target(offset, whence) : 0; },
+      whence == MPI_SEEK_CUR);
+}
+
+void File::get_position(MPI_Offset* offset) {
+  check_random_access();
+  get_output(offset) = view_.convert_to_offset(position_);
+}
+
+void File::get_position_shared(MPI_Offset* offset) {
+  get_output(offset) = view_.convert_to_offset(shared_pointer_.get_position());
+}
+
+}  // namespace ldfs::mpiio

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <atomic>
+
+#include "mpiio/collective.h"
+#include "mpiio/collective_open.h"
+#include "mpiio/shared_pointer.h"
+#include "mpiio/view.h"
+
+namespace ldfs::mpiio {
+
+enum class Positioning : uint8_t { kExplicit, kIndividual, kShared };
+
+// The arguments of a read or write call.
+struct DataCall {
+  Operation operation;
+  Positioning positioning;
+  MPI_Offset offset;  // For Positioning::kExplicit.
+  const void* buffer;
+  MPI_Count count;
+  MPI_Datatype type;
+};
+
+// An open MPI file on a mount. The methods are the MPI_File_* functions of the same names.
+class File {
+ public:
+  File(MPI_File handle, OpenedFile opened);
+
+  MPI_File get_handle() const { return handle_; }
+
+  // The results are the number of bytes transferred.
+  int64_t transfer(const DataCall& call);
+  int64_t transfer_collectively(const DataCall& call);
+  void begin_split_transfer(const DataCall& call);
+  int64_t end_split_transfer();
+
+  void close();
+  void sync();
+  void set_size(MPI_Offset size);
+  void preallocate(MPI_Offset size);
+  void get_size(MPI_Offset* size);
+  void get_group(MPI_Group* group);
+  void get_amode(int* access_mode);
+  void set_atomicity(int flag);
+  void get_atomicity(int* flag);
+
+  void set_view(MPI_Offset displacement, MPI_Datatype elementary_type, MPI_Datatype file_type,
+                const char* representation, MPI_Info info);
+  void get_view(MPI_Offset* displacement, MPI_Datatype* elementary_type, MPI_Datatype* file_type,
+                char* representation);
+  void get_byte_offset(MPI_Offset offset, MPI_Offset* file_offset);
+  void seek(MPI_Offset offset, int whence);
+  void seek_shared(MPI_Offset offset, int whence);
+  void get_position(MPI_Offset* offset);
+  void get_position_shared(MPI_Offset* offset);
+
+ private:
+  bool has_mode(int mode) const { return (access_mode_ & mode) != 0; }
+  void check_random_access() const;
+  // Validates `call`, and returns the addresses of its data.
+  Pattern decode_memory(const DataCall& call) const;
+  // Advances the file pointer that `call` uses, without the other ranks.
+  Access make_access(const DataCall& call);
+  // Calls resize(descriptor, size) on one rank, after all have finished their earlier calls.
+  void change_size(MPI_Offset size, int (*resize)(int, off_t), const char* call_name);
+  // The result is relative to the current position for MPI_SEEK_CUR.
+  int64_t compute_seek_target(MPI_Offset offset, int whence) const;
+
+  MPI_File handle_;
+  std::unique_ptr<Communicator> communicator_;
+  MountFile file_;
+  int access_mode_;
+  View view_;
+  // A program that ignores a failed set_view() must not write through the previous view.
+  int view_error_class_ = MPI_SUCCESS;
+  std::atomic<int64_t> position_;
+  SharedPointer shared_pointer_;
+  CollectiveTransfer collective_;
+  std::optional<Exchange::Result> split_result_;
+};
+
+}  // namespace ldfs::mpiio

@@ -1,0 +1,112 @@
+#include "mpiio/shared_pointer.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+namespace ldfs::mpiio {
+namespace {
+
+constexpr int kLogFlags = O_RDWR | O_APPEND | O_CLOEXEC | O_NOFOLLOW;
+
+}  // namespace
+
+bool SharedPointer::read_new_entries() {
+  std::vector<Entry> entries(4096);
+  for (;;) {
+    const ssize_t size = pread(log_.descriptor.get(), entries.data(),
+                               entries.size() * sizeof(Entry), known_.entry_count * sizeof(Entry));
+    check_system_call(size >= 0, log_.path, "read");
+    const size_t entry_count = size / sizeof(Entry);
+    for (const Entry& entry : std::span(entries).first(entry_count)) {
+      ++known_.entry_count;
+      known_.position += entry.length;
+      if (entry.rank == communicator_.get_rank()) return true;
+    }
+    if (entry_count < entries.size()) return false;
+  }
+}
+
+int64_t SharedPointer::get_position() {
+  const std::scoped_lock lock(mutex_);
+  check_condition(!is_uncertain_, MPI_ERR_IO);
+  if (communicator_.get_rank_count() == 1) return agreed_.position;
+  if (!log_.descriptor.is_open()) {
+    const int descriptor = open(log_.path.c_str(), kLogFlags);
+    if (descriptor < 0 && errno == ENOENT) return known_.position;
+    check_system_call(descriptor >= 0, log_.path, "open");
+    log_.descriptor = FileDescriptor(descriptor);
+  }
+  read_new_entries();
+  return known_.position;
+}
+
+int64_t SharedPointer::advance(int64_t length) {
+  const std::scoped_lock lock(mutex_);
+  check_condition(!is_uncertain_, MPI_ERR_IO);
+  if (communicator_.get_rank_count() == 1 || length == 0) {
+    return std::exchange(agreed_.position, add_checked(agreed_.position, length));
+  }
+  if (!log_.descriptor.is_open()) {
+    const int descriptor = open(log_.path.c_str(), kLogFlags | O_CREAT, 0600);
+    check_system_call(descriptor >= 0, log_.path, "open");
+    log_.descriptor = FileDescriptor(descriptor);
+  }
+  is_uncertain_ = true;
+  const Entry entry{communicator_.get_rank(), length};
+  check_system_call(write(log_.descriptor.get(), &entry, sizeof(entry)) == sizeof(entry), log_.path,
+                    "append");
+  if (!read_new_entries()) {
+    throw_reported_error(MPI_ERR_IO, log_.path, "another process has changed this file");
+  }
+  is_uncertain_ = false;
+  ++own_.entry_count;
+  own_.position += length;
+  return known_.position - length;
+}
+
+Reduction SharedPointer::synchronize(const std::function<void(Reduction&)>& contribute) {
+  const Reduction totals = communicator_.reduce_values([&](Reduction& values) {
+    check_condition(!is_uncertain_, MPI_ERR_IO);
+    values.sums = {own_.entry_count, own_.position};
+    contribute(values);
+  });
+  agreed_.entry_count += totals.sums[0];
+  agreed_.position += totals.sums[1];
+  known_ = agreed_;
+  own_ = {};
+  return totals;
+}
+
+int64_t SharedPointer::advance_in_rank_order(const std::function<int64_t()>& get_length) {
+  int64_t length = 0;
+  const Reduction totals =
+      synchronize([&](Reduction& values) { values.sums[2] = length = get_length(); });
+  const int64_t position = agreed_.position;
+  known_.position = agreed_.position = add_checked(position, totals.sums[2]);
+  return position + communicator_.compute_prefix_sum(length);
+}
+
+void SharedPointer::seek(const std::function<int64_t()>& get_target, bool is_relative) {
+  const int64_t target =
+      synchronize([&](Reduction& values) { values.sums[2] = get_target(); }).sums[2];
+  const int64_t position = add_checked(target, is_relative ? agreed_.position : 0);
+  check_condition(position >= 0, MPI_ERR_ARG);
+  known_.position = agreed_.position = position;
+}
+
+void SharedPointer::close(const std::function<void()>& action) {
+  // The error of `action` travels as a value, so that the log is removed in any case.
+  const Reduction totals = communicator_.reduce_values([&](Reduction& values) {
+    values.minima[0] = -catch_error(action);
+    if (log_.descriptor.is_open()) values.minima[1] = communicator_.get_rank();
+    log_.descriptor = {};
+  });
+  if (totals.minima[1] < communicator_.get_rank_count()) {
+    communicator_.run_collectively([&] {
+      if (totals.minima[1] == communicator_.get_rank()) unlink(log_.path.c_str());
+    });
+  }
+  check_result(static_cast<int>(-totals.minima[0]));
+}
+
+}  // namespace ldfs::mpiio

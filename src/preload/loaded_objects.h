@@ -1,0 +1,18 @@
+// Queries about the program and the shared libraries of this process.
+#pragma once
+
+#include <string_view>
+
+namespace ldfs::preload {
+
+// Returns a dlopen() handle of the library whose `symbol` the code at `caller` would use without
+// the preload library, or null.
+void* open_hidden_library(const char* symbol, const void* caller);
+
+// Whether the library that holds `address` exports `symbol`.
+bool defines_symbol(const void* address, const char* symbol);
+
+// Whether the program or library that holds `address` has `text` among its constants.
+bool has_constant(const void* address, std::string_view text);
+
+}  // namespace ldfs::preload

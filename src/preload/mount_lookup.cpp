@@ -1,0 +1,81 @@
+#include "preload/mount_lookup.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+
+namespace ldfs::preload {
+namespace {
+
+constexpr int kMaxLinkCount = 40;  // As in the kernel.
+
+bool is_mount_device(const struct statx& status) {
+  if (status.stx_dev_major != 0) return false;
+  FILE* const table = std::fopen("/proc/self/mountinfo", "re");
+  if (!table) return false;
+  char* line = nullptr;
+  size_t capacity = 0;
+  bool is_mount = false;
+  while (getline(&line, &capacity, table) > 0) {
+    unsigned minor = 0;
+    if (std::sscanf(line, "%*u %*u 0:%u", &minor) != 1 || minor != status.stx_dev_minor) continue;
+    is_mount = std::strstr(line, " - fuse.ldfs ") != nullptr;
+    break;
+  }
+  std::free(line);
+  std::fclose(table);
+  return is_mount;
+}
+
+bool read_cached_status(int directory, const char* path, int flags, struct statx& status) {
+  return statx(directory, path, flags | AT_STATX_DONT_SYNC, STATX_TYPE, &status) == 0;
+}
+
+// Replaces the symbolic link that `path` has from `begin` to `end` with its target.
+bool expand_link(const char* link_path, PathBuffer& path, size_t begin, size_t end) {
+  PathBuffer target{};
+  if (readlink(link_path, target.data(), target.size() - 1) <= 0) return false;
+  const PathBuffer original = path;
+  const int length = std::snprintf(path.data(), path.size(), "%.*s%s%s",
+                                   target[0] == '/' ? 0 : static_cast<int>(begin), original.data(),
+                                   target.data(), &original[end]);
+  return length < PATH_MAX;
+}
+
+}  // namespace
+
+bool is_mount_descriptor(int descriptor) {
+  struct statx status;
+  return read_cached_status(descriptor, "", AT_EMPTY_PATH, status) && S_ISREG(status.stx_mode) &&
+         is_mount_device(status);
+}
+
+bool find_mount_point(const char* path, PathBuffer& mount_point) {
+  // The first component is the working directory or the root.
+  PathBuffer full_path;
+  if (std::snprintf(full_path.data(), full_path.size(), "%s%s", path[0] == '/' ? "/." : "./",
+                    path) >= PATH_MAX) {
+    return false;
+  }
+  int link_count = 0;
+  for (size_t end = 0; full_path[end] != '\0';) {
+    const size_t begin = end + std::strspn(&full_path[end], "/");
+    end = begin + std::strcspn(&full_path[begin], "/");
+    mount_point = full_path;
+    mount_point[end] = '\0';
+    struct statx status;
+    if (!read_cached_status(AT_FDCWD, mount_point.data(), AT_SYMLINK_NOFOLLOW, status)) break;
+    if (is_mount_device(status)) return true;
+    if (!S_ISLNK(status.stx_mode)) continue;
+    if (++link_count > kMaxLinkCount) break;
+    if (!expand_link(mount_point.data(), full_path, begin, end)) break;
+    end = 0;
+  }
+  return false;
+}
+
+}  // namespace ldfs::preload
