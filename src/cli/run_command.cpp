@@ -1,49 +1,50 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <link.h>
 #include <unistd.h>
 
-#include <map>
+#include <cstring>
 
 #include "cli/commands.h"
 #include "common/local_file.h"
+#include "preload/mpi_backend.h"
 
 namespace ldfs::cli {
 namespace {
-
-using Settings = std::map<std::string, std::string>;
 
 std::string get_variable(const char* name) {
   const char* value = std::getenv(name);
   return value ? value : "";
 }
 
-// As in ROMIO, the first value of a key applies.
-StatusOr<Settings> read_romio_hints(const std::string& path) {
-  const StatusOr<std::string> text = read_local_file(path, kMiB);
-  LDFS_RETURN_IF_ERROR(text.status());
-  Settings hints;
-  for (const absl::string_view line : absl::StrSplit(*text, '\n')) {
-    const std::vector<std::string> words =
-        absl::StrSplit(line, absl::ByAnyChar(" \t"), absl::SkipEmpty());
-    if (words.size() == 2) hints.emplace(words[0], words[1]);
-  }
-  return hints;
+Status set_variable(const char* name, const std::string& value, bool overwrites) {
+  if (setenv(name, value.c_str(), overwrites ? 1 : 0) == 0) return OkStatus();
+  return make_system_error(fmt::format("setenv {}", name));
 }
 
-// ROMIO reads only one file, so one that the user has set must include the required hints.
-StatusOr<std::string> select_romio_hints(const std::string& required_path) {
-  const StatusOr<Settings> required_hints = read_romio_hints(required_path);
-  LDFS_RETURN_IF_ERROR(required_hints.status());
-  std::string user_path = get_variable("ROMIO_HINTS");
-  if (user_path.empty()) return required_path;
-  StatusOr<Settings> user_hints = read_romio_hints(user_path);
-  LDFS_RETURN_IF_ERROR(add_context(user_hints.status(), "ROMIO_HINTS"));
-  for (const auto& [key, value] : *required_hints) {
-    if ((*user_hints)[key] == value) continue;
-    return make_error(EINVAL, R"(ROMIO_HINTS is {:?}, which needs the line "{} {}", found {:?})",
-                      user_path, key, value, (*user_hints)[key]);
+std::string find_program(const std::string& name) {
+  if (name.find('/') != std::string::npos) return name;
+  for (const absl::string_view directory : absl::StrSplit(get_variable("PATH"), ':')) {
+    std::string path = std::filesystem::path(std::string(directory)) / name;
+    if (access(path.c_str(), X_OK) == 0) return path;
   }
-  return user_path;
+  return name;
+}
+
+// Whether `path` is an ELF program without a dynamic loader, which therefore ignores LD_PRELOAD.
+bool is_static_program(const std::string& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto read_struct = [&](auto& value, uint64_t offset) {
+    return pread(file.get(), &value, sizeof(value), static_cast<off_t>(offset)) == sizeof(value);
+  };
+  ElfW(Ehdr) header;
+  if (!read_struct(header, 0) || std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0) return false;
+  for (size_t index = 0; index < header.e_phnum; ++index) {
+    ElfW(Phdr) segment;
+    if (!read_struct(segment, header.e_phoff + index * sizeof(segment))) return false;
+    if (segment.p_type == PT_INTERP) return false;
+  }
+  return true;
 }
 
 StatusOr<std::string> make_preload_list(const std::string& library_path) {
@@ -65,19 +66,17 @@ Status execute_command(std::vector<std::string> command) {
   if (error) return make_error(error.value(), "/proc/self/exe: {}", error.message());
   const StatusOr<std::string> preload_list = make_preload_list(prefix / "lib/libldfs_preload.so");
   LDFS_RETURN_IF_ERROR(preload_list.status());
-  const StatusOr<std::string> hints_path = select_romio_hints(prefix / "share/ldfs/romio-hints");
-  LDFS_RETURN_IF_ERROR(hints_path.status());
+  LDFS_RETURN_IF_ERROR(set_variable("LD_PRELOAD", *preload_list, /*overwrites=*/true));
 
-  // docs/preload.md gives the reason for each.
-  const Settings variables{{"LD_PRELOAD", *preload_list},
-                           {"ROMIO_HINTS", *hints_path},
-                           {"OMPI_MCA_fbtl_posix_write_datasieving", "0"},
-                           {"OMPI_MCA_fcoll", "^two_phase"},
-                           {"OMPI_MCA_fcoll_vulcan_async_io", "2"},
-                           {"GFORTRAN_UNFORMATTED_BUFFER_SIZE", "1"}};
-  for (const auto& [name, value] : variables) {
-    if (setenv(name.c_str(), value.c_str(), 1) != 0) return make_system_error("setenv " + name);
+  // These protect code that the preload library cannot reach; see docs/preload.md.
+  const std::string hints_path = prefix / preload::kFallbackHintsPath;
+  LDFS_RETURN_IF_ERROR(open_local_file(hints_path, O_RDONLY).status());
+  LDFS_RETURN_IF_ERROR(set_variable("ROMIO_HINTS", hints_path, /*overwrites=*/false));
+  if (is_static_program(find_program(command.front()))) {
+    LDFS_RETURN_IF_ERROR(
+        set_variable("GFORTRAN_UNFORMATTED_BUFFER_SIZE", "1", /*overwrites=*/true));
   }
+
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
   execvp(arguments.front(), arguments.data());
@@ -88,7 +87,7 @@ Status execute_command(std::vector<std::string> command) {
 
 void add_run_command(Command root) {
   Command command = root.add_command(
-      "run", "Run a program with the preload library and safe MPI-IO and Fortran settings",
+      "run", "Run a program with safe and fast POSIX, MPI-IO and Fortran I/O on mounts",
       "mpiexec -n 128 ldfs run -- ./model --checkpoint /mnt/ldfs/checkpoint");
   auto& words = command.create_arguments<std::vector<std::string>>();
   command.add_option("COMMAND", &words, "The program and its arguments, after --").set_required();

@@ -7,6 +7,7 @@
 
 #include <atomic>
 
+#include "preload/fortran_guard.h"
 #include "preload/transfer.h"
 
 namespace ldfs::preload {
@@ -41,7 +42,10 @@ extern "C" {
 ssize_t write(int descriptor, const void* buffer, size_t length) {
   const iovec vector{const_cast<void*>(buffer), length};
   const auto result = try_transfer(Operation::kWrite, descriptor, &vector, 1, std::nullopt);
-  return result ? *result : get_next_function<write>("write")(descriptor, buffer, length);
+  const ssize_t count =
+      result ? *result : get_next_function<write>("write")(descriptor, buffer, length);
+  if (count < 0) ldfs::preload::exit_if_fortran_write(descriptor, __builtin_return_address(0));
+  return count;
 }
 
 ssize_t writev(int descriptor, const iovec* vectors, int count) {

@@ -5,32 +5,21 @@ import subprocess
 
 import pytest
 
-from harness.build import LDFS_PROGRAM
 from harness.mount import APPLICATION_DIRECTORY, build_application
+from harness.mpi import LDFS_RUN, make_launcher
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
-LDFS_RUN = [LDFS_PROGRAM, "run", "--"]
-# The ranks communicate through shared memory and loopback only.
-LAUNCHERS = {
-    "mpich": "mpiexec.mpich -n 4 -hosts 127.0.0.1 -iface lo -genv UCX_TLS self,sm",
-    "openmpi": "mpiexec.openmpi -n 4 --oversubscribe --allow-run-as-root --bind-to none"
-    " --mca pml ob1 --mca btl self,vader --mca oob_tcp_if_include lo",
-}
 COMMON_MODES = {
-    "mpiio": ["contiguous", "nonblocking", "strided", "collective", "coupled"],
+    "mpiio": ["contiguous", "nonblocking", "ordered", "strided", "collective", "coupled"],
     "hdf5": ["independent", "collective", "chunked"],
     "netcdf": ["share"],
     "stdio": ["buffered", "unbuffered", "update"],
     "fortran": ["direct", "stream", "update", "reread"],
 }
-# ROMIO always locks in the modes "atomic" and "ordered". Debian has no PnetCDF for MPICH.
+# Debian has no PnetCDF for MPICH.
 MODES = {
     "mpich": COMMON_MODES,
-    "openmpi": {
-        **COMMON_MODES,
-        "mpiio": [*COMMON_MODES["mpiio"], "atomic", "ordered"],
-        "pnetcdf": ["independent", "collective"],
-    },
+    "openmpi": {**COMMON_MODES, "pnetcdf": ["independent", "collective"]},
 }
 
 
@@ -55,7 +44,7 @@ def check_case(command, mode, mounts, **variables):
 
 
 def make_mpi_command(mpi, program):
-    return [*LAUNCHERS[mpi].split(), build_application(f"{program}_checkpoint", mpi)]
+    return [*make_launcher(mpi), build_application(f"{program}_checkpoint", mpi)]
 
 
 @pytest.mark.parametrize(("mpi", "program"), [(mpi, name) for mpi in MODES for name in MODES[mpi]])

@@ -100,21 +100,17 @@ def test_library_depends_only_on_libc():
     assert [line.split()[1] for line in lines if "NEEDED" in line] == ["libc.so.6"]
 
 
-def test_run_passes_arguments_and_exit_status_and_checks_user_hints(tmp_path):
+def test_run_passes_arguments_and_exit_status_and_keeps_user_hints(tmp_path):
     script = 'cat "$ROMIO_HINTS"; printf "<%s>" "$GFORTRAN_UNFORMATTED_BUFFER_SIZE" "$@"; exit 7'
     arguments = ["--help", "", "[a,b]", "--", "--config"]
     result = run_ldfs("run", "--", "sh", "-c", script, "sh", *arguments, expected_status=7)
     hints = "romio_ds_write disable\nromio_cb_write disable\n"
-    assert result.stdout == hints + "<1><--help><><[a,b]><--><--config>"
+    assert result.stdout == hints + "<><--help><><[a,b]><--><--config>"
     assert "No such file" in run_ldfs("run", "--", tmp_path / "missing", expected_status=1).stderr
     run_ldfs("run", expected_status=2)
 
     hints_path = tmp_path / "hints"
     environment = {**os.environ, "ROMIO_HINTS": str(hints_path)}
-    hints_path.write_text("cb_nodes 4\nromio_cb_write disable\n")
-    result = run_ldfs("run", "--", "true", env=environment, expected_status=1)
-    assert "romio_ds_write disable" in result.stderr
-    hints_path.write_text("cb_nodes 4\n" + hints)
     result = run_ldfs("run", "--", "printenv", "ROMIO_HINTS", env=environment)
     assert result.stdout == f"{hints_path}\n"
 

@@ -1,0 +1,88 @@
+"""The MPI-IO library that `ldfs run` loads, under both MPI ABIs and on two mounts."""
+
+import array
+import os
+import subprocess
+
+import pytest
+
+from harness.mount import APPLICATION_DIRECTORY, build_application
+from harness.mpi import LAUNCHERS, LDFS_RUN, make_launcher
+from harness.process import DEFAULT_TIMEOUT
+
+for_each_mpi = pytest.mark.parametrize("mpi", LAUNCHERS)
+
+
+def run_ranks(mpi, *command, **variables):
+    """Run `command` on four ranks, check that it succeeds, and return its standard error."""
+    result = subprocess.run(
+        [*make_launcher(mpi), *LDFS_RUN, *command],
+        env={**os.environ, **variables},
+        stdin=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
+        text=True,
+        timeout=DEFAULT_TIMEOUT,
+        check=False,
+    )
+    assert result.returncode == 0, result.stderr
+    return result.stderr
+
+
+def check_semantics(mpi, case, directories, **variables):
+    paths = [f"{directory}/file" for directory in directories]
+    return run_ranks(mpi, build_application("mpiio_semantics", mpi), case, *paths, **variables)
+
+
+@for_each_mpi
+def test_results_and_errors(mounts, mpi):
+    for case in ("open", "memory_limit"):
+        check_semantics(mpi, case, mounts)
+    assert "write failed: No space" in check_semantics(mpi, "failure_of_one_rank", mounts)
+    messages = check_semantics(mpi, "refusals", mounts)
+    assert "atomic mode is not supported" in messages
+    assert '"external32" is not supported' in messages
+    assert not list(mounts[0].iterdir())
+
+
+@for_each_mpi
+def test_calls_fail_on_every_rank_while_servers_are_down(cluster, start_mount, mpi):
+    mounts = [start_mount(cluster.config_path, "--timeout=3s").path for _ in range(2)]
+    pids = [str(cluster.get_pid(name)) for name in cluster.get_node_names("server")]
+    check_semantics(mpi, "outage", mounts, OUTAGE_COMMAND=f"kill -KILL {' '.join(pids)}")
+
+
+@for_each_mpi
+def test_the_resolved_path_selects_the_implementation(mounts, tmp_path, mpi):
+    (tmp_path / "absolute").symlink_to(mounts[0])
+    (tmp_path / "relative").symlink_to("absolute")
+    (mounts[0] / "outside").symlink_to(tmp_path)
+    for directory in (tmp_path / "relative", os.path.relpath(mounts[0]), f"ufs:{mounts[0]}"):
+        check_semantics(mpi, "refusals", [directory])
+    for directory in (tmp_path, mounts[0] / "outside"):
+        check_semantics(mpi, "pass_through", [directory])
+
+
+@for_each_mpi
+def test_language_bindings(mounts, mpi):
+    programs = [build_application(name, mpi) for name in ("fortran_mpiio", "fortran_mpiio_f08")]
+    if mpi == "openmpi":  # Debian builds mpi4py for no other.
+        programs.append(APPLICATION_DIRECTORY / "python_mpiio.py")
+    for program in programs:
+        run_ranks(mpi, program, mounts[0] / program.name)
+        values = array.array("i", (mounts[1] / program.name).read_bytes())
+        assert values.tolist() == list(range(1, 4001))
+
+
+def test_unknown_mpi_library_is_refused_only_on_a_mount(mounts, tmp_path):
+    library_path = tmp_path / "libmpi.so"
+    compiler = ["cc", "-shared", "-xc", "-o", library_path, "-"]
+    subprocess.run(compiler, input=b"int MPI_File_open(void) { return 42; }", check=True)
+    source = (
+        "import ctypes, sys; ctypes.CDLL(sys.argv[1]);"
+        "sys.exit(ctypes.CDLL(None).MPI_File_open(0, sys.argv[2].encode()))"
+    )
+    command = [*LDFS_RUN, "/usr/bin/python3", "-c", source, library_path]
+    assert subprocess.run([*command, tmp_path / "file"], check=False).returncode == 42
+    result = subprocess.run([*command, mounts[0] / "file"], capture_output=True, check=False)
+    assert result.returncode == 1
+    assert b"neither the MPICH nor the Open MPI ABI" in result.stderr
