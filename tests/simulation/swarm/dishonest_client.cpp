@@ -42,7 +42,7 @@ Task<> DishonestClient::send_requests() {
                        random_.draw_duration(1ms, 2 * round_duration_ / kSequencesPerRound));
     const auto routes = co_await get_manager().call(GetRoutesRequest{}, kTimeout);
     auto page = co_await get_manager().call(ReadDirectoryRequest{}, kTimeout);
-    if (!routes.ok() || !page.ok() || page->entries.empty()) continue;
+    if (!routes.ok() || routes->servers.empty() || !page.ok() || page->entries.empty()) continue;
     routes_ = *routes;
     const auto target = co_await get_manager().call(
         LookupRequest{.location = {random_.draw_element(page->entries).name}}, kTimeout);
@@ -168,7 +168,9 @@ Channel& DishonestClient::get_primary(GroupId group) {
   const auto route = std::ranges::find(routes_.groups, group, &GroupRoute::id);
   const bool has_primary = route != routes_.groups.end() && !route->servers.empty();
   const ServerEntry& server = routes_.servers.at(has_primary ? route->servers.front() : 0);
-  return servers_.try_emplace(server.id, process_.get_runtime(), server.address, credential_)
+  return servers_
+      .try_emplace(server.id, process_.get_runtime(), server.address, credential_,
+                   Destination::make(server.id))
       .first->second;
 }
 
