@@ -15,6 +15,7 @@ void add_check_commands(Command root);
 // Also declares the groups "server" and "manager", which other files extend with get_command().
 void add_node_commands(Command root);
 void add_mount_command(Command root);
+void add_recover_command(Command manager);
 void add_run_command(Command root);
 void add_scrub_command(Command root);
 void add_server_commands(Command root);

@@ -57,9 +57,10 @@ void add_node_commands(Command root) {
                                     "ldfs server run --config /etc/ldfs/server-0/server.toml");
   add_run_command(server, "server", load_server_config, run_server);
 
-  Command manager = root.add_command("manager", "Run or remove a manager",
+  Command manager = root.add_command("manager", "Run, remove or recover a manager",
                                      "ldfs manager run --config /etc/ldfs/manager-0/manager.toml");
   add_run_command(manager, "manager", load_manager_config, run_manager);
+  add_recover_command(manager);
 
   Command remove = manager.add_command(
       "remove", "Declare a stopped manager's disk lost, so that the others do not wait for it",

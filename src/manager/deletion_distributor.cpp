@@ -28,15 +28,25 @@ DeletionDistributor::DeletionDistributor(Clock& clock, KeyValueStore& store, Ser
       on_server_ready_(std::move(on_server_ready)),
       log_(store),
       process_started_(clock) {
+  // Reading a large set takes seconds. A failover meanwhile uses the servers that have it already.
+  for (ServerView& view : monitor.get_view()) {
+    if (!view.is_answering() || !view.heartbeat.has_earlier_deletions) continue;
+    view.boot_id_with_deletions = view.heartbeat.sender.boot_id;
+    initialization_deadline_ = clock.now() + poll_interval;
+  }
   tasks_.spawn(run());
 }
 
 bool DeletionDistributor::is_initialized() const {
+  const auto is_ready = [](const ServerView& view) {
+    return !view.is_answering() || view.boot_id_with_deletions.has_value();
+  };
   return initialization_deadline_ && (clock_.now() >= *initialization_deadline_ ||
-                                      std::ranges::none_of(recipients_, &Recipient::is_sending));
+                                      std::ranges::all_of(monitor_.get_view(), is_ready));
 }
 
 void DeletionDistributor::check_servers() {
+  recipients_.resize(monitor_.get_view().size());
   for (ServerId server = 0; server < recipients_.size(); ++server) {
     ServerView& view = monitor_.get_view()[server];
     if (view.is_answering()) continue;

@@ -5,6 +5,7 @@
 #include "common/codec.h"
 #include "namespace/deletion_record.h"
 #include "namespace/etcd_format.h"
+#include "runtime/range_cursor.h"
 
 namespace ldfs {
 namespace {
@@ -12,7 +13,6 @@ namespace {
 // Every change of the intervals is conditional on this key and rewrites it.
 constexpr const char* kGuardKey = "placement/deletion_guard";
 constexpr const char* kIntervalPrefix = "placement/deleted/";
-constexpr const char* kIntervalEnd = "placement/deleted0";
 constexpr uint32_t kReadPageSize = 4096;
 // A record takes up to three operations: its removal, and the put and the removal of an interval.
 constexpr size_t kMaxFoldedRecordCount = (kMaxTransactionOperations - 1) / 3;
@@ -21,71 +21,75 @@ std::string make_interval_key(InodeId begin) {
   return fmt::format("{}{:016x}", kIntervalPrefix, begin);
 }
 
-const Interval<InodeId>* find_interval(const InodeSet& inodes, InodeId begin) {
-  const auto found =
-      std::ranges::lower_bound(inodes.intervals, begin, {}, &Interval<InodeId>::begin);
-  return found != inodes.intervals.end() && found->begin == begin ? &*found : nullptr;
+Transaction::Put encode_interval(Interval<InodeId> interval) {
+  return {make_interval_key(interval.begin),
+          encode(StoredInodeRange{interval.begin, interval.end})};
 }
 
-void add_interval_changes(const InodeSet& stored, const InodeSet& updated,
-                          Transaction& transaction) {
-  for (const Interval<InodeId>& interval : updated.intervals) {
-    if (stored.contains(interval)) continue;
-    transaction.puts.push_back({make_interval_key(interval.begin),
-                                encode(StoredInodeRange{interval.begin, interval.end})});
+// Visits only the stored intervals that overlap or touch `added`.
+void add_interval_changes(const InodeSet& stored, const InodeSet& added, Transaction& transaction) {
+  InodeSet neighbors;
+  for (const auto& [begin, end] : added.intervals) {
+    neighbors.insert_all(stored.select_overlapping({begin - 1, end + 1}, stored.intervals.size()));
   }
-  for (const Interval<InodeId>& interval : stored.intervals) {
-    if (find_interval(updated, interval.begin) != nullptr) continue;
-    transaction.removals.push_back(make_interval_key(interval.begin));
+  InodeSet updated = neighbors;
+  updated.insert_all(added);
+  for (const Interval<InodeId>& interval : updated.intervals) {
+    if (!neighbors.contains(interval)) transaction.puts.push_back(encode_interval(interval));
+  }
+  for (const auto& [begin, end] : neighbors.intervals) {
+    if (updated.contains_value(begin - 1)) transaction.removals.push_back(make_interval_key(begin));
   }
 }
 
 }  // namespace
 
+std::vector<Transaction::Put> encode_deleted_inodes(const InodeSet& inodes) {
+  std::vector<Transaction::Put> puts{{kGuardKey, ""}};
+  std::ranges::transform(inodes.intervals, std::back_inserter(puts), encode_interval);
+  return puts;
+}
+
 // Records come first: one that another manager folds meanwhile then shows among the intervals.
 Task<Status> DeletionLog::read_deletions() {
-  const auto pairs =
-      co_await read_range(std::string(kDeletionRecordPrefix), std::string(kDeletionRecordEnd));
-  if (!pairs.ok()) co_return pairs.status();
   records_.clear();
-  for (const KeyValue& pair : *pairs) {
+  InodeSet inodes;
+  LDFS_CO_RETURN_IF_ERROR(co_await visit_keys(kDeletionRecordPrefix, [&](const KeyValue& pair) {
     const StatusOr<InodeId> inode = parse_deletion_record_key(pair.key);
-    if (!inode.ok()) co_return inode.status();
-    records_.push_back(*inode);
-    add_inodes({*inode, *inode + 1});
-  }
+    if (inode.ok()) inodes.insert({records_.emplace_back(*inode), *inode + 1});
+    return inode.status();
+  }));
+  add_inodes(inodes);
   co_return co_await read_intervals();
 }
 
 Task<Status> DeletionLog::fold_records() {
   const size_t count = std::min(records_.size(), kMaxFoldedRecordCount);
   Transaction transaction{.comparisons = {{kGuardKey, guard_revision_}}, .puts = {{kGuardKey, ""}}};
-  InodeSet updated = stored_;
+  InodeSet added;
   for (const InodeId inode : std::span(records_).last(count)) {
-    updated.insert({inode, inode + 1});
+    added.insert({inode, inode + 1});
     transaction.removals.push_back(make_deletion_record_key(inode));
   }
-  add_interval_changes(stored_, updated, transaction);
+  add_interval_changes(stored_, added, transaction);
   const StatusOr<TransactionResult> result = co_await store_.execute(std::move(transaction));
   if (!result.ok()) co_return result.status();
   if (!result->succeeded) co_return make_error(ESTALE, "another manager changed {}", kGuardKey);
   records_.resize(records_.size() - count);
-  stored_ = std::move(updated);
+  stored_.insert_all(added);
   guard_revision_ = result->revision;
   co_return OkStatus();
 }
 
-Task<StatusOr<std::vector<KeyValue>>> DeletionLog::read_range(std::string key,
-                                                              std::string end_key) {
-  std::vector<KeyValue> pairs;
-  while (true) {
-    StatusOr<TransactionResult> page =
-        co_await store_.execute({.reads = {{key, end_key, kReadPageSize}}});
-    if (!page.ok()) co_return page.status();
-    std::ranges::move(page->reads[0], std::back_inserter(pairs));
-    if (page->reads[0].size() < kReadPageSize) co_return pairs;
-    key = pairs.back().key + '\0';
+Task<Status> DeletionLog::visit_keys(std::string_view prefix,
+                                     absl::FunctionRef<Status(const KeyValue&)> visit) {
+  for (RangeCursor cursor(prefix, kReadPageSize); !cursor.is_finished();) {
+    const auto page = co_await store_.execute({.reads = {cursor.get_read()}});
+    LDFS_CO_RETURN_IF_ERROR(page.status());
+    for (const KeyValue& pair : page->reads[0]) LDFS_CO_RETURN_IF_ERROR(visit(pair));
+    cursor.advance(page->reads[0]);
   }
+  co_return OkStatus();
 }
 
 // The pages are one snapshot if the guard key is the same before and after them.
@@ -95,24 +99,22 @@ Task<Status> DeletionLog::read_intervals() {
     if (!guard.ok()) co_return guard.status();
     const Revision revision = guard->reads[0].empty() ? 0 : guard->reads[0][0].revision;
     if (revision == guard_revision_) co_return OkStatus();
-    const auto pairs = co_await read_range(kIntervalPrefix, kIntervalEnd);
-    if (!pairs.ok()) co_return pairs.status();
     InodeSet stored;
-    for (const KeyValue& pair : *pairs) {
+    LDFS_CO_RETURN_IF_ERROR(co_await visit_keys(kIntervalPrefix, [&](const KeyValue& pair) {
       const auto interval = decode<StoredInodeRange>(pair.value);
-      if (!interval.ok()) co_return add_context(interval.status(), pair.key);
-      stored.insert({interval->begin, interval->end});
-      add_inodes({interval->begin, interval->end});
-    }
+      if (interval.ok()) stored.insert({interval->begin, interval->end});
+      return add_context(interval.status(), pair.key);
+    }));
+    add_inodes(stored);
     stored_ = std::move(stored);
     guard_revision_ = revision;
   }
 }
 
-void DeletionLog::add_inodes(Interval<InodeId> interval) {
-  if (inodes_.contains(interval)) return;
-  inodes_.insert(interval);
-  new_inodes_.insert(interval);
+void DeletionLog::add_inodes(const InodeSet& inodes) {
+  const InodeSet added = inodes.subtract(inodes_);
+  inodes_.insert_all(added);
+  new_inodes_.insert_all(added);
 }
 
 }  // namespace ldfs

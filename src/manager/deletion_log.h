@@ -2,10 +2,15 @@
 // at most one interval for each gap between live inodes.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "common/interval_set.h"
 #include "runtime/key_value_store.h"
 
 namespace ldfs {
+
+// Returns the keys of a store that holds `inodes`.
+std::vector<Transaction::Put> encode_deleted_inodes(const InodeSet& inodes);
 
 // Calls must not overlap.
 class DeletionLog {
@@ -24,9 +29,10 @@ class DeletionLog {
   bool has_records() const { return !records_.empty(); }
 
  private:
-  Task<StatusOr<std::vector<KeyValue>>> read_range(std::string key, std::string end_key);
+  Task<Status> visit_keys(std::string_view prefix,
+                          absl::FunctionRef<Status(const KeyValue&)> visit);
   Task<Status> read_intervals();
-  void add_inodes(Interval<InodeId> interval);
+  void add_inodes(const InodeSet& inodes);
 
   KeyValueStore& store_;
   InodeSet inodes_;

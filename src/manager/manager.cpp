@@ -7,6 +7,7 @@
 #include "common/log.h"
 #include "lease/lease_service.h"
 #include "manager/placement_controller.h"
+#include "manager/recovery/namespace_copier.h"
 #include "manager/server_registry.h"
 #include "manager/status_report.h"
 #include "protocol/data_messages.h"
@@ -85,9 +86,11 @@ class Manager::Implementation {
       controller_.emplace(
           PlacementController::Dependencies{runtime_.clock, options_, key_value_store_, store_,
                                             monitor_, election_, namespace_service_, counters_});
+      copier_.emplace(runtime_.clock, options_, key_value_store_, store_, monitor_);
     } else if (!should_lead && controller_) {
       log_info("manager {:?} no longer leads placement", options_.name);
       controller_.reset();
+      copier_.reset();
     }
     if (should_lead) {
       lease_service_.take_lead();
@@ -218,6 +221,9 @@ class Manager::Implementation {
     ClusterStatus status = build_cluster_status(state, monitor_.get_view(), options_, store_status);
     status.is_leader = controller_.has_value() && store_status.ok();
     status.failover_count = counters_.failover_count;
+    if (auto problem = copier_ ? copier_->find_problem() : std::nullopt) {
+      status.problems.push_back(*std::move(problem));
+    }
     return status;
   }
 
@@ -235,6 +241,7 @@ class Manager::Implementation {
   LeaseService lease_service_;
   NamespaceService namespace_service_;
   std::optional<PlacementController> controller_;
+  std::optional<NamespaceCopier> copier_;
   std::list<std::shared_ptr<Connection>> connections_;
   std::unique_ptr<Acceptor> acceptor_;
   TaskGroup tasks_;

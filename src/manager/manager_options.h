@@ -57,6 +57,8 @@ struct ManagerOptions {
   Duration lease_duration = kDefaultLeaseDuration;
   EvictionOptions eviction;
   NamespaceOptions namespace_service;
+  // Between two updates of the servers' copy of the namespace.
+  Duration namespace_copy_interval = 15s;
 };
 
 }  // namespace ldfs

@@ -3,62 +3,16 @@
 #include "manager/placement_store.h"
 
 namespace ldfs {
-namespace {
 
 static_assert(static_cast<int>(ServerMode::kDraining) == 1 &&
               static_cast<int>(ServerMode::kRemoved) == 2);
 
-template <typename To, typename From>
-std::vector<To> convert_members(const std::vector<From>& members) {
-  std::vector<To> converted;
-  converted.reserve(members.size());
-  for (const From& member : members) {
-    converted.push_back(
-        {.server = member.server, .boot_id = member.boot_id, .disk_id = member.disk_id});
-  }
-  return converted;
-}
-
-// For elements of two fields.
-template <typename To, typename From>
-std::vector<To> convert_pairs(const std::vector<From>& pairs) {
-  std::vector<To> converted;
-  converted.reserve(pairs.size());
-  for (const auto& [first, second] : pairs) converted.push_back({first, second});
-  return converted;
-}
-
-template <typename To, typename From>
-To convert_group(const From& group) {
-  using ToMember = decltype(To::members)::value_type;
-  using ToEpochEnd = decltype(To::epoch_ends)::value_type;
-  return {.id = group.id,
-          .revision = group.revision,
-          .epoch = group.epoch,
-          .members = convert_members<ToMember>(group.members),
-          .write_epoch = group.write_epoch,
-          .write_members = convert_members<ToMember>(group.write_members),
-          .epoch_ends = convert_pairs<ToEpochEnd>(group.epoch_ends),
-          .holders = group.holders,
-          .is_backfill_deferred = group.is_backfill_deferred,
-          .is_lost = group.is_lost,
-          .first_epoch = group.first_epoch,
-          .first_inode = group.first_inode};
-}
-
-}  // namespace
-
 StoredServer convert_to_stored(const ServerRecord& server) {
-  return {.id = server.entry.id,
-          .revision = server.entry.revision,
-          .name = server.entry.name,
-          .address = server.entry.address,
-          .failure_domain = server.entry.failure_domain,
-          .mode = static_cast<uint8_t>(server.mode),
-          .disk_id = server.disk_id};
+  StoredServer stored = convert_to_stored(server.entry);
+  stored.mode = static_cast<uint8_t>(server.mode);
+  stored.disk_id = server.disk_id;
+  return stored;
 }
-
-StoredGroup convert_to_stored(const GroupEntry& group) { return convert_group<StoredGroup>(group); }
 
 StoredTargetTable convert_to_stored(const TargetTable& table) {
   std::vector<StoredTargetServer> servers;
@@ -90,13 +44,12 @@ ServerRecord convert_from_stored(const StoredServer& server) {
           .disk_id = server.disk_id};
 }
 
-GroupEntry convert_from_stored(const StoredGroup& group) {
-  return convert_group<GroupEntry>(group);
-}
-
 TargetTable convert_from_stored(const StoredTargetTable& table) {
+  std::vector<TargetServer> servers;
+  servers.reserve(table.servers.size());
+  for (const auto& [id, failure_domain] : table.servers) servers.push_back({id, failure_domain});
   return {.revision = table.revision,
-          .parameters = {.servers = convert_pairs<TargetServer>(table.servers),
+          .parameters = {.servers = std::move(servers),
                          .replicas = table.replicas,
                          .groups_per_server = table.groups_per_server},
           .group_counts = table.group_counts,

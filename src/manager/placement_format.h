@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "common/types.h"
+#include "protocol/stored_structs.h"
 
 namespace ldfs {
 
@@ -16,44 +16,6 @@ struct StoredPlacementHead {
   ClusterId cluster_id = 0;
   Revision map_revision = 0;
   bool is_rolled_back = false;
-};
-
-struct StoredServer {
-  ServerId id = 0;
-  Revision revision = 0;
-  std::string name;
-  std::string address;
-  std::string failure_domain;
-  uint8_t mode = 0;  // 0: active, 1: draining, 2: removed.
-  DiskId disk_id = 0;
-
-  bool is_valid() const { return mode <= 2; }
-};
-
-struct StoredMember {
-  ServerId server = 0;
-  BootId boot_id = 0;
-  DiskId disk_id = 0;
-};
-
-struct StoredEpochEnd {
-  Epoch epoch = 0;
-  uint64_t end_index = 0;
-};
-
-struct StoredGroup {
-  GroupId id = 0;
-  Revision revision = 0;
-  Epoch epoch = 0;
-  std::vector<StoredMember> members;
-  Epoch write_epoch = 0;
-  std::vector<StoredMember> write_members;
-  std::vector<StoredEpochEnd> epoch_ends;
-  std::vector<ServerId> holders;
-  bool is_backfill_deferred = false;
-  bool is_lost = false;
-  Epoch first_epoch = 1;
-  InodeId first_inode = 0;
 };
 
 struct StoredTargetServer {
@@ -73,17 +35,14 @@ struct StoredTargetTable {
 // In the order of StoredTargetTable::servers. A server without an element has the full weight.
 using StoredTargetWeights = std::vector<uint32_t>;
 
-struct GroupEntry;
 struct ServerRecord;
 struct TargetTable;
 
 StoredServer convert_to_stored(const ServerRecord& server);
-StoredGroup convert_to_stored(const GroupEntry& group);
 StoredTargetTable convert_to_stored(const TargetTable& table);
 StoredTargetWeights list_weights(const TargetTable& table);
 
 ServerRecord convert_from_stored(const StoredServer& server);
-GroupEntry convert_from_stored(const StoredGroup& group);
 TargetTable convert_from_stored(const StoredTargetTable& table);
 
 }  // namespace ldfs

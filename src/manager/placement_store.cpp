@@ -134,7 +134,21 @@ uint32_t PlacementState::get_started_group_count() const {
 Status make_rollback_error() {
   return make_error(EIO,
                     "the managers' data is older than the servers': a manager's data directory "
-                    "was emptied or restored from an old copy");
+                    "was emptied or restored from an old copy; stop all managers and run "
+                    "`ldfs manager recover`");
+}
+
+std::vector<Transaction::Put> encode_placement(const PlacementState& state, ClusterId cluster_id) {
+  std::vector<Transaction::Put> puts = make_puts({.targets = state.targets});
+  puts.push_back({kHeadKey, encode(StoredPlacementHead{.cluster_id = cluster_id,
+                                                       .map_revision = state.map.get_revision()})});
+  for (const ServerRecord& server : state.servers) {
+    std::ranges::move(make_puts({.server = server}), std::back_inserter(puts));
+  }
+  for (const GroupEntry& group : state.map.get_groups()) {
+    std::ranges::move(make_puts({.group = group}), std::back_inserter(puts));
+  }
+  return puts;
 }
 
 PlacementStore::PlacementStore(Clock& clock, KeyValueStore& store, ClusterId cluster_id,

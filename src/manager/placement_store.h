@@ -40,6 +40,8 @@ struct StateChange {
 };
 
 Status make_rollback_error();
+// Returns the keys of a store that holds `state`.
+std::vector<Transaction::Put> encode_placement(const PlacementState& state, ClusterId cluster_id);
 
 // Every transaction is conditional on one head key and rewrites it, so the changes of all managers
 // form one sequence, whose index is the map revision. Concurrent calls share transactions.

@@ -10,9 +10,8 @@
 
 namespace ldfs {
 
-// The records are the keys in [kDeletionRecordPrefix, kDeletionRecordEnd), in inode order.
+// The records are the keys with this prefix, in inode order.
 inline constexpr std::string_view kDeletionRecordPrefix = "namespace/deleted/";
-inline constexpr std::string_view kDeletionRecordEnd = "namespace/deleted0";
 
 std::string make_deletion_record_key(InodeId inode);
 StatusOr<InodeId> parse_deletion_record_key(std::string_view key);

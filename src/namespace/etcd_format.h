@@ -8,6 +8,7 @@
 
 #include "common/codec.h"
 #include "namespace/store_view.h"
+#include "protocol/stored_structs.h"
 
 namespace ldfs {
 
@@ -20,12 +21,6 @@ struct EntryName {
   std::string name;
 };
 
-struct StoredFileLayout {
-  InodeId inode = 0;
-  uint32_t stripe_size = kDefaultStripeSize;
-  uint32_t group_count = 0;
-};
-
 struct StoredAttributes {
   StoredFileLayout layout;
   uint32_t mode = 0;
@@ -35,12 +30,6 @@ struct StoredAttributes {
   Duration modification_time{};
   Duration change_time{};
   std::string link_target;
-};
-
-// The inode numbers in [begin, end).
-struct StoredInodeRange {
-  InodeId begin = 0;
-  InodeId end = 0;
 };
 
 struct DirectoryTimes {
@@ -61,9 +50,12 @@ struct SessionRecord {
   std::vector<StoredResult> results;
 };
 
+inline constexpr std::string_view kEntryKeyPrefix = "namespace/entry/";
+inline constexpr std::string_view kTimesKeyPrefix = "namespace/times/";
+
 // Holds StoredAttributes.
 inline std::string make_entry_key(const EntryName& entry) {
-  return fmt::format("namespace/entry/{:016x}/{}", entry.parent, entry.name);
+  return fmt::format("{}{:016x}/{}", kEntryKeyPrefix, entry.parent, entry.name);
 }
 
 // Holds EntryName.
@@ -73,11 +65,11 @@ inline std::string make_name_key(InodeId inode) {
 
 // Holds DirectoryTimes. Every change of the directory's entries writes it without reading it.
 inline std::string make_times_key(InodeId directory) {
-  return fmt::format("namespace/times/{:016x}", directory);
+  return fmt::format("{}{:016x}", kTimesKeyPrefix, directory);
 }
 
 // Holds the lowest InodeId that no block has contained.
-inline std::string make_inode_counter_key() { return "namespace/inode_counter"; }
+inline constexpr std::string_view kInodeCounterKey = "namespace/inode_counter";
 
 // Holds a StoredInodeRange of unused numbers.
 inline std::string make_inode_block_key(uint32_t block_index) {

@@ -9,10 +9,10 @@ namespace {
 constexpr uint64_t kInodesPerBlock = 65536;
 
 StatusOr<InodeId> advance_counter(StoreView& view, uint64_t inode_count) {
-  const auto counter = read_stored_value<InodeId>(view, make_inode_counter_key());
+  const auto counter = read_stored_value<InodeId>(view, std::string(kInodeCounterKey));
   LDFS_RETURN_IF_ERROR(counter.status());
   const InodeId first = std::max(counter->value, kRootInode + 1);
-  view.put_key(make_inode_counter_key(), encode_stored_value(first + inode_count));
+  view.put_key(std::string(kInodeCounterKey), encode_stored_value(first + inode_count));
   return first;
 }
 

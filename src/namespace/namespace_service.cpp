@@ -43,6 +43,7 @@ class NamespaceService::Implementation {
         hooks_(std::move(hooks)),
         inode_block_seed_(runtime.random.generate_uint64()),
         batcher_(runtime.clock, store, options.max_cached_keys),
+        listing_batcher_(runtime.clock, store, options.max_cached_keys),
         deletion_flush_(runtime.clock, [this] { tasks_.spawn(notify_deletions()); }) {
     tasks_.spawn(expire_sessions(clock_, batcher_, options.session_retention));
   }
@@ -82,7 +83,9 @@ class NamespaceService::Implementation {
     // Only the writes of the last run are committed. Every effect outside the store derives from
     // them, and none from the request or the reply: a resend gets a reply without any write.
     InodeSet deleted_inodes;
-    StatusOr<typename Request::Reply> reply = co_await batcher_.execute([&](StoreView& view) {
+    TransactionBatcher& batcher =
+        std::is_same_v<Request, ReadDirectoryRequest> ? listing_batcher_ : batcher_;
+    StatusOr<typename Request::Reply> reply = co_await batcher.execute([&](StoreView& view) {
       auto result = run_request(view, connection, *request);
       deleted_inodes = find_deleted_inodes(view.get_accesses().writes);
       return result;
@@ -104,7 +107,7 @@ class NamespaceService::Implementation {
     const auto inode_block_index = static_cast<uint32_t>(
         (inode_block_seed_ + batcher_.get_last_failed_round()) % kInodeBlockCount);
     RequestExecutor executor(
-        view, {cluster_key_, identity, *user, clock_.get_wall_time().time_since_epoch(),
+        view, {cluster_key_, identity, *user, listings_, clock_.get_wall_time().time_since_epoch(),
                hooks_.get_group_count(), inode_block_index});
     StatusOr<typename Request::Reply> reply = executor.execute(request);
     if (!reply.ok()) view.discard_writes();
@@ -134,6 +137,9 @@ class NamespaceService::Implementation {
   NamespaceHooks hooks_;
   uint64_t inode_block_seed_;
   TransactionBatcher batcher_;
+  TransactionBatcher
+      listing_batcher_;  // Keeps large reads out of the other requests' transactions.
+  ListingCursors listings_;
   InodeSet deleted_inodes_;
   std::vector<Future<bool>> deletion_waiters_;
   DeferredCall deletion_flush_;

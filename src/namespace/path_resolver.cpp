@@ -10,9 +10,6 @@
 namespace ldfs {
 namespace {
 
-// The root directory has these attributes until they are first changed.
-constexpr uint32_t kInitialRootMode = S_IFDIR | S_ISVTX | ACCESSPERMS;
-
 // Pushes the components of `path` so that the first is on top. A leading slash is one of them.
 void push_components(const std::string& path, std::vector<std::string>& stack) {
   const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());

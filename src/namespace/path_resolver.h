@@ -4,6 +4,9 @@
 
 namespace ldfs {
 
+// The root directory has these attributes until they are first changed.
+inline constexpr uint32_t kInitialRootMode = S_IFDIR | S_ISVTX | ACCESSPERMS;
+
 // A name in a directory, and the inode that has it, if any.
 struct NamespaceEntry {
   EntryName name;

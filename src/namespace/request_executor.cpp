@@ -51,12 +51,17 @@ StatusOr<ReadDirectoryReply> RequestExecutor::execute(const ReadDirectoryRequest
   LDFS_RETURN_IF_ERROR(resolver_.check_access(*directory, R_OK));
 
   const std::string prefix = make_entry_key({directory->get_inode()});
-  const auto page =
-      view_.read_range({prefix + request.start_after + '\0',
-                        make_entry_key({directory->get_inode() + 1}), kDirectoryPageSize});
-  LDFS_RETURN_IF_ERROR(page.status());
+  RangeCursor cursor = environment_.listings.find_cursor(prefix, request.start_after);
+  StatusOr<KeyRangeContents> page = KeyRangeContents{};
+  while (page->entries.empty() && !cursor.is_finished()) {
+    const auto& [key, end_key, limit] = cursor.get_read();
+    page = view_.read_range({key, end_key, limit});
+    LDFS_RETURN_IF_ERROR(page.status());
+    cursor.advance(page->entries);
+  }
   ReadDirectoryReply reply{.parent = std::max(directory->name.parent, kRootInode),
-                           .has_more = page->entries.size() == kDirectoryPageSize};
+                           .has_more = !cursor.is_finished()};
+  if (reply.has_more) environment_.listings.store_cursor(page->entries.back().key, cursor);
   const bool can_search = has_access(environment_.user, directory->attributes, X_OK);
   for (const KeyValue& stored : page->entries) {
     auto attributes = decode_stored_value<StoredAttributes>(stored.key, stored.value);
@@ -82,7 +87,10 @@ StatusOr<OpenReply> RequestExecutor::execute(const OpenRequest& request) {
   const StatusOr<Attributes> attributes =
       is_created ? create_file(*path, parameters) : open_existing_file(path->entry, parameters);
   LDFS_RETURN_IF_ERROR(attributes.status());
-  const Capability capability{attributes->layout, parameters.can_read, parameters.can_write};
+  const Capability capability{attributes->layout,
+                              parameters.can_read,
+                              parameters.can_write,
+                              {attributes->uid, attributes->gid, attributes->change_time}};
   return OpenReply{*attributes,
                    sign_capability(environment_.cluster_key, environment_.identity, capability),
                    is_created};

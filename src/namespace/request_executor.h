@@ -1,5 +1,6 @@
 #pragma once
 
+#include "namespace/listing_cursors.h"
 #include "namespace/path_resolver.h"
 
 namespace ldfs {
@@ -9,6 +10,7 @@ struct RequestEnvironment {
   const ClusterKey& cluster_key;
   const Identity& identity;
   const User& user;
+  ListingCursors& listings;
   Duration now{};  // Since the Unix epoch.
   uint32_t group_count = 0;
   uint32_t inode_block_index = 0;

@@ -68,6 +68,7 @@ struct HeartbeatReply {
   Revision map_revision = 0;
   // The server got SIGTERM. It exits once it is a member of no group, or after a few seconds.
   bool is_stopping = false;
+  bool has_earlier_deletions = false;  // Some manager has sent it all deleted inodes.
   // Writes to its groups fail with ENOSPC, or are about to.
   bool is_full = false;
   uint64_t capacity_bytes = 0;

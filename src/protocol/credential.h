@@ -50,10 +50,19 @@ struct ClusterKey {
   Key key{};
 };
 
+struct FileOwner {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  Duration change_time{};  // Of the file's attributes.
+
+  bool operator==(const FileOwner&) const = default;
+};
+
 struct Capability {
   FileLayout layout;
   bool can_read = false;
   bool can_write = false;  // With neither permission, the holder may only query the size.
+  FileOwner owner;         // Servers record it for `ldfs manager recover`.
   Key signature{};
 
   bool operator==(const Capability&) const = default;

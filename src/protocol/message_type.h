@@ -48,6 +48,13 @@ enum class MessageType : uint16_t {
   kDeleteInodes = 305,
   kScrub = 306,
 
+  // Recovery of the managers' state: recovery_messages.h.
+  kAppendNamespaceCopy = 310,
+  kRemoveNamespaceCopies = 311,
+  kAddRecoveryRecord = 312,
+  kOfferRecoveryData = 313,
+  kReadRecoveryData = 314,
+
   // Administrator to manager: admin_messages.h.
   kGetStatus = 400,
   kSetServerMode = 401,

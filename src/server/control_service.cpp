@@ -49,6 +49,7 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
                        .capacity_bytes = space.capacity_bytes,
                        .used_bytes = space.used_bytes,
                        .available_bytes = space.available_bytes};
+  reply.has_earlier_deletions = context_.has_earlier_deletions;
   SyncedStates unsynced_states;
   for (const GroupId group : groups_.get_held_groups()) {
     const GroupReport report{.group = group,
@@ -84,8 +85,11 @@ Task<StatusOr<UpdateMapReply>> ControlService::handle(UpdateMapRequest request) 
 }
 
 Task<StatusOr<DeleteInodesReply>> ControlService::handle(DeleteInodesRequest request) {
-  context_.store.delete_inodes(request.inodes);
-  if (request.completed_boot_id == context_.self.boot_id) context_.has_earlier_deletions = true;
+  co_await context_.recovery.delete_inodes(request.inodes);
+  if (request.completed_boot_id == context_.self.boot_id) {
+    context_.has_earlier_deletions = true;
+    context_.recovery.end_recovery();
+  }
   co_return DeleteInodesReply{context_.self.boot_id};
 }
 

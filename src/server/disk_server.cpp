@@ -79,7 +79,8 @@ Task<Status> DiskServer::start() {
       .address = options_.advertised_address,
       .failure_domain = options_.failure_domain,
       .boot_id = make_boot_id(runtime_.random.generate_uint64(), shards_.size())};
-  const auto states = co_await call_shards([](Shard& shard) { return shard.open_store(); });
+  const auto states = co_await call_shards(
+      [count = shards_.size()](Shard& shard) { return shard.open_store(count); });
   for (const StatusOr<Shard::StoredState>& state : states) {
     if (!state.ok()) co_return state.status();
     // So the disk counts as lost if any of its shards had to be formatted.
@@ -112,8 +113,8 @@ Task<StatusOr<RegisterServerReply>> DiskServer::register_with_manager(
     StatusOr<RegisterServerReply> reply = co_await channel.call(request, kRegisterTimeout);
     if (reply.ok() && reply->map.revision < request.map_revision) {
       hit_probe<"server.old_manager_refused">();
-      co_return make_error(ESTALE, "manager {} has map revision {}, but this disk has seen {}",
-                           address, reply->map.revision, request.map_revision);
+      reply = make_error(ESTALE, "it has map revision {}, but this disk has seen {}",
+                         reply->map.revision, request.map_revision);
     }
     if (reply.ok() || get_errno(reply.status()) == EPERM) co_return reply;
     if (std::exchange(last_errors[address], reply.status()) != reply.status()) {

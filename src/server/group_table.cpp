@@ -32,8 +32,10 @@ GroupState& GroupTable::get_state(GroupId group) {
 
 void GroupTable::apply_delta(const MapDelta& delta) {
   const Revision old_revision = map_.get_revision();
+  context_.recovery.record_servers(delta.servers);
   for (const GroupId group : map_.apply_delta(delta)) {
     if (!is_in_shard(group)) continue;
+    context_.recovery.record_group(get_entry(group));
     update_store(get_entry(group));
     if (const auto state = states_.find(group); state != states_.end()) {
       state->second.is_unrecoverable = false;

@@ -34,7 +34,8 @@ Task<StatusOr<std::vector<Extent>>> Repairer::repair_extent(GroupId group, Exten
         have_all_answered = false;
         break;
       }
-      if (reply->is_deleted) context_.store.delete_inodes({{{damaged.inode, damaged.inode + 1}}});
+      if (reply->is_deleted)
+        co_await context_.recovery.delete_inodes({{{damaged.inode, damaged.inode + 1}}});
       for (Extent& part : reply->extents) {
         missing.erase(part.range);
         parts.push_back(std::move(part));

@@ -3,6 +3,7 @@
 #include "protocol/cluster_map.h"
 #include "replication/credit.h"
 #include "runtime/runtime.h"
+#include "server/recovery/recovery_service.h"
 #include "server/server_metrics.h"
 #include "server/server_options.h"
 #include "storage/store.h"
@@ -16,6 +17,7 @@ struct ServerContext {
   const Credential& credential;
   Member self;
   Store& store;
+  RecoveryService& recovery;
   ServerMetrics& metrics;
   CreditPool credit_pool;
   uint32_t shard_index = 0;

@@ -23,7 +23,7 @@ Shard::Shard(LoopGroup& loops, size_t loop_index, uint32_t shard_index, Disk& di
 
 Shard::~Shard() = default;
 
-Task<StatusOr<Shard::StoredState>> Shard::open_store() {
+Task<StatusOr<Shard::StoredState>> Shard::open_store(uint32_t shard_count) {
   Store::Handlers handlers{
       .on_durable =
           [this](uint64_t sequence) {
@@ -34,12 +34,15 @@ Task<StatusOr<Shard::StoredState>> Shard::open_store() {
   auto store = co_await Store::open(runtime_, disk_, options_.store, std::move(handlers));
   if (!store.ok()) co_return store.status();
   store_ = *std::move(store);
+  recovery_ = std::make_unique<RecoveryService>(runtime_, disk_, *store_, options_, credential_,
+                                                shard_index_, shard_count);
+  LDFS_CO_RETURN_IF_ERROR(co_await recovery_->start());
   co_return StoredState{store_->get_disk_id(), store_->get_map_revision()};
 }
 
 void Shard::start_serving(Member self, const MapDelta& map) {
   dispatcher_ = std::make_unique<Dispatcher>(
-      ServerContext{runtime_, options_, credential_, self, *store_, metrics_,
+      ServerContext{runtime_, options_, credential_, self, *store_, *recovery_, metrics_,
                     CreditPool{options_.replication_window_bytes}, shard_index_},
       map);
 }
@@ -52,6 +55,7 @@ Task<Status> Shard::hand_over() {
 void Shard::shut_down() {
   calls_.cancel_all();
   dispatcher_.reset();
+  recovery_.reset();
   store_.reset();
   for (const auto& [id, session] : sessions_) {
     const Role role = session->connection->get_peer_identity().role;
@@ -76,6 +80,7 @@ void Shard::handle_frame(const std::shared_ptr<SharedConnection>& connection, Fr
   if (peer.is_closed()) return;
   const uint64_t request_id = frame.request_id;
   if (request_id != 0) peer.add_request(request_id);
+  if (dispatcher_ && recovery_->try_serve(*session, frame)) return;
   const Role role = peer.get_peer_identity().role;
   const Status status = dispatcher_ ? dispatcher_->dispatch(session, std::move(frame))
                                     : make_unavailable_error(frame.type);

@@ -11,6 +11,7 @@
 namespace ldfs {
 
 class Dispatcher;
+class RecoveryService;
 
 // A store and the services of its groups. Only its own loop uses it, except where noted.
 class Shard {
@@ -39,7 +40,7 @@ class Shard {
     co_return co_await result;
   }
 
-  Task<StatusOr<StoredState>> open_store();
+  Task<StatusOr<StoredState>> open_store(uint32_t shard_count);
   void start_serving(Member self, const MapDelta& map);
   // Waits until the managers have moved the shard's groups, and syncs the store.
   Task<Status> hand_over();
@@ -69,6 +70,7 @@ class Shard {
   absl::AnyInvocable<void(Status)> on_failure_;
   ServerMetrics metrics_;
   std::unique_ptr<Store> store_;
+  std::unique_ptr<RecoveryService> recovery_;
   std::map<uint64_t, std::shared_ptr<Session>> sessions_;  // By connection id.
   std::unique_ptr<Dispatcher> dispatcher_;                 // Null unless the shard serves.
   TaskGroup calls_;

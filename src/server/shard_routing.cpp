@@ -51,6 +51,7 @@ void merge_peer_report(std::vector<PeerReport>& reports, const PeerReport& part)
 void merge_reply(HeartbeatReply& total, const HeartbeatReply& part) {
   total.map_revision = std::min(total.map_revision, part.map_revision);
   total.is_stopping |= part.is_stopping;
+  total.has_earlier_deletions &= part.has_earlier_deletions;
   total.is_full |= part.is_full;
   total.capacity_bytes += part.capacity_bytes;
   total.used_bytes += part.used_bytes;

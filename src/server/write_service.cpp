@@ -70,6 +70,8 @@ Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame
     request.payload = {};
     request.payload_source = PayloadSource::kRequest;
   }
+  LDFS_RETURN_IF_ERROR(
+      context_.recovery.get_files().record_file(request.capability, request.group));
   WriteOrderer& orderer = orderers_.at(request.group);
   orderer.submit({
       .target = {inode, request.range},
@@ -93,7 +95,8 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
   } else if (groups_.is_primary(attempt.request.group)) {
     reply.fences = {{attempt.request.group, get_fence(attempt.request.group)}};
   }
-  session.connection->send_reply(attempt.request_id, reply);
+  context_.recovery.get_files().send_reply(attempt.request.capability.layout.inode,
+                                           session.connection, attempt.request_id, reply);
   if (!conflict) {
     context_.metrics.written_bytes += attempt.request.payload.data.size();
     context_.metrics.write_latency.add_sample(now - attempt.arrival_time);

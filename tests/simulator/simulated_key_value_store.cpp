@@ -46,13 +46,20 @@ TransactionResult KeyValueDatabase::apply_transaction(const Transaction& transac
   return result;
 }
 
-std::vector<KeyValue> KeyValueDatabase::read_range(const Transaction::Read& read) const {
+void KeyValueDatabase::replace_contents(std::map<std::string, KeyValue> entries,
+                                        Revision revision) {
+  entries_ = std::move(entries);
+  revision_ = revision;
+  ++replacement_count_;
+}
+
+std::vector<KeyValue> KeyValueDatabase::read_range(const Transaction::Read& read) {
   const std::string end_key = read.end_key.empty() ? read.key + '\0' : read.end_key;
   std::vector<KeyValue> values;
   for (auto entry = entries_.lower_bound(read.key);
        entry != entries_.end() && entry->first < end_key; ++entry) {
-    values.push_back(entry->second);
-    if (values.size() == read.limit) break;
+    ++visited_key_count_;
+    if (read.limit == 0 || values.size() < read.limit) values.push_back(entry->second);
   }
   return values;
 }
@@ -62,12 +69,17 @@ Task<StatusOr<TransactionResult>> SimulatedKeyValueStore::execute(Transaction tr
   const TransactionFault fault = select_fault(transaction);
   const Future<StatusOr<TransactionResult>> reply(clock_);
   Callback run_transaction = [&database = database_, transaction = std::move(transaction), reply,
-                              fault, reply_latency = draw_latency()] {
+                              fault, reply_latency = draw_latency(),
+                              replacement_count = database_.replacement_count_] {
+    if (replacement_count != database.replacement_count_) return;
+    const uint64_t earlier_count = database.visited_key_count_;
     TransactionResult result = database.apply_transaction(transaction);
     if (fault == TransactionFault::kLoseReply) return;
-    database.events_.schedule(reply_latency, [reply, result = std::move(result)]() mutable {
-      reply.set_value(std::move(result));
-    });
+    const Duration visit_time =
+        (database.visited_key_count_ - earlier_count) * database.options_.key_visit_time;
+    database.events_.schedule(
+        visit_time + reply_latency,
+        [reply, result = std::move(result)]() mutable { reply.set_value(std::move(result)); });
   };
   if (fault == TransactionFault::kHold) {
     held_transactions_.push_back(std::move(run_transaction));

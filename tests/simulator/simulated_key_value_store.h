@@ -13,6 +13,8 @@ struct KeyValueDatabaseOptions {
   // Of the request, and again of the reply.
   Duration min_latency = 200us;
   Duration max_latency = 2ms;
+  // etcd 3.4 visits every key of a range, whatever the limit. This delays the reply.
+  Duration key_visit_time{};
   // A call whose request or reply is lost fails with ETIMEDOUT after this time.
   Duration timeout = 2s;
   // False models the loss of the quorum.
@@ -30,14 +32,17 @@ class KeyValueDatabase {
   const std::map<std::string, KeyValue>& get_entries() const { return entries_; }
   Revision get_revision() const { return revision_; }
   uint64_t get_transaction_count() const { return transaction_count_; }
+  uint64_t get_visited_key_count() const { return visited_key_count_; }
 
   // Runs `transaction` at once. Aborts if it violates a limit of runtime/key_value_store.h.
   TransactionResult apply_transaction(const Transaction& transaction);
+  // As a restored backup, or a new etcd cluster. The transactions in flight never run.
+  void replace_contents(std::map<std::string, KeyValue> entries, Revision revision);
 
  private:
   friend class SimulatedKeyValueStore;
 
-  std::vector<KeyValue> read_range(const Transaction::Read& read) const;
+  std::vector<KeyValue> read_range(const Transaction::Read& read);
 
   EventQueue& events_;
   SeededRandom random_;
@@ -45,6 +50,8 @@ class KeyValueDatabase {
   std::map<std::string, KeyValue> entries_;
   Revision revision_ = 1;
   uint64_t transaction_count_ = 0;
+  uint64_t visited_key_count_ = 0;
+  uint64_t replacement_count_ = 0;
 };
 
 enum class TransactionFault : uint8_t {

@@ -14,6 +14,13 @@ class HistoryRecorder {
   const check::History& get_history() const { return history_; }
   void add_file(InodeId inode, uint32_t stripe_size) { history_.stripe_sizes[inode] = stripe_size; }
   uint64_t allocate_tag() { return ++last_tag_; }
+  // Gives the successful calls of `kind` on `inode` an unknown outcome.
+  void mark_as_failed(InodeId inode, check::OperationKind kind) {
+    for (check::Operation& call : history_.operations) {
+      if (call.inode == inode && call.kind == kind && call.error == 0)
+        call.error = check::kNoResult;
+    }
+  }
 
   // Strictly increasing, so that events at one virtual time keep their order.
   Duration take_timestamp();

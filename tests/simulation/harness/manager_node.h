@@ -13,6 +13,7 @@ class ManagerNode final : public Node {
         store_(simulator.get_database(), get_clock()) {}
 
   SimulatedKeyValueStore& get_store() { return store_; }
+  const ManagerOptions& get_options() const { return options_; }
   ManagerMetrics get_metrics() const { return manager_->get_metrics(); }
 
  private:

@@ -20,6 +20,7 @@ class FaultInjector {
   bool has_damaged_disk() const { return disk_faults_.has_damage(); }
   // Fails if a server has exited without a fault as the cause.
   const Status& get_exit_status() const { return unexpected_exit_; }
+  MessageProxy& get_proxy() { return proxy_; }
 
  private:
   // A fault that does not apply to the type of `node` selects another node.

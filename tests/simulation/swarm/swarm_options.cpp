@@ -84,7 +84,11 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
   if (random.draw_bool(0.15)) {
     options.mode = random.draw_choice({SwarmMode::kFullCluster, SwarmMode::kDataLoss});
     options.round_count = 1;
+  } else if (options.round_count == 1 && random.draw_bool(0.25)) {
+    options.manager_loss =
+        random.draw_bool(0.8) ? ManagerLoss::kAmidFaults : ManagerLoss::kWhenHealthy;
   }
+  options.cluster.manager.namespace_copy_interval = random.draw_choice<Duration>({300ms, 15s});
   if (options.mode == SwarmMode::kFullCluster) {
     ClusterOptions& cluster = options.cluster;
     StoreOptions& store = cluster.server.store;

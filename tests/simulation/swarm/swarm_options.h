@@ -32,7 +32,11 @@ enum class SwarmMode : uint8_t {
   kDataLoss,  // Any number of disks are wiped. Reads may fail with EIO, but are never wrong (P8).
 };
 
+// When all managers lose their data.
+enum class ManagerLoss : uint8_t { kNever, kAmidFaults, kWhenHealthy };
+
 struct SwarmOptions {
+  ManagerLoss manager_loss = ManagerLoss::kNever;
   SwarmMode mode = SwarmMode::kStandard;
   ClusterOptions cluster;
   SimulatedNetworkOptions network;

@@ -3,6 +3,7 @@
 #include "common/probe.h"
 #include "simulation/swarm/dishonest_client.h"
 #include "simulation/swarm/fault_injector.h"
+#include "simulation/swarm/recovery_trial.h"
 #include "simulation/swarm/workload.h"
 
 namespace ldfs {
@@ -54,7 +55,13 @@ class SwarmRun {
       workload.set_enabled(false);
       faults_.end_faults();
       LDFS_RETURN_IF_ERROR(dishonest_client.stop());
+      if (options_.manager_loss == ManagerLoss::kAmidFaults) {
+        LDFS_RETURN_IF_ERROR(run_recovery_trial(cluster_));
+      }
       LDFS_RETURN_IF_ERROR(add_context(recover_cluster(), "recovery from the faults"));
+    }
+    if (options_.manager_loss == ManagerLoss::kWhenHealthy) {
+      LDFS_RETURN_IF_ERROR(run_rollback_trial(cluster_, faults_.get_proxy()));
     }
     if (options_.mode == SwarmMode::kFullCluster) return OkStatus();
     // The capacity is sized for the files in use, without those that failed replacements left

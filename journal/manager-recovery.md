@@ -1,0 +1,33 @@
+# Recovery of the managers' data from the servers
+
+## Problem
+
+The namespace and the cluster map existed only in etcd. With the managers' disks gone, every file was lost although all of
+its bytes were intact, and the servers refused a restored backup because its map was older than theirs.
+
+## Decisions
+
+The alternatives were rejected by reasoning, without being built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Keeping the copy current | Each transaction writes its changes to one more key. The leader appends those keys to the copy and removes them. | A scan every 30 s costs time in proportion to the namespace. `min_mod_revision` filters after reading every key, and shows no removals. A watch would be a second interface to etcd, outside the checksums. |
+| Where the copy is | Plain files on `replicas` + 1 servers | An ldfs file needs the map in order to be read, and free space in every group. On all 64 servers, a million files are 6 GB from one manager. |
+| Files newer than the copy | The primary records the layout and owner from the capability. | Managers that wait for servers on each create add a sync to every create, and cannot create while servers are down. |
+| Finding the servers | A shard that no manager polls connects to the managers' addresses, and serves the command over that connection. | The managers' configuration lists no servers. A restarted server has no id before it registers, so a request cannot address one of its disks. |
+| Inodes that nobody knows | All are deleted. | A client that opened a new file before the loss would write to a file without a name, and get success. |
+| The map | Each group gets a read-only epoch 1,024 above the newest known, which no process serves. The usual seal then finds its end. | With the next epoch number, an absent server could return with other records under the same versions. |
+
+## Cases that the first design missed
+
+- The record of a new file was written in the background. A primary that loses power right after its first reply would
+  have left acknowledged data without a layout. The reply now waits for the record, which is written in parallel with the
+  data, on all members.
+- A file could get its first write after its server had reported, and then be deleted as unknown. A shard that has reported
+  now delays such writes until a manager has sent the deleted inodes.
+- Change log keys are removed in key order, not in revision order. After a change of leader, an old put could remain without
+  its later removal and bring a name back. A copy ignores the changes from before its scan.
+- A server acts on a map entry before its journal has it; waiting would add a sync to each failover. If all servers lose
+  power in that moment, the command derives the missing epochs from the stores' coverage and pending records.
+- A backup from the same leader's term had the servers' map revision, so it was accepted and reused inode numbers.
+  Each update of the copy now raises the revision.

@@ -1,0 +1,46 @@
+#include "common/block_frame.h"
+
+#include "common/checksum.h"
+#include "common/codec.h"
+
+namespace ldfs {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {'l', 'd', 'f', 's', 'f', 'r', 'm', '1'};
+
+struct StoredFrame {
+  std::array<char, 8> magic{};
+  uint64_t offset = 0;
+  uint32_t checksum = 0;  // Of `body`.
+  Buffer body;
+};
+
+}  // namespace
+
+Buffer encode_block_frame(std::string_view body, uint64_t offset) {
+  const std::string bytes =
+      encode(StoredFrame{kMagic, offset, compute_crc32c(body), Buffer::borrow(body)});
+  const std::array parts{Buffer::borrow(bytes), get_block_padding(bytes.size())};
+  Buffer frame = Buffer::allocate_aligned(get_total_size(parts));
+  concatenate_buffers(parts, frame.data());
+  return frame;
+}
+
+std::vector<BlockFrame> find_block_frames(const Buffer& contents) {
+  std::vector<BlockFrame> frames;
+  for (uint64_t offset = 0; offset < contents.size();) {
+    Decoder decoder(contents.slice(offset, contents.size() - offset));
+    StoredFrame frame;
+    if (!decoder.read(frame) || frame.magic != kMagic || frame.offset != offset ||
+        frame.checksum != compute_crc32c(frame.body.view())) {
+      offset += kBlockSize;
+      continue;
+    }
+    offset = contents.size() - decoder.get_remaining_size();
+    offset += get_block_padding(offset).size();
+    frames.push_back({{frame.offset, offset}, frame.body});
+  }
+  return frames;
+}
+
+}  // namespace ldfs

@@ -1,0 +1,212 @@
+#include "manager/recovery/namespace_copier.h"
+
+#include "common/block_frame.h"
+#include "common/log.h"
+#include "common/probe.h"
+#include "manager/placement_format.h"
+
+namespace ldfs {
+namespace {
+
+// Only the manager that wrote this key last may remove keys of the change log.
+constexpr const char* kGuardKey = "namespace/copy_guard";
+constexpr Duration kMaxCopyAge = 1min;
+constexpr Duration kRetryDelay = 1s;
+// A new copy also replaces one that a disk has damaged unnoticed.
+constexpr Duration kMaxCopyLifetime = 6h;
+constexpr uint64_t kMinRewriteBytes = 256 * kKiB;
+constexpr uint32_t kScanPageSize = 2048;
+constexpr uint32_t kChangeLogPageSize = 64;  // A key has up to half of kMaxTransactionBytes.
+
+}  // namespace
+
+NamespaceCopier::NamespaceCopier(Clock& clock, const ManagerOptions& options, KeyValueStore& store,
+                                 PlacementStore& placement, ServerMonitor& monitor)
+    : clock_(clock),
+      options_(options),
+      store_(store),
+      placement_(placement),
+      monitor_(monitor),
+      update_time_(clock.now()) {
+  tasks_.spawn(run());
+}
+
+std::optional<Problem> NamespaceCopier::find_problem() const {
+  const Duration age = clock_.now() - update_time_;
+  if (age <= kMaxCopyAge) return std::nullopt;
+  return Problem{fmt::format("the servers' copy of the namespace was not updated for {} s: {}",
+                             age / 1s, status_.ok() ? "the update is slow" : get_message(status_)),
+                 "start the servers, or free space on their file systems"};
+}
+
+// The first delay leaves etcd to a failover, which often accompanies a change of the leader.
+Task<> NamespaceCopier::run() {
+  for (Duration delay = kRetryDelay;;) {
+    co_await sleep_for(clock_, std::min(delay, options_.namespace_copy_interval));
+    const TimePoint start_time = clock_.now();
+    const Status previous_status = std::exchange(status_, co_await update_copy());
+    if (status_.ok()) {
+      update_time_ = start_time;
+      delay = options_.namespace_copy_interval;
+    } else if (previous_status.ok()) {
+      log_warning("cannot update the copy of the namespace: {}", get_message(status_));
+      delay = kRetryDelay;
+    } else {
+      delay = std::min(2 * delay, options_.namespace_copy_interval);
+    }
+  }
+}
+
+Task<Status> NamespaceCopier::update_copy() {
+  std::erase_if(holders_, [&](const Member& holder) {
+    return !monitor_.get_view()[holder.server].is_running(holder);
+  });
+  std::vector<Member> candidates = choose_holders();
+  const bool is_new = initial_size_ == 0 || holders_.size() < candidates.size() ||
+                      size_ > 2 * initial_size_ + kMinRewriteBytes ||
+                      clock_.now() - start_time_ > kMaxCopyLifetime;
+  if (is_new) LDFS_CO_RETURN_IF_ERROR(co_await write_new_copy(std::move(candidates)));
+  // Without holders this only empties the change log, which the next copy does not need.
+  LDFS_CO_RETURN_IF_ERROR(co_await move_change_log());
+  if (holders_.empty()) co_return make_error(EHOSTDOWN, "no server can store it");
+  if (is_new) co_await remove_older_copies();
+  // The servers then refuse managers that start from an older backup of etcd.
+  if (is_map_revision_due_) LDFS_CO_RETURN_IF_ERROR(co_await placement_.commit({}));
+  is_map_revision_due_ = false;
+  co_return OkStatus();
+}
+
+// Returns one server more than data has copies, each in its own failure domain.
+std::vector<Member> NamespaceCopier::choose_holders() const {
+  std::vector<const ServerView*> servers;
+  for (const ServerView& server : monitor_.get_view()) {
+    if (server.is_answering()) servers.push_back(&server);
+  }
+  std::ranges::sort(servers, {}, [&](const ServerView* server) {
+    const auto failure = failure_times_.find(server->heartbeat.sender.server);
+    return std::tuple(server->mode, !server->is_healthy(),
+                      failure == failure_times_.end() ? TimePoint::min() : failure->second,
+                      server->heartbeat.sender.server);
+  });
+  std::set<std::string_view> domains;
+  std::vector<Member> holders;
+  for (const ServerView* server : servers) {
+    if (holders.size() > options_.replicas) break;
+    if (domains.insert(server->failure_domain).second) holders.push_back(server->heartbeat.sender);
+  }
+  return holders;
+}
+
+Task<Status> NamespaceCopier::write_new_copy(std::vector<Member> holders) {
+  initial_size_ = 0;
+  const StatusOr<TransactionResult> guard = co_await store_.execute({.puts = {{kGuardKey, ""}}});
+  LDFS_CO_RETURN_IF_ERROR(guard.status());
+  LDFS_CO_RETURN_IF_ERROR(co_await placement_.verify_revision(monitor_.get_highest_revision()));
+  id_ = {placement_.get_state().map.get_revision(), guard->revision};
+  holders_ = std::move(holders);
+  size_ = 0;
+  start_time_ = clock_.now();
+  CopyFrame frame;
+  for (const std::string_view prefix : kCopiedKeyPrefixes) {
+    for (RangeCursor cursor(prefix, kScanPageSize); !cursor.is_finished() && !holders_.empty();) {
+      StatusOr<TransactionResult> page = co_await read_page(cursor);
+      LDFS_CO_RETURN_IF_ERROR(page.status());
+      for (auto& [key, value, revision] : page->reads[0]) {
+        frame.changes.push_back({revision, {std::move(key), std::move(value)}});
+      }
+      if (frame.changes.size() >= kScanPageSize) co_await append_frame(std::exchange(frame, {}));
+    }
+  }
+  co_await append_frame(std::move(frame));
+  co_return OkStatus();
+}
+
+Task<Status> NamespaceCopier::move_change_log() {
+  CopyCommit commit{.time = clock_.get_wall_time().time_since_epoch()};
+  CopyFrame frame;
+  std::vector<std::string> keys;
+  for (RangeCursor cursor(kChangeLogPrefix, kChangeLogPageSize); !cursor.is_finished();) {
+    const StatusOr<TransactionResult> page = co_await read_page(cursor);
+    LDFS_CO_RETURN_IF_ERROR(page.status());
+    if (commit.revision == 0) commit.revision = page->revision;
+    for (const auto& [key, value, revision] : page->reads[0]) {
+      if (revision > commit.revision) continue;
+      keys.push_back(key);
+      // The scan has these changes, and an earlier leader may have removed later ones.
+      if (revision < id_.store_revision) continue;
+      auto changes = decode_stored_value<std::vector<StoredChange>>(key, value);
+      LDFS_CO_RETURN_IF_ERROR(changes.status());
+      for (StoredChange& change : *changes) frame.changes.push_back({revision, std::move(change)});
+    }
+    if (frame.changes.size() >= kScanPageSize) co_await append_frame(std::exchange(frame, {}));
+  }
+  for (const ServerRecord& server : placement_.get_state().servers) {
+    commit.servers.push_back(convert_to_stored(server));
+  }
+  const std::string previous_servers = std::exchange(committed_servers_, encode(commit.servers));
+  if (initial_size_ != 0 && keys.empty() && previous_servers == committed_servers_) {
+    co_return OkStatus();
+  }
+  frame.commit = std::move(commit);
+  co_await append_frame(std::move(frame));
+  if (initial_size_ == 0) initial_size_ = size_;
+  is_map_revision_due_ |= !keys.empty();
+
+  while (!keys.empty()) {
+    const auto batch = std::span(keys).last(std::min(keys.size(), size_t{kChangeLogPageSize}));
+    LDFS_CO_RETURN_IF_ERROR(
+        (co_await execute_guarded({.removals = {batch.begin(), batch.end()}})).status());
+    keys.resize(keys.size() - batch.size());
+  }
+  co_return OkStatus();
+}
+
+// Drops the holders that fail.
+Task<> NamespaceCopier::append_frame(CopyFrame frame) {
+  const AppendNamespaceCopyRequest request{
+      id_, size_, make_payload(encode_block_frame(encode(frame), size_)), frame.commit.has_value()};
+  size_ += request.frames.data.size();
+  std::vector<Task<StatusOr<EmptyReply>>> calls;
+  calls.reserve(holders_.size());
+  for (const Member& holder : holders_) calls.push_back(monitor_.call(holder.server, request));
+  const auto replies = co_await wait_for_all(clock_, std::move(calls));
+  auto reply = replies.begin();
+  for (const Member& holder : std::exchange(holders_, {})) {
+    if (const Status& status = reply++->status(); status.ok()) {
+      holders_.push_back(holder);
+    } else {
+      hit_probe<"manager.namespace_copy_failed">();
+      log_warning("server {:?} did not store the copy of the namespace: {}",
+                  monitor_.get_view()[holder.server].name, get_message(status));
+      failure_times_[holder.server] = clock_.now();
+    }
+  }
+}
+
+// Other servers keep their older copies unless the new one is as redundant as file data.
+Task<> NamespaceCopier::remove_older_copies() {
+  std::vector<Task<StatusOr<EmptyReply>>> calls;
+  for (ServerId server = 0; server < monitor_.get_view().size(); ++server) {
+    if (monitor_.get_view()[server].is_answering() &&
+        (holders_.size() >= options_.replicas || contains_server(holders_, server))) {
+      calls.push_back(monitor_.call(server, RemoveNamespaceCopiesRequest{id_}));
+    }
+  }
+  co_await wait_for_all(clock_, std::move(calls));
+}
+
+Task<StatusOr<TransactionResult>> NamespaceCopier::read_page(RangeCursor& cursor) {
+  StatusOr<TransactionResult> page = co_await execute_guarded({.reads = {cursor.get_read()}});
+  if (page.ok()) cursor.advance(page->reads[0]);
+  co_return page;
+}
+
+Task<StatusOr<TransactionResult>> NamespaceCopier::execute_guarded(Transaction transaction) {
+  transaction.comparisons = {{kGuardKey, id_.store_revision}};
+  StatusOr<TransactionResult> result = co_await store_.execute(std::move(transaction));
+  if (!result.ok() || result->succeeded) co_return result;
+  initial_size_ = 0;
+  co_return make_error(ESTALE, "another manager has started a copy");
+}
+
+}  // namespace ldfs

@@ -1,0 +1,159 @@
+#include "manager/recovery/namespace_rebuilder.h"
+
+#include <charconv>
+
+#include "manager/deletion_log.h"
+#include "namespace/path_resolver.h"
+
+namespace ldfs {
+namespace {
+
+// Exceeds the inode numbers that the managers can have allocated without a trace on any server.
+constexpr InodeId kInodeMargin = InodeId{1} << 28;
+
+struct Entry {
+  EntryName name;
+  StoredAttributes attributes;
+};
+
+EntryName parse_entry_key(std::string_view key) {
+  key.remove_prefix(kEntryKeyPrefix.size());
+  EntryName name{.name = std::string(key.substr(key.find('/') + 1))};
+  std::from_chars(key.data(), key.data() + key.size(), name.parent, 16);
+  return name;
+}
+
+class NamespaceRebuilder {
+ public:
+  NamespaceRebuilder(const RecoveryState& journals, Duration now)
+      : journals_(journals), now_(now), deleted_inodes_(journals.deleted_inodes) {}
+
+  Status load_image(const NamespaceImage& image) {
+    image_ = &image;
+    for (const auto& [key, value] : image.values) {
+      if (key == kInodeCounterKey) {
+        const StatusOr<InodeId> counter = decode_stored_value<InodeId>(key, value);
+        LDFS_RETURN_IF_ERROR(counter.status());
+        next_inode_ = *counter;
+      } else if (key.starts_with(kEntryKeyPrefix)) {
+        const auto attributes = decode_stored_value<StoredAttributes>(key, value);
+        LDFS_RETURN_IF_ERROR(attributes.status());
+        add_copied_entry({parse_entry_key(key), *attributes});
+      } else if (!key.starts_with(kTimesKeyPrefix)) {
+        result_.contents.push_back({key, value});
+      }
+    }
+    return OkStatus();
+  }
+
+  RebuiltNamespace build_contents() && {
+    for (const auto& [inode, file] : journals_.files) {
+      if (deleted_inodes_.contains_value(inode)) continue;
+      const Duration time = file.change_time;
+      entries_.try_emplace(inode, Entry{.attributes = {file.layout, S_IFREG | S_IRUSR | S_IWUSR,
+                                                       file.uid, file.gid, time, time, time}});
+    }
+    if (!entries_.empty()) next_inode_ = std::max(next_inode_, entries_.rbegin()->first);
+    if (!deleted_inodes_.empty()) {
+      next_inode_ = std::max(next_inode_, deleted_inodes_.intervals.back().end);
+    }
+    next_inode_ += kInodeMargin;
+    result_.boundary_inode = next_inode_++;
+    delete_unknown_inodes();
+    adopt_orphans();
+    write_keys();
+    return std::move(result_);
+  }
+
+ private:
+  void add_copied_entry(Entry entry) {
+    const InodeId inode = entry.attributes.layout.inode;
+    // The others without a parent are unlinked files that were still open.
+    if (entry.name.parent == 0 && inode != kRootInode) deleted_inodes_.insert({inode, inode + 1});
+    if (deleted_inodes_.contains_value(inode)) return;
+    inodes_by_key_[make_entry_key(entry.name)] = inode;
+    entries_[inode] = std::move(entry);
+  }
+
+  // A client may still hold a capability for such an inode, and must not write to a file without a
+  // name. Without a copy, an unknown inode may also be one with data that predates the journals.
+  void delete_unknown_inodes() {
+    InodeSet live_inodes;
+    for (const auto& [inode, entry] : entries_) live_inodes.insert({inode, inode + 1});
+    const InodeId first_inode = image_ == nullptr ? result_.boundary_inode : kRootInode + 1;
+    deleted_inodes_.insert_all(InodeSet{{{first_inode, next_inode_}}}.subtract(live_inodes));
+  }
+
+  void adopt_orphans() {
+    std::vector<InodeId> orphans;
+    for (const auto& [inode, entry] : entries_) {
+      if (inode == kRootInode) continue;
+      if (entry.name.parent == kRootInode || entries_.contains(entry.name.parent)) {
+        ++result_.named_count;
+      } else {
+        orphans.push_back(inode);
+      }
+    }
+    if (orphans.empty()) return;
+    result_.found_count = orphans.size();
+    const InodeId directory = prepare_found_directory();
+    for (const InodeId inode : orphans) {
+      auto& [name, attributes] = entries_.at(inode);
+      name = {directory, fmt::format("{}", inode)};
+      while (!inodes_by_key_.try_emplace(make_entry_key(name), inode).second) name.name += '_';
+      // Its former directories may have kept other users out.
+      if (!S_ISLNK(attributes.mode)) attributes.mode &= ~(S_IRWXG | S_IRWXO);
+    }
+  }
+
+  // The owner of the directory could remove all of its entries, so only one of uid 0 is reused.
+  InodeId prepare_found_directory() {
+    for (int suffix = 0;; ++suffix) {
+      const EntryName name{kRootInode,
+                           suffix == 0 ? "lost+found" : fmt::format("lost+found.{}", suffix)};
+      const auto [position, is_new] = inodes_by_key_.try_emplace(make_entry_key(name), next_inode_);
+      Entry& entry = entries_[position->second];
+      if (is_new) entry = {name, {{next_inode_++}, kInitialRootMode, 0, 0, now_, now_, now_}};
+      result_.found_directory = "/" + name.name;
+      if (S_ISDIR(entry.attributes.mode) && entry.attributes.uid == 0) return position->second;
+    }
+  }
+
+  void write_keys() {
+    std::vector<Transaction::Put>& contents = result_.contents;
+    for (const auto& [inode, entry] : entries_) {
+      contents.push_back({make_entry_key(entry.name), encode_stored_value(entry.attributes)});
+      if (inode == kRootInode) continue;
+      contents.push_back({make_name_key(inode), encode_stored_value(entry.name)});
+      if (S_ISDIR(entry.attributes.mode)) copy_key(make_times_key(inode));
+    }
+    copy_key(make_times_key(kRootInode));
+    contents.push_back({std::string(kInodeCounterKey), encode_stored_value(next_inode_)});
+    std::ranges::move(encode_deleted_inodes(deleted_inodes_), std::back_inserter(contents));
+  }
+
+  void copy_key(const std::string& key) {
+    if (image_ == nullptr || !image_->values.contains(key)) return;
+    result_.contents.push_back({key, image_->values.at(key)});
+  }
+
+  const RecoveryState& journals_;
+  const NamespaceImage* image_ = nullptr;
+  Duration now_;
+  InodeSet deleted_inodes_;
+  absl::btree_map<InodeId, Entry> entries_;
+  absl::flat_hash_map<std::string, InodeId> inodes_by_key_;
+  InodeId next_inode_ = kRootInode + 1;
+  RebuiltNamespace result_;
+};
+
+}  // namespace
+
+StatusOr<RebuiltNamespace> rebuild_namespace(const std::optional<NamespaceImage>& image,
+                                             const RecoveryState& journals, Duration now) {
+  NamespaceRebuilder rebuilder(journals, now);
+  if (image) LDFS_RETURN_IF_ERROR(rebuilder.load_image(*image));
+  return std::move(rebuilder).build_contents();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,173 @@
+#include "manager/recovery/placement_rebuilder.h"
+
+#include "common/probe.h"
+#include "manager/placement_format.h"
+
+namespace ldfs {
+namespace {
+
+// These exceed the revisions and epochs that only an absent server can have seen.
+constexpr Revision kRevisionMargin = 65536;
+constexpr Epoch kEpochMargin = 1024;
+
+struct GroupCopy {
+  Member member;  // With a boot id that no process has.
+  const GroupContents* contents = nullptr;
+};
+
+Epoch find_last_epoch(std::span<const GroupCopy> copies) {
+  Epoch epoch = 0;
+  for (const auto& [member, contents] : copies) {
+    for (const auto& [begin, end] : contents->coverage.intervals)
+      epoch = std::max(epoch, end.epoch);
+    for (const Version& version : contents->pending_versions)
+      epoch = std::max(epoch, version.epoch);
+  }
+  return epoch;
+}
+
+// Returns an index up to which the members of `epoch` have every acknowledged record. Returns
+// nothing if one of them has closed the epoch, since its coverage then hides the end.
+std::optional<uint64_t> derive_end_index(std::span<const GroupCopy> copies, Epoch epoch) {
+  Version next{epoch, 1};
+  std::set<Version> pending_versions;
+  for (const auto& [member, contents] : copies) {
+    if (contents->coverage.contains({{epoch, 0}, {epoch + 1, 0}})) return std::nullopt;
+    for (const auto& [begin, end] : contents->coverage.intervals) {
+      if (end.epoch == epoch) next = std::max(next, end);
+    }
+    pending_versions.insert(contents->pending_versions.begin(), contents->pending_versions.end());
+  }
+  while (pending_versions.contains(next)) ++next.index;
+  return next.index - 1;
+}
+
+// A server acts on an entry before its journal has it. If all servers lose power in that moment,
+// only their stores show the new epoch.
+void add_unrecorded_epochs(GroupEntry& group, std::span<const GroupCopy> copies) {
+  const Epoch last_epoch = find_last_epoch(copies);
+  if (last_epoch <= group.write_epoch) return;
+  hit_probe<"manager.epoch_derived_from_stores">();
+  for (Epoch epoch = std::max(group.write_epoch, 1U); epoch < last_epoch; ++epoch) {
+    if (const std::optional<uint64_t> end_index = derive_end_index(copies, epoch)) {
+      group.epoch_ends.push_back({epoch, *end_index});
+    } else {
+      group.epoch_ends.clear();  // The other servers backfill these epochs.
+    }
+  }
+  // A server that was no member is like a member with an old disk, which sealing allows for.
+  group.holders = list_copy_servers(group);
+  group.members.clear();
+  for (const auto& [member, contents] : copies) {
+    group.members.push_back(member);
+    std::erase(group.holders, member.server);
+  }
+  group.write_members = group.members;
+  group.write_epoch = group.epoch = last_epoch;
+}
+
+void start_unserved_epoch(GroupEntry& group, const std::set<ServerId>& present_servers) {
+  if (group.is_writable()) {
+    Member member = *std::ranges::max_element(group.members, {}, [&](const Member& candidate) {
+      return present_servers.contains(candidate.server);
+    });
+    member.boot_id = 0;
+    group.members = {member};
+  }
+  group.epoch += kEpochMargin;
+}
+
+// The leader balances this table, with the least movement, because its parameters are empty.
+TargetTable derive_targets(const std::vector<GroupEntry>& groups, std::set<uint32_t> group_counts) {
+  TargetTable table;
+  for (const GroupEntry& group : groups) {
+    std::vector<ServerId>& servers = table.groups.emplace_back(list_copy_servers(group));
+    servers.resize(std::max<size_t>(group.write_members.size(), 1));
+  }
+  if (!groups.empty()) group_counts.insert(groups.size());
+  table.group_counts.assign(group_counts.begin(), group_counts.end());
+  return table;
+}
+
+StatusOr<std::vector<ServerRecord>> rebuild_servers(const CollectedState& collected) {
+  std::vector<ServerRecord> servers;
+  for (auto [id, server] : collected.journals.servers) {
+    if (id != servers.size()) break;
+    if (collected.image && id < collected.image->commit.servers.size()) {
+      const StoredServer& copied = collected.image->commit.servers[id];
+      std::tie(server.mode, server.disk_id) = std::tie(copied.mode, copied.disk_id);
+    }
+    ServerRecord& record = servers.emplace_back(convert_from_stored(server));
+    const auto disk = collected.disks.find(server.name);
+    if (disk == collected.disks.end() || !disk->second.is_complete()) continue;
+    if (std::exchange(record.disk_id, disk->second.disk_id) != record.disk_id) {
+      record.mode = ServerMode::kActive;
+    }
+  }
+  if (!servers.empty() && servers.size() == collected.journals.servers.size()) return servers;
+  return make_error(ENODATA, "no recovery journal has the entry of server id {}", servers.size());
+}
+
+}  // namespace
+
+StatusOr<PlacementState> rebuild_placement(const CollectedState& collected,
+                                           InodeId boundary_inode) {
+  auto servers = rebuild_servers(collected);
+  LDFS_RETURN_IF_ERROR(servers.status());
+  MapDelta map{.revision = collected.map_revision};
+  std::set<ServerId> present_servers;
+  std::map<GroupId, std::vector<GroupCopy>> copies;
+  for (const auto& [entry, mode, disk_id] : *servers) {
+    map.revision = std::max(map.revision, entry.revision);
+    const auto disk = collected.disks.find(entry.name);
+    if (disk == collected.disks.end()) continue;
+    present_servers.insert(entry.id);
+    for (const GroupContents& contents : disk->second.groups) {
+      std::vector<GroupCopy>& group_copies = copies[contents.group];
+      // A shard that reconnected has reported twice.
+      if (!group_copies.empty() && group_copies.back().member.server == entry.id) {
+        group_copies.pop_back();
+      }
+      group_copies.push_back({{entry.id, 0, disk_id}, &contents});
+    }
+  }
+
+  std::set<uint32_t> group_counts;
+  for (const auto& [inode, file] : collected.journals.files) {
+    group_counts.insert(file.layout.group_count);
+  }
+  for (const auto& [id, group] : collected.journals.groups) {
+    map.groups.resize(id);
+    map.groups.push_back(convert_from_stored(group));
+    map.revision = std::max(map.revision, group.revision);
+  }
+  map.groups.resize(
+      std::max<size_t>({map.groups.size(), copies.empty() ? 0 : copies.rbegin()->first + 1,
+                        group_counts.empty() ? 0 : *group_counts.rbegin()}));
+  map.revision += kRevisionMargin;
+  for (GroupId id = 0; GroupEntry & group : map.groups) {
+    group.id = id++;
+    group.revision = map.revision;
+    add_unrecorded_epochs(group, copies[group.id]);
+    for (const ServerId server : list_copy_servers(group)) {
+      if (server < servers->size()) continue;
+      return make_error(ENODATA, "no recovery journal has the entry of server id {}", server);
+    }
+    if (group.epoch == 0) {
+      group.first_inode = boundary_inode;
+    } else {
+      start_unserved_epoch(group, present_servers);
+    }
+  }
+  for (ServerRecord& server : *servers) {
+    server.entry.revision = map.revision;
+    map.servers.push_back(server.entry);
+  }
+  PlacementState state{.servers = *std::move(servers),
+                       .targets = derive_targets(map.groups, std::move(group_counts))};
+  state.targets.revision = map.revision;
+  state.map.apply_delta(map);
+  return state;
+}
+
+}  // namespace ldfs

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "manager/placement_store.h"
+#include "manager/recovery/recovery_collector.h"
+
+namespace ldfs {
+
+// Returns a state that is newer than any that a server has seen. Each group is in a read-only epoch
+// that no process serves, so the next leader seals it by the usual rules. A group of which nothing
+// is known gives EIO for the inodes below `boundary_inode`.
+StatusOr<PlacementState> rebuild_placement(const CollectedState& collected, InodeId boundary_inode);
+
+}  // namespace ldfs

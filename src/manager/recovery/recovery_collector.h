@@ -1,0 +1,72 @@
+// The network side of `ldfs manager recover`.
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "manager/recovery/namespace_copy.h"
+#include "protocol/cluster_map.h"
+#include "protocol/recovery_messages.h"
+#include "protocol/recovery_state.h"
+#include "transport/acceptor.h"
+
+namespace ldfs {
+
+struct RecoveryOptions {
+  ClusterKey cluster_key;
+  std::string listen_address;  // Of a stopped manager.
+  // The servers that need not answer, besides the removed ones.
+  std::set<std::string> omitted_servers;
+  Duration timeout = 30s;  // Without any progress.
+};
+
+struct CollectedDisk {
+  DiskId disk_id = 0;
+  uint32_t shard_count = 0;
+  std::set<uint32_t> reported_shards;
+  std::vector<GroupContents> groups;
+
+  bool is_complete() const { return reported_shards.size() == shard_count; }
+};
+
+struct CollectedState {
+  RecoveryState journals;
+  Revision map_revision = 0;                   // The highest of any store.
+  std::map<std::string, CollectedDisk> disks;  // By server name.
+  std::optional<NamespaceImage> image;         // The newest.
+};
+
+// Listens in the place of a manager, where the servers' shards offer their data.
+class RecoveryCollector {
+ public:
+  RecoveryCollector(Runtime runtime, RecoveryOptions options)
+      : runtime_(runtime), options_(std::move(options)) {}
+
+  Task<StatusOr<CollectedState>> collect_state();
+  // Adds `record` to the journals of the shards that collect_state() has read.
+  Task<Status> store_record(RecoveryRecord record);
+
+ private:
+  struct Source {
+    std::shared_ptr<Connection> connection;
+    std::optional<OfferRecoveryDataRequest> offer;
+    bool is_read = false;
+    std::vector<NamespaceCopyId> copies;
+  };
+
+  void accept_connection(std::shared_ptr<Connection> connection);
+  Task<Status> read_report(Source& source);
+  Task<Status> read_newest_copy();
+  Task<StatusOr<std::string>> read_data(Source& source, std::optional<NamespaceCopyId> copy);
+  Status check_servers() const;
+
+  Runtime runtime_;
+  RecoveryOptions options_;
+  std::list<Source> sources_;
+  std::map<std::pair<std::string, uint32_t>, DiskId> store_ids_;  // By server name and shard index.
+  CollectedState state_;
+  NamespaceCopyId image_id_;
+  std::unique_ptr<Acceptor> acceptor_;
+};
+
+}  // namespace ldfs

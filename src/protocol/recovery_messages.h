@@ -1,0 +1,77 @@
+// Messages that keep the managers' state recoverable from the servers. They need Role::kServer.
+#pragma once
+
+#include <optional>
+
+#include "common/checksum.h"
+#include "common/interval_set.h"
+#include "protocol/message_type.h"
+#include "protocol/recovery_format.h"
+
+namespace ldfs {
+
+// From the leading manager. Offset 0 starts a copy, and removes any other incomplete one. Fails
+// with ESTALE unless this process has stored the copy up to `offset`.
+struct AppendNamespaceCopyRequest {
+  static constexpr MessageType kType = MessageType::kAppendNamespaceCopy;
+  using Reply = EmptyReply;
+
+  NamespaceCopyId id;
+  uint64_t offset = 0;
+  Payload frames;            // Whole blocks.
+  bool is_complete = false;  // With `frames`, the copy has a whole namespace.
+};
+
+// From the leading manager, once enough servers have the complete copy `first_retained_id`.
+struct RemoveNamespaceCopiesRequest {
+  static constexpr MessageType kType = MessageType::kRemoveNamespaceCopies;
+  using Reply = EmptyReply;
+
+  NamespaceCopyId first_retained_id;
+};
+
+// Durably adds `record` to the recovery journal.
+struct AddRecoveryRecordRequest {
+  static constexpr MessageType kType = MessageType::kAddRecoveryRecord;
+  using Reply = EmptyReply;
+
+  RecoveryRecord record;
+};
+
+// A shard that no manager polls sends this to each manager's address once a second. Only `ldfs
+// manager recover` accepts it, and then sends its own requests over the same connection.
+struct OfferRecoveryDataRequest {
+  static constexpr MessageType kType = MessageType::kOfferRecoveryData;
+  using Reply = EmptyReply;
+
+  std::string server_name;
+  uint32_t shard_index = 0;
+  uint32_t shard_count = 1;
+  DiskId store_id = 0;  // The disk's id is the XOR of those of its shards.
+};
+
+struct GroupContents {
+  GroupId group = 0;
+  VersionSet coverage;
+  std::vector<Version> pending_versions;
+};
+
+struct RecoveryReport {
+  RecoveryRecord journal;
+  Revision map_revision = 0;
+  std::vector<GroupContents> groups;
+  std::vector<NamespaceCopyId> copies;  // The complete ones.
+};
+
+// Returns the next bytes of a namespace copy or, without `copy`, of the encoded RecoveryReport.
+// They are empty at the end. From the start of a report until a manager has sent the deleted
+// inodes, the shard delays writes to files that the report lacks.
+struct ReadRecoveryDataRequest {
+  static constexpr MessageType kType = MessageType::kReadRecoveryData;
+  using Reply = Payload;
+
+  std::optional<NamespaceCopyId> copy;
+  uint64_t offset = 0;
+};
+
+}  // namespace ldfs

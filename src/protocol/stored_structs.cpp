@@ -1,0 +1,62 @@
+#include "protocol/stored_structs.h"
+
+#include "protocol/cluster_map.h"
+
+namespace ldfs {
+namespace {
+
+template <typename To, typename From>
+std::vector<To> convert_members(const std::vector<From>& members) {
+  std::vector<To> converted;
+  converted.reserve(members.size());
+  for (const From& member : members) {
+    converted.push_back(
+        {.server = member.server, .boot_id = member.boot_id, .disk_id = member.disk_id});
+  }
+  return converted;
+}
+
+// For elements of two fields.
+template <typename To, typename From>
+std::vector<To> convert_pairs(const std::vector<From>& pairs) {
+  std::vector<To> converted;
+  converted.reserve(pairs.size());
+  for (const auto& [first, second] : pairs) converted.push_back({first, second});
+  return converted;
+}
+
+template <typename To, typename From>
+To convert_group(const From& group) {
+  using ToMember = decltype(To::members)::value_type;
+  using ToEpochEnd = decltype(To::epoch_ends)::value_type;
+  return {.id = group.id,
+          .revision = group.revision,
+          .epoch = group.epoch,
+          .members = convert_members<ToMember>(group.members),
+          .write_epoch = group.write_epoch,
+          .write_members = convert_members<ToMember>(group.write_members),
+          .epoch_ends = convert_pairs<ToEpochEnd>(group.epoch_ends),
+          .holders = group.holders,
+          .is_backfill_deferred = group.is_backfill_deferred,
+          .is_lost = group.is_lost,
+          .first_epoch = group.first_epoch,
+          .first_inode = group.first_inode};
+}
+
+}  // namespace
+
+StoredServer convert_to_stored(const ServerEntry& server) {
+  return {.id = server.id,
+          .revision = server.revision,
+          .name = server.name,
+          .address = server.address,
+          .failure_domain = server.failure_domain};
+}
+
+StoredGroup convert_to_stored(const GroupEntry& group) { return convert_group<StoredGroup>(group); }
+
+GroupEntry convert_from_stored(const StoredGroup& group) {
+  return convert_group<GroupEntry>(group);
+}
+
+}  // namespace ldfs

@@ -1,0 +1,153 @@
+#include "server/recovery/recovery_service.h"
+
+#include "storage/store.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kOfferInterval = 1s;
+// Silence is counted in intervals, so that a pause of this process adds only one.
+constexpr uint32_t kSilentIntervalsBeforeOffer = 3;
+constexpr Duration kRequestTimeout = 2s;
+constexpr size_t kPageBytes = kMiB;
+constexpr Duration kSyncRetryDelay = 100ms;
+
+template <typename Peer, typename Reply>
+Task<> send_result(std::shared_ptr<Peer> peer, uint64_t request_id, Task<StatusOr<Reply>> task) {
+  if (const StatusOr<Reply> reply = co_await task; reply.ok()) {
+    peer->send_reply(request_id, *reply);
+  } else {
+    peer->send_error(request_id, reply.status());
+  }
+}
+
+}  // namespace
+
+RecoveryService::RecoveryService(Runtime runtime, Disk& disk, Store& store,
+                                 const ServerOptions& options, const Credential& credential,
+                                 uint32_t shard_index, uint32_t shard_count)
+    : runtime_(runtime),
+      store_(store),
+      credential_(credential),
+      offer_{options.name, shard_index, shard_count, store.get_disk_id()},
+      journal_(runtime.clock, disk),
+      copies_(runtime.clock, disk),
+      files_(runtime, journal_, credential, options.name) {
+  for (const std::string& address : options.manager_addresses) {
+    manager_channels_.emplace_back(runtime, address, credential);
+  }
+}
+
+Task<Status> RecoveryService::start() {
+  LDFS_CO_RETURN_IF_ERROR(co_await journal_.load_file());
+  store_.delete_inodes(journal_.get_state().deleted_inodes);
+  tasks_.spawn(watch_managers());
+  co_return OkStatus();
+}
+
+template <typename Request>
+bool RecoveryService::start_request(auto& service, const auto& connection, const Frame& frame) {
+  if (frame.type != Request::kType) return false;
+  if (StatusOr<Request> request = decode<Request>(frame.body); request.ok()) {
+    tasks_.spawn(send_result(connection, frame.request_id, service.handle(*std::move(request))));
+  } else {
+    connection->send_error(frame.request_id, request.status());
+  }
+  return true;
+}
+
+bool RecoveryService::try_serve(const Session& session, const Frame& frame) {
+  if (session.connection->get_peer_identity().role != Role::kServer) return false;
+  if (frame.type == MessageType::kHeartbeat) silent_interval_count_ = 0;
+  return start_request<AddRecoveryRecordRequest>(*this, session.connection, frame) ||
+         start_request<AppendNamespaceCopyRequest>(copies_, session.connection, frame) ||
+         start_request<RemoveNamespaceCopiesRequest>(copies_, session.connection, frame);
+}
+
+void RecoveryService::record_servers(const std::vector<ServerEntry>& servers) {
+  RecoveryRecord record;
+  for (const ServerEntry& server : servers) record.servers.push_back(convert_to_stored(server));
+  journal_.add_record(std::move(record));
+}
+
+void RecoveryService::record_group(const GroupEntry& group) {
+  journal_.add_record({.groups = {convert_to_stored(group)}});
+  files_.handle_group_change(group.id);
+}
+
+Task<> RecoveryService::delete_inodes(InodeSet inodes) {
+  inodes = inodes.subtract(store_.get_deleted_inodes());
+  if (inodes.empty()) co_return;
+  journal_.add_record({.deleted_inodes = convert_to_stored(inodes)});
+  // The deletion must proceed on a full file system. The journal retries the write.
+  for (Status status; !(status = co_await journal_.sync()).ok() && get_errno(status) != ENOSPC;) {
+    co_await sleep_for(runtime_.clock, kSyncRetryDelay);
+  }
+  store_.delete_inodes(inodes);
+}
+
+Task<StatusOr<EmptyReply>> RecoveryService::handle(AddRecoveryRecordRequest request) {
+  journal_.add_record(std::move(request.record));
+  LDFS_CO_RETURN_IF_ERROR(co_await journal_.sync());
+  co_return EmptyReply{};
+}
+
+Task<> RecoveryService::watch_managers() {
+  while (true) {
+    co_await sleep_for(runtime_.clock, kOfferInterval);
+    ++silent_interval_count_;
+    std::vector<Task<bool>> offers;
+    for (Channel& channel : manager_channels_) {
+      if (silent_interval_count_ >= kSilentIntervalsBeforeOffer) {
+        offers.push_back(send_offer(channel));
+      } else {
+        channel.close();
+      }
+    }
+    co_await wait_for_all(runtime_.clock, std::move(offers));
+  }
+}
+
+Task<bool> RecoveryService::send_offer(Channel& channel) {
+  const std::shared_ptr<Connection> connection = channel.get_connection();
+  connection->set_handlers({[this, &connection = *connection](const Frame& frame) {
+    start_request<ReadRecoveryDataRequest>(*this, connection.shared_from_this(), frame);
+    start_request<AddRecoveryRecordRequest>(*this, connection.shared_from_this(), frame);
+  }});
+  co_return (co_await channel.call(offer_, kRequestTimeout)).ok();
+}
+
+Task<StatusOr<Payload>> RecoveryService::handle(ReadRecoveryDataRequest request) {
+  if (request.copy) {
+    const auto page = co_await copies_.read_copy(*request.copy, request.offset, kPageBytes);
+    LDFS_CO_RETURN_IF_ERROR(page.status());
+    co_return make_payload(*page);
+  }
+  if (request.offset == 0) {
+    const auto copies = co_await copies_.list_copies();
+    LDFS_CO_RETURN_IF_ERROR(copies.status());
+    files_.set_frozen(true);
+    report_ = Buffer::copy_from(encode(make_report(*copies)));
+  }
+  if (request.offset >= report_.size()) {
+    report_ = {};
+    co_return Payload{};
+  }
+  co_return make_payload(
+      report_.slice(request.offset, std::min(kPageBytes, report_.size() - request.offset)));
+}
+
+RecoveryReport RecoveryService::make_report(std::vector<NamespaceCopyId> copies) const {
+  RecoveryReport report{.journal = journal_.get_state().make_record(),
+                        .map_revision = store_.get_map_revision(),
+                        .copies = std::move(copies)};
+  for (const GroupId group : store_.list_groups()) {
+    report.groups.push_back({group, store_.get_coverage(group)});
+    for (const Record* record : store_.list_pending(group)) {
+      report.groups.back().pending_versions.push_back(record->extent.version);
+    }
+  }
+  return report;
+}
+
+}  // namespace ldfs

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/cluster_map.h"
+#include "server/recovery/file_recorder.h"
+#include "server/recovery/namespace_copy_store.h"
+#include "server/server_options.h"
+#include "server/session.h"
+#include "transport/channel.h"
+
+namespace ldfs {
+
+class Store;
+
+// Keeps what `ldfs manager recover` needs from one shard, and hands it over. It works whether or
+// not the server has registered.
+class RecoveryService {
+ public:
+  RecoveryService(Runtime runtime, Disk& disk, Store& store, const ServerOptions& options,
+                  const Credential& credential, uint32_t shard_index, uint32_t shard_count);
+
+  // Loads the journal. Call it before any other method.
+  Task<Status> start();
+  // Call it for every frame. Returns whether it serves the frame.
+  bool try_serve(const Session& session, const Frame& frame);
+  // Call it when a manager has sent all deleted inodes.
+  void end_recovery() { files_.set_frozen(false); }
+
+  void record_servers(const std::vector<ServerEntry>& servers);
+  void record_group(const GroupEntry& group);
+  // Records the deletion, and then deletes the data from the store.
+  Task<> delete_inodes(InodeSet inodes);
+
+  FileRecorder& get_files() { return files_; }
+
+ private:
+  Task<> watch_managers();
+  Task<bool> send_offer(Channel& channel);
+  template <typename Request>
+  bool start_request(auto& service, const auto& connection, const Frame& frame);
+  Task<StatusOr<EmptyReply>> handle(AddRecoveryRecordRequest request);
+  Task<StatusOr<Payload>> handle(ReadRecoveryDataRequest request);
+  RecoveryReport make_report(std::vector<NamespaceCopyId> copies) const;
+
+  Runtime runtime_;
+  Store& store_;
+  const Credential& credential_;
+  OfferRecoveryDataRequest offer_;
+  RecoveryJournal journal_;
+  NamespaceCopyStore copies_;
+  FileRecorder files_;
+  std::deque<Channel> manager_channels_;
+  uint32_t silent_interval_count_ = 0;
+  Buffer report_;  // While it is being read.
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,15 @@
+// The loss of all managers' data, and `ldfs manager recover`.
+#pragma once
+
+#include "manager/recovery/manager_recovery.h"
+#include "simulation/harness/simulated_cluster.h"
+
+namespace ldfs {
+
+// Kills the managers and empties the key-value store.
+void lose_manager_data(SimulatedCluster& cluster);
+// Runs the simulation. On success it also starts the managers.
+StatusOr<RecoveredState> recover_managers(SimulatedCluster& cluster,
+                                          std::set<std::string> omitted_servers = {});
+
+}  // namespace ldfs

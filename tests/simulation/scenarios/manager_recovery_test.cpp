@@ -1,0 +1,230 @@
+// `ldfs manager recover` after the loss of all managers' data.
+
+#include "simulation/harness/manager_loss.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace ldfs {
+namespace {
+
+constexpr uint32_t kOwnerId = 1234;
+constexpr uint32_t kOddStripeSize = 5000;
+constexpr ByteRange kFileRange{0, 40'000};
+
+class ManagerRecoveryTest : public Scenario {
+ protected:
+  ManagerRecoveryTest() : Scenario(PayloadRoute::kForward) { options_.server_count = 4; }
+
+  void SetUp() override {
+    start_cluster();
+    run_for(2s);  // Until the servers have the first copy.
+    owner_ = &cluster_->add_client(cluster_->issue_credential(Role::kUser, kOwnerId));
+  }
+
+  template <typename T>
+  T await_value(Task<StatusOr<T>> task) {
+    StatusOr<T> result = get_simulator().run_task(std::move(task));
+    require_ok(result.status());
+    return *std::move(result);
+  }
+
+  ClientFile create_file(const std::string& path) {
+    return await_value(owner_->create_file(path, kOddStripeSize, kTimeout));
+  }
+
+  InodeId write_file(const std::string& path) {
+    const ClientFile file = create_file(path);
+    tags_[file.get_layout().inode] = write_range(file, kFileRange).tag;
+    return file.get_layout().inode;
+  }
+
+  void unlink_file(const std::string& path, InodeId inode) {
+    require_ok(get_simulator().run_task(owner_->unlink_file(path, inode, kTimeout)));
+  }
+
+  StatusOr<LookupReply> look_up(const Location& location) {
+    return get_simulator().run_task(owner_->get_namespace().look_up({}, location));
+  }
+
+  void expect_file(const std::string& path, InodeId inode) {
+    SCOPED_TRACE(path);
+    ClientNode& reader = cluster_->add_client(cluster_->issue_credential(Role::kUser, kOwnerId));
+    const ClientFile file = await_value(reader.open_file({path}, kTimeout));
+    EXPECT_EQ(file.get_layout().inode, inode);
+    EXPECT_EQ(look_up({path})->attributes.uid, kOwnerId);
+    EXPECT_TRUE(await_value(reader.read_range(file, kFileRange, kTimeout)) ==
+                make_content(tags_.at(inode), kFileRange));
+  }
+
+  void expect_found_file(InodeId inode) {
+    expect_file(fmt::format("/lost+found/{}", inode), inode);
+  }
+
+  void cycle_server_power() {
+    for (ServerNode& server : cluster_->get_servers()) server.lose_power();
+    for (ServerNode& server : cluster_->get_servers()) server.start();
+  }
+
+  void run_recovery() {
+    require_ok(recover_managers(*cluster_).status());
+    require_ok(cluster_->wait_until_healthy());
+  }
+
+  static std::vector<std::string> find_files(const ServerNode& server, std::string_view name_part) {
+    std::vector<std::string> names;
+    for (const auto& [name, image] : server.get_disk().get_files()) {
+      if (name.find(name_part) != std::string::npos) names.push_back(name);
+    }
+    return names;
+  }
+
+  ClientNode* owner_ = nullptr;
+  std::map<InodeId, uint64_t> tags_;
+};
+
+enum class ServerFault : uint8_t { kNone, kPowerLoss, kEmptyDisk, kDamagedCopies };
+
+class RecoveryWithServerFaultTest : public ManagerRecoveryTest,
+                                    public testing::WithParamInterface<ServerFault> {};
+INSTANTIATE_TEST_SUITE_P(, RecoveryWithServerFaultTest,
+                         testing::Values(ServerFault::kNone, ServerFault::kPowerLoss,
+                                         ServerFault::kEmptyDisk, ServerFault::kDamagedCopies));
+
+TEST_P(RecoveryWithServerFaultTest, RestoresNamesAndNewerFilesButNoDeletedFile) {
+  NamespaceClient& names = owner_->get_namespace();
+  await_value(names.make_directory({}, {"/run"}, 0750));
+  await_value(names.make_symbolic_link({}, {"/latest"}, "run/state"));
+  const InodeId named = write_file("/run/state");
+  const InodeId deleted = write_file("/run/deleted");
+  run_for(1min);
+  unlink_file("/run/deleted", deleted);
+  const InodeId newer = write_file("/run/newer");
+  const InodeId unwritten = create_file("/run/unwritten").get_layout().inode;
+
+  lose_manager_data(*cluster_);
+  std::deque<ServerNode>& servers = cluster_->get_servers();
+  if (GetParam() == ServerFault::kEmptyDisk) {
+    servers[0].kill();
+    servers[0].wipe_disk();
+  }
+  for (size_t index = 0; GetParam() == ServerFault::kDamagedCopies && index < 2; ++index) {
+    const std::string name = find_files(servers[index], "namespace-").at(0);
+    servers[index].get_disk().get_files().at(name)->flip_bit((2 * index * kBlockSize) + 24, 0);
+  }
+  if (GetParam() != ServerFault::kNone) cycle_server_power();
+  run_recovery();
+
+  expect_file("/latest", named);
+  expect_found_file(newer);
+  EXPECT_EQ(look_up({"/run"})->attributes.mode, S_IFDIR | 0750);
+  EXPECT_EQ(get_errno(look_up({"/run/deleted"}).status()), ENOENT);
+  EXPECT_EQ(get_errno(look_up({.base = deleted}).status()), ENOENT);
+  EXPECT_GT(write_file("/run/next"), unwritten);
+  EXPECT_TRUE(are_replicas_equal());
+}
+
+TEST_F(ManagerRecoveryTest, EntriesOfDeletedDirectoryArePrivateInLostAndFound) {
+  NamespaceClient& names = owner_->get_namespace();
+  await_value(names.make_directory({}, {"/old"}, 0700));
+  const InodeId inode = write_file("/old/file");
+  run_for(1min);
+  require_ok(get_simulator().run_task(names.rename_entry({}, {"/old/file"}, {"/moved"})));
+  require_ok(get_simulator().run_task(names.remove_directory({}, {"/old"})));
+  lose_manager_data(*cluster_);
+  run_recovery();
+  expect_found_file(inode);
+  EXPECT_EQ(look_up({.base = inode})->attributes.mode, S_IFREG | 0600);
+}
+
+TEST_F(ManagerRecoveryTest, NoAcknowledgedWriteGoesToFileWithoutName) {
+  check_options_.reset();  // The unwritten file disappears without an unlink.
+  const ClientFile written = create_file("/written");
+  const ClientFile unwritten = create_file("/unwritten");
+  lose_manager_data(*cluster_);
+  tags_[written.get_layout().inode] = write_range(written, kFileRange).tag;
+  require_ok(recover_managers(*cluster_).status());
+  EXPECT_EQ(wait_for_result(start_write(unwritten)), ENOENT);
+  expect_found_file(written.get_layout().inode);
+  write_range(written);
+}
+
+TEST_F(ManagerRecoveryTest, RepeatedRecoveryReusesNoInode) {
+  InodeId last_inode = 0;
+  for (int index = 0; index < 3; ++index) {
+    write_file(fmt::format("/written-{}", index));
+    EXPECT_GT(tags_.rbegin()->first, last_inode);
+    last_inode = create_file(fmt::format("/unwritten-{}", index)).get_layout().inode;
+    lose_manager_data(*cluster_);
+    require_ok(recover_managers(*cluster_).status());
+  }
+  for (const auto& [inode, tag] : tags_) EXPECT_TRUE(look_up({.base = inode}).ok());
+}
+
+TEST_F(ManagerRecoveryTest, WaitsForEveryServerThatIsNotDeclaredLost) {
+  const InodeId named = write_file("/named");
+  run_for(1min);
+  const InodeId newer = write_file("/newer");
+  lose_manager_data(*cluster_);
+  ServerNode& server = cluster_->get_servers().front();
+  server.lose_power();
+  const Status error = recover_managers(*cluster_).status();
+  EXPECT_TRUE(get_message(error).starts_with("these servers do not answer: server-0;")) << error;
+
+  require_ok(recover_managers(*cluster_, {server.get_name()}).status());
+  expect_found_file(newer);
+  write_file("/named");
+  server.start();
+  require_ok(cluster_->wait_until_healthy());
+  expect_file("/named", named);
+  EXPECT_TRUE(are_replicas_equal());
+}
+
+TEST_F(ManagerRecoveryTest, DerivesEpochsThatNoJournalHas) {
+  const InodeId inode = write_file("/named");
+  run_for(1min);
+  std::map<std::shared_ptr<FileImage>, uint64_t> journal_sizes;
+  for (const ServerNode& server : cluster_->get_servers()) {
+    for (const std::string& name : find_files(server, "recovery.journal")) {
+      const std::shared_ptr<FileImage>& image = server.get_disk().get_files().at(name);
+      journal_sizes[image] = image->list_nonzero_blocks().back() + kBlockSize;
+    }
+  }
+  ServerNode& failed_server = find_member(0);
+  failed_server.kill();
+  wait_for_failover(failed_server);
+  write_file("/named");
+
+  lose_manager_data(*cluster_);
+  for (const auto& [image, size] : journal_sizes) image->truncate(size);
+  for (ServerNode& server : cluster_->get_servers()) server.restart();
+  run_recovery();
+  EXPECT_GT(get_probe_count("manager.epoch_derived_from_stores"), 0);
+  expect_file("/named", inode);
+  EXPECT_TRUE(are_replicas_equal());
+}
+
+TEST_F(ManagerRecoveryTest, BackupWithOlderNamespaceIsRefusedUntilRecovery) {
+  run_for(1min);
+  KeyValueDatabase& database = get_simulator().get_database();
+  const KeyValueDatabase backup = database;
+  const InodeId inode = write_file("/named");
+  run_for(1min);
+  lose_manager_data(*cluster_);
+  database.replace_contents(backup.get_entries(), backup.get_revision());
+  cluster_->get_managers().front().start();
+  EXPECT_EQ(get_errno(look_up({"/named"}).status()), EIO);
+  lose_manager_data(*cluster_);
+  run_recovery();
+  expect_file("/named", inode);
+}
+
+TEST_F(ManagerRecoveryTest, StatusReportsOutdatedCopy) {
+  for (ServerNode& server : cluster_->get_servers()) server.kill();
+  require_ok(cluster_->wait_for_status([](const ClusterStatus& status) {
+    return std::ranges::any_of(status.problems, [](const Problem& problem) {
+      return problem.description.starts_with("the servers' copy of the namespace was not updated");
+    });
+  }));
+}
+
+}  // namespace
+}  // namespace ldfs

@@ -1,0 +1,88 @@
+"""`ldfs manager recover` after the managers' data was lost or replaced by a backup."""
+
+import os
+import random
+
+import pytest
+
+from harness.client import Client
+from harness.process import wait_until
+
+OWNER_ID = 1234
+
+
+def make_contents(path):
+    return random.Random(path).randbytes(3_000_000)
+
+
+def write_file(client, path):
+    with client.open(path) as file:
+        file.pwrite(make_contents(path), 0)
+
+
+def read_file(client, path):
+    with client.open(path, os.O_RDONLY) as file:
+        return file.pread(4_000_000, 0)
+
+
+def recover_managers(cluster, *arguments, **options):
+    config_path = cluster.directory / "manager-0/manager.toml"
+    return cluster.run("manager", "recover", "--config", config_path, *arguments, **options)
+
+
+def is_name_copied(cluster, name):
+    return any(name in path.read_bytes() for path in cluster.directory.rglob("namespace-*"))
+
+
+@pytest.mark.parametrize(
+    ("manager_count", "has_backup", "restarts_servers"),
+    [(1, False, False), (3, False, True), (3, True, False)],
+)
+def test_recovery_restores_files(start_cluster, manager_count, has_backup, restarts_servers):
+    cluster = start_cluster(servers=3, managers=manager_count, capacity="256MiB")
+    managers = cluster.get_node_names("manager")
+    config_path = cluster.directory / "owner.toml"
+    cluster.run("credential", "issue", "--output", config_path, "--uid", OWNER_ID, "--gid", 56)
+    backups = {}
+    if has_backup:
+        cluster.terminate(*managers)
+        backups = {name: cluster.snapshot_disk(name) for name in managers}
+        cluster.up()
+
+    with Client(config_path) as client:
+        write_file(client, "/deleted")
+        write_file(client, "/named")
+        wait_until(lambda: is_name_copied(cluster, b"/named"), "the servers have the name")
+        client.unlink("/deleted")
+        write_file(client, "/newer")
+    named, newer = (cluster.run_json("stat", path) for path in ("/named", "/newer"))
+
+    cluster.kill(*managers)
+    for name in managers:
+        cluster.wipe_disk(name)
+    for name, backup in backups.items():
+        cluster.restore_disk(name, backup)
+    if restarts_servers:
+        cluster.kill(*cluster.get_node_names("server"))
+        cluster.start(*cluster.get_node_names("server"))
+    recover_managers(cluster)
+    cluster.up()
+
+    found_path = f"/lost+found/{newer['inode']}"
+    assert cluster.run("ls", "/").stdout.replace("/", "").split() == ["lost+found", "named"]
+    assert cluster.run_json("stat", "/named")["inode"] == named["inode"]
+    found = cluster.run_json("stat", found_path)
+    assert (found["uid"], found["gid"]) == (OWNER_ID, 56)
+    with Client(config_path) as client:
+        assert read_file(client, "/named") == make_contents("/named")
+        assert read_file(client, found_path) == make_contents("/newer")
+        write_file(client, "/next")
+    assert cluster.run_json("stat", "/next")["inode"] > newer["inode"]
+    cluster.wait_until_health()
+    cluster.run("scrub")
+
+
+def test_recovery_refuses_while_a_manager_runs(start_cluster):
+    cluster = start_cluster(servers=2, managers=3, capacity="256MiB")
+    cluster.kill("manager-0")
+    assert "is running; stop all managers" in recover_managers(cluster, expected_status=1).stderr
