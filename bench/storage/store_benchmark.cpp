@@ -131,7 +131,8 @@ class StoreDriver {
       const auto [group, range] = get_placement(next_record_++);
       if (group % 2 != 0) continue;
       const TimePoint start_time = clock_.now();
-      const RangeContents contents = get_checked_value(co_await store_->read(group, inode_, range));
+      const RangeContents contents =
+          get_checked_value(co_await store_->read(group, inode_, range, {}));
       latencies_.push_back(clock_.now() - start_time);
       uint32_t checksum = 0;
       for (const Extent& extent : contents.extents) {

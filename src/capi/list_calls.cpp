@@ -1,4 +1,5 @@
 #include "capi/handles.h"
+#include "capi/list_batches.h"
 #include "client/pieces.h"
 
 namespace ldfs::capi {
@@ -18,20 +19,52 @@ class ListRunner {
 
   Task<> run_list() {
     const TimePoint deadline = get_clock().now() + timeout_;
-    (co_await run_in_window(get_clock(), list_.size(), kMaxWindowSize, [&](size_t index) {
-      return record_result(index, deadline - get_clock().now());
-    })).IgnoreError();
+    std::vector<size_t> valid_indexes;
+    for (size_t index = 0; index < list_.size(); ++index) {
+      if (const Status status = validate_operation(list_[index]); status.ok()) {
+        valid_indexes.push_back(index);
+      } else {
+        record_result(index, status);
+      }
+    }
+    const ListBatches batches(list_, valid_indexes);
+    (co_await run_in_window(get_clock(), batches.size(), batches.get_window_size(),
+                            [&](size_t index) {
+                              return run_batch(batches.get_indexes(index),
+                                               deadline - get_clock().now());
+                            }))
+        .IgnoreError();
   }
 
-  // Always succeeds, so that the remaining operations run.
-  Task<Status> record_result(size_t index, Duration timeout) {
-    const StatusOr<size_t> size = co_await run_operation(list_[index], timeout);
+  // Always succeeds, so that the remaining batches run.
+  Task<Status> run_batch(std::span<const size_t> indexes, Duration timeout) {
+    const ldfs_io& first = list_[indexes.front()];
+    if (indexes.size() == 1) {
+      record_result(indexes.front(), co_await run_operation(first, timeout));
+      co_return OkStatus();
+    }
+    std::vector<IoRange> ranges;
+    ranges.reserve(indexes.size());
+    for (const size_t index : indexes) {
+      const ldfs_io& io = list_[index];
+      ranges.push_back({io.offset, {static_cast<char*>(io.buffer), io.length}});
+    }
+    const StatusOr<uint64_t> end_offset = co_await run_ranges(first, ranges, timeout);
+    auto range = ranges.begin();
+    for (const size_t index : indexes) {
+      record_result(index, end_offset.ok()
+                               ? StatusOr<size_t>((range++)->count_bytes_below(*end_offset))
+                               : end_offset.status());
+    }
+    co_return OkStatus();
+  }
+
+  void record_result(size_t index, const StatusOr<size_t>& size) {
     list_[index].result = size.ok() ? static_cast<ssize_t>(*size) : -get_errno(size.status());
     if (!size.ok() && index < first_error_index_) {
       first_error_index_ = index;
       first_error_ = add_context(size.status(), fmt::format("list[{}]", index));
     }
-    co_return OkStatus();
   }
 
   Status validate_operation(const ldfs_io& io) const {
@@ -44,7 +77,6 @@ class ListRunner {
   }
 
   Task<StatusOr<size_t>> run_operation(const ldfs_io& io, Duration timeout) {
-    LDFS_CO_RETURN_IF_ERROR(validate_operation(io));
     char* const data = static_cast<char*>(io.buffer);
     if (io.operation == LDFS_READ) {
       co_return co_await state_.client.read(io.file->file, {data, io.length}, io.offset, {timeout});
@@ -53,6 +85,17 @@ class ListRunner {
     LDFS_CO_RETURN_IF_ERROR(
         co_await state_.client.write(io.file->file, {data, io.length}, io.offset, {timeout}));
     co_return io.length;
+  }
+
+  // Applies the file and operation of `io` to `ranges`, with the result of Client::read_list().
+  Task<StatusOr<uint64_t>> run_ranges(const ldfs_io& io, std::span<const IoRange> ranges,
+                                      Duration timeout) {
+    if (io.operation == LDFS_READ) {
+      co_return co_await state_.client.read_list(io.file->file, ranges, {timeout});
+    }
+    io.file->is_modified = true;
+    LDFS_CO_RETURN_IF_ERROR(co_await state_.client.write_list(io.file->file, ranges, {timeout}));
+    co_return kMaxFileSize;
   }
 
   ClientState& state_;

@@ -1,6 +1,7 @@
 #include "client/client.h"
 
 #include "client/range_reader.h"
+#include "client/range_runs.h"
 #include "client/writer.h"
 #include "ldfs/ldfs.h"
 
@@ -18,6 +19,13 @@ Status describe_io_error(const Status& error, std::string_view verb, const FileH
                                         offset, describe_file(file)));
 }
 
+Status describe_list_error(const Status& error, std::string_view verb, const FileHandle& file,
+                           std::span<const IoRange> run) {
+  return add_context(
+      error, fmt::format("cannot {} {} ranges in [{}, {}) of {}", verb, run.size(),
+                         run.front().offset, run.back().get_range().end, describe_file(file)));
+}
+
 Status describe_resize_error(const Status& error, const FileHandle& file, uint64_t size) {
   return add_context(error, fmt::format("cannot resize {} to {} bytes", describe_file(file), size));
 }
@@ -33,6 +41,21 @@ Status check_modification(const FileHandle& file, uint64_t offset, size_t length
   LDFS_RETURN_IF_ERROR(check_length(length));
   if (offset < kMaxFileSize - length) return OkStatus();
   return make_error(EFBIG, "a file must be smaller than {} bytes", kMaxFileSize);
+}
+
+Status check_read(const FileHandle& file, uint64_t offset, size_t length) {
+  if (!file.capability.can_read) return make_error(EBADF, "the file is not open for reading");
+  if (offset > kMaxFileSize) return make_error(EINVAL, "the offset exceeds {}", kMaxFileSize);
+  return check_length(length);
+}
+
+Status check_list(Status (*check_range)(const FileHandle&, uint64_t, size_t), std::string_view verb,
+                  const FileHandle& file, std::span<const IoRange> ranges) {
+  for (const auto& [offset, bytes] : ranges) {
+    const Status status = check_range(file, offset, bytes.size());
+    if (!status.ok()) return describe_io_error(status, verb, file, bytes.size(), offset);
+  }
+  return OkStatus();
 }
 
 }  // namespace
@@ -94,54 +117,53 @@ Task<Status> Client::write(const FileHandle& file, std::string_view data, uint64
                            IoOptions options) {
   Status status = check_modification(file, offset, data.size());
   if (status.ok() && !data.empty()) {
-    status = co_await components_->writer.write(file.capability, data, offset, std::move(options));
+    const IoRange range = make_write_range(data, offset);
+    status = co_await components_->writer.write(file.capability, {&range, 1}, std::move(options));
   }
   co_return status.ok() ? status : describe_io_error(status, "write", file, data.size(), offset);
 }
 
 Task<StatusOr<size_t>> Client::read(const FileHandle& file, std::span<char> destination,
                                     uint64_t offset, IoOptions options) {
-  Status status = check_length(destination.size());
-  if (offset > kMaxFileSize) status = make_error(EINVAL, "the offset exceeds {}", kMaxFileSize);
-  if (!file.capability.can_read) status = make_error(EBADF, "the file is not open for reading");
+  Status status = check_read(file, offset, destination.size());
   if (status.ok()) {
-    const size_t length = std::min(destination.size(), kMaxFileSize - offset);
-    if (length == 0) co_return 0;
-    RangeReader reader(components_->router, components_->sizes, file.capability,
-                       destination.first(length), offset,
+    if (destination.empty()) co_return 0;
+    const IoRange range{offset, destination};
+    RangeReader reader(components_->router, components_->sizes, file.capability, {&range, 1},
                        components_->clock.now() + options.timeout);
-    const StatusOr<size_t> byte_count = co_await reader.read_range();
-    if (byte_count.ok()) co_return byte_count;
-    status = byte_count.status();
+    const StatusOr<uint64_t> end_offset = co_await reader.read_ranges();
+    if (end_offset.ok()) co_return range.count_bytes_below(*end_offset);
+    status = end_offset.status();
   }
   co_return describe_io_error(status, "read", file, destination.size(), offset);
 }
 
 Task<Status> Client::write_list(const FileHandle& file, std::span<const IoRange> ranges,
                                 IoOptions options) {
-  const auto is_descending = [](const IoRange& left, const IoRange& right) {
-    return right.offset < left.get_range().end;
-  };
-  const bool is_sorted = std::ranges::adjacent_find(ranges, is_descending) == ranges.end();
-  co_return co_await run_in_window(
-      components_->clock, ranges.size(), is_sorted ? kMaxWindowSize : 1, [&](size_t index) {
-        const auto& [offset, bytes] = ranges[index];
-        return write(file, {bytes.data(), bytes.size()}, offset, options);
-      });
+  LDFS_CO_RETURN_IF_ERROR(check_list(check_modification, "write", file, ranges));
+  const TimePoint deadline = components_->clock.now() + options.timeout;
+  for (RangeRuns runs(ranges); !runs.empty();
+       options.timeout = deadline - components_->clock.now()) {
+    const std::span<const IoRange> run = runs.take_run();
+    const Status status = co_await components_->writer.write(file.capability, run, options);
+    if (!status.ok()) co_return describe_list_error(status, "write", file, run);
+  }
+  co_return OkStatus();
 }
 
 Task<StatusOr<uint64_t>> Client::read_list(const FileHandle& file, std::span<const IoRange> ranges,
                                            IoOptions options) {
-  uint64_t end_offset = kMaxFileSize;
-  const auto read_range = [&](size_t index) -> Task<Status> {
-    const auto& [offset, bytes] = ranges[index];
-    const StatusOr<size_t> count = co_await read(file, bytes, offset, options);
-    if (count.ok() && *count < bytes.size()) end_offset = std::min(end_offset, offset + *count);
-    co_return count.status();
-  };
-  LDFS_CO_RETURN_IF_ERROR(
-      co_await run_in_window(components_->clock, ranges.size(), kMaxWindowSize, read_range));
-  co_return end_offset;
+  LDFS_CO_RETURN_IF_ERROR(check_list(check_read, "read", file, ranges));
+  const TimePoint deadline = components_->clock.now() + options.timeout;
+  uint64_t min_end_offset = kMaxFileSize;
+  for (RangeRuns runs(ranges); !runs.empty();) {
+    const std::span<const IoRange> run = runs.take_run();
+    RangeReader reader(components_->router, components_->sizes, file.capability, run, deadline);
+    const StatusOr<uint64_t> end_offset = co_await reader.read_ranges();
+    if (!end_offset.ok()) co_return describe_list_error(end_offset.status(), "read", file, run);
+    min_end_offset = std::min(min_end_offset, *end_offset);
+  }
+  co_return min_end_offset;
 }
 
 Task<Status> Client::truncate(const FileHandle& file, uint64_t size, IoOptions options) {

@@ -25,6 +25,10 @@ struct IoRange {
   }
 };
 
+inline IoRange make_write_range(std::string_view data, uint64_t offset) {
+  return {offset, {const_cast<char*>(data.data()), data.size()}};
+}
+
 struct IoOptions {
   Duration timeout = 60s;
   // For a caller in another process. If it returns false, a write or truncate stops with ECANCELED.

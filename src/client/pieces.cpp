@@ -21,13 +21,42 @@ Task<> run_worker(Window& window) {
 
 }  // namespace
 
-size_t PieceList::size() const {
-  return (range_.end - 1) / layout_.stripe_size - range_.begin / layout_.stripe_size + 1;
+PieceList::PieceList(const FileLayout& layout, std::span<const IoRange> ranges)
+    : layout_(layout), ranges_(ranges) {
+  uint64_t offset = 0;
+  for (size_t next = 0; next < ranges.size();) {
+    const size_t first = next;
+    const ByteRange stripe =
+        get_first_piece(layout, {std::max(offset, ranges[next].offset), kMaxFileSize});
+    RangeListBuilder builder;
+    for (; next < ranges.size(); ++next) {
+      const ByteRange part = ranges[next].get_range().intersect(stripe);
+      if (part.empty() || !builder.can_add(part)) break;
+      builder.add_range(part);
+      offset = part.end;
+      if (offset < ranges[next].get_range().end) break;
+    }
+    if (stripe.empty()) break;  // The remaining bytes of a read are past kMaxFileSize.
+    pieces_.push_back({builder.build_list(), first});
+  }
 }
 
-ByteRange PieceList::get_range(size_t index) const {
-  const uint64_t stripe_begin = (range_.begin / layout_.stripe_size + index) * layout_.stripe_size;
-  return get_first_piece(layout_, {std::max(range_.begin, stripe_begin), range_.end});
+Buffer PieceList::gather_bytes(size_t index) const {
+  const char* end = nullptr;
+  size_t size = 0;
+  bool is_contiguous = true;
+  visit_memory(index, [&](const IoRange& part) {
+    is_contiguous = is_contiguous && (size == 0 || part.bytes.data() == end);
+    end = part.bytes.data() + part.bytes.size();
+    size += part.bytes.size();
+  });
+  if (is_contiguous) return Buffer::borrow({end - size, size});
+  Buffer bytes = Buffer::allocate(size);
+  char* output = bytes.data();
+  visit_memory(index, [&](const IoRange& part) {
+    output = std::copy_n(part.bytes.data(), part.bytes.size(), output);
+  });
+  return bytes;
 }
 
 size_t PieceList::get_window_size(uint64_t window_bytes) const {

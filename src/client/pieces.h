@@ -1,28 +1,51 @@
 // Splits a call into pieces, and runs them in a bounded window.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/any_invocable.h>
 
+#include "client/file_handle.h"
+#include "common/range_list.h"
 #include "common/status.h"
 #include "protocol/layout.h"
 #include "runtime/future.h"
 
 namespace ldfs {
 
-// The parts of a non-empty range that lie in one stripe each, in offset order.
+// The parts of a call that are one request each, in offset order: the ranges within one stripe, up
+// to kMaxListRanges of them.
 class PieceList {
  public:
-  PieceList(const FileLayout& layout, ByteRange range) : layout_(layout), range_(range) {}
+  // `ranges` are ascending and not empty, and outlive this object.
+  PieceList(const FileLayout& layout, std::span<const IoRange> ranges);
 
-  size_t size() const;
-  ByteRange get_range(size_t index) const;
-  GroupId get_group(size_t index) const { return locate_group(layout_, get_range(index).begin); }
+  size_t size() const { return pieces_.size(); }
+  const RangeList& get_ranges(size_t index) const { return pieces_[index].ranges; }
+  ByteRange get_bounds(size_t index) const { return get_ranges(index).get_bounds(); }
+  GroupId get_group(size_t index) const { return locate_group(layout_, get_bounds(index).begin); }
+  // Calls `visit` with each part of the call's ranges that belongs to the piece, in order.
+  template <typename Visitor>
+  void visit_memory(size_t index, Visitor visit) const {
+    for (const IoRange& range : ranges_.subspan(pieces_[index].first_range_index)) {
+      const ByteRange part = range.get_range().intersect(get_bounds(index));
+      if (part.empty()) break;
+      visit(IoRange{part.begin, range.bytes.subspan(part.begin - range.offset, part.size())});
+    }
+  }
+  // Returns the bytes of the piece, which are borrowed if they are contiguous in memory.
+  Buffer gather_bytes(size_t index) const;
   // Returns how many pieces may be in flight at once.
   size_t get_window_size(uint64_t window_bytes) const;
 
  private:
+  struct Piece {
+    RangeList ranges;
+    size_t first_range_index = 0;
+  };
+
   FileLayout layout_;
-  ByteRange range_;
+  std::span<const IoRange> ranges_;
+  absl::InlinedVector<Piece, 2> pieces_;
 };
 
 inline constexpr size_t kMaxWindowSize = 256;

@@ -6,8 +6,9 @@
 namespace ldfs {
 namespace {
 
-Status validate_fragments(const ReadReply& reply, ByteRange piece) {
-  ByteRange remainder{piece.begin, std::min(piece.end, reply.file_size.size)};
+Status validate_fragments(const ReadReply& reply, const RangeList& piece) {
+  const uint64_t begin = piece.get_bounds().begin;
+  ByteRange remainder{begin, begin + piece.count_bytes_below(reply.file_size.size)};
   for (const auto& [offset, payload] : reply.fragments) {
     const ByteRange range{offset, offset + payload.data.size()};
     if (range.empty() || !remainder.contains(range) || !payload.has_valid_checksum()) {
@@ -19,19 +20,47 @@ Status validate_fragments(const ReadReply& reply, ByteRange piece) {
   return OkStatus();
 }
 
+// Reads the fragments of a reply, and the holes between them, as one stream of bytes.
+class FragmentStream {
+ public:
+  FragmentStream(std::span<const ReadFragment> fragments, uint64_t offset)
+      : fragments_(fragments), offset_(offset) {}
+
+  void read_bytes(std::span<char> output) {
+    while (!output.empty()) {
+      const uint64_t next_offset = fragments_.empty() ? UINT64_MAX : fragments_.front().offset;
+      size_t count = 0;
+      if (offset_ < next_offset) {
+        count = std::min(output.size(), next_offset - offset_);
+        std::fill_n(output.data(), count, '\0');
+      } else {
+        const std::string_view rest =
+            fragments_.front().payload.data.view().substr(offset_ - next_offset);
+        count = rest.copy(output.data(), output.size());
+        if (count == rest.size()) fragments_ = fragments_.subspan(1);
+      }
+      offset_ += count;
+      output = output.subspan(count);
+    }
+  }
+
+ private:
+  std::span<const ReadFragment> fragments_;
+  uint64_t offset_;
+};
+
 }  // namespace
 
 RangeReader::RangeReader(Router& router, SizeQuerier& sizes, const Capability& capability,
-                         std::span<char> destination, uint64_t offset, TimePoint deadline)
+                         std::span<const IoRange> ranges, TimePoint deadline)
     : router_(router),
       sizes_(sizes),
       capability_(capability),
-      destination_(destination),
-      range_{offset, offset + destination.size()},
+      end_offset_(ranges.back().get_range().end),
       deadline_(deadline),
-      pieces_(capability.layout, range_) {}
+      pieces_(capability.layout, ranges) {}
 
-Task<StatusOr<size_t>> RangeReader::read_range() {
+Task<StatusOr<uint64_t>> RangeReader::read_ranges() {
   while (true) {
     states_.assign(pieces_.size(), {});
     tombstones_.clear();
@@ -40,7 +69,7 @@ Task<StatusOr<size_t>> RangeReader::read_range() {
     if (!std::exchange(is_truncated_, false)) break;
     hit_probe<"client.read_restarted">();
   }
-  co_return std::clamp(known_size_, range_.begin, range_.end) - range_.begin;
+  co_return known_size_ < end_offset_ ? known_size_ : kMaxFileSize;
 }
 
 Task<Status> RangeReader::read_until_consistent() {
@@ -55,7 +84,7 @@ Task<Status> RangeReader::read_until_consistent() {
     LDFS_CO_RETURN_IF_ERROR(
         co_await run_in_window(router_.get_clock(), indexes.size(), window_size,
                                [&](size_t position) { return read_piece(indexes[position]); }));
-    if (is_first_pass && known_size_ < range_.end) {
+    if (is_first_pass && known_size_ < end_offset_) {
       LDFS_CO_RETURN_IF_ERROR(co_await query_size());
     }
   }
@@ -75,7 +104,7 @@ Task<Status> RangeReader::query_size() {
 
 bool RangeReader::needs_read(size_t index) const {
   const PieceState& state = states_[index];
-  return !state.is_read || state.valid_end < std::min(pieces_.get_range(index).end, known_size_);
+  return !state.is_read || state.valid_end < std::min(pieces_.get_bounds(index).end, known_size_);
 }
 
 Task<Status> RangeReader::read_piece(size_t index) {
@@ -84,8 +113,10 @@ Task<Status> RangeReader::read_piece(size_t index) {
   while (true) {
     LDFS_CO_RETURN_IF_ERROR(co_await route.wait_for_primary());
     const uint64_t size_before_read = known_size_;
-    const StatusOr<ReadReply> reply =
-        co_await route.send_attempt(ReadRequest{capability_, pieces_.get_range(index)});
+    const StatusOr<ReadReply> reply = co_await route.send_attempt(
+        ReadRequest{.capability = capability_,
+                    .range = pieces_.get_bounds(index),
+                    .range_table = pieces_.get_ranges(index).get_table()});
     const Status status =
         reply.ok() ? store_reply(index, *reply, size_before_read) : reply.status();
     if (status.ok()) {
@@ -98,8 +129,8 @@ Task<Status> RangeReader::read_piece(size_t index) {
 }
 
 Status RangeReader::store_reply(size_t index, const ReadReply& reply, uint64_t size_before_read) {
-  const ByteRange piece = pieces_.get_range(index);
-  LDFS_RETURN_IF_ERROR(validate_fragments(reply, piece));
+  const ByteRange piece = pieces_.get_bounds(index);
+  LDFS_RETURN_IF_ERROR(validate_fragments(reply, pieces_.get_ranges(index)));
   PieceState& state = states_[index];
   state.is_read = true;
   record_tombstone(pieces_.get_group(index), reply.file_size.newest_tombstone);
@@ -107,15 +138,10 @@ Status RangeReader::store_reply(size_t index, const ReadReply& reply, uint64_t s
   state.valid_end =
       std::clamp(std::max(reply.file_size.size, size_before_read), piece.begin, piece.end);
 
-  const auto locate = [&](uint64_t offset) {
-    return destination_.data() + (offset - range_.begin);
-  };
-  char* position = locate(piece.begin);
-  for (const auto& [offset, payload] : reply.fragments) {
-    std::fill(position, locate(offset), 0);
-    position = std::copy_n(payload.data.data(), payload.data.size(), locate(offset));
-  }
-  std::fill(position, locate(state.valid_end), 0);
+  FragmentStream stream(reply.fragments, piece.begin);
+  pieces_.visit_memory(index, [&](const IoRange& part) {
+    stream.read_bytes(part.bytes.first(part.count_bytes_below(state.valid_end)));
+  });
   return OkStatus();
 }
 

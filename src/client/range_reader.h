@@ -12,12 +12,12 @@ namespace ldfs {
 // it was read. Otherwise its whole piece is read again, so that each piece stays atomic (P6, W11).
 class RangeReader {
  public:
-  // `destination` is not empty.
+  // `ranges` are ascending and not empty.
   RangeReader(Router& router, SizeQuerier& sizes, const Capability& capability,
-              std::span<char> destination, uint64_t offset, TimePoint deadline);
+              std::span<const IoRange> ranges, TimePoint deadline);
 
-  // Returns the byte count.
-  Task<StatusOr<size_t>> read_range();
+  // Returns the size of the file if that ends the read early, or else kMaxFileSize.
+  Task<StatusOr<uint64_t>> read_ranges();
 
  private:
   struct PieceState {
@@ -37,8 +37,7 @@ class RangeReader {
   Router& router_;
   SizeQuerier& sizes_;
   const Capability& capability_;
-  std::span<char> destination_;
-  ByteRange range_;
+  uint64_t end_offset_;
   TimePoint deadline_;
   PieceList pieces_;
   absl::InlinedVector<PieceState, 2> states_;

@@ -4,13 +4,13 @@
 
 namespace ldfs {
 
-Task<Status> Writer::write(const Capability& capability, std::string_view data, uint64_t offset,
+Task<Status> Writer::write(const Capability& capability, std::span<const IoRange> ranges,
                            IoOptions options) {
-  return apply_modification({capability, {offset, offset + data.size()}, data}, std::move(options));
+  return apply_modification({capability, ranges}, std::move(options));
 }
 
 Task<Status> Writer::truncate(const Capability& capability, uint64_t size, IoOptions options) {
-  return apply_modification({capability, {size, kMaxFileSize}}, std::move(options));
+  return apply_modification({capability, {}, size}, std::move(options));
 }
 
 // Writes a zero as the last byte. If that byte is past the end of the file, its version is at most
@@ -19,6 +19,7 @@ Task<Status> Writer::extend(const Capability& capability, uint64_t size, IoOptio
   static constexpr char kZero = 0;
   Clock& clock = router_.get_clock();
   const TimePoint deadline = clock.now() + options.timeout;
+  const IoRange last_byte = make_write_range({&kZero, 1}, size - 1);
   Backoff backoff;
   while (true) {
     const auto snapshot = co_await sizes_.query_size(capability, deadline);
@@ -26,7 +27,7 @@ Task<Status> Writer::extend(const Capability& capability, uint64_t size, IoOptio
     const Version fence = (*snapshot)->tombstones[locate_group(capability.layout, size - 1)];
     options.timeout = deadline - clock.now();
     const Status status =
-        co_await apply_modification({capability, {size - 1, size}, {&kZero, 1}, fence}, options);
+        co_await apply_modification({capability, {&last_byte, 1}, 0, fence}, options);
     if (get_errno(status) != ESTALE) co_return status;
     const TimePoint now = clock.now();
     co_await sleep_for(clock, std::clamp(deadline - now, 0ns, backoff.record_attempt(now)));
@@ -35,8 +36,8 @@ Task<Status> Writer::extend(const Capability& capability, uint64_t size, IoOptio
 
 Task<Status> Writer::apply_modification(Modification modification, IoOptions options) {
   const FileLayout& layout = modification.capability.layout;
-  const bool is_truncate = modification.data.empty();
-  const PieceList pieces(layout, modification.range);
+  const bool is_truncate = modification.ranges.empty();
+  const PieceList pieces(layout, modification.ranges);
   const size_t piece_count = is_truncate ? layout.group_count : pieces.size();
   const auto get_group = [&](size_t index) {
     return is_truncate ? static_cast<GroupId>(index) : pieces.get_group(index);
@@ -67,13 +68,15 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
       router_.get_clock(), piece_count, window_size, [&](size_t index) {
         WriteRequest request{.capability = modification.capability,
                              .group = get_group(index),
-                             .range = is_truncate ? modification.range : pieces.get_range(index),
+                             .range = is_truncate
+                                          ? ByteRange{modification.truncated_size, kMaxFileSize}
+                                          : pieces.get_bounds(index),
                              .is_truncate = is_truncate,
                              .request_number = first_number + index,
                              .fence = fences[index]};
         if (!is_truncate) {
-          request.payload = make_payload(Buffer::borrow(modification.data.substr(
-              request.range.begin - modification.range.begin, request.range.size())));
+          request.range_table = pieces.get_ranges(index).get_table();
+          request.payload = make_payload(pieces.gather_bytes(index));
         }
         return write_piece(call, std::move(request));
       });

@@ -13,18 +13,18 @@ class Writer {
  public:
   Writer(Router& router, SizeQuerier& sizes) : router_(router), sizes_(sizes) {}
 
-  // `data` is not empty.
-  Task<Status> write(const Capability& capability, std::string_view data, uint64_t offset,
+  // `ranges` are ascending and not empty.
+  Task<Status> write(const Capability& capability, std::span<const IoRange> ranges,
                      IoOptions options);
   Task<Status> truncate(const Capability& capability, uint64_t size, IoOptions options);
   Task<Status> extend(const Capability& capability, uint64_t size, IoOptions options);
 
  private:
-  // A write has a piece for each stripe. A truncate has no data, and a piece for each group.
+  // A write has a piece for each stripe. A truncate has no ranges, and a piece for each group.
   struct Modification {
     const Capability& capability;
-    ByteRange range;
-    std::string_view data;
+    std::span<const IoRange> ranges;
+    uint64_t truncated_size = 0;
     // Replaces the session's fence, and makes any conflict an error.
     std::optional<Version> required_fence;
   };

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/checksum.h"
+#include "common/range_list.h"
 #include "common/types.h"
 
 namespace ldfs {
@@ -15,6 +16,14 @@ enum class ExtentKind : uint8_t {
   kDamaged,    // Data of which this server has no valid copy. There is no payload.
 };
 
+// The position of a scan over a group's extents, which runs in (inode, offset) order.
+struct ScanCursor {
+  InodeId inode = 0;
+  uint64_t offset = 0;
+
+  auto operator<=>(const ScanCursor&) const = default;
+};
+
 // A byte range of one file in one group, at one version. For each byte the highest version wins.
 struct Extent {
   InodeId inode = 0;
@@ -22,13 +31,27 @@ struct Extent {
   Version version;
   ExtentKind kind = ExtentKind::kData;
   Payload payload;
+  // If not empty, the extent is a list with the bounds `range`. Only that of a Record can be one.
+  Buffer range_table;
 
-  uint64_t get_data_size() const { return kind == ExtentKind::kData ? range.size() : 0; }
+  bool is_valid() const {
+    return range_table.empty() || (kind == ExtentKind::kData && get_ranges().has_valid_table());
+  }
+  ScanCursor get_first_key() const { return {inode, range.begin}; }
+  RangeList get_ranges() const { return {range, range_table}; }
+  uint64_t get_data_size() const {
+    return kind == ExtentKind::kData ? get_ranges().count_bytes() : 0;
+  }
   bool has_valid_payload() const {
     return payload.data.size() == get_data_size() &&
            (kind != ExtentKind::kData || payload.has_valid_checksum());
   }
 };
+
+// Returns an extent for each range of `extent`, which has its payload.
+std::vector<Extent> split_list(const Extent& extent);
+// Returns the part of `extent`, which is not a list, that overlaps `range`.
+Extent clip_extent(Extent extent, ByteRange range);
 
 // One entry of a group's log: a piece or a truncate. Its position is `extent.version`.
 struct Record {
@@ -44,14 +67,6 @@ struct Record {
 struct AppliedWrite {
   WriteId write_id;
   Version version;
-};
-
-// The position of a scan over a group's extents, which runs in (inode, offset) order.
-struct ScanCursor {
-  InodeId inode = 0;
-  uint64_t offset = 0;
-
-  auto operator<=>(const ScanCursor&) const = default;
 };
 
 // What one group knows about a file's size.

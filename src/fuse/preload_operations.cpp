@@ -26,7 +26,7 @@ StatusOr<std::vector<IoRange>> parse_list(char* slot, size_t range_count) {
 }
 
 Task<Status> serve_list(FileSystem& file_system, FuseRequest& request, OpenFile& file,
-                        preload::Operation operation, std::vector<IoRange> ranges) {
+                        preload::Operation operation, char* table, std::vector<IoRange> ranges) {
   StatusOr<uint64_t> end_offset = 0;
   if (operation == preload::Operation::kRead) {
     end_offset = co_await file.read_list(ranges);
@@ -43,7 +43,9 @@ Task<Status> serve_list(FileSystem& file_system, FuseRequest& request, OpenFile&
   size_t total_count = 0;
   for (const IoRange& range : ranges) {
     const size_t count = range.count_bytes_below(*end_offset);
-    std::ranges::fill(range.bytes.subspan(count), 0);
+    const preload::ListRange result{range.offset, count};
+    if (count < range.bytes.size()) std::memcpy(table, &result, sizeof(result));
+    table += sizeof(result);
     total_count += count;
   }
   request.reply_ioctl(total_count);
@@ -62,7 +64,7 @@ Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request,
   if (range_count > 0) {
     StatusOr<std::vector<IoRange>> ranges = parse_list(slot, range_count);
     LDFS_CO_RETURN_IF_ERROR(ranges.status());
-    co_return co_await serve_list(file_system, request, *file, operation, *std::move(ranges));
+    co_return co_await serve_list(file_system, request, *file, operation, slot, *std::move(ranges));
   }
   const FileLayout& layout = file->get_capability().layout;
   const size_t length =

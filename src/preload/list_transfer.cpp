@@ -41,7 +41,7 @@ ssize_t transfer_through_kernel(Operation operation, int descriptor,
       length -= count;
       total_count += count;
     }
-    memory.clear_bytes(length);
+    memory.skip_bytes(length);
   }
   return total_count;
 }

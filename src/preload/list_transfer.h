@@ -10,8 +10,8 @@
 // Ascending offsets are fastest. Writes that overlap apply in list order.
 //
 // A write returns the total length once all of it is durable. A read returns the number of bytes
-// before the end of the file, and sets the others to zero. After an error the result is -1, errno
-// is set, and any of the ranges may have been written. The file offset does not change.
+// before the end of the file, and leaves the others unchanged. After an error the result is -1,
+// errno is set, and any of the ranges may have been written. The file offset does not change.
 extern "C" [[gnu::visibility("default")]] ssize_t ldfs_preload_transfer_list(
     int descriptor, ldfs::preload::Operation operation, const ldfs::preload::ListRange* ranges,
     size_t range_count, const iovec* vectors, size_t vector_count);

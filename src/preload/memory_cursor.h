@@ -28,9 +28,6 @@ class MemoryCursor {
   void skip_bytes(size_t length) {
     visit_bytes(length, [](std::span<char> /*bytes*/) {});
   }
-  void clear_bytes(size_t length) {
-    visit_bytes(length, [](std::span<char> bytes) { std::ranges::fill(bytes, 0); });
-  }
   void gather_bytes(char* output, size_t length) {
     visit_bytes(length, [&](std::span<char> bytes) {
       output = std::copy_n(bytes.data(), bytes.size(), output);

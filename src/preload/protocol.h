@@ -50,7 +50,7 @@ struct Transfer {
   uint32_t slot_index = 0;
   Operation operation{};
   // If not 0, the slot holds this many ListRange and then their bytes, and `offset` and
-  // `remaining_length` are unused.
+  // `remaining_length` are unused. A read shortens the ranges that pass the end of the file.
   uint64_t range_count = 0;
 };
 

@@ -69,10 +69,7 @@ ssize_t Slot::transfer_list(std::span<const ListRange> ranges, MemoryCursor memo
                               ? transfer_batch(ranges.first(range_count), length, memory)
                               : transfer_range(ranges.front(), memory);
     if (count < 0) return -1;
-    if (range_count == 0) {
-      memory.skip_bytes(count);
-      memory.clear_bytes(ranges[range_count++].length - count);
-    }
+    if (range_count == 0) memory.skip_bytes(ranges[range_count++].length);
     total_count += count;
     ranges = ranges.subspan(range_count);
   }
@@ -90,7 +87,14 @@ ssize_t Slot::transfer_batch(std::span<const ListRange> ranges, size_t length,
                           .operation = operation_,
                           .range_count = ranges.size()};
   const int result = ioctl(descriptor_, kTransfer, &transfer);
-  if (result >= 0 && operation_ == Operation::kRead) memory.scatter_bytes(data, length);
+  if (result < 0 || operation_ == Operation::kWrite) return result;
+  const auto* read_range = reinterpret_cast<const ListRange*>(slot);
+  for (const char* input = data; const ListRange& range : ranges) {
+    const size_t count = (read_range++)->length;
+    memory.scatter_bytes(input, count);
+    memory.skip_bytes(range.length - count);
+    input += range.length;
+  }
   return result;
 }
 

@@ -96,6 +96,8 @@ struct WriteRequest {
   Duration elapsed{};  // Since the call started.
   Duration timeout{};  // Until the call fails.
   PayloadSource payload_source = PayloadSource::kRequest;
+  // If not empty, the piece is a RangeList with the bounds `range`.
+  Buffer range_table;
   Payload payload;
 };
 
@@ -111,6 +113,7 @@ struct StagePayload {
 };
 
 struct ReadFragment {
+  // For a list, the begin of its bounds plus the position in its stream of bytes.
   uint64_t offset = 0;
   Payload payload;
 };
@@ -129,6 +132,7 @@ struct ReadRequest {
   Capability capability;
   ByteRange range;  // Non-empty and inside one stripe.
   Duration timeout{};
+  Buffer range_table;  // As in WriteRequest.
 };
 
 struct GetSizeReply {

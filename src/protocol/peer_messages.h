@@ -145,8 +145,8 @@ struct ScanRequest {
 };
 
 struct FetchRangeReply {
-  std::vector<Extent> extents;  // The valid parts at the requested version.
-  bool is_deleted = false;
+  std::vector<Extent> extents;  // The valid parts at the requested versions, sorted.
+  InodeSet deleted_inodes;
 };
 
 struct FetchRangeRequest {
@@ -154,7 +154,7 @@ struct FetchRangeRequest {
   using Reply = FetchRangeReply;
 
   GroupId group = 0;
-  Extent damaged;
+  std::vector<Extent> damaged;  // Sorted.
 };
 
 struct CompareExtentsReply {

@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxTickets = 8192;
 constexpr size_t kMaxRetainedBytes = 2 * kMiB;
+// Of the lists among the targets. It also bounds the time of a search for overlaps.
+constexpr size_t kMaxTableBytes = 2 * kMiB;
 
 size_t get_payload_size(const Ticket& ticket) {
   return ticket.payload ? ticket.payload->data.size() : 0;
@@ -22,6 +24,7 @@ size_t TicketTable::remove_if(Predicate predicate) {
   return tickets_.remove_if([&](const Ticket& ticket) {
     if (!predicate(ticket)) return false;
     retained_bytes_ -= get_payload_size(ticket);
+    table_bytes_ -= ticket.target.range_table.size();
     return true;
   });
 }
@@ -29,6 +32,7 @@ size_t TicketTable::remove_if(Predicate predicate) {
 void TicketTable::clear() {
   tickets_.clear();
   retained_bytes_ = 0;
+  table_bytes_ = 0;
 }
 
 bool TicketTable::issue(Ticket ticket) {
@@ -36,6 +40,13 @@ bool TicketTable::issue(Ticket ticket) {
   remove_if([&](const Ticket& other) {
     return other.write_id == ticket.write_id || other.number == evicted_number;
   });
+  if (Buffer& table = ticket.target.range_table; !table.empty()) {
+    table = Buffer::copy_from(table.view());  // It was a slice of the whole request.
+    table_bytes_ += table.size();
+    remove_if([&](const Ticket& other) {
+      return table_bytes_ > kMaxTableBytes && !other.target.range_table.empty();
+    });
+  }
   if (retained_bytes_ + get_payload_size(ticket) > kMaxRetainedBytes) ticket.payload.reset();
   retained_bytes_ += get_payload_size(ticket);
   return tickets_.emplace_back(std::move(ticket)).payload.has_value();

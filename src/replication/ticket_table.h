@@ -11,10 +11,13 @@ namespace ldfs {
 struct FileRange {
   InodeId inode = 0;
   ByteRange range;
+  Buffer range_table;
 
   bool operator==(const FileRange&) const = default;
+  RangeList get_ranges() const { return {range, range_table}; }
   bool overlaps(const FileRange& other) const {
-    return inode == other.inode && range.overlaps(other.range);
+    return inode == other.inode && range.overlaps(other.range) &&
+           get_ranges().overlaps(other.get_ranges());
   }
 };
 
@@ -63,6 +66,7 @@ class TicketTable {
 
   std::list<Ticket> tickets_;  // In issue order.
   size_t retained_bytes_ = 0;
+  size_t table_bytes_ = 0;
 };
 
 }  // namespace ldfs

@@ -94,7 +94,7 @@ void BackupLink::send_record(const Record& record, Duration age, bool is_staged)
   if (std::exchange(announced_epochs_[record.group], epoch) != epoch) {
     connection_->send(AnnounceEpoch{groups_.get_entry(record.group)});
   }
-  credit_.spend(get_record_cost(record.extent.get_data_size()));
+  credit_.spend(get_record_cost(record.extent));
   Append message{age, is_staged, record};
   if (is_staged) message.record.extent.payload.data = {};
   connection_->send(message);

@@ -15,7 +15,8 @@ constexpr Duration kActivePrimaryCreditTimeout = 10s;
 // Gives `message` its data if `payload`, whose checksum is verified, is the one that was ordered.
 bool attach_payload(Append& message, Payload payload) {
   Extent& extent = message.record.extent;
-  if (payload.checksum != extent.payload.checksum || payload.data.size() != extent.range.size()) {
+  if (payload.checksum != extent.payload.checksum ||
+      payload.data.size() != extent.get_data_size()) {
     return false;
   }
   extent.payload = std::move(payload);
@@ -71,7 +72,7 @@ Status BackupService::handle(Session& session, Append message) {
   PrimaryLink& link = **found;
   const Record& record = message.record;
   const GroupVersion position{record.group, record.extent.version};
-  const uint64_t cost = get_record_cost(record.extent.get_data_size());
+  const uint64_t cost = get_record_cost(record.extent);
   link.credit.note_spent(cost);
 
   if (message.is_staged) {
@@ -125,7 +126,7 @@ void BackupService::store_record(PrimaryLink& link, Append message) {
   const GroupId group = message.record.group;
   const Version version = message.record.extent.version;
   const uint64_t data_size = message.record.extent.get_data_size();
-  const uint64_t cost = get_record_cost(data_size);
+  const uint64_t cost = get_record_cost(message.record.extent);
   Version& last_version = last_versions_[group];
   if (version > last_version) {
     const uint64_t last_index = last_version.epoch == version.epoch ? last_version.index : 0;

@@ -169,7 +169,7 @@ Task<Status> ControlService::copy_tail(TailCopy tail) {
       if (!record.extent.has_valid_payload()) {
         co_return make_error(EBADMSG, "a record does not match its checksum");
       }
-      if (!context_.has_space(get_record_cost(record.extent.get_data_size()))) {
+      if (!context_.has_space(get_record_cost(record.extent))) {
         co_return make_error(ENOSPC, "no space for the tail");
       }
       hit_probe<"server.tail_copied">();

@@ -13,6 +13,7 @@ constexpr Duration kRegisterRetryDelay = 50ms;
 // Divides the limits of a disk among its shards.
 ServerOptions divide_options(ServerOptions options, uint32_t shard_count) {
   options.replication_window_bytes /= shard_count;
+  options.read_memory_bytes /= shard_count;
   options.store.memory_budget_bytes /= shard_count;
   options.store.cluster_id = options.cluster_key.cluster_id;
   options.store.server_name = options.name;

@@ -1,5 +1,9 @@
 #include "server/peer_service.h"
 
+#include <map>
+
+#include "server/extent_lookup.h"
+
 namespace ldfs {
 namespace {
 
@@ -18,6 +22,47 @@ void add_deleted_inodes(const InodeSet& deleted_inodes, ScanCursor cursor, ScanR
 Status make_unknown_deletions_error() {
   return make_error(EAGAIN, "the source has not received the deleted inodes since its restart");
 }
+
+// The requester knows that the versions of `targets` are committed; this server may not know it
+// yet. Removes the targets that a pending record has, and adds their contents to `parts`.
+void take_pending_parts(const Store& store, GroupId group, std::vector<Extent>& targets,
+                        std::vector<Extent>& parts) {
+  std::map<Version, std::vector<Extent>> split_records;
+  std::erase_if(targets, [&](const Extent& target) {
+    const Record* record = store.find_pending(group, target.version);
+    if (record == nullptr) return false;
+    std::vector<Extent>& extents = split_records[target.version];
+    if (extents.empty()) extents = split_list(record->extent);
+    const auto next =
+        std::ranges::upper_bound(extents, target.get_first_key(), {}, &Extent::get_first_key);
+    if (next == extents.begin() || !std::prev(next)->range.contains(target.range)) return false;
+    parts.push_back(clip_extent(*std::prev(next), target.range));
+    return true;
+  });
+}
+
+// Compares another server's extent with those that this store has in its range.
+struct Comparison {
+  uint32_t checksum = 0;
+  uint64_t matching_version_bytes = 0;
+  bool is_damaged_or_changed = false;
+
+  void add_extent(const Extent& expected, const Extent& stored) {
+    is_damaged_or_changed |= stored.kind != ExtentKind::kData || stored.version > expected.version;
+    if (stored.version == expected.version) matching_version_bytes += stored.range.size();
+    checksum = compute_crc32c(stored.payload.data.view(), checksum);
+  }
+
+  // Returns 0 if the copies agree or cannot be compared.
+  uint64_t count_mismatched_bytes(const Extent& expected, const FileSize& file_size) const {
+    if (is_damaged_or_changed) return 0;
+    if (matching_version_bytes == expected.range.size()) {
+      return checksum == expected.payload.checksum ? 0 : expected.range.size();
+    }
+    const bool may_be_truncated = file_size.newest_tombstone > expected.version;
+    return may_be_truncated ? 0 : expected.range.size() - matching_version_bytes;
+  }
+};
 
 }  // namespace
 
@@ -43,7 +88,7 @@ Task<StatusOr<FetchTailReply>> PeerService::handle(FetchTailRequest request) con
       co_return make_error(ESTALE, "record ({}, {}) of group {} is not pending", version.epoch,
                            version.index, request.group);
     }
-    cost += get_record_cost(record->extent.get_data_size());
+    cost += get_record_cost(record->extent);
     reply.records.push_back(*record);
   }
   co_return reply;
@@ -75,65 +120,55 @@ Task<StatusOr<ScanReply>> PeerService::handle(ScanRequest request) {
 }
 
 Task<StatusOr<FetchRangeReply>> PeerService::handle(FetchRangeRequest request) {
-  const Extent& damaged = request.damaged;
-  // The requester knows that the version is committed; this server may not know it yet.
-  if (const Record* record = context_.store.find_pending(request.group, damaged.version);
-      record != nullptr && record->extent.range.contains(damaged.range)) {
-    Extent part = record->extent;
-    part.payload = make_payload(
-        part.payload.data.slice(damaged.range.begin - part.range.begin, damaged.range.size()));
-    part.range = damaged.range;
-    co_return FetchRangeReply{{std::move(part)}};
-  }
-  StatusOr<RangeContents> contents =
-      co_await context_.store.read(request.group, damaged.inode, damaged.range);
-  if (!contents.ok()) co_return contents.status();
-  std::erase_if(contents->extents, [&](const Extent& extent) {
-    return extent.kind != ExtentKind::kData || extent.version != damaged.version;
-  });
-  if (contents->extents.empty() && !context_.has_earlier_deletions) {
+  const std::vector<Extent>& damaged = request.damaged;
+  FetchRangeReply reply;
+  std::vector<Extent> targets = damaged;
+  take_pending_parts(context_.store, request.group, targets, reply.extents);
+  std::vector<bool> is_found(targets.size());
+  const auto file_sizes = co_await visit_stored_extents(
+      context_, request.group, targets, [&](size_t index, Extent stored) {
+        if (stored.kind != ExtentKind::kData || stored.version != targets[index].version) return;
+        is_found[index] = true;
+        reply.extents.push_back(std::move(stored));
+      });
+  if (!file_sizes.ok()) co_return file_sizes.status();
+  if (std::ranges::count(is_found, false) > 0 && !context_.has_earlier_deletions) {
     co_return make_unknown_deletions_error();
   }
-  co_return FetchRangeReply{std::move(contents->extents), context_.store.is_deleted(damaged.inode)};
-}
-
-Task<StatusOr<CompareExtentsReply>> PeerService::handle(CompareExtentsRequest request) {
-  std::vector<Task<uint64_t>> comparisons;
-  for (const Extent& extent : request.extents) {
-    if (context_.store.get_coverage(request.group).contains_value(extent.version)) {
-      comparisons.push_back(count_mismatched_bytes(request.group, extent));
+  for (const Extent& extent : damaged) {
+    if (context_.store.is_deleted(extent.inode)) {
+      reply.deleted_inodes.insert({extent.inode, extent.inode + 1});
     }
   }
-  CompareExtentsReply reply;
-  for (const uint64_t bytes :
-       co_await wait_for_all(context_.runtime.clock, std::move(comparisons))) {
-    reply.mismatched_bytes += bytes;
-  }
+  std::ranges::sort(reply.extents, {}, &Extent::get_first_key);
   co_return reply;
 }
 
-// Returns 0 if the copies agree, or cannot be compared because this one is damaged or has changed.
-Task<uint64_t> PeerService::count_mismatched_bytes(GroupId group, Extent expected) {
+Task<StatusOr<CompareExtentsReply>> PeerService::handle(CompareExtentsRequest request) {
+  Store& store = context_.store;
+  const GroupId group = request.group;
+  CompareExtentsReply reply;
   // Coverage implies the extents only when no newer record can be on its way.
-  const bool is_settled = groups_.is_complete(group) && context_.store.list_pending(group).empty();
-  const StatusOr<RangeContents> contents =
-      co_await context_.store.read(group, expected.inode, expected.range);
-  if (!contents.ok() || !is_settled || !groups_.is_member(group) ||
-      context_.store.is_deleted(expected.inode)) {
-    co_return 0;
+  if (!groups_.is_complete(group) || !store.list_pending(group).empty()) co_return reply;
+  std::vector<Extent>& expected = request.extents;
+  std::erase_if(expected, [&](const Extent& extent) {
+    return !store.get_coverage(group).contains_value(extent.version);
+  });
+  const uint64_t loss_count = store.get_loss_count(group);
+  std::vector<Comparison> comparisons(expected.size());
+  const auto file_sizes = co_await visit_stored_extents(
+      context_, group, expected, [&](size_t index, const Extent& stored) {
+        comparisons[index].add_extent(expected[index], stored);
+      });
+  if (!file_sizes.ok() || !groups_.is_member(group) || store.get_loss_count(group) != loss_count) {
+    co_return reply;
   }
-  uint32_t checksum = 0;
-  uint64_t matching_version_bytes = 0;
-  for (const Extent& extent : contents->extents) {
-    if (extent.kind != ExtentKind::kData || extent.version > expected.version) co_return 0;
-    if (extent.version == expected.version) matching_version_bytes += extent.range.size();
-    checksum = compute_crc32c(extent.payload.data.view(), checksum);
+  for (size_t index = 0; index < expected.size(); ++index) {
+    if (store.is_deleted(expected[index].inode)) continue;
+    reply.mismatched_bytes +=
+        comparisons[index].count_mismatched_bytes(expected[index], (*file_sizes)[index]);
   }
-  if (matching_version_bytes == expected.range.size()) {
-    co_return checksum == expected.payload.checksum ? 0 : expected.range.size();
-  }
-  const bool may_be_truncated = contents->file_size.newest_tombstone > expected.version;
-  co_return may_be_truncated ? 0 : expected.range.size() - matching_version_bytes;
+  co_return reply;
 }
 
 }  // namespace ldfs

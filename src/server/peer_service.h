@@ -17,8 +17,6 @@ class PeerService {
   Task<StatusOr<CompareExtentsReply>> handle(CompareExtentsRequest request);
 
  private:
-  Task<uint64_t> count_mismatched_bytes(GroupId group, Extent expected);
-
   ServerContext& context_;
   GroupTable& groups_;
 };

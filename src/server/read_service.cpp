@@ -7,10 +7,8 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
-constexpr uint64_t kReadMemoryBytes = 64 * kMiB;
-// A connection with more unsent bytes than this starts no further read.
-constexpr uint64_t kMaxUnsentBytes = 8 * kMiB;
-constexpr Duration kUnsentPollInterval = 5ms;
+// The average memory of a read beyond its payload: coroutines, and the rest of its chunks.
+constexpr uint64_t kReadOverheadBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -19,8 +17,8 @@ ReadService::ReadService(ServerContext& context, GroupTable& groups, EpochConfir
     : context_(context),
       groups_(groups),
       confirmer_(confirmer),
-      repairer_(repairer),
-      read_memory_(context.runtime.clock, kReadMemoryBytes) {}
+      assembler_(context, groups, repairer),
+      memory_(context.runtime.clock, context.options.read_memory_bytes) {}
 
 template <typename Result, typename Query>
 Task<StatusOr<Result>> ReadService::run_confirmed(Session& session, GroupId group, InodeId inode,
@@ -54,49 +52,34 @@ Task<StatusOr<ReadReply>> ReadService::read(Session& session, ReadRequest reques
   LDFS_CO_RETURN_IF_ERROR(
       check_access(context_.options.cluster_key, session, request.capability, Access::kRead));
   const FileLayout& layout = request.capability.layout;
-  LDFS_CO_RETURN_IF_ERROR(check_piece_range(layout, request.range));
+  const FileRange target{layout.inode, request.range, request.range_table};
+  LDFS_CO_RETURN_IF_ERROR(check_piece_ranges(layout, target.get_ranges()));
   const GroupId group = locate_group(layout, request.range.begin);
   const TimePoint start_time = context_.now();
-  StatusOr<ReadReply> reply = co_await run_confirmed<ReadReply>(
-      session, group, layout.inode, request.timeout,
-      [&] { return read_store(session, group, {layout.inode, request.range}); });
-  if (reply.ok()) {
-    reply->map_revision = groups_.get_map().get_revision();
-    for (const ReadFragment& fragment : reply->fragments) {
-      context_.metrics.read_bytes += fragment.payload.data.size();
-    }
-    context_.metrics.read_latency.add_sample(context_.now() - start_time);
-  }
-  co_return reply;
+  StatusOr<ReservedReply> result =
+      co_await run_confirmed<ReservedReply>(session, group, layout.inode, request.timeout,
+                                            [&] { return read_store(session, group, target); });
+  if (!result.ok()) co_return result.status();
+  uint64_t byte_count = 0;
+  for (const ReadFragment& fragment : result->reply.fragments)
+    byte_count += fragment.payload.data.size();
+  result->reservation->set_reply_size(byte_count);
+  result->reply.map_revision = groups_.get_map().get_revision();
+  context_.metrics.read_bytes += byte_count;
+  context_.metrics.read_latency.add_sample(context_.now() - start_time);
+  co_return std::move(result->reply);
 }
 
-Task<StatusOr<ReadReply>> ReadService::read_store(Session& session, GroupId group,
-                                                  FileRange target) {
-  Semaphore::Permit permit = co_await read_memory_.acquire(target.range.size());
-  while (session.connection->get_unsent_bytes() > kMaxUnsentBytes &&
-         !session.connection->is_closed()) {
-    permit.reset();
-    co_await sleep_for(context_.runtime.clock, kUnsentPollInterval);
-    permit = co_await read_memory_.acquire(target.range.size());
-  }
+Task<StatusOr<ReadService::ReservedReply>> ReadService::read_store(Session& session, GroupId group,
+                                                                   const FileRange& target) {
+  const RangeList ranges = target.get_ranges();
+  auto reservation =
+      co_await memory_.reserve_bytes(session, ranges.count_bytes() + kReadOverheadBytes);
+  if (!reservation) co_return make_error(ECONNRESET, "the connection is closed");
   LDFS_CO_RETURN_IF_ERROR(check_undecided_records(group, target));
-  StatusOr<RangeContents> contents =
-      co_await context_.store.read(group, target.inode, target.range);
-  if (!contents.ok()) co_return contents.status();
-
-  ReadReply reply{.file_size = contents->file_size};
-  for (Extent& extent : contents->extents) {
-    if (extent.kind == ExtentKind::kData) {
-      reply.fragments.push_back({extent.range.begin, std::move(extent.payload)});
-      continue;
-    }
-    hit_probe<"server.repair_on_read">();
-    StatusOr<std::vector<Extent>> parts = co_await repairer_.repair_extent(group, extent);
-    if (!parts.ok()) co_return parts.status();
-    for (Extent& part : *parts)
-      reply.fragments.push_back({part.range.begin, std::move(part.payload)});
-  }
-  co_return reply;
+  StatusOr<ReadReply> reply = co_await assembler_.read_ranges(group, target.inode, ranges);
+  if (!reply.ok()) co_return reply.status();
+  co_return ReservedReply{*std::move(reply), std::move(reservation)};
 }
 
 Task<StatusOr<GetSizeReply>> ReadService::get_size(Session& session, GetSizeRequest request) {
@@ -137,7 +120,7 @@ Status ReadService::check_undecided_records(GroupId group, const FileRange& targ
   const std::vector<Member>& write_members = groups_.get_entry(group).write_members;
   if (write_members.empty() || write_members.front() == context_.self) return OkStatus();
   for (const Record* record : context_.store.list_pending(group)) {
-    if (target.overlaps({record->extent.inode, record->extent.range})) {
+    if (target.overlaps({record->extent.inode, record->extent.range, record->extent.range_table})) {
       hit_probe<"server.read_of_undecided_record">();
       return make_error(EAGAIN, "the write at offset {} is undecided until the group is writable",
                         record->extent.range.begin);

@@ -2,9 +2,10 @@
 
 #include <memory>
 
-#include "runtime/semaphore.h"
+#include "replication/ticket_table.h"
 #include "server/epoch_confirmer.h"
-#include "server/repairer.h"
+#include "server/read_assembler.h"
+#include "server/read_memory.h"
 #include "server/session.h"
 
 namespace ldfs {
@@ -20,20 +21,26 @@ class ReadService {
   Task<StatusOr<GetSizeReply>> get_size(Session& session, GetSizeRequest request);
 
  private:
+  struct ReservedReply {
+    ReadReply reply;
+    std::unique_ptr<ReadMemory::Reservation> reservation;
+  };
+
   // Repeats `query`, which reads the store, until its result is confirmed. A result of EAGAIN means
   // that the query should be repeated.
   template <typename Result, typename Query>
   Task<StatusOr<Result>> run_confirmed(Session& session, GroupId group, InodeId inode,
                                        Duration timeout, Query query);
-  Task<StatusOr<ReadReply>> read_store(Session& session, GroupId group, FileRange target);
+  Task<StatusOr<ReservedReply>> read_store(Session& session, GroupId group,
+                                           const FileRange& target);
   Task<StatusOr<FileSize>> get_stored_size(GroupId group, InodeId inode);
   Status check_undecided_records(GroupId group, const FileRange& target) const;
 
   ServerContext& context_;
   GroupTable& groups_;
   EpochConfirmer& confirmer_;
-  Repairer& repairer_;
-  Semaphore read_memory_;
+  ReadAssembler assembler_;
+  ReadMemory memory_;
 };
 
 }  // namespace ldfs

@@ -4,6 +4,7 @@
 #include "common/probe.h"
 #include "protocol/peer_messages.h"
 #include "replication/epoch_history.h"
+#include "server/extent_lookup.h"
 #include "server/pacer.h"
 
 namespace ldfs {
@@ -13,6 +14,23 @@ constexpr Duration kFetchTimeout = 3s;
 constexpr Duration kCompareTimeout = 30s;
 constexpr Duration kMinRepairInterval = 1s;
 
+// `parts` are sorted, and each is within one of `extents`.
+std::vector<Extent> subtract_parts(std::span<const Extent> extents, std::span<const Extent> parts) {
+  std::vector<Extent> remainder;
+  auto part = parts.begin();
+  for (Extent extent : extents) {
+    for (; part != parts.end() && part->inode == extent.inode && extent.range.contains(part->range);
+         ++part) {
+      if (extent.range.begin < part->range.begin) {
+        remainder.push_back(clip_extent(extent, {0, part->range.begin}));
+      }
+      extent.range.begin = part->range.end;
+    }
+    if (!extent.range.empty()) remainder.push_back(std::move(extent));
+  }
+  return remainder;
+}
+
 }  // namespace
 
 Repairer::Repairer(ServerContext& context, GroupTable& groups, PeerChannels& channels)
@@ -21,52 +39,50 @@ Repairer::Repairer(ServerContext& context, GroupTable& groups, PeerChannels& cha
   tasks_.spawn(run_damage_repair());
 }
 
-Task<StatusOr<std::vector<Extent>>> Repairer::repair_extent(GroupId group, Extent damaged) {
-  IntervalSet<uint64_t> missing{{damaged.range}};
+Task<RepairResult> Repairer::repair_extents(GroupId group, std::span<const Extent> extents) {
+  std::vector<Extent> missing;
+  std::ranges::copy_if(extents, std::back_inserter(missing),
+                       [](const Extent& extent) { return extent.kind == ExtentKind::kDamaged; });
   std::vector<Extent> parts;
   bool have_all_answered = true;
   for (const ServerId server : list_copy_servers(groups_.get_entry(group))) {
-    if (server == context_.self.server) continue;
-    for (const ByteRange range : std::vector(missing.intervals)) {
-      const FetchRangeRequest request{group, {damaged.inode, range, damaged.version, damaged.kind}};
-      StatusOr<FetchRangeReply> reply = co_await channels_.call(server, request, kFetchTimeout);
-      if (!reply.ok() || !std::ranges::all_of(reply->extents, &Extent::has_valid_payload)) {
-        have_all_answered = false;
-        break;
-      }
-      if (reply->is_deleted)
-        co_await context_.recovery.delete_inodes({{{damaged.inode, damaged.inode + 1}}});
-      for (Extent& part : reply->extents) {
-        missing.erase(part.range);
-        parts.push_back(std::move(part));
-      }
+    if (server == context_.self.server || missing.empty()) continue;
+    const FetchRangeRequest request{group, missing};
+    StatusOr<FetchRangeReply> reply = co_await channels_.call(server, request, kFetchTimeout);
+    if (!reply.ok() || !std::ranges::all_of(reply->extents, &Extent::has_valid_payload)) {
+      have_all_answered = false;
+      continue;
     }
+    if (!reply->deleted_inodes.empty()) {
+      co_await context_.recovery.delete_inodes(reply->deleted_inodes);
+    }
+    missing = subtract_parts(missing, reply->extents);
+    std::ranges::move(reply->extents, std::back_inserter(parts));
   }
-  std::ranges::sort(parts, {}, [](const Extent& part) { return part.range.begin; });
+  std::ranges::sort(parts, {}, &Extent::get_first_key);
   if (!parts.empty() && groups_.holds_copy(group) &&
       (co_await context_.store.install(group, parts, context_.credit_pool.granted_bytes)).ok()) {
     hit_probe<"server.extent_repaired">();
     for (const Extent& part : parts) context_.metrics.repaired_bytes += part.range.size();
   }
-  if (missing.empty()) co_return parts;
+  if (missing.empty()) co_return RepairResult{std::move(parts)};
   // An overwrite or truncate during the repair also removes the version from the other servers.
-  const bool is_lost =
-      have_all_answered && co_await count_damaged_bytes(group, damaged) == damaged.range.size();
-  co_return make_error(is_lost ? EIO : EAGAIN, "no reachable server has a valid copy of [{}, {})",
-                       missing.intervals.front().begin, missing.intervals.front().end);
+  const uint64_t damaged_bytes = co_await count_damaged_bytes(group, missing);
+  co_return RepairResult{std::move(parts), damaged_bytes,
+                         make_error(have_all_answered && damaged_bytes > 0 ? EIO : EAGAIN,
+                                    "no reachable server has a valid copy of [{}, {})",
+                                    missing.front().range.begin, missing.front().range.end)};
 }
 
-Task<uint64_t> Repairer::count_damaged_bytes(GroupId group, Extent damaged) {
-  const StatusOr<RangeContents> contents =
-      co_await context_.store.read(group, damaged.inode, damaged.range);
-  if (!contents.ok()) co_return 0;
+Task<uint64_t> Repairer::count_damaged_bytes(GroupId group, std::span<const Extent> damaged) {
   uint64_t damaged_bytes = 0;
-  for (const Extent& extent : contents->extents) {
-    if (extent.kind == ExtentKind::kDamaged && extent.version == damaged.version) {
-      damaged_bytes += extent.range.size();
-    }
-  }
-  co_return damaged_bytes;
+  const auto file_sizes = co_await visit_stored_extents(
+      context_, group, damaged, [&](size_t index, const Extent& stored) {
+        if (stored.kind == ExtentKind::kDamaged && stored.version == damaged[index].version) {
+          damaged_bytes += stored.range.size();
+        }
+      });
+  co_return file_sizes.ok() ? damaged_bytes : 0;
 }
 
 Task<StatusOr<ScrubReply>> Repairer::handle(ScrubRequest request) {
@@ -91,13 +107,10 @@ Task<StatusOr<ScrubReply>> Repairer::scrub_group(GroupId group, ScrubMode mode) 
       if (extent.kind == ExtentKind::kTombstone) continue;
       reply.checked_bytes += extent.range.size();
       context_.metrics.scrubbed_bytes += extent.range.size();
-      if (extent.kind != ExtentKind::kDamaged) continue;
-      if ((co_await repair_extent(group, extent)).ok()) {
-        reply.repaired_bytes += extent.range.size();
-      } else {
-        reply.unrecoverable_bytes += co_await count_damaged_bytes(group, extent);
-      }
     }
+    const RepairResult repair = co_await repair_extents(group, page->extents);
+    for (const Extent& part : repair.parts) reply.repaired_bytes += part.range.size();
+    reply.unrecoverable_bytes += repair.still_damaged_bytes;
     cursor = page->next_cursor;
     if (mode == ScrubMode::kRequested) {
       reply.mismatched_bytes += co_await compare_with_members(group, std::move(page->extents));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "protocol/control_messages.h"
@@ -7,16 +8,21 @@
 
 namespace ldfs {
 
+struct RepairResult {
+  std::vector<Extent> parts;  // What other servers had, sorted.
+  uint64_t still_damaged_bytes = 0;
+  // EIO if some bytes have no valid copy, and EAGAIN if the caller should read them again later.
+  Status status;
+};
+
 // Finds damaged extents and replaces them with valid copies from other servers.
 class Repairer {
  public:
   // Starts the background scrub.
   Repairer(ServerContext& context, GroupTable& groups, PeerChannels& channels);
 
-  // Returns the contents of `damaged` in sorted parts, and stores them if there is space. Fails
-  // with EIO if no valid copy exists, and with EAGAIN if the caller should read the range again
-  // later.
-  Task<StatusOr<std::vector<Extent>>> repair_extent(GroupId group, Extent damaged);
+  // Fetches the kDamaged ones of `extents`, which are sorted, and stores them if there is space.
+  Task<RepairResult> repair_extents(GroupId group, std::span<const Extent> extents);
   Task<StatusOr<ScrubReply>> handle(ScrubRequest request);
 
  private:
@@ -27,7 +33,7 @@ class Repairer {
 
   Task<StatusOr<ScrubReply>> scrub_group(GroupId group, ScrubMode mode);
   Task<uint64_t> compare_with_members(GroupId group, std::vector<Extent> extents);
-  Task<uint64_t> count_damaged_bytes(GroupId group, Extent damaged);
+  Task<uint64_t> count_damaged_bytes(GroupId group, std::span<const Extent> damaged);
   Task<> run_periodic_scrub();
   Task<> run_damage_repair();
 

@@ -7,6 +7,7 @@ namespace {
 
 // Bounds the linear conflict check and the tail that an epoch change copies.
 constexpr size_t kMaxUncommittedRecords = 1024;
+constexpr size_t kMaxUncommittedRanges = 4 * kMaxListRanges;
 
 }  // namespace
 
@@ -28,12 +29,16 @@ const UncommittedWrite& ReplicatedLog::get_write(uint64_t index) const {
 }
 
 Admission ReplicatedLog::request_admission(const WriteAttempt& attempt) {
-  if (uncommitted_.size() >= kMaxUncommittedRecords) return Admission::kWaiting;
+  if (uncommitted_.size() >= kMaxUncommittedRecords ||
+      uncommitted_range_count_ >= kMaxUncommittedRanges) {
+    return Admission::kWaiting;
+  }
   if (attempt.request.is_truncate) {
     if (context_.store.has_reserve(get_record_cost(0))) return Admission::kAdmitted;
     return context_.store.get_space().is_reclaiming ? Admission::kWaiting : Admission::kFull;
   }
-  const uint64_t cost = get_record_cost(attempt.target.range.size());
+  const uint64_t cost =
+      get_record_cost(attempt.request.payload.data.size(), attempt.target.range_table);
   const StoreSpace space = context_.store.get_space();
   if (cost > context_.credit_pool.get_ungranted_bytes(space.available_bytes)) {
     return context_.expects_space(space) ? Admission::kWaiting : Admission::kFull;
@@ -56,13 +61,15 @@ void ReplicatedLog::append(WriteAttempt attempt) {
                  .range = attempt.target.range,
                  .version = {epoch_, get_last_version().index + 1},
                  .kind = request.is_truncate ? ExtentKind::kTombstone : ExtentKind::kData,
-                 .payload = request.payload},
+                 .payload = request.payload,
+                 .range_table = request.range_table},
   };
   const TimePoint now = context_.now();
   for (const Backup& backup : backups_) {
     backup.link->send_record(record, now - attempt.get_start_time(),
                              request.payload_source == PayloadSource::kStaged);
   }
+  uncommitted_range_count_ += attempt.target.get_ranges().size();
   const uint64_t sequence = context_.store.append(record);
   uncommitted_.push_back({std::move(attempt), std::move(record), sequence, now});
 }
@@ -75,6 +82,7 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
   std::vector<WriteAttempt> committed;
   while (commit_index_ < replicated_index &&
          uncommitted_.front().store_sequence <= durable_sequence) {
+    uncommitted_range_count_ -= uncommitted_.front().attempt.target.get_ranges().size();
     committed.push_back(std::move(uncommitted_.front().attempt));
     uncommitted_.pop_front();
     ++commit_index_;

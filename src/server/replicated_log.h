@@ -62,6 +62,7 @@ class ReplicatedLog {
   std::vector<Backup> backups_;
   uint64_t commit_index_ = 0;
   std::deque<UncommittedWrite> uncommitted_;
+  size_t uncommitted_range_count_ = 0;
 };
 
 }  // namespace ldfs

@@ -20,6 +20,10 @@ struct ServerOptions {
   StoreOptions store;
   // The limit on the payload of client requests in progress. Past it, connections are not read.
   uint64_t request_memory_bytes = 128 * kMiB;
+  // The limit on the reads in progress and their unsent replies.
+  uint64_t read_memory_bytes = 128 * kMiB;
+  // The ReadLimits::max_cost of each slice of a read of many extents.
+  uint64_t read_slice_cost = 2 * kMiB;
   // The limit on the records that all primaries together may have in flight to this server.
   uint64_t replication_window_bytes = 128 * kMiB;
   // The size of one page of a backfill, scrub or tail copy.

@@ -33,7 +33,13 @@ Status check_access(const ClusterKey& cluster_key, Session& session, const Capab
   return OkStatus();
 }
 
-Status check_piece_range(const FileLayout& layout, ByteRange range) {
+Status check_piece_ranges(const FileLayout& layout, const RangeList& ranges) {
+  const ByteRange range = ranges.get_bounds();
+  if (!ranges.has_valid_table()) {
+    return make_error(EINVAL,
+                      "range_table is not 2 to {} separate ascending ranges that span [{}, {})",
+                      kMaxListRanges, range.begin, range.end);
+  }
   if (range.empty() || range.end > kMaxFileSize || get_first_piece(layout, range) != range) {
     return make_error(EINVAL, "range [{}, {}) is empty or not inside one stripe of {} bytes",
                       range.begin, range.end, layout.stripe_size);

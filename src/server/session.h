@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "common/range_list.h"
 #include "protocol/credential.h"
 #include "server/session_connection.h"
 
@@ -26,8 +27,8 @@ enum class Access : uint8_t { kSize, kRead, kWrite };
 // Fails with EACCES unless `capability` is genuine, belongs to `session` and grants `access`.
 Status check_access(const ClusterKey& cluster_key, Session& session, const Capability& capability,
                     Access access);
-// Fails with EINVAL unless `range` is non-empty and inside one stripe.
-Status check_piece_range(const FileLayout& layout, ByteRange range);
+// Fails with EINVAL unless `ranges` is valid, non-empty and inside one stripe.
+Status check_piece_ranges(const FileLayout& layout, const RangeList& ranges);
 // Limits a duration from a client, so that time arithmetic cannot overflow.
 Duration clamp_duration(Duration duration);
 

@@ -181,8 +181,8 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
 std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_newer_records(
     const WriteAttempt& attempt) {
   const Version fence = attempt.request.fence;
-  auto committed =
-      context_.store.find_newer_versions(group_, attempt.target.inode, attempt.target.range, fence);
+  auto committed = context_.store.find_newer_versions(group_, attempt.target.inode,
+                                                      attempt.target.get_ranges(), fence);
   if (!committed) return std::nullopt;
   NewerRecords newer{std::move(*committed)};
   for (const UncommittedWrite& write : log_->get_uncommitted()) {
@@ -202,7 +202,7 @@ WriteOrderer::Outcome WriteOrderer::resolve_tickets(WriteAttempt& attempt,
       tickets_.find(request.ticket, attempt.session->id, attempt.write_id, attempt.target);
   // The ticket of a truncate has no payload, and its range may also be that of a piece.
   if (request.payload_source == PayloadSource::kTicket && ticket != nullptr && ticket->payload &&
-      ticket->payload->data.size() == attempt.target.range.size()) {
+      ticket->payload->data.size() == attempt.target.get_ranges().count_bytes()) {
     request.payload = *ticket->payload;
     request.payload_source = PayloadSource::kRequest;
   }
@@ -242,7 +242,7 @@ WriteOrderer::Outcome WriteOrderer::handle_full_member(const WriteAttempt& attem
   hit_probe<"server.no_space">();
   ++context_.metrics.no_space_count;
   attempt.send_error(make_error(ENOSPC, "a server of group {} has no space for {} bytes", group_,
-                                attempt.target.range.size()));
+                                attempt.request.payload.data.size()));
   return Outcome::kDone;
 }
 
@@ -277,7 +277,7 @@ void WriteOrderer::send_conflict(const WriteAttempt& attempt,
 Task<> WriteOrderer::load_index(WriteAttempt attempt) {
   hit_probe<"server.index_load">();
   const Status status =
-      co_await context_.store.load_index(group_, attempt.target.inode, attempt.target.range);
+      co_await context_.store.load_index(group_, attempt.target.inode, attempt.target.get_ranges());
   // An unreadable index shrinks the coverage, and the attempt then waits for the backfill.
   if (!status.ok()) co_await sleep_for(context_.runtime.clock, kPollInterval);
   waiting_.push_back(std::move(attempt));

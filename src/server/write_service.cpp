@@ -40,20 +40,22 @@ Status WriteService::validate_request(Session& session, const WriteRequest& requ
   const FileLayout& layout = request.capability.layout;
   const ByteRange range = request.range;
   if (request.is_truncate) {
-    if (range.empty() || range.end != kMaxFileSize || request.group >= layout.group_count) {
+    if (range.empty() || range.end != kMaxFileSize || request.group >= layout.group_count ||
+        !request.range_table.empty()) {
       return make_error(EINVAL, "invalid truncate of [{}, {}) in group {}", range.begin, range.end,
                         request.group);
     }
     return OkStatus();
   }
-  LDFS_RETURN_IF_ERROR(check_piece_range(layout, range));
+  const RangeList ranges(range, request.range_table);
+  LDFS_RETURN_IF_ERROR(check_piece_ranges(layout, ranges));
   if (request.group != locate_group(layout, range.begin)) {
     return make_error(EINVAL, "offset {} is not in group {}", range.begin, request.group);
   }
   if (request.payload_source == PayloadSource::kTicket) return OkStatus();
-  if (request.payload.data.size() != range.size()) {
+  if (request.payload.data.size() != ranges.count_bytes()) {
     return make_error(EINVAL, "the payload has {} bytes, expected {}", request.payload.data.size(),
-                      range.size());
+                      ranges.count_bytes());
   }
   if (!request.payload.has_valid_checksum()) {
     return make_error(EBADMSG, "the payload does not match its checksum");
@@ -74,7 +76,7 @@ Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame
       context_.recovery.get_files().record_file(request.capability, request.group));
   WriteOrderer& orderer = orderers_.at(request.group);
   orderer.submit({
-      .target = {inode, request.range},
+      .target = {inode, request.range, request.range_table},
       .write_id = {session->connection->get_session(), request.request_number},
       .request = std::move(request),
       .session = session,

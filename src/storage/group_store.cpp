@@ -39,6 +39,11 @@ void GroupStore::commit(Version version) {
   commit_pending(version);
 }
 
+void GroupStore::observe_commits(std::weak_ptr<CommitObserver> observer) {
+  std::erase_if(observers_, [](const auto& other) { return other.expired(); });
+  observers_.push_back(std::move(observer));
+}
+
 uint64_t GroupStore::get_commit_index(Epoch epoch) const {
   const auto found = commit_indexes_.find(epoch);
   return found == commit_indexes_.end() ? 0 : found->second;
@@ -81,8 +86,7 @@ GroupSnapshot GroupStore::take_snapshot(GroupId group) {
     snapshot.commit_versions.push_back({epoch, index});
   }
   for (const auto& [version, pending] : pending_) {
-    snapshot.pending.push_back({make_record_header(pending->record, pending->sequence),
-                                {pending->parts.begin(), pending->parts.end()}});
+    snapshot.pending.push_back({pending->header, {pending->parts.begin(), pending->parts.end()}});
   }
   return snapshot;
 }
@@ -110,6 +114,7 @@ void GroupStore::commit_pending(Version last_version) {
       continue;
     }
     insert_extents(pending);
+    notify_observers(pending.record.extent);
     applied_.insert_write({pending.record.write_id, next->first}, pending.record.low_water_mark);
     add_coverage({{epoch, index == 1 ? 0 : index}, {epoch, index + 1}});
     next = erase_pending(next);
@@ -122,20 +127,37 @@ void GroupStore::insert_extents(const PendingRecord& pending) {
     index_.insert_tombstone({{extent.inode, extent.range.begin}, extent.version});
     return;
   }
+  const RangeList ranges = extent.get_ranges();
+  const uint64_t payload_size = pending.header.get_payload_size();
+  absl::InlinedVector<IndexEntry, 1> entries;
+  entries.reserve(ranges.size() + pending.parts.size() - 1);
   uint64_t intact_size = 0;
   for (const RecordChunk& part : pending.parts) {
-    const uint64_t begin = extent.range.begin + part.payload_offset;
-    index_.insert_entry(
-        {extent.inode, {begin, begin + part.chunk.size}, extent.version, part.chunk});
-    if (part.payload_offset <= intact_size) {
-      intact_size = std::max(intact_size, part.get_payload_end());
-    }
+    const ByteRange positions = part.get_body_range();
+    if (positions.end > payload_size) continue;
+    ranges.visit_positions(positions, [&](ByteRange range, uint64_t position) {
+      entries.push_back({extent.inode, range, extent.version, part.chunk,
+                         static_cast<uint32_t>(position - positions.begin)});
+    });
+    if (positions.begin <= intact_size) intact_size = std::max(intact_size, positions.end);
   }
-  if (intact_size < extent.range.size()) {
-    // The damaged entry takes only the gaps between the parts.
+  // The damaged entries take only the gaps between the parts.
+  if (intact_size < payload_size) {
     hit_probe<"storage.committed_record_damaged">();
-    index_.insert_entry(make_damaged_entry(extent));
+    ranges.visit_positions(
+        {intact_size, payload_size}, [&](ByteRange range, uint64_t /*position*/) {
+          entries.push_back(make_damaged_entry({extent.inode, range, extent.version}));
+        });
   }
+  index_.insert_entries(entries);
+}
+
+void GroupStore::notify_observers(const Extent& extent) {
+  std::erase_if(observers_, [&](const std::weak_ptr<CommitObserver>& weak_observer) {
+    const std::shared_ptr<CommitObserver> observer = weak_observer.lock();
+    if (observer) (*observer)(extent);
+    return !observer;
+  });
 }
 
 GroupStore::PendingMap::iterator GroupStore::erase_pending(PendingMap::iterator position) {

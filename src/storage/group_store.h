@@ -5,6 +5,7 @@
 #include "storage/applied/applied_table.h"
 #include "storage/index/extent_index.h"
 #include "storage/log/pending_record.h"
+#include "storage/store.h"
 
 namespace ldfs::storage {
 
@@ -24,6 +25,7 @@ class GroupStore {
   void discard_pending(Version version);
 
   void commit(Version version);
+  void observe_commits(std::weak_ptr<CommitObserver> observer);
   uint64_t get_commit_index(Epoch epoch) const;
   void close_epoch(Epoch epoch, std::optional<uint64_t> end_index);
 
@@ -44,12 +46,14 @@ class GroupStore {
 
   void commit_pending(Version last_version);
   void insert_extents(const PendingRecord& pending);
+  void notify_observers(const Extent& extent);
   PendingMap::iterator erase_pending(PendingMap::iterator position);
   void handle_metadata_loss(Version max_version);
 
   StoreContext& context_;
   PendingMap pending_;
   absl::btree_map<Epoch, uint64_t> commit_indexes_;
+  std::vector<std::weak_ptr<CommitObserver>> observers_;
   VersionSet coverage_;
   uint64_t drop_count_ = 0;
   uint64_t metadata_loss_count_ = 0;

@@ -3,8 +3,10 @@
 #include "storage/applied/applied_expiry.h"
 #include "storage/compaction/compactor.h"
 #include "storage/extents/extent_reader.h"
+#include "storage/extents/extent_scanner.h"
 #include "storage/extents/installer.h"
 #include "storage/index/index_queries.h"
+#include "storage/inode_deleter.h"
 #include "storage/segments/segment_monitor.h"
 #include "storage/snapshot/recovery.h"
 #include "storage/snapshot/snapshot_writer.h"
@@ -105,6 +107,7 @@ class LogStore final : public Store {
 
   Task<Status> sync() override {
     const uint64_t sequence = log_->get_last_sequence();
+    co_await deleter_.wait_for_deletions();
     co_await context_.schedule.flush_mutations();
     co_return co_await wait_until_durable(sequence);
   }
@@ -112,20 +115,23 @@ class LogStore final : public Store {
   Task<Status> sync_pending(GroupId group) override {
     uint64_t sequence = 0;
     for (const PendingRecord* pending : get_group(group).list_pending()) {
-      sequence = std::max(sequence, pending->sequence);
+      sequence = std::max(sequence, pending->header.sequence);
     }
     return wait_until_durable(sequence);
   }
 
   uint64_t append(Record record) override {
-    const RecordHeader header = make_record_header(record, 0);
-    LDFS_CHECK(header.is_valid() && header.get_payload_size() == record.extent.payload.data.size(),
-               "range=[{}, {})", header.range.begin, header.range.end);
-    const auto pending = std::make_shared<PendingRecord>(std::move(record));
+    Buffer packed_ranges = pack_ranges(record.extent.get_ranges());
+    const RecordHeader header = make_record_header(record, packed_ranges);
+    LDFS_CHECK(
+        header.is_valid() && record.extent.get_data_size() == record.extent.payload.data.size(),
+        "range=[{}, {})", record.extent.range.begin, record.extent.range.end);
+    const auto pending =
+        std::make_shared<PendingRecord>(std::move(record), header, std::move(packed_ranges));
     get_group(header.group).add_pending(pending);
     log_->append(pending);
     compactor_->note_write();
-    return pending->sequence;
+    return pending->header.sequence;
   }
 
   bool has_reserve(uint64_t cost) const override {
@@ -145,7 +151,14 @@ class LogStore final : public Store {
     return records;
   }
 
-  void commit(GroupId group, Version version) override { get_group(group).commit(version); }
+  void commit(GroupId group, Version version) override {
+    get_group(group).commit(version);
+    limit_applied_table_memory(context_, groups_);
+  }
+
+  void observe_commits(GroupId group, std::weak_ptr<CommitObserver> observer) override {
+    get_group(group).observe_commits(std::move(observer));
+  }
 
   uint64_t get_commit_index(GroupId group, Epoch epoch) const override {
     return get_group(group).get_commit_index(epoch);
@@ -156,17 +169,20 @@ class LogStore final : public Store {
   }
 
   std::optional<std::vector<Version>> find_newer_versions(GroupId group, InodeId inode,
-                                                          ByteRange range, Version fence) override {
-    return storage::find_newer_versions(get_group(group).get_index(), inode, range, fence);
+                                                          const RangeList& ranges,
+                                                          Version fence) override {
+    return storage::find_newer_versions(get_group(group).get_index(), inode, ranges, fence);
   }
 
-  Task<Status> load_index(GroupId group, InodeId inode, ByteRange range) override {
-    return load_version_pages(get_group(group).get_index(), inode, range);
+  Task<Status> load_index(GroupId group, InodeId inode, const RangeList& ranges) override {
+    return load_version_pages(get_group(group).get_index(), inode, ranges);
   }
 
-  Task<StatusOr<RangeContents>> read(GroupId group, InodeId inode, ByteRange range) override {
+  Task<StatusOr<RangeContents>> read(GroupId group, InodeId inode, RangeList ranges,
+                                     ReadLimits limits) override {
     GroupStore& state = get_group(group);
-    return fail_on_loss(state, read_range(context_, state.get_index(), inode, range));
+    return fail_on_loss(state,
+                        read_ranges(context_, state.get_index(), inode, std::move(ranges), limits));
   }
 
   Task<StatusOr<FileSize>> get_file_size(GroupId group, InodeId inode) override {
@@ -191,6 +207,7 @@ class LogStore final : public Store {
     AppliedTable& applied = get_group(group).get_applied();
     for (const AppliedWrite& write : writes) applied.insert_write(write, 0);
     applied.raise_expired_version(expired_version);
+    limit_applied_table_memory(context_, groups_);
   }
 
   const VersionSet& get_coverage(GroupId group) const override {
@@ -206,9 +223,9 @@ class LogStore final : public Store {
   }
 
   Task<StatusOr<ScanPage>> scan(GroupId group, VersionSet versions, ScanCursor cursor,
-                                uint64_t max_bytes) override {
+                                uint64_t max_cost) override {
     return scan_extents(context_, get_group(group).get_index(), std::move(versions),
-                        {cursor.inode, cursor.offset}, max_bytes);
+                        {cursor.inode, cursor.offset}, max_cost);
   }
 
   Task<Status> install(GroupId group, std::vector<Extent> extents,
@@ -239,13 +256,7 @@ class LogStore final : public Store {
     get_group(group).drop_committed_state();
   }
 
-  void delete_inodes(const InodeSet& inodes) override {
-    for (const Interval<InodeId>& interval : inodes.intervals) {
-      if (context_.deleted_inodes.contains(interval)) continue;
-      context_.deleted_inodes.insert(interval);
-      for (auto& [id, group] : groups_) group.get_index().delete_inodes(interval);
-    }
-  }
+  void delete_inodes(const InodeSet& inodes) override { deleter_.delete_inodes(inodes); }
 
   const InodeSet& get_deleted_inodes() const override { return context_.deleted_inodes; }
 
@@ -273,7 +284,8 @@ class LogStore final : public Store {
     if (!context_.health.get_status().ok()) return false;
     // A recent pending record may be an overwrite that frees space when it is committed.
     return context_.segments.has_unreferenced_segments() || context_.buffered_page_count > 0 ||
-           compactor_->is_active() || (context_.pending_record_count > 0 && !compactor_->is_idle());
+           deleter_.is_active() || compactor_->is_active() ||
+           (context_.pending_record_count > 0 && !compactor_->is_idle());
   }
 
   void handle_durable() {
@@ -322,6 +334,7 @@ class LogStore final : public Store {
   GroupMap groups_;
   GroupStore empty_group_{context_};
   Installer installer_{context_};
+  InodeDeleter deleter_{context_, groups_};
   Condition log_progress_{context_.clock};
   // Both are null until recovery has ended.
   std::unique_ptr<LogWriter> log_;

@@ -38,10 +38,22 @@ struct StoreSpace {
   bool is_reclaiming = false;
 };
 
+// Bounds the memory and the event loop time of one Store::read().
+struct ReadLimits {
+  // The read ignores the bytes below this offset.
+  uint64_t start_offset = 0;
+  // Each distinct chunk costs its size and 1,664 bytes, and each extent 384 bytes.
+  uint64_t max_cost = 2 * kMiB;
+  // If false, a read that would have a `next_offset` returns no extents.
+  bool allows_partial_result = true;
+};
+
 struct RangeContents {
-  // The kData and kDamaged extents, clipped to the range and sorted. The gaps are holes.
+  // The kData and kDamaged extents, clipped to the ranges and sorted. The gaps are holes.
   std::vector<Extent> extents;
   FileSize file_size;
+  // If set, the read ended early, and says nothing about the bytes from this offset on.
+  std::optional<uint64_t> next_offset;
 };
 
 struct ScanPage {
@@ -54,6 +66,19 @@ struct ScanPage {
 constexpr uint64_t get_record_cost(uint64_t payload_size) {
   return payload_size + (payload_size / 1024) + 256;
 }
+
+inline uint64_t get_record_cost(uint64_t payload_size, const Buffer& range_table) {
+  return get_record_cost(payload_size) +
+         (range_table.empty() ? 0 : get_record_cost(2 * range_table.size()));
+}
+
+inline uint64_t get_record_cost(const Extent& extent) {
+  return get_record_cost(extent.get_data_size(), extent.range_table);
+}
+
+// Receives the extent of a record, with its payload, as it is committed. It must not call the
+// store.
+using CommitObserver = absl::AnyInvocable<void(const Extent&)>;
 
 class Store {
  public:
@@ -99,6 +124,8 @@ class Store {
   // extents, the applied table and the coverage. Record (e, i) covers [(e, i), (e, i + 1)), and
   // (e, 1) also covers (e, 0). Recovery does the same for each surviving Record::commit_index.
   virtual void commit(GroupId group, Version version) = 0;
+  // Reports the commits of `group` for as long as `observer` exists.
+  virtual void observe_commits(GroupId group, std::weak_ptr<CommitObserver> observer) = 0;
   // The highest index of `epoch` that commit() or recovery has shown to be committed, even if the
   // record is missing. Defined until the epoch is closed; drop_group() does not reset it.
   virtual uint64_t get_commit_index(GroupId group, Epoch epoch) const = 0;
@@ -107,23 +134,25 @@ class Store {
   // 0)). Without `end_index`, only discards. Writes nothing if it changes nothing.
   virtual void close_epoch(GroupId group, Epoch epoch, std::optional<uint64_t> end_index) = 0;
 
-  // Returns the versions above `fence` of the extents, tombstones included, that overlap `range`.
+  // Returns the versions above `fence` of the extents, tombstones included, that overlap `ranges`.
   // Returns nothing if that needs a part of the index that is on disk: call load_index(), and
   // retry. For a range that ends at kMaxFileSize it may return only the highest such version.
   virtual std::optional<std::vector<Version>> find_newer_versions(GroupId group, InodeId inode,
-                                                                  ByteRange range,
+                                                                  const RangeList& ranges,
                                                                   Version fence) = 0;
-  virtual Task<Status> load_index(GroupId group, InodeId inode, ByteRange range) = 0;
-  // Returns the contents of `range`, at most kMaxStripeSize bytes, at one instant during the call.
+  virtual Task<Status> load_index(GroupId group, InodeId inode, const RangeList& ranges) = 0;
+  // Returns the contents of `ranges`, or of their first part, at one instant during the call.
   // Payloads are verified against the stored checksums; an extent that fails becomes kDamaged.
   // A record may come back as several extents. This and get_file_size() fail with EIO if
   // get_loss_count() rises during the call.
-  virtual Task<StatusOr<RangeContents>> read(GroupId group, InodeId inode, ByteRange range) = 0;
+  virtual Task<StatusOr<RangeContents>> read(GroupId group, InodeId inode, RangeList ranges,
+                                             ReadLimits limits) = 0;
   virtual Task<StatusOr<FileSize>> get_file_size(GroupId group, InodeId inode) = 0;
 
   // The applied table holds the write ids of committed records. An entry is dropped when its
-  // session's low-water mark passes it, and expires after an hour, when the table is full, or
-  // after StoreOptions::low_space_applied_entry_lifetime.
+  // session's low-water mark passes it, and expires after an hour, when the table is full, when all
+  // tables exceed a quarter of the memory budget, or after
+  // StoreOptions::low_space_applied_entry_lifetime.
   virtual std::optional<Version> find_applied(GroupId group, const WriteId& write_id) const = 0;
   // The highest version whose entry has expired.
   virtual Version get_expired_version(GroupId group) const = 0;
@@ -138,10 +167,10 @@ class Store {
   virtual uint64_t get_loss_count(GroupId group) const = 0;
   virtual void add_coverage(GroupId group, const VersionSet& versions) = 0;
   // Returns extents from `cursor` on whose version is in `versions`, verified as by read() but
-  // never from a cache. A page ends once its get_record_cost() reaches `max_bytes`, and may be
+  // never from a cache. A page ends once its cost, as in ReadLimits, reaches `max_cost`, and may be
   // empty.
   virtual Task<StatusOr<ScanPage>> scan(GroupId group, VersionSet versions, ScanCursor cursor,
-                                        uint64_t max_bytes) = 0;
+                                        uint64_t max_cost) = 0;
   // Merges committed extents from another server. At equal versions kData replaces kDamaged; an
   // extent that changes nothing takes no space. Fails with ENOSPC if they would leave less than
   // `retained_bytes` available.
@@ -156,8 +185,8 @@ class Store {
   virtual uint64_t get_live_bytes(GroupId group) const = 0;
   // Deletes the group's extents, applied table and coverage, and keeps its pending records.
   virtual void drop_group(GroupId group) = 0;
-  // Deletes the extents of `inodes` in all groups. Until the store is reopened, later commits and
-  // installs add no extent to them.
+  // Deletes the extents of `inodes` in all groups; scan() may return some until the next sync().
+  // Until the store is reopened, later commits and installs add no extent to them.
   virtual void delete_inodes(const InodeSet& inodes) = 0;
   virtual const InodeSet& get_deleted_inodes() const = 0;
   bool is_deleted(InodeId inode) const { return get_deleted_inodes().contains_value(inode); }

@@ -40,6 +40,7 @@ struct StoreContext {
   InodeSet deleted_inodes;
   // Sums over all groups.
   size_t pending_record_count = 0;
+  size_t applied_entry_count = 0;
   size_t buffered_page_count = 0;
   size_t buffered_entry_count = 0;
 

@@ -22,9 +22,9 @@ RecordHeader consume_header(FuzzedDataProvider& input) {
                       .inode = consume_number(input),
                       .range = {consume_number(input), consume_number(input)},
                       .version = {static_cast<Epoch>(consume_number(input)), consume_number(input)},
-                      .kind = static_cast<ExtentKind>(input.ConsumeIntegralInRange<uint8_t>(0, 3))};
+                      .kind = static_cast<RecordKind>(input.ConsumeIntegralInRange<uint8_t>(0, 3))};
   header.range.end =
-      header.kind == ExtentKind::kTombstone ? kMaxFileSize : header.range.begin + header.range.end;
+      header.kind == RecordKind::kTombstone ? kMaxFileSize : header.range.begin + header.range.end;
   return header;
 }
 

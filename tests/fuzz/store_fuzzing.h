@@ -49,7 +49,7 @@ struct FuzzedStore : StoreHarness {
         LDFS_CHECK(storage::is_valid_extent(extent.inode, extent.range, extent.kind) &&
                    extent.payload.has_valid_checksum());
       }
-      const auto contents = simulator.run_task(store->read(group, 1, {0, 100}));
+      const auto contents = simulator.run_task(store->read(group, 1, {0, 100}, {}));
       LDFS_CHECK(contents.ok() || get_errno(contents.status()) == EIO);
     }
     simulator.run_for(4s);

@@ -55,10 +55,10 @@ def check_random_lists(write_path, read_path):
             shifted = [(offset + 3, length) for offset, length in ranges]
             shifted += [(len(expected) - 2, 9), (len(expected) + MIB, 9 * MIB)]
             parts = [(expected[offset : offset + length], length) for offset, length in shifted]
-            actual = draw_data(generator, shifted)
+            actual = bytearray(b"?" * sum(length for _, length in shifted))
             count = transfer_list(reader.fileno(), shifted, actual, is_write=False)
             assert count == sum(len(part) for part, _ in parts)
-            assert actual == b"".join(part.ljust(length, b"\0") for part, length in parts)
+            assert actual == b"".join(part.ljust(length, b"?") for part, length in parts)
         assert writer.tell() == reader.tell() == 0
 
 

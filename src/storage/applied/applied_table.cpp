@@ -6,21 +6,58 @@
 namespace ldfs::storage {
 namespace {
 
-constexpr size_t kMaxBlobCount = 16;
+constexpr size_t kBlockEntryCount = 512;
+
+// The stored form of an entry.
+struct Insertion {
+  WriteId write_id;
+  Version version;
+  uint64_t low_water_mark = 0;
+};
+
+// Disk format 1 has insertions in any order.
+bool is_block_after(const std::vector<Insertion>& insertions, Version version) {
+  return !insertions.empty() && insertions.size() <= kBlockEntryCount &&
+         insertions.front().version > version &&
+         std::ranges::is_sorted(insertions, {}, &Insertion::version);
+}
 
 }  // namespace
 
 void AppliedTable::insert_write(const AppliedWrite& write, uint64_t low_water_mark) {
-  apply_insertion({write.write_id, write.version, low_water_mark});
-  enforce_entry_limit();
-  context_.schedule.mark_dirty();
-  if (blobs_.empty()) return;
-  new_insertions_.push_back({write.write_id, write.version, low_water_mark});
-  if (new_insertions_.size() >= entries_.size()) {
-    release_blobs();
-  } else if (blobs_.size() >= kMaxBlobCount) {
-    release_incremental_blobs();
+  last_insertion_time_ = context_.clock.now();
+  if (write.version.epoch > max_epoch_) {
+    max_epoch_ = write.version.epoch;
+    epoch_start_time_ = last_insertion_time_;
   }
+  const auto& [session, request_number] = write.write_id;
+  auto& writes = sessions_[session];
+  const auto find_write = [&](uint64_t number) {
+    return std::ranges::lower_bound(writes, number, {}, &SessionWrite::request_number);
+  };
+  auto* const first_kept = find_write(low_water_mark);
+  for (const SessionWrite& dropped : std::span(writes.begin(), first_kept)) {
+    erase_entry(entries_.find(dropped.version));
+  }
+  writes.erase(writes.begin(), first_kept);
+
+  auto* const position = find_write(request_number);
+  const bool is_newest = entries_.empty() || entries_.rbegin()->first < write.version;
+  const auto next = is_newest ? entries_.end() : entries_.lower_bound(write.version);
+  if ((position == writes.end() || position->request_number != request_number) &&
+      (is_newest || next->first != write.version)) {
+    // A backfilled entry is at least as old as those with higher versions.
+    const TimePoint time = is_newest ? last_insertion_time_ : next->second.insertion_time;
+    entries_.try_emplace(next, write.version, Entry{write.write_id, low_water_mark, time});
+    writes.insert(position, {request_number, write.version});
+    ++context_.applied_entry_count;
+    context_.schedule.mark_dirty();
+    mark_dirty(find_block(write.version));
+  }
+  if (writes.capacity() > 8 * writes.size()) writes.shrink_to_fit();
+  if (writes.empty()) sessions_.erase(session);
+  const size_t limit = context_.options.max_applied_entries;
+  if (entries_.size() > limit) expire_entries(TimePoint::max(), (limit / 128) + 1);
 }
 
 void AppliedTable::raise_expired_version(Version version) {
@@ -29,142 +66,152 @@ void AppliedTable::raise_expired_version(Version version) {
   context_.schedule.mark_dirty();
 }
 
-void AppliedTable::expire_old_entries() {
-  const TimePoint max_time = context_.clock.now() - context_.options.applied_entry_lifetime;
-  expire_entries([&](const Entry& entry) { return entry.insertion_time <= max_time; });
+size_t AppliedTable::expire_entries(TimePoint max_time, size_t max_count) {
+  std::vector<SessionId> sessions;
+  Version last_version;
+  while (sessions.size() < max_count && !entries_.empty() &&
+         entries_.begin()->second.insertion_time <= max_time) {
+    last_version = entries_.begin()->first;
+    sessions.push_back(entries_.begin()->second.write_id.session);
+    mark_dirty(find_block(last_version));
+    erase_entry(entries_.begin());
+  }
+  const size_t count = sessions.size();
+  if (count == 0) return 0;
+  hit_probe<"storage.applied_entry_expired">();
+  raise_expired_version(last_version);
+  std::ranges::sort(sessions);
+  sessions.erase(std::ranges::unique(sessions).begin(), sessions.end());
+  for (const SessionId& session : sessions) {
+    auto& writes = sessions_.at(session);
+    const auto is_expired = [&](const SessionWrite& write) {
+      return write.version <= last_version;
+    };
+    writes.erase(std::ranges::remove_if(writes, is_expired).begin(), writes.end());
+    if (writes.empty()) sessions_.erase(session);
+  }
+  if (sessions_.capacity() > 4 * sessions_.size()) sessions_.rehash(0);
+  return count;
 }
 
-void AppliedTable::expire_entries_early() {
+TimePoint AppliedTable::get_early_expiry_time() const {
   const TimePoint max_time =
       last_insertion_time_ - context_.options.low_space_applied_entry_lifetime;
-  if (max_time < epoch_start_time_) return;
+  if (max_time < epoch_start_time_) return TimePoint::min();
   hit_probe<"storage.early_expiry_pass">();
-  expire_entries([&](const Entry& entry) { return entry.insertion_time <= max_time; });
+  return max_time;
 }
 
 void AppliedTable::clear() {
+  context_.applied_entry_count -= entries_.size();
   entries_.clear();
+  sessions_.clear();
   expired_version_ = {};
-  release_blobs();
+  for (auto& [version, block] : blocks_) mark_dirty(block);
 }
 
 std::optional<Version> AppliedTable::find_version(const WriteId& write_id) const {
-  const auto found = entries_.find(write_id);
-  return found == entries_.end() ? std::nullopt : std::optional(found->second.version);
+  const auto session = sessions_.find(write_id.session);
+  if (session == sessions_.end()) return std::nullopt;
+  const auto found = std::ranges::equal_range(session->second, write_id.request_number, {},
+                                              &SessionWrite::request_number);
+  return found.empty() ? std::nullopt : std::optional(found.front().version);
 }
 
 std::vector<AppliedWrite> AppliedTable::list_writes() const {
   std::vector<AppliedWrite> writes;
   writes.reserve(entries_.size());
-  for (const auto& [write_id, entry] : entries_) writes.push_back({write_id, entry.version});
+  for (const auto& [version, entry] : entries_) writes.push_back({entry.write_id, version});
   return writes;
 }
 
-uint64_t AppliedTable::get_snapshot_bytes() const {
-  return entries_.size() * encode(Insertion{}).size() * Blob{}.copies.size();
+size_t AppliedTable::write_dirty_blocks(size_t max_count) {
+  return entries_.size() < max_count * kBlockEntryCount ? 0
+                                                        : write_blocks(max_count, kBlockEntryCount);
 }
 
 AppliedSnapshot AppliedTable::take_snapshot() {
-  std::vector<Insertion> insertions(
-      new_insertions_.begin() + static_cast<ptrdiff_t>(stored_insertion_count_),
-      new_insertions_.end());
-  stored_insertion_count_ = new_insertions_.size();
-  if (blobs_.empty()) {
-    for (const AppliedWrite& write : list_writes())
-      insertions.push_back({write.write_id, write.version});
+  write_blocks(SIZE_MAX, 1);
+  AppliedSnapshot snapshot{expired_version_};
+  for (const auto& [version, block] : blocks_) {
+    if (!block.blob.empty()) snapshot.blobs.push_back(block.blob);
   }
-  if (!insertions.empty()) blobs_.push_back(context_.blobs.write_blob(encode(insertions)));
-  return {expired_version_, blobs_};
+  return snapshot;
 }
 
 Task<StatusOr<bool>> AppliedTable::restore(AppliedSnapshot snapshot) {
   expired_version_ = snapshot.expired_version;
-  blobs_ = std::move(snapshot.blobs);
   std::vector<Task<StatusOr<BlobContents>>> reads;
-  for (const Blob& blob : blobs_) {
+  for (const Blob& blob : snapshot.blobs) {
     context_.blobs.retain_blob(blob);
     reads.push_back(context_.blobs.read_blob(blob, BlobCheck::kAllCopies));
   }
   bool is_complete = true;
-  bool is_first_blob = true;
+  Version max_version;
+  auto blob = snapshot.blobs.begin();
   for (const auto& stored : co_await wait_for_all(context_.clock, std::move(reads))) {
     if (!stored.ok()) co_return stored.status();
-    const auto insertions = decode<std::vector<Insertion>>(stored->bytes.value_or(Buffer()));
-    if (stored->has_damaged_copy || !insertions.ok()) release_blobs();
-    if (insertions.ok()) {
-      for (const Insertion& insertion : *insertions) apply_insertion(insertion);
-      if (!is_first_blob && !blobs_.empty()) {
-        new_insertions_.insert(new_insertions_.end(), insertions->begin(), insertions->end());
-      }
-    } else {
-      is_complete = false;
+    const auto insertions = decode<std::vector<Insertion>>(stored->bytes.value_or(Buffer()))
+                                .value_or(std::vector<Insertion>());
+    is_complete = is_complete && !insertions.empty();
+    Block block{std::move(*blob++), insertions.size() / 4};
+    const bool is_kept = !stored->has_damaged_copy && is_block_after(insertions, max_version);
+    if (is_kept) blocks_.try_emplace(insertions.front().version);
+    for (const auto& [write_id, version, low_water_mark] : insertions) {
+      insert_write({write_id, version}, low_water_mark);
+      max_version = std::max(max_version, version);
     }
-    is_first_blob = false;
+    if (is_kept) {
+      blocks_[insertions.front().version] = std::move(block);
+    } else {
+      mark_dirty(block);
+    }
   }
-  stored_insertion_count_ = new_insertions_.size();
-  enforce_entry_limit();
   co_return is_complete;
 }
 
 void AppliedTable::evacuate_segments(const SegmentSet& segments) {
-  const auto found =
-      std::ranges::find_if(blobs_, [&](const Blob& blob) { return blob.uses_any(segments); });
-  if (found == blobs_.end()) return;
-  if (found == blobs_.begin()) {
-    release_blobs();
+  for (auto& [version, block] : blocks_) {
+    if (block.blob.uses_any(segments)) mark_dirty(block);
+  }
+}
+
+void AppliedTable::erase_entry(EntryMap::iterator position) {
+  Block& block = find_block(position->first);
+  if (block.remaining_drop_count == 0) {
+    mark_dirty(block);
   } else {
-    release_incremental_blobs();
+    --block.remaining_drop_count;
   }
+  entries_.erase(position);
+  --context_.applied_entry_count;
 }
 
-void AppliedTable::apply_insertion(const Insertion& insertion) {
-  const WriteId& write_id = insertion.write_id;
-  auto next = entries_.lower_bound({write_id.session, 0});
-  while (next != entries_.end() &&
-         next->first < WriteId{write_id.session, insertion.low_water_mark}) {
-    next = entries_.erase(next);
-  }
-  last_insertion_time_ = context_.clock.now();
-  entries_.try_emplace(next, write_id, Entry{insertion.version, last_insertion_time_});
-  if (insertion.version.epoch > max_epoch_) {
-    max_epoch_ = insertion.version.epoch;
-    epoch_start_time_ = last_insertion_time_;
-  }
-}
-
-void AppliedTable::enforce_entry_limit() {
-  const size_t limit = context_.options.max_applied_entries;
-  if (entries_.size() <= limit) return;
-  // Expiring an eighth of the table at once amortizes the search for the lowest versions.
-  std::vector<AppliedWrite> writes = list_writes();
-  const auto last_expired = writes.end() - static_cast<ptrdiff_t>(limit - (limit / 8)) - 1;
-  std::ranges::nth_element(writes, last_expired, {}, &AppliedWrite::version);
-  expire_entries([&](const Entry& entry) { return entry.version <= last_expired->version; });
-}
-
-void AppliedTable::expire_entries(absl::FunctionRef<bool(const Entry&)> should_expire) {
-  const auto expired_count = absl::erase_if(entries_, [&](const auto& item) {
-    if (!should_expire(item.second)) return false;
-    raise_expired_version(item.second.version);
-    return true;
-  });
-  if (expired_count == 0) return;
-  hit_probe<"storage.applied_entry_expired">();
-  release_blobs();
-}
-
-void AppliedTable::release_blobs() {
-  for (Blob& blob : std::exchange(blobs_, {})) context_.blobs.release_blob(blob);
-  new_insertions_.clear();
-  new_insertions_.shrink_to_fit();
-  stored_insertion_count_ = 0;
+void AppliedTable::mark_dirty(Block& block) {
+  if (block.blob.empty()) return;
+  context_.blobs.release_blob(block.blob);
   context_.schedule.mark_dirty();
 }
 
-void AppliedTable::release_incremental_blobs() {
-  for (; blobs_.size() > 1; blobs_.pop_back()) context_.blobs.release_blob(blobs_.back());
-  stored_insertion_count_ = 0;
-  context_.schedule.mark_dirty();
+size_t AppliedTable::write_blocks(size_t max_count, size_t min_entry_count) {
+  size_t count = 0;
+  for (auto block = blocks_.begin(); block != blocks_.end() && count < max_count; ++block) {
+    if (!block->second.blob.empty()) continue;
+    auto next = std::next(block);
+    while (next != blocks_.end() && next->second.blob.empty()) next = blocks_.erase(next);
+    const auto end = next == blocks_.end() ? entries_.end() : entries_.lower_bound(next->first);
+    auto entry = entries_.lower_bound(block->first);
+    std::vector<Insertion> insertions;
+    for (; entry != end && insertions.size() < kBlockEntryCount; ++entry) {
+      insertions.push_back({entry->second.write_id, entry->first, entry->second.low_water_mark});
+    }
+    if (insertions.empty() && block != blocks_.begin()) block = std::prev(blocks_.erase(block));
+    if (insertions.size() < min_entry_count) continue;
+    block->second = {context_.blobs.write_blob(encode(insertions)), insertions.size() / 4};
+    if (entry != end) blocks_.try_emplace(entry->first);
+    ++count;
+  }
+  return count;
 }
 
 }  // namespace ldfs::storage

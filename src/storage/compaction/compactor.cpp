@@ -2,21 +2,20 @@
 
 #include "common/log.h"
 #include "common/probe.h"
-#include "storage/extents/extent_reader.h"
-#include "storage/index/index_queries.h"
 
 namespace ldfs::storage {
 namespace {
 
-// The get_record_cost() of the entries that are copied at a time, which bounds memory.
-constexpr uint64_t kCopyBatchBytes = 4 * kMiB;
 // The search for live entries yields to the event loop after this many pages.
 constexpr size_t kPagesPerSlice = 256;
 
 }  // namespace
 
 Compactor::Compactor(StoreContext& context, GroupMap& groups)
-    : context_(context), groups_(groups), writer_(context), last_write_time_(context.clock.now()) {
+    : context_(context),
+      groups_(groups),
+      relocator_(context),
+      last_write_time_(context.clock.now()) {
   tasks_.spawn(run_rounds());
 }
 
@@ -92,7 +91,7 @@ Task<Status> Compactor::evacuate_segments(SegmentSet victims) {
     group.get_index().get_directory().evacuate_segments(victims);
     status.Update(co_await evacuate_index(group.get_index(), victims));
   }
-  status.Update(co_await copy_batch());
+  status.Update(co_await relocator_.finish_copying());
   for (const SegmentId id : victims) context_.segments.remove_read_pin(id);
   co_return status;
 }
@@ -113,51 +112,16 @@ Task<Status> Compactor::evacuate_index(ExtentIndex& index, const SegmentSet& vic
       continue;
     }
     if (page->descriptor.blob.uses_any(victims)) index.mark_dirty(page);
-    std::vector<IndexEntry> entries;
     const KeyRange keys{std::exchange(key, page_keys.end), page_keys.end};
     for (const IndexEntry& entry : page->contents->find_entries(keys)) {
       if (!victims.contains(entry.chunk.segment)) continue;
-      entries.push_back(entry);
-      batch_cost_ += get_record_cost(entry.chunk.size);
-      if (batch_cost_ >= kCopyBatchBytes) {
+      relocator_.add_entry(index, entry);
+      if (relocator_.is_batch_full()) {
         key = entry.get_keys().end;
         break;
       }
     }
-    batch_.push_back({&index, std::move(entries)});
-    if (batch_cost_ >= kCopyBatchBytes) LDFS_CO_RETURN_IF_ERROR(co_await copy_batch());
-  }
-  co_return OkStatus();
-}
-
-Task<Status> Compactor::copy_batch() {
-  std::vector<Relocation> batch = std::exchange(batch_, {});
-  batch_cost_ = 0;
-  std::vector<Task<Status>> copies;
-  copies.reserve(batch.size());
-  for (Relocation& relocation : batch) copies.push_back(copy_payload(relocation));
-  Status status = co_await run_concurrently(context_.clock, std::move(copies));
-  status.Update(co_await writer_.flush());
-  for (const Relocation& relocation : batch) {
-    if (status.ok()) {
-      status = co_await relocation.index->load_pages(list_key_ranges(relocation.new_entries));
-    }
-    for (size_t index = 0; status.ok() && index < relocation.new_entries.size(); ++index) {
-      relocation.index->replace_entry(relocation.old_chunks[index], relocation.new_entries[index]);
-    }
-    writer_.unpin_entries(relocation.new_entries);
-  }
-  co_return status;
-}
-
-Task<Status> Compactor::copy_payload(Relocation& relocation) {
-  const auto extents = co_await read_entries(context_, *relocation.index, relocation.old_entries,
-                                             CacheMode::kBypass);
-  if (!extents.ok()) co_return extents.status();
-  for (size_t index = 0; index < extents->size(); ++index) {
-    writer_.append_extent((*extents)[index], relocation.new_entries);
-    relocation.old_chunks.resize(relocation.new_entries.size(),
-                                 relocation.old_entries[index].chunk);
+    if (relocator_.is_batch_full()) LDFS_CO_RETURN_IF_ERROR(co_await relocator_.copy_batch());
   }
   co_return OkStatus();
 }

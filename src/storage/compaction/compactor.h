@@ -1,7 +1,7 @@
 #pragma once
 
 #include "storage/compaction/compaction_policy.h"
-#include "storage/extents/extent_writer.h"
+#include "storage/compaction/relocator.h"
 #include "storage/group_store.h"
 
 namespace ldfs::storage {
@@ -27,27 +27,15 @@ class Compactor {
   }
 
  private:
-  struct Relocation {
-    ExtentIndex* index = nullptr;
-    std::vector<IndexEntry> old_entries;
-    std::vector<IndexEntry> new_entries;
-    // The chunk that each of `new_entries` replaces.
-    std::vector<Chunk> old_chunks;
-  };
-
   CompactionLevel get_level() const;
   bool needs_selection() const;
   Task<> run_rounds();
   Task<Status> evacuate_segments(SegmentSet victims);
   Task<Status> evacuate_index(ExtentIndex& index, const SegmentSet& victims);
-  Task<Status> copy_batch();
-  Task<Status> copy_payload(Relocation& relocation);
 
   StoreContext& context_;
   GroupMap& groups_;
-  ExtentWriter writer_;
-  std::vector<Relocation> batch_;
-  uint64_t batch_cost_ = 0;
+  Relocator relocator_;
   TimePoint last_write_time_;
   bool is_compacting_ = false;
   bool has_dropped_group_ = false;

@@ -1,14 +1,19 @@
 #include "storage/extents/extent_reader.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
 #include "common/log.h"
 #include "common/probe.h"
+#include "storage/extents/read_ahead.h"
+#include "storage/extents/read_cost.h"
 #include "storage/index/index_queries.h"
 
 namespace ldfs::storage {
 namespace {
 
-// Bounds the duration of a scan that matches few extents.
-constexpr size_t kMaxPagesPerScan = 64;
+// Bounds the index memory that one read pins.
+constexpr size_t kMaxLoadedPagesPerRead = 8;
 
 Extent make_extent(const IndexEntry& entry, const ChunkBytes& bytes) {
   Extent extent{entry.inode, entry.range, entry.version};
@@ -22,92 +27,84 @@ Extent make_extent(const IndexEntry& entry, const ChunkBytes& bytes) {
   return extent;
 }
 
-// Prefetches the entries of the same page that are contiguous with `keys`: normally the rest of the
-// stripe, which a restore reads next and which lies in a few runs in the log.
-void prefetch_neighbours(ChunkCache& cache, const PageContents& page, const KeyRange& keys) {
-  const uint64_t max_bytes =
-      std::clamp(32 * (keys.end.offset - keys.begin.offset), 64 * kKiB, kMiB);
-  const std::span<const IndexEntry> entries = page.get_entries();
-  const std::span<const IndexEntry> requested = page.find_entries(keys);
-  const auto is_contiguous = [&](size_t position) {
-    return position > 0 && position < entries.size() &&
-           entries[position - 1].get_keys().end == entries[position].get_keys().begin;
-  };
-  const auto first = static_cast<size_t>(requested.data() - entries.data());
-  const size_t last = first + requested.size();
-  size_t begin = first;
-  size_t end = last;
-  const auto has_room = [&] {
-    return entries[end - 1].range.end - entries[begin].range.begin < max_bytes;
-  };
-  while (has_room() && is_contiguous(end)) ++end;
-  while (has_room() && is_contiguous(begin)) --begin;
-  cache.prefetch_chunks(entries.subspan(last, end - last));
-  cache.prefetch_chunks(entries.subspan(begin, first - begin));
+// The distinct chunks of some entries.
+struct ChunkList {
+  std::vector<ChunkUse> uses;
+  absl::InlinedVector<size_t, 4> use_indexes;  // One for each entry.
+};
+
+ChunkList list_chunks(std::span<const IndexEntry> entries) {
+  ChunkList list;
+  absl::flat_hash_map<Chunk, size_t> shared_indexes;
+  size_t index = 0;
+  for (const IndexEntry& entry : entries) {
+    if (entries.size() == 1 || entry.range.size() == entry.chunk.size) {
+      index = list.uses.size();
+    } else if (list.uses.empty() || list.uses[index].chunk != entry.chunk) {
+      index = shared_indexes.try_emplace(entry.chunk, list.uses.size()).first->second;
+    }
+    if (index == list.uses.size()) list.uses.push_back({entry.chunk});
+    list.uses[index].used_bytes += entry.range.size();
+    list.uses[index].is_damaged |= entry.is_damaged;
+    list.use_indexes.push_back(index);
+  }
+  return list;
 }
 
 Task<StatusOr<std::vector<ChunkBytes>>> fetch_chunks(StoreContext& context,
-                                                     const std::vector<IndexEntry>& entries,
+                                                     std::span<const ChunkUse> uses,
                                                      CacheMode cache_mode) {
-  if (cache_mode == CacheMode::kUse) return context.chunk_cache.read_chunks(entries);
-  std::vector<Chunk> chunks(entries.size());
-  std::ranges::transform(entries, chunks.begin(), &IndexEntry::chunk);
+  if (cache_mode == CacheMode::kUse) return context.chunk_cache.read_chunks(uses);
+  std::vector<Chunk> chunks(uses.size());
+  std::ranges::transform(uses, chunks.begin(), &ChunkUse::chunk);
   return context.reader.read_chunks(std::move(chunks));
 }
 
-// The part of one index page that a scan returns.
-struct ScanSelection {
-  std::vector<IndexEntry> entries;
-  std::vector<Extent> tombstones;
-  uint64_t cost = 0;
-  IndexKey end_key;
+// The entries that one read returns.
+struct ReadSelection {
+  absl::InlinedVector<IndexEntry, 2> entries;
+  std::optional<uint64_t> next_offset;
+  bool has_unloaded_page = false;
 };
 
-ScanSelection select_items(const PageContents& contents, const KeyRange& keys,
-                           const VersionSet& versions, uint64_t max_cost) {
-  ScanSelection selection{.end_key = keys.end};
-  for (const IndexEntry& entry : contents.find_entries(keys)) {
-    if (!versions.contains_value(entry.version)) continue;
-    selection.cost +=
-        get_record_cost(selection.entries.emplace_back(entry.clip(keys)).range.size());
-    if (selection.cost >= max_cost) {
-      selection.end_key = entry.get_keys().end;
-      break;
+ReadSelection select_entries(ExtentIndex& index, InodeId inode, const RangeList& ranges,
+                             const ReadLimits& limits) {
+  ReadSelection selection;
+  ReadCost cost;
+  const auto select = [&](const IndexPage& page, const KeyRange& keys) {
+    if (!page.contents) {
+      selection.has_unloaded_page = true;
+      selection.next_offset = keys.begin.offset;
+      return VisitResult::kStop;
     }
-  }
-  for (const auto& [key, version] : contents.find_tombstones({keys.begin, selection.end_key})) {
-    if (key < keys.begin || !versions.contains_value(version)) continue;
-    selection.tombstones.push_back(
-        {key.inode, {key.offset, kMaxFileSize}, version, ExtentKind::kTombstone});
-    selection.cost += get_record_cost(0);
-  }
+    for (const IndexEntry& stored : page.contents->find_entries(keys)) {
+      const IndexEntry entry = stored.clip(keys);
+      if (cost.add_entry(entry) > limits.max_cost && !selection.entries.empty()) {
+        selection.next_offset = entry.range.begin;
+        return VisitResult::kStop;
+      }
+      selection.entries.push_back(entry);
+    }
+    return VisitResult::kContinue;
+  };
+  visit_page_ranges(index, inode, ranges, limits.start_offset, select);
   return selection;
-}
-
-// Returns the first key from `key` on whose page may have one of `versions`.
-IndexKey skip_older_pages(const ExtentIndex& index, IndexKey key, const VersionSet& versions) {
-  if (versions.empty() || index.empty()) return kEndKey;
-  while (key < kEndKey) {
-    const auto [page, page_keys] = index.find_page(key);
-    if (page->descriptor.max_version >= versions.intervals.front().begin) break;
-    key = page_keys.end;
-  }
-  return key;
 }
 
 }  // namespace
 
 Task<StatusOr<std::vector<Extent>>> read_entries(StoreContext& context, ExtentIndex& index,
-                                                 std::vector<IndexEntry> entries,
+                                                 std::span<const IndexEntry> entries,
                                                  CacheMode cache_mode) {
-  const auto results = co_await fetch_chunks(context, entries, cache_mode);
+  const ChunkList chunks = list_chunks(entries);
+  const auto results = co_await fetch_chunks(context, chunks.uses, cache_mode);
   if (!results.ok()) co_return results.status();
 
   std::vector<Extent> extents;
   extents.reserve(entries.size());
   std::vector<IndexEntry> changed_entries;
   for (const IndexEntry& entry : entries) {
-    const ChunkBytes& bytes = (*results)[extents.size()];
+    const ChunkBytes& bytes = (*results)[chunks.use_indexes[extents.size()]];
     extents.push_back(make_extent(entry, bytes));
     if (entry.is_damaged == bytes.has_value()) {
       changed_entries.emplace_back(entry).is_damaged = !entry.is_damaged;
@@ -126,51 +123,29 @@ Task<StatusOr<std::vector<Extent>>> read_entries(StoreContext& context, ExtentIn
   co_return extents;
 }
 
-Task<StatusOr<RangeContents>> read_range(StoreContext& context, ExtentIndex& index, InodeId inode,
-                                         ByteRange range) {
-  const KeyRange keys = make_key_range(inode, range);
-  const StatusOr<FileSize> file_size = co_await load_file_size(index, inode, keys);
-  if (!file_size.ok()) co_return file_size.status();
-  std::vector<IndexEntry> entries = list_entries(index, keys);
-  if (!entries.empty() && !context.chunk_cache.is_known(entries.front().chunk)) {
-    const IndexKey key = entries.front().get_keys().begin;
-    prefetch_neighbours(context.chunk_cache, *index.find_page(key).first->contents,
-                        {key, keys.end});
+Task<StatusOr<RangeContents>> read_ranges(StoreContext& context, ExtentIndex& index, InodeId inode,
+                                          RangeList ranges, ReadLimits limits) {
+  // The index may still have a part of a deleted file.
+  if (context.deleted_inodes.contains_value(inode)) co_return RangeContents{};
+  std::optional<FileSize> file_size = find_loaded_file_size(index, inode);
+  ReadSelection selection = select_entries(index, inode, ranges, limits);
+  while (!file_size || (selection.has_unloaded_page && selection.entries.empty())) {
+    const StatusOr<FileSize> loaded_size = co_await load_file_size(
+        index, inode,
+        list_page_keys(index, inode, ranges, limits.start_offset, kMaxLoadedPagesPerRead));
+    if (!loaded_size.ok()) co_return loaded_size.status();
+    file_size = *loaded_size;
+    selection = select_entries(index, inode, ranges, limits);
   }
-  auto extents = co_await read_entries(context, index, std::move(entries), CacheMode::kUse);
+  if (selection.next_offset && !limits.allows_partial_result) {
+    co_return RangeContents{{}, *file_size, limits.start_offset};
+  }
+  if (ranges.size() == 1 && !selection.entries.empty() && !selection.next_offset) {
+    start_read_ahead(context.chunk_cache, index, selection.entries);
+  }
+  auto extents = co_await read_entries(context, index, selection.entries, CacheMode::kUse);
   if (!extents.ok()) co_return extents.status();
-  co_return RangeContents{*std::move(extents), *file_size};
-}
-
-Task<StatusOr<ScanPage>> scan_extents(StoreContext& context, ExtentIndex& index,
-                                      VersionSet versions, IndexKey cursor, uint64_t max_bytes) {
-  ScanPage result;
-  cursor.offset = std::min(cursor.offset, kMaxFileSize + 1);
-  for (size_t page_count = 0; page_count < kMaxPagesPerScan; ++page_count) {
-    cursor = skip_older_pages(index, cursor, versions);
-    if (cursor >= kEndKey) break;
-    if (cursor == index.find_page(cursor).second.begin) {
-      LDFS_CO_RETURN_IF_ERROR(co_await index.verify_page(cursor));
-    }
-    LDFS_CO_RETURN_IF_ERROR(co_await index.load_pages({make_key_range(cursor)}));
-    const auto [page, page_keys] = index.find_page(cursor);
-    if (!page) continue;
-    ScanSelection selection =
-        select_items(*page->contents, {cursor, page_keys.end}, versions, max_bytes);
-    auto extents =
-        co_await read_entries(context, index, std::move(selection.entries), CacheMode::kBypass);
-    if (!extents.ok()) co_return extents.status();
-    const auto get_key = [](const Extent& extent) {
-      return IndexKey{extent.inode, extent.range.begin};
-    };
-    std::ranges::merge(selection.tombstones, *extents, std::back_inserter(result.extents), {},
-                       get_key, get_key);
-    cursor = selection.end_key;
-    if (selection.cost >= max_bytes) break;
-    max_bytes -= selection.cost;
-  }
-  if (cursor < kEndKey) result.next_cursor = ScanCursor{cursor.inode, cursor.offset};
-  co_return result;
+  co_return RangeContents{*std::move(extents), *file_size, selection.next_offset};
 }
 
 }  // namespace ldfs::storage

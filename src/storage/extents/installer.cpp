@@ -9,7 +9,8 @@ Status validate_extent(const Extent& extent) {
   const bool has_valid_payload =
       extent.kind != ExtentKind::kData ||
       (extent.payload.data.size() == extent.range.size() && extent.payload.has_valid_checksum());
-  if (is_valid_extent(extent.inode, extent.range, extent.kind) && has_valid_payload) {
+  if (is_valid_extent(extent.inode, extent.range, extent.kind) && has_valid_payload &&
+      extent.range_table.empty()) {
     return OkStatus();
   }
   return make_error(EBADMSG, "extent [{}, {}) of inode {} has an invalid range, kind or payload",
@@ -77,11 +78,10 @@ Task<Status> Installer::run_install(GroupStore& group, std::vector<Extent> exten
     co_return make_error(ENOSPC, "the extents need {} bytes, and {} are available", cost,
                          available_bytes);
   }
-  std::vector<IndexEntry> entries;
-  for (const Extent& part : parts) writer_.append_extent(part, entries);
+  const std::vector<IndexEntry> entries = writer_.append_extents(parts);
   const Status status = co_await writer_.flush();
   if (status.ok() && group.get_drop_count() == drop_count) {
-    for (const IndexEntry& entry : entries) group.get_index().insert_entry(entry);
+    group.get_index().insert_entries(entries);
   }
   writer_.unpin_entries(entries);
   co_return status;

@@ -1,21 +1,43 @@
 // The mutations of ExtentIndex. Loading and writing of pages is in extent_index_paging.cpp.
 #include "storage/index/extent_index.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "common/probe.h"
 
 namespace ldfs::storage {
 
-void ExtentIndex::insert_entry(const IndexEntry& entry) {
-  if (context_.deleted_inodes.contains_value(entry.inode)) return;
-  if (pages_.empty()) add_page({}, {});
-  retain_entry(entry);
-  modify_pages(entry.get_keys(), [&](IndexPage& page, const KeyRange& keys) {
-    page.descriptor.max_version = std::max(page.descriptor.max_version, entry.version);
-    if (page.contents) return page.contents->insert_entry(entry.clip(keys), make_releaser());
-    get_updates(page).entries.push_back(entry.clip(keys));
-    ++context_.buffered_entry_count;
-    return false;
-  });
+void ExtentIndex::insert_entries(std::span<const IndexEntry> entries) {
+  while (!entries.empty()) {
+    const IndexEntry& first = entries.front();
+    if (context_.deleted_inodes.contains_value(first.inode)) {
+      entries = entries.subspan(1);
+      continue;
+    }
+    if (pages_.empty()) add_page({}, {});
+    const auto [page, page_keys] = find_page(first.get_keys().begin);
+    const KeyRange run_keys = page_keys.intersect(make_key_range(first.inode, {0, kMaxFileSize}));
+    size_t count = 0;
+    while (count < entries.size() && run_keys.contains(entries[count].get_keys())) ++count;
+    if (count == 0) {
+      modify_pages(first.get_keys(), [&](IndexPage& each_page, const KeyRange& keys) {
+        return insert_into_page(each_page, {{first.clip(keys)}});
+      });
+    } else if (insert_into_page(*page, entries.first(count))) {
+      rebalance_page(page);
+    }
+    entries = entries.subspan(std::max<size_t>(count, 1));
+  }
+}
+
+bool ExtentIndex::insert_into_page(IndexPage& page, std::span<const IndexEntry> entries) {
+  retain_entries(entries);
+  Version& max_version = page.descriptor.max_version;
+  for (const IndexEntry& entry : entries) max_version = std::max(max_version, entry.version);
+  if (page.contents) return page.contents->insert_entries(entries, make_releaser());
+  std::ranges::copy(entries, std::back_inserter(get_updates(page).entries));
+  context_.buffered_entry_count += entries.size();
+  return false;
 }
 
 void ExtentIndex::insert_tombstone(const Tombstone& tombstone) {
@@ -37,17 +59,21 @@ void ExtentIndex::insert_tombstone(const Tombstone& tombstone) {
   });
 }
 
-void ExtentIndex::delete_inodes(Interval<InodeId> inodes) {
+size_t ExtentIndex::delete_inodes(Interval<InodeId> inodes, size_t max_page_count) {
   const KeyRange deleted_keys{{inodes.begin, 0}, {inodes.end, 0}};
-  modify_pages(deleted_keys, [&](IndexPage& page, const KeyRange& keys) {
-    if (deleted_keys.begin < page.descriptor.first_key && keys.end <= deleted_keys.end) {
-      remove_page(page);
-      return false;
-    }
+  size_t page_count = 0;
+  for (auto next = pages_.upper_bound(deleted_keys.begin);
+       next != pages_.end() && get_page_keys(next).end <= deleted_keys.end;
+       next = pages_.upper_bound(deleted_keys.begin)) {
+    remove_page(*PagePointer(next->second));
+    if (++page_count == max_page_count) return page_count;
+  }
+  modify_pages(deleted_keys, [&](IndexPage& page, const KeyRange& /*keys*/) {
     if (page.contents) return page.contents->delete_inodes(inodes, make_releaser());
     get_updates(page).deleted_inodes.insert(inodes);
     return false;
   });
+  return page_count;
 }
 
 void ExtentIndex::clear() {
@@ -59,16 +85,15 @@ void ExtentIndex::clear() {
 
 void ExtentIndex::replace_entry(const Chunk& old_chunk, const IndexEntry& replacement) {
   modify_pages(replacement.get_keys(), [&](IndexPage& page, const KeyRange& keys) {
-    std::vector<IndexEntry> parts;
+    absl::InlinedVector<IndexEntry, 1> parts;
     for (const IndexEntry& entry :
          page.contents->find_entries(replacement.get_keys().intersect(keys))) {
       if (entry.chunk == old_chunk) parts.push_back(replacement.clip(entry.get_keys()));
     }
-    for (const IndexEntry& part : parts) {
-      retain_entry(part);
-      page.contents->overwrite_range(part, make_releaser());
-    }
-    return !parts.empty();
+    if (parts.empty()) return false;
+    retain_entries(parts);
+    page.contents->overwrite_ranges(parts, make_releaser());
+    return true;
   });
 }
 
@@ -87,6 +112,12 @@ std::pair<PagePointer, KeyRange> ExtentIndex::find_page(IndexKey key) const {
   return {position->second, get_page_keys(position)};
 }
 
+std::pair<PagePointer, KeyRange> ExtentIndex::use_page(IndexKey key) {
+  std::pair<PagePointer, KeyRange> result = find_page(key);
+  if (result.first->contents) context_.page_cache.touch_page(result.first);
+  return result;
+}
+
 void ExtentIndex::mark_dirty(const PagePointer& page) {
   context_.page_cache.touch_page(page);
   if (!dirty_keys_.insert(page->descriptor.first_key).second) return;
@@ -99,9 +130,16 @@ KeyRange ExtentIndex::get_page_keys(PageMap::const_iterator position) const {
   return {position->first, next == pages_.end() ? kEndKey : next->first};
 }
 
-void ExtentIndex::retain_entry(const IndexEntry& entry) {
-  (entry.is_damaged ? damaged_bytes_ : live_bytes_) += entry.range.size();
-  context_.segments.add_live_bytes(entry.chunk.segment, entry.range.size());
+void ExtentIndex::retain_entries(std::span<const IndexEntry> entries) {
+  for (auto next = entries.begin(); next != entries.end();) {
+    const SegmentId segment = next->chunk.segment;
+    uint64_t size = 0;
+    for (; next != entries.end() && next->chunk.segment == segment; ++next) {
+      (next->is_damaged ? damaged_bytes_ : live_bytes_) += next->range.size();
+      size += next->range.size();
+    }
+    context_.segments.add_live_bytes(segment, size);
+  }
 }
 
 void ExtentIndex::release_entry(const IndexEntry& entry) {
@@ -148,7 +186,7 @@ PagePointer ExtentIndex::add_page(IndexKey first_key, PageContents contents) {
 }
 
 void ExtentIndex::remove_page(IndexPage& page) {
-  if (page.contents) {
+  if (page.is_dirty()) {
     std::ranges::for_each(page.contents->get_entries(), make_releaser());
   } else {
     release_usage(page.descriptor.usage);

@@ -15,9 +15,12 @@ class ExtentIndex {
 
   ExtentIndex(StoreContext& context, LossHandler on_loss);
 
-  void insert_entry(const IndexEntry& entry);
+  // Fastest if `entries` are ascending.
+  void insert_entries(std::span<const IndexEntry> entries);
   void insert_tombstone(const Tombstone& tombstone);
-  void delete_inodes(Interval<InodeId> inodes);
+  // Returns the number of whole pages that it removed. If that is `max_page_count`, the deletion
+  // is incomplete and the call must be repeated.
+  size_t delete_inodes(Interval<InodeId> inodes, size_t max_page_count);
   void clear();
   // Gives the chunk and damage state of `replacement` to the bytes of its range that are still
   // stored in `old_chunk`. The pages of that range are loaded.
@@ -27,8 +30,13 @@ class ExtentIndex {
   void visit_pages(const KeyRange& keys, PageVisitor visit);
   // Returns the page that has `key`, and its keys. The page is null if the index has no pages.
   std::pair<PagePointer, KeyRange> find_page(IndexKey key) const;
+  // As find_page(), and counts as a use of the page. The index is not empty.
+  std::pair<PagePointer, KeyRange> use_page(IndexKey key);
   // On success all pages that overlap `key_ranges` are loaded, until the caller next suspends.
   Task<Status> load_pages(std::vector<KeyRange> key_ranges);
+  // Loads a few of the pages that have buffered updates, in turn, which merges these.
+  Task<Status> load_buffered_pages();
+  size_t get_buffered_page_count() const { return buffered_keys_.size(); }
   // Reads both stored copies of the page that has `key`, and rewrites it if one is damaged.
   Task<Status> verify_page(IndexKey key);
   // Makes the next snapshot rewrite `page`, which is loaded.
@@ -49,7 +57,7 @@ class ExtentIndex {
 
  private:
   KeyRange get_page_keys(PageMap::const_iterator position) const;
-  void retain_entry(const IndexEntry& entry);
+  void retain_entries(std::span<const IndexEntry> entries);
   void release_entry(const IndexEntry& entry);
   void release_usage(const PageUsage& usage);
   auto make_releaser() {
@@ -60,6 +68,8 @@ class ExtentIndex {
   // and rebalances those for which it returns true. `modify` may remove its page.
   void modify_pages(const KeyRange& keys,
                     absl::FunctionRef<bool(IndexPage& page, const KeyRange& keys)> modify);
+  // Returns whether `page` is loaded and has changed.
+  bool insert_into_page(IndexPage& page, std::span<const IndexEntry> entries);
   IndexUpdates& get_updates(IndexPage& page);
   PagePointer add_page(IndexKey first_key, PageContents contents);
   // Releases what `page` references, and gives its keys to the preceding page.
@@ -79,6 +89,7 @@ class ExtentIndex {
   PageDirectory directory_{context_};
   absl::btree_set<IndexKey> dirty_keys_;
   absl::btree_set<IndexKey> buffered_keys_;
+  IndexKey sweep_key_;  // Where load_buffered_pages() continues.
   uint64_t live_bytes_ = 0;
   uint64_t damaged_bytes_ = 0;
   uint64_t load_error_count_ = 0;

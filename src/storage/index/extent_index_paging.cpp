@@ -82,28 +82,32 @@ Task<StatusOr<bool>> ExtentIndex::restore(IndexSnapshot snapshot) {
   if (!pages_.empty() && !pages_.contains(IndexKey{})) add_page({}, {});
 
   for (const Tombstone& tombstone : snapshot.updates.tombstones) insert_tombstone(tombstone);
-  for (const IndexEntry& entry : snapshot.updates.entries) insert_entry(entry);
-  for (const auto& inodes : snapshot.updates.deleted_inodes.intervals) delete_inodes(inodes);
+  insert_entries(snapshot.updates.entries);
+  for (const auto& inodes : snapshot.updates.deleted_inodes.intervals)
+    delete_inodes(inodes, SIZE_MAX);
   co_return directory->is_complete;
 }
 
-Task<> ExtentIndex::merge_buffered_updates() {
+Task<Status> ExtentIndex::load_buffered_pages() {
   constexpr size_t kMaxConcurrentLoads = 8;
+  std::vector<KeyRange> key_ranges;
+  auto next = buffered_keys_.lower_bound(sweep_key_);
+  for (; next != buffered_keys_.end() && key_ranges.size() < kMaxConcurrentLoads; ++next) {
+    key_ranges.push_back(make_key_range(*next));
+  }
+  sweep_key_ = next == buffered_keys_.end() ? IndexKey{} : *next;
+  return load_pages(std::move(key_ranges));
+}
+
+Task<> ExtentIndex::merge_buffered_updates() {
   // Past this limit, waiting would only move the memory use into buffered updates.
   constexpr size_t kMaxDeferredEntries = 65'536;
-  IndexKey sweep_key;
   while (true) {
     while (buffered_keys_.empty()) co_await updates_buffered_.wait();
     if (context_.buffered_entry_count < kMaxDeferredEntries) {
       co_await context_.page_cache.wait_for_memory();
     }
-    std::vector<KeyRange> key_ranges;
-    auto next = buffered_keys_.lower_bound(sweep_key);
-    for (; next != buffered_keys_.end() && key_ranges.size() < kMaxConcurrentLoads; ++next) {
-      key_ranges.push_back(make_key_range(*next));
-    }
-    sweep_key = next == buffered_keys_.end() ? IndexKey{} : *next;
-    const Status status = co_await load_pages(std::move(key_ranges));
+    const Status status = co_await load_buffered_pages();
     if (!status.ok()) co_await sleep_for(context_.clock, kResourceRetryDelay);
   }
 }
@@ -143,9 +147,7 @@ void ExtentIndex::finish_loading(const PagePointer& page, const BlobContents& st
     for (const Tombstone& tombstone : updates->tombstones) {
       is_changed |= contents.insert_tombstone(tombstone, descriptor.first_key, make_releaser());
     }
-    for (const IndexEntry& entry : updates->entries) {
-      is_changed |= contents.insert_entry(entry, make_releaser());
-    }
+    is_changed |= contents.insert_entries(updates->entries, make_releaser());
     for (const auto& inodes : updates->deleted_inodes.intervals) {
       is_changed |= contents.delete_inodes(inodes, make_releaser());
     }

@@ -6,11 +6,11 @@ namespace ldfs::storage {
 namespace {
 
 // Returns the file's size, or a key whose page must be loaded first.
-std::variant<FileSize, IndexKey> find_file_size(const ExtentIndex& index, InodeId inode) {
+std::variant<FileSize, IndexKey> find_file_size(ExtentIndex& index, InodeId inode) {
   const KeyRange file_keys = make_key_range(inode, {0, kMaxFileSize + 1});
   FileSize file_size;
   for (IndexKey key{inode, kMaxFileSize}; !index.empty();) {
-    const auto [page, page_keys] = index.find_page(key);
+    const auto [page, page_keys] = index.use_page(key);
     if (!page->contents) return key;
     const auto tombstones = page->contents->find_tombstones(file_keys);
     if (!tombstones.empty() && tombstones.back().version > file_size.newest_tombstone) {
@@ -27,13 +27,17 @@ std::variant<FileSize, IndexKey> find_file_size(const ExtentIndex& index, InodeI
 // `keys` is within one file and within the page. Tombstones count only in the gaps between entries.
 void append_newer_versions(const PageContents& contents, KeyRange keys, Version fence,
                            std::vector<Version>& versions) {
+  const auto append_version = [&](const Version& version) {
+    if (version > fence && (versions.empty() || versions.back() != version))
+      versions.push_back(version);
+  };
   const auto append_tombstones = [&](const KeyRange& gap) {
     for (const Tombstone& tombstone : contents.find_tombstones(gap)) {
-      if (tombstone.version > fence) versions.push_back(tombstone.version);
+      append_version(tombstone.version);
     }
   };
   for (const IndexEntry& entry : contents.find_entries(keys)) {
-    if (entry.version > fence) versions.push_back(entry.version);
+    append_version(entry.version);
     append_tombstones({keys.begin, entry.get_keys().begin});
     keys.begin = entry.get_keys().end;
   }
@@ -42,21 +46,34 @@ void append_newer_versions(const PageContents& contents, KeyRange keys, Version 
 
 }  // namespace
 
+std::vector<KeyRange> list_page_keys(ExtentIndex& index, InodeId inode, const RangeList& ranges,
+                                     uint64_t start_offset, size_t max_count) {
+  std::vector<KeyRange> key_ranges;
+  visit_page_ranges(
+      index, inode, ranges, start_offset, [&](const IndexPage& /*page*/, const KeyRange& keys) {
+        key_ranges.push_back(keys);
+        return key_ranges.size() < max_count ? VisitResult::kSkipPage : VisitResult::kStop;
+      });
+  return key_ranges;
+}
+
 std::optional<std::vector<Version>> find_newer_versions(ExtentIndex& index, InodeId inode,
-                                                        ByteRange range, Version fence) {
-  const KeyRange keys = make_key_range(inode, range);
+                                                        const RangeList& ranges, Version fence) {
+  const bool is_truncate = ranges.size() == 1 && ranges.get_bounds().end == kMaxFileSize;
   std::vector<Version> versions;
   bool is_complete = true;
-  index.visit_pages(keys, [&](const PagePointer& page, const KeyRange& page_keys) {
-    if (page->descriptor.max_version <= fence) return;
-    if (page->contents) {
-      append_newer_versions(*page->contents, keys.intersect(page_keys), fence, versions);
-    } else if (range.end == kMaxFileSize && keys.contains(page_keys)) {
-      versions.push_back(page->descriptor.max_version);
+  visit_page_ranges(index, inode, ranges, 0, [&](const IndexPage& page, const KeyRange& keys) {
+    if (page.descriptor.max_version <= fence) return VisitResult::kSkipPage;
+    if (page.contents) {
+      append_newer_versions(*page.contents, keys, fence, versions);
+    } else if (is_truncate && keys == index.find_page(keys.begin).second) {
+      versions.push_back(page.descriptor.max_version);
     } else {
       is_complete = false;
+      return VisitResult::kStop;
     }
-    if (range.end == kMaxFileSize && !versions.empty()) versions = {std::ranges::max(versions)};
+    if (is_truncate && !versions.empty()) versions = {std::ranges::max(versions)};
+    return VisitResult::kContinue;
   });
   if (!is_complete) return std::nullopt;
   std::ranges::sort(versions);
@@ -64,30 +81,30 @@ std::optional<std::vector<Version>> find_newer_versions(ExtentIndex& index, Inod
   return versions;
 }
 
-Task<Status> load_version_pages(ExtentIndex& index, InodeId inode, ByteRange range) {
-  if (range.end != kMaxFileSize) return index.load_pages({make_key_range(inode, range)});
+Task<Status> load_version_pages(ExtentIndex& index, InodeId inode, const RangeList& ranges) {
+  const ByteRange bounds = ranges.get_bounds();
+  if (ranges.size() > 1 || bounds.end != kMaxFileSize) {
+    return index.load_pages(list_page_keys(index, inode, ranges, 0, SIZE_MAX));
+  }
   return index.load_pages(
-      {make_key_range({inode, range.begin}), make_key_range({inode, range.end - 1})});
+      {make_key_range({inode, bounds.begin}), make_key_range({inode, bounds.end - 1})});
 }
 
-Task<StatusOr<FileSize>> load_file_size(ExtentIndex& index, InodeId inode, KeyRange other_keys) {
-  std::vector<KeyRange> key_ranges = {other_keys, make_key_range({inode, kMaxFileSize})};
+std::optional<FileSize> find_loaded_file_size(ExtentIndex& index, InodeId inode) {
+  const std::variant<FileSize, IndexKey> result = find_file_size(index, inode);
+  const auto* file_size = std::get_if<FileSize>(&result);
+  return file_size == nullptr ? std::nullopt : std::optional(*file_size);
+}
+
+Task<StatusOr<FileSize>> load_file_size(ExtentIndex& index, InodeId inode,
+                                        std::vector<KeyRange> key_ranges) {
+  key_ranges.push_back(make_key_range({inode, kMaxFileSize}));
   while (true) {
     LDFS_CO_RETURN_IF_ERROR(co_await index.load_pages(key_ranges));
     const std::variant<FileSize, IndexKey> result = find_file_size(index, inode);
     if (const auto* file_size = std::get_if<FileSize>(&result)) co_return *file_size;
     key_ranges.push_back(make_key_range(std::get<IndexKey>(result)));
   }
-}
-
-std::vector<IndexEntry> list_entries(ExtentIndex& index, const KeyRange& keys) {
-  std::vector<IndexEntry> entries;
-  index.visit_pages(keys, [&](const PagePointer& page, const KeyRange& /*page_keys*/) {
-    for (const IndexEntry& entry : page->contents->find_entries(keys)) {
-      entries.push_back(entry.clip(keys));
-    }
-  });
-  return entries;
 }
 
 std::vector<KeyRange> list_key_ranges(std::span<const IndexEntry> entries) {

@@ -2,37 +2,10 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "common/codec.h"
 #include "storage/log/log_format.h"
-#include "storage/packed_rows.h"
 
 namespace ldfs::storage {
 namespace {
-
-constexpr size_t kEntryColumnCount = 10;
-
-struct EncodedPage {
-  std::string packed_entries;
-  std::vector<Tombstone> tombstones;
-};
-
-Row<kEntryColumnCount> convert_to_row(const IndexEntry& entry) {
-  return {entry.inode,          entry.range.begin,
-          entry.range.size(),   entry.version.epoch,
-          entry.version.index,  entry.chunk.segment,
-          entry.chunk.offset,   entry.chunk.size,
-          entry.chunk.checksum, (uint64_t{entry.chunk_offset} * 2) + (entry.is_damaged ? 1 : 0)};
-}
-
-IndexEntry convert_to_entry(const Row<kEntryColumnCount>& row) {
-  return {.inode = row[0],
-          .range = {row[1], row[1] + row[2]},
-          .version = {static_cast<Epoch>(row[3]), row[4]},
-          .chunk = {row[5], static_cast<uint32_t>(row[6]), static_cast<uint32_t>(row[7]),
-                    static_cast<uint32_t>(row[8])},
-          .chunk_offset = static_cast<uint32_t>(row[9] / 2),
-          .is_damaged = row[9] % 2 == 1};
-}
 
 bool supersedes(const IndexEntry& entry, const IndexEntry& existing) {
   if (entry.version != existing.version) return entry.version > existing.version;
@@ -42,12 +15,19 @@ bool supersedes(const IndexEntry& entry, const IndexEntry& existing) {
 template <typename Entry>
 std::span<Entry> find_overlapping(std::span<Entry> entries, const KeyRange& keys) {
   if (keys.empty()) return {};
+  // Files mostly grow at their end.
+  if (entries.empty() || entries.back().get_keys().end <= keys.begin) return entries.last(0);
   const auto first = std::ranges::partition_point(
       entries, [&](const IndexEntry& entry) { return entry.get_keys().end <= keys.begin; });
-  const auto last = std::partition_point(first, entries.end(), [&](const IndexEntry& entry) {
+  const auto starts_before_end = [&](const IndexEntry& entry) {
     return entry.get_keys().begin < keys.end;
-  });
-  return {first, last};
+  };
+  // Most ranges overlap one entry at most.
+  auto last = first;
+  for (; last != entries.end() && last - first < 2; ++last) {
+    if (!starts_before_end(*last)) return {first, last};
+  }
+  return {first, std::partition_point(last, entries.end(), starts_before_end)};
 }
 
 }  // namespace
@@ -70,35 +50,27 @@ IndexEntry IndexEntry::clip(const KeyRange& keys) const {
   return slice({overlap.begin.offset, overlap.end.offset});
 }
 
-std::optional<PageContents> PageContents::decode_page(const Buffer& bytes, const KeyRange& keys) {
-  StatusOr<EncodedPage> encoded = decode<EncodedPage>(bytes);
-  if (!encoded.ok()) return std::nullopt;
-  PageContents contents;
-  contents.tombstones_ = std::move(encoded->tombstones);
-  const bool is_unpacked = unpack_rows<kEntryColumnCount>(
-      encoded->packed_entries,
-      [&](const auto& row) { contents.entries_.push_back(convert_to_entry(row)); });
-  if (!is_unpacked || !contents.is_valid(keys)) return std::nullopt;
-  return contents;
-}
-
-std::string PageContents::encode_page() const {
-  RowPacker<kEntryColumnCount> packer;
-  for (const IndexEntry& entry : entries_) packer.add_row(convert_to_row(entry));
-  return encode(EncodedPage{packer.get_bytes(), tombstones_});
-}
-
-bool PageContents::insert_entry(const IndexEntry& entry, EntryVisitor release) {
-  absl::InlinedVector<ByteRange, 2> winning_ranges;
-  visit_winning_parts(entry, [&](const IndexEntry& part) { winning_ranges.push_back(part.range); });
-  uint64_t offset = entry.range.begin;
-  for (const ByteRange& range : winning_ranges) {
-    if (offset < range.begin) release(entry.slice({offset, range.begin}));
-    overwrite_range(entry.slice(range), release);
-    offset = range.end;
+bool PageContents::insert_entries(std::span<const IndexEntry> entries, EntryVisitor release) {
+  bool is_changed = false;
+  absl::InlinedVector<IndexEntry, 2> winners;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const IndexEntry& entry = entries[index];
+    uint64_t offset = entry.range.begin;
+    visit_winning_parts(entry, [&](const IndexEntry& part) {
+      if (offset < part.range.begin) release(entry.slice({offset, part.range.begin}));
+      winners.push_back(part);
+      offset = part.range.end;
+    });
+    if (offset < entry.range.end) release(entry.slice({offset, entry.range.end}));
+    const bool is_end_of_run =
+        index + 1 == entries.size() || entries[index + 1].get_keys().begin < entry.get_keys().end;
+    if (is_end_of_run && !winners.empty()) {
+      overwrite_ranges(winners, release);
+      winners.clear();
+      is_changed = true;
+    }
   }
-  if (offset < entry.range.end) release(entry.slice({offset, entry.range.end}));
-  return !winning_ranges.empty();
+  return is_changed;
 }
 
 bool PageContents::insert_tombstone(const Tombstone& tombstone, IndexKey first_key,
@@ -208,39 +180,37 @@ size_t PageContents::get_memory_bytes() const {
          (tombstones_.capacity() * sizeof(Tombstone));
 }
 
-void PageContents::overwrite_range(const IndexEntry& entry, EntryVisitor release) {
-  const std::span<const IndexEntry> old_entries = find_entries(entry.get_keys());
-  absl::InlinedVector<IndexEntry, 3> new_entries;
-  if (!old_entries.empty() && old_entries.front().range.begin < entry.range.begin) {
-    new_entries.push_back(old_entries.front().clip({{}, entry.get_keys().begin}));
-  }
-  new_entries.push_back(entry);
-  if (!old_entries.empty() && old_entries.back().range.end > entry.range.end) {
-    new_entries.push_back(old_entries.back().clip({entry.get_keys().end, kEndKey}));
-  }
-  for (const IndexEntry& old_entry : old_entries) release(old_entry.clip(entry.get_keys()));
-
+void PageContents::overwrite_ranges(std::span<const IndexEntry> entries, EntryVisitor release) {
+  const std::span<IndexEntry> old_entries = find_overlapping(
+      std::span(entries_), {entries.front().get_keys().begin, entries.back().get_keys().end});
   const auto first = entries_.begin() + (old_entries.data() - entries_.data());
-  const auto reused_count = std::min(std::ssize(old_entries), std::ssize(new_entries));
-  const auto rest = std::copy_n(new_entries.begin(), reused_count, first);
-  entries_.insert(entries_.erase(rest, first + std::ssize(old_entries)),
-                  new_entries.begin() + reused_count, new_entries.end());
-}
-
-bool PageContents::is_valid(const KeyRange& keys) const {
-  KeyRange remaining = keys;
-  for (const IndexEntry& entry : entries_) {
-    if (!entry.is_valid() || !remaining.contains(entry.get_keys())) return false;
-    remaining.begin = entry.get_keys().end;
+  if (old_entries.empty()) {
+    entries_.insert(first, entries.begin(), entries.end());
+    return;
   }
-  const auto is_unordered = [&](const Tombstone& left, const Tombstone& right) {
-    return right.key <= std::max(left.key, keys.begin);
-  };
-  const auto is_in_page = [&](const Tombstone& tombstone) {
-    return tombstone.get_keys().overlaps(keys);
-  };
-  return std::ranges::all_of(tombstones_, is_in_page) &&
-         std::ranges::adjacent_find(tombstones_, is_unordered) == tombstones_.end();
+  absl::InlinedVector<IndexEntry, 3> merged;
+  merged.reserve(old_entries.size() + entries.size() + 1);
+  auto old = old_entries.begin();
+  for (const IndexEntry& entry : entries) {
+    const KeyRange keys = entry.get_keys();
+    for (; old != old_entries.end() && old->get_keys().end <= keys.begin; ++old) {
+      merged.push_back(*old);
+    }
+    for (; old != old_entries.end() && old->get_keys().begin < keys.end; ++old) {
+      if (old->get_keys().begin < keys.begin) merged.push_back(old->clip({{}, keys.begin}));
+      release(old->clip(keys));
+      if (old->get_keys().end <= keys.end) continue;
+      *old = old->clip({keys.end, kEndKey});
+      break;
+    }
+    merged.push_back(entry);
+  }
+  merged.insert(merged.end(), old, old_entries.end());
+
+  const auto reused_count = std::min(std::ssize(old_entries), std::ssize(merged));
+  const auto rest = std::copy_n(merged.begin(), reused_count, first);
+  entries_.insert(entries_.erase(rest, first + std::ssize(old_entries)),
+                  merged.begin() + reused_count, merged.end());
 }
 
 }  // namespace ldfs::storage

@@ -78,13 +78,14 @@ class PageContents {
   static std::optional<PageContents> decode_page(const Buffer& bytes, const KeyRange& keys);
   std::string encode_page() const;
 
-  bool insert_entry(const IndexEntry& entry, EntryVisitor release);
+  // Each ascending run of `entries` takes one pass over the page.
+  bool insert_entries(std::span<const IndexEntry> entries, EntryVisitor release);
   // `first_key` is the lowest key of the page.
   bool insert_tombstone(const Tombstone& tombstone, IndexKey first_key, EntryVisitor release);
   bool delete_inodes(Interval<InodeId> inodes, EntryVisitor release);
-  // Stores `entry` whatever the versions are.
-  void overwrite_range(const IndexEntry& entry, EntryVisitor release);
-  // Visits the maximal parts of `entry` that insert_entry() would keep.
+  // Stores `entries`, which are ascending and at least one, whatever the versions are.
+  void overwrite_ranges(std::span<const IndexEntry> entries, EntryVisitor release);
+  // Visits the maximal parts of `entry` that insert_entries() would keep.
   void visit_winning_parts(const IndexEntry& entry, EntryVisitor visit) const;
 
   // Returns a key with about `lower_count` items below it, and at least one.

@@ -1,6 +1,7 @@
 #include "storage/log/log_format.h"
 
 #include "common/codec.h"
+#include "storage/packed_rows.h"
 
 namespace ldfs::storage {
 namespace {
@@ -9,7 +10,7 @@ namespace {
 struct LogHeader {
   uint64_t marker = 0;
   RecordHeader record;
-  uint32_t payload_offset = 0;
+  uint32_t body_offset = 0;
   uint32_t chunk_size = 0;
   uint32_t chunk_checksum = 0;
 };
@@ -33,17 +34,65 @@ bool is_valid_extent(InodeId inode, ByteRange range, ExtentKind kind) {
          range.size() <= kMaxStripeSize;
 }
 
-RecordHeader make_record_header(const Record& record, uint64_t sequence) {
-  return {.sequence = sequence,
-          .group = record.group,
+bool RecordHeader::is_valid() const {
+  switch (kind) {
+    case RecordKind::kData:
+      return is_valid_extent(inode, range, ExtentKind::kData);
+    case RecordKind::kTombstone:
+      return is_valid_extent(inode, range, ExtentKind::kTombstone);
+    case RecordKind::kList:
+      return is_valid_extent(inode, range, ExtentKind::kData) && range.begin <= kMaxStripeSize;
+  }
+  return false;
+}
+
+uint64_t RecordHeader::get_payload_size() const {
+  if (kind == RecordKind::kList) return range.begin;
+  return kind == RecordKind::kData ? range.size() : 0;
+}
+
+Buffer pack_ranges(const RangeList& ranges) {
+  if (ranges.size() == 1) return {};
+  RowPacker<2> packer;
+  uint64_t offset = 0;
+  ranges.visit_ranges([&](ByteRange range, uint64_t /*position*/) {
+    packer.add_row({range.begin - std::exchange(offset, range.end), range.size()});
+  });
+  return Buffer::copy_from(packer.get_bytes());
+}
+
+std::optional<RangeList> unpack_ranges(std::string_view bytes, uint64_t byte_count) {
+  RangeListBuilder builder;
+  ByteRange range;
+  bool is_valid = !bytes.empty();
+  const bool is_unpacked = unpack_rows<2>(bytes, [&](const Row<2>& row) {
+    range = {range.end + row[0], range.end + row[0] + row[1]};
+    is_valid = is_valid && !range.empty() && range.end <= kMaxFileSize && builder.can_add(range);
+    if (is_valid) builder.add_range(range);
+  });
+  if (!is_unpacked || !is_valid) return std::nullopt;
+  RangeList ranges = builder.build_list();
+  return ranges.count_bytes() == byte_count ? std::optional(std::move(ranges)) : std::nullopt;
+}
+
+RecordHeader make_record_header(const Record& record, const Buffer& packed_ranges) {
+  const Extent& extent = record.extent;
+  RecordKind kind =
+      extent.kind == ExtentKind::kTombstone ? RecordKind::kTombstone : RecordKind::kData;
+  ByteRange range = extent.range;
+  if (!packed_ranges.empty()) {
+    kind = RecordKind::kList;
+    range = {extent.payload.data.size(), extent.payload.data.size() + packed_ranges.size()};
+  }
+  return {.group = record.group,
           .commit_index = record.commit_index,
           .write_id = record.write_id,
           .low_water_mark = record.low_water_mark,
-          .inode = record.extent.inode,
-          .range = record.extent.range,
-          .version = record.extent.version,
-          .kind = record.extent.kind,
-          .payload_checksum = record.extent.payload.checksum};
+          .inode = extent.inode,
+          .range = range,
+          .version = extent.version,
+          .kind = kind,
+          .payload_checksum = extent.payload.checksum};
 }
 
 Record make_record(const RecordHeader& header) {
@@ -52,9 +101,10 @@ Record make_record(const RecordHeader& header) {
           .write_id = header.write_id,
           .low_water_mark = header.low_water_mark,
           .extent = {.inode = header.inode,
-                     .range = header.range,
+                     .range = header.kind == RecordKind::kList ? ByteRange{} : header.range,
                      .version = header.version,
-                     .kind = header.kind,
+                     .kind = header.kind == RecordKind::kTombstone ? ExtentKind::kTombstone
+                                                                   : ExtentKind::kData,
                      .payload = {.checksum = header.payload_checksum}}};
 }
 
@@ -64,7 +114,7 @@ void encode_log_header(const LogEntry& entry, uint64_t log_secret, char* output)
   sink.output = output;
   Encoder encoder(sink);
   encoder.write(LogHeader{get_log_marker(log_secret, chunk.segment), entry.record,
-                          entry.part.payload_offset, chunk.size, chunk.checksum});
+                          entry.part.body_offset, chunk.size, chunk.checksum});
   encoder.write(compute_header_checksum(output, chunk.offset - kLogHeaderSize));
   LDFS_CHECK(sink.output == output + kLogHeaderSize);
 }
@@ -81,8 +131,8 @@ std::optional<LogEntry> decode_log_header(const Buffer& bytes, uint64_t log_secr
   }
   const Chunk chunk{position.segment, static_cast<uint32_t>(position.offset + kLogHeaderSize),
                     header.chunk_size, header.chunk_checksum};
-  const RecordChunk part{header.payload_offset, chunk};
-  if (!chunk.is_valid() || part.get_payload_end() > header.record.get_payload_size()) {
+  const RecordChunk part{header.body_offset, chunk};
+  if (!chunk.is_valid() || part.get_body_range().end > header.record.get_body_size()) {
     return std::nullopt;
   }
   return LogEntry{header.record, part};

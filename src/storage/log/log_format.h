@@ -1,5 +1,5 @@
 // The log is a sequence of entries. Each has a self-contained header and one chunk of one record's
-// payload, so damage to one entry affects no other. See docs/disk-format.md.
+// body, so damage to one entry affects no other. See docs/disk-format.md.
 #pragma once
 
 #include <optional>
@@ -13,7 +13,9 @@ namespace ldfs::storage {
 // Whether a store can hold an extent with these fields.
 bool is_valid_extent(InodeId inode, ByteRange range, ExtentKind kind);
 
-// A Record without its payload bytes.
+enum class RecordKind : uint8_t { kData, kTombstone, kList };
+
+// A Record without its body. The body is the payload, and for a list also its packed ranges.
 struct RecordHeader {
   uint64_t sequence = 0;
   GroupId group = 0;
@@ -21,26 +23,36 @@ struct RecordHeader {
   WriteId write_id;
   uint64_t low_water_mark = 0;
   InodeId inode = 0;
+  // The range of the file. For a list, where in the body the packed ranges are.
   ByteRange range;
   Version version;
-  ExtentKind kind = ExtentKind::kData;
+  RecordKind kind = RecordKind::kData;
   uint32_t payload_checksum = 0;
 
   bool operator==(const RecordHeader&) const = default;
-  bool is_valid() const { return is_valid_extent(inode, range, kind); }
-  uint64_t get_payload_size() const { return kind == ExtentKind::kData ? range.size() : 0; }
+  bool is_valid() const;
+  uint64_t get_payload_size() const;
+  uint64_t get_body_size() const {
+    return kind == RecordKind::kList ? range.end : get_payload_size();
+  }
 };
 
-RecordHeader make_record_header(const Record& record, uint64_t sequence);
-// The result has no payload bytes.
+// Returns the stored form of `ranges`, which is empty for a single range.
+Buffer pack_ranges(const RangeList& ranges);
+// Returns nothing unless `bytes` is a valid list of `byte_count` bytes.
+std::optional<RangeList> unpack_ranges(std::string_view bytes, uint64_t byte_count);
+
+// Leaves `sequence` to the log writer.
+RecordHeader make_record_header(const Record& record, const Buffer& packed_ranges);
+// The result has no payload bytes, and that of a list no ranges.
 Record make_record(const RecordHeader& header);
 
-// A stored part of a record's payload.
+// A stored part of a record's body: of its payload or of its packed ranges.
 struct RecordChunk {
-  uint32_t payload_offset = 0;
+  uint32_t body_offset = 0;
   Chunk chunk;
 
-  uint64_t get_payload_end() const { return uint64_t{payload_offset} + chunk.size; }
+  ByteRange get_body_range() const { return {body_offset, uint64_t{body_offset} + chunk.size}; }
 };
 
 struct LogEntry {

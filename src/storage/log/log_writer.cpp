@@ -9,6 +9,9 @@ namespace {
 // With this many writes in flight, records wait for a completion or for a full batch.
 constexpr size_t kMaxPartialBatchesInFlight = 1;
 constexpr size_t kMaxBatchesInFlight = 16;
+// A range of a list counts toward the snapshot interval like a record, since it adds as much to the
+// index and to the time of a recovery.
+constexpr uint64_t kRangeWeight = kLogHeaderSize;
 
 }  // namespace
 
@@ -22,8 +25,8 @@ LogWriter::LogWriter(StoreContext& context, uint64_t last_sequence, Callback on_
 }
 
 void LogWriter::append(std::shared_ptr<PendingRecord> pending) {
-  pending->sequence = ++last_sequence_;
-  queued_cost_ += get_record_cost(pending->record.extent.payload.data.size());
+  pending->header.sequence = ++last_sequence_;
+  queued_cost_ += get_record_cost(pending->record.extent);
   queue_.push_back(std::move(pending));
   submit_batches_.schedule();
 }
@@ -72,19 +75,22 @@ LogWriter::Batch LogWriter::take_batch(SegmentId segment) {
   const uint64_t remaining_bytes = context_.segments.get_segment(segment).get_remaining_bytes();
   Batch batch{.position = {segment, context_.segments.get_segment(segment).written_bytes}};
   while (!queue_.empty() && batch.size + kLogHeaderSize < remaining_bytes) {
-    if (batch.size >= context_.options.max_batch_bytes && front_payload_offset_ == 0) break;
-    const uint64_t payload_size = queue_.front()->record.extent.payload.data.size();
+    if (batch.size >= context_.options.max_batch_bytes && front_body_offset_ == 0) break;
+    const RecordHeader& header = queue_.front()->header;
+    // The packed ranges start a chunk of their own.
+    const uint64_t section_end = front_body_offset_ < header.get_payload_size()
+                                     ? header.get_payload_size()
+                                     : header.get_body_size();
     batch.size += kLogHeaderSize;
-    const uint64_t size = std::min(
-        {payload_size - front_payload_offset_, kMaxChunkSize, remaining_bytes - batch.size});
+    const uint64_t size =
+        std::min({section_end - front_body_offset_, kMaxChunkSize, remaining_bytes - batch.size});
     const Chunk chunk{.segment = segment, .size = static_cast<uint32_t>(size)};
-    batch.entries.push_back(
-        {queue_.front(), {static_cast<uint32_t>(front_payload_offset_), chunk}});
+    batch.entries.push_back({queue_.front(), {static_cast<uint32_t>(front_body_offset_), chunk}});
     batch.size += size;
-    front_payload_offset_ += size;
-    if (front_payload_offset_ == payload_size) {
-      front_payload_offset_ = 0;
-      queued_cost_ -= get_record_cost(payload_size);
+    front_body_offset_ += size;
+    if (front_body_offset_ == header.get_body_size()) {
+      front_body_offset_ = 0;
+      queued_cost_ -= get_record_cost(queue_.front()->record.extent);
       queue_.pop_front();
     }
   }
@@ -112,11 +118,16 @@ std::vector<Buffer> LogWriter::encode_batch(Batch& batch) const {
     part.chunk.offset = static_cast<uint32_t>(entry_offset + kLogHeaderSize);
     entry_offset = part.chunk.get_end();
     const Payload& payload = pending->record.extent.payload;
-    Buffer bytes = payload.data.slice(part.payload_offset, part.chunk.size);
-    part.chunk.checksum =
-        bytes.size() == payload.data.size() ? payload.checksum : compute_crc32c(bytes.view());
-    encode_log_header({make_record_header(pending->record, pending->sequence), part},
-                      context_.identity.log_secret, headers.data() + header_offset);
+    const size_t payload_size = payload.data.size();
+    Buffer bytes =
+        part.body_offset < payload_size
+            ? payload.data.slice(part.body_offset, part.chunk.size)
+            : pending->packed_ranges.slice(part.body_offset - payload_size, part.chunk.size);
+    part.chunk.checksum = part.get_body_range() == ByteRange{0, payload_size}
+                              ? payload.checksum
+                              : compute_crc32c(bytes.view());
+    encode_log_header({pending->header, part}, context_.identity.log_secret,
+                      headers.data() + header_offset);
     buffers.push_back(headers.slice(header_offset, kLogHeaderSize));
     buffers.push_back(std::move(bytes));
     header_offset += kLogHeaderSize;
@@ -139,14 +150,16 @@ Task<> LogWriter::write_batch(Batch* batch) {
 }
 
 void LogWriter::retire_batch(const Batch& batch) {
+  uint64_t weight = round_up_to_block(batch.size);
   for (const auto& [pending, part] : batch.entries) {
     if (!pending->is_discarded && part.chunk.size > 0) {
       context_.segments.add_write_pin(part.chunk.segment);
       pending->parts.push_back(part);
     }
-    if (part.get_payload_end() == pending->record.extent.payload.data.size()) {
+    if (part.get_body_range().end == pending->header.get_body_size()) {
       pending->is_durable = true;
-      durable_sequence_ = pending->sequence;
+      durable_sequence_ = pending->header.sequence;
+      weight += (pending->record.extent.get_ranges().size() - 1) * kRangeWeight;
       report_durable_.schedule();
     }
   }
@@ -154,7 +167,7 @@ void LogWriter::retire_batch(const Batch& batch) {
 
   const uint64_t generation = context_.schedule.get_next_generation();
   if (std::exchange(snapshot_generation_, generation) != generation) bytes_since_snapshot_ = 0;
-  bytes_since_snapshot_ += round_up_to_block(batch.size);
+  bytes_since_snapshot_ += weight;
   if (bytes_since_snapshot_ >= context_.limits.snapshot_interval_bytes) {
     context_.schedule.request_snapshot();
   }

@@ -53,8 +53,8 @@ class LogWriter {
   uint64_t last_sequence_;
   uint64_t durable_sequence_;
   std::deque<std::shared_ptr<PendingRecord>> queue_;
-  // The payload bytes of the first record of `queue_` that are in a batch already.
-  uint64_t front_payload_offset_ = 0;
+  // The body bytes of the first record of `queue_` that are in a batch already.
+  uint64_t front_body_offset_ = 0;
   uint64_t queued_cost_ = 0;
   std::deque<SegmentId> segments_;  // The current segment, then those prepared ahead.
   uint64_t lookahead_count_ = 0;

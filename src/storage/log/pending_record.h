@@ -9,8 +9,9 @@ namespace ldfs::storage {
 // A record between append() and its commit. Its group and the log writer share it.
 struct PendingRecord {
   Record record;
-  uint64_t sequence = 0;
-  // The durable parts of the payload, sorted by offset. Each holds a write pin. Those of a
+  RecordHeader header;
+  Buffer packed_ranges;  // Empty after recovery.
+  // The durable parts of the body, sorted by offset. Each holds a write pin. Those of a
   // recovered record can overlap and have gaps.
   absl::InlinedVector<RecordChunk, 1> parts;
   bool is_durable = false;

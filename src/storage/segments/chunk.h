@@ -42,6 +42,12 @@ struct Chunk {
   bool operator==(const Chunk&) const = default;
   bool is_valid() const { return size <= kMaxChunkSize && offset <= kMaxSegmentSize; }
   uint64_t get_end() const { return uint64_t{offset} + size; }
+
+  template <typename State>
+  // NOLINTNEXTLINE(readability-identifier-naming): Abseil's extension point.
+  friend State AbslHashValue(State state, const Chunk& chunk) {
+    return State::combine(std::move(state), chunk.segment, chunk.offset);
+  }
 };
 
 struct SegmentPosition {

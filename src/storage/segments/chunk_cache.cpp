@@ -7,65 +7,73 @@ constexpr size_t kMaxSlotCount = 8192;
 
 }  // namespace
 
-void ChunkCache::prefetch_chunks(std::span<const IndexEntry> entries) {
+bool ChunkCache::should_read_ahead(const Chunk& chunk) {
+  const auto found = slots_.find(chunk);
+  if (found == slots_.end()) return true;
+  Prefetch* prefetch = found->second.prefetch.get();
+  return prefetch != nullptr && prefetch->kind == PrefetchKind::kNextRun &&
+         !std::exchange(prefetch->is_continued, true);
+}
+
+void ChunkCache::prefetch_chunks(std::span<const IndexEntry> entries, PrefetchKind kind) {
   std::vector<Chunk> chunks;
   uint64_t size = 0;
   for (const IndexEntry& entry : entries) {
-    if (entry.is_damaged || is_known(entry.chunk)) continue;
+    if (entry.is_damaged || slots_.contains(entry.chunk)) continue;
+    if (entry.range.size() < entry.chunk.size && std::ranges::count(chunks, entry.chunk) > 0)
+      continue;
     chunks.push_back(entry.chunk);
     size += entry.chunk.size;
   }
-  if (chunks.empty() || size > credit_bytes_) return;
-  credit_bytes_ -= size;
-  for (const Chunk& chunk : chunks) get_slot(chunk).is_prefetching = true;
+  uint64_t& credit_bytes = credit_bytes_.at(static_cast<size_t>(kind));
+  if (chunks.empty() || size > credit_bytes) return;
+  credit_bytes -= size;
+  const auto prefetch = std::make_shared<Prefetch>(kind);
+  for (const Chunk& chunk : chunks) {
+    get_slot(chunk) = {.unused_bytes = chunk.size, .prefetch = prefetch, .is_prefetching = true};
+  }
   tasks_.spawn(run_prefetch(std::move(chunks)));
 }
 
-Task<StatusOr<std::vector<ChunkBytes>>> ChunkCache::read_chunks(std::vector<IndexEntry> entries) {
-  std::vector<Chunk> missed_chunks(entries.size());
-  std::vector<std::pair<size_t, ChunkFuture>> hits;
-  for (size_t index = 0; index < entries.size(); ++index) {
-    if (std::optional<ChunkFuture> hit = find_chunk(entries[index])) {
-      hits.emplace_back(index, *std::move(hit));
+Task<StatusOr<std::vector<ChunkBytes>>> ChunkCache::read_chunks(std::span<const ChunkUse> uses) {
+  std::vector<ChunkBytes> results(uses.size());
+  std::vector<std::pair<size_t, ChunkFuture>> awaited;
+  std::vector<size_t> missed_indexes;
+  std::vector<Chunk> missed_chunks;
+  for (size_t index = 0; index < uses.size(); ++index) {
+    const ChunkUse& use = uses[index];
+    Slot& slot = get_slot(use.chunk);
+    if (use.is_damaged || (!slot.is_prefetching && slot.bytes.empty())) {
+      missed_indexes.push_back(index);
+      missed_chunks.push_back(use.chunk);
+      // Misses pay for an occasional new attempt.
+      add_credit(PrefetchKind::kSameRun, use.used_bytes / 16);
     } else {
-      missed_chunks[index] = entries[index].chunk;
+      if (slot.is_prefetching) awaited.emplace_back(index, slot.waiters.emplace_back(clock_));
+      results[index] = slot.bytes;
+      consume_bytes(slot, use.used_bytes);
+    }
+    add_credit(PrefetchKind::kNextRun, use.used_bytes / 64);
+  }
+  if (!missed_chunks.empty()) {
+    auto missed = co_await reader_.read_chunks(std::move(missed_chunks));
+    LDFS_CO_RETURN_IF_ERROR(missed.status());
+    auto next = missed->begin();
+    for (const size_t index : missed_indexes) {
+      const ChunkBytes& bytes = results[index] = std::move(*next++);
+      Slot& slot = get_slot(uses[index].chunk);
+      slot.unused_bytes = bytes ? subtract_saturating(bytes->size(), uses[index].used_bytes) : 0;
+      slot.prefetch.reset();
+      set_bytes(slot, bytes && slot.unused_bytes > 0 ? Buffer::copy_from(bytes->view()) : Buffer());
     }
   }
-  auto results = co_await reader_.read_chunks(std::move(missed_chunks));
-  LDFS_CO_RETURN_IF_ERROR(results.status());
-  for (const auto& [index, future] : hits) {
+  for (const auto& [index, future] : awaited) {
     StatusOr<ChunkBytes> bytes = co_await future;
     LDFS_CO_RETURN_IF_ERROR(bytes.status());
-    (*results)[index] = *std::move(bytes);
-  }
-  for (size_t index = 0; index < entries.size(); ++index) {
-    const ChunkBytes& bytes = (*results)[index];
-    Slot& slot = get_slot(entries[index].chunk);
-    if (!bytes || entries[index].range.size() == bytes->size()) {
-      set_bytes(slot, {});
-    } else if (slot.bytes.empty()) {
-      set_bytes(slot, bytes->view());
-    }
+    results[index] = *std::move(bytes);
   }
   evict_slots();
   co_return results;
-}
-
-std::optional<ChunkCache::ChunkFuture> ChunkCache::find_chunk(const IndexEntry& entry) {
-  Slot& slot = get_slot(entry.chunk);
-  const bool is_hit = !entry.is_damaged && slot.size == entry.chunk.size &&
-                      (slot.is_prefetching || !slot.bytes.empty());
-  // Prefetching continues while 80% of it is used. Misses pay for an occasional new attempt.
-  const uint64_t earned_bytes = is_hit ? entry.range.size() * 5 / 4 : entry.range.size() / 16;
-  credit_bytes_ = std::min(credit_bytes_ + earned_bytes, budget_bytes_);
-  if (!is_hit) return std::nullopt;
-  ChunkFuture future(clock_);
-  if (slot.is_prefetching) {
-    slot.waiters.push_back(future);
-  } else {
-    future.set_value(ChunkBytes(slot.bytes));
-  }
-  return future;
 }
 
 Task<> ChunkCache::run_prefetch(std::vector<Chunk> chunks) {
@@ -74,25 +82,48 @@ Task<> ChunkCache::run_prefetch(std::vector<Chunk> chunks) {
     Slot& slot = get_slot(chunks[index]);
     slot.is_prefetching = false;
     const ChunkBytes bytes = results.ok() ? (*results)[index] : std::nullopt;
-    if (bytes && slot.waiters.empty()) set_bytes(slot, bytes->view());
+    if (bytes && slot.unused_bytes > 0) set_bytes(slot, *bytes);
+    slice_bytes_ += slices_.emplace_back(chunks[index]).size;
     for (const ChunkFuture& waiter : std::exchange(slot.waiters, {})) {
       waiter.set_value(results.ok() ? StatusOr<ChunkBytes>(bytes) : results.status());
     }
   }
   evict_slots();
+  copy_old_slices();
 }
 
 ChunkCache::Slot& ChunkCache::get_slot(const Chunk& chunk) {
-  const auto [position, is_inserted] =
-      slots_.try_emplace({chunk.segment, chunk.offset}, Slot{chunk.size});
-  if (is_inserted) insertion_order_.push_back(position->first);
+  const auto [position, is_inserted] = slots_.try_emplace(chunk);
+  if (is_inserted) insertion_order_.push_back(chunk);
   return position->second;
 }
 
-void ChunkCache::set_bytes(Slot& slot, std::string_view bytes) {
+void ChunkCache::add_credit(PrefetchKind kind, uint64_t size) {
+  uint64_t& credit_bytes = credit_bytes_.at(static_cast<size_t>(kind));
+  credit_bytes = std::min(credit_bytes + size,
+                          kind == PrefetchKind::kSameRun ? budget_bytes_ : budget_bytes_ / 2);
+}
+
+void ChunkCache::consume_bytes(Slot& slot, uint64_t size) {
+  // Prefetching continues while 80% of it is used.
+  if (slot.prefetch) add_credit(slot.prefetch->kind, size * 5 / 4);
+  slot.unused_bytes = subtract_saturating(slot.unused_bytes, size);
+  if (slot.unused_bytes == 0) set_bytes(slot, {});
+}
+
+void ChunkCache::set_bytes(Slot& slot, Buffer bytes) {
   cached_bytes_ = cached_bytes_ - slot.bytes.size() + bytes.size();
-  // A slice would keep the whole buffer of a merged read allocated.
-  slot.bytes = bytes.empty() ? Buffer() : Buffer::copy_from(bytes);
+  slot.bytes = std::move(bytes);
+}
+
+// A slice keeps the whole buffer of a merged read allocated. Most are used before they get old.
+void ChunkCache::copy_old_slices() {
+  for (; slice_bytes_ > budget_bytes_ || slices_.size() > kMaxSlotCount; slices_.pop_front()) {
+    slice_bytes_ -= slices_.front().size;
+    const auto found = slots_.find(slices_.front());
+    if (found == slots_.end() || found->second.bytes.empty()) continue;
+    set_bytes(found->second, Buffer::copy_from(found->second.bytes.view()));
+  }
 }
 
 void ChunkCache::evict_slots() {

@@ -78,14 +78,27 @@ Task<> ChunkReader::run_read(MergedRead read) {
       co_await files_.read(read.segment, read.range.begin, read.range.size());
   --in_flight_count_;
   start_reads_.schedule();
+  // Requests for one chunk are neighbours in the queue, so it is verified once.
+  Chunk previous_chunk;
+  uint64_t used_bytes = 0;
+  for (const Request& request : read.requests) {
+    if (std::exchange(previous_chunk, request.chunk) != request.chunk)
+      used_bytes += request.chunk.size;
+  }
+  // A slice keeps the whole buffer allocated.
+  const bool is_copied = used_bytes < read.range.size() / 2;
+  previous_chunk = {};
+  ChunkBytes bytes;
   for (const auto& [chunk, call, result_index] : read.requests) {
     segments_.remove_read_pin(chunk.segment);
-    if (data.ok()) {
-      Buffer bytes = data->slice(chunk.offset - read.range.begin, chunk.size);
-      if (compute_crc32c(bytes.view()) == chunk.checksum) {
-        call->results[result_index] = std::move(bytes);
+    if (data.ok() && std::exchange(previous_chunk, chunk) != chunk) {
+      const Buffer slice = data->slice(chunk.offset - read.range.begin, chunk.size);
+      bytes.reset();
+      if (compute_crc32c(slice.view()) == chunk.checksum) {
+        bytes = is_copied ? Buffer::copy_from(slice.view()) : slice;
       }
     }
+    call->results[result_index] = bytes;
     if (!data.ok() || --call->remaining_count == 0) call->completion.set_value(data.status());
   }
 }

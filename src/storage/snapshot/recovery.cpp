@@ -21,14 +21,11 @@ class Recovery {
     for (const auto& [id, file_bytes] : file_sizes_) {
       if (is_in_log_tail(id)) LDFS_CO_RETURN_IF_ERROR(co_await replay_segment(id, file_bytes));
     }
-    std::vector<Task<Status>> loads;
+    LDFS_CO_RETURN_IF_ERROR(co_await load_pending_records(&Recovery::load_ranges));
     for (auto& [id, group] : groups_) {
       for (const auto& [epoch, index] : commit_indexes_[id]) group.commit({epoch, index});
-      for (PendingRecord* pending : group.list_pending()) {
-        loads.push_back(load_payload(group, *pending));
-      }
     }
-    LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(context_.clock, std::move(loads)));
+    LDFS_CO_RETURN_IF_ERROR(co_await load_pending_records(&Recovery::load_payload));
     if (context_.segments.has_dangling_reference()) {
       co_return make_error(EBADMSG, "snapshot {} references a segment that it does not list",
                            snapshot_.generation);
@@ -110,7 +107,7 @@ class Recovery {
     GroupStore& group = get_group(header.group);
     if (header.sequence <= snapshot_.last_sequence) {
       const PendingRecord* pending = group.find_pending(header.version);
-      if (pending == nullptr || pending->sequence != header.sequence) return;
+      if (pending == nullptr || pending->header.sequence != header.sequence) return;
     }
     last_sequence_ = std::max(last_sequence_, header.sequence);
     PendingRecord& pending = restore_record(header);
@@ -124,14 +121,14 @@ class Recovery {
     GroupStore& group = get_group(header.group);
     raise_commit_index(header.group, {header.version.epoch, header.commit_index});
     if (PendingRecord* existing = group.find_pending(header.version)) {
-      const Extent& extent = existing->record.extent;
-      if (extent.inode == header.inode && extent.range == header.range &&
-          extent.kind == header.kind && extent.payload.checksum == header.payload_checksum) {
+      const RecordHeader& other = existing->header;
+      if (other.inode == header.inode && other.range == header.range && other.kind == header.kind &&
+          other.payload_checksum == header.payload_checksum) {
         return *existing;
       }
       group.discard_pending(header.version);
     }
-    const auto pending = std::make_shared<PendingRecord>(make_record(header), header.sequence);
+    const auto pending = std::make_shared<PendingRecord>(make_record(header), header);
     pending->is_durable = true;
     group.add_pending(pending);
     return *pending;
@@ -139,12 +136,13 @@ class Recovery {
 
   void add_part(PendingRecord& pending, const RecordChunk& part) {
     if (part.chunk.size == 0 || part.chunk.segment == 0 ||
-        part.get_payload_end() > pending.record.extent.range.size())
+        part.get_body_range().end > pending.header.get_body_size()) {
       return;
+    }
     context_.segments.add_write_pin(part.chunk.segment);
-    pending.parts.insert(std::ranges::upper_bound(pending.parts, part.payload_offset, {},
-                                                  &RecordChunk::payload_offset),
-                         part);
+    pending.parts.insert(
+        std::ranges::upper_bound(pending.parts, part.body_offset, {}, &RecordChunk::body_offset),
+        part);
   }
 
   void raise_commit_index(GroupId group, Version version) {
@@ -152,32 +150,72 @@ class Recovery {
     index = std::max(index, version.index);
   }
 
+  Task<Status> load_pending_records(Task<Status> (Recovery::*load)(GroupStore&, PendingRecord&)) {
+    std::vector<Task<Status>> loads;
+    for (auto& [id, group] : groups_) {
+      for (PendingRecord* pending : group.list_pending()) {
+        loads.push_back((this->*load)(group, *pending));
+      }
+    }
+    return run_concurrently(context_.clock, std::move(loads));
+  }
+
+  // Without its ranges a list is as unusable as a record without its header, so it is discarded.
+  Task<Status> load_ranges(GroupStore& group, PendingRecord& pending) {
+    const RecordHeader& header = pending.header;
+    if (header.kind != RecordKind::kList) co_return OkStatus();
+    const StatusOr<ChunkBytes> bytes = co_await read_section(pending, header.range);
+    if (!bytes.ok()) co_return bytes.status();
+    if (const auto ranges =
+            unpack_ranges(bytes->value_or(Buffer()).view(), header.get_payload_size())) {
+      pending.record.extent.range = ranges->get_bounds();
+      pending.record.extent.range_table = ranges->get_table();
+    } else {
+      hit_probe<"storage.list_without_ranges_dropped">();
+      group.discard_pending(header.version);
+    }
+    co_return OkStatus();
+  }
+
   // Discards `pending`, which is not known to be committed, unless its whole payload is intact.
   Task<Status> load_payload(GroupStore& group, PendingRecord& pending) {
     Extent& extent = pending.record.extent;
     if (extent.kind != ExtentKind::kData) co_return OkStatus();
-    std::vector<Chunk> chunks(pending.parts.size());
-    std::ranges::transform(pending.parts, chunks.begin(), &RecordChunk::chunk);
-    const auto results = co_await context_.reader.read_chunks(std::move(chunks));
-    if (!results.ok()) co_return results.status();
-
-    extent.payload.data = Buffer::allocate(extent.range.size());
-    uint64_t intact_size = 0;
-    auto result = results->begin();
-    for (const RecordChunk& part : std::exchange(pending.parts, {})) {
-      if (const ChunkBytes& bytes = *result++; bytes && part.payload_offset <= intact_size) {
-        std::copy_n(bytes->data(), bytes->size(), extent.payload.data.data() + part.payload_offset);
-        intact_size = std::max(intact_size, part.get_payload_end());
-        pending.parts.push_back(part);
-      } else {
-        context_.segments.remove_write_pin(part.chunk.segment);
-      }
-    }
-    if (intact_size < extent.range.size() || !extent.payload.has_valid_checksum()) {
+    const StatusOr<ChunkBytes> bytes =
+        co_await read_section(pending, {0, pending.header.get_payload_size()});
+    if (!bytes.ok()) co_return bytes.status();
+    extent.payload.data = bytes->value_or(Buffer());
+    if (!extent.has_valid_payload()) {
       hit_probe<"storage.torn_record_dropped">();
       group.discard_pending(extent.version);
     }
     co_return OkStatus();
+  }
+
+  // Returns `section` of the body if all of it is intact. Drops those of its parts that are not.
+  Task<StatusOr<ChunkBytes>> read_section(PendingRecord& pending, ByteRange section) {
+    std::vector<Chunk> chunks;
+    for (const RecordChunk& part : pending.parts) {
+      chunks.push_back(section.contains(part.get_body_range()) ? part.chunk : Chunk{});
+    }
+    const auto results = co_await context_.reader.read_chunks(std::move(chunks));
+    if (!results.ok()) co_return results.status();
+
+    Buffer data = Buffer::allocate(section.size());
+    uint64_t intact_end = section.begin;
+    auto result = results->begin();
+    for (const RecordChunk& part : std::exchange(pending.parts, {})) {
+      const ChunkBytes& bytes = *result++;
+      if (bytes && part.body_offset <= intact_end) {
+        std::copy_n(bytes->data(), bytes->size(), data.data() + (part.body_offset - section.begin));
+        intact_end = std::max(intact_end, part.get_body_range().end);
+      } else if (section.contains(part.get_body_range())) {
+        context_.segments.remove_write_pin(part.chunk.segment);
+        continue;
+      }
+      pending.parts.push_back(part);
+    }
+    co_return intact_end == section.end ? ChunkBytes(std::move(data)) : std::nullopt;
   }
 
   StoreContext& context_;

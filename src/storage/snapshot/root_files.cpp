@@ -100,7 +100,14 @@ Task<Status> RootFiles::repair_files(DiskHealth& health, const StoreSnapshot& sn
   // The valid copies become durable before any other is overwritten.
   LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(syncs)));
   LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(rewrites)));
-  co_return co_await disk_.sync_directory();
+  LDFS_CO_RETURN_IF_ERROR(co_await disk_.sync_directory());
+
+  // From here on an older program refuses the directory, before it has anything of the new format.
+  if (std::ranges::min(copies_, {}, &RootFile::format_version).format_version < kFormatVersion) {
+    LDFS_CO_RETURN_IF_ERROR(co_await write_snapshot(health, encode_envelope(snapshot_body)));
+  }
+  if (identity_.format_version == kFormatVersion) co_return OkStatus();
+  co_return co_await rewrite_file(health, identity_, identity_body, kBlockSize);
 }
 
 Task<Status> RootFiles::write_snapshot(DiskHealth& health, Buffer envelope) {
@@ -124,11 +131,13 @@ Task<Status> RootFiles::read_file(RootFile& root, const std::vector<FileEntry>& 
   if (!bytes.ok()) co_return bytes.status();
   Envelope envelope;
   if (!Decoder(*bytes).read(envelope)) co_return OkStatus();
-  if (envelope.format_version != kFormatVersion) {
-    co_return make_error(ENOTSUP, "{} has disk format version {}; this program supports version {}",
-                         root.name, envelope.format_version, kFormatVersion);
+  if (envelope.format_version < kMinFormatVersion || envelope.format_version > kFormatVersion) {
+    co_return make_error(ENOTSUP,
+                         "{} has disk format version {}; this program supports versions {} to {}",
+                         root.name, envelope.format_version, kMinFormatVersion, kFormatVersion);
   }
   root.body = envelope.body;
+  root.format_version = envelope.format_version;
   co_return OkStatus();
 }
 

@@ -23,7 +23,8 @@ class RootFiles {
   // that of `options`, or has an unknown format version. Writes nothing.
   Task<StatusOr<std::optional<StoreSnapshot>>> read_snapshot(std::vector<FileEntry> listing,
                                                              StoreOptions options);
-  // Makes every file durably hold `snapshot`, which is the recovered one or that of a new store.
+  // Makes every file durably hold `snapshot`, which is the recovered one or that of a new store,
+  // in the current format version.
   Task<Status> repair_files(DiskHealth& health, const StoreSnapshot& snapshot,
                             uint64_t snapshot_file_bytes);
   // `envelope` is an encoded snapshot.
@@ -35,6 +36,7 @@ class RootFiles {
     std::shared_ptr<File> file;
     // The valid body that read_snapshot() found; cleared by repair_files().
     Buffer body;
+    uint32_t format_version = kFormatVersion;
   };
 
   Task<Status> read_file(RootFile& root, const std::vector<FileEntry>& listing);

@@ -9,7 +9,9 @@
 
 namespace ldfs::storage {
 
-inline constexpr uint32_t kFormatVersion = 1;
+// Version 2 adds list records and another encoding of pages. It can read all of version 1.
+inline constexpr uint32_t kMinFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 
 struct DiskIdentity {
   ClusterId cluster_id = 0;

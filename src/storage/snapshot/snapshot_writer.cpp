@@ -11,17 +11,42 @@ size_t count_writable_pages(const GroupStore& group) {
   return subtract_saturating(group.get_index().get_dirty_page_count(), 2);
 }
 
-Task<> write_pages_in_slices(StoreContext& context, GroupStore& group, size_t pages_per_slice) {
+// Yields to the event loop, and bounds the memory of the blobs that are not flushed yet.
+Task<Status> finish_slice(StoreContext& context) {
   constexpr uint64_t kMaxUnflushedBytes = 4 * kMiB;
-  BlobStore& blobs = context.blobs;
+  if (context.blobs.get_written_bytes() - context.blobs.get_flushed_bytes() >= kMaxUnflushedBytes) {
+    co_return co_await context.blobs.flush();
+  }
+  co_await sleep_for(context.clock, 1us);
+  co_return OkStatus();
+}
+
+Task<> write_pages_in_slices(StoreContext& context, GroupStore& group, size_t pages_per_slice) {
   for (size_t remaining_count = count_writable_pages(group); remaining_count > 0;) {
     const size_t count = std::min(remaining_count, pages_per_slice);
     group.get_index().write_dirty_pages(count);
     remaining_count -= count;
-    if (blobs.get_written_bytes() - blobs.get_flushed_bytes() < kMaxUnflushedBytes) {
-      co_await sleep_for(context.clock, 1us);
-    } else if (!(co_await blobs.flush()).ok()) {
-      break;
+    if (!(co_await finish_slice(context)).ok()) break;
+  }
+}
+
+Task<> write_applied_incrementally(StoreContext& context, GroupMap& groups) {
+  constexpr size_t kBlocksPerSlice = 16;
+  for (auto& [id, group] : groups) {
+    while (group.get_applied().write_dirty_blocks(kBlocksPerSlice) == kBlocksPerSlice) {
+      if (!(co_await finish_slice(context)).ok()) co_return;
+    }
+  }
+}
+
+// A snapshot holds the buffered entries uncompressed, in each of its copies.
+Task<> merge_excess_updates(StoreContext& context, GroupMap& groups) {
+  constexpr size_t kMaxSnapshotEntries = 131'072;
+  for (auto& [id, group] : groups) {
+    ExtentIndex& index = group.get_index();
+    for (size_t count = index.get_buffered_page_count();
+         count > 0 && context.buffered_entry_count > kMaxSnapshotEntries; --count) {
+      if (!(co_await index.load_buffered_pages()).ok()) co_return;
     }
   }
 }
@@ -79,6 +104,8 @@ Task<> run_snapshots(StoreContext& context, GroupMap& groups, const LogWriter& l
                      RootFiles& root_files) {
   while (true) {
     co_await context.schedule.wait_for_request();
+    co_await merge_excess_updates(context, groups);
+    co_await write_applied_incrementally(context, groups);
     co_await write_pages_incrementally(context, groups);
     const EncodedSnapshot snapshot = take_snapshot(context, groups, log);
     if (!(co_await context.blobs.flush()).ok()) break;

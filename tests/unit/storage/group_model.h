@@ -24,15 +24,19 @@ struct GroupModel {
   uint64_t cell_size = 1;
   std::map<InodeId, FileModel> files;
 
-  std::span<Cell> get_cells(InodeId inode, ByteRange range) {
-    const uint64_t begin = range.begin / cell_size;
-    const uint64_t end = std::min(range.end / cell_size, kCellCount + 1);
-    return std::span(files[inode]).subspan(begin, end - begin);
+  std::vector<std::reference_wrapper<Cell>> get_cells(InodeId inode, const RangeList& ranges) {
+    std::vector<std::reference_wrapper<Cell>> cells;
+    FileModel& file = files[inode];
+    ranges.visit_ranges([&](ByteRange range, uint64_t /*position*/) {
+      cells.insert(cells.end(), file.begin() + (range.begin / cell_size),
+                   file.begin() + std::min(range.end / cell_size, kCellCount + 1));
+    });
+    return cells;
   }
 
   // An extent counts for the cells whose last byte it has.
   void apply_extent(const Extent& extent) {
-    for (Cell& cell : get_cells(extent.inode, extent.range)) {
+    for (Cell& cell : get_cells(extent.inode, extent.get_ranges())) {
       if (cell.version < extent.version) {
         cell = {extent.version, extent.kind != ExtentKind::kTombstone};
       }
@@ -40,7 +44,7 @@ struct GroupModel {
   }
 
   bool includes_extent(const Extent& extent) {
-    return std::ranges::all_of(get_cells(extent.inode, extent.range),
+    return std::ranges::all_of(get_cells(extent.inode, extent.get_ranges()),
                                [&](const Cell& cell) { return cell.version >= extent.version; });
   }
 
@@ -51,13 +55,13 @@ struct GroupModel {
     return {count * cell_size, cells.back().version};
   }
 
-  uint64_t count_data_bytes(InodeId inode, ByteRange range) {
-    return cell_size * std::ranges::count_if(get_cells(inode, range), &Cell::is_data);
+  uint64_t count_data_bytes(InodeId inode, const RangeList& ranges) {
+    return cell_size * std::ranges::count_if(get_cells(inode, ranges), &Cell::is_data);
   }
 
-  std::vector<Version> find_newer_versions(InodeId inode, ByteRange range, Version fence) {
+  std::vector<Version> find_newer_versions(InodeId inode, const RangeList& ranges, Version fence) {
     std::set<Version> versions;
-    for (const Cell& cell : get_cells(inode, range)) {
+    for (const Cell& cell : get_cells(inode, ranges)) {
       if (cell.version > fence) versions.insert(cell.version);
     }
     return {versions.begin(), versions.end()};

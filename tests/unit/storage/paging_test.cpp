@@ -88,7 +88,7 @@ TEST_F(PagingTest, ConcurrentNeighbouringReadsAreMerged) {
   const uint64_t read_count = disk.get_statistics().read_count;
   std::vector<Task<StatusOr<RangeContents>>> reads;
   while (reads.size() < 100) {
-    reads.push_back(store->read(kGroup, kInode, get_record_range(reads.size())));
+    reads.push_back(store->read(kGroup, kInode, get_record_range(reads.size()), {}));
   }
   for (const auto& contents :
        simulator.run_task(wait_for_all(process.get_clock(), std::move(reads)))) {

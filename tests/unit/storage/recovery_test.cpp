@@ -43,8 +43,8 @@ TEST_F(RecoveryTest, RefusesAnotherClusterOrServerEvenWithoutIdentityFile) {
 
 TEST_F(RecoveryTest, RefusesUnknownFormatVersion) {
   get_first_file("identity")
-      .write(0, storage::encode_envelope("body", 2).view(), Durability::kSynced);
-  expect_open_is_refused("format version 2");
+      .write(0, storage::encode_envelope("body", 3).view(), Durability::kSynced);
+  expect_open_is_refused("format version 3");
 }
 
 TEST_F(RecoveryTest, EqualBitFlipsInVersionAndBodyAreDetected) {
@@ -196,7 +196,7 @@ TEST_F(RecoveryTest, LossOfBothPageCopiesFailsTheReadAndShrinksCoverage) {
   sync_store();
   for (const std::string& name : list_files(".index")) disk.get_files().at(name)->flip_bit(0);
   reopen_store();
-  EXPECT_EQ(get_errno(simulator.run_task(store->read(kGroup, kInode, {0, 100})).status()), EIO);
+  EXPECT_EQ(get_errno(simulator.run_task(store->read(kGroup, kInode, {0, 100}, {})).status()), EIO);
   EXPECT_EQ(store->get_loss_count(kGroup), 1);
   sync_store();
   reopen_store();

@@ -178,7 +178,7 @@ TEST_F(SpaceTest, SegmentIsNotReusedDuringRead) {
       std::exchange(disk.get_options(), {.min_latency = 5s, .max_latency = 5s});
   const Future<StatusOr<RangeContents>> result(process.get_clock());
   TaskGroup tasks;
-  tasks.spawn(forward_result(store->read(kGroup, kInode, get_record_range(18)), result));
+  tasks.spawn(forward_result(store->read(kGroup, kInode, get_record_range(18), {}), result));
   simulator.run_for(1us);
   disk.get_options() = normal_options;
 

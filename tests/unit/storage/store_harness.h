@@ -26,12 +26,35 @@ inline Extent make_data_extent(InodeId inode, ByteRange range, Version version) 
           make_payload(Buffer::copy_from({bytes, range.size()}))};
 }
 
+inline Extent make_list_extent(InodeId inode, const RangeList& ranges, Version version) {
+  std::string bytes;
+  ranges.visit_ranges([&](ByteRange range, uint64_t /*position*/) {
+    bytes += make_data_extent(inode, range, version).payload.data.view();
+  });
+  return {inode,
+          ranges.get_bounds(),
+          version,
+          ExtentKind::kData,
+          make_payload(Buffer::copy_from(bytes)),
+          ranges.get_table()};
+}
+
+// Returns `count` ranges like `first`, each `stride` bytes after the previous one.
+inline RangeList make_strided_list(ByteRange first, uint64_t stride, uint64_t count) {
+  RangeListBuilder builder;
+  for (uint64_t shift = 0; shift < count * stride; shift += stride) {
+    builder.add_range({first.begin + shift, first.end + shift});
+  }
+  return builder.build_list();
+}
+
 inline Extent make_tombstone(InodeId inode, uint64_t size, Version version) {
   return {inode, {size, kMaxFileSize}, version, ExtentKind::kTombstone};
 }
 
 inline bool has_expected_payload(const Extent& extent) {
-  const Payload expected = make_data_extent(extent.inode, extent.range, extent.version).payload;
+  const Payload expected =
+      make_list_extent(extent.inode, extent.get_ranges(), extent.version).payload;
   return extent.kind == ExtentKind::kData && extent.payload.data == expected.data &&
          extent.payload.checksum == expected.checksum;
 }
@@ -79,8 +102,17 @@ struct StoreHarness {
     return store->get_space().available_bytes >= cost;
   }
 
-  RangeContents read_range(GroupId group, InodeId inode, ByteRange range) {
-    return get_checked_value(simulator.run_task(store->read(group, inode, range)));
+  RangeContents read_range(GroupId group, InodeId inode, const RangeList& ranges,
+                           ReadLimits limits = {}) {
+    RangeContents contents;
+    while (true) {
+      const RangeContents part =
+          get_checked_value(simulator.run_task(store->read(group, inode, ranges, limits)));
+      contents.extents.insert(contents.extents.end(), part.extents.begin(), part.extents.end());
+      contents.file_size = part.file_size;
+      if (!part.next_offset) return contents;
+      limits.start_offset = *part.next_offset;
+    }
   }
   std::vector<Extent> scan_group(GroupId group, uint64_t page_bytes = kMiB) {
     std::vector<Extent> extents;

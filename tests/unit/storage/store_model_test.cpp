@@ -23,6 +23,11 @@ Interval<Version> make_version_interval(Version version) {
 
 WriteId make_write_id(Version version) { return {{version.epoch, version.index}, 1}; }
 
+bool is_within(ByteRange range, const RangeList& ranges) {
+  const size_t index = ranges.find_first_ending_after(range.begin);
+  return index < ranges.size() && ranges[index].contains(range);
+}
+
 struct TrackedRecord {
   Record record;
   uint64_t sequence = 0;
@@ -97,10 +102,23 @@ class ModelRun : private StoreHarness {
     return {begin * cell_size_, std::min(begin + length, kCellCount) * cell_size_};
   }
 
+  RangeList draw_ranges() {
+    if (random_.draw_bool(0.7)) return draw_range();
+    RangeListBuilder builder;
+    const uint64_t max_length = random_.draw_choice({1, 3, 20});
+    uint64_t begin = random_.draw_below(kCellCount);
+    for (int count = random_.draw_choice({2, 5, 60}); count > 0 && begin < kCellCount; --count) {
+      const uint64_t end = std::min(begin + random_.draw_between(1, max_length), kCellCount);
+      builder.add_range({begin * cell_size_, end * cell_size_});
+      begin = end + random_.draw_between(1, max_length);
+    }
+    return builder.build_list();
+  }
+
   Extent draw_extent(Version version) {
     const InodeId inode = random_.draw_element(inodes_);
     if (random_.draw_bool(0.04)) return make_tombstone(inode, draw_range().begin, version);
-    return make_data_extent(inode, draw_range(), version);
+    return make_list_extent(inode, draw_ranges(), version);
   }
 
   bool is_live(InodeId inode) const { return std::ranges::count(inodes_, inode) > 0; }
@@ -109,7 +127,7 @@ class ModelRun : private StoreHarness {
     const Version version{group.last_version.epoch, group.last_version.index + 1};
     const Record record{group.id, group.commit_index, make_write_id(version), 0,
                         draw_extent(version)};
-    if (!wait_for_space(get_record_cost(record.extent.payload.data.size()))) return;
+    if (!wait_for_space(get_record_cost(record.extent))) return;
     group.last_version = version;
     group.pending[version] = {record, store->append(record)};
   }
@@ -162,16 +180,17 @@ class ModelRun : private StoreHarness {
 
   void install_old_extents(TrackedGroup& group) {
     if (group.history.empty()) return;
-    std::vector<Extent> extents(random_.draw_between(1, 5));
-    uint64_t cost = 0;
-    for (Extent& extent : extents) {
+    std::vector<Extent> extents;
+    for (uint64_t count = random_.draw_between(1, 5); count > 0; --count) {
       const auto age = random_.draw_below(std::min<size_t>(group.history.size(), 40));
-      extent = std::next(group.history.rbegin(), static_cast<int>(age))->second;
+      Extent extent = std::next(group.history.rbegin(), static_cast<int>(age))->second;
       if (extent.kind == ExtentKind::kData) {
-        extent = make_data_extent(extent.inode, extent.range, extent.version);
+        extent = make_list_extent(extent.inode, extent.get_ranges(), extent.version);
       }
-      cost += get_record_cost(extent.payload.data.size());
+      std::ranges::move(split_list(extent), std::back_inserter(extents));
     }
+    uint64_t cost = 0;
+    for (const Extent& extent : extents) cost += get_record_cost(extent);
     if (!wait_for_space(cost)) return;
     const Status status = install_extents(group.id, extents);
     ASSERT_TRUE(status.ok() || get_errno(status) == ENOSPC) << status;
@@ -202,19 +221,21 @@ class ModelRun : private StoreHarness {
 
   void check_read(TrackedGroup& group) {
     const InodeId inode = random_.draw_element(inodes_);
-    const ByteRange range = draw_range();
-    const RangeContents contents = read_range(group.id, inode, range);
-    ByteRange remaining = range;
+    const RangeList ranges = draw_ranges();
+    const RangeContents contents = read_range(
+        group.id, inode, ranges, {.max_cost = random_.draw_choice({kKiB, 16 * kKiB, kGiB})});
+    ByteRange remaining = ranges.get_bounds();
     uint64_t data_bytes = 0;
     for (const Extent& extent : contents.extents) {
       ASSERT_TRUE(has_expected_payload(extent) && remaining.contains(extent.range));
+      ASSERT_TRUE(is_within(extent.range, ranges));
       for (const Cell& cell : group.model.get_cells(inode, extent.range)) {
         ASSERT_EQ(cell, (Cell{extent.version, true}));
       }
       remaining.begin = extent.range.end;
       data_bytes += extent.range.size();
     }
-    EXPECT_EQ(data_bytes, group.model.count_data_bytes(inode, range));
+    EXPECT_EQ(data_bytes, group.model.count_data_bytes(inode, ranges));
     EXPECT_EQ(contents.file_size.size, group.model.get_file_size(inode).size);
     EXPECT_EQ(contents.file_size.newest_tombstone,
               group.model.get_file_size(inode).newest_tombstone);
@@ -226,7 +247,8 @@ class ModelRun : private StoreHarness {
   }
 
   Task<> read_in_background(GroupId group) {
-    const auto contents = co_await store->read(group, random_.draw_element(inodes_), draw_range());
+    const auto contents =
+        co_await store->read(group, random_.draw_element(inodes_), draw_ranges(), {});
     EXPECT_TRUE(contents.ok() && std::ranges::all_of(contents->extents, has_expected_payload));
   }
 
@@ -234,14 +256,15 @@ class ModelRun : private StoreHarness {
     if (group.history.empty()) return;
     const InodeId inode = random_.draw_element(inodes_);
     const Version fence = random_.draw_element(group.history).first;
-    ByteRange range = draw_range();
-    if (random_.draw_bool(0.3)) range.end = kMaxFileSize;
-    if (!store->find_newer_versions(group.id, inode, range, fence)) {
-      ASSERT_TRUE(simulator.run_task(store->load_index(group.id, inode, range)).ok());
+    const bool is_truncate = random_.draw_bool(0.3);
+    const RangeList ranges =
+        is_truncate ? RangeList(draw_range().begin, kMaxFileSize) : draw_ranges();
+    if (!store->find_newer_versions(group.id, inode, ranges, fence)) {
+      ASSERT_TRUE(simulator.run_task(store->load_index(group.id, inode, ranges)).ok());
     }
-    std::vector<Version> expected = group.model.find_newer_versions(inode, range, fence);
-    if (range.end == kMaxFileSize && !expected.empty()) expected = {expected.back()};
-    EXPECT_EQ(store->find_newer_versions(group.id, inode, range, fence), expected);
+    std::vector<Version> expected = group.model.find_newer_versions(inode, ranges, fence);
+    if (is_truncate && !expected.empty()) expected = {expected.back()};
+    EXPECT_EQ(store->find_newer_versions(group.id, inode, ranges, fence), expected);
   }
 
   void stop_abruptly() {
@@ -332,7 +355,7 @@ class ModelRun : private StoreHarness {
     for (const Extent& extent : scan_group(group.id)) {
       const auto original = group.history.find(extent.version);
       ASSERT_NE(original, group.history.end());
-      ASSERT_TRUE(original->second.range.contains(extent.range));
+      ASSERT_TRUE(is_within(extent.range, original->second.get_ranges()));
       group.model.apply_extent(extent);
       if (extent.kind != ExtentKind::kDamaged) continue;
       ASSERT_TRUE(is_corrupted && store->has_damage(group.id));

@@ -1,0 +1,60 @@
+#include "capi/list_batches.h"
+
+#include "capi/handles.h"
+#include "client/pieces.h"
+
+namespace ldfs::capi {
+namespace {
+
+// Copying a longer operation costs about as much as a request of its own.
+constexpr size_t kMaxBatchedLength = 32 * kKiB;
+
+bool can_batch(const ldfs_io& io) {
+  const uint32_t stripe_size = io.file->file.capability.layout.stripe_size;
+  return io.length > 0 && io.length <= kMaxBatchedLength && io.offset < kMaxFileSize - io.length &&
+         (io.offset % stripe_size) + io.length <= stripe_size;
+}
+
+bool can_follow(const ldfs_io& previous, const ldfs_io& io) {
+  const uint32_t stripe_size = io.file->file.capability.layout.stripe_size;
+  return io.file == previous.file && io.operation == previous.operation &&
+         io.offset >= previous.offset + previous.length &&
+         io.offset / stripe_size == previous.offset / stripe_size;
+}
+
+}  // namespace
+
+ListBatches::ListBatches(std::span<const ldfs_io> list, std::span<const size_t> indexes) {
+  std::vector<size_t> batched;
+  for (const size_t index : indexes) (can_batch(list[index]) ? batched : indexes_).push_back(index);
+  const auto get_key = [&](size_t index) {
+    const ldfs_io& io = list[index];
+    return std::tuple(io.file->file.capability.layout.inode, io.operation, io.offset);
+  };
+  if (!std::ranges::is_sorted(batched, {}, get_key)) std::ranges::sort(batched, {}, get_key);
+
+  size_t end = 0;
+  while (end < indexes_.size()) ends_.push_back(++end);
+  indexes_.insert(indexes_.end(), batched.begin(), batched.end());
+  while (end < indexes_.size()) {
+    const size_t max_end = std::min(indexes_.size(), end + kMaxListRanges);
+    size_t byte_count = list[indexes_[end++]].length;
+    for (; end < max_end && can_follow(list[indexes_[end - 1]], list[indexes_[end]]); ++end) {
+      byte_count += list[indexes_[end]].length;
+    }
+    max_copied_bytes_ = std::max(max_copied_bytes_, byte_count);
+    ends_.push_back(end);
+  }
+}
+
+std::span<const size_t> ListBatches::get_indexes(size_t batch_index) const {
+  const size_t begin = batch_index == 0 ? 0 : ends_[batch_index - 1];
+  return std::span(indexes_).subspan(begin, ends_[batch_index] - begin);
+}
+
+size_t ListBatches::get_window_size() const {
+  return std::clamp<size_t>(ClientOptions().call_window_bytes / max_copied_bytes_, 1,
+                            kMaxWindowSize);
+}
+
+}  // namespace ldfs::capi

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "ldfs/ldfs.h"
+
+namespace ldfs::capi {
+
+// Partitions the operations of a list into batches that each become one call of the client. A batch
+// of several has small operations of one kind in one stripe of one file, ascending and without
+// overlap. So it is one request, whose error is that of each of its operations.
+class ListBatches {
+ public:
+  // `indexes` selects operations of `list` whose files are valid.
+  ListBatches(std::span<const ldfs_io> list, std::span<const size_t> indexes);
+
+  size_t size() const { return ends_.size(); }
+  // Returns the indexes in the list of the batch's operations.
+  std::span<const size_t> get_indexes(size_t batch_index) const;
+  // Returns how many batches may run at once, since each copies its bytes.
+  size_t get_window_size() const;
+
+ private:
+  std::vector<size_t> indexes_;
+  std::vector<size_t> ends_;  // Of each batch in `indexes_`.
+  size_t max_copied_bytes_ = 1;
+};
+
+}  // namespace ldfs::capi

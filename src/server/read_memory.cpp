@@ -1,0 +1,135 @@
+#include "server/read_memory.h"
+
+#include <deque>
+
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+constexpr uint64_t kMinShareBytes = kMiB;
+// Longer than two retransmissions of a lost packet.
+constexpr Duration kStallTimeout = 1s;
+// A connection does not announce that it has sent its replies.
+constexpr Duration kWaitingPollInterval = 1ms;
+constexpr Duration kIdlePollInterval = 100ms;
+
+}  // namespace
+
+ReadMemory::Reservation::Reservation(ReadMemory& memory, Account& account, uint64_t size)
+    : memory_(memory), account_(account), size_(size) {
+  ++account_.reservation_count;
+}
+
+ReadMemory::Reservation::~Reservation() {
+  --account_.reservation_count;
+  if (!is_granted_) {
+    memory_.waiter_count_ -= account_.waiters.remove(this);
+    return;
+  }
+  account_.reserved_bytes -= size_;
+  account_.reply_bytes += reply_size_;
+  memory_.used_bytes_ = memory_.used_bytes_ - size_ + reply_size_;
+  if (memory_.waiter_count_ > 0) memory_.serving_.schedule();
+}
+
+ReadMemory::ReadMemory(Clock& clock, uint64_t limit_bytes)
+    : clock_(clock),
+      limit_bytes_(limit_bytes),
+      serving_(clock, [this] { serve_waiters(); }),
+      timer_(clock) {}
+
+Task<std::unique_ptr<ReadMemory::Reservation>> ReadMemory::reserve_bytes(const Session& session,
+                                                                         uint64_t size) {
+  Account& account = accounts_.try_emplace(session.id, session.connection).first->second;
+  if (!timer_.is_pending()) timer_.start(kIdlePollInterval, [this] { serve_waiters(); });
+  release_sent_replies(account);
+  auto reservation = std::make_unique<Reservation>(*this, account, size);
+  if (waiter_count_ == 0 && has_share(account, size) && has_memory(size)) {
+    grant_reservation(*reservation);
+  } else {
+    hit_probe<"server.read_waits_for_memory">();
+    account.waiters.push_back(reservation.get());
+    ++waiter_count_;
+    serving_.schedule();
+    co_await reservation->grant_.emplace(clock_);
+  }
+  co_return session.connection->is_closed() ? nullptr : std::move(reservation);
+}
+
+void ReadMemory::release_sent_replies(Account& account) {
+  if (account.reply_bytes == 0) return;
+  const uint64_t unsent_bytes =
+      account.connection->is_closed() ? 0 : account.connection->get_unsent_bytes();
+  if (std::exchange(account.unsent_bytes, unsent_bytes) != unsent_bytes) {
+    account.progress_time = clock_.now();
+  }
+  if (unsent_bytes < account.reply_bytes) {
+    used_bytes_ -= std::exchange(account.reply_bytes, unsent_bytes) - unsent_bytes;
+  }
+}
+
+bool ReadMemory::has_share(const Account& account, uint64_t size) const {
+  const uint64_t held_bytes = account.reserved_bytes + account.reply_bytes;
+  return held_bytes == 0 ||
+         held_bytes + size <= std::max(kMinShareBytes, limit_bytes_ / (accounts_.size() + 1));
+}
+
+void ReadMemory::grant_reservation(Reservation& reservation) {
+  reservation.is_granted_ = true;
+  reservation.account_.reserved_bytes += reservation.size_;
+  used_bytes_ += reservation.size_;
+  if (!reservation.grant_) return;
+  reservation.account_.waiters.pop_front();
+  --waiter_count_;
+  reservation.grant_->set_value(true);
+}
+
+void ReadMemory::serve_waiters() {
+  for (auto next = accounts_.begin(); next != accounts_.end();) {
+    Account& account = next->second;
+    release_sent_replies(account);
+    while (!account.waiters.empty() && account.connection->is_closed()) {
+      account.waiters.front()->size_ = 0;
+      grant_reservation(*account.waiters.front());
+    }
+    const bool is_idle = account.reply_bytes == 0 && account.reservation_count == 0;
+    next = is_idle ? accounts_.erase(next) : std::next(next);
+  }
+  if (!grant_in_turns()) close_stalled_connections();
+  if (accounts_.empty()) return;
+  timer_.start(waiter_count_ > 0 ? kWaitingPollInterval : kIdlePollInterval,
+               [this] { serve_waiters(); });
+}
+
+bool ReadMemory::grant_in_turns() {
+  // The sessions that may get another turn, starting with the one whose turn it is.
+  std::deque<std::pair<uint64_t, Account*>> queue;
+  auto next = accounts_.lower_bound(next_session_id_);
+  for (size_t count = 0; count < accounts_.size(); ++count, ++next) {
+    if (next == accounts_.end()) next = accounts_.begin();
+    if (!next->second.waiters.empty()) queue.emplace_back(next->first, &next->second);
+  }
+  for (; !queue.empty(); queue.pop_front()) {
+    const auto [session_id, account] = queue.front();
+    Reservation& reservation = *account->waiters.front();
+    if (!has_share(*account, reservation.size_)) continue;
+    next_session_id_ = session_id;
+    if (!has_memory(reservation.size_)) return false;
+    ++next_session_id_;
+    grant_reservation(reservation);
+    if (!account->waiters.empty()) queue.emplace_back(session_id, account);
+  }
+  return true;
+}
+
+void ReadMemory::close_stalled_connections() {
+  const TimePoint now = clock_.now();
+  for (const auto& [session_id, account] : accounts_) {
+    if (account.reply_bytes == 0 || now - account.progress_time < kStallTimeout) continue;
+    hit_probe<"server.stalled_reader_closed">();
+    account.connection->close();
+  }
+}
+
+}  // namespace ldfs

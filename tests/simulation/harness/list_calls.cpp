@@ -1,0 +1,61 @@
+#include "simulation/harness/list_calls.h"
+
+namespace ldfs {
+namespace {
+
+constexpr auto kInvalidByte = static_cast<char>(check::kInvalidPattern % 256);
+
+// The memory is contiguous if the number of ranges is even, since the client sends such a list
+// without a copy.
+struct ListCall {
+  ListCall(const ClientFile& file, check::OperationKind kind,
+           std::span<const ByteRange> file_ranges, Duration timeout) {
+    const size_t gap = file_ranges.size() % 2;
+    for (const ByteRange& range : file_ranges) memory.append(range.size() + gap, kInvalidByte);
+    char* address = memory.data();
+    for (const ByteRange& range : file_ranges) {
+      ranges.push_back({range.begin, {address, range.size()}});
+      address += range.size() + gap;
+      // NOLINTNEXTLINE(modernize-make-unique): RecordedCall cannot be moved.
+      calls.emplace_back(new RecordedCall(file.client->record_call(
+          file.get_layout().inode, {.kind = kind, .range = range, .timeout = timeout})));
+    }
+  }
+
+  Status finish_calls(const Status& status) {
+    for (const auto& call : calls) call->finish(status);
+    for (const IoRange& range : ranges) check::fill_content(UINT64_MAX, range.offset, range.bytes);
+    return status;
+  }
+
+  std::string memory;
+  std::vector<IoRange> ranges;
+  std::vector<std::unique_ptr<RecordedCall>> calls;
+};
+
+}  // namespace
+
+Task<Status> write_list(HistoryRecorder& recorder, ClientFile file, std::vector<ByteRange> ranges,
+                        Duration timeout) {
+  ListCall list(file, check::OperationKind::kWrite, ranges, timeout);
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const uint64_t tag = list.calls[index]->get_operation().tag = recorder.allocate_tag();
+    check::fill_content(tag, ranges[index].begin, list.ranges[index].bytes);
+  }
+  co_return list.finish_calls(co_await file.client->get_unrecorded_client().write_list(
+      file.handle, list.ranges, {timeout}));
+}
+
+Task<Status> read_list(ClientFile file, std::vector<ByteRange> ranges, Duration timeout) {
+  ListCall list(file, check::OperationKind::kRead, ranges, timeout);
+  const StatusOr<uint64_t> end_offset =
+      co_await file.client->get_unrecorded_client().read_list(file.handle, list.ranges, {timeout});
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const IoRange& range = list.ranges[index];
+    list.calls[index]->get_operation().content = check::summarize_content(
+        range.offset, {range.bytes.data(), range.count_bytes_below(end_offset.value_or(0))});
+  }
+  co_return list.finish_calls(end_offset.status());
+}
+
+}  // namespace ldfs
