@@ -5,12 +5,15 @@
  *   EINVAL, EBADF, EFBIG, EACCES   Nothing was written.
  *   ETIMEDOUT                      The outcome is unknown; the range may be partly written.
  *   ESTALE                         A retry met a newer write; the range may be partly written.
- *   ENOSPC, EIO                    The range may be partly written.
- *   ENOENT                         The file has been unlinked or replaced.
+ *   ENOSPC, EIO, ENOLCK            The range may be partly written.
+ *   ENOENT                         The file was unlinked, and the client's lease has expired.
  *
  * Threads. Any threads may use a client and its files at once. A handle must not be in use while it
  * is closed, and a directory or request handle belongs to one thread at a time. Signals do not
  * interrupt calls.
+ *
+ * Leases. From its first open, a client has a thread that renews its lease, on which it holds its
+ * open files and locks. They are released when it disconnects, or when it has been silent for 20 s.
  *
  * Ownership. The library uses no argument after a call returns, except those of ldfs_submit(). It
  * caches no file data. A process may exit without closing anything. After fork(), the child's calls
@@ -23,6 +26,7 @@
 #include <fcntl.h>
 #include <stddef.h>
 #include <stdint.h>
+#include <sys/file.h>
 #include <sys/types.h>
 
 #ifdef __cplusplus
@@ -67,7 +71,12 @@ ssize_t ldfs_pread(ldfs_file* file, void* buffer, size_t length, uint64_t offset
 int ldfs_ftruncate(ldfs_file* file, uint64_t size);
 /* Queries every server, so keep it out of inner loops. */
 int ldfs_get_size(ldfs_file* file, uint64_t* size);
-/* Frees `file`, and updates its modification time if it was written. There is nothing to flush. */
+/* As flock(2), across the cluster and its mounts. A conflict gives EAGAIN with LOCK_NB, and else
+ * ETIMEDOUT after the timeout. If the lease expires, I/O on `file` fails with ENOLCK up to and
+ * including the next LOCK_UN. */
+int ldfs_flock(ldfs_file* file, int operation);
+/* Frees `file` and its lock, and updates its modification time if it was written. There is nothing
+ * to flush. */
 int ldfs_close(ldfs_file* file);
 
 /* List and asynchronous I/O */
@@ -119,7 +128,7 @@ int ldfs_stat(ldfs_client* client, const char* path, ldfs_attributes* attributes
 int ldfs_lstat(ldfs_client* client, const char* path, ldfs_attributes* attributes);
 /* Does not follow a symbolic link at the end of `path`. */
 int ldfs_chmod(ldfs_client* client, const char* path, mode_t mode);
-/* Deletes the data even if the file is open. */
+/* The data stays until no client has the file open. */
 int ldfs_unlink(ldfs_client* client, const char* path);
 /* Atomic. Replaces `new_path`. */
 int ldfs_rename(ldfs_client* client, const char* old_path, const char* new_path);

@@ -5,7 +5,19 @@ namespace {
 
 // O_TMPFILE includes O_DIRECTORY.
 constexpr int kUnsupportedOpenFlags = O_APPEND | O_PATH | O_TMPFILE;
-constexpr Duration kMarkModifiedTimeout = 1s;
+constexpr Duration kCloseTimeout = 1s;
+
+// The data is durable already, so closing succeeds while the managers are down.
+Task<Status> close_file(Client& session, ldfs_file& file, Duration timeout) {
+  Status status;
+  if (file.is_modified && file.file.capability.can_write) {
+    status =
+        (co_await session.get_namespace().mark_modified(file.file.capability, timeout)).status();
+  }
+  file.file = {};
+  if (get_errno(status) != ETIMEDOUT) co_await session.get_leases().flush_changes(timeout);
+  co_return status;
+}
 
 }  // namespace
 
@@ -27,6 +39,9 @@ int ldfs_open_striped(ldfs_client* client, const char* path, int flags, mode_t m
   StatusOr<OpenParameters> parameters = make_open_parameters(flags, mode);
   if (!parameters.ok()) return report_status(parameters.status());
   parameters->stripe_size = stripe_size;
+  const auto state = get_state(client);
+  const Status status = state.ok() ? (*state)->lease_keeper.start() : state.status();
+  if (!status.ok()) return report_status(status);
   const bool truncates = (flags & O_TRUNC) != 0;
   StatusOr<FileHandle> opened = run_call(client, [&](Client& session, Duration timeout) {
     return session.open_file({timeout}, {path}, *parameters, truncates);
@@ -68,16 +83,24 @@ int ldfs_get_size(ldfs_file* file, uint64_t* size) {
   return report_status(result.status());
 }
 
+int ldfs_flock(ldfs_file* file, int operation) {
+  const StatusOr<LockRequest> request = make_flock_request(operation);
+  if (!request.ok()) return report_status(request.status());
+  const Status status = run_call(file, [&](Client& session, Duration timeout) {
+    return session.get_leases().set_lock(*file->file.description, *request, timeout);
+  });
+  return report_status(file ? add_context(status, fmt::format("flock {:?}", file->file.path))
+                            : status);
+}
+
 int ldfs_close(ldfs_file* file) {
   if (!file) return report_status(get_state(file).status());
+  // The child's copy of the client may be in the middle of another thread's change.
+  if (file->is_inherited()) return 0;
   const std::unique_ptr<ldfs_file> owner(file);
-  if (file->is_modified && file->file.capability.can_write) {
-    // The data is durable already, so closing succeeds while the managers are down.
-    run_call(file, [&](Client& session, Duration timeout) {
-      return session.get_namespace().mark_modified(file->file.capability,
-                                                   std::min(timeout, kMarkModifiedTimeout));
-    }).IgnoreError();
-  }
+  run_call(file, [&](Client& session, Duration timeout) {
+    return close_file(session, *file, std::min(timeout, kCloseTimeout));
+  }).IgnoreError();
   return 0;
 }
 

@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "capi/shared_loop.h"
+#include "capi/lease_keeper.h"
 #include "client/client.h"
 #include "ldfs/ldfs.h"
 
@@ -19,6 +19,7 @@ struct ClientState {
   std::unique_ptr<EventLoop> event_loop;
   Client client;  // For the tasks of `loop` only.
   SharedLoop loop;
+  LeaseKeeper lease_keeper{loop, client.get_leases()};
   std::atomic<Duration> timeout;
 };
 

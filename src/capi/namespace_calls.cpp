@@ -15,10 +15,11 @@ int report_path_status(const Status& status, std::string_view verb, std::string_
   return report_status(add_context(status, fmt::format("cannot {} {:?}", verb, path)));
 }
 
-Task<StatusOr<ldfs_attributes>> read_attributes(Client& session, Duration timeout, std::string path,
-                                                bool follows_last_link) {
+Task<StatusOr<ldfs_attributes>> read_attributes(Client& session, Duration timeout,
+                                                Location location, bool follows_last_link) {
   const auto start_time = std::chrono::steady_clock::now();
-  const auto reply = co_await session.get_namespace().look_up({timeout}, {path}, follows_last_link);
+  const auto reply =
+      co_await session.get_namespace().look_up({timeout}, std::move(location), follows_last_link);
   LDFS_CO_RETURN_IF_ERROR(reply.status());
   const Attributes& attributes = reply->attributes;
   StatusOr<uint64_t> size = attributes.link_target.size();
@@ -43,7 +44,7 @@ int stat_path(ldfs_client* client, const char* path, ldfs_attributes* attributes
               bool follows_last_link) {
   if (!path || !attributes) return report_null_argument("path and attributes");
   const auto result = run_call(client, [&](Client& session, Duration timeout) {
-    return read_attributes(session, timeout, path, follows_last_link);
+    return read_attributes(session, timeout, {path}, follows_last_link);
   });
   if (result.ok()) *attributes = *result;
   return report_path_status(result.status(), "stat", path);
@@ -71,6 +72,16 @@ int ldfs_stat(ldfs_client* client, const char* path, ldfs_attributes* attributes
 
 int ldfs_lstat(ldfs_client* client, const char* path, ldfs_attributes* attributes) {
   return stat_path(client, path, attributes, /*follows_last_link=*/false);
+}
+
+int ldfs_fstat(ldfs_file* file, ldfs_attributes* attributes) {
+  if (!attributes) return report_null_argument("attributes");
+  const auto result = run_call(file, [&](Client& session, Duration timeout) {
+    return read_attributes(session, timeout, {.base = file->file.capability.layout.inode},
+                           /*follows_last_link=*/false);
+  });
+  if (result.ok()) *attributes = *result;
+  return report_path_status(result.status(), "stat", file ? file->file.path : "");
 }
 
 int ldfs_chmod(ldfs_client* client, const char* path, mode_t mode) {

@@ -6,6 +6,21 @@
 
 namespace ldfs {
 
+Status start_library_thread(std::thread& thread, Callback run) {
+  // The thread inherits this mask, so signals stay with the application's threads.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  const absl::Cleanup restore = [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); };
+  try {
+    thread = std::thread(std::move(run));
+  } catch (const std::system_error& error) {
+    return make_error(EAGAIN, "cannot create a thread: {}", error.what());
+  }
+  return OkStatus();
+}
+
 SharedLoop::~SharedLoop() {
   if (!background_thread_.joinable()) return;
   {
@@ -44,7 +59,8 @@ void SharedLoop::run_job(Job& job) {
 Status SharedLoop::start_job(Job& job) {
   const std::lock_guard lock(mutex_);
   if (!background_thread_.joinable()) {
-    LDFS_RETURN_IF_ERROR(start_background_thread());
+    LDFS_RETURN_IF_ERROR(
+        start_library_thread(background_thread_, [this] { drive_background_jobs(); }));
   }
   job.is_in_background_ = true;
   ++background_job_count_;
@@ -90,21 +106,6 @@ void SharedLoop::wake_next_driver() {
   } else if (background_job_count_ > 0) {
     background_needed_.notify_one();
   }
-}
-
-Status SharedLoop::start_background_thread() {
-  // The thread inherits this mask, so signals stay with the application's threads.
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  const absl::Cleanup restore = [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); };
-  try {
-    background_thread_ = std::thread([this] { drive_background_jobs(); });
-  } catch (const std::system_error& error) {
-    return make_error(EAGAIN, "cannot create a thread: {}", error.what());
-  }
-  return OkStatus();
 }
 
 void SharedLoop::drive_background_jobs() {

@@ -8,6 +8,9 @@
 
 namespace ldfs {
 
+// Starts `thread` with all signals blocked. Fails with EAGAIN.
+Status start_library_thread(std::thread& thread, Callback run);
+
 // Runs tasks for any number of threads on one event loop. A waiting thread drives the loop itself
 // unless another one does, so a single-threaded caller never switches threads. A background thread
 // exists only once a job has been started without waiting.
@@ -58,7 +61,6 @@ class SharedLoop {
   void drive_until_complete(Job& job, std::unique_lock<std::mutex>& lock);
   void drive_iteration(std::unique_lock<std::mutex>& lock);
   void wake_next_driver();
-  Status start_background_thread();
   void drive_background_jobs();
 
   EventLoop& loop_;

@@ -58,6 +58,17 @@ Status check_list(Status (*check_range)(const FileHandle&, uint64_t, size_t), st
   return OkStatus();
 }
 
+Status get_status(const Status& status) { return status; }
+
+template <typename T>
+Status get_status(const StatusOr<T>& result) {
+  return result.status();
+}
+
+bool needs_lock_check(const FileHandle& file, const IoOptions& options) {
+  return file.description && !file.description->lock_keys.empty() && !options.are_locks_checked;
+}
+
 }  // namespace
 
 struct Client::Components {
@@ -72,6 +83,7 @@ struct Client::Components {
   NamespaceClient names;
   Router router;
   SizeQuerier sizes{router};
+  LeaseClient leases{clock, names.get_channel(), sizes};
   Writer writer{router, sizes};
 };
 
@@ -82,6 +94,36 @@ Client::~Client() = default;
 
 NamespaceClient& Client::get_namespace() { return components_->names; }
 
+LeaseClient& Client::get_leases() { return components_->leases; }
+
+// A caller without a valid lock counts as dead, so P5 keeps its writes from replacing those of the
+// next holder.
+template <typename Result, typename... Parameters, typename... Arguments>
+Task<Result> Client::run_under_locks(Task<Result> (Client::*call)(Parameters...),
+                                     const FileHandle& file, IoOptions options,
+                                     Arguments... arguments) {
+  LockClient& locks = get_leases().get_locks();
+  const LockKeySet& keys = file.description->lock_keys;
+  const TimePoint deadline = components_->clock.now() + options.timeout;
+  LDFS_CO_RETURN_IF_ERROR(
+      add_context(co_await locks.confirm_locks(keys, deadline), describe_file(file)));
+  const auto is_caller_alive = [&] {
+    return !options.is_caller_alive || options.is_caller_alive();
+  };
+  IoOptions locked_options = options;
+  locked_options.timeout = deadline - components_->clock.now();
+  locked_options.is_caller_alive = [&] { return locks.are_locks_valid(keys) && is_caller_alive(); };
+  locked_options.are_locks_checked = true;
+  Result result = co_await (this->*call)(file, arguments..., std::move(locked_options));
+  LDFS_CO_RETURN_IF_ERROR(
+      add_context(co_await locks.confirm_locks(keys, deadline), describe_file(file)));
+  if (get_errno(get_status(result)) == ECANCELED && is_caller_alive()) {
+    co_return make_error(ETIMEDOUT, "{}: no manager confirmed the lock in time",
+                         describe_file(file));
+  }
+  co_return result;
+}
+
 Task<StatusOr<FileHandle>> Client::open_file(CallContext context, Location location,
                                              OpenParameters parameters, bool truncates) {
   const TimePoint deadline = components_->clock.now() + context.timeout;
@@ -89,32 +131,53 @@ Task<StatusOr<FileHandle>> Client::open_file(CallContext context, Location locat
   if (truncates && !parameters.can_write) {
     co_return make_error(EINVAL, "{}: O_TRUNC needs O_WRONLY or O_RDWR", error_context);
   }
-  const auto reply = co_await get_namespace().open_file(std::move(context), location, parameters);
-  LDFS_CO_RETURN_IF_ERROR(add_context(reply.status(), error_context));
-  FileHandle file{reply->capability, std::move(location.path)};
-  const Status status =
-      co_await (reply->is_created
-                    ? components_->router.load_routes(file.capability.layout.group_count, deadline)
-                    : prepare_file(file, truncates, {deadline - components_->clock.now()}));
-  LDFS_CO_RETURN_IF_ERROR(add_context(status, error_context));
+  StatusOr<FileHandle> file;
+  bool is_created = false;
+  do {
+    const TimePoint start_time = components_->clock.now();
+    context.timeout = deadline - start_time;
+    const auto reply = co_await get_namespace().open_file(context, location, parameters);
+    LDFS_CO_RETURN_IF_ERROR(add_context(reply.status(), error_context));
+    is_created = reply->is_created;
+    file = co_await finish_open(*reply, start_time, context.timeout);
+  } while (get_errno(file.status()) == ENOENT);
+  LDFS_CO_RETURN_IF_ERROR(add_context(file.status(), error_context));
+  file->path = std::move(location.path);
+  if (truncates && !is_created) {
+    LDFS_CO_RETURN_IF_ERROR(add_context(
+        co_await truncate(*file, 0, {deadline - components_->clock.now()}), error_context));
+  }
   co_return file;
 }
 
-Task<Status> Client::prepare_file(const FileHandle& file, bool truncates, IoOptions options) {
+Task<StatusOr<FileHandle>> Client::finish_open(OpenReply opened, TimePoint start_time,
+                                               Duration timeout) {
+  const TimePoint deadline = start_time + timeout;
+  const auto description = get_leases().add_description(opened.capability);
+  LDFS_CO_RETURN_IF_ERROR(description.status());
+  LDFS_CO_RETURN_IF_ERROR(co_await prepare_file(opened.capability, opened.is_created, deadline));
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await get_leases().wait_until_registered(*(*description)->file, start_time, deadline));
+  co_return FileHandle{.capability = opened.capability, .description = *description};
+}
+
+Task<Status> Client::prepare_file(const Capability& capability, bool is_created,
+                                  TimePoint deadline) {
   const TimePoint start_time = components_->clock.now();
-  const TimePoint deadline = start_time + options.timeout;
-  const uint32_t group_count = file.capability.layout.group_count;
+  const uint32_t group_count = capability.layout.group_count;
   LDFS_CO_RETURN_IF_ERROR(co_await components_->router.load_routes(group_count, deadline));
-  if (file.capability.can_write) {
-    co_await components_->router.refresh_fences(group_count, start_time + options.timeout / 2);
+  if (capability.can_write && !is_created) {
+    co_await components_->router.refresh_fences(group_count,
+                                                start_time + (deadline - start_time) / 2);
   }
-  if (!truncates) co_return OkStatus();
-  options.timeout = deadline - components_->clock.now();
-  co_return co_await truncate(file, 0, std::move(options));
+  co_return OkStatus();
 }
 
 Task<Status> Client::write(const FileHandle& file, std::string_view data, uint64_t offset,
                            IoOptions options) {
+  if (needs_lock_check(file, options)) {
+    co_return co_await run_under_locks(&Client::write, file, std::move(options), data, offset);
+  }
   Status status = check_modification(file, offset, data.size());
   if (status.ok() && !data.empty()) {
     const IoRange range = make_write_range(data, offset);
@@ -125,6 +188,10 @@ Task<Status> Client::write(const FileHandle& file, std::string_view data, uint64
 
 Task<StatusOr<size_t>> Client::read(const FileHandle& file, std::span<char> destination,
                                     uint64_t offset, IoOptions options) {
+  if (needs_lock_check(file, options)) {
+    co_return co_await run_under_locks(&Client::read, file, std::move(options), destination,
+                                       offset);
+  }
   Status status = check_read(file, offset, destination.size());
   if (status.ok()) {
     if (destination.empty()) co_return 0;
@@ -140,6 +207,9 @@ Task<StatusOr<size_t>> Client::read(const FileHandle& file, std::span<char> dest
 
 Task<Status> Client::write_list(const FileHandle& file, std::span<const IoRange> ranges,
                                 IoOptions options) {
+  if (needs_lock_check(file, options)) {
+    co_return co_await run_under_locks(&Client::write_list, file, std::move(options), ranges);
+  }
   LDFS_CO_RETURN_IF_ERROR(check_list(check_modification, "write", file, ranges));
   const TimePoint deadline = components_->clock.now() + options.timeout;
   for (RangeRuns runs(ranges); !runs.empty();
@@ -153,6 +223,9 @@ Task<Status> Client::write_list(const FileHandle& file, std::span<const IoRange>
 
 Task<StatusOr<uint64_t>> Client::read_list(const FileHandle& file, std::span<const IoRange> ranges,
                                            IoOptions options) {
+  if (needs_lock_check(file, options)) {
+    co_return co_await run_under_locks(&Client::read_list, file, std::move(options), ranges);
+  }
   LDFS_CO_RETURN_IF_ERROR(check_list(check_read, "read", file, ranges));
   const TimePoint deadline = components_->clock.now() + options.timeout;
   uint64_t min_end_offset = kMaxFileSize;
@@ -167,6 +240,9 @@ Task<StatusOr<uint64_t>> Client::read_list(const FileHandle& file, std::span<con
 }
 
 Task<Status> Client::truncate(const FileHandle& file, uint64_t size, IoOptions options) {
+  if (needs_lock_check(file, options)) {
+    co_return co_await run_under_locks(&Client::truncate, file, std::move(options), size);
+  }
   Status status = check_modification(file, size, 0);
   if (status.ok()) {
     status = co_await components_->writer.truncate(file.capability, size, std::move(options));
@@ -175,6 +251,9 @@ Task<Status> Client::truncate(const FileHandle& file, uint64_t size, IoOptions o
 }
 
 Task<Status> Client::extend(const FileHandle& file, uint64_t size, IoOptions options) {
+  if (needs_lock_check(file, options)) {
+    co_return co_await run_under_locks(&Client::extend, file, std::move(options), size);
+  }
   Status status = check_modification(file, size, 0);
   if (status.ok()) {
     status = co_await components_->writer.extend(file.capability, size, std::move(options));
@@ -183,6 +262,9 @@ Task<Status> Client::extend(const FileHandle& file, uint64_t size, IoOptions opt
 }
 
 Task<StatusOr<uint64_t>> Client::get_size(const FileHandle& file, IoOptions options) {
+  if (needs_lock_check(file, options)) {
+    co_return co_await run_under_locks(&Client::get_size, file, std::move(options));
+  }
   const auto snapshot = co_await components_->sizes.query_size(
       file.capability, components_->clock.now() + options.timeout);
   if (snapshot.ok()) co_return (*snapshot)->size;

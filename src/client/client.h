@@ -6,6 +6,7 @@
 
 #include "client/client_options.h"
 #include "client/file_handle.h"
+#include "client/lease_client.h"
 #include "client/namespace_client.h"
 
 namespace ldfs {
@@ -21,14 +22,18 @@ class Client {
   ~Client();
 
   NamespaceClient& get_namespace();
+  LeaseClient& get_leases();
 
-  // NamespaceClient::open_file(), then prepare_file().
+  // NamespaceClient::open_file(), finish_open() and O_TRUNC.
   Task<StatusOr<FileHandle>> open_file(CallContext context, Location location,
                                        OpenParameters parameters, bool truncates = false);
-  // Completes the opening of a file: loads its routes, so that its I/O needs no manager, refreshes
-  // the fences if it is writable, and applies O_TRUNC.
-  Task<Status> prepare_file(const FileHandle& file, bool truncates, IoOptions options);
+  // Completes an open that started at `start_time`: adds the file to the lease, and prepares it.
+  // Fails with ENOENT if the file was unlinked and deleted meanwhile.
+  Task<StatusOr<FileHandle>> finish_open(OpenReply opened, TimePoint start_time, Duration timeout);
+  // Loads a file's routes, so that its I/O needs no manager, and the fences for overwriting it.
+  Task<Status> prepare_file(const Capability& capability, bool is_created, TimePoint deadline);
 
+  // If `file` has a lock, the calls below succeed only if the lock was held throughout.
   Task<Status> write(const FileHandle& file, std::string_view data, uint64_t offset,
                      IoOptions options);
   // Returns the byte count, which is short only at the end of the file.
@@ -49,6 +54,10 @@ class Client {
 
  private:
   struct Components;
+
+  template <typename Result, typename... Parameters, typename... Arguments>
+  Task<Result> run_under_locks(Task<Result> (Client::*call)(Parameters...), const FileHandle& file,
+                               IoOptions options, Arguments... arguments);
 
   std::unique_ptr<Components> components_;
 };

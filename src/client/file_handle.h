@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 
@@ -8,10 +9,13 @@
 
 namespace ldfs {
 
-// An open file. No process keeps state for it, so it needs no closing.
+struct FileDescription;
+
+// An open file. Destroying its last copy, on the thread of its client, closes it.
 struct FileHandle {
   Capability capability;
   std::string path;  // For error messages, which name the inode if it is empty.
+  std::shared_ptr<FileDescription> description;  // Null in a handle that only has a capability.
 };
 
 // One element of a list call. A write does not modify `bytes`.
@@ -34,6 +38,7 @@ struct IoOptions {
   // For a caller in another process. If it returns false, a write or truncate stops with ECANCELED.
   // It is called after the fences are fixed and after each ticket, which gives P5.
   std::function<bool()> is_caller_alive;
+  bool are_locks_checked = false;  // For Client's own nested calls.
 };
 
 }  // namespace ldfs

@@ -1,7 +1,11 @@
 #include "client/lease_client.h"
 
+#include <sys/file.h>
+
 #include "client/backoff.h"
+#include "client/size_querier.h"
 #include "common/probe.h"
+#include "protocol/namespace_messages.h"
 
 namespace ldfs {
 namespace {
@@ -10,19 +14,34 @@ namespace {
 constexpr Duration kRequestTimeout = 30s;
 // Long enough for a change of the leading manager.
 constexpr Duration kMaxFlushTime = 3s;
-// Below the shortest renewal interval.
-constexpr Duration kIdleTimeWithoutLease = 500ms;
+constexpr Duration kEndTimeout = 1s;
 
 }  // namespace
 
-LeaseClient::LeaseClient(Clock& clock, ManagerChannel& managers)
+StatusOr<LockRequest> make_flock_request(int operation) {
+  const bool waits = (operation & LOCK_NB) == 0;
+  switch (operation & ~LOCK_NB) {
+    case LOCK_SH:
+      return LockRequest{LockMode::kShared, waits};
+    case LOCK_EX:
+      return LockRequest{LockMode::kExclusive, waits};
+    case LOCK_UN:
+      return LockRequest{};
+    default:
+      return make_error(EINVAL, "operation is {}, expected LOCK_SH, LOCK_EX or LOCK_UN", operation);
+  }
+}
+
+LeaseClient::LeaseClient(Clock& clock, ManagerChannel& managers, SizeQuerier& sizes)
     : clock_(clock),
       managers_(managers),
+      sizes_(sizes),
       request_due_(clock),
       reply_applied_(clock),
       locks_(clock, [this] { request_due_.notify_all(); }) {
   tasks_.spawn(send_requests());
   tasks_.spawn(watch_locks());
+  tasks_.spawn(watch_expiry_marker());
 }
 
 StatusOr<std::shared_ptr<FileDescription>> LeaseClient::add_description(
@@ -46,7 +65,7 @@ StatusOr<std::shared_ptr<FileDescription>> LeaseClient::add_description(
 
 void LeaseClient::remove_description(FileDescription& description) {
   while (!description.lock_keys.empty()) {
-    locks_.release_lock(*description.lock_keys.begin()).IgnoreError();
+    locks_.release_lock(*description.lock_keys.begin());
   }
   if (--description.file->description_count > 0) return;
   const InodeId inode = description.file->capability.layout.inode;
@@ -69,7 +88,8 @@ TimePoint LeaseClient::get_flush_deadline(Duration timeout) const {
   return std::min(now + timeout, unanswered_since_.value_or(now) + kMaxFlushTime);
 }
 
-Task<Status> LeaseClient::wait_until_registered(const HeldFile& file, TimePoint deadline) {
+Task<Status> LeaseClient::wait_until_registered(const HeldFile& file, TimePoint open_time,
+                                                TimePoint deadline) {
   while (!file.deletion_history_start || clock_.now() >= overdue_time_) {
     if (clock_.now() >= deadline) {
       co_return make_error(ETIMEDOUT, "the leading manager did not grant a lease{}",
@@ -77,7 +97,13 @@ Task<Status> LeaseClient::wait_until_registered(const HeldFile& file, TimePoint 
     }
     co_await reply_applied_.wait_for(deadline - clock_.now());
   }
-  co_return OkStatus();
+  const InodeId inode = file.capability.layout.inode;
+  if (file.is_deleted) co_return make_error(ENOENT, "inode {} was deleted during the open", inode);
+  if (open_time >= file.deletion_history_start) co_return OkStatus();
+  hit_probe<"client.open_verified">();
+  const auto reply =
+      co_await managers_.call(LookupRequest{.location = {.base = inode}}, deadline - clock_.now());
+  co_return get_errno(reply.status()) == EACCES ? OkStatus() : reply.status();
 }
 
 Task<> LeaseClient::flush_changes(Duration timeout) {
@@ -88,7 +114,26 @@ Task<> LeaseClient::flush_changes(Duration timeout) {
   }
 }
 
-Task<StatusOr<LockMode>> LeaseClient::test_lock(LockKey key, TimePoint deadline) {
+Task<Status> LeaseClient::set_lock(FileDescription& description, LockRequest request,
+                                   Duration timeout) {
+  const TimePoint deadline = clock_.now() + timeout;
+  const LockKey key{description.file->capability.layout.inode,
+                    request.fcntl_owner ? LockKind::kFcntl : LockKind::kFlock,
+                    request.fcntl_owner.value_or(description.number)};
+  if (request.mode != LockMode::kUnlocked) {
+    co_return co_await locks_.acquire_lock(description.lock_keys, key, request.mode, request.waits,
+                                           deadline);
+  }
+  if (!locks_.has_lock(key)) co_return OkStatus();
+  const LockKeySet keys{key};
+  Status status = co_await locks_.confirm_locks(keys, deadline);
+  locks_.release_lock(key);
+  co_await flush_changes(deadline - clock_.now());
+  co_return status;
+}
+
+Task<StatusOr<LockMode>> LeaseClient::test_lock(LockKey key, Duration timeout) {
+  const TimePoint deadline = clock_.now() + timeout;
   for (Backoff backoff;;) {
     co_await flush_changes(deadline - clock_.now());
     const auto reply =
@@ -100,16 +145,17 @@ Task<StatusOr<LockMode>> LeaseClient::test_lock(LockKey key, TimePoint deadline)
 }
 
 Task<Duration> LeaseClient::wait_until_idle() {
-  while (unanswered_since_ || is_request_due()) co_await reply_applied_.wait();
-  co_return lease_ == 0 ? kIdleTimeWithoutLease : renewal_time_ - clock_.now();
+  while (!tasks_.empty() && (unanswered_since_ || is_request_due())) co_await reply_applied_.wait();
+  co_return lease_ == 0 ? kMinRenewalInterval : renewal_time_ - clock_.now();
 }
 
-Task<> LeaseClient::end_lease(Duration timeout) {
+Task<> LeaseClient::end_lease() {
   tasks_.cancel_all();
+  reply_applied_.notify_all();
   locks_.handle_lease_end();
   if (lease_ == 0) co_return;
   const EndLeaseRequest request{std::exchange(lease_, 0)};
-  (co_await managers_.call(request, get_flush_deadline(timeout) - clock_.now())).IgnoreError();
+  (co_await managers_.call(request, get_flush_deadline(kEndTimeout) - clock_.now())).IgnoreError();
 }
 
 Task<> LeaseClient::send_requests() {
@@ -147,6 +193,25 @@ Task<> LeaseClient::watch_locks() {
   }
 }
 
+Task<> LeaseClient::watch_expiry_marker() {
+  while (true) {
+    while (!expiry_marker_) co_await reply_applied_.wait();
+    const TimePoint start_time = clock_.now();
+    if (start_time < overdue_time_) {
+      co_await sleep_for(clock_, overdue_time_ - start_time);
+      continue;
+    }
+    const MarkerReference marker = *expiry_marker_;
+    const TimePoint validity_end = start_time + renewal_interval_;
+    const auto snapshot = co_await sizes_.query_size(marker.capability, validity_end);
+    if (snapshot.ok() && (*snapshot)->size == marker.size && expiry_marker_ == marker) {
+      hit_probe<"client.locks_confirmed_by_marker">();
+      locks_.extend_validity(validity_end);
+    }
+    co_await sleep_for(clock_, renewal_interval_ / 2);
+  }
+}
+
 UpdateLeaseRequest LeaseClient::make_request() {
   UpdateLeaseRequest request{lease_, term_, ++sequence_number_};
   while (request.files.size() < kMaxLeaseUpdateCount && !unsent_inodes_.empty()) {
@@ -165,6 +230,8 @@ void LeaseClient::apply_reply(const UpdateLeaseRequest& request, const UpdateLea
   lease_ = reply.lease;
   term_ = reply.term;
   lock_event_count_ = reply.lock_event_count;
+  expiry_marker_ = reply.expiry_marker;
+  renewal_interval_ = reply.renewal_interval;
   renewal_time_ = send_time + reply.renewal_interval;
   overdue_time_ = renewal_time_ + reply.renewal_interval;
   unanswered_since_.reset();
@@ -195,6 +262,7 @@ void LeaseClient::start_reclaim(const UpdateLeaseReply& reply) {
   if (reply.state == LeaseState::kEnded) {
     hit_probe<"client.lease_lost">();
     lease_ = 0;
+    expiry_marker_.reset();
     locks_.handle_lease_end();
     for (const auto& [inode, file] : files_) file->deletion_history_start.reset();
   }

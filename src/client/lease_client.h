@@ -6,6 +6,8 @@
 
 namespace ldfs {
 
+class SizeQuerier;
+
 // What a client's open file descriptions of one inode share.
 struct HeldFile {
   Capability capability;
@@ -24,32 +26,45 @@ struct FileDescription {
   LockKeySet lock_keys;
 };
 
+struct LockRequest {
+  LockMode mode = LockMode::kUnlocked;
+  bool waits = false;
+  std::optional<uint64_t> fcntl_owner;  // Empty for flock.
+};
+
+// Converts the `operation` of flock(2). Fails with EINVAL.
+StatusOr<LockRequest> make_flock_request(int operation);
+
 // Keeps a client's lease, from its first open until end_lease(), and tells the managers which files
 // and locks it has. One request is in flight at a time, and changes meanwhile share the next.
 class LeaseClient {
  public:
-  LeaseClient(Clock& clock, ManagerChannel& managers);
+  LeaseClient(Clock& clock, ManagerChannel& managers, SizeQuerier& sizes);
   LeaseClient(const LeaseClient&) = delete;
   LeaseClient& operator=(const LeaseClient&) = delete;
 
   LockClient& get_locks() { return locks_; }
 
-  // The result may outlive this object. Fails with EMFILE.
+  // Starts to register the file. The result may outlive this object. Fails with EMFILE.
   StatusOr<std::shared_ptr<FileDescription>> add_description(const Capability& capability);
+  // Waits until the leader knows `file` as open, on a recently renewed lease. Fails with ETIMEDOUT,
+  // or with ENOENT if the file has been deleted since `open_time`.
+  Task<Status> wait_until_registered(const HeldFile& file, TimePoint open_time, TimePoint deadline);
   // Returns null unless `inode` is open.
   HeldFile* find_file(InodeId inode);
-  // Waits until the leader knows `file` as open, on a recently renewed lease. Fails with ETIMEDOUT.
-  Task<Status> wait_until_registered(const HeldFile& file, TimePoint deadline);
   // Waits until the leader has all earlier changes. It gives up after `timeout`, or earlier if the
   // managers are down; the changes are then sent later.
   Task<> flush_changes(Duration timeout);
+  // As LockClient::acquire_lock(). An unlock always takes effect, and fails unless the lock was
+  // held until then.
+  Task<Status> set_lock(FileDescription& description, LockRequest request, Duration timeout);
   // Returns the strongest lock of the owners other than that of `key`.
-  Task<StatusOr<LockMode>> test_lock(LockKey key, TimePoint deadline);
+  Task<StatusOr<LockMode>> test_lock(LockKey key, Duration timeout);
   // For an event loop that runs only during calls. Waits for a renewal that is due, and returns
   // the time after which to call it again.
   Task<Duration> wait_until_idle();
   // Releases all files and locks. The client must not be used afterwards.
-  Task<> end_lease(Duration timeout);
+  Task<> end_lease();
 
  private:
   void remove_description(FileDescription& description);
@@ -60,6 +75,8 @@ class LeaseClient {
 
   Task<> send_requests();
   Task<> watch_locks();
+  // Keeps the locks valid while no manager answers.
+  Task<> watch_expiry_marker();
   UpdateLeaseRequest make_request();
   void apply_reply(const UpdateLeaseRequest& request, const UpdateLeaseReply& reply,
                    TimePoint send_time);
@@ -68,12 +85,15 @@ class LeaseClient {
 
   Clock& clock_;
   ManagerChannel& managers_;
+  SizeQuerier& sizes_;
   LeaseId lease_ = 0;
   TermId term_ = 0;
   uint64_t lock_event_count_ = 0;
+  std::optional<MarkerReference> expiry_marker_;
   uint64_t sequence_number_ = 0;
   // Of the last applied request that left no change unsent.
   uint64_t flushed_sequence_number_ = 0;
+  Duration renewal_interval_{};
   TimePoint renewal_time_ = TimePoint::max();
   TimePoint overdue_time_;  // A whole renewal interval after that.
   Status last_failure_;

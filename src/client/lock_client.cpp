@@ -75,15 +75,13 @@ Task<Status> LockClient::wait_for_grant(const Lock& lock, LockMode mode, bool wa
   co_return make_lost_error();
 }
 
-Status LockClient::release_lock(LockKey key) {
+void LockClient::release_lock(LockKey key) {
   const auto found = locks_.find(key);
-  if (found == locks_.end()) return OkStatus();
-  const bool was_lost = found->second.is_lost;
+  if (found == locks_.end()) return;
   clear_lock(key, found->second);
   mark_unsent(key);
   erase_if_unused(key);
   changed_.notify_all();
-  return was_lost ? make_lost_error() : OkStatus();
 }
 
 bool LockClient::are_locks_valid(const LockKeySet& keys) const {

@@ -22,8 +22,7 @@ class LockClient {
   // task. Fails with EAGAIN on a conflict unless `waits`, and with EDEADLK, ENOLCK or ETIMEDOUT.
   Task<Status> acquire_lock(LockKeySet& description, LockKey key, LockMode mode, bool waits,
                             TimePoint deadline);
-  // Fails with ENOLCK if the lock had been lost.
-  Status release_lock(LockKey key);
+  void release_lock(LockKey key);
   bool has_lock(const LockKey& key) const { return locks_.contains(key); }
 
   // Whether no other client can have a conflicting lock now.

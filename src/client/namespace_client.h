@@ -36,7 +36,7 @@ class NamespaceClient {
   Task<StatusOr<ReadDirectoryReply>> read_directory(CallContext context, Location location,
                                                     std::string start_after);
 
-  // The managers keep no state for an open file, so there is no call to close it.
+  // The file survives an unlink only after Client::finish_open().
   Task<StatusOr<OpenReply>> open_file(CallContext context, Location location,
                                       OpenParameters parameters);
   // Updates the modification time. Call it when closing a file that was written or truncated, with

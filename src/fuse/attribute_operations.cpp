@@ -50,13 +50,10 @@ Task<Status> truncate_descriptor(FileSystem& file_system, FuseRequest& request,
 
 Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, InodeId inode,
                             uint64_t size) {
-  const StatusOr<OpenReply> opened = co_await file_system.get_namespace().open_file(
-      file_system.make_context(request), {.base = inode}, {.can_write = true});
+  const auto opened = co_await file_system.open_file(request, {.base = inode}, {.can_write = true});
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
-  const StatusOr<uint64_t> handle = co_await file_system.add_file(*opened);
-  LDFS_CO_RETURN_IF_ERROR(handle.status());
-  const std::shared_ptr<OpenFile> file = file_system.get_file(*handle);
-  file_system.remove_file(*handle);
+  const std::shared_ptr<OpenFile> file = file_system.get_file(opened->handle);
+  file_system.remove_file(opened->handle);
   LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(size));
   co_await file_system.try_update_modification_time(file);
   request.reply_attributes(file->get_inode().attributes, size);
@@ -81,12 +78,12 @@ Task<Status> change_attributes(FileSystem& file_system, FuseRequest& request, In
 }
 
 // Returns the attributes of an open inode, which fall back to the last known ones.
-Task<StatusOr<LookupReply>> look_up_open_inode(FileSystem& file_system, const FuseRequest& request,
-                                               OpenInode& inode, bool is_size_query) {
+Task<LookupReply> look_up_open_inode(FileSystem& file_system, const FuseRequest& request,
+                                     OpenInode& inode, bool is_size_query) {
   if (!is_size_query) {
     const StatusOr<LookupReply> entry = co_await file_system.try_look_up(
         file_system.make_context(request), inode.attributes.layout.inode);
-    if (get_errno(entry.status()) == ENOENT) co_return entry.status();
+    if (get_errno(entry.status()) == ENOENT) inode.attributes.is_unlinked = true;
     if (entry.ok()) inode.attributes = entry->attributes;
   }
   co_return LookupReply{.attributes = inode.attributes, .capability = inode.capability};

@@ -3,6 +3,7 @@
 #include "fuse/attribute_operations.h"
 #include "fuse/directory_operations.h"
 #include "fuse/file_operations.h"
+#include "fuse/lock_operations.h"
 #include "fuse/page_operations.h"
 #include "fuse/preload_operations.h"
 
@@ -141,7 +142,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
                                  std::string(static_cast<const char*>(input), input_size));
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
-    start_operation<serve_flush>(request, file->fh);
+    start_operation<serve_close>(request, *file);
   };
   operations.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* file) {
     start_operation<serve_flush>(request, file->fh);
@@ -152,12 +153,20 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   };
 }
 
-// Without handlers, locks would succeed but exclude only this node's processes, and ROMIO would
-// corrupt files. HDF5 ignores ENOSYS from flock, but opens no file after ENOLCK.
+void add_lock_operations(fuse_lowlevel_ops& operations) {
+  operations.getlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file, struct flock* lock) {
+    start_operation<serve_getlk>(request, *file, *lock);
+  };
+  operations.setlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file, struct flock* lock,
+                        int waits) {
+    start_operation<serve_setlk>(request, *file, *lock, waits != 0);
+  };
+  operations.flock = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file, int operation) {
+    start_operation<serve_flock>(request, file->fh, operation);
+  };
+}
+
 void add_refused_operations(fuse_lowlevel_ops& operations) {
-  operations.getlk = reply_with_error<ENOLCK>;
-  operations.setlk = reply_with_error<ENOLCK>;
-  operations.flock = reply_with_error<ENOSYS>;
   operations.link = reply_with_error<EPERM>;
   operations.mknod = reply_with_error<EPERM>;
 }
@@ -169,6 +178,7 @@ fuse_lowlevel_ops make_fuse_operations() {
   add_attribute_operations(operations);
   add_directory_operations(operations);
   add_file_operations(operations);
+  add_lock_operations(operations);
   add_refused_operations(operations);
   return operations;
 }

@@ -39,12 +39,10 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   }
   const StatusOr<OpenParameters> parameters = make_open_parameters(flags & O_ACCMODE, 0);
   LDFS_CO_RETURN_IF_ERROR(parameters.status());
-  const StatusOr<OpenReply> opened = co_await file_system.get_namespace().open_file(
-      file_system.make_context(request), {.base = inode}, *parameters);
+  const auto opened = co_await file_system.open_file(request, {.base = inode}, *parameters);
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
-  const StatusOr<uint64_t> handle = co_await file_system.add_file(*opened);
-  LDFS_CO_RETURN_IF_ERROR(handle.status());
-  if (!request.reply_open(*handle, /*is_directory=*/false)) file_system.remove_file(*handle);
+  if (!request.reply_open(opened->handle, /*is_directory=*/false))
+    file_system.remove_file(opened->handle);
   co_return OkStatus();
 }
 
@@ -54,19 +52,16 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
   // If another node has just created a symbolic link here, the kernel must resolve it.
   const StatusOr<OpenParameters> parameters = make_open_parameters(flags | O_NOFOLLOW, mode);
   LDFS_CO_RETURN_IF_ERROR(parameters.status());
-  const StatusOr<OpenReply> opened = co_await file_system.get_namespace().open_file(
-      file_system.make_context(request), std::move(location), *parameters);
+  const auto opened = co_await file_system.open_file(request, std::move(location), *parameters);
   if (get_errno(opened.status()) == ELOOP) co_return make_error(ESTALE, "the name is now a link");
   LDFS_CO_RETURN_IF_ERROR(opened.status());
 
-  const StatusOr<uint64_t> handle = co_await file_system.add_file(*opened);
-  LDFS_CO_RETURN_IF_ERROR(handle.status());
-  absl::Cleanup remove_file = [&] { file_system.remove_file(*handle); };
+  absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
   StatusOr<uint64_t> size = 0;
   if (!opened->is_created) {
-    size = co_await prepare_existing_file(file_system, file_system.get_file(*handle), flags);
+    size = co_await prepare_existing_file(file_system, file_system.get_file(opened->handle), flags);
   }
-  if (size.ok() && request.reply_create(opened->attributes, *size, *handle)) {
+  if (size.ok() && request.reply_create(opened->attributes, *size, opened->handle)) {
     std::move(remove_file).Cancel();
   }
   co_return size.status();

@@ -29,18 +29,28 @@ CallContext FileSystem::make_context(const FuseRequest& request) const {
   return {timeout_, request.read_user()};
 }
 
-Task<StatusOr<uint64_t>> FileSystem::add_file(OpenReply opened) {
-  LDFS_CO_RETURN_IF_ERROR(
-      co_await client_.prepare_file({opened.capability}, /*truncates=*/false, {timeout_}));
+Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Location location,
+                                                 OpenParameters parameters) {
+  const TimePoint start_time = clock_.now();
+  const StatusOr<OpenReply> opened =
+      co_await get_namespace().open_file(make_context(request), std::move(location), parameters);
+  LDFS_CO_RETURN_IF_ERROR(opened.status());
+  co_return co_await add_file(*opened, start_time);
+}
+
+Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint start_time) {
+  const StatusOr<FileHandle> file = co_await client_.finish_open(opened, start_time, timeout_);
+  // On ESTALE the kernel looks the path up again.
+  if (get_errno(file.status()) == ENOENT) co_return make_status(ESTALE, get_message(file.status()));
+  LDFS_CO_RETURN_IF_ERROR(file.status());
   std::shared_ptr<OpenInode>& inode = open_inodes_[opened.attributes.layout.inode];
   if (!inode) inode = std::make_shared<OpenInode>(opened.attributes, opened.capability);
   ++inode->handle_count;
   if (opened.capability.can_read && opened.capability.can_write && !inode->page_originals) {
     inode->page_originals.emplace();
   }
-  files_.emplace(next_handle_,
-                 std::make_shared<OpenFile>(client_, opened.capability, timeout_, inode));
-  co_return next_handle_++;
+  files_.emplace(next_handle_, std::make_shared<OpenFile>(client_, *file, timeout_, inode));
+  co_return OpenResult{std::move(opened), next_handle_++};
 }
 
 void FileSystem::remove_file(uint64_t handle) {

@@ -11,12 +11,18 @@
 
 namespace ldfs {
 
+struct OpenResult : OpenReply {
+  uint64_t handle = 0;
+};
+
 // The state of one mount. A FUSE node id is the inode number.
 class FileSystem {
  public:
   FileSystem(EventLoop& loop, const ClientConfig& config, fuse_session* session);
 
   NamespaceClient& get_namespace() { return client_.get_namespace(); }
+  LeaseClient& get_leases() { return client_.get_leases(); }
+  Duration get_timeout() const { return timeout_; }
   Clock& get_clock() { return clock_; }
   KernelCache& get_kernel_cache() { return kernel_cache_; }
   WorkerPool& get_disk_worker() { return disk_worker_; }
@@ -27,8 +33,9 @@ class FileSystem {
   CallContext make_context(const FuseRequest& request) const;
   void spawn_operation(Task<> operation) { operations_.spawn(std::move(operation)); }
 
+  Task<StatusOr<OpenResult>> open_file(const FuseRequest& request, Location location,
+                                       OpenParameters parameters);
   // The kernel passes only handles that it has not released.
-  Task<StatusOr<uint64_t>> add_file(OpenReply opened);
   const std::shared_ptr<OpenFile>& get_file(uint64_t handle) const { return files_.at(handle); }
   void remove_file(uint64_t handle);
   // Returns null unless `inode` is open on this mount.
@@ -50,6 +57,8 @@ class FileSystem {
   Status refuse_request(const FuseRequest& request, int error_number, const std::string& reason);
 
  private:
+  // `start_time` precedes the request that `opened` answers.
+  Task<StatusOr<OpenResult>> add_file(OpenReply opened, TimePoint start_time);
   Duration get_optional_call_timeout() const;
   void record_optional_call(const Status& status);
 

@@ -23,7 +23,7 @@ fuse_attr convert_attributes(const Attributes& attributes, uint64_t size) {
                       .size = size,
                       .blocks = (size + S_BLKSIZE - 1) / S_BLKSIZE,
                       .mode = attributes.mode,
-                      .nlink = 1,
+                      .nlink = attributes.is_unlinked ? 0U : 1U,
                       .uid = attributes.uid,
                       .gid = attributes.gid,
                       // Python's buffered files rewrite the gaps inside a buffer of this size.
@@ -127,6 +127,8 @@ void FuseRequest::reply_written(size_t byte_count) { fuse_reply_write(take_reque
 void FuseRequest::reply_ioctl(size_t result, std::span<const std::byte> output) {
   fuse_reply_ioctl(take_request(), static_cast<int>(result), output.data(), output.size());
 }
+
+void FuseRequest::reply_lock(const struct flock& lock) { fuse_reply_lock(take_request(), &lock); }
 
 void FuseRequest::reply_space(const struct statvfs& space) {
   fuse_reply_statfs(take_request(), &space);

@@ -23,6 +23,8 @@ class FuseRequest {
   Task<Status> run_interruptibly(Task<Status> operation);
   // For an operation that must finish even for a killed caller.
   void ignore_signals() { interruption_.disable(); }
+  // For a wait that POSIX lets any signal interrupt.
+  void interrupt_on_any_signal() { interruption_.enable_for_any_signal(); }
   // A thread cannot exit before the reply, so this only reports a fatal signal early.
   bool is_caller_alive() const { return !interruption_.is_caller_killed(); }
 
@@ -43,6 +45,7 @@ class FuseRequest {
   void reply_data(std::string_view data);
   void reply_written(size_t byte_count);
   void reply_ioctl(size_t result, std::span<const std::byte> output = {});
+  void reply_lock(const struct flock& lock);
   void reply_space(const struct statvfs& space);
   // Does nothing if the request has a reply.
   void reply_status(const Status& status);

@@ -22,7 +22,16 @@ Task<Status> Interruption::run_operation(Task<Status> operation) {
   co_return co_await result_;
 }
 
+void Interruption::enable_for_any_signal() {
+  is_enabled_for_any_signal_ = true;
+  if (timer_.is_pending()) check_signals();
+}
+
 void Interruption::check_signals() {
+  if (is_enabled_for_any_signal_) {
+    result_.set_value(make_error(EINTR, "the caller got a signal"));
+    return;
+  }
   const uint64_t signals = read_pending_signals(thread_id_);
   is_caller_killed_ = (signals & get_signal_bit(SIGKILL)) != 0;
   if ((signals & kInterruptingSignals) == 0) {

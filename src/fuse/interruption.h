@@ -20,11 +20,14 @@ class Interruption {
   // For the kernel's INTERRUPT request. It reports only the first signal, so this starts polling.
   void check_signals();
   void disable() { is_enabled_ = false; }
+  // Ends the operation at once on a signal of any kind, also on an earlier one.
+  void enable_for_any_signal();
   bool is_caller_killed() const { return is_caller_killed_; }
 
  private:
   pid_t thread_id_;
   bool is_enabled_ = true;
+  bool is_enabled_for_any_signal_ = false;
   bool is_caller_killed_ = false;
   Future<Status> result_;
   Timer timer_;

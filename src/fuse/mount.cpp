@@ -104,6 +104,7 @@ Status serve_session(fuse_session* session, const ClientConfig& config,
   const absl::Cleanup destroy_file_system = [&] {
     // This releases the threads of the file system that wait for the kernel.
     fuse_session_unmount(session);
+    loop.run_task(file_system->get_leases().end_lease());
     file_system.reset();
   };
   return RequestReader(loop, session).run_until_stopped();

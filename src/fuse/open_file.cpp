@@ -49,7 +49,9 @@ Status OpenFile::finish_change(const Status& status) {
 Status OpenFile::report_failure(const Status& status) {
   if (status.ok()) return status;
   log_error("{}", get_message(status));
-  return get_errno(status) == ESTALE ? make_status(EIO, get_message(status)) : status;
+  const int error_number = get_errno(status);
+  return error_number == ESTALE || error_number == ENOLCK ? make_status(EIO, get_message(status))
+                                                          : status;
 }
 
 }  // namespace ldfs

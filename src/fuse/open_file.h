@@ -22,12 +22,12 @@ struct OpenInode {
 // An open file description. Errors are those that the application gets.
 class OpenFile {
  public:
-  OpenFile(Client& client, const Capability& capability, Duration timeout,
-           std::shared_ptr<OpenInode> inode)
-      : client_(client), file_{capability}, timeout_(timeout), inode_(std::move(inode)) {}
+  OpenFile(Client& client, FileHandle file, Duration timeout, std::shared_ptr<OpenInode> inode)
+      : client_(client), file_(std::move(file)), timeout_(timeout), inode_(std::move(inode)) {}
 
   OpenInode& get_inode() const { return *inode_; }
   const Capability& get_capability() const { return file_.capability; }
+  FileDescription& get_description() const { return *file_.description; }
   // The first failed write, which fsync and close report again.
   const Status& get_write_error() const { return write_error_; }
 

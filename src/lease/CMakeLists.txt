@@ -1,1 +1,1 @@
-ldfs_add_library(ldfs_lease ldfs_namespace ldfs_transport)
+ldfs_add_library(ldfs_lease ldfs_client ldfs_namespace)

@@ -1,5 +1,7 @@
 #include "lease/lease_authority.h"
 
+#include <ranges>
+
 #include "common/log.h"
 #include "common/probe.h"
 #include "protocol/data_messages.h"
@@ -8,30 +10,39 @@ namespace ldfs {
 namespace {
 
 constexpr size_t kMaxLeaseCount = 262144;
-constexpr int kRenewalsPerLease = 4;
 constexpr int kExpiryChecksPerLease = 20;
 // A leader that is cut off sends its clients away while they can still reclaim their leases.
 constexpr int kMinConfirmationsPerLease = 8;
-// A client stops relying on its locks this much before they can pass to another, so that its write
-// tickets have expired by then. The rest covers the drift of clocks.
-constexpr Duration kValidityMargin = kTicketLifetime;
 constexpr int kClockDriftDivisor = 100;
 constexpr Duration kRetryDelay = 100ms;
 // Finds the files whose manager died between the unlink and its report.
 constexpr Duration kUnlinkedScanInterval = 10s;
 constexpr size_t kMaxDeletionsPerTransaction = 128;
 
+// A client stops relying on its locks this long before they can pass to another, so that its write
+// tickets have expired by then.
+Duration get_validity_margin(Duration lease_duration) {
+  return kTicketLifetime + lease_duration / kClockDriftDivisor;
+}
+
+std::vector<std::string> list_addresses(const LeaseOptions& options) {
+  const auto addresses = std::views::values(options.manager_addresses);
+  return {addresses.begin(), addresses.end()};
+}
+
 }  // namespace
 
-LeaseAuthority::LeaseAuthority(Runtime runtime, KeyValueStore& store, Duration lease_duration,
+LeaseAuthority::LeaseAuthority(Runtime runtime, KeyValueStore& store, const LeaseOptions& options,
                                DeletionAnnouncer announce_deletions)
     : runtime_(runtime),
-      lease_duration_(lease_duration),
+      lease_duration_(options.lease_duration),
       announce_deletions_(std::move(announce_deletions)),
       store_(runtime.clock, store, runtime.random.generate_uint64() | 1U),
       open_files_(runtime.clock.now()),
       locks_([this](LeaseId id) { report_lock_event(leases_.at(id)); }),
-      deletion_due_(runtime.clock) {
+      deletion_due_(runtime.clock),
+      marker_(runtime, options.cluster_key, list_addresses(options)),
+      marker_change_due_(runtime.clock) {
   tasks_.spawn(run_term());
 }
 
@@ -48,12 +59,14 @@ Task<> LeaseAuthority::run_term() {
     durations = co_await store_.start_term();
   }
   for (const auto& [id, duration] : *durations) {
-    leases_.emplace(id, Lease{duration, serving_time_, Condition(runtime_.clock)});
+    leases_.emplace(id, Lease{duration > 0s ? duration : lease_duration_, serving_time_,
+                              Condition(runtime_.clock)});
     unreclaimed_leases_.insert(id);
   }
   // The previous term could delete files until now.
   open_files_ = OpenFileTable(runtime_.clock.now());
   is_serving_ = true;
+  tasks_.spawn(maintain_marker());
   tasks_.spawn(find_unlinked_files());
   tasks_.spawn(delete_unused_files());
   co_await expire_leases();
@@ -66,18 +79,27 @@ Task<> LeaseAuthority::expire_leases() {
     if (leases_.empty() || !(co_await store_.confirm_term()).ok()) continue;
     serving_time_ += interval;
     for (auto& [id, lease] : leases_) {
+      const Duration silence = serving_time_ - lease.renewal_time;
+      if (silence > lease.duration / 2 && needs_marker_change(id, lease))
+        marker_change_due_.notify_all();
       // The first interval after a renewal is partial.
-      if (lease.is_ending || serving_time_ - lease.renewal_time < lease.duration + interval) {
-        continue;
-      }
-      hit_probe<"lease.expired">();
-      if (!lease.lock_keys.empty()) {
-        log_warning("a lease has expired with {} locks, the first on inode {}",
-                    lease.lock_keys.size(), lease.lock_keys.begin()->inode);
-      }
-      lease.is_ending = true;
-      tasks_.spawn(end_lease(id));
+      if (!lease.is_ending && silence >= lease.duration + interval)
+        tasks_.spawn(expire_lease(id, lease));
     }
+  }
+}
+
+Task<> LeaseAuthority::maintain_marker() {
+  co_await marker_.read_value();
+  while (true) {
+    co_await marker_change_due_.wait();
+    const Duration start_time = serving_time_;
+    co_await marker_.change_value();
+    Duration duration{};
+    for (const auto& [id, lease] : leases_) duration = std::max(duration, lease.duration);
+    co_await sleep_for(runtime_.clock,
+                       duration / kRenewalsPerLease + get_validity_margin(duration));
+    marker_change_time_ = start_time;
   }
 }
 
@@ -93,7 +115,7 @@ Task<> LeaseAuthority::find_unlinked_files() {
 
 Task<> LeaseAuthority::delete_unused_files() {
   while (true) {
-    while (is_in_grace_period() || !open_files_.has_deletable_files()) {
+    while (!open_files_.has_deletable_files() || !can_delete_files()) {
       co_await deletion_due_.wait();
     }
     std::vector<InodeId> inodes = open_files_.start_deletion(kMaxDeletionsPerTransaction);
@@ -112,9 +134,19 @@ Status LeaseAuthority::check_serving() const {
   return make_error(EAGAIN, "the leader's term has not started, or has ended");
 }
 
+bool LeaseAuthority::can_delete_files() const {
+  return std::ranges::all_of(unreclaimed_leases_,
+                             [this](LeaseId id) { return leases_.at(id).is_ending; });
+}
+
+bool LeaseAuthority::needs_marker_change(LeaseId id, const Lease& lease) const {
+  return lease.renewal_time >= marker_change_time_ &&
+         (!lease.lock_keys.empty() || unreclaimed_leases_.contains(id));
+}
+
 LeaseAuthority::Lease* LeaseAuthority::find_lease(LeaseId id) {
   const auto found = leases_.find(id);
-  return found == leases_.end() || found->second.is_ending ? nullptr : &found->second;
+  return id == 0 || found == leases_.end() || found->second.is_ending ? nullptr : &found->second;
 }
 
 Task<StatusOr<LeaseId>> LeaseAuthority::create_lease() {
@@ -131,21 +163,37 @@ Task<StatusOr<LeaseId>> LeaseAuthority::create_lease() {
   co_return id;
 }
 
+// Deletion does not wait for the marker, whose group may be waiting for space.
+Task<> LeaseAuthority::expire_lease(LeaseId id, Lease& lease) {
+  hit_probe<"lease.expired">();
+  if (!lease.lock_keys.empty()) {
+    log_warning("a lease has expired with {} locks, the first on inode {}", lease.lock_keys.size(),
+                lease.lock_keys.begin()->inode);
+  }
+  lease.is_ending = true;
+  release_files(lease);
+  while (needs_marker_change(id, lease)) co_await sleep_for(runtime_.clock, kRetryDelay);
+  co_await end_lease(id);
+}
+
 // A lock passes to another lease only after the removal, so that no later term restores it.
 Task<> LeaseAuthority::end_lease(LeaseId id) {
   while (!(co_await store_.remove_lease(id)).ok()) co_await sleep_for(runtime_.clock, kRetryDelay);
   const auto found = leases_.find(id);
   if (found == leases_.end()) co_return;
-  release_files_and_locks(id, found->second);
+  release_locks(id, found->second);
   leases_.erase(found);
 }
 
-void LeaseAuthority::release_files_and_locks(LeaseId id, Lease& lease) {
-  for (const LockKey& key : std::exchange(lease.lock_keys, {})) locks_.update_lock(id, {key});
+void LeaseAuthority::release_files(Lease& lease) {
   for (const InodeId inode : std::exchange(lease.open_inodes, {})) open_files_.remove_holder(inode);
+  deletion_due_.notify_all();
+}
+
+void LeaseAuthority::release_locks(LeaseId id, Lease& lease) {
+  for (const LockKey& key : std::exchange(lease.lock_keys, {})) locks_.update_lock(id, {key});
   report_lock_event(lease);
   finish_reclaim(id);
-  deletion_due_.notify_all();
 }
 
 void LeaseAuthority::finish_reclaim(LeaseId id) {
@@ -205,9 +253,12 @@ UpdateLeaseReply LeaseAuthority::apply_update(LeaseId id, const UpdateLeaseReque
   // A client that never completes its reclaim must not prolong the grace period.
   if (!unreclaimed_leases_.contains(id)) {
     lease.renewal_time = serving_time_;
+    if (const auto size = marker_.get_value(); size && !lease.lock_keys.empty()) {
+      reply.expiry_marker = {.size = *size};
+    }
     // Another term may have started right after the last confirmation.
-    reply.validity = lease.duration - (now - store_.get_confirmation_time()) - kValidityMargin -
-                     lease.duration / kClockDriftDivisor;
+    reply.validity = lease.duration - (now - store_.get_confirmation_time()) -
+                     get_validity_margin(lease.duration);
   }
   if (open_files_.has_deletable_files()) deletion_due_.notify_all();
   return reply;
@@ -247,7 +298,8 @@ Task<StatusOr<EmptyReply>> LeaseAuthority::handle_request(EndLeaseRequest reques
   LDFS_CO_RETURN_IF_ERROR(check_serving());
   if (Lease* lease = find_lease(request.lease)) {
     // The client will reclaim nothing, so the release need not wait for the store.
-    release_files_and_locks(request.lease, *lease);
+    release_files(*lease);
+    release_locks(request.lease, *lease);
     lease->is_ending = true;
     tasks_.spawn(end_lease(request.lease));
   }

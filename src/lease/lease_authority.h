@@ -2,12 +2,21 @@
 
 #include <functional>
 
+#include "lease/expiry_marker.h"
 #include "lease/lease_store.h"
 #include "lease/lock_table.h"
 #include "lease/open_file_table.h"
 #include "runtime/runtime.h"
 
 namespace ldfs {
+
+struct LeaseOptions {
+  const ClusterKey& cluster_key;
+  std::map<std::string, std::string> manager_addresses;  // By name. Not empty.
+  Duration lease_duration{};
+  // How long a request waits for a leader before its client is sent to another manager.
+  Duration leader_timeout{};
+};
 
 // Tells the servers about inodes whose deletion records are committed.
 using DeletionAnnouncer = std::function<Task<>(InodeSet)>;
@@ -19,7 +28,7 @@ using DeletionAnnouncer = std::function<Task<>(InodeSet)>;
 // term has been reclaimed by its client or has expired.
 class LeaseAuthority {
  public:
-  LeaseAuthority(Runtime runtime, KeyValueStore& store, Duration lease_duration,
+  LeaseAuthority(Runtime runtime, KeyValueStore& store, const LeaseOptions& options,
                  DeletionAnnouncer announce_deletions);
 
   bool is_superseded() const { return store_.is_superseded(); }
@@ -49,16 +58,22 @@ class LeaseAuthority {
 
   Task<> run_term();
   Task<> expire_leases();
+  Task<> maintain_marker();
   Task<> find_unlinked_files();
   Task<> delete_unused_files();
 
   Status check_serving() const;
   bool is_in_grace_period() const { return !unreclaimed_leases_.empty(); }
+  bool can_delete_files() const;
+  // Whether the client may still rely on a lock because the marker is unchanged.
+  bool needs_marker_change(LeaseId id, const Lease& lease) const;
   // Returns null if the lease has ended or is ending.
   Lease* find_lease(LeaseId id);
   Task<StatusOr<LeaseId>> create_lease();
+  Task<> expire_lease(LeaseId id, Lease& lease);
   Task<> end_lease(LeaseId id);
-  void release_files_and_locks(LeaseId id, Lease& lease);
+  void release_files(Lease& lease);
+  void release_locks(LeaseId id, Lease& lease);
   void finish_reclaim(LeaseId id);
   static void report_lock_event(Lease& lease);
 
@@ -79,6 +94,10 @@ class LeaseAuthority {
   OpenFileTable open_files_;
   LockTable locks_;
   Condition deletion_due_;
+  ExpiryMarker marker_;
+  // The `serving_time_` at the start of the last change whose old value no client relies on.
+  Duration marker_change_time_{};
+  Condition marker_change_due_;
   TaskGroup tasks_;
 };
 

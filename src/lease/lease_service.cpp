@@ -24,7 +24,7 @@ void verify_capabilities(const ClusterKey& cluster_key, const Identity& client,
 
 }  // namespace
 
-LeaseService::LeaseService(Runtime runtime, KeyValueStore& store, LeaseServiceOptions options,
+LeaseService::LeaseService(Runtime runtime, KeyValueStore& store, LeaseOptions options,
                            DeletionAnnouncer announce_deletions)
     : runtime_(runtime),
       store_(store),
@@ -34,12 +34,13 @@ LeaseService::LeaseService(Runtime runtime, KeyValueStore& store, LeaseServiceOp
 void LeaseService::take_lead() {
   if (authority_ && !authority_->is_superseded()) return;
   follow_leader("");
-  authority_ = std::make_shared<LeaseAuthority>(runtime_, store_, options_.lease_duration,
-                                                announce_deletions_);
+  authority_ = std::make_shared<LeaseAuthority>(runtime_, store_, options_, announce_deletions_);
 }
 
-void LeaseService::follow_leader(const std::string& address) {
+void LeaseService::follow_leader(const std::string& name) {
   if (authority_) std::exchange(authority_, nullptr)->stop();
+  const auto found = options_.manager_addresses.find(name);
+  const std::string address = found == options_.manager_addresses.end() ? "" : found->second;
   if (leader_channel_ && leader_channel_->get_address() == address) return;
   leader_channel_.reset();
   if (address.empty()) return;
@@ -83,10 +84,14 @@ Task<> LeaseService::serve_request(std::shared_ptr<Connection> connection, Frame
     reply = co_await call_authority(*request);
   } else if constexpr (std::is_same_v<Request, ReportUnlinkedRequest>) {
     reply = make_error(EPERM, "only a manager may report unlinked files");
-  } else {
-    if constexpr (std::is_same_v<Request, UpdateLeaseRequest>) {
-      verify_capabilities(options_.cluster_key, peer, *request);
+  } else if constexpr (std::is_same_v<Request, UpdateLeaseRequest>) {
+    verify_capabilities(options_.cluster_key, peer, *request);
+    reply = co_await call_leader(*request);
+    if (reply.ok() && reply->expiry_marker) {
+      reply->expiry_marker->capability =
+          sign_capability(options_.cluster_key, peer, {ExpiryMarker::kLayout});
     }
+  } else {
     reply = co_await call_leader(*request);
   }
   if (reply.ok()) {

@@ -5,23 +5,16 @@
 
 namespace ldfs {
 
-struct LeaseServiceOptions {
-  ClusterKey cluster_key;
-  Duration lease_duration{};
-  // How long a request waits for a leader before its client is sent to another manager.
-  Duration leader_timeout{};
-};
-
 // Serves protocol/lease_messages.h on every manager: with its own LeaseAuthority while it leads,
 // and otherwise by forwarding, so that a client needs a connection to only one manager.
 class LeaseService {
  public:
-  LeaseService(Runtime runtime, KeyValueStore& store, LeaseServiceOptions options,
+  LeaseService(Runtime runtime, KeyValueStore& store, LeaseOptions options,
                DeletionAnnouncer announce_deletions);
 
-  // Call one of these after each round of the election. `address` is empty if no leader is known.
+  // Call one of these after each round of the election. `name` is empty if no leader is known.
   void take_lead();
-  void follow_leader(const std::string& address);
+  void follow_leader(const std::string& name);
 
   // Returns false, and does nothing, if `frame` is not a lease message.
   bool try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame);
@@ -43,7 +36,7 @@ class LeaseService {
 
   Runtime runtime_;
   KeyValueStore& store_;
-  LeaseServiceOptions options_;
+  LeaseOptions options_;
   DeletionAnnouncer announce_deletions_;
   std::shared_ptr<LeaseAuthority> authority_;  // Shared with the requests that it is serving.
   std::optional<Channel> leader_channel_;

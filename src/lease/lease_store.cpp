@@ -19,6 +19,10 @@ std::string make_lease_key(LeaseId lease) {
 
 }  // namespace
 
+Transaction::Put make_placeholder_lease() {
+  return {make_lease_key(0), encode_stored_value(Duration())};
+}
+
 LeaseStore::LeaseStore(Clock& clock, KeyValueStore& store, TermId term)
     : clock_(clock),
       term_(term),

@@ -8,6 +8,10 @@
 
 namespace ldfs {
 
+// Stands for the leases of a store that was lost. It has duration 0, and no client reclaims it, so
+// the next term starts with a whole grace period.
+Transaction::Put make_placeholder_lease();
+
 // One term's access to the stored leases and unlinked files; see docs/etcd-format.md. A call fails
 // with EAGAIN, and an unknown outcome, while the store is unavailable, and with ESTALE once another
 // term has started.

@@ -27,7 +27,8 @@ class Manager::Implementation {
         registry_(store_, monitor_),
         election_(runtime.clock, store, options_),
         lease_service_(runtime, store,
-                       {options_.cluster_key, options_.lease_duration, 2 * options_.leader_timeout},
+                       {options_.cluster_key, options_.manager_addresses, options_.lease_duration,
+                        2 * options_.leader_timeout},
                        [this](InodeSet inodes) {
                          return announce_deletions(runtime_.clock, monitor_, std::move(inodes),
                                                    options_.failure_timeout / 2);
@@ -61,11 +62,8 @@ class Manager::Implementation {
  private:
   NamespaceHooks make_namespace_hooks() {
     return {.get_group_count = [this] { return store_.get_state().get_started_group_count(); },
-            .on_inodes_deleted =
-                [this](InodeSet inodes) {
-                  return announce_deletions(runtime_.clock, monitor_, std::move(inodes),
-                                            options_.failure_timeout / 2);
-                }};
+            .on_files_unlinked =
+                std::bind_front(&LeaseService::report_unlinked_files, &lease_service_)};
   }
 
   // Nothing is served until the known servers have had the chance to show a newer map (P8).
@@ -95,7 +93,7 @@ class Manager::Implementation {
     if (should_lead) {
       lease_service_.take_lead();
     } else {
-      lease_service_.follow_leader(options_.manager_addresses[election_.get_leader_name()]);
+      lease_service_.follow_leader(election_.get_leader_name());
     }
     schedule_planning();
   }

@@ -1,10 +1,10 @@
 #include "namespace/namespace_service.h"
 
-#include "namespace/deletion_record.h"
 #include "namespace/inode_allocator.h"
 #include "namespace/permissions.h"
 #include "namespace/request_executor.h"
 #include "namespace/session_results.h"
+#include "namespace/unlinked_files.h"
 
 namespace ldfs {
 namespace {
@@ -22,16 +22,6 @@ bool needs_stored_result(const Request& request, const StatusOr<typename Request
   return request.id.is_resend || reply.ok();
 }
 
-InodeSet find_deleted_inodes(const WriteSet& writes) {
-  InodeSet inodes;
-  for (const auto& [key, value] : writes) {
-    if (!key.starts_with(kDeletionRecordPrefix)) continue;
-    const InodeId inode = parse_deletion_record_key(key).value();
-    inodes.insert({inode, inode + 1});
-  }
-  return inodes;
-}
-
 }  // namespace
 
 class NamespaceService::Implementation {
@@ -44,7 +34,8 @@ class NamespaceService::Implementation {
         inode_block_seed_(runtime.random.generate_uint64()),
         batcher_(runtime.clock, store, options.max_cached_keys),
         listing_batcher_(runtime.clock, store, options.max_cached_keys),
-        deletion_flush_(runtime.clock, [this] { tasks_.spawn(notify_deletions()); }) {
+        unlink_report_(runtime.clock,
+                       [this] { hooks_.on_files_unlinked(std::exchange(unlinked_inodes_, {})); }) {
     tasks_.spawn(expire_sessions(clock_, batcher_, options.session_retention));
   }
 
@@ -82,15 +73,18 @@ class NamespaceService::Implementation {
     LDFS_CO_RETURN_IF_ERROR(request.status());
     // Only the writes of the last run are committed. Every effect outside the store derives from
     // them, and none from the request or the reply: a resend gets a reply without any write.
-    InodeSet deleted_inodes;
+    std::optional<InodeId> unlinked_inode;
     TransactionBatcher& batcher =
         std::is_same_v<Request, ReadDirectoryRequest> ? listing_batcher_ : batcher_;
     StatusOr<typename Request::Reply> reply = co_await batcher.execute([&](StoreView& view) {
       auto result = run_request(view, connection, *request);
-      deleted_inodes = find_deleted_inodes(view.get_accesses().writes);
+      unlinked_inode = find_unlinked_inode(view.get_accesses().writes);
       return result;
     });
-    if (reply.ok() && !deleted_inodes.empty()) co_await queue_deletion(deleted_inodes);
+    if (reply.ok() && unlinked_inode) {
+      unlinked_inodes_.push_back(*unlinked_inode);
+      unlink_report_.schedule();
+    }
     co_return reply;
   }
 
@@ -119,30 +113,16 @@ class NamespaceService::Implementation {
     return reply;
   }
 
-  // The future is set once the hook has processed `inodes`.
-  Future<bool> queue_deletion(const InodeSet& inodes) {
-    deleted_inodes_.insert_all(inodes);
-    deletion_flush_.schedule();
-    return deletion_waiters_.emplace_back(clock_);
-  }
-
-  Task<> notify_deletions() {
-    const std::vector<Future<bool>> waiters = std::exchange(deletion_waiters_, {});
-    co_await hooks_.on_inodes_deleted(std::exchange(deleted_inodes_, {}));
-    for (const Future<bool>& waiter : waiters) waiter.set_value(true);
-  }
-
   Clock& clock_;
   ClusterKey cluster_key_;
   NamespaceHooks hooks_;
   uint64_t inode_block_seed_;
   TransactionBatcher batcher_;
-  TransactionBatcher
-      listing_batcher_;  // Keeps large reads out of the other requests' transactions.
+  // Keeps large reads out of the other requests' transactions.
+  TransactionBatcher listing_batcher_;
   ListingCursors listings_;
-  InodeSet deleted_inodes_;
-  std::vector<Future<bool>> deletion_waiters_;
-  DeferredCall deletion_flush_;
+  std::vector<InodeId> unlinked_inodes_;
+  DeferredCall unlink_report_;
   TaskGroup tasks_;
 };
 

@@ -11,9 +11,8 @@ namespace ldfs {
 struct NamespaceHooks {
   // The group count for new files. While it is 0, creating a file fails with EAGAIN.
   absl::AnyInvocable<uint32_t()> get_group_count;
-  // Called once for each committed transaction that wrote deletion records. The requests that
-  // deleted `inodes` are answered when the task ends, so it must end soon. Calls may overlap.
-  absl::AnyInvocable<Task<>(InodeSet inodes)> on_inodes_deleted;
+  // Called once for each committed transaction that unlinked or replaced regular files.
+  absl::AnyInvocable<void(std::vector<InodeId> inodes)> on_files_unlinked;
 };
 
 struct NamespaceOptions {

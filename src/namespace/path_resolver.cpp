@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "namespace/permissions.h"
+#include "namespace/unlinked_files.h"
 
 namespace ldfs {
 namespace {
@@ -124,6 +125,7 @@ StatusOr<NamespaceEntry> PathResolver::read_inode(InodeId inode) {
   LDFS_RETURN_IF_ERROR(name.status());
   if (name->exists()) {
     StatusOr<NamespaceEntry> entry = read_entry(name->value);
+    if (entry.ok()) entry->attributes.is_unlinked = is_unlinked_name(name->value);
     // The two keys disagree only in an outdated cache, whose results are never confirmed.
     if (!entry.ok() || entry->get_inode() == inode) return entry;
   }
@@ -133,6 +135,9 @@ StatusOr<NamespaceEntry> PathResolver::read_inode(InodeId inode) {
 StatusOr<NamespaceEntry> PathResolver::read_base(const Location& location) {
   StatusOr<NamespaceEntry> base = read_inode(location.base);
   if (!base.ok() || trusts_base_) return base;
+  if (base->attributes.is_unlinked && base->attributes.uid != user_.uid) {
+    return make_error(ENOENT, "inode {} does not exist", location.base);
+  }
   const auto ancestors = read_ancestors(*base);
   LDFS_RETURN_IF_ERROR(ancestors.status());
   // From the root down, so that the error names no entry that the user may not see.

@@ -6,6 +6,7 @@
 #include "namespace/deletion_record.h"
 #include "namespace/inode_allocator.h"
 #include "namespace/permissions.h"
+#include "namespace/unlinked_files.h"
 
 namespace ldfs {
 namespace {
@@ -82,6 +83,11 @@ StatusOr<OpenReply> RequestExecutor::execute(const OpenRequest& request) {
       resolver_.resolve_path(request.location, parameters.follows_last_link && !is_exclusive);
   LDFS_RETURN_IF_ERROR(path.status());
   if (is_exclusive && path->entry.exists()) return make_exists_error(path->entry);
+
+  // It has no directories left whose permissions could be checked.
+  if (path->entry.attributes.is_unlinked && environment_.identity.role == Role::kUser) {
+    return make_error(ENOENT, "inode {} is unlinked", path->entry.get_inode());
+  }
 
   const bool is_created = parameters.creates && !path->entry.exists();
   const StatusOr<Attributes> attributes =
@@ -284,8 +290,15 @@ Status RequestExecutor::delete_inode(const NamespaceEntry& entry) {
     view_.remove_key(make_times_key(inode));
   }
   view_.remove_key(make_entry_key(entry.name));
-  view_.remove_key(make_name_key(inode));
-  view_.put_key(make_deletion_record_key(inode), "");
+  if (entry.attributes.is_regular_file()) {
+    Attributes attributes = entry.attributes;
+    attributes.change_time = environment_.now;
+    write_attributes(make_unlinked_name(inode), attributes);
+    view_.put_key(make_name_key(inode), encode_stored_value(make_unlinked_name(inode)));
+  } else {
+    view_.remove_key(make_name_key(inode));
+    view_.put_key(make_deletion_record_key(inode), "");
+  }
   return OkStatus();
 }
 

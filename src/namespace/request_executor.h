@@ -41,7 +41,7 @@ class RequestExecutor {
   Status check_removal_permission(const ResolvedPath& path) const;
   Status check_rename(const ResolvedPath& source, const ResolvedPath& target);
   Status check_directory_move(const NamespaceEntry& directory, const NamespaceEntry& target);
-  // Deletes all keys of the inode. A directory must be empty.
+  // Deletes all keys of the inode, or makes it an unlinked file. A directory must be empty.
   Status delete_inode(const NamespaceEntry& entry);
   void link_entry(const EntryName& name, const Attributes& attributes);
   void write_attributes(const EntryName& name, const Attributes& attributes);

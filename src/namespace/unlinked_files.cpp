@@ -1,5 +1,7 @@
 #include "namespace/unlinked_files.h"
 
+#include <absl/strings/numbers.h>
+
 #include "namespace/deletion_record.h"
 
 namespace ldfs {
@@ -18,6 +20,16 @@ bool is_unlinked_name(const EntryName& name) {
 }
 
 std::string get_unlinked_key_prefix() { return make_entry_key({0, std::string(kNamePrefix)}); }
+
+std::optional<InodeId> find_unlinked_inode(const WriteSet& writes) {
+  if (writes.empty()) return std::nullopt;
+  const std::string prefix = get_unlinked_key_prefix();
+  const auto found = writes.lower_bound(prefix);
+  InodeId inode = 0;
+  const bool is_found = found != writes.end() && found->first.starts_with(prefix) &&
+                        absl::SimpleHexAtoi(found->first.substr(prefix.size()), &inode);
+  return is_found ? std::optional(inode) : std::nullopt;
+}
 
 StatusOr<bool> delete_unlinked_file(StoreView& view, InodeId inode) {
   const std::string entry_key = make_entry_key(make_unlinked_name(inode));

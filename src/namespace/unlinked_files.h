@@ -12,6 +12,9 @@ bool is_unlinked_name(const EntryName& name);
 // The entry key of an unlinked file is this prefix and its inode in 16 hexadecimal digits.
 std::string get_unlinked_key_prefix();
 
+// Returns the unlinked file whose entry one request has written, if any.
+std::optional<InodeId> find_unlinked_inode(const WriteSet& writes);
+
 // Replaces the keys of `inode` with a deletion record, if it is an unlinked file. Returns whether
 // it was one.
 StatusOr<bool> delete_unlinked_file(StoreView& view, InodeId inode);

@@ -136,6 +136,10 @@ StatusOr<ManagerConfig> load_manager_config(const fs::path& path) {
     manager.listen_address = table.get_address("listen_address");
     manager.backfill_grace_period =
         table.get_duration("backfill_grace_period", manager.backfill_grace_period);
+    manager.lease_duration = table.get_duration("lease_duration", manager.lease_duration);
+    if (manager.lease_duration < kMinLeaseDuration || manager.lease_duration > 1h) {
+      table.reject_value("lease_duration", "expected 4s to 1h");
+    }
     read_timeout("failure_timeout", manager.failure_timeout);
     read_timeout("election_timeout", launcher.election_timeout);
   }));
@@ -145,6 +149,9 @@ StatusOr<ManagerConfig> load_manager_config(const fs::path& path) {
   manager.cluster_key = launcher.cluster_key = cluster->key;
   manager.replicas = cluster->replicas;
   manager.initial_server_count = cluster->initial_server_count;
+  for (size_t index = 0; index < cluster->manager_addresses.size(); ++index) {
+    manager.manager_addresses[get_manager_name(index)] = cluster->manager_addresses[index];
+  }
 
   launcher.tls_files = {directory};
   launcher.bootstrap_path = directory / kBootstrapFileName;

@@ -3,6 +3,7 @@
 // reaches no leader.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/credential.h"
@@ -15,6 +16,8 @@ using TermId = uint64_t;   // Random for each period in which one manager keeps 
 
 inline constexpr Duration kDefaultLeaseDuration = 20s;
 inline constexpr Duration kMinLeaseDuration = 4s;
+inline constexpr int kRenewalsPerLease = 4;
+inline constexpr Duration kMinRenewalInterval = kMinLeaseDuration / kRenewalsPerLease;
 inline constexpr size_t kMaxOpenFilesPerLease = 262144;
 inline constexpr size_t kMaxLocksPerLease = 65536;
 // The limit on the files and locks of one UpdateLeaseRequest together.
@@ -68,6 +71,15 @@ enum class LeaseState : uint8_t {
   kEnded,
 };
 
+// If a size query on `capability` returns `size`, the lease keeps its locks for a renewal interval
+// from the start of that query.
+struct MarkerReference {
+  Capability capability;
+  uint64_t size = 0;
+
+  bool operator==(const MarkerReference&) const = default;
+};
+
 struct UpdateLeaseReply {
   LeaseState state = LeaseState::kValid;
   LeaseId lease = 0;
@@ -80,6 +92,7 @@ struct UpdateLeaseReply {
   Duration deletion_history{};
   std::vector<LockResult> lock_results;  // In the order of the request's `locks`.
   uint64_t lock_event_count = 0;
+  std::optional<MarkerReference> expiry_marker;  // Only for a lease that has locks.
 };
 
 // Renews a lease, and applies the changes since the last acknowledged request.

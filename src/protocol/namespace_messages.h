@@ -55,6 +55,7 @@ struct Attributes {
   Duration modification_time{};
   Duration change_time{};
   std::string link_target;
+  bool is_unlinked = false;
 
   bool is_regular_file() const { return S_ISREG(mode); }
   bool is_directory() const { return S_ISDIR(mode); }

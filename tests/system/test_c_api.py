@@ -193,18 +193,20 @@ def test_threads_share_a_client_for_synchronous_and_asynchronous_calls(cluster):
         assert b"".join(executor.map(write_and_read, range(2000))) == data
 
 
-def test_only_asynchronous_calls_start_a_thread_and_it_blocks_signals(cluster):
+def test_only_the_lease_and_asynchronous_calls_start_threads_and_they_block_signals(cluster):
     tasks = Path("/proc/self/task")
     initial_threads = set(tasks.iterdir())
     client = cluster.connect()
     client.open("/file").pwrite(b"x", 0)
-    assert set(tasks.iterdir()) <= initial_threads
+    assert len(set(tasks.iterdir()) - initial_threads) == 1
     request = submit_list(client, (Io * 0)())
     wait_until(lambda: call_function("ldfs_is_complete", request), "the request is complete")
     call_function("ldfs_wait", request)
-    (thread,) = set(tasks.iterdir()) - initial_threads
-    blocked_mask = int((thread / "status").read_text().split("SigBlk:")[1].split()[0], 16)
-    assert all(blocked_mask >> (number - 1) & 1 for number in (signal.SIGINT, signal.SIGUSR1))
+    threads = set(tasks.iterdir()) - initial_threads
+    assert len(threads) == 2
+    for thread in threads:
+        blocked_mask = int((thread / "status").read_text().split("SigBlk:")[1].split()[0], 16)
+        assert all(blocked_mask >> (number - 1) & 1 for number in (signal.SIGINT, signal.SIGUSR1))
 
 
 def test_inherited_handles_fail_in_a_child_and_keep_working_in_the_parent(cluster):

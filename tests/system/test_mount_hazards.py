@@ -36,13 +36,6 @@ def test_read_fstat_and_seek_see_remote_extension(descriptors):
     assert os.lseek(local, 0, os.SEEK_END) == 2 * MIB + 1
 
 
-def test_locks_are_refused(descriptors):
-    with expect_errno(errno.ENOLCK):
-        fcntl.lockf(descriptors[0], fcntl.LOCK_EX)
-    with expect_errno(errno.ENOSYS):
-        fcntl.flock(descriptors[0], fcntl.LOCK_EX)
-
-
 def test_append_is_refused(mounts, descriptors):
     local, remote = descriptors
     for name in ("file", "new"):

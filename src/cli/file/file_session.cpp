@@ -18,7 +18,9 @@ Action make_file_action(std::function<Task<Status>(const FileSession&)> create_t
                                   .context = {config->timeout},
                                   .io_options = {config->timeout},
                                   .is_json = options.is_json};
-        return loop.run_task(create_task(session));
+        Status status = loop.run_task(create_task(session));
+        loop.run_task(client.get_leases().end_lease());
+        return status;
       });
 }
 

@@ -142,15 +142,16 @@ Task<Status> download_atomically(const Download& download, fs::path target, uint
 }
 
 Task<Status> get_file(const FileSession& session, const TransferArguments& arguments) {
+  const TimePoint start_time = session.loop.get_runtime().clock.now();
   const auto opened =
       co_await session.names.open_file(session.context, {arguments.path}, {.can_read = true});
   if (!opened.ok()) co_return add_path_context(opened.status(), arguments.path);
-  const FileHandle file{opened->capability, arguments.path};
-  LDFS_CO_RETURN_IF_ERROR(
-      co_await session.client.prepare_file(file, /*truncates=*/false, session.io_options));
-  const auto size = co_await session.client.get_size(file, session.io_options);
+  auto file = co_await session.client.finish_open(*opened, start_time, session.context.timeout);
+  if (!file.ok()) co_return add_path_context(file.status(), arguments.path);
+  file->path = arguments.path;
+  const auto size = co_await session.client.get_size(*file, session.io_options);
   if (!size.ok()) co_return size.status();
-  const Download download{session, file, *size};
+  const Download download{session, *file, *size};
   if (arguments.uses_standard_stream() || arguments.local_path == "/dev/stdout") {
     co_return co_await download.copy_to("-", FileDescriptor(dup(STDOUT_FILENO)));
   }

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "lease/lease_store.h"
 #include "manager/deletion_log.h"
 #include "namespace/path_resolver.h"
 
@@ -48,7 +49,8 @@ class NamespaceRebuilder {
 
   RebuiltNamespace build_contents() && {
     for (const auto& [inode, file] : journals_.files) {
-      if (deleted_inodes_.contains_value(inode)) continue;
+      // The data of the root's inode is the ExpiryMarker.
+      if (inode == kRootInode || deleted_inodes_.contains_value(inode)) continue;
       const Duration time = file.change_time;
       entries_.try_emplace(inode, Entry{.attributes = {file.layout, S_IFREG | S_IRUSR | S_IWUSR,
                                                        file.uid, file.gid, time, time, time}});
@@ -62,6 +64,7 @@ class NamespaceRebuilder {
     delete_unknown_inodes();
     adopt_orphans();
     write_keys();
+    result_.contents.push_back(make_placeholder_lease());
     return std::move(result_);
   }
 

@@ -8,6 +8,12 @@ using enum check::OperationKind;
 constexpr auto kInvalidByte = static_cast<char>(check::kInvalidPattern % 256);
 constexpr uint64_t kUnusedTag = UINT64_MAX;
 
+check::Operation add_description(const ClientFile& file, check::Operation operation) {
+  operation.description = file.description;
+  operation.open_start = file.open_start;
+  return operation;
+}
+
 }  // namespace
 
 std::string_view get_route_name(PayloadRoute route) {
@@ -44,7 +50,7 @@ Task<StatusOr<ClientFile>> ClientNode::open_file(Location location, Duration tim
     call.get_operation().start = start;
     call.finish(OkStatus());
   }
-  co_return ClientFile{this, *handle};
+  co_return ClientFile{this, *handle, recorder_.allocate_tag(), start};
 }
 
 Task<StatusOr<ClientFile>> ClientNode::create_file(std::string path, uint32_t stripe_size,
@@ -76,7 +82,8 @@ Task<Status> ClientNode::write_range(ClientFile file, ByteRange range, uint64_t 
                                      Duration timeout) {
   std::string buffer = make_content(tag, range);
   const Status status = co_await run_recorded(
-      file.get_layout().inode, {.kind = kWrite, .range = range, .tag = tag, .timeout = timeout},
+      file.get_layout().inode,
+      add_description(file, {.kind = kWrite, .range = range, .tag = tag, .timeout = timeout}),
       client_->write(file.handle, buffer, range.begin, {timeout}));
   // In another translation unit, so that the compiler cannot remove it as a dead store.
   check::fill_content(kUnusedTag, range.begin, buffer);
@@ -86,7 +93,8 @@ Task<Status> ClientNode::write_range(ClientFile file, ByteRange range, uint64_t 
 Task<StatusOr<std::string>> ClientNode::read_range(ClientFile file, ByteRange range,
                                                    Duration timeout) {
   RecordedCall call =
-      record_call(file.get_layout().inode, {.kind = kRead, .range = range, .timeout = timeout});
+      record_call(file.get_layout().inode,
+                  add_description(file, {.kind = kRead, .range = range, .timeout = timeout}));
   std::string buffer(range.size(), kInvalidByte);
   const StatusOr<size_t> size = co_await client_->read(file.handle, buffer, range.begin, {timeout});
   buffer.resize(size.value_or(0));
@@ -97,17 +105,28 @@ Task<StatusOr<std::string>> ClientNode::read_range(ClientFile file, ByteRange ra
 }
 
 Task<Status> ClientNode::truncate_file(ClientFile file, uint64_t size, Duration timeout) {
-  co_return co_await run_recorded(file.get_layout().inode,
-                                  {.kind = kTruncate, .size = size, .timeout = timeout},
-                                  client_->truncate(file.handle, size, {timeout}));
+  co_return co_await run_recorded(
+      file.get_layout().inode,
+      add_description(file, {.kind = kTruncate, .size = size, .timeout = timeout}),
+      client_->truncate(file.handle, size, {timeout}));
 }
 
 Task<StatusOr<uint64_t>> ClientNode::get_size(ClientFile file, Duration timeout) {
-  RecordedCall call = record_call(file.get_layout().inode, {.kind = kGetSize, .timeout = timeout});
+  RecordedCall call = record_call(file.get_layout().inode,
+                                  add_description(file, {.kind = kGetSize, .timeout = timeout}));
   const StatusOr<uint64_t> size = co_await client_->get_size(file.handle, {timeout});
   call.get_operation().size = size.value_or(0);
   call.finish(size.status());
   co_return size;
+}
+
+Task<Status> ClientNode::set_lock(ClientFile file, LockRequest request, Duration timeout) {
+  const check::Operation operation{.kind = request.mode == LockMode::kUnlocked ? kUnlock : kLock,
+                                   .size = request.mode == LockMode::kExclusive ? 1U : 0U,
+                                   .timeout = timeout};
+  co_return co_await run_recorded(
+      file.get_layout().inode, add_description(file, operation),
+      client_->get_leases().set_lock(*file.handle.description, request, timeout));
 }
 
 RecordedCall ClientNode::record_call(InodeId inode, check::Operation operation) {

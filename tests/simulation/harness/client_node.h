@@ -17,6 +17,8 @@ class ClientNode;
 struct ClientFile {
   ClientNode* client = nullptr;
   FileHandle handle;
+  uint64_t description = 0;  // These two are those of check::Operation.
+  std::optional<Duration> open_start;
 
   const Capability& get_capability() const { return handle.capability; }
   const FileLayout& get_layout() const { return handle.capability.layout; }
@@ -60,6 +62,7 @@ class ClientNode final : public Node {
   Task<StatusOr<std::string>> read_range(ClientFile file, ByteRange range, Duration timeout);
   Task<Status> truncate_file(ClientFile file, uint64_t size, Duration timeout);
   Task<StatusOr<uint64_t>> get_size(ClientFile file, Duration timeout);
+  Task<Status> set_lock(ClientFile file, LockRequest request, Duration timeout);
 
   // For tests that record something other than what they call.
   Client& get_unrecorded_client() { return *client_; }

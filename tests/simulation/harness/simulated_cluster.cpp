@@ -66,6 +66,9 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
   ManagerOptions manager = options_.manager;
   manager.cluster_key = cluster_key_;
   manager.initial_server_count = options_.server_count;
+  for (size_t index = 0; index < manager_addresses_.size(); ++index) {
+    manager.manager_addresses[get_manager_name(index)] = manager_addresses_[index];
+  }
   for (const std::string& address : manager_addresses_) {
     manager.name = get_manager_name(managers_.size());
     manager.listen_address = address;
@@ -159,7 +162,8 @@ void SimulatedCluster::partition_nodes(const std::vector<const Node*>& nodes) {
   }
 }
 
-Status SimulatedCluster::check_history(const check::CheckOptions& options) const {
+Status SimulatedCluster::check_history(check::CheckOptions options) const {
+  options.lease_duration = options_.manager.lease_duration;
   const auto violations = check::check_history(recorder_.get_history(), options);
   return violations.empty() ? OkStatus() : make_status(EIO, check::describe_violations(violations));
 }

@@ -61,7 +61,7 @@ class SimulatedCluster {
   // Partitions `nodes` from all other nodes.
   void partition_nodes(const std::vector<const Node*>& nodes);
 
-  Status check_history(const check::CheckOptions& options = {}) const;
+  Status check_history(check::CheckOptions options = {}) const;
 
  private:
   template <typename NodeType>

@@ -11,7 +11,9 @@ class MissedDeletionTest : public Scenario {
 
   void SetUp() override {
     start_cluster();
-    file_ = open_file();
+    const ClientFile opened_file = open_file();
+    // Only the capability, as after the expiry of a lease, so that the unlink deletes the file.
+    file_ = {opened_file.client, {opened_file.get_capability()}};
     write_range(file_);
     server_ = &find_member(0);
     source_ = &find_member(1);

@@ -42,7 +42,7 @@ class ClusterSpaceTest : public RouteScenario {
 
   // Fills the cluster, verifies the data, and writes again straight after a truncate and an unlink.
   void verify_full_cluster() {
-    const ClientFile file = open_file();
+    ClientFile file = open_file();
     const std::vector<Mutation> writes = fill_file(file);
     ASSERT_GT(writes.back().range.end, options_.server.store.capacity_bytes / 2);
     for (const Mutation& write : writes) {
@@ -54,6 +54,7 @@ class ClusterSpaceTest : public RouteScenario {
     ClientNode& client = *file.client;
     Simulator& simulator = get_simulator();
     require_ok(simulator.run_task(client.unlink_file(kPath, file.get_layout().inode, kTimeout)));
+    file = {};
     const auto next_file = simulator.run_task(client.create_file(kPath, kStripeSize, kTimeout));
     EXPECT_TRUE(is_stored(write_range(next_file.value(), kCheckpointRange)));
   }

@@ -58,6 +58,7 @@ ClusterOptions draw_cluster_options(SeededRandom& random, const WorkloadOptions&
                   .backfill_grace_period = random.draw_choice<Duration>({0s, 1s, 30s}),
                   .rebalance_delay = random.draw_choice<Duration>({100ms, 2s})},
   };
+  options.manager.lease_duration = random.draw_choice<Duration>({1s, 2s, kDefaultLeaseDuration});
   options.manager.namespace_service.max_cached_keys = random.draw_choice({2U, 65'536U});
   options.client.config.payload_route = random.draw_element(kPayloadRoutes);
   return options;

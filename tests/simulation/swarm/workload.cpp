@@ -62,6 +62,8 @@ Task<> Workload::run_worker(ClientNode& client) {
     const Duration phase = cluster_.get_simulator().now() % options_.burst_interval;
     co_await sleep_for(client.get_clock(),
                        options_.burst_interval - phase + random_.draw_duration(100us, 1ms));
+    for (size_t index = 0; index < files.size(); ++index)
+      close_if_replaced(files[index], slots_[index]);
     if (!is_enabled_) continue;
     const size_t index = random_.draw_below(slots_.size());
     if (random_.draw_bool(options_.replace_probability)) {
@@ -85,12 +87,21 @@ Task<> Workload::run_reader(ClientNode& client) {
   const FileSlot& slot = random_.draw_element(slots_);
   for (StatusOr<ClientFile> file;;) {
     co_await sleep_for(client.get_clock(), random_.draw_duration(1ms, options_.burst_interval));
+    close_if_replaced(file, slot);
     if (!file.ok()) file = co_await client.open_file({slot.path}, kLongTimeout, {.can_read = true});
     if (!file.ok() || !is_enabled_) continue;
     const uint64_t offset = draw_range().begin / options_.stripe_size * options_.stripe_size;
     const auto bytes =
         co_await client.read_range(*file, {offset, offset + options_.stripe_size}, kReaderTimeout);
     if (get_errno(bytes.status()) == ENOENT) file = bytes.status();
+  }
+}
+
+// An unlinked file stays in use for a few bursts.
+void Workload::close_if_replaced(StatusOr<ClientFile>& file, const FileSlot& slot) {
+  if (file.ok() && file->get_layout().inode != slot.inode &&
+      (!is_enabled_ || random_.draw_bool())) {
+    file = make_error(EBADF, "the file is closed");
   }
 }
 

@@ -34,6 +34,7 @@ class Workload {
 
   Task<> run_worker(ClientNode& client);
   Task<> run_reader(ClientNode& client);
+  void close_if_replaced(StatusOr<ClientFile>& file, const FileSlot& slot);
   Task<Status> replace_file(ClientNode& client, FileSlot& slot);
   Task<Status> run_call(ClientFile file);
   ByteRange draw_range();

@@ -29,6 +29,7 @@ SIGNATURES: dict[str, tuple[type | None, ...]] = {
     "ldfs_pread": (c_ssize_t, c_void_p, c_void_p, c_size_t, c_uint64),
     "ldfs_ftruncate": (c_int, c_void_p, c_uint64),
     "ldfs_get_size": (c_int, c_void_p, POINTER(c_uint64)),
+    "ldfs_flock": (c_int, c_void_p, c_int),
     "ldfs_close": (c_int, c_void_p),
     "ldfs_unlink": (c_int, c_void_p, c_char_p),
     "ldfs_rename": (c_int, c_void_p, c_char_p, c_char_p),
@@ -82,6 +83,9 @@ class File:
         size = c_uint64()
         call_function("ldfs_get_size", self.handle, byref(size))
         return size.value
+
+    def flock(self, operation: int) -> None:
+        call_function("ldfs_flock", self.handle, operation)
 
     def close(self) -> None:
         handle, self.handle = self.handle, c_void_p()

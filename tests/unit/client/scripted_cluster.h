@@ -102,7 +102,9 @@ class ScriptedClusterTest : public testing::Test {
     client.emplace(
         client_process.get_runtime(),
         ClientOptions{{{"manager:1"}, issue_credential(kClusterKey, {}), 60s, payload_route}});
-    EXPECT_EQ(simulator.run_task(client->prepare_file(file, /*truncates=*/false, {})), OkStatus());
+    EXPECT_EQ(simulator.run_task(client->prepare_file(file.capability, /*is_created=*/false,
+                                                      client_process.get_clock().now() + 60s)),
+              OkStatus());
   }
 
   // Makes `backup` the primary of group 0.

@@ -1,4 +1,5 @@
 #include "namespace/deletion_record.h"
+#include "namespace/unlinked_files.h"
 #include "unit/namespace/namespace_fixture.h"
 
 namespace ldfs {
@@ -36,8 +37,8 @@ TEST_F(NamespaceTest, CreatesAndUnlinksShareTransactions) {
   }
   for (const Status& status : await_all(std::move(tasks))) ASSERT_TRUE(status.ok()) << status;
   EXPECT_LT(simulator_.get_database().get_transaction_count(), kFileCount / 10);
-  EXPECT_EQ(count_keys(kDeletionRecordPrefix), kFileCount);
-  EXPECT_LE(deleted_inodes_.intervals.size(), 8U);
+  EXPECT_EQ(count_keys(get_unlinked_key_prefix()), kFileCount);
+  EXPECT_LE(unlinked_inodes_.intervals.size(), 8U);
 }
 
 // Clients of all three managers race on a few names while transactions fail with unknown outcomes.

@@ -24,7 +24,7 @@ TEST_F(DishonestRequestTest, ReusedRequestNumberDeletesNoOtherInode) {
   EXPECT_EQ(await_errno(channel.call(removal, 1s)), EINVAL);
   const RenameRequest rename{.id = removal.id, .expected_target = other_version};
   EXPECT_EQ(await_errno(channel.call(rename, 1s)), EINVAL);
-  EXPECT_FALSE(deleted_inodes_.contains_value(other_version.inode));
+  EXPECT_FALSE(unlinked_inodes_.contains_value(other_version.inode));
 }
 
 TEST_F(DishonestRequestTest, ListingWithoutSearchPermissionHasNoAttributes) {

@@ -1,4 +1,4 @@
-#include "namespace/etcd_format.h"
+#include "namespace/unlinked_files.h"
 #include "unit/namespace/namespace_fixture.h"
 
 namespace ldfs {
@@ -123,16 +123,16 @@ TEST_P(DelayedCallTest, W12ReopenedFileStays) {
   const OpenReply file = await_value(writer_.open_file({}, {"/file"}, make_parameters(O_RDWR)));
   release_delayed_call();
   EXPECT_EQ(await_value(writer_.look_up({}, {"/file"})).attributes.layout, file.attributes.layout);
-  EXPECT_EQ(count_keys("namespace/deleted/"), 0U);
+  EXPECT_EQ(count_keys(get_unlinked_key_prefix()), 0U);
 }
 
 TEST_P(DelayedCallTest, AppliesIfFileWasNotReopened) {
   ASSERT_EQ(create_file("/file"), 0);
   ASSERT_EQ(create_file("/other"), 0);
   ASSERT_EQ(run_delayed_call(), ETIMEDOUT);
-  EXPECT_EQ(count_keys("namespace/deleted/"), 0U);
+  EXPECT_EQ(count_keys(get_unlinked_key_prefix()), 0U);
   release_delayed_call();
-  EXPECT_EQ(count_keys("namespace/deleted/"), 1U);
+  EXPECT_EQ(count_keys(get_unlinked_key_prefix()), 1U);
 }
 
 INSTANTIATE_TEST_SUITE_P(

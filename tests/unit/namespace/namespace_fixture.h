@@ -57,7 +57,7 @@ class NamespaceTest : public testing::Test {
     for (size_t index = 0; index < kManagerCount; ++index) {
       managers_.emplace_back(simulator_, fmt::format("manager-{}", index),
                              NamespaceHooks{[] { return kGroupCount; },
-                                            std::bind_front(&NamespaceTest::record_deletion, this)},
+                                            std::bind_front(&NamespaceTest::record_unlinks, this)},
                              options);
     }
   }
@@ -72,9 +72,8 @@ class NamespaceTest : public testing::Test {
     return clients_.emplace_back(client_process_.get_runtime(), std::move(options));
   }
 
-  Task<> record_deletion(InodeSet inodes) {
-    co_await sleep_for(client_process_.get_clock(), 1ms);
-    deleted_inodes_.insert_all(inodes);
+  void record_unlinks(const std::vector<InodeId>& inodes) {
+    for (const InodeId inode : inodes) unlinked_inodes_.insert({inode, inode + 1});
   }
 
   template <typename T>
@@ -134,7 +133,7 @@ class NamespaceTest : public testing::Test {
 
   Simulator simulator_;
   SimulatedProcess& client_process_ = simulator_.add_process("client");
-  InodeSet deleted_inodes_;
+  InodeSet unlinked_inodes_;
   std::deque<TestManager> managers_;
   std::deque<NamespaceClient> clients_;
   NamespaceClient& client_ = add_client();

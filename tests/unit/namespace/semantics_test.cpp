@@ -1,5 +1,6 @@
 #include "namespace/deletion_record.h"
 #include "namespace/etcd_format.h"
+#include "namespace/unlinked_files.h"
 #include "unit/namespace/namespace_fixture.h"
 
 namespace ldfs {
@@ -81,7 +82,7 @@ TEST_F(NamespaceTest, ReadsDirectoryInPages) {
   EXPECT_EQ(listed, std::vector(names.begin(), names.end()));
 }
 
-TEST_F(NamespaceTest, RemovalLeavesOnlyDeletionRecords) {
+TEST_F(NamespaceTest, RemovalLeavesOnlyDeletionRecordsAndUnlinkedFiles) {
   ASSERT_EQ(make_directory("/a"), 0);
   ASSERT_EQ(create_file("/a/file"), 0);
   ASSERT_EQ(make_link("/a/link", "file"), 0);
@@ -95,10 +96,11 @@ TEST_F(NamespaceTest, RemovalLeavesOnlyDeletionRecords) {
   EXPECT_EQ(unlink_file("/a/link"), 0);
   EXPECT_EQ(remove_directory("/a/"), 0);
 
-  EXPECT_EQ(deleted_inodes_, (InodeSet{{{first_inode, first_inode + 3}}}));
-  EXPECT_EQ(count_keys(kDeletionRecordPrefix), 3U);
+  EXPECT_EQ(unlinked_inodes_, (InodeSet{{{first_inode + 1, first_inode + 2}}}));
+  EXPECT_EQ(count_keys(kDeletionRecordPrefix), 2U);
+  EXPECT_EQ(count_keys(make_entry_key(make_unlinked_name(first_inode + 1))), 1U);
   for (const char* prefix : {"namespace/entry/", "namespace/name/"})
-    EXPECT_EQ(count_keys(prefix), 0U);
+    EXPECT_EQ(count_keys(prefix), 1U);
   EXPECT_EQ(count_keys(make_times_key(first_inode)), 0U);
   EXPECT_EQ(*parse_deletion_record_key(make_deletion_record_key(first_inode)), first_inode);
   EXPECT_FALSE(parse_deletion_record_key("namespace/deleted/1x").ok());
@@ -116,8 +118,19 @@ TEST_F(NamespaceTest, RenameReplacesAndKeepsInode) {
   EXPECT_EQ(look_up("/new"), ENOENT);
   EXPECT_EQ(get_inode("/old"), new_inode);
   EXPECT_EQ(await_errno(client_.look_up({}, {.base = new_inode})), 0);
-  EXPECT_EQ(await_errno(client_.look_up({}, {.base = old_inode})), ENOENT);
-  EXPECT_EQ(deleted_inodes_, (InodeSet{{{old_inode, old_inode + 1}}}));
+  EXPECT_TRUE(await_value(client_.look_up({}, {.base = old_inode})).attributes.is_unlinked);
+  EXPECT_EQ(unlinked_inodes_, (InodeSet{{{old_inode, old_inode + 1}}}));
+}
+
+TEST_F(NamespaceTest, UserCredentialCannotOpenAnUnlinkedFileByItsInode) {
+  ASSERT_EQ(create_file("/file"), 0);
+  const Location location{.base = get_inode("/file")};
+  ASSERT_EQ(unlink_file("/file"), 0);
+  NamespaceClient& other_user = add_client(0, Role::kUser, kOwnerId + 1);
+  EXPECT_EQ(await_errno(other_user.look_up({}, location)), ENOENT);
+  for (NamespaceClient* client : {&other_user, &add_client(0, Role::kUser)}) {
+    EXPECT_EQ(await_errno(client->open_file({}, location, {.can_read = true})), ENOENT);
+  }
 }
 
 TEST_F(NamespaceTest, RenamesDirectories) {

@@ -1,0 +1,72 @@
+#include "fuse/lock_operations.h"
+
+#include "fuse/file_operations.h"
+
+namespace ldfs {
+namespace {
+
+// A blocking lock call has no timeout.
+constexpr Duration kUnlimitedWait = std::chrono::years(10);
+
+// ROMIO would take byte-range locks as permission to rewrite the gaps between its records.
+StatusOr<LockMode> convert_lock(FileSystem& file_system, const FuseRequest& request,
+                                const struct flock& lock) {
+  if (lock.l_start != 0 || lock.l_len != 0) {
+    return file_system.refuse_request(
+        request, ENOLCK,
+        fmt::format("a byte-range lock with l_start={} and l_len={}; both must be 0", lock.l_start,
+                    lock.l_len));
+  }
+  if (lock.l_type == F_UNLCK) return LockMode::kUnlocked;
+  return lock.l_type == F_RDLCK ? LockMode::kShared : LockMode::kExclusive;
+}
+
+Task<Status> set_lock(FileSystem& file_system, FuseRequest& request, uint64_t handle,
+                      LockRequest lock) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+  const bool blocks = lock.waits && lock.mode != LockMode::kUnlocked;
+  if (blocks) request.interrupt_on_any_signal();
+  co_return co_await file_system.get_leases().set_lock(
+      file->get_description(), lock, blocks ? kUnlimitedWait : file_system.get_timeout());
+}
+
+}  // namespace
+
+Task<Status> serve_flock(FileSystem& file_system, FuseRequest& request, uint64_t handle,
+                         int operation) {
+  const StatusOr<LockRequest> lock = make_flock_request(operation);
+  LDFS_CO_RETURN_IF_ERROR(lock.status());
+  co_return co_await set_lock(file_system, request, handle, *lock);
+}
+
+Task<Status> serve_setlk(FileSystem& file_system, FuseRequest& request, fuse_file_info file,
+                         struct flock lock, bool waits) {
+  const StatusOr<LockMode> mode = convert_lock(file_system, request, lock);
+  LDFS_CO_RETURN_IF_ERROR(mode.status());
+  co_return co_await set_lock(file_system, request, file.fh, {*mode, waits, file.lock_owner});
+}
+
+Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_file_info file,
+                         struct flock lock) {
+  const StatusOr<LockMode> mode = convert_lock(file_system, request, lock);
+  LDFS_CO_RETURN_IF_ERROR(mode.status());
+  const InodeId inode = file_system.get_file(file.fh)->get_capability().layout.inode;
+  const StatusOr<LockMode> other_mode = co_await file_system.get_leases().test_lock(
+      {inode, LockKind::kFcntl, file.lock_owner}, file_system.get_timeout());
+  LDFS_CO_RETURN_IF_ERROR(other_mode.status());
+  lock.l_pid = 0;  // The holder may be on another node.
+  lock.l_type = *other_mode == LockMode::kShared ? F_RDLCK : F_WRLCK;
+  if (!are_conflicting(*mode, *other_mode)) lock.l_type = F_UNLCK;
+  request.reply_lock(lock);
+  co_return OkStatus();
+}
+
+Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file) {
+  const LockKey key{file_system.get_file(file.fh)->get_capability().layout.inode, LockKind::kFcntl,
+                    file.lock_owner};
+  const Status status = co_await serve_flush(file_system, request, file.fh);
+  file_system.get_leases().get_locks().release_lock(key);
+  co_return status;
+}
+
+}  // namespace ldfs

@@ -1,0 +1,18 @@
+// FUSE operations on whole-file locks.
+#pragma once
+
+#include "fuse/file_system.h"
+
+namespace ldfs {
+
+// `operation` is that of flock(2).
+Task<Status> serve_flock(FileSystem& file_system, FuseRequest& request, uint64_t handle,
+                         int operation);
+Task<Status> serve_setlk(FileSystem& file_system, FuseRequest& request, fuse_file_info file,
+                         struct flock lock, bool waits);
+Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_file_info file,
+                         struct flock lock);
+// As serve_flush(), and releases the fcntl lock of the closing process.
+Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file);
+
+}  // namespace ldfs

@@ -1,0 +1,229 @@
+// Unlinked open files and locks while clients and managers die, pause and are cut off.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace ldfs {
+namespace {
+
+using enum LockMode;
+
+constexpr Duration kLease = kDefaultLeaseDuration;
+
+class LeaseTest : public Scenario {
+ protected:
+  LeaseTest() : Scenario(PayloadRoute::kForward) {}
+
+  void SetUp() override {
+    options_.manager_count = 3;
+    start_cluster();
+    holder_ = open_file();
+    other_ = open_file();
+  }
+
+  static PendingResult<Status> start_lock(const ClientFile& file, LockRequest request) {
+    return file.client->start_task(file.client->set_lock(file, request, 5 * kLease));
+  }
+  int wait_for_errno(const PendingResult<Status>& result) {
+    return wait_for_result({.result = result});
+  }
+  int try_lock(const ClientFile& file, LockMode mode) {
+    return wait_for_errno(start_lock(file, {mode}));
+  }
+  int wait_for_lock(const ClientFile& file) {
+    return wait_for_errno(start_lock(file, {kExclusive, true}));
+  }
+
+  // Leaves `other_` with only a capability, with which it observes the deletion.
+  void unlink_file() {
+    other_ = {other_.client, {other_.get_capability()}};
+    require_ok(get_simulator().run_task(
+        other_.client->unlink_file(kPath, other_.get_layout().inode, kTimeout)));
+  }
+  bool is_deleted() { return get_errno(read_range(other_).status()) == ENOENT; }
+
+  ManagerNode& find_leader() {
+    return *std::ranges::find_if(cluster_->get_managers(), [](const ManagerNode& manager) {
+      return manager.is_running() && manager.get_metrics().status.is_leader;
+    });
+  }
+  void partition_from_managers(const Node& node) {
+    for (const ManagerNode& manager : cluster_->get_managers()) {
+      get_network().partition(node.get_host(), manager.get_host());
+    }
+  }
+
+  ClientFile holder_;
+  ClientFile other_;
+};
+
+TEST_F(LeaseTest, UnlinkedFileIsDeletedAtItsLastClose) {
+  unlink_file();
+  run_for(3 * kLease);
+  write_range(holder_);
+  holder_ = {};
+  run_for(50ms);
+  EXPECT_TRUE(is_deleted());
+}
+
+TEST_F(LeaseTest, ClosedFileIsDeletedAtOnce) {
+  holder_ = {};
+  unlink_file();
+  run_for(50ms);
+  EXPECT_TRUE(is_deleted());
+}
+
+TEST_F(LeaseTest, FileOfADeadClientIsDeletedAfterItsLease) {
+  holder_.client->lose_power();
+  unlink_file();
+  run_for(kLease - 1s);
+  EXPECT_FALSE(is_deleted());
+  run_for(3s);
+  EXPECT_TRUE(is_deleted());
+}
+
+TEST_F(LeaseTest, OpenThatADeletionOvertakesFails) {
+  ClientNode& client = cluster_->add_client();
+  HeldMessages& updates =
+      proxy_->hold_messages({.type = MessageType::kUpdateLease, .source = &client});
+  const auto file = client.start_task(client.open_file({kPath}, kTimeout));
+  wait_until_held(updates);
+  holder_ = {};
+  unlink_file();
+  run_for(50ms);
+  updates.release();
+  wait_until("the open returns", [&] { return file->has_value(); });
+  EXPECT_EQ(get_errno(file->value().status()), ENOENT);
+}
+
+TEST_F(LeaseTest, LockedUnlinkedFileWorksThroughAnOutageOfAllManagers) {
+  run_for(2s);  // The leader reads the expiry marker once the groups exist.
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  const ClientFile competitor = open_file();
+  unlink_file();
+  for (ManagerNode& manager : cluster_->get_managers()) manager.lose_power();
+  run_for(5 * kLease);
+  write_range(holder_);
+  for (ManagerNode& manager : cluster_->get_managers()) manager.start();
+  EXPECT_EQ(try_lock(competitor, kShared), EAGAIN);
+  run_for(2 * kLease);
+  write_range(holder_);
+  EXPECT_EQ(try_lock(holder_, kUnlocked), 0);
+  EXPECT_EQ(get_probe_count("client.lease_lost"), 0);
+}
+
+TEST_F(LeaseTest, PauseOfAllManagersExpiresNoLease) {
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  for (ManagerNode& manager : cluster_->get_managers()) manager.pause();
+  run_for(3 * kLease);
+  for (ManagerNode& manager : cluster_->get_managers()) manager.resume();
+  EXPECT_EQ(try_lock(other_, kExclusive), EAGAIN);
+  run_for(2 * kLease);
+  EXPECT_EQ(get_probe_count("lease.expired"), 0);
+}
+
+TEST_F(LeaseTest, NewLeaderWaitsForTheReclaimOfAPausedHolder) {
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  holder_.client->pause();
+  find_leader().kill();
+  const auto result = start_lock(other_, {kExclusive});
+  run_for(kLease / 2);
+  EXPECT_FALSE(result->has_value());
+  holder_.client->resume();
+  EXPECT_EQ(wait_for_errno(result), EAGAIN);
+  write_range(holder_);
+}
+
+TEST_F(LeaseTest, PausedHolderGetsErrorsUntilItUnlocks) {
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  holder_.client->pause();
+  ASSERT_EQ(wait_for_lock(other_), 0);
+  holder_.client->resume();
+
+  EXPECT_EQ(wait_for_result(start_write(holder_)), ENOLCK);
+  EXPECT_EQ(get_errno(read_range(holder_).status()), ENOLCK);
+  EXPECT_EQ(try_lock(holder_, kUnlocked), ENOLCK);
+  EXPECT_EQ(read_range(holder_).value(), "");
+  EXPECT_EQ(try_lock(holder_, kExclusive), EAGAIN);
+}
+
+TEST_F(LeaseTest, DelayedWriteOfAPausedHolderReplacesNothing) {
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  HeldMessages& attempts = proxy_->hold_messages(match_attempts(holder_));
+  const Mutation late_write = start_write(holder_);
+  wait_until_held(attempts);
+  holder_.client->pause();
+  ASSERT_EQ(wait_for_lock(other_), 0);
+  const Mutation write = write_range(other_);
+  attempts.release();
+  run_for(10ms);
+  holder_.client->resume();
+
+  EXPECT_EQ(wait_for_result(late_write), ENOLCK);
+  EXPECT_TRUE(is_stored(write));
+}
+
+TEST_F(LeaseTest, HolderThatReachesOnlyServersStopsBeforeItsLockPasses) {
+  run_for(2s);
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  partition_from_managers(*holder_.client);
+  const auto result = start_lock(other_, {kExclusive, true});
+  wait_until("the lock passes", [&] { return result->has_value(); });
+  ASSERT_EQ(wait_for_errno(result), 0);
+  EXPECT_GT(get_probe_count("client.locks_confirmed_by_marker"), 0);
+
+  EXPECT_EQ(wait_for_result(start_write(holder_)), ETIMEDOUT);
+  EXPECT_EQ(read_range(other_).value(), "");
+}
+
+TEST_F(LeaseTest, WaitersGetTheLockInArrivalOrder) {
+  const ClientFile third = open_file();
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  const auto first_result = start_lock(third, {kExclusive, true});
+  run_for(10ms);
+  const auto second_result = start_lock(other_, {kExclusive, true});
+  run_for(kLease);
+  ASSERT_EQ(try_lock(holder_, kUnlocked), 0);
+  run_for(50ms);
+  EXPECT_EQ(*first_result, OkStatus());
+  EXPECT_FALSE(second_result->has_value());
+  ASSERT_EQ(try_lock(third, kUnlocked), 0);
+  EXPECT_EQ(wait_for_errno(second_result), 0);
+}
+
+TEST_F(LeaseTest, SecondUpgradeOfAnFcntlLockIsADeadlock) {
+  for (const ClientFile& file : {holder_, other_}) {
+    ASSERT_EQ(wait_for_errno(start_lock(file, {kShared, false, 1})), 0);
+  }
+  const auto upgrade = start_lock(holder_, {kExclusive, true, 1});
+  run_for(10ms);
+  EXPECT_EQ(wait_for_errno(start_lock(other_, {kExclusive, true, 1})), EDEADLK);
+  run_for(1s);
+  EXPECT_FALSE(upgrade->has_value());
+  ASSERT_EQ(wait_for_errno(start_lock(other_, {kUnlocked, false, 1})), 0);
+  EXPECT_EQ(wait_for_errno(upgrade), 0);
+}
+
+TEST_F(LeaseTest, ForgedCapabilityNeitherLocksNorKeepsAFile) {
+  LeaseClient& leases = cluster_->add_client().get_unrecorded_client().get_leases();
+  const auto description = leases.add_description(holder_.get_capability()).value();
+  EXPECT_EQ(get_errno(get_simulator().run_task(leases.set_lock(*description, {kShared}, kTimeout))),
+            ENOLCK);
+  holder_ = {};
+  unlink_file();
+  run_for(50ms);
+  EXPECT_TRUE(is_deleted());
+}
+
+TEST_F(LeaseTest, ReclaimTakesSeveralRequestsForManyLocks) {
+  std::vector<PendingResult<Status>> results;
+  for (uint64_t owner = 0; owner <= kMaxLeaseUpdateCount; ++owner) {
+    results.push_back(start_lock(holder_, {kShared, false, owner}));
+  }
+  for (const auto& result : results) ASSERT_EQ(wait_for_errno(result), 0);
+  find_leader().kill();
+  EXPECT_EQ(wait_for_errno(start_lock(other_, {kExclusive, false, 1})), EAGAIN);
+  EXPECT_EQ(get_probe_count("lease.lock_reclaimed"), results.size());
+}
+
+}  // namespace
+}  // namespace ldfs
