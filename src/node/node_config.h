@@ -7,6 +7,7 @@
 #include "etcd/launcher_options.h"
 #include "manager/manager_options.h"
 #include "protocol/cluster_map.h"
+#include "runtime/posix_disk.h"
 #include "server/server_options.h"
 
 namespace ldfs {
@@ -43,6 +44,7 @@ struct ServerConfig : NodeConfig {
   // 0 means the default.
   uint32_t thread_count = 0;
   uint32_t shard_count = 0;  // Of each new data directory.
+  DiskBackend disk_backend = DiskBackend::kIoUring;
 };
 
 struct ManagerConfig : NodeConfig {

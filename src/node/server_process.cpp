@@ -80,9 +80,13 @@ DiskDirectories ServerProcess::open_shards(const fs::path& directory, const Serv
   std::vector<ShardDirectory> shards;
   for (uint32_t index = 0; index < shard_count; ++index) {
     const size_t loop_index = shard_disks_.size() % loops_->size();
-    auto disk = open_posix_disk(
-        loops_->get_loop(loop_index),
-        shard_count == 1 ? directory : directory / get_shard_name(index, shard_count));
+    StatusOr<std::unique_ptr<Disk>> disk;
+    loops_->run_and_wait(loop_index, [&] {
+      disk = open_posix_disk(
+          loops_->get_loop(loop_index),
+          shard_count == 1 ? directory : directory / get_shard_name(index, shard_count),
+          config.disk_backend);
+    });
     if (!disk.ok()) return disk.status();
     shards.push_back({loop_index, shard_disks_.emplace_back(*std::move(disk)).get()});
   }

@@ -1,1 +1,2 @@
-ldfs_add_library(ldfs_runtime ldfs_common Threads::Threads)
+pkg_check_modules(uring REQUIRED IMPORTED_TARGET GLOBAL liburing)
+ldfs_add_library(ldfs_runtime ldfs_common Threads::Threads PkgConfig::uring)

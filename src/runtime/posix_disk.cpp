@@ -1,7 +1,6 @@
 #include "runtime/posix_disk.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -9,6 +8,8 @@
 #include <filesystem>
 
 #include "common/local_file.h"
+#include "common/log.h"
+#include "runtime/io_ring.h"
 #include "runtime/worker_pool.h"
 
 namespace ldfs {
@@ -26,33 +27,6 @@ struct OpenFile {
   fs::path path;
   FileDescriptor descriptor;
 
-  StatusOr<Buffer> read(uint64_t offset, size_t length) const {
-    Buffer buffer = Buffer::allocate_aligned(length);
-    size_t size = 0;
-    // An unaligned count means the end of the file, where O_DIRECT would refuse another read.
-    while (size < length && size % kBlockSize == 0) {
-      const ssize_t count = TEMP_FAILURE_RETRY(
-          pread(descriptor.get(), buffer.data() + size, length - size, offset + size));
-      if (count < 0) return make_path_error("read", path);
-      if (count == 0) break;
-      size += count;
-    }
-    return buffer.slice(0, size);
-  }
-
-  Status write(uint64_t offset, std::span<char> data, Durability durability) const {
-    const int flags = durability == Durability::kSynced ? RWF_DSYNC : 0;
-    while (!data.empty()) {
-      const iovec vector{data.data(), data.size()};
-      const ssize_t count =
-          TEMP_FAILURE_RETRY(pwritev2(descriptor.get(), &vector, 1, offset, flags));
-      if (count <= 0) return make_path_error("write", path, count == 0 ? EIO : errno);
-      data = data.subspan(count);
-      offset += count;
-    }
-    return OkStatus();
-  }
-
   Status sync(int (*sync_function)(int)) const {
     return sync_function(descriptor.get()) == 0 ? OkStatus() : make_path_error("sync", path);
   }
@@ -64,23 +38,11 @@ struct OpenFile {
   }
 };
 
-// Returns `size` bytes that the calling thread reuses. They are in huge pages if possible, which
-// O_DIRECT pins faster and passes to the device in fewer requests.
-std::span<char> get_staging_memory(size_t size) {
-  constexpr size_t kHugePageSize = 2 * kMiB;
-  struct alignas(kHugePageSize) HugePage {
-    std::array<char, kHugePageSize> bytes;
-  };
-  // NOLINTBEGIN(modernize-avoid-c-arrays): a vector would touch the pages before madvise().
-  thread_local std::unique_ptr<HugePage[]> pages;
-  thread_local size_t page_count = 0;
-  if (size > page_count * kHugePageSize) {
-    page_count = (size + kHugePageSize - 1) / kHugePageSize;
-    pages = std::make_unique_for_overwrite<HugePage[]>(page_count);
-    madvise(pages.get(), page_count * kHugePageSize, MADV_HUGEPAGE);
-  }
-  // NOLINTEND(modernize-avoid-c-arrays)
-  return {reinterpret_cast<char*>(pages.get()), size};
+ssize_t run_blocking_transfer(FileTransfer& transfer) {
+  const iovec vector{transfer.buffer.data(), transfer.buffer.size()};
+  const ssize_t count = (transfer.is_write ? pwritev2 : preadv2)(
+      transfer.descriptor->get(), &vector, 1, transfer.offset, transfer.flags);
+  return count < 0 ? -errno : count;
 }
 
 // Each kind of operation has its own threads, so that a write queues only behind other writes.
@@ -92,12 +54,54 @@ struct DiskState {
         metadata_workers(loop, 4),
         removal_workers(loop, 1) {}
 
+  Task<ssize_t> run_transfer(FileTransfer transfer) {
+    if (ring) return ring->run_transfer(std::move(transfer));
+    WorkerPool& workers = transfer.is_write ? write_workers : read_workers;
+    return workers.run(
+        [transfer = std::move(transfer)]() mutable { return run_blocking_transfer(transfer); });
+  }
+
   OpenFile directory;  // Declared first: jobs use it, and its lock must outlast them.
   WorkerPool write_workers;
   WorkerPool read_workers;
   WorkerPool metadata_workers;
   WorkerPool removal_workers;
+  std::unique_ptr<IoRing> ring;  // If set, it replaces the write and read workers.
 };
+
+Task<StatusOr<Buffer>> read_all(std::shared_ptr<DiskState> disk,
+                                std::shared_ptr<const OpenFile> file, uint64_t offset,
+                                size_t length) {
+  const Buffer buffer = Buffer::allocate_aligned(length);
+  size_t size = 0;
+  // An unaligned count means the end of the file, where O_DIRECT would refuse another read.
+  while (size < length && size % kBlockSize == 0) {
+    const ssize_t count = co_await disk->run_transfer({.descriptor = {file, &file->descriptor},
+                                                       .buffer = buffer.slice(size, length - size),
+                                                       .offset = offset + size});
+    if (count == -EINTR) continue;
+    if (count < 0) co_return make_path_error("read", file->path, -count);
+    if (count == 0) break;
+    size += count;
+  }
+  co_return buffer.slice(0, size);
+}
+
+Task<Status> write_all(std::shared_ptr<DiskState> disk, std::shared_ptr<const OpenFile> file,
+                       uint64_t offset, Buffer data, Durability durability) {
+  for (size_t size = 0; size < data.size();) {
+    const ssize_t count =
+        co_await disk->run_transfer({.descriptor = {file, &file->descriptor},
+                                     .is_write = true,
+                                     .buffer = data.slice(size, data.size() - size),
+                                     .offset = offset + size,
+                                     .flags = durability == Durability::kSynced ? RWF_DSYNC : 0});
+    if (count == -EINTR) continue;
+    if (count <= 0) co_return make_path_error("write", file->path, count == 0 ? EIO : -count);
+    size += count;
+  }
+  co_return OkStatus();
+}
 
 class PosixFile final : public File {
  public:
@@ -112,22 +116,11 @@ class PosixFile final : public File {
   }
 
   Task<StatusOr<Buffer>> read(uint64_t offset, size_t length) override {
-    return disk_->read_workers.run([=, file = file_] { return file->read(offset, length); });
+    return read_all(disk_, file_, offset, length);
   }
 
   Task<Status> write(uint64_t offset, Buffer data, Durability durability) override {
-    return disk_->write_workers.run([=, file = file_, data = std::move(data)]() mutable {
-      return file->write(offset, data.span(), durability);
-    });
-  }
-
-  Task<Status> write_gathered(uint64_t offset, std::vector<Buffer> parts,
-                              Durability durability) override {
-    return disk_->write_workers.run([=, file = file_, parts = std::move(parts)] {
-      const std::span<char> data = get_staging_memory(get_total_size(parts));
-      concatenate_buffers(parts, data.data());
-      return file->write(offset, data, durability);
-    });
+    return write_all(disk_, file_, offset, std::move(data), durability);
   }
 
   Task<Status> sync() override {
@@ -224,12 +217,19 @@ class PosixDisk final : public Disk {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Disk>> open_posix_disk(EventLoop& loop, const std::string& directory) {
+StatusOr<std::unique_ptr<Disk>> open_posix_disk(EventLoop& loop, const std::string& directory,
+                                                DiskBackend backend) {
   LDFS_RETURN_IF_ERROR(add_context(create_private_directory(directory), "data directory"));
   auto locked = lock_path(directory, 0s);
   if (!locked.ok()) return add_context(locked.status(), "data directory");
-  return std::make_unique<PosixDisk>(
-      std::make_shared<DiskState>(loop, OpenFile{directory, *std::move(locked)}));
+  auto state = std::make_shared<DiskState>(loop, OpenFile{directory, *std::move(locked)});
+  if (backend == DiskBackend::kIoUring) {
+    StatusOr<std::unique_ptr<IoRing>> ring = IoRing::create(loop);
+    if (!ring.ok())
+      log_info("using threads for the I/O on {:?}: {}", directory, get_message(ring.status()));
+    state->ring = std::move(ring).value_or(nullptr);
+  }
+  return std::make_unique<PosixDisk>(std::move(state));
 }
 
 }  // namespace ldfs

@@ -8,8 +8,14 @@
 
 namespace ldfs {
 
-// Opens `directory`, creating it if it is missing, for direct I/O on worker threads. It stays
+enum class DiskBackend : uint8_t {
+  kIoUring,  // Falls back to kThreads where the kernel lacks or forbids it.
+  kThreads,
+};
+
+// Opens `directory`, creating it if it is missing, for direct I/O. It stays
 // locked until the disk and its files are destroyed; a directory in use fails with EBUSY.
-StatusOr<std::unique_ptr<Disk>> open_posix_disk(EventLoop& loop, const std::string& directory);
+StatusOr<std::unique_ptr<Disk>> open_posix_disk(EventLoop& loop, const std::string& directory,
+                                                DiskBackend backend = DiskBackend::kIoUring);
 
 }  // namespace ldfs

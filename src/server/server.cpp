@@ -46,6 +46,7 @@ class Server::Implementation final : private DiskServer::Host {
 
   Task<Status> run() {
     std::vector<Task<Status>> tasks;
+    tasks.reserve(disks_.size());
     for (DiskServer& disk : disks_) tasks.push_back(run_disk(disk));
     const std::vector<Status> results =
         co_await wait_for_all(loops_.get_runtime(0).clock, std::move(tasks));

@@ -71,6 +71,12 @@ def find_sync_time(calls, marker):
 @pytest.mark.parametrize("payload_route", ["forward", "direct"])
 def test_write_returns_only_after_both_copies_are_synced(start_cluster, tmp_path, payload_route):
     cluster = start_cluster(servers=2, replicas=2)
+    # strace does not see the transfers of io_uring, which get the same flags.
+    cluster.down()
+    for name in cluster.get_node_names("server"):
+        set_config_value(cluster.directory / name / "server.toml", "disk_io", "threads")
+    cluster.up()
+    cluster.wait_until_balanced(group_count=32)
     set_config_value(cluster.config_path, "payload_route", payload_route)
     file = cluster.connect().open("/file")
     start_times, return_times = {}, {}

@@ -1,22 +1,30 @@
 #include "runtime/posix_disk.h"
 
+#include "runtime/future.h"
 #include "unit/temporary_directory.h"
 
 namespace ldfs {
 namespace {
 
-class PosixDiskTest : public testing::TestWithParam<bool> {
+class PosixDiskTest : public testing::TestWithParam<std::tuple<bool, DiskBackend>> {
  protected:
-  TemporaryDirectory directory_{GetParam() ? "/dev/shm" : testing::TempDir()};
+  TemporaryDirectory directory_{std::get<bool>(GetParam()) ? "/dev/shm" : testing::TempDir()};
   std::string path_ = directory_.get_path() + "/server/data/";
   std::unique_ptr<EventLoop> loop_ = EventLoop::create().value();
-  std::unique_ptr<Disk> disk_ = open_posix_disk(*loop_, path_).value();
+  std::unique_ptr<Disk> disk_ =
+      open_posix_disk(*loop_, path_, std::get<DiskBackend>(GetParam())).value();
   std::shared_ptr<File> file_ =
       loop_->run_task(disk_->open_file("first", OpenMode::kCreateIfMissing)).value();
 };
 
-INSTANTIATE_TEST_SUITE_P(, PosixDiskTest, testing::Bool(),
-                         [](const auto& test) { return test.param ? "Tmpfs" : "Disk"; });
+INSTANTIATE_TEST_SUITE_P(, PosixDiskTest,
+                         testing::Combine(testing::Bool(), testing::Values(DiskBackend::kIoUring,
+                                                                           DiskBackend::kThreads)),
+                         [](const auto& test) {
+                           return std::string(std::get<0>(test.param) ? "Tmpfs" : "Disk") +
+                                  (std::get<1>(test.param) == DiskBackend::kThreads ? "Threads"
+                                                                                    : "IoUring");
+                         });
 
 TEST_P(PosixDiskTest, ReadIsShortOnlyAtEndOfFile) {
   Buffer data = Buffer::allocate_aligned(5 * kBlockSize);
@@ -37,6 +45,21 @@ TEST_P(PosixDiskTest, GathersUnalignedPartsOfGrowingSize) {
     ASSERT_EQ(loop_->run_task(file_->write_gathered(0, parts, Durability::kSynced)), OkStatus());
     EXPECT_TRUE(loop_->run_task(file_->read(0, expected.size())).value().view() == expected);
   }
+}
+
+TEST_P(PosixDiskTest, CompletesMoreTransfersThanTheQueueHolds) {
+  constexpr size_t kBlockCount = 1000;
+  std::string expected;
+  std::vector<Task<Status>> writes;
+  for (size_t index = 0; index < kBlockCount; ++index) {
+    const std::string block(kBlockSize, static_cast<char>(index));
+    writes.push_back(
+        file_->write_gathered(expected.size(), {Buffer::copy_from(block)}, Durability::kUnsynced));
+    expected += block;
+  }
+  EXPECT_EQ(loop_->run_task(wait_for_all(loop_->get_runtime().clock, std::move(writes))),
+            std::vector<Status>(kBlockCount));
+  EXPECT_TRUE(loop_->run_task(file_->read(0, expected.size())).value().view() == expected);
 }
 
 TEST_P(PosixDiskTest, AllocatesRenamesListsAndRemoves) {

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "common/file_descriptor.h"
+#include "runtime/event_loop.h"
+#include "runtime/semaphore.h"
+
+struct io_uring;  // NOLINT(readability-identifier-naming): the type of liburing.
+
+namespace ldfs {
+
+// One read or write, with the arguments of preadv2() and pwritev2().
+struct FileTransfer {
+  std::shared_ptr<const FileDescriptor> descriptor;
+  bool is_write = false;
+  Buffer buffer;
+  uint64_t offset = 0;
+  int flags = 0;
+};
+
+// Runs the file transfers of one event loop through io_uring, with one system call per iteration.
+class IoRing {
+ public:
+  // Fails where the kernel lacks or forbids io_uring.
+  static StatusOr<std::unique_ptr<IoRing>> create(EventLoop& loop);
+  // Waits for the transfers in progress.
+  ~IoRing();
+
+  // Returns the byte count, or a negated errno. A cancelled transfer may still take effect.
+  Task<ssize_t> run_transfer(FileTransfer transfer);
+
+ private:
+  struct Operation {
+    FileTransfer transfer;
+    Future<ssize_t> result;
+    Semaphore::Permit slot;
+  };
+
+  IoRing(Clock& clock, std::unique_ptr<io_uring> ring);
+  void submit_entries();
+  void finish_operations();
+
+  Clock& clock_;
+  std::unique_ptr<io_uring> ring_;
+  Semaphore slots_;
+  absl::flat_hash_map<uint64_t, Operation> operations_;
+  uint64_t next_operation_id_ = 0;
+  DeferredCall submission_;
+  Timer retry_timer_;
+  std::unique_ptr<Watch> watch_;
+};
+
+}  // namespace ldfs
