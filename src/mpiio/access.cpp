@@ -15,13 +15,13 @@ int64_t MountFile::transfer_list(Operation operation, std::span<const ListRange>
                                  std::span<const iovec> vectors) const {
   const ssize_t count = ldfs_preload_transfer_list(descriptor.get(), operation, ranges.data(),
                                                    ranges.size(), vectors.data(), vectors.size());
-  check_system_call(count >= 0, path, operation == Operation::kWrite ? "write" : "read");
+  check_system_call(count >= 0, operation == Operation::kWrite ? "write" : "read");
   return count;
 }
 
 int64_t MountFile::get_size() const {
   struct stat status{};
-  check_system_call(fstat(descriptor.get(), &status) == 0, path, "fstat");
+  check_system_call(fstat(descriptor.get(), &status) == 0, "fstat");
   return status.st_size;
 }
 

@@ -20,7 +20,7 @@ int64_t divide_rounding_up(int64_t dividend, int64_t divisor) {
 
 bool needs_exchange(const Access& access) {
   const int64_t mean_length = access.view.get_size() / access.view.get_range_count();
-  return access.view.is_ascending() &&
+  return access.view.get_order() == Order::kAscending &&
          std::min(mean_length, access.get_length()) < kMinDirectRangeLength;
 }
 

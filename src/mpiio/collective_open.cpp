@@ -61,7 +61,7 @@ void open_on_first_rank(const char* path, MountFile& file, Announcement& announc
   if (!announcement.is_on_mount && (flags & O_EXCL) != 0) unlink(path);
   if ((access_mode & MPI_MODE_APPEND) != 0) announcement.initial_position = file.get_size();
   check_system_call(getentropy(&announcement.random_id, sizeof(announcement.random_id)) == 0,
-                    file.path, "getentropy");
+                    "getentropy");
 }
 
 }  // namespace

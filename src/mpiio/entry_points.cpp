@@ -9,10 +9,6 @@ namespace {
 
 using FunctionMap = std::map<std::string, void*>;
 
-int run_call(File& file, const auto& action) {
-  return report_result(file.get_handle(), catch_error(action));
-}
-
 void set_status(MPI_Status* status, int64_t byte_count) {
   if (status == MPI_STATUS_IGNORE || status == nullptr) return;
   PMPI_Status_set_elements_x(status, MPI_BYTE, byte_count);
@@ -21,7 +17,7 @@ void set_status(MPI_Status* status, int64_t byte_count) {
 
 int run_blocking_call(File& file, MPI_Status* status, const auto& transfer) {
   set_status(status, 0);
-  return run_call(file, [&] { set_status(status, transfer()); });
+  return file.run_call([&] { set_status(status, transfer()); });
 }
 
 MPI_Request make_completed_request(int64_t byte_count) {
@@ -47,7 +43,7 @@ int run_collective(File& file, const DataCall& call, MPI_Status* status) {
 
 // Also serves nonblocking collective calls, which must not wait for other ranks.
 int run_nonblocking(File& file, const DataCall& call, MPI_Request* request) {
-  return run_call(file, [&] {
+  return file.run_call([&] {
     check_condition(request != nullptr, MPI_ERR_ARG);
     *request = MPI_REQUEST_NULL;
     *request = make_completed_request(file.transfer(call));
@@ -55,7 +51,7 @@ int run_nonblocking(File& file, const DataCall& call, MPI_Request* request) {
 }
 
 int begin_split(File& file, const DataCall& call) {
-  return run_call(file, [&] { file.begin_split_transfer(call); });
+  return file.run_call([&] { file.begin_split_transfer(call); });
 }
 
 int end_split(File& file, const void* /*buffer*/, MPI_Status* status) {
@@ -108,7 +104,7 @@ void add_operation(FunctionMap& functions, const std::string& name) {
 
 template <auto kMethod, typename... Arguments>
 int call_method(File& file, Arguments... arguments) {
-  return run_call(file, [&] { (file.*kMethod)(arguments...); });
+  return file.run_call([&] { (file.*kMethod)(arguments...); });
 }
 
 template <auto kMethod, typename... Arguments>

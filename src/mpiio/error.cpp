@@ -1,10 +1,34 @@
 #include "mpiio/error.h"
 
+#include <array>
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
 
+#ifdef MPICH
+// MPICH exports this for ROMIO. Its MPI_Add_error_code loses the text of a predefined class.
+extern "C" [[gnu::weak]] int MPIR_Err_create_code(  // NOLINT(readability-identifier-naming)
+    int previous_code, int is_fatal, const char* function, int line, int error_class,
+    const char* generic_name, const char* specific_name, ...);
+#endif
+
 namespace ldfs::mpiio {
+namespace {
+
+// Without a destructor, because HDF5 closes its files in an exit handler.
+thread_local std::array<char, 256> pending_message{};
+
+int make_error_code(int error_class, [[maybe_unused]] const std::string& message) {
+#ifdef MPICH
+  if (MPIR_Err_create_code) {
+    return MPIR_Err_create_code(MPI_SUCCESS, 0, "ldfs", 0, error_class, "**io", "**io %s",
+                                message.c_str());
+  }
+#endif
+  return error_class;
+}
+
+}  // namespace
 
 int convert_errno(int error_number) {
   switch (error_number) {
@@ -29,16 +53,29 @@ int convert_errno(int error_number) {
   }
 }
 
-void throw_reported_error(int error_class, const std::string& path, const std::string& message) {
-  std::fprintf(stderr, "ldfs: MPI-IO on %s: %s\n", path.c_str(), message.c_str());
+void throw_with_message(int error_class, const std::string& message) {
+  std::snprintf(pending_message.data(), pending_message.size(), "%s", message.c_str());
   throw Error{error_class};
 }
 
-void check_system_call(bool has_succeeded, const std::string& path, const char* call_name) {
+void check_system_call(bool has_succeeded, const char* call_name) {
   if (has_succeeded) return;
   const int error_number = errno;
-  throw_reported_error(convert_errno(error_number), path,
-                       std::string(call_name) + " failed: " + std::strerror(error_number));
+  throw_with_message(convert_errno(error_number),
+                     std::string(call_name) + " failed: " + std::strerror(error_number));
+}
+
+int report_result(MPI_File handle, const std::string& path, int error_class) {
+  if (error_class == MPI_SUCCESS) return MPI_SUCCESS;
+  int error_code = error_class;
+  if (pending_message[0] != '\0') {
+    const std::string message = path + ": " + pending_message.data();
+    pending_message[0] = '\0';
+    std::fprintf(stderr, "ldfs: MPI-IO on %s\n", message.c_str());
+    error_code = make_error_code(error_class, message);
+  }
+  PMPI_File_call_errhandler(handle, error_code);
+  return error_code;
 }
 
 }  // namespace ldfs::mpiio

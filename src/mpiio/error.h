@@ -33,10 +33,12 @@ int catch_error(const auto& action) {
 
 int convert_errno(int error_number);
 
-// Both print to standard error first: an error class names neither the file nor the cause, and
-// many programs ignore it.
-[[noreturn]] void throw_reported_error(int error_class, const std::string& path,
-                                       const std::string& message);
-void check_system_call(bool has_succeeded, const std::string& path, const char* call_name);
+// An error class alone does not name the cause. These two keep a message for report_result().
+[[noreturn]] void throw_with_message(int error_class, const std::string& message);
+void check_system_call(bool has_succeeded, const char* call_name);
+
+// Ends a call on `path`: prints the thread's message, since many programs ignore errors, and calls
+// the error handler of `handle`. Returns the error code for the caller.
+int report_result(MPI_File handle, const std::string& path, int error_class);
 
 }  // namespace ldfs::mpiio

@@ -89,12 +89,12 @@ int64_t File::end_split_transfer() {
 void File::close() {
   const int error_class = catch_error([&] {
     shared_pointer_.close(
-        [&] { check_system_call(::close(file_.descriptor.release()) == 0, file_.path, "close"); });
+        [&] { check_system_call(::close(file_.descriptor.release()) == 0, "close"); });
   });
   if (has_mode(MPI_MODE_DELETE_ON_CLOSE)) {
     communicator_->run_collectively([&] {
       if (communicator_->get_rank() != 0) return;
-      check_system_call(unlink(file_.path.c_str()) == 0 || errno == ENOENT, file_.path, "unlink");
+      check_system_call(unlink(file_.path.c_str()) == 0 || errno == ENOENT, "unlink");
     });
   }
   check_result(error_class);
@@ -102,7 +102,7 @@ void File::close() {
 
 void File::sync() {
   communicator_->run_collectively(
-      [&] { check_system_call(fsync(file_.descriptor.get()) == 0, file_.path, "fsync"); });
+      [&] { check_system_call(fsync(file_.descriptor.get()) == 0, "fsync"); });
 }
 
 void File::change_size(MPI_Offset size, int (*resize)(int, off_t), const char* call_name) {
@@ -114,7 +114,7 @@ void File::change_size(MPI_Offset size, int (*resize)(int, off_t), const char* c
   size = sizes.get_common_value();
   communicator_->run_collectively([&] {
     if (communicator_->get_rank() != 0) return;
-    check_system_call(resize(file_.descriptor.get(), size) == 0, file_.path, call_name);
+    check_system_call(resize(file_.descriptor.get(), size) == 0, call_name);
   });
 }
 
@@ -139,8 +139,8 @@ void File::set_atomicity(int flag) {
   communicator_->run_collectively([&] {
     if (flag == 0) return;
     check_condition(communicator_->get_rank() == 0, MPI_ERR_UNSUPPORTED_OPERATION);
-    throw_reported_error(MPI_ERR_UNSUPPORTED_OPERATION, file_.path,
-                         "atomic mode is not supported; order overlapping calls with a barrier");
+    throw_with_message(MPI_ERR_UNSUPPORTED_OPERATION,
+                       "atomic mode is not supported; order overlapping calls with a barrier");
   });
 }
 
@@ -156,14 +156,15 @@ void File::set_view(MPI_Offset displacement, MPI_Datatype elementary_type, MPI_D
     check_condition(representation != nullptr, MPI_ERR_ARG);
     if (strcasecmp(representation, "native") != 0 && strcasecmp(representation, "internal") != 0) {
       check_condition(communicator_->get_rank() == 0, MPI_ERR_UNSUPPORTED_DATAREP);
-      throw_reported_error(MPI_ERR_UNSUPPORTED_DATAREP, file_.path,
-                           std::string("the data representation \"") + representation +
-                               R"(" is not supported; use "native")");
+      throw_with_message(MPI_ERR_UNSUPPORTED_DATAREP, std::string("the data representation \"") +
+                                                          representation +
+                                                          R"(" is not supported; use "native")");
     }
     if (is_sequential && displacement == MPI_DISPLACEMENT_CURRENT) {
       displacement = view_.get_file_offset(shared_position);
     }
-    view = View(displacement, elementary_type, file_type, representation);
+    view =
+        View(displacement, elementary_type, file_type, representation, !has_mode(MPI_MODE_RDONLY));
     return 0;
   };
   view_error_class_ =

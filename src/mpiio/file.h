@@ -26,7 +26,10 @@ class File {
  public:
   File(MPI_File handle, OpenedFile opened);
 
-  MPI_File get_handle() const { return handle_; }
+  // Runs `action` as one MPI call, and returns its error code.
+  int run_call(const auto& action) const {
+    return report_result(handle_, file_.path, catch_error(action));
+  }
 
   // The results are the number of bytes transferred.
   int64_t transfer(const DataCall& call);

@@ -19,14 +19,32 @@ struct FileTable {
 // Never destroyed, because a File's destructor must not run after MPI_Finalize.
 FileTable& table = *new FileTable;
 
+// The MPI library takes some hints only at open, but then fails if they select other ranks as
+// aggregators.
+bool can_open_alone_with(MPI_Info info) {
+  if (info == MPI_INFO_NULL) return true;
+#ifdef MPICH
+  std::array<char, MPI_MAX_INFO_VAL + 1> hosts{"*"};
+  int is_set = 0;
+  PMPI_Info_get(info, "cb_config_list", MPI_MAX_INFO_VAL, hosts.data(), &is_set);
+  return hosts[0] == '*';
+#else
+  return false;
+#endif
+}
+
 // The handle inherits the error handler of MPI_FILE_NULL.
-int create_handle(MPI_File* handle) {
+int create_handle(MPI_File* handle, MPI_Info info = MPI_INFO_NULL) {
   // MPICH 4.0 releases a reference to that handler at close, without having taken one.
   MPI_Errhandler retained_handler = MPI_ERRHANDLER_NULL;
   PMPI_File_get_errhandler(MPI_FILE_NULL, &retained_handler);
   const FileDescriptor memory(memfd_create("ldfs-mpi-file", MFD_CLOEXEC));
   const std::string path = "/proc/self/fd/" + std::to_string(memory.get());
-  return table.open_in_library(MPI_COMM_SELF, path.c_str(), MPI_MODE_RDONLY, MPI_INFO_NULL, handle);
+  const bool passes_info = can_open_alone_with(info);
+  const int result = table.open_in_library(MPI_COMM_SELF, path.c_str(), MPI_MODE_RDONLY,
+                                           passes_info ? info : MPI_INFO_NULL, handle);
+  if (result == MPI_SUCCESS && !passes_info) PMPI_File_set_info(*handle, info);
+  return result;
 }
 
 bool is_intracommunicator(MPI_Comm communicator) {
@@ -54,17 +72,17 @@ int open_file(MPI_Comm communicator, const char* name, int access_mode, MPI_Info
               MPI_File* handle) {
   std::optional<OpenedFile> opened;
   MPI_File new_handle = MPI_FILE_NULL;
-  const int result = catch_error([&] {
+  int result = catch_error([&] {
     if (!name || !handle || !is_intracommunicator(communicator)) return;
     opened = open_collectively(communicator, name, access_mode);
     if (!opened) return;
     opened->communicator->run_collectively(
-        [&] { check_condition(create_handle(&new_handle) == MPI_SUCCESS, MPI_ERR_IO); });
+        [&] { check_condition(create_handle(&new_handle, info) == MPI_SUCCESS, MPI_ERR_IO); });
   });
   if (result != MPI_SUCCESS) {
     // Open MPI aborts if a program calls the handler of MPI_FILE_NULL itself.
     if (new_handle != MPI_FILE_NULL || create_handle(&new_handle) == MPI_SUCCESS) {
-      report_result(new_handle, result);
+      result = report_result(new_handle, name, result);
       table.close_in_library(&new_handle);
     }
     *handle = MPI_FILE_NULL;
@@ -72,7 +90,6 @@ int open_file(MPI_Comm communicator, const char* name, int access_mode, MPI_Info
   }
   if (!opened) return table.open_in_library(communicator, name, access_mode, info, handle);
 
-  if (info != MPI_INFO_NULL) PMPI_File_set_info(new_handle, info);
   const std::scoped_lock lock(table.mutex);
   table.files[new_handle] = std::make_unique<File>(new_handle, std::move(*opened));
   *handle = new_handle;
@@ -82,16 +99,11 @@ int open_file(MPI_Comm communicator, const char* name, int access_mode, MPI_Info
 int close_file(MPI_File* handle) {
   File* const file = handle ? find_file(*handle) : nullptr;
   if (!file) return table.close_in_library(handle);
-  const int result = report_result(*handle, catch_error([&] { file->close(); }));
+  const int result = file->run_call([&] { file->close(); });
   std::unique_lock lock(table.mutex);
   const auto entry = table.files.extract(*handle);
   lock.unlock();
   table.close_in_library(handle);
-  return result;
-}
-
-int report_result(MPI_File handle, int result) {
-  if (result != MPI_SUCCESS) PMPI_File_call_errhandler(handle, result);
   return result;
 }
 

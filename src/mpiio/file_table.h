@@ -17,7 +17,4 @@ int open_file(MPI_Comm communicator, const char* name, int access_mode, MPI_Info
               MPI_File* handle);
 int close_file(MPI_File* handle);
 
-// Calls the error handler of `handle` unless `result` is MPI_SUCCESS, and returns `result`.
-int report_result(MPI_File handle, int result);
-
 }  // namespace ldfs::mpiio

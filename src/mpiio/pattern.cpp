@@ -19,6 +19,7 @@ int64_t multiply_checked(int64_t left, int64_t right) {
 }
 
 Pattern Pattern::shift(int64_t distance) const {
+  if (size_ == 0) return *this;
   add_checked(get_end_offset(), distance);
   Pattern result = *this;
   result.offset_ = add_checked(offset_, distance);
@@ -39,11 +40,19 @@ Pattern Pattern::repeat(int64_t count, int64_t stride) const {
            .end_offset = add_checked(get_end_offset(), std::max<int64_t>(last_origin, 0)),
            .range_count = get_range_count() * count,
            .shortest_length = get_shortest_length(),
-           .is_ascending = is_ascending() && stride >= get_end_offset() - get_lowest_offset()});
+           .last_start = get_last_start() + last_origin,
+           .order = get_order_before(get_lowest_offset() + stride)});
   return result;
 }
 
-bool Pattern::is_ascending() const { return !node_ || node_->is_ascending; }
+Order Pattern::get_order_before(int64_t offset) const {
+  if (offset >= get_end_offset()) return get_order();
+  return std::max(get_order(),
+                  offset >= get_last_start() ? Order::kOverlapping : Order::kUnordered);
+}
+
+Order Pattern::get_order() const { return node_ ? node_->order : Order::kAscending; }
+int64_t Pattern::get_last_start() const { return offset_ + (node_ ? node_->last_start : 0); }
 int64_t Pattern::get_lowest_offset() const { return offset_ + (node_ ? node_->lowest_offset : 0); }
 int64_t Pattern::get_end_offset() const { return offset_ + (node_ ? node_->end_offset : size_); }
 int64_t Pattern::get_range_count() const { return node_ ? node_->range_count : 1; }
@@ -83,8 +92,10 @@ void Pattern::Builder::append(Pattern pattern) {
 Pattern Pattern::Builder::build() && {
   if (node_.parts.empty()) return Pattern();
   if (node_.parts.size() == 1) return node_.parts.front().pattern;
-  for (const auto& [pattern, end_position] : node_.parts) {
-    node_.is_ascending &= pattern.is_ascending() && pattern.get_lowest_offset() >= node_.end_offset;
+  node_.last_start = node_.parts.back().pattern.get_last_start();
+  for (auto part = node_.parts.rbegin(); part != node_.parts.rend(); ++part) {
+    const Pattern& pattern = part->pattern;
+    node_.order = std::max(node_.order, pattern.get_order_before(node_.lowest_offset));
     node_.lowest_offset = std::min(node_.lowest_offset, pattern.get_lowest_offset());
     node_.end_offset = std::max(node_.end_offset, pattern.get_end_offset());
     node_.range_count += pattern.get_range_count();

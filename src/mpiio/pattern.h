@@ -7,6 +7,10 @@
 
 namespace ldfs::mpiio {
 
+// How each range of a pattern starts: at or after the end of the earlier ones, at or after their
+// starts, or anywhere.
+enum class Order : uint8_t { kAscending, kOverlapping, kUnordered };
+
 // The byte ranges of a datatype, in the order of its type map, as a tree that is no larger than the
 // datatype's description. A "position" counts data bytes; an "offset" also counts the gaps.
 class Pattern {
@@ -20,8 +24,7 @@ class Pattern {
 
   int64_t get_size() const { return size_; }
   bool is_contiguous() const { return !node_; }
-  // Whether each range starts at or after the end of the previous one.
-  bool is_ascending() const;
+  Order get_order() const;
   int64_t get_lowest_offset() const;
   int64_t get_end_offset() const;
   int64_t get_range_count() const;
@@ -39,6 +42,9 @@ class Pattern {
   struct Node;
 
   int64_t get_shortest_length() const;
+  int64_t get_last_start() const;
+  // Returns the order of this pattern when a range at `offset` follows it.
+  Order get_order_before(int64_t offset) const;
 
   int64_t offset_ = 0;
   int64_t size_;
@@ -59,7 +65,8 @@ struct Pattern::Node {
   int64_t end_offset = INT64_MIN;
   int64_t range_count = 0;
   int64_t shortest_length = INT64_MAX;
-  bool is_ascending = true;
+  int64_t last_start = 0;
+  Order order = Order::kAscending;
 };
 
 // Concatenates patterns, and merges adjacent ranges.

@@ -15,7 +15,7 @@ bool SharedPointer::read_new_entries() {
   for (;;) {
     const ssize_t size = pread(log_.descriptor.get(), entries.data(),
                                entries.size() * sizeof(Entry), known_.entry_count * sizeof(Entry));
-    check_system_call(size >= 0, log_.path, "read");
+    check_system_call(size >= 0, "read of the shared pointer's file");
     const size_t entry_count = size / sizeof(Entry);
     for (const Entry& entry : std::span(entries).first(entry_count)) {
       ++known_.entry_count;
@@ -33,7 +33,7 @@ int64_t SharedPointer::get_position() {
   if (!log_.descriptor.is_open()) {
     const int descriptor = open(log_.path.c_str(), kLogFlags);
     if (descriptor < 0 && errno == ENOENT) return known_.position;
-    check_system_call(descriptor >= 0, log_.path, "open");
+    check_system_call(descriptor >= 0, "open of the shared pointer's file");
     log_.descriptor = FileDescriptor(descriptor);
   }
   read_new_entries();
@@ -48,15 +48,15 @@ int64_t SharedPointer::advance(int64_t length) {
   }
   if (!log_.descriptor.is_open()) {
     const int descriptor = open(log_.path.c_str(), kLogFlags | O_CREAT, 0600);
-    check_system_call(descriptor >= 0, log_.path, "open");
+    check_system_call(descriptor >= 0, "open of the shared pointer's file");
     log_.descriptor = FileDescriptor(descriptor);
   }
   is_uncertain_ = true;
   const Entry entry{communicator_.get_rank(), length};
-  check_system_call(write(log_.descriptor.get(), &entry, sizeof(entry)) == sizeof(entry), log_.path,
-                    "append");
+  check_system_call(write(log_.descriptor.get(), &entry, sizeof(entry)) == sizeof(entry),
+                    "append of the shared pointer's file");
   if (!read_new_entries()) {
-    throw_reported_error(MPI_ERR_IO, log_.path, "another process has changed this file");
+    throw_with_message(MPI_ERR_IO, "another process has changed the shared pointer's file");
   }
   is_uncertain_ = false;
   ++own_.entry_count;

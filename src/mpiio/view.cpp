@@ -5,17 +5,37 @@
 #include "mpiio/error.h"
 
 namespace ldfs::mpiio {
+namespace {
+
+TypeLayout decode_view_type(MPI_Datatype type, bool is_writable) {
+  TypeLayout layout = decode_datatype(type);
+  const Order max_order = is_writable ? Order::kAscending : Order::kOverlapping;
+  if (layout.pattern.get_lowest_offset() < 0 || layout.pattern.get_order() > max_order) {
+    throw_with_message(MPI_ERR_IO,
+                       "the displacements in etype and filetype must not be negative or decrease, "
+                       "nor overlap in a writable file");
+  }
+  return layout;
+}
+
+}  // namespace
 
 View::View(MPI_Offset displacement, MPI_Datatype elementary_type, MPI_Datatype file_type,
-           std::string representation)
+           std::string representation, bool is_writable)
     : displacement_(displacement),
-      elementary_size_(std::max<int64_t>(decode_datatype(elementary_type).pattern.get_size(), 1)),
-      layout_(decode_datatype(file_type)),
+      elementary_size_(
+          std::max<int64_t>(decode_view_type(elementary_type, is_writable).pattern.get_size(), 1)),
+      layout_(decode_view_type(file_type, is_writable)),
       elementary_type_(Datatype::duplicate(elementary_type)),
       file_type_(Datatype::duplicate(file_type)),
       representation_(std::move(representation)) {
-  check_condition(displacement >= 0 && layout_.pattern.get_size() % elementary_size_ == 0,
-                  MPI_ERR_ARG);
+  if (displacement < 0) {
+    throw_with_message(MPI_ERR_ARG,
+                       "the view's displacement is negative: " + std::to_string(displacement));
+  }
+  if (layout_.pattern.get_size() % elementary_size_ != 0) {
+    throw_with_message(MPI_ERR_ARG, "the size of filetype is not a multiple of the size of etype");
+  }
 }
 
 void View::get_arguments(MPI_Offset* displacement, MPI_Datatype* elementary_type,

@@ -10,7 +10,7 @@ class View {
  public:
   View() = default;
   View(MPI_Offset displacement, MPI_Datatype elementary_type, MPI_Datatype file_type,
-       std::string representation);
+       std::string representation, bool is_writable);
 
   // The caller owns the returned types, as in MPI_File_get_view.
   void get_arguments(MPI_Offset* displacement, MPI_Datatype* elementary_type,
