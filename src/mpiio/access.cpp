@@ -7,7 +7,7 @@
 namespace ldfs::mpiio {
 namespace {
 
-constexpr int64_t kMaxListRangeCount = 512 * 1024;
+constexpr int64_t kMaxListRangeCount = 500'000;
 
 }  // namespace
 

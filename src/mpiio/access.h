@@ -16,6 +16,7 @@ using preload::Operation;
 struct MountFile {
   FileDescriptor descriptor;
   std::string path;
+  int64_t stripe_size = 0;
 
   // Returns the number of bytes transferred, which is short only at the end of the file.
   int64_t transfer_list(Operation operation, std::span<const ListRange> ranges,

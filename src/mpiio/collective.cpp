@@ -1,5 +1,7 @@
 #include "mpiio/collective.h"
 
+#include "mpiio/exchange.h"
+
 namespace ldfs::mpiio {
 namespace {
 
@@ -47,27 +49,28 @@ struct Remainder {
   }
 };
 
-}  // namespace
-
-Window CollectiveTransfer::plan_window(int64_t begin, int64_t end) const {
-  const int64_t offset = begin - begin % stripe_size_;
-  const int64_t stripe_count = divide_rounding_up(end - offset, stripe_size_);
-  const int64_t aggregator_count =
-      std::min<int64_t>(communicator_.get_rank_count(), kMaxAggregatorCount);
+// Returns a window that starts at or before `begin`, and covers no stripe from `end` on.
+Window plan_window(int64_t begin, int64_t end, int64_t stripe_size, int rank_count) {
+  const int64_t offset = begin - begin % stripe_size;
+  const int64_t stripe_count = divide_rounding_up(end - offset, stripe_size);
+  const int64_t aggregator_count = std::min<int64_t>(rank_count, kMaxAggregatorCount);
   const int64_t stripes_per_domain =
-      std::min(divide_rounding_up(stripe_count, aggregator_count), kMaxDomainSize / stripe_size_);
-  return {offset, stripes_per_domain * stripe_size_,
+      std::min(divide_rounding_up(stripe_count, aggregator_count), kMaxDomainSize / stripe_size);
+  return {offset, stripes_per_domain * stripe_size,
           std::min(aggregator_count, divide_rounding_up(stripe_count, stripes_per_domain))};
 }
 
-int64_t CollectiveTransfer::transfer(const std::function<Access()>& make_access) {
+}  // namespace
+
+int64_t run_collective_transfer(const Communicator& communicator, const MountFile& file,
+                                const std::function<Access()>& make_access) {
   Access access;
   int64_t position = 0;
   int64_t byte_count = 0;
-  Remainder remainder = Remainder::decode(communicator_.reduce_values([&](Reduction& values) {
+  Remainder remainder = Remainder::decode(communicator.reduce_values([&](Reduction& values) {
     access = make_access();
-    if (communicator_.get_rank_count() == 1 || !needs_exchange(access)) {
-      byte_count = transfer_independently(file_, access);
+    if (communicator.get_rank_count() == 1 || !needs_exchange(access)) {
+      byte_count = transfer_independently(file, access);
       position = access.get_length();
     }
     Remainder::encode(access, position, values);
@@ -75,25 +78,27 @@ int64_t CollectiveTransfer::transfer(const std::function<Access()>& make_access)
   if (remainder.byte_count == 0) return byte_count;
 
   if ((remainder.end - remainder.begin) / kMaxSpanPerByte > remainder.byte_count) {
-    communicator_.run_collectively([&] {
-      if (position == 0) byte_count = transfer_independently(file_, access);
+    communicator.run_collectively([&] {
+      if (position == 0) byte_count = transfer_independently(file, access);
     });
     return byte_count;
   }
 
+  Exchange exchange(communicator, file);
   while (remainder.byte_count > 0) {
-    const int64_t aligned_end = remainder.round_end - remainder.round_end % stripe_size_;
+    const int64_t aligned_end = remainder.round_end - remainder.round_end % file.stripe_size;
     int64_t end =
         std::min(remainder.end, aligned_end > remainder.begin ? aligned_end : remainder.round_end);
-    const Window window = plan_window(remainder.begin, end);
+    const Window window =
+        plan_window(remainder.begin, end, file.stripe_size, communicator.get_rank_count());
     end = window.offset + std::min(end - window.offset, window.domain_count * window.domain_size);
     const int64_t end_position = std::clamp(access.view.find_position(end) - access.view_position,
                                             position, access.get_length());
     const Exchange::Result result =
-        exchange_.run_round(window, access, position, end_position - position);
+        exchange.run_round(window, access, position, end_position - position);
     byte_count += result.byte_count;
     position = end_position;
-    remainder = Remainder::decode(communicator_.reduce_values([&](Reduction& values) {
+    remainder = Remainder::decode(communicator.reduce_values([&](Reduction& values) {
       check_result(result.error_class);
       Remainder::encode(access, position, values);
     }));

@@ -69,7 +69,7 @@ void open_on_first_rank(const char* path, MountFile& file, Announcement& announc
 std::optional<OpenedFile> open_collectively(MPI_Comm communicator, const char* name,
                                             int access_mode) {
   const char* const path = preload::remove_driver_prefix(name);
-  MountFile file{.path = make_absolute_path(path)};
+  MountFile file{.path = make_absolute_path(path), .stripe_size = 1 << 20};
   int rank = 0;
   PMPI_Comm_rank(communicator, &rank);
   Announcement announcement{.access_mode = access_mode};
@@ -93,7 +93,7 @@ std::optional<OpenedFile> open_collectively(MPI_Comm communicator, const char* n
   return OpenedFile{.communicator = std::move(duplicate),
                     .file = std::move(file),
                     .access_mode = access_mode,
-                    .stripe_size = 1 << 20,
+
                     .initial_position = announcement.initial_position,
                     .pointer_log_path = std::move(log_path)};
 }

@@ -11,7 +11,6 @@ struct OpenedFile {
   std::unique_ptr<Communicator> communicator;
   MountFile file;
   int access_mode = 0;
-  int64_t stripe_size = 0;
   int64_t initial_position = 0;
   std::string pointer_log_path;
 };

@@ -1,15 +1,28 @@
 #include "mpiio/exchange.h"
 
+#include <atomic>
 #include <cstring>
 #include <utility>
 
 namespace ldfs::mpiio {
+
+struct ExchangeBuffers {
+  std::vector<DomainRange> outgoing_ranges;
+  ScratchArray<char> packed_data;
+  ScratchArray<DomainRange> staged_ranges;
+  ScratchArray<char> staged_data;
+  DomainBuffer domain;
+};
+
 namespace {
 
 constexpr int kRangeTag = 0;
 constexpr int kDataTag = 1;
 // Shares overlap if ranks read the same bytes, so their sum has no bound.
 constexpr size_t kMaxStagedBytes = size_t{8} << 20U;
+
+// Those of the last call on any file.
+std::atomic<ExchangeBuffers*> spare_buffers = nullptr;
 
 void copy_packed_data(const Access& access, int64_t position, int64_t length, char* data) {
   access.memory.visit_ranges(position, length, [&](int64_t address, size_t count) {
@@ -24,6 +37,13 @@ void copy_packed_data(const Access& access, int64_t position, int64_t length, ch
 
 }  // namespace
 
+Exchange::Exchange(const Communicator& communicator, const MountFile& file)
+    : communicator_(communicator), file_(file), buffers_(spare_buffers.exchange(nullptr)) {
+  if (!buffers_) buffers_ = std::make_unique<ExchangeBuffers>();
+}
+
+Exchange::~Exchange() { buffers_.reset(spare_buffers.exchange(buffers_.release())); }
+
 // Even spacing spreads a few domains over the nodes, which usually hold consecutive ranks.
 int Exchange::get_aggregator(const Window& window, int64_t domain_index) const {
   return static_cast<int>(domain_index * communicator_.get_rank_count() / window.domain_count);
@@ -32,7 +52,7 @@ int Exchange::get_aggregator(const Window& window, int64_t domain_index) const {
 void Exchange::divide_ranges(const Window& window, const Access& access, int64_t position,
                              int64_t length) {
   outgoing_shares_.assign(communicator_.get_rank_count(), {});
-  outgoing_ranges_.clear();
+  buffers_->outgoing_ranges.clear();
   Share* share = nullptr;
   int64_t domain_offset = window.offset - window.domain_size;
   const auto add_range = [&](int64_t offset, int64_t remaining_length) {
@@ -45,7 +65,7 @@ void Exchange::divide_ranges(const Window& window, const Access& access, int64_t
       }
       const uint32_t begin = offset - domain_offset;
       const uint32_t count = std::min(remaining_length, window.domain_size - begin);
-      outgoing_ranges_.push_back({begin, count});
+      buffers_->outgoing_ranges.push_back({begin, count});
       ++share->range_count;
       share->byte_count += count;
       share->end = begin + count;
@@ -66,7 +86,7 @@ Exchange::Result Exchange::run_round(const Window& window, const Access& access,
                  sizeof(Share), MPI_BYTE, handle, sends.add_request());
   const bool is_write = access.operation == Operation::kWrite;
   const bool is_packed = !access.memory.is_contiguous();
-  char* const data = is_packed ? packed_data_.reserve(length)
+  char* const data = is_packed ? buffers_->packed_data.reserve(length)
                                : convert_to_pointer(access.memory.get_lowest_offset() + position);
   if (is_packed && is_write) copy_packed_data(access, position, length, data);
   sends.wait_for_all();
@@ -74,7 +94,7 @@ Exchange::Result Exchange::run_round(const Window& window, const Access& access,
   // Every rank starts all its transfers before it serves, so aggregators never wait in a cycle.
   RequestSet receives;
   std::vector<MPI_Status> statuses;
-  const DomainRange* share_ranges = outgoing_ranges_.data();
+  const DomainRange* share_ranges = buffers_->outgoing_ranges.data();
   char* share_data = data;
   int64_t own_domain_offset = -1;
   for (int64_t index = 0; index < window.domain_count; ++index) {
@@ -113,7 +133,7 @@ Exchange::Result Exchange::run_round(const Window& window, const Access& access,
 
   // This comes last, because a rank that waits for its mount does not advance its messages.
   if (own_domain_offset >= 0 && is_write) {
-    result.error_class = catch_error([&] { domain_.write_stored_ranges(file_); });
+    result.error_class = catch_error([&] { buffers_->domain.write_stored_ranges(file_); });
   }
   return result;
 }
@@ -125,20 +145,20 @@ int Exchange::serve_domain(Operation operation, int64_t file_offset) {
     if (share.range_count > 0) begin = std::min(begin, share.begin);
     end = std::max(end, share.end);
   }
-  domain_.reset(file_offset, end);
+  buffers_->domain.reset(file_offset, end);
   int error_class = MPI_SUCCESS;
   if (operation == Operation::kRead && end > 0) {
     // After a failure, the replies are empty.
-    error_class = catch_error([&] { domain_.read_span(file_, begin, end); });
+    error_class = catch_error([&] { buffers_->domain.read_span(file_, begin, end); });
   }
   for (int next_rank = 0; next_rank < communicator_.get_rank_count();) {
     RequestSet replies;
     for (const auto& [rank, ranges, data] : receive_shares(operation, next_rank)) {
       if (operation == Operation::kWrite) {
-        domain_.store_ranges(ranges, data.data());
+        buffers_->domain.store_ranges(ranges, data.data());
       } else {
-        PMPI_Isend(data.data(), domain_.load_ranges(ranges, data.data()), MPI_BYTE, rank, kDataTag,
-                   communicator_.get(), replies.add_request());
+        PMPI_Isend(data.data(), buffers_->domain.load_ranges(ranges, data.data()), MPI_BYTE, rank,
+                   kDataTag, communicator_.get(), replies.add_request());
       }
     }
     replies.wait_for_all();
@@ -159,8 +179,8 @@ std::vector<Exchange::StagedShare> Exchange::receive_shares(Operation operation,
     byte_count += share.byte_count;
   }
 
-  DomainRange* ranges = staged_ranges_.reserve(range_count);
-  char* data = staged_data_.reserve(byte_count);
+  DomainRange* ranges = buffers_->staged_ranges.reserve(range_count);
+  char* data = buffers_->staged_data.reserve(byte_count);
   std::vector<StagedShare> shares;
   RequestSet requests;
   for (int rank = first_rank; rank < next_rank; ++rank) {

@@ -12,8 +12,10 @@ struct Window {
   int64_t domain_count;  // At most the number of ranks.
 };
 
-// One round of two-phase I/O. Each domain has one rank as its aggregator, which exchanges the
-// domain's data with the other ranks and makes one call to its mount.
+struct ExchangeBuffers;
+
+// The rounds of two-phase I/O in one call. Each domain has one rank as its aggregator, which
+// exchanges the domain's data with the other ranks and makes one call to its mount.
 class Exchange {
  public:
   struct Result {
@@ -21,8 +23,10 @@ class Exchange {
     int error_class = MPI_SUCCESS;  // Of this rank's work as an aggregator.
   };
 
-  Exchange(const Communicator& communicator, const MountFile& file)
-      : communicator_(communicator), file_(file) {}
+  Exchange(const Communicator& communicator, const MountFile& file);
+  Exchange(const Exchange&) = delete;
+  Exchange& operator=(const Exchange&) = delete;
+  ~Exchange();
 
   // Collective. Transfers `length` bytes of `access` from `position` on, which are ascending and
   // lie in `window`. A failed allocation ends the process, since other ranks would wait forever.
@@ -53,15 +57,9 @@ class Exchange {
 
   const Communicator& communicator_;
   const MountFile& file_;
-
   std::vector<Share> outgoing_shares_;  // By aggregator rank.
-  std::vector<DomainRange> outgoing_ranges_;
-  ScratchArray<char> packed_data_;
-
   std::vector<Share> incoming_shares_;  // By source rank.
-  ScratchArray<DomainRange> staged_ranges_;
-  ScratchArray<char> staged_data_;
-  DomainBuffer domain_;
+  std::unique_ptr<ExchangeBuffers> buffers_;
 };
 
 }  // namespace ldfs::mpiio

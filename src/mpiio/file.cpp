@@ -4,6 +4,8 @@
 #include <strings.h>
 #include <unistd.h>
 
+#include "mpiio/collective.h"
+
 namespace ldfs::mpiio {
 namespace {
 
@@ -21,8 +23,8 @@ File::File(MPI_File handle, OpenedFile opened)
       file_(std::move(opened.file)),
       access_mode_(opened.access_mode),
       position_(opened.initial_position),
-      shared_pointer_(*communicator_, std::move(opened.pointer_log_path), opened.initial_position),
-      collective_(*communicator_, file_, opened.stripe_size) {}
+      shared_pointer_(*communicator_, std::move(opened.pointer_log_path), opened.initial_position) {
+}
 
 void File::check_random_access() const {
   check_condition(!has_mode(MPI_MODE_SEQUENTIAL), MPI_ERR_UNSUPPORTED_OPERATION);
@@ -60,14 +62,15 @@ int64_t File::transfer(const DataCall& call) {
 
 int64_t File::transfer_collectively(const DataCall& call) {
   if (call.positioning != Positioning::kShared) {
-    return collective_.transfer([&] { return make_access(call); });
+    return run_collective_transfer(*communicator_, file_, [&] { return make_access(call); });
   }
   Pattern memory;
   const int64_t position = shared_pointer_.advance_in_rank_order([&] {
     memory = decode_memory(call);
     return memory.get_size();
   });
-  return collective_.transfer([&] { return view_.make_access(call.operation, memory, position); });
+  return run_collective_transfer(
+      *communicator_, file_, [&] { return view_.make_access(call.operation, memory, position); });
 }
 
 void File::begin_split_transfer(const DataCall& call) {

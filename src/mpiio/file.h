@@ -2,8 +2,8 @@
 
 #include <atomic>
 
-#include "mpiio/collective.h"
 #include "mpiio/collective_open.h"
+#include "mpiio/exchange.h"
 #include "mpiio/shared_pointer.h"
 #include "mpiio/view.h"
 
@@ -78,7 +78,6 @@ class File {
   int view_error_class_ = MPI_SUCCESS;
   std::atomic<int64_t> position_;
   SharedPointer shared_pointer_;
-  CollectiveTransfer collective_;
   std::optional<Exchange::Result> split_result_;
 };
 
