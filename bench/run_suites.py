@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
-from suites import failover, longevity, mount, partition, scale, throughput
+from suites import applications, failover, longevity, mount, partition, scale, throughput
 from suites.measurement import Figures
 
 SUITES: dict[str, Callable[[Path], Figures]] = {
@@ -18,6 +18,8 @@ SUITES: dict[str, Callable[[Path], Figures]] = {
     "routes": throughput.measure_routes,
     "ingest": throughput.measure_ingest,
     "mount": mount.measure_mount,
+    "mpi-io": applications.measure_mpi_io,
+    "fortran": applications.measure_fortran,
     "names": mount.measure_names,
     "failover": failover.measure_failover,
     "partition": partition.measure_partition,

@@ -1,0 +1,83 @@
+"""MPI-IO and Fortran programs under `ldfs run`."""
+
+import subprocess
+from pathlib import Path
+
+from harness.mpi import LDFS_RUN, make_launcher
+from suites.measurement import (
+    COMMAND_TIMEOUT_SECONDS,
+    GIB,
+    Figures,
+    remove_files,
+    run_bench,
+    start_cluster,
+)
+from suites.mount import start_mounts
+
+PROGRAM_DIRECTORY = Path(__file__).resolve().parents[1] / "programs"
+RANK_COUNT = 32
+MOUNT_COUNT = 4
+PATTERN_SIZES = {"records": 2 * GIB, "blocks": 2 * GIB, "tiles": 2 * GIB, "scattered": GIB // 2}
+# ROMIO takes the first ranks of this host as its aggregators.
+ROMIO_HINTS = (
+    "romio_cb_write enable\nromio_cb_read enable\nromio_ds_write disable\n"
+    f"cb_config_list *:{MOUNT_COUNT}\n"
+)
+
+
+def compile_program(compiler: str, source_name: str, output_directory: Path) -> Path:
+    program = output_directory / Path(source_name).stem
+    subprocess.run([compiler, "-O2", "-o", program, PROGRAM_DIRECTORY / source_name], check=True)
+    return program
+
+
+def run_for_numbers(*command: object) -> list[float]:
+    output = subprocess.check_output(
+        list(map(str, command)), stdin=subprocess.DEVNULL, timeout=COMMAND_TIMEOUT_SECONDS
+    )
+    return list(map(float, output.split()))
+
+
+def measure_mpi_io(directory: Path) -> Figures:
+    """Collective calls under MPICH, against ROMIO's unsafe buffering and the C API, in s/GiB."""
+    with start_cluster(directory) as cluster, start_mounts(cluster, MOUNT_COUNT) as mounts:
+        program = compile_program("mpicc.mpich", "mpi_patterns.c", cluster.directory)
+        hints_path = cluster.directory / "hints"
+        hints_path.write_text(ROMIO_HINTS)
+        paths = [mounts[rank % MOUNT_COUNT] / "state" for rank in range(RANK_COUNT)]
+        # With the MPI library first in LD_PRELOAD, ROMIO runs on the preload library's pwrite.
+        variants = {
+            "ldfs": ([], sorted(paths)),
+            "romio": (["LD_PRELOAD=libmpich.so.12", f"ROMIO_HINTS={hints_path}"], paths),
+        }
+
+        for _ in range(2):  # The first pass allocates the servers' segments.
+            checkpoint = run_bench(
+                cluster, "checkpoint", "/state", writers=RANK_COUNT, size=2 * GIB
+            )
+            restore = run_bench(cluster, "restore", "/state", readers=RANK_COUNT, size=2 * GIB)
+            remove_files(cluster, "/state")
+        yield "c_api_write", checkpoint["seconds"] / 2
+        yield "c_api_read", restore["seconds"] / 2
+
+        for pattern, size in PATTERN_SIZES.items():
+            for name, (variables, rank_paths) in variants.items():
+                prefix = [*make_launcher("mpich", RANK_COUNT), "env", *variables, *LDFS_RUN]
+                byte_count, write_seconds, read_seconds = run_for_numbers(
+                    *prefix, program, pattern, size, *rank_paths
+                )
+                remove_files(cluster, "/state")
+                yield f"{pattern}_{name}_write", write_seconds * GIB / byte_count
+                yield f"{pattern}_{name}_read", read_seconds * GIB / byte_count
+
+
+def measure_fortran(directory: Path) -> Figures:
+    """The time under `ldfs run` as a multiple of the time without it."""
+    with start_cluster(directory) as cluster, start_mounts(cluster, 1) as mounts:
+        program = compile_program("gfortran", "fortran_records.f90", cluster.directory)
+        run_for_numbers(program, "array", mounts[0] / "state")
+        for layout in ("array", "section", "big_endian"):
+            command = [program, layout, mounts[0] / "state"]
+            [reference_seconds] = run_for_numbers(*command)
+            [seconds] = run_for_numbers(*LDFS_RUN, *command)
+            yield f"fortran_{layout}_ratio", seconds / reference_seconds
