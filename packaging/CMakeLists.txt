@@ -18,6 +18,7 @@ install(FILES systemd/ldfs-mount@.service DESTINATION lib/systemd/system)
 install(FILES systemd/ldfs-manager@.service systemd/ldfs-server@.service
         DESTINATION lib/systemd/system COMPONENT server)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME ldfs)
+install(FILES profile.sh DESTINATION share/ldfs)
 install(FILES alerts.yml DESTINATION share/ldfs COMPONENT server)
 install(FILES ../CHANGELOG.md ../README.md DESTINATION share/doc/ldfs)
 install(FILES ../LICENSE DESTINATION share/doc/ldfs-client RENAME copyright)

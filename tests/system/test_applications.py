@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from harness.build import REPOSITORY_ROOT
 from harness.mount import APPLICATION_DIRECTORY, build_application
 from harness.mpi import LDFS_RUN, make_launcher
 from harness.process import DEFAULT_TIMEOUT, wait_until
@@ -65,6 +66,16 @@ def test_romio_data_sieving_aborts_without_ldfs_run(mounts):
     exit_status, output = run_case(command, "strided", mounts)
     assert exit_status != 0
     assert "wrong_bytes" not in output
+    assert (mounts[0] / "checkpoint").stat().st_size == 0
+
+
+def test_open_mpi_shared_pointer_fails_with_the_package_profile_and_without_ldfs_run(mounts):
+    # A job on several nodes cannot use the component "sm".
+    script = '. "$0"; OMPI_MCA_sharedfp=$OMPI_MCA_sharedfp,sm exec "$@"'
+    shell = ["sh", "-c", script, REPOSITORY_ROOT / "packaging/profile.sh"]
+    command = [*shell, *make_mpi_command("openmpi", "mpiio")]
+    check_case(command, "contiguous", mounts)
+    assert run_case(command, "ordered", mounts)[0] != 0
     assert (mounts[0] / "checkpoint").stat().st_size == 0
 
 

@@ -23,7 +23,9 @@ def test_failed_fortran_write_ends_the_program_and_changes_no_other_record(clust
     # A fully static program ignores the preload library, and only runs without its buffer.
     writers = [start_fortran_writer(mount, "static", "unformatted")]
     for linkage in ("shared", "static_runtime"):
-        writers += [start_fortran_writer(mount, linkage, form) for form in ("unformatted", "formatted")]
+        writers += [
+            start_fortran_writer(mount, linkage, form) for form in ("unformatted", "formatted")
+        ]
 
     cluster.pause(*cluster.get_node_names("server"))
     for _, process in writers:
