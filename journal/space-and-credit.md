@@ -38,3 +38,8 @@ Each such write is padded to 4 KiB, and compaction ignores up to 4 KiB of garbag
 Any fixed reserve also stops a returning server of a nearly full cluster from fetching the few records that it missed.
 A reserve that follows the source's free space has the same flaw, or shrinks to zero. So the reserve, 1/16, applies only to a
 copy that starts from nothing. The cost: a replaced disk of a cluster that is over 94% full stays incomplete until files are deleted.
+
+## When a server is full
+
+The first threshold, 1/64 of the capacity, was below one record on the smallest server of the fill test. Writes then failed while
+the server did not count as full, in 8 of 24 seeds. At 1/32, two of the largest records fit on any server of 256 MiB or more.

@@ -10,7 +10,7 @@ class FullDetector {
   bool is_full(const StoreSpace& space, TimePoint now) {
     // Reclamation makes no progress on a file system that another program has filled.
     constexpr Duration kReclamationTimeout = 2s;
-    const uint64_t min_bytes = std::min(space.capacity_bytes / 64, uint64_t{4} * kMaxStripeSize);
+    const uint64_t min_bytes = std::min(space.capacity_bytes / 32, uint64_t{4} * kMaxStripeSize);
     if (space.available_bytes >= (is_full_ ? 2 : 1) * min_bytes) {
       is_full_ = false;
       shortage_start_.reset();
