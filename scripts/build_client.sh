@@ -15,8 +15,9 @@ install_toolchain() {
   rm -rf "$output_directory"
   micromamba create --yes --prefix "$environment" --override-channels --channel conda-forge \
     --file "$package_list"
-  # conda-forge lacks this header-only library.
+  # Only the headers of these are used. conda-forge lacks the first, and allows one MPI at a time.
   ln -s /usr/include/protozero "$environment/include/"
+  pkg-config --path mpich ompi-c | xargs ln -s --target-directory "$environment/lib/pkgconfig"
   cp "$package_list" "$environment/package-list"
 }
 
