@@ -90,6 +90,9 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
         random.draw_bool(0.8) ? ManagerLoss::kAmidFaults : ManagerLoss::kWhenHealthy;
   }
   options.cluster.manager.namespace_copy_interval = random.draw_choice<Duration>({300ms, 15s});
+  options.workload.list_probability = random.draw_choice({0.0, 0.0, 0.1, 0.6});
+  options.cluster.server.read_memory_bytes = random.draw_choice({64 * kKiB, 128 * kMiB});
+  options.cluster.server.read_slice_cost = random.draw_choice({kKiB, 16 * kKiB, 2 * kMiB});
   if (options.mode == SwarmMode::kFullCluster) {
     ClusterOptions& cluster = options.cluster;
     StoreOptions& store = cluster.server.store;

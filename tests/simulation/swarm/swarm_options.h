@@ -24,6 +24,8 @@ struct WorkloadOptions {
   double short_timeout_probability = 0;
   // That a burst starts by unlinking a file or renaming another over it.
   double replace_probability = 0;
+  // That a read or write is a list call.
+  double list_probability = 0;
 };
 
 enum class SwarmMode : uint8_t {

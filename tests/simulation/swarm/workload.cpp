@@ -1,5 +1,7 @@
 #include "simulation/swarm/workload.h"
 
+#include "simulation/harness/list_calls.h"
+
 namespace ldfs {
 namespace {
 
@@ -132,6 +134,11 @@ Task<Status> Workload::run_call(ClientFile file) {
   if (random_.draw_bool(options_.truncate_probability)) {
     co_return co_await client.truncate_file(file, draw_offset(), timeout);
   }
+  if (random_.draw_bool(options_.list_probability)) {
+    co_return co_await (random_.draw_bool(options_.read_probability)
+                            ? read_list(file, draw_list(), timeout)
+                            : write_list(cluster_.get_recorder(), file, draw_list(), timeout));
+  }
   ByteRange range = draw_range();
   if (random_.draw_bool(options_.read_probability)) {
     if (random_.draw_bool(kLongReadProbability)) {
@@ -156,6 +163,22 @@ ByteRange Workload::draw_range() {
     length = random_.draw_between(1, random_.draw_choice({16U, 2 * options_.stripe_size}));
   }
   return {offset, std::min(offset + length, options_.max_file_size)};
+}
+
+// Mostly ascending with small gaps, so that the lists of several workers interleave.
+std::vector<ByteRange> Workload::draw_list() {
+  std::vector<ByteRange> ranges;
+  const uint64_t max_length = random_.draw_choice({16U, 100U, options_.stripe_size / 2});
+  uint64_t offset = draw_range().begin;
+  for (uint64_t count = random_.draw_between(2, 12); count > 0 && offset < options_.max_file_size;
+       --count) {
+    const uint64_t end =
+        std::min(offset + random_.draw_between(1, max_length), options_.max_file_size);
+    ranges.push_back({offset, end});
+    offset =
+        random_.draw_bool(0.03) ? draw_range().begin : end + random_.draw_below(2 * max_length);
+  }
+  return ranges;
 }
 
 // Favors the offsets on and next to page boundaries.

@@ -38,6 +38,7 @@ class Workload {
   Task<Status> replace_file(ClientNode& client, FileSlot& slot);
   Task<Status> run_call(ClientFile file);
   ByteRange draw_range();
+  std::vector<ByteRange> draw_list();
   uint64_t draw_offset();
   Duration draw_timeout();
 
