@@ -64,6 +64,16 @@ bool SimulatedNetwork::is_reachable(const SimulatedHost& source,
           !partitions_.contains({&source, &destination}));
 }
 
+Duration SimulatedNetwork::add_transfer(SimulatedHost& source, SimulatedHost& destination,
+                                        size_t size) {
+  const Duration now = events_.now();
+  const auto link = link_limits_.find(
+      std::pair<const SimulatedHost*, const SimulatedHost*>(&source, &destination));
+  return std::max({source.send_limit_.add_transfer(now, size),
+                   destination.receive_limit_.add_transfer(now, size),
+                   link == link_limits_.end() ? now : link->second.add_transfer(now, size)});
+}
+
 void SimulatedNetwork::retransmit_blocked() {
   for (const auto& receiver : std::exchange(blocked_receivers_, {})) receiver->retransmit();
 }

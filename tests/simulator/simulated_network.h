@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <functional>
@@ -27,6 +28,21 @@ struct SimulatedNetworkOptions {
   double short_write_probability = 0;
   // That closing a stream discards a random suffix of its bytes in flight, unless they are held.
   double discard_on_close_probability = 0;
+  // Whether blocked bytes wait for TCP's next retransmission after a partition has healed.
+  bool has_retransmission_backoff = false;
+};
+
+// A first-in, first-out queue with a fixed rate.
+struct RateLimit {
+  uint64_t bytes_per_second = 0;  // 0 is unlimited.
+  Duration busy_until{};
+
+  // Returns when `size` bytes that enter at `now` have passed.
+  Duration add_transfer(Duration now, size_t size) {
+    if (bytes_per_second == 0) return now;
+    busy_until = std::max(busy_until, now) + Duration(size * std::nano::den / bytes_per_second);
+    return busy_until;
+  }
 };
 
 // One direction of a connection, as a proxy sees it. It stays valid after both ends have closed.
@@ -76,6 +92,11 @@ class SimulatedNetwork {
   void heal(const SimulatedHost& first, const SimulatedHost& second);
   void heal(const SimulatedHost& host);
   void heal_all();
+  // Limits what `source` delivers to `destination`. 0 is unlimited.
+  void set_link_rate(const SimulatedHost& source, const SimulatedHost& destination,
+                     uint64_t bytes_per_second) {
+    link_limits_[{&source, &destination}].bytes_per_second = bytes_per_second;
+  }
 
  private:
   friend class SimulatedHost;
@@ -87,6 +108,8 @@ class SimulatedNetwork {
   };
 
   bool is_reachable(const SimulatedHost& source, const SimulatedHost& destination) const;
+  // Returns when the bytes have passed all rate limits between the hosts.
+  Duration add_transfer(SimulatedHost& source, SimulatedHost& destination, size_t size);
   void retransmit_blocked();
 
   EventQueue& events_;
@@ -98,6 +121,8 @@ class SimulatedNetwork {
   std::map<std::string, SimulatedHost*> hosts_;
   std::map<std::string, Binding> bindings_;  // By address; never erased.
   absl::flat_hash_set<std::pair<const SimulatedHost*, const SimulatedHost*>> partitions_;
+  absl::flat_hash_map<std::pair<const SimulatedHost*, const SimulatedHost*>, RateLimit>
+      link_limits_;
   absl::flat_hash_set<const SimulatedHost*> isolated_hosts_;
   std::vector<std::shared_ptr<SimulatedSocket>> blocked_receivers_;
 };
@@ -120,8 +145,11 @@ class SimulatedHost final : public Network {
   std::vector<NetworkFlow> list_flows_to(const SimulatedHost& destination) const;
   // Added to the latency of everything that this host sends or receives.
   void set_extra_latency(Duration latency) { extra_latency_ = latency; }
-  // Limits what all connections together deliver to this host. 0 is unlimited.
-  void set_receive_rate(uint64_t bytes_per_second) { receive_rate_ = bytes_per_second; }
+  // Limit all connections of this host together. 0 is unlimited.
+  void set_send_rate(uint64_t bytes_per_second) { send_limit_.bytes_per_second = bytes_per_second; }
+  void set_receive_rate(uint64_t bytes_per_second) {
+    receive_limit_.bytes_per_second = bytes_per_second;
+  }
 
  private:
   friend class SimulatedNetwork;
@@ -136,8 +164,8 @@ class SimulatedHost final : public Network {
   EventOwner& owner_;
   bool has_power_ = true;
   Duration extra_latency_{};
-  uint64_t receive_rate_ = 0;
-  Duration receive_busy_until_{};
+  RateLimit send_limit_;
+  RateLimit receive_limit_;
   uint64_t sent_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   std::list<SimulatedSocket*> sockets_;

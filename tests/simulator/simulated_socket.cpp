@@ -14,6 +14,9 @@ constexpr Duration kArrivalGranularity = 10us;
 constexpr Duration kIterationTime = 1us;
 // A write of one packet passes the queue of a rate-limited host, as with fair queueing.
 constexpr size_t kMaxUnqueuedSize = 1500;
+// Linux's first retransmission timeouts. Both double with each attempt.
+constexpr Duration kMinRetransmissionTimeout = 200ms;
+constexpr Duration kSynTimeout = 1s;
 
 }  // namespace
 
@@ -80,12 +83,29 @@ void SimulatedSocket::close() {
 }
 
 void SimulatedSocket::retransmit() {
-  is_blocked_ = !get_network().is_reachable(*peer_->host_, *host_);
-  if (is_blocked_) {
-    get_network().blocked_receivers_.push_back(share());
-  } else {
-    schedule_arrival();
+  SimulatedNetwork& network = get_network();
+  const Duration now = network.events_.now();
+  if (!is_blocked_) block_time_ = now;
+  is_blocked_ = true;
+  if (!network.is_reachable(*peer_->host_, *host_)) {
+    network.blocked_receivers_.push_back(share());
+    return;
   }
+  const auto resume = [self = share()] {
+    self->is_blocked_ = false;
+    self->schedule_arrival();
+  };
+  if (!network.options_.has_retransmission_backoff) {
+    resume();
+    return;
+  }
+  const bool is_connecting = state_ == State::kAccepting || state_ == State::kConnecting;
+  Duration time = block_time_;
+  for (Duration timeout = is_connecting ? kSynTimeout : kMinRetransmissionTimeout; time < now;
+       timeout *= 2) {
+    time += timeout;
+  }
+  network.events_.schedule(time - now, resume);
 }
 
 size_t SimulatedSocket::get_free_space() const {
@@ -145,11 +165,9 @@ StatusOr<size_t> SimulatedSocket::write(std::span<const std::string_view> source
     const std::span<char> accepted = std::span(buffer).last(size);
     network.events_.extend_trace(compute_crc32c({accepted.data(), size}));
     host_->sent_bytes_ += size;
-    if (SimulatedHost& receiver = *peer_->host_;
-        receiver.receive_rate_ != 0 && size > kMaxUnqueuedSize) {
-      receiver.receive_busy_until_ = std::max(receiver.receive_busy_until_, network.events_.now()) +
-                                     Duration(size * std::nano::den / receiver.receive_rate_);
-      peer_->last_arrival_time_ = std::max(peer_->last_arrival_time_, receiver.receive_busy_until_);
+    if (size > kMaxUnqueuedSize) {
+      peer_->last_arrival_time_ =
+          std::max(peer_->last_arrival_time_, network.add_transfer(*host_, *peer_->host_, size));
     }
     peer_->schedule_arrival();
     if (network.interceptor_) network.interceptor_(get_outgoing_flow(), accepted);

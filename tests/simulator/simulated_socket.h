@@ -63,6 +63,7 @@ class SimulatedSocket {
   uint64_t delivered_offset_ = 0;
   uint64_t arrived_offset_ = 0;
   Duration last_arrival_time_{};
+  Duration block_time_{};
 
   State state_ = State::kConnecting;
   bool is_reset_sent_ = false;  // By the peer, like the next two.

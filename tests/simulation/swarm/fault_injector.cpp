@@ -7,6 +7,7 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kSupervisionInterval = 500ms;
+constexpr std::array kSlowRates{64 * kKiB, 256 * kKiB, 2 * kMiB};  // In bytes per second.
 
 // A fault right after one of these messages interrupts a protocol step that is seldom in progress.
 constexpr std::array kTriggerTypes{
@@ -32,13 +33,15 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
   constexpr std::array kMajorFaults{
       &Self::kill_node,     &Self::cut_power,      &Self::pause_node,
       &Self::split_network, &Self::partition_node, &Self::hold_flows,
-      &Self::damage_disk,   &Self::hold_writes,    &Self::isolate_server_with_client};
+      &Self::damage_disk,   &Self::hold_writes,    &Self::isolate_server_with_client,
+      &Self::slow_down_node};
   constexpr std::array kMinorFaults{
       &Self::cut_all_power,     &Self::stop_server,     &Self::step_wall_clock,
       &Self::isolate_node,      &Self::delay_packets,   &Self::reset_flows,
       &Self::fail_disk_writes,  &Self::fail_disk_reads, &Self::slow_down_disk,
       &Self::flip_bits,         &Self::stop_etcd,       &Self::lose_transactions,
-      &Self::hold_transactions, &Self::add_server,      &Self::fill_file_system};
+      &Self::hold_transactions, &Self::add_server,      &Self::fill_file_system,
+      &Self::slow_down_link,    &Self::break_link};
   enabled_faults_.push_back(random_.draw_element(kMajorFaults));
   for (const Fault fault : kMajorFaults) {
     enabled_faults_.insert(enabled_faults_.end(), random_.draw_choice({0U, 1U, 5U}), fault);
@@ -237,6 +240,34 @@ void FaultInjector::delay_packets(Node& node) {
   log_info("delaying the packets of {}", node.get_name());
   node.get_host().set_extra_latency(random_.draw_choice<Duration>({5ms, 50ms, 400ms}));
   schedule_undo([&node] { node.get_host().set_extra_latency(0s); });
+}
+
+void FaultInjector::slow_down_node(Node& node) {
+  const ServerNode& server = select_server(node);
+  const uint64_t rate = random_.draw_element(kSlowRates);
+  log_info("slowing down {} to {} bytes/s", server.get_name(), rate);
+  if (random_.draw_bool()) server.get_host().set_receive_rate(rate);
+  if (random_.draw_bool()) server.get_host().set_send_rate(rate);
+  if (random_.draw_bool()) server.get_disk().get_options().bytes_per_second = 8 * rate;
+  schedule_undo([this, &server] {
+    server.get_host().set_receive_rate(0);
+    server.get_host().set_send_rate(0);
+    server.get_disk().get_options().bytes_per_second = options_.disk.bytes_per_second;
+  });
+}
+
+void FaultInjector::slow_down_link(Node& node) {
+  const ServerNode& server = random_.draw_element(cluster_.get_servers());
+  log_info("slowing down {} -> {}", node.get_name(), server.get_name());
+  network_.set_link_rate(node.get_host(), server.get_host(), random_.draw_element(kSlowRates));
+  schedule_undo([&, this] { network_.set_link_rate(node.get_host(), server.get_host(), 0); });
+}
+
+void FaultInjector::break_link(Node& node) {
+  const ServerNode& server = random_.draw_element(cluster_.get_servers());
+  log_info("partitioning {} from {}", node.get_name(), server.get_name());
+  network_.partition(node.get_host(), server.get_host());
+  schedule_undo([&, this] { network_.heal(node.get_host(), server.get_host()); });
 }
 
 void FaultInjector::hold_flows(Node& node) {

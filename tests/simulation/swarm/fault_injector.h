@@ -46,6 +46,9 @@ class FaultInjector {
   void split_network(Node& node);
   void isolate_server_with_client(Node& node);
   void delay_packets(Node& node);
+  void slow_down_node(Node& node);
+  void slow_down_link(Node& node);
+  void break_link(Node& node);
   void hold_flows(Node& node);
   void hold_writes(Node& node);
   void hold_flow(const NetworkFlow& flow);
