@@ -12,7 +12,7 @@ struct ClientOptions {
   IoLoops* io_loops = nullptr;
 
   // A request that has waited this long starts the polling of routes, and keepalives.
-  Duration stall_threshold = 200ms;
+  Duration stall_threshold = 100ms;
   // A connection that has been silent for this long despite keepalives is dead.
   Duration keepalive_timeout = 10s;
   // The longest that opening a file for writing waits for fences.

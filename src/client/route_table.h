@@ -32,7 +32,7 @@ class RouteTable {
   struct Entry {
     Version fence;
     Revision revision = 0;
-    std::array<ServerId, kMaxReplicas> members{};
+    std::array<ServerId, kMaxReplicas + 1> members{};  // A moving group has an extra member.
     uint8_t member_count = 0;
     bool is_lost = false;
     bool is_active = false;

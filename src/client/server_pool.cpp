@@ -1,15 +1,25 @@
 #include "client/server_pool.h"
 
+#include "client/relay_network.h"
 #include "common/probe.h"
 #include "transport/handshake.h"
 
 namespace ldfs {
+namespace {
+
+// A host that lost power sends no reset, so a connection is confirmed after this much idle time.
+constexpr Duration kMaxIdleTime = 60s;
+// A connection that has left a query unanswered for this long may be in TCP's backoff.
+constexpr Duration kMaxQueryTime = 1s;
+
+}  // namespace
 
 ServerPool::ServerPool(Runtime runtime, const ClientOptions& options, Handlers handlers)
     : runtime_(runtime),
       options_(options),
       handlers_(std::move(handlers)),
       session_nonce_(generate_nonce(runtime.random)),
+      relay_rotation_(runtime.random.generate_uint64()),
       changed_(runtime.clock) {}
 
 ServerPool::~ServerPool() {
@@ -42,7 +52,14 @@ void ServerPool::apply_routes(const RouteDelta& delta) {
     }
   }
   const std::vector<ServerId> new_primaries = routes_.apply_delta(delta);
-  for (const ServerId server : new_primaries) links_[server].backoff = {};
+  for (const ServerId server : new_primaries) {
+    Link& link = links_[server];
+    link.backoff = {};
+    if ((link.has_fence_query || link.has_route_query || is_silent(server)) &&
+        link.connection->get_idle_time() >= kMaxQueryTime) {
+      reset_connection(server, make_error(ETIMEDOUT, "no answer to a query"));
+    }
+  }
   if (!new_primaries.empty()) handlers_.on_primary_change();
   changed_.notify_all();
 }
@@ -67,12 +84,61 @@ Connection& ServerPool::connect(ServerId server) {
   if (sibling != links_.end()) {
     link.connection = sibling->connection;
   } else {
-    link.connection = Connection::connect(
-        runtime_, link.address, options_.config.credential, session_nonce_,
-        {.on_close = [this, server](const Status& error) { reset_connection(server, error); }});
+    adopt_connection(server, open_connection(server, runtime_.network));
     link.connection->set_io_loops(options_.io_loops);
   }
   return *link.connection;
+}
+
+std::shared_ptr<Connection> ServerPool::open_connection(ServerId server, Network& network) {
+  return Connection::connect({runtime_.clock, network, runtime_.random}, links_[server].address,
+                             options_.config.credential, session_nonce_, {},
+                             Destination::make(server));
+}
+
+void ServerPool::adopt_connection(ServerId server, std::shared_ptr<Connection> connection) {
+  connection->set_handlers(
+      {.on_close = [this, server](const Status& error) { reset_connection(server, error); }});
+  links_[server].connection = std::move(connection);
+}
+
+std::shared_ptr<Connection> ServerPool::open_probe(ServerId server, ConnectionProber::Path path) {
+  if (path == ConnectionProber::Path::kDirect) {
+    std::shared_ptr<Connection> probe = open_connection(server, runtime_.network);
+    probe->set_io_loops(options_.io_loops);
+    return probe;
+  }
+  for (size_t count = 0; count < links_.size(); ++count) {
+    const auto relay = static_cast<ServerId>(++relay_rotation_ % links_.size());
+    const Link& link = links_[relay];
+    if (link.connection && link.connection->is_established() && !is_silent(relay) &&
+        link.address != links_[server].address) {
+      RelayNetwork network(runtime_.clock, open_connection(relay, runtime_.network), server);
+      return open_connection(server, network);
+    }
+  }
+  return nullptr;
+}
+
+void ServerPool::handle_probe_answer(ServerId server, std::shared_ptr<Connection> probe,
+                                     ConnectionProber::Path path) {
+  Link& link = links_[server];
+  link.prober.reset();
+  connect(server);  // It may get the connection of another disk of the host.
+  if (!is_unreachable(server)) return;
+  hit_probe<"client.connection_replaced">();
+  reset_connection(server, make_error(ETIMEDOUT, "a new connection answered first"));
+  adopt_connection(server, std::move(probe));
+  link.is_relayed = path == ConnectionProber::Path::kRelayed;
+  query_fences(server);
+}
+
+bool ServerPool::is_connection_fresh(ServerId server) {
+  if (links_[server].connection->get_idle_time() < kMaxIdleTime) return true;
+  if (links_[server].is_relayed) {
+    reset_connection(server, make_error(ECONNRESET, "the direct link may work again"));
+  }
+  return false;
 }
 
 void ServerPool::query_fences(ServerId server) {
@@ -139,6 +205,22 @@ void ServerPool::check_liveness(ServerId server) {
     hit_probe<"client.dead_connection">();
     reset_connection(server, make_error(ETIMEDOUT, "no answer to keepalives"));
   }
+  if (now < link.check_time + get_check_interval()) return;
+  const bool is_new_stall = now > std::exchange(link.check_time, now) + kMaxQueryTime;
+  if (is_new_stall || !is_unreachable(server)) link.prober.reset();
+  if (!is_unreachable(server)) return;
+  if (!link.prober) {
+    link.prober = std::make_unique<ConnectionProber>(ConnectionProber::Handlers{
+        std::bind_front(&ServerPool::open_probe, this, server),
+        std::bind_front(&ServerPool::handle_probe_answer, this, server)});
+  }
+  link.prober->handle_failed_check();
+}
+
+bool ServerPool::is_unreachable(ServerId server) const {
+  const Link& link = links_[server];
+  const bool is_connected = link.connection && link.connection->is_established();
+  return is_silent(server) || (!is_connected && !link.last_failure.ok());
 }
 
 bool ServerPool::is_silent(ServerId server) const {
@@ -157,6 +239,7 @@ void ServerPool::reset_connection(ServerId server, const Status& reason) {
     link.connection.reset();
     link.last_failure = reason;
     link.silence = {};
+    link.is_relayed = false;
     link.has_fence_query = false;
     link.has_route_query = false;
     routes_.deactivate_server(id);

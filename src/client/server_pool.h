@@ -5,6 +5,7 @@
 
 #include "client/backoff.h"
 #include "client/client_options.h"
+#include "client/connection_prober.h"
 #include "client/route_table.h"
 #include "protocol/data_messages.h"
 #include "transport/silence_detector.h"
@@ -51,10 +52,13 @@ class ServerPool {
   bool has_route_query(ServerId server) const { return links_[server].has_route_query; }
   uint64_t get_route_reply_count() const { return route_reply_count_; }
 
-  // Call it repeatedly while a request to `server` is unanswered. It sends keepalives, and resets a
-  // dead connection. Only one call in each get_check_interval() has an effect.
+  // Call it repeatedly while a request to `server` is unanswered. It sends keepalives, replaces a
+  // silent connection by one that answers, and resets a dead one. Only one call in each
+  // get_check_interval() has an effect.
   void check_liveness(ServerId server);
   Duration get_check_interval() const { return options_.stall_threshold / 2; }
+  // Whether the connection can carry a request without a query first.
+  bool is_connection_fresh(ServerId server);
   // Whether a keepalive is unanswered.
   bool is_silent(ServerId server) const;
   // Affects all servers at the address of `server`.
@@ -69,11 +73,20 @@ class ServerPool {
     Status last_failure;
     Backoff backoff;  // Of connection attempts and fence queries.
     SilenceDetector silence;
+    std::unique_ptr<ConnectionProber> prober;  // While the server fails its liveness checks.
+    TimePoint check_time = TimePoint::min();
+    bool is_relayed = false;
     bool has_fence_query = false;
     bool has_route_query = false;
   };
 
   Connection& connect(ServerId server);
+  std::shared_ptr<Connection> open_connection(ServerId server, Network& network);
+  void adopt_connection(ServerId server, std::shared_ptr<Connection> connection);
+  std::shared_ptr<Connection> open_probe(ServerId server, ConnectionProber::Path path);
+  void handle_probe_answer(ServerId server, std::shared_ptr<Connection> probe,
+                           ConnectionProber::Path path);
+  bool is_unreachable(ServerId server) const;
   void query_routes(ServerId server, Duration max_wait);
 
   Runtime runtime_;
@@ -83,6 +96,7 @@ class ServerPool {
   RouteTable routes_;
   Revision requested_revision_ = 0;
   uint64_t route_reply_count_ = 0;
+  uint64_t relay_rotation_;
   Condition changed_;
   std::vector<Link> links_;
 };

@@ -1,11 +1,20 @@
 #include "manager/cluster_view.h"
 
+#include <absl/algorithm/container.h>
+
+#include <map>
+
 namespace ldfs {
 
 ServerState ServerView::get_state() const {
   if (!is_answering()) return liveness;
   if (heartbeat.is_stopping) return ServerState::kStopping;
-  return is_map_overdue ? ServerState::kStalled : eviction.value_or(ServerState::kUp);
+  if (is_map_overdue || is_stalled) return ServerState::kStalled;
+  return is_slow ? ServerState::kSlow : ServerState::kUp;
+}
+
+bool ServerView::is_healthy() const {
+  return get_state() == ServerState::kUp || get_state() == ServerState::kSlow;
 }
 
 bool ServerView::is_running(const Member& member) const {
@@ -45,6 +54,44 @@ uint64_t ServerView::get_live_bytes() const {
 
 bool contains_server(const std::vector<Member>& members, ServerId server) {
   return std::ranges::find(members, server, &Member::server) != members.end();
+}
+
+bool is_link_broken(const ClusterView& view, ServerId first, ServerId second) {
+  return absl::c_linear_search(view[first].unreachable_partners, second) ||
+         absl::c_linear_search(view[second].unreachable_partners, first);
+}
+
+size_t count_copies(const GroupEntry& group, const ClusterView& view, bool needs_proof) {
+  VersionSet required;
+  required.insert({{group.first_epoch, 0}, {group.write_epoch, 0}});
+  std::map<std::string_view, VersionSet> coverage_by_domain;
+  for (const ServerId id : list_copy_servers(group)) {
+    const ServerView& server = view[id];
+    const GroupReport* report = server.find_report(group);
+    // Only the members have the records of the current epoch.
+    if (needs_proof && contains_server(group.members, id) &&
+        (report == nullptr || report->has_damage ||
+         !report->missing_versions.subtract(required).empty())) {
+      return 0;
+    }
+    if (!server.is_healthy()) continue;
+    if (report != nullptr && !report->has_damage && (!needs_proof || !report->is_unsynced)) {
+      coverage_by_domain[server.failure_domain].insert_all(
+          required.subtract(report->missing_versions));
+    } else if (report == nullptr && !needs_proof &&
+               server.heartbeat.map_revision < group.revision) {
+      coverage_by_domain[server.failure_domain] = required;
+    }
+  }
+  // Element N has the versions with more than N copies.
+  std::vector<VersionSet> levels(coverage_by_domain.size());
+  for (const auto& [domain, coverage] : coverage_by_domain) {
+    for (size_t index = levels.size() - 1; index > 0; --index) {
+      levels[index].insert_all(levels[index - 1].intersect(coverage));
+    }
+    levels.front().insert_all(coverage);
+  }
+  return std::ranges::count(levels, required);
 }
 
 uint64_t estimate_group_bytes(const GroupEntry& group, const ClusterView& view) {

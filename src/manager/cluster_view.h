@@ -16,7 +16,11 @@ struct ServerView {
   ServerMode mode = ServerMode::kActive;
 
   ServerState liveness = ServerState::kUnknown;  // kUnknown, kUp or kDown.
-  std::optional<ServerState> eviction;           // kSlow or kStalled.
+  // These three are set only on the leader.
+  bool is_stalled = false;
+  bool is_slow = false;
+  // It leaves the groups of these servers, because its link to them has stalled.
+  std::vector<ServerId> unreachable_partners;
   // It answers heartbeats, but left a map update unanswered.
   bool is_map_overdue = false;
   // It is full, and other servers have the space to take its groups.
@@ -24,13 +28,14 @@ struct ServerView {
   // Whether `heartbeat` is set. It stays set while the server is down; its `groups` are sorted.
   bool has_answered = false;
   HeartbeatReply heartbeat;
+  TimePoint heartbeat_time;
   // The process that has received all deleted inodes from this manager.
   std::optional<BootId> boot_id_with_deletions;
   TimePoint last_healthy_time;
 
   ServerState get_state() const;
   bool is_answering() const { return liveness == ServerState::kUp; }
-  bool is_healthy() const { return get_state() == ServerState::kUp; }
+  bool is_healthy() const;
   // Whether the very process that `member` names answers.
   bool is_running(const Member& member) const;
   // Whether some process answers with the disk of `member`.
@@ -48,6 +53,11 @@ struct ServerView {
 using ClusterView = std::vector<ServerView>;
 
 bool contains_server(const std::vector<Member>& members, ServerId server);
+bool is_link_broken(const ClusterView& view, ServerId first, ServerId second);
+// Returns how many failure domains have each record of the earlier epochs of `group`, at least, on
+// healthy members and holders. Unless `needs_proof`, reports that are still due count as complete,
+// and unsynced ones as durable.
+size_t count_copies(const GroupEntry& group, const ClusterView& view, bool needs_proof);
 // Returns the size of the largest reported copy of `group`.
 uint64_t estimate_group_bytes(const GroupEntry& group, const ClusterView& view);
 

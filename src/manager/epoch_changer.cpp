@@ -1,5 +1,7 @@
 #include "manager/epoch_changer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/log.h"
 #include "common/probe.h"
 
@@ -12,13 +14,33 @@ EpochChanger::EpochChanger(Clock& clock, PlacementStore& store, ServerMonitor& m
       monitor_(monitor),
       namespace_service_(namespace_service),
       probe_timeout_(options.failure_timeout),
-      spare_timeout_(options.eviction.stall_timeout),
+      spare_timeout_(2 * options.failure_timeout),
       send_call_(clock, [this] { send_batches(); }) {}
 
+void EpochChanger::abandon_stalled_servers() {
+  for (auto& [server, abandon] : abandon_callbacks_) {
+    if (monitor_.get_view()[server].is_stalled) abandon();
+  }
+}
+
+template <typename Request>
+Task<StatusOr<typename Request::Reply>> EpochChanger::call_server(ServerId server,
+                                                                  Request request) {
+  const Future<StatusOr<typename Request::Reply>> reply(clock_);
+  const auto position = abandon_callbacks_.emplace(abandon_callbacks_.end(), server, [&reply] {
+    reply.set_value(make_error(EHOSTDOWN, "the server has stalled"));
+  });
+  const absl::Cleanup cleanup = [&] { abandon_callbacks_.erase(position); };
+  TaskGroup call;
+  call.spawn(forward_result(monitor_.call(server, std::move(request)), reply));
+  co_return co_await reply;
+}
+
 Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, EpochPlan plan) {
-  // A working group is sealed only for new members that are likely to prepare quickly.
+  // A working group is sealed only for new members that are likely to prepare quickly. The
+  // balancer chooses members by their latency, so they need no probe.
   for (const Member& member : plan.members) {
-    if (plan.is_failover || context.group.epoch == 0) break;
+    if (plan.is_failover || context.assignment.defers_backfill || context.group.epoch == 0) break;
     if (contains_server(context.group.members, member.server)) continue;
     const Status status = co_await probe_disk(member.server);
     if (!status.ok())
@@ -37,7 +59,7 @@ Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, 
 // A seal of no groups only waits for the disk.
 Task<Status> EpochChanger::probe_disk(ServerId server) {
   const auto reply = co_await run_with_timeout(
-      clock_, monitor_.call(server, SealRequest{}), probe_timeout_,
+      clock_, call_server(server, SealRequest{}), probe_timeout_,
       make_error(ETIMEDOUT, "no disk sync in {} ms", probe_timeout_ / 1ms));
   co_return reply.status();
 }
@@ -161,7 +183,7 @@ void EpochChanger::send_batches() {
 
 template <typename Request, typename Result>
 Task<> EpochChanger::send_batch(ServerId server, Batch<Request, Result> batch) {
-  const auto reply = co_await monitor_.call(server, std::move(batch.request));
+  const auto reply = co_await call_server(server, std::move(batch.request));
   const bool is_valid = reply.ok() && reply->results.size() == batch.answers.size();
   for (size_t index = 0; index < batch.answers.size(); ++index) {
     batch.answers[index].set_value(is_valid ? Answer<Result>({reply->sender, reply->results[index]})

@@ -2,6 +2,7 @@
 // that groups make of one server in one loop iteration travel together.
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "manager/epoch_rules.h"
@@ -23,6 +24,8 @@ class EpochChanger {
 
   // What `context` refers to must not change or go away, except for its view.
   Task<Outcome> change_epoch(PlanningContext context, EpochPlan plan);
+  // Fails the changes that wait for a stalled server.
+  void abandon_stalled_servers();
 
  private:
   template <typename Result>
@@ -50,6 +53,9 @@ class EpochChanger {
   static void fail_pending_spares(const Change& change,
                                   std::span<const Future<Answer<PrepareResult>>> answers);
 
+  // Also fails once `server` is abandoned.
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> call_server(ServerId server, Request request);
   void send_batches();
   template <typename Request, typename Result>
   Task<> send_batch(ServerId server, Batch<Request, Result> batch);
@@ -63,6 +69,7 @@ class EpochChanger {
   std::map<ServerId, Batch<SealRequest, SealResult>> seal_batches_;
   // By member and source, so that a source that hangs delays only its own groups.
   std::map<std::pair<ServerId, ServerId>, Batch<PrepareRequest, PrepareResult>> prepare_batches_;
+  std::list<std::pair<ServerId, Callback>> abandon_callbacks_;  // Of the calls in progress.
   DeferredCall send_call_;
   TaskGroup tasks_;
 };

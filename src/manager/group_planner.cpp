@@ -9,8 +9,6 @@
 namespace ldfs {
 namespace {
 
-constexpr size_t kRetainedEpochEndCount = 16;
-
 // The order in which servers become members. Every rank before kDraining is healthy.
 enum class Rank : uint8_t {
   kCompleteTarget,
@@ -35,8 +33,21 @@ bool is_ready(const PlanningContext& context, ServerId server) {
           absl::c_linear_search(context.group.members, view.heartbeat.sender));
 }
 
+// Of two members with a broken link, one leaves: the incomplete one, or else the suspected one.
+bool has_broken_link(const PlanningContext& context, ServerId server) {
+  const auto& [view, group] = std::tie(context.view, context.group);
+  return std::ranges::any_of(group.members, [&](const Member& other) {
+    if (!is_link_broken(view, server, other.server) || !view[other.server].is_healthy())
+      return false;
+    if (!contains_server(group.members, server) || !view[server].is_complete(group)) return true;
+    return view[other.server].is_complete(group) &&
+           absl::c_linear_search(view[server].unreachable_partners, other.server);
+  });
+}
+
 bool is_trusted(const PlanningContext& context, ServerId server) {
-  return context.view[server].is_healthy() &&
+  return context.view[server].is_healthy() && !context.assignment.is_relieved(server) &&
+         !has_broken_link(context, server) &&
          !absl::c_linear_search(context.avoided_servers, server);
 }
 
@@ -50,6 +61,9 @@ class MemberSelector {
         group_bytes_(estimate_group_bytes(context.group, context.view)),
         candidates_(list_copy_servers(context.group)) {
     candidates_.insert(candidates_.end(), context.target.begin(), context.target.end());
+    if (const auto& substitution = context.assignment.substitution) {
+      candidates_.push_back(substitution->substitute);
+    }
     std::ranges::sort(candidates_, {},
                       [&](ServerId server) { return std::pair(get_rank(server), server); });
   }
@@ -68,8 +82,8 @@ class MemberSelector {
     add_incoming_target();
     std::ranges::sort(selected_, {}, [&](ServerId server) {
       return std::tuple(!is_complete(server), !is_trusted(context_, server),
-                        server != context_.target.front(), !is_primary(server),
-                        loads_[server].primary_count, server);
+                        server != context_.assignment.primary.value_or(context_.target.front()),
+                        !is_primary(server), loads_[server].primary_count, server);
     });
     std::vector<Member> members;
     members.reserve(selected_.size());
@@ -118,7 +132,8 @@ class MemberSelector {
     if (!is_ready(context_, server) || view_[server].heartbeat.is_stopping) {
       return Rank::kIneligible;
     }
-    const bool is_target = absl::c_linear_search(context_.target, server);
+    const bool is_target =
+        absl::c_linear_search(context_.target, server) || context_.assignment.is_substitute(server);
     if (is_member(server)) {
       if (!is_trusted(context_, server)) return Rank::kSuspectedMember;
       if (view_[server].is_avoided_for_space) return Rank::kFullMember;
@@ -256,6 +271,19 @@ bool are_holders_needed(const GroupEntry& group, const ClusterView& view) {
   });
 }
 
+// Whether a deviation from the target is temporary, and all data has its copies meanwhile.
+bool can_rely_on_holders(const PlanningContext& context) {
+  const auto is_unreachable = [&](ServerId server) { return has_broken_link(context, server); };
+  const auto must_drop_copy = [&](ServerId server) {
+    return context.view[server].heartbeat.is_full ||
+           context.view[server].mode != ServerMode::kActive;
+  };
+  return (context.assignment.defers_backfill ||
+          std::ranges::any_of(context.target, is_unreachable)) &&
+         std::ranges::none_of(list_copy_servers(context.group), must_drop_copy) &&
+         count_copies(context.group, context.view, /*needs_proof=*/false) >= context.replicas;
+}
+
 bool can_keep_deferring(const PlanningContext& context) {
   std::vector<Member> complete;
   std::vector<Member> incomplete;
@@ -286,7 +314,7 @@ std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
   if (!choose_servers_to_seal(context, plan)) return std::nullopt;
   plan.is_failover = std::ranges::any_of(context.group.members, [&](const Member& member) {
     const ServerView& server = context.view[member.server];
-    return !server.is_running(member) || server.eviction.has_value();
+    return !server.is_running(member) || server.is_stalled;
   });
   return plan;
 }
@@ -296,7 +324,7 @@ std::optional<GroupEntry> plan_entry_update(const PlanningContext& context) {
   if (is_awaiting_heartbeat(context)) return std::nullopt;
   const bool is_lost = are_all_disks_lost(group, context.view);
   const bool is_deferred = group.is_backfill_deferred && can_keep_deferring(context);
-  const size_t retained_count = std::min(group.epoch_ends.size(), kRetainedEpochEndCount);
+  const size_t retained_count = std::min<size_t>(group.epoch_ends.size(), kRetainedEpochEndCount);
   const bool drops_history = (!group.holders.empty() || retained_count < group.epoch_ends.size()) &&
                              !are_holders_needed(group, context.view);
   if (is_lost == group.is_lost && is_deferred == group.is_backfill_deferred && !drops_history) {
@@ -327,8 +355,9 @@ bool should_defer_backfill(const PlanningContext& context, std::span<const Membe
   const auto is_overdue = [&](ServerId server) {
     return is_absent(server) && view[server].last_healthy_time <= context.grace_period_start;
   };
-  return !incomplete.empty() && std::ranges::any_of(complete, is_healthy) &&
-         std::ranges::none_of(incomplete, is_target) &&
+  if (incomplete.empty() || std::ranges::none_of(complete, is_healthy)) return false;
+  if (complete.size() < context.replicas && can_rely_on_holders(context)) return true;
+  return std::ranges::none_of(incomplete, is_target) &&
          std::ranges::none_of(context.group.write_members, is_lost) &&
          std::ranges::any_of(context.target, is_absent) &&
          std::ranges::none_of(context.target, is_overdue);

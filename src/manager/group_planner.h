@@ -5,6 +5,7 @@
 #include <span>
 
 #include "manager/cluster_view.h"
+#include "manager/role_assignment.h"
 
 namespace ldfs {
 
@@ -26,6 +27,7 @@ struct PlanningContext {
   bool accepts_data_loss = false;
   // Writable epochs keep failing, for example on full disks. A stopped group becomes read-only.
   bool is_backing_off = false;
+  RoleAssignment assignment;
 };
 
 struct EpochPlan {
@@ -45,7 +47,8 @@ std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
 // Returns the group's entry, in the same epoch, if its flags, holders or history should change.
 std::optional<GroupEntry> plan_entry_update(const PlanningContext& context);
 
-// Whether the `incomplete` members only stand in for servers that may return soon.
+// Whether the `incomplete` members only stand in for servers that may return soon, or lack only
+// what healthy holders keep.
 bool should_defer_backfill(const PlanningContext& context, std::span<const Member> complete,
                            std::span<const Member> incomplete);
 // Whether some of the group's data is on no disk that is expected to return.

@@ -9,26 +9,20 @@
 
 namespace ldfs {
 
-// When to take the groups of a server that answers heartbeats but delays its peers.
-struct EvictionOptions {
-  // How long a primary may wait for a backup without any answer.
-  Duration stall_timeout = 2s;
-  // A server is slow if its replication latency exceeds the median of the other servers by both
-  // `slow_latency_ratio` and `slow_latency_margin` in `slow_window_count` consecutive windows.
-  Duration latency_window = 1s;
-  uint32_t slow_window_count = 4;
-  uint32_t slow_latency_ratio = 3;
-  Duration slow_latency_margin = 3ms;
-  // A slow server is evicted if the throughput has fallen. Otherwise it is evicted on trial, once
-  // its mean latency over at least `trial_window_count` windows is this many times the median.
-  uint32_t trial_window_count = 6;
-  uint32_t trial_latency_ratio = 20;
-  // How long a server has no trial after an eviction that did not raise the throughput.
-  Duration trial_backoff = 24h;
-  // The length of a first eviction. It doubles with each repetition, up to `max_duration`.
-  Duration stall_duration = 5s;
-  Duration slow_duration = 25s;
-  Duration max_duration = 10min;
+struct BalancerOptions {
+  // A server's replication latency is compared with the others', both raised by this margin.
+  Duration latency_margin = 4ms;
+  // From these ratios on, the server gives up primaries, and then memberships.
+  double primary_latency_ratio = 2;
+  double membership_latency_ratio = 3;
+  // It does so only once its overload has delayed records by this much in total.
+  Duration min_total_latency = 2s;
+  // The shortest time between two steps in which a server gets roles back.
+  Duration return_interval = 500ms;
+  // All roles return, and the copying starts, once the load has ended for this long.
+  Duration idle_time = 1s;
+  // Under a load that does not end, a server that has returned to a group copies after this long.
+  Duration max_deferral = 90s;
 };
 
 struct ManagerOptions {
@@ -43,6 +37,8 @@ struct ManagerOptions {
   uint32_t groups_per_server = 16;
 
   Duration heartbeat_interval = 100ms;
+  // The leader's interval while clients are active.
+  Duration active_heartbeat_interval = 20ms;
   // A server that is silent for this long is down. Up to twice as long while others answer late.
   Duration failure_timeout = 1s;
   // The timeout of the other requests to a server that keeps answering heartbeats.
@@ -55,10 +51,18 @@ struct ManagerOptions {
   Duration rebalance_delay = 2s;
   // A client that is silent for this long loses its locks and its unlinked files.
   Duration lease_duration = kDefaultLeaseDuration;
-  EvictionOptions eviction;
+  // How long a stalled disk or link is avoided. It doubles with each repetition.
+  Duration min_exclusion_time = 2s;
+  Duration max_exclusion_time = 1min;
+  BalancerOptions balancer;
   NamespaceOptions namespace_service;
   // Between two updates of the servers' copy of the namespace.
   Duration namespace_copy_interval = 15s;
+
+  // After these times, a silent server or a link without progress that holds up a request is
+  // suspected.
+  Duration get_min_silence_timeout() const { return failure_timeout / 8; }
+  Duration get_min_link_timeout() const { return failure_timeout * 2 / 5; }
 };
 
 }  // namespace ldfs

@@ -10,6 +10,8 @@ namespace {
 constexpr uint32_t kMaxBackoffFactor = 10;
 // After this many, the group is read-only between the attempts at a writable epoch.
 constexpr uint32_t kRetryCountBeforeReadOnly = 2;
+// Limits the leader to 5,000 heartbeats a second beyond the regular ones.
+constexpr Duration kMinPollIntervalPerServer = 200us;
 
 void add_load(std::vector<ServerLoad>& loads, const std::vector<Member>& members, int difference) {
   for (const Member& member : members) loads[member.server].member_count += difference;
@@ -27,19 +29,22 @@ PlacementController::PlacementController(const Dependencies& dependencies)
       monitor_(dependencies.monitor),
       election_(dependencies.election),
       counters_(dependencies.counters),
-      eviction_policy_(options_.eviction, options_.replicas),
+      meter_(clock_.now()),
+      stall_detector_(options_, meter_),
+      balancer_(options_.balancer, meter_, state_, view_),
       planning_call_(clock_, [this] { plan_groups(); }),
       deletions_(clock_, dependencies.key_value_store, dependencies.monitor,
                  options_.failure_timeout / 2, [this] { schedule_planning(); }),
       epoch_changer_(clock_, store_, dependencies.monitor, dependencies.namespace_service,
                      options_),
       tick_timer_(clock_) {
-  handle_tick();
+  handle_tick(0s);
 }
 
 PlacementController::~PlacementController() {
   for (ServerView& server : view_) {
-    server.eviction.reset();
+    server.is_stalled = server.is_slow = false;
+    server.unreachable_partners.clear();
     server.boot_id_with_deletions.reset();
   }
 }
@@ -51,10 +56,27 @@ void PlacementController::accept_data_loss(GroupId group, TimePoint deadline) {
   schedule_planning();
 }
 
-void PlacementController::handle_tick() {
-  tick_timer_.start(options_.heartbeat_interval, [this] { handle_tick(); });
-  counters_.eviction_count += eviction_policy_.update_evictions(view_, clock_.now());
+void PlacementController::handle_tick(Duration poll_interval) {
+  const TimePoint now = clock_.now();
+  if (const std::optional<LoadWindow> window = meter_.add_reports(view_, now)) {
+    counters_.moved_role_count += balancer_.update_assignments(*window, now);
+  }
+  if (const size_t count = stall_detector_.update_suspicions(view_, now, poll_interval)) {
+    counters_.eviction_count += count;
+    epoch_changer_.abandon_stalled_servers();
+  }
   schedule_planning();
+
+  const bool is_active = now < meter_.get_activity_time() + options_.failure_timeout;
+  Duration interval = options_.heartbeat_interval;
+  if (is_active) {
+    interval =
+        std::min(interval, std::max<Duration>(options_.active_heartbeat_interval,
+                                              std::ssize(view_) * kMinPollIntervalPerServer));
+    monitor_.request_heartbeats();
+  }
+  // Otherwise the monitor sends the next heartbeat at some time within the interval.
+  tick_timer_.start(interval, [=, this] { handle_tick(is_active ? interval : interval / 2); });
 }
 
 void PlacementController::plan_groups() {
@@ -104,8 +126,13 @@ void PlacementController::plan_group(const GroupEntry& group, std::vector<Server
 }
 
 PlanningContext PlacementController::make_context(const GroupEntry& group,
-                                                  std::span<const ServerId> target) const {
-  return {view_, group, target, options_.replicas, clock_.now() - options_.backfill_grace_period};
+                                                  std::span<const ServerId> target) {
+  return {.view = view_,
+          .group = group,
+          .target = target,
+          .replicas = options_.replicas,
+          .grace_period_start = clock_.now() - options_.backfill_grace_period,
+          .assignment = balancer_.get_assignment(group)};
 }
 
 Task<> PlacementController::change_epoch(GroupEntry group, std::vector<ServerId> target,

@@ -3,9 +3,10 @@
 
 #include "manager/deletion_distributor.h"
 #include "manager/epoch_changer.h"
-#include "manager/eviction_policy.h"
 #include "manager/leader_election.h"
 #include "manager/manager_metrics.h"
+#include "manager/role_balancer.h"
+#include "manager/stall_detector.h"
 
 namespace ldfs {
 
@@ -53,10 +54,10 @@ class PlacementController {
     uint32_t success_count = 0;
   };
 
-  void handle_tick();
+  void handle_tick(Duration poll_interval);
   void plan_groups();
   void plan_group(const GroupEntry& group, std::vector<ServerLoad>& loads);
-  PlanningContext make_context(const GroupEntry& group, std::span<const ServerId> target) const;
+  PlanningContext make_context(const GroupEntry& group, std::span<const ServerId> target);
   Task<> change_epoch(GroupEntry group, std::vector<ServerId> target, EpochPlan plan);
   void record_failure(GroupProgress& progress, const EpochChanger::Outcome& outcome) const;
   Task<> update_entry(GroupEntry group);
@@ -70,7 +71,7 @@ class PlacementController {
   PlacementStore& store_;
   const PlacementState& state_;
   ClusterView& view_;
-  const ServerMonitor& monitor_;
+  ServerMonitor& monitor_;
   const LeaderElection& election_;
   PlacementCounters& counters_;
 
@@ -80,7 +81,9 @@ class PlacementController {
   TimePoint parameter_change_time_;
   bool is_storing_targets_ = false;
   bool has_stored_targets_ = false;
-  EvictionPolicy eviction_policy_;
+  LoadMeter meter_;
+  StallDetector stall_detector_;
+  RoleBalancer balancer_;
   DeferredCall planning_call_;
   DeletionDistributor deletions_;
   EpochChanger epoch_changer_;

@@ -44,6 +44,12 @@ void ServerMonitor::handle_state_change() {
   for (ServerId server = 0; server < servers_.size(); ++server) update_map(server);
 }
 
+void ServerMonitor::request_heartbeats() {
+  for (ServerId id = 0; id < servers_.size(); ++id) {
+    if (view_[id].is_answering()) servers_[id].link.request_heartbeat();
+  }
+}
+
 Task<> ServerMonitor::poll_all_servers() {
   std::vector<uint64_t> sequences;
   sequences.reserve(servers_.size());
@@ -68,6 +74,7 @@ void ServerMonitor::handle_heartbeat(ServerId server, HeartbeatReply heartbeat) 
   highest_revision_ = std::max(highest_revision_, heartbeat.map_revision);
   std::ranges::sort(heartbeat.groups, {}, &GroupReport::group);
   view.heartbeat = std::move(heartbeat);
+  view.heartbeat_time = runtime_.clock.now();
   view.has_answered = true;
   view.liveness = ServerState::kUp;
   monitored.was_retried = false;

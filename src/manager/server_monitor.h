@@ -24,6 +24,8 @@ class ServerMonitor : private ServerLink::Observer {
 
   // Call it after each change of the placement state.
   void handle_state_change();
+  // Sends a heartbeat ahead of the interval to each server that answers.
+  void request_heartbeats();
   // Returns once each server has answered a heartbeat sent after this call, or is down.
   Task<> poll_all_servers();
 

@@ -121,7 +121,8 @@ class StatusBuilder {
       if (!server.is_running(member) || server.heartbeat.is_stopping) return false;
       if (server.has_full_copy(group)) domains.insert(server.failure_domain);
     }
-    return domains.size() >= options_.replicas;
+    return domains.size() >= options_.replicas ||
+           count_copies(group, view_, /*needs_proof=*/true) >= options_.replicas;
   }
 
   bool is_on_target(const GroupEntry& group) const {
@@ -198,10 +199,10 @@ class StatusBuilder {
                               "`ldfs server remove {}`",
                               format_start_commands(name), name));
     } else if (server.state == ServerState::kSlow || server.state == ServerState::kStalled) {
-      add_problem(fmt::format("server {} is evicted because its replication was {}", name,
-                              server.state == ServerState::kSlow ? "slow" : "stalled"),
-                  fmt::format("check its disk, CPU and network; it is readmitted by itself unless "
-                              "you run `ldfs server drain {}`",
+      add_problem(fmt::format("server {} is {}, and other servers stand in for it", name,
+                              get_name(server.state)),
+                  fmt::format("check its disk, CPU and network; it gets its groups back by itself "
+                              "unless you run `ldfs server drain {}`",
                               name));
     } else if (view_[id].is_answering() && server.available_bytes < server.capacity_bytes / 10) {
       add_problem(

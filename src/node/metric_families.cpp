@@ -75,7 +75,7 @@ void add_cluster_status(FamilyBuilder& builder, const ClusterStatus& status) {
   for (const ServerStatus& server : status.servers) {
     if (server.mode == ServerMode::kRemoved) continue;
     builder.add_gauge("ldfs_cluster_server_up", "1 if the server answers and is not evicted.",
-                      server.state == ServerState::kUp,
+                      server.state == ServerState::kUp || server.state == ServerState::kSlow,
                       {{"server", server.name}, {"failure_domain", server.failure_domain}});
   }
 }
@@ -140,8 +140,10 @@ MetricFamilies export_manager_metrics(const std::optional<ManagerMetrics>& metri
   builder.add_counter("ldfs_manager_failovers_total",
                       "Epoch changes that replaced a failed member.",
                       metrics->counters.failover_count);
-  builder.add_counter("ldfs_manager_evictions_total", "Evictions of slow or stalled servers.",
+  builder.add_counter("ldfs_manager_evictions_total", "Evictions of stalled servers and links.",
                       metrics->counters.eviction_count);
+  builder.add_counter("ldfs_manager_moved_roles_total", "Roles taken from overloaded servers.",
+                      metrics->counters.moved_role_count);
   builder.add_gauge("ldfs_manager_connections", "Open connections.", metrics->connection_count);
   if (is_leader) add_cluster_status(builder, metrics->status);
   return std::move(builder.families);

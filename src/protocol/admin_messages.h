@@ -28,8 +28,8 @@ enum class ServerState : uint8_t {
   kUp,
   kDown,
   kStopping,
-  kSlow,     // Evicted for its replication latency.
-  kStalled,  // Evicted because replication to or from it made no progress.
+  kSlow,     // It serves, but other servers stand in for it in a quarter of its groups or more.
+  kStalled,  // Evicted because it is silent, or its replication made no progress.
 };
 
 // The names in `ldfs status` and in metric labels.
@@ -92,7 +92,7 @@ struct ClusterStatus {
 };
 
 // Every manager answers, from heartbeats that it sends after the request arrives. Only the leader
-// knows about evictions.
+// knows about slow and stalled servers.
 struct GetStatusRequest {
   static constexpr MessageType kType = MessageType::kGetStatus;
   using Reply = ClusterStatus;

@@ -10,6 +10,9 @@
 
 namespace ldfs {
 
+// A manager never shortens GroupEntry::epoch_ends below this length.
+inline constexpr Epoch kRetainedEpochEndCount = 16;
+
 struct RegisterServerReply {
   ServerId server = 0;
   // The whole map, with every change that was committed before the request arrived. Its `revision`
@@ -43,15 +46,16 @@ struct GroupReport {
   bool is_complete = false;
   // Some extent has no valid copy on this server, so the holders must keep theirs.
   bool has_damage = false;
-  // The sync that makes `is_complete` durable has not finished, so the holders must keep theirs.
+  // The sync that makes the coverage durable has not finished, so the holders must keep theirs.
   bool is_unsynced = false;
   // Backfill needs versions that no member or holder has, except perhaps `failed_sources`.
   bool is_backfill_blocked = false;
   std::vector<ServerId> failed_sources;
   uint64_t live_bytes = 0;
+  VersionSet missing_versions;  // Empty if `is_complete`.
 };
 
-// What a primary observes of one of its backups.
+// What a primary observes of one of its backups. A report on itself has the stall time of its disk.
 struct PeerReport {
   ServerId server = 0;
   // Totals since the primary started: acknowledged records, their payload, and their times from
@@ -74,6 +78,9 @@ struct HeartbeatReply {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
+  uint64_t read_bytes = 0;  // Since the server started.
+  // Clients that wait for new routes, because one of their requests has stalled.
+  uint32_t waiting_client_count = 0;
   std::vector<GroupReport> groups;
   std::vector<PeerReport> peers;
 };

@@ -25,6 +25,11 @@ enum class MessageType : uint16_t {
   kRead = 104,
   kGetSize = 105,
 
+  // Client to server: relay_messages.h.
+  kOpenRelay = 130,
+  kWriteRelay = 131,
+  kReadRelay = 132,
+
   // Server to server: peer_messages.h.
   kOpenReplication = 200,
   kAppend = 201,

@@ -126,6 +126,7 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
       hit_probe<"server.backfill_finished">();
       store.merge_applied(group, std::move(page->applied_writes), page->expired_version);
       store.add_coverage(group, page->versions);
+      ++state.backfill_count;
       co_return OkStatus();
     }
     request.versions = std::move(page->versions);

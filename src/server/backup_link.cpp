@@ -10,7 +10,9 @@ constexpr Duration kReconnectDelay = 50ms;
 constexpr Duration kKeepaliveInterval = 1s;
 // Shorter than the time for which a write waits before it gets ENOSPC.
 constexpr Duration kFullKeepaliveInterval = 100ms;
-constexpr Duration kIdleTimeout = 5s;
+// Short, because a silent connection is in TCP's retransmission backoff when the link returns. For
+// the same reason, a connection must be established within one keepalive interval.
+constexpr Duration kIdleTimeout = 2s;
 
 }  // namespace
 
@@ -54,7 +56,8 @@ void BackupLink::disconnect() {
 }
 
 void BackupLink::check_liveness() {
-  if (silence_.check_connection(*connection_, context_.now(), kKeepaliveInterval) >= kIdleTimeout) {
+  if (!connection_->is_established() ||
+      silence_.check_connection(*connection_, context_.now(), kKeepaliveInterval) >= kIdleTimeout) {
     hit_probe<"server.backup_link_timeout">();
     disconnect();
     return;

@@ -9,8 +9,8 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kFetchTailTimeout = 2s;
-// A heartbeat that waited longer for a busy disk would make a live server look dead.
-constexpr Duration kHeartbeatSyncTimeout = 50ms;
+// A heartbeat that waited longer for a busy disk would make a live server look silent.
+constexpr Duration kHeartbeatSyncTimeout = 15ms;
 
 }  // namespace
 
@@ -50,6 +50,7 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
                        .used_bytes = space.used_bytes,
                        .available_bytes = space.available_bytes};
   reply.has_earlier_deletions = context_.has_earlier_deletions;
+  reply.read_bytes = context_.metrics.read_bytes;
   SyncedStates unsynced_states;
   for (const GroupId group : groups_.get_held_groups()) {
     const GroupReport report{.group = group,
@@ -58,12 +59,16 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
                              .is_complete = groups_.is_complete(group),
                              .has_damage = store.has_damage(group),
                              .is_backfill_blocked = groups_.get_state(group).is_backfill_blocked,
-                             .live_bytes = store.get_live_bytes(group)};
+                             .live_bytes = store.get_live_bytes(group),
+                             .missing_versions = groups_.get_missing_versions(group)};
     reply.groups.push_back(report);
     reply.groups.back().failed_sources = groups_.get_state(group).failed_sources;
-    const SyncedState state{report.epoch, store.get_loss_count(group)};
-    if (!report.is_complete || report.has_damage) {
-      synced_states_.erase(group);
+    // The map drops old end indexes only when all members are complete.
+    const SyncedState state{report.is_complete ? report.epoch / (kRetainedEpochEndCount / 2) : 0,
+                            store.get_loss_count(group), groups_.get_state(group).backfill_count,
+                            report.has_damage};
+    if (report.has_damage) {
+      synced_states_[group] = state;
     } else if (synced_states_[group] != state) {
       unsynced_states[group] = state;
       reply.groups.back().is_unsynced = true;

@@ -13,7 +13,7 @@ class ControlService {
  public:
   ControlService(ServerContext& context, GroupTable& groups);
 
-  // Leaves `is_stopping` and `peers` to the caller.
+  // Leaves `is_stopping`, `waiting_client_count` and `peers` to the caller.
   Task<StatusOr<HeartbeatReply>> handle(HeartbeatRequest request);
   Task<StatusOr<UpdateMapReply>> handle(UpdateMapRequest request);
   Task<StatusOr<SealReply>> handle(SealRequest request);
@@ -21,10 +21,13 @@ class ControlService {
   Task<StatusOr<DeleteInodesReply>> handle(DeleteInodesRequest request);
 
  private:
-  // Identifies a state in which a group's completeness was made durable.
+  // Identifies a state in which a group's coverage was made durable. An epoch change alone needs no
+  // sync: recovery finds the records in the log, and their end index in the map.
   struct SyncedState {
-    Epoch epoch = 0;
+    Epoch epoch_period = 0;
     uint64_t loss_count = 0;
+    uint64_t backfill_count = 0;
+    bool has_damage = false;
 
     bool operator==(const SyncedState&) const = default;
   };

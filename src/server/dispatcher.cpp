@@ -96,6 +96,10 @@ Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame
       return call_service<GetFencesRequest>(session, std::move(frame), *this);
     case MessageType::kGetRoutes:
       return call_service<GetRoutesRequest>(session, std::move(frame), *this);
+    case MessageType::kOpenRelay:
+    case MessageType::kWriteRelay:
+    case MessageType::kReadRelay:
+      return relays_.handle_frame(session, std::move(frame));
     case MessageType::kHeartbeat:
       return call_service<HeartbeatRequest>(session, std::move(frame), *this);
     case MessageType::kScrub:
@@ -149,9 +153,11 @@ Task<StatusOr<GetFencesReply>> Dispatcher::handle(GetFencesRequest /*request*/) 
 Task<StatusOr<RouteDelta>> Dispatcher::handle(GetRoutesRequest request) {
   const TimePoint deadline =
       context_.now() + std::min(clamp_duration(request.max_wait), kMaxRouteWait);
+  ++waiting_client_count_;
   while (groups_.get_map().get_revision() <= request.known_revision && context_.now() < deadline) {
     co_await groups_.get_map_condition().wait_for(deadline - context_.now());
   }
+  --waiting_client_count_;
   co_return groups_.get_map().get_routes(request.known_revision);
 }
 
@@ -159,6 +165,7 @@ Task<StatusOr<HeartbeatReply>> Dispatcher::handle(HeartbeatRequest request) {
   StatusOr<HeartbeatReply> reply = co_await control_.handle(request);
   if (!reply.ok()) co_return reply;
   reply->is_stopping = is_stopping_;
+  reply->waiting_client_count = waiting_client_count_;
   PeerReports reports = writes_.get_peer_reports();
   confirmer_.report_stalls(reports);
   for (auto& [server, report] : reports) {
@@ -174,6 +181,11 @@ Task<StatusOr<ReadReply>> Dispatcher::read(Session& session, ReadRequest request
     reply->fence = writes_.get_fence(locate_group(request.capability.layout, request.range.begin));
   }
   co_return reply;
+}
+
+void Dispatcher::handle_close(const Session& session) {
+  backups_.handle_close(session);
+  relays_.handle_close(session);
 }
 
 void Dispatcher::handle_durable(uint64_t sequence) {

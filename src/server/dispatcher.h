@@ -7,6 +7,7 @@
 #include "server/control_service.h"
 #include "server/peer_service.h"
 #include "server/read_service.h"
+#include "server/relay_service.h"
 #include "server/write_service.h"
 
 namespace ldfs {
@@ -18,7 +19,7 @@ class Dispatcher {
 
   // After an error the caller answers with it, or closes the session if no reply is expected.
   Status dispatch(const std::shared_ptr<Session>& session, Frame frame);
-  void handle_close(const Session& session) { backups_.handle_close(session); }
+  void handle_close(const Session& session);
   void handle_durable(uint64_t sequence);
   void release_memory() { writes_.release_memory(); }
   // Asks the managers to move this server's groups, and waits for that or for the timeout.
@@ -49,7 +50,9 @@ class Dispatcher {
   PeerService peers_;
   ControlService control_;
   Backfiller backfiller_;
+  RelayService relays_{context_, groups_};
   bool is_stopping_ = false;
+  uint32_t waiting_client_count_ = 0;
   TaskGroup requests_;
 };
 

@@ -16,6 +16,7 @@ struct GroupState {
 
   Epoch sealed_epoch = 0;
   WriteAges ages;
+  uint64_t backfill_count = 0;  // How often a copy from another server has raised the coverage.
   // The last backfill pass left versions missing.
   bool is_backfill_blocked = false;
   std::vector<ServerId> failed_sources;  // Of that pass.

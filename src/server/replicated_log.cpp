@@ -25,6 +25,8 @@ ReplicatedLog::Backup* ReplicatedLog::find_backup(const BackupLink& link) {
 }
 
 const UncommittedWrite& ReplicatedLog::get_write(uint64_t index) const {
+  LDFS_CHECK(index > commit_index_ && index <= get_last_version().index,
+             "record {} of group {} is not uncommitted", index, group_);
   return uncommitted_[index - commit_index_ - 1];
 }
 
@@ -75,10 +77,16 @@ void ReplicatedLog::append(WriteAttempt attempt) {
 }
 
 std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
+  LDFS_CHECK(durable_sequence >= durable_sequence_);
+  if (std::exchange(durable_sequence_, durable_sequence) != durable_sequence) {
+    disk_progress_time_ = context_.now();
+  }
   uint64_t replicated_index = get_last_version().index;
   for (const Backup& backup : backups_) {
     replicated_index = std::min(replicated_index, backup.durable_index);
   }
+  LDFS_CHECK(replicated_index >= commit_index_, "a backup of group {} lacks a committed record",
+             group_);
   std::vector<WriteAttempt> committed;
   while (commit_index_ < replicated_index &&
          uncommitted_.front().store_sequence <= durable_sequence) {
@@ -126,12 +134,18 @@ void ReplicatedLog::resend_record(BackupLink& link, uint64_t index) {
 
 void ReplicatedLog::report_stalls(std::optional<TimePoint> waiting_since,
                                   PeerReports& reports) const {
+  const auto report_stall = [&](ServerId server, TimePoint since) {
+    Duration& stall_time = reports[server].stall_time;
+    stall_time = std::max(stall_time, context_.now() - since);
+  };
+  if (!uncommitted_.empty() && uncommitted_.front().store_sequence > durable_sequence_) {
+    report_stall(context_.self.server,
+                 std::max(uncommitted_.front().order_time, disk_progress_time_));
+  }
   for (const auto& [link, durable_index] : backups_) {
     std::optional<TimePoint> since = link->is_established() ? std::nullopt : waiting_since;
     if (durable_index < get_last_version().index) since = get_write(durable_index + 1).order_time;
-    if (!since) continue;
-    Duration& stall_time = reports[link->get_server()].stall_time;
-    stall_time = std::max(stall_time, context_.now() - std::max(*since, link->get_progress_time()));
+    if (since) report_stall(link->get_server(), std::max(*since, link->get_progress_time()));
   }
 }
 

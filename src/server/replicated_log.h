@@ -43,7 +43,7 @@ class ReplicatedLog {
   void acknowledge(const BackupLink& link, uint64_t index, PeerReport& report);
   void resend_unacknowledged(BackupLink& link);
   void resend_record(BackupLink& link, uint64_t index);
-  // Raises the stall time of each backup that is holding up a record, or a write that has been
+  // Raises the stall time of each member that is holding up a record, or a write that has been
   // waiting for credit since `waiting_since`.
   void report_stalls(std::optional<TimePoint> waiting_since, PeerReports& reports) const;
 
@@ -61,6 +61,8 @@ class ReplicatedLog {
   Epoch epoch_;
   std::vector<Backup> backups_;
   uint64_t commit_index_ = 0;
+  uint64_t durable_sequence_ = 0;  // Of the store.
+  TimePoint disk_progress_time_;
   std::deque<UncommittedWrite> uncommitted_;
   size_t uncommitted_range_count_ = 0;
 };

@@ -55,6 +55,8 @@ void merge_reply(HeartbeatReply& total, const HeartbeatReply& part) {
   total.is_full |= part.is_full;
   total.capacity_bytes += part.capacity_bytes;
   total.used_bytes += part.used_bytes;
+  total.read_bytes += part.read_bytes;
+  total.waiting_client_count += part.waiting_client_count;
   // A full shard stops the writes to the disk, whatever remains in the open segments of the others.
   total.available_bytes = total.is_full ? std::min(total.available_bytes, part.available_bytes)
                                         : total.available_bytes + part.available_bytes;

@@ -66,6 +66,8 @@ TEST_P(ReplicationTest, R2_BackupThatLostItsSealConfirmsNoRead) {
   // Only confirmations pass: any other request of B would tell A about the new epoch.
   HeldMessages& scans =
       proxy_->hold_messages({.type = MessageType::kScan, .destination = a_}, SIZE_MAX);
+  // The reader would learn of it through a tunnel to B.
+  proxy_->hold_messages({.type = MessageType::kOpenRelay}, SIZE_MAX);
   get_network().heal(a_->get_host(), b_->get_host());
 
   EXPECT_EQ(get_errno(read_range(reader, kRange, 10s).status()), ETIMEDOUT);

@@ -18,12 +18,26 @@ TEST_F(RoutingTest, BusyServerGetsNoResend) {
   EXPECT_EQ(primary.get_queued_count(MessageType::kWrite), 0);
 }
 
-TEST_F(RoutingTest, SilentConnectionIsReplacedAfterTheKeepaliveTimeout) {
+TEST_F(RoutingTest, SilentConnectionIsReplacedOnceANewOneAnswers) {
   client_process.get_host().list_flows_to(primary.process.get_host()).front().hold();
   start_write();
   const auto resent = primary.wait_for_write();
-  EXPECT_GE(resent.elapsed, ClientOptions{}.keepalive_timeout);
-  EXPECT_LT(resent.elapsed, ClientOptions{}.keepalive_timeout + 1s);
+  EXPECT_TRUE(resent.has_unanswered_attempt);
+  EXPECT_GE(resent.elapsed, 2 * ClientOptions{}.stall_threshold);
+  EXPECT_LT(resent.elapsed, 3 * ClientOptions{}.stall_threshold);
+}
+
+TEST_F(RoutingTest, PausedServerGetsAResendOnlyAfterTheKeepaliveTimeout) {
+  for (const Duration excess : {-1s, 1s}) {
+    primary.process.pause();
+    const auto result = start_write();
+    simulator.run_for(ClientOptions{}.keepalive_timeout + excess);
+    primary.process.resume();
+    const auto attempt = primary.wait_for_write();
+    EXPECT_EQ(attempt.has_unanswered_attempt, excess > 0s);
+    attempt.send_reply();
+    EXPECT_EQ(wait_for_errno(result), 0);
+  }
 }
 
 TEST_F(RoutingTest, FailoverFromAPausedPrimaryNeedsOnlyRoundTripsAndNoManager) {

@@ -154,20 +154,20 @@ TEST_F(GroupPlannerTest, MoveKeepsTwoCompleteCopiesAtEveryStep) {
 }
 
 TEST_F(GroupPlannerTest, EvictedServerIsReplacedWithoutWaitingForItsSeal) {
-  view[0].eviction = ServerState::kSlow;
+  view[0].is_stalled = true;
   EXPECT_EQ(plan_members(), (Servers{1, 2}));
   EXPECT_EQ(list_servers(get_plan().servers_to_seal), Servers{1});
 }
 
 TEST_F(GroupPlannerTest, EvictedServerStaysIfThereIsNoSpare) {
-  view[1].eviction = ServerState::kSlow;
+  view[1].is_stalled = true;
   stop_servers({2, 3});
   EXPECT_EQ(plan_members(), std::nullopt);
 }
 
 TEST_F(GroupPlannerTest, OnlyCompleteMemberStaysWhenEvictedOrStopping) {
   set_report(view[1], group, false);
-  view[0].eviction = ServerState::kSlow;
+  view[0].is_stalled = true;
   EXPECT_EQ(plan_members(), std::nullopt);
   view[0].heartbeat.is_stopping = true;
   EXPECT_EQ(plan_members(), std::nullopt);

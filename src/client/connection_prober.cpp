@@ -1,0 +1,36 @@
+#include "client/connection_prober.h"
+
+#include <bit>
+
+#include "protocol/data_messages.h"
+
+namespace ldfs {
+namespace {
+
+// Probes start after the failover of a silent server would have ended, and at twice, four times
+// and so on that count, up to a fixed period.
+constexpr uint32_t kFirstProbeCheckCount = 4;
+constexpr uint32_t kMaxChecksPerProbe = 16;
+
+}  // namespace
+
+void ConnectionProber::handle_failed_check() {
+  ++check_count_;
+  const bool is_due = std::has_single_bit(check_count_) || check_count_ % kMaxChecksPerProbe == 0;
+  if (!is_due || check_count_ < kFirstProbeCheckCount) return;
+  start_probe(direct_probe_, Path::kDirect);
+  if (check_count_ > kFirstProbeCheckCount) start_probe(relayed_probe_, Path::kRelayed);
+}
+
+void ConnectionProber::start_probe(std::shared_ptr<Connection>& probe, Path path) {
+  probe = handlers_.open_connection(path);
+  if (!probe) return;
+  probe->start_call(GetFencesRequest{},
+                    [this, &probe, path](const StatusOr<GetFencesReply>& reply) {
+                      // The handler destroys this object.
+                      if (reply.ok())
+                        std::exchange(handlers_.on_answer, nullptr)(std::move(probe), path);
+                    });
+}
+
+}  // namespace ldfs

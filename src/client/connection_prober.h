@@ -1,0 +1,37 @@
+#pragma once
+
+#include "transport/connection.h"
+
+namespace ldfs {
+
+// Looks for a working connection to a server whose present one is silent or keeps failing. A new
+// direct one escapes TCP's retransmission backoff, and a relayed one bypasses a broken link.
+class ConnectionProber {
+ public:
+  enum class Path : uint8_t { kDirect, kRelayed };
+
+  struct Handlers {
+    // May return null.
+    absl::AnyInvocable<std::shared_ptr<Connection>(Path)> open_connection;
+    // Gets the first connection that answers, and must destroy the prober.
+    absl::AnyInvocable<void(std::shared_ptr<Connection>, Path)> on_answer;
+  };
+
+  explicit ConnectionProber(Handlers handlers) : handlers_(std::move(handlers)) {}
+  ConnectionProber(const ConnectionProber&) = delete;
+  ConnectionProber& operator=(const ConnectionProber&) = delete;
+
+  // Call it for each liveness check that the server fails. It starts probes at growing intervals,
+  // since the server may be overloaded.
+  void handle_failed_check();
+
+ private:
+  void start_probe(std::shared_ptr<Connection>& probe, Path path);
+
+  Handlers handlers_;
+  uint32_t check_count_ = 0;
+  std::shared_ptr<Connection> direct_probe_;
+  std::shared_ptr<Connection> relayed_probe_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "common/types.h"
+
+namespace ldfs {
+
+// How a group deviates from its target while some server is overloaded. It exists only in the
+// leader's memory, so a new leader starts from the target table.
+struct RoleAssignment {
+  struct Substitution {
+    ServerId relieved_server = 0;  // A target, which is only a holder meanwhile.
+    ServerId substitute = 0;
+  };
+
+  std::optional<ServerId> primary;
+  std::optional<Substitution> substitution;
+  // Whether a substitute, or a relieved server that has returned, waits with its backfill.
+  bool defers_backfill = false;
+
+  bool is_relieved(ServerId server) const {
+    return substitution && substitution->relieved_server == server;
+  }
+  bool is_substitute(ServerId server) const {
+    return substitution && substitution->substitute == server;
+  }
+};
+
+}  // namespace ldfs

@@ -1,0 +1,109 @@
+#include "server/relay_service.h"
+
+#include "common/probe.h"
+#include "protocol/relay_messages.h"
+#include "server/peer_channels.h"
+
+namespace ldfs {
+namespace {
+
+constexpr size_t kMaxTunnelCount = 1024;
+// Unwritten bytes hold request memory, so a tunnel whose server stops reading ends.
+constexpr Duration kWriteTimeout = 2s;
+
+}  // namespace
+
+Status RelayService::handle_frame(const std::shared_ptr<Session>& session, Frame frame) {
+  const auto found = tunnels_.find(session->id);
+  if ((frame.type == MessageType::kOpenRelay) != (found == tunnels_.end())) {
+    return make_error(EPROTO, "a connection has one tunnel, which OpenRelay starts");
+  }
+  if (frame.type == MessageType::kOpenRelay) return open_tunnel(session, frame);
+  Tunnel& tunnel = found->second;
+  const bool is_read = frame.type == MessageType::kReadRelay;
+  if ((is_read ? tunnel.read_request_ids.size() : tunnel.writes.size()) >= kMaxRelayChunkCount) {
+    return make_error(EPROTO, "the tunnel has {} unanswered requests", kMaxRelayChunkCount);
+  }
+  if (is_read) {
+    tunnel.read_request_ids.push_back(frame.request_id);
+    tunnel.stream->set_reading_enabled(true);
+    return OkStatus();
+  }
+  StatusOr<WriteRelayRequest> request = decode<WriteRelayRequest>(frame.body);
+  if (!request.ok()) return request.status();
+  if (request->bytes.size() > kMaxRelayChunkSize) {
+    return make_error(EPROTO, "the chunk has {} bytes, expected at most {}", request->bytes.size(),
+                      kMaxRelayChunkSize);
+  }
+  frame.body = std::move(request->bytes);
+  tunnel.writes.push_back(std::move(frame));
+  forward_writes(tunnel);
+  return OkStatus();
+}
+
+Status RelayService::open_tunnel(const std::shared_ptr<Session>& session, const Frame& frame) {
+  const StatusOr<OpenRelayRequest> request = decode<OpenRelayRequest>(frame.body);
+  if (!request.ok()) return request.status();
+  const std::string address = find_server_address(groups_.get_map(), request->server);
+  if (address.empty()) return make_error(EINVAL, "server {} is not in the map", request->server);
+  if (tunnels_.size() >= kMaxTunnelCount) {
+    return make_error(EAGAIN, "the server relays {} connections", tunnels_.size());
+  }
+  hit_probe<"server.tunnel_opened">();
+  Tunnel& tunnel = tunnels_.try_emplace(session->id, context_.runtime.clock).first->second;
+  tunnel.session = session;
+  tunnel.stream = context_.runtime.network.connect(address);
+  tunnel.stream->set_reading_enabled(false);
+  tunnel.stream->set_handlers([this, &tunnel] { answer_read(tunnel); },
+                              [this, &tunnel] { forward_writes(tunnel); });
+  session->connection->send_reply(frame.request_id, EmptyReply{});
+  return OkStatus();
+}
+
+void RelayService::forward_writes(Tunnel& tunnel) {
+  while (!tunnel.writes.empty()) {
+    Frame& frame = tunnel.writes.front();
+    const std::string_view bytes = frame.body.view();
+    const StatusOr<size_t> size = tunnel.stream->write({&bytes, 1});
+    if (!size.ok()) {
+      close_tunnel(tunnel, size.status());
+      return;
+    }
+    frame.body = frame.body.slice(*size, bytes.size() - *size);
+    if (!frame.body.empty()) break;
+    tunnel.session->connection->send_reply(frame.request_id, EmptyReply{});
+    tunnel.writes.pop_front();
+    tunnel.write_timer.cancel();
+  }
+  if (tunnel.writes.empty() || tunnel.write_timer.is_pending()) return;
+  tunnel.write_timer.start(kWriteTimeout, [this, &tunnel] {
+    close_tunnel(tunnel, make_error(ETIMEDOUT, "the server does not read from the tunnel"));
+  });
+}
+
+void RelayService::answer_read(Tunnel& tunnel) {
+  // Without a request, reading is disabled, so the stream has been reset.
+  if (tunnel.read_request_ids.empty()) {
+    close_tunnel(tunnel, make_error(ECONNRESET, "Connection reset by peer"));
+    return;
+  }
+  Buffer bytes = Buffer::allocate(kMaxRelayChunkSize);
+  const StatusOr<size_t> size = tunnel.stream->read(bytes.span());
+  if (!size.ok()) {
+    close_tunnel(tunnel, size.status());
+  } else if (*size > 0) {
+    tunnel.session->connection->send_reply(tunnel.read_request_ids.front(),
+                                           ReadRelayReply{bytes.slice(0, *size)});
+    tunnel.read_request_ids.pop_front();
+    tunnel.stream->set_reading_enabled(!tunnel.read_request_ids.empty());
+  }
+}
+
+void RelayService::close_tunnel(Tunnel& tunnel, const Status& error) {
+  const std::shared_ptr<Session> session = tunnel.session;
+  for (const Frame& frame : tunnel.writes) session->connection->send_error(frame.request_id, error);
+  for (const uint64_t id : tunnel.read_request_ids) session->connection->send_error(id, error);
+  tunnels_.erase(session->id);
+}
+
+}  // namespace ldfs
