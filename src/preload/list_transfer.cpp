@@ -24,7 +24,7 @@ bool is_valid_list(std::span<const ListRange> ranges, std::span<const iovec> vec
 }
 
 ssize_t transfer_through_kernel(Operation operation, int descriptor,
-                                std::span<const ListRange> ranges, MemoryCursor memory) {
+                                std::span<const ListRange> ranges, MemoryCursor& memory) {
   ssize_t total_count = 0;
   for (auto [offset, length] : ranges) {
     while (length > 0) {
@@ -51,17 +51,29 @@ ssize_t transfer_through_kernel(Operation operation, int descriptor,
 extern "C" ssize_t ldfs_preload_transfer_list(int descriptor, Operation operation,
                                               const ListRange* ranges, size_t range_count,
                                               const iovec* vectors, size_t vector_count) {
-  const std::span range_list(ranges, range_count);
+  std::span range_list(ranges, range_count);
   if (operation > Operation::kWrite || !is_valid_list(range_list, {vectors, vector_count})) {
     errno = EINVAL;
     return -1;
   }
-  const MemoryCursor memory({vectors, vector_count});
-  if (Slot slot(operation, descriptor); slot.is_acquired()) {
-    const ssize_t result = slot.transfer_list(range_list, memory);
-    if (result >= 0 || !slot.should_use_kernel()) return result;
+  // A slot may be unavailable only while another thread attaches, or 32 others are in calls.
+  constexpr size_t kRangesPerAttempt = 16;
+  MemoryCursor memory({vectors, vector_count});
+  ssize_t total_count = 0;
+  for (bool is_slot_usable = true; !range_list.empty();) {
+    if (Slot slot(operation, descriptor); is_slot_usable && slot.is_acquired()) {
+      const ssize_t count = slot.transfer_list(range_list, memory);
+      if (count >= 0) return total_count + count;
+      if (!slot.should_use_kernel()) return -1;
+      is_slot_usable = false;
+    }
+    const std::span batch = range_list.first(std::min(range_list.size(), kRangesPerAttempt));
+    const ssize_t count = transfer_through_kernel(operation, descriptor, batch, memory);
+    if (count < 0) return -1;
+    total_count += count;
+    range_list = range_list.subspan(batch.size());
   }
-  return transfer_through_kernel(operation, descriptor, range_list, memory);
+  return total_count;
 }
 
 }  // namespace ldfs::preload
