@@ -12,6 +12,8 @@ GroupStore::GroupStore(StoreContext& context)
 
 void GroupStore::add_pending(std::shared_ptr<PendingRecord> pending) {
   const Version version = pending->record.extent.version;
+  pending->index_cost = get_index_cost(pending->record.extent.range_table);
+  context_.pending_index_cost += pending->index_cost;
   const bool is_inserted = pending_.emplace(version, std::move(pending)).second;
   LDFS_CHECK(is_inserted, "version ({}, {}) is already pending", version.epoch, version.index);
   ++context_.pending_record_count;
@@ -164,6 +166,8 @@ GroupStore::PendingMap::iterator GroupStore::erase_pending(PendingMap::iterator 
   PendingRecord& pending = *position->second;
   pending.is_discarded = true;
   --context_.pending_record_count;
+  context_.pending_index_cost -= pending.index_cost;
+  context_.committed_index_cost += pending.index_cost;
   for (const RecordChunk& part : pending.parts) {
     context_.segments.remove_write_pin(part.chunk.segment);
   }

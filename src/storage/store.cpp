@@ -232,7 +232,7 @@ class LogStore final : public Store {
                        uint64_t retained_bytes) override {
     compactor_->note_write();
     return installer_.install_extents(get_group(group), std::move(extents),
-                                      retained_bytes + log_->get_queued_cost());
+                                      retained_bytes + get_unwritten_bytes());
   }
 
   bool has_damage(GroupId group) const override {
@@ -275,16 +275,20 @@ class LogStore final : public Store {
     co_return context_.health.get_status();
   }
 
+  uint64_t get_unwritten_bytes() const {
+    return log_->get_queued_cost() + context_.pending_index_cost + context_.committed_index_cost;
+  }
+
   uint64_t deduct_queued_records(uint64_t free_bytes) const {
     if (context_.health.has_blocked_write()) return 0;
-    return subtract_saturating(free_bytes, log_->get_queued_cost());
+    return subtract_saturating(free_bytes, get_unwritten_bytes());
   }
 
   bool is_reclaiming() const {
     if (!context_.health.get_status().ok()) return false;
     // A recent pending record may be an overwrite that frees space when it is committed.
     return context_.segments.has_unreferenced_segments() || context_.buffered_page_count > 0 ||
-           deleter_.is_active() || compactor_->is_active() ||
+           context_.committed_index_cost > 0 || deleter_.is_active() || compactor_->is_active() ||
            (context_.pending_record_count > 0 && !compactor_->is_idle());
   }
 

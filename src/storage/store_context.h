@@ -40,6 +40,9 @@ struct StoreContext {
   InodeSet deleted_inodes;
   // Sums over all groups.
   size_t pending_record_count = 0;
+  // The get_index_cost() of the pending records, and of the others since the last snapshot.
+  uint64_t pending_index_cost = 0;
+  uint64_t committed_index_cost = 0;
   size_t applied_entry_count = 0;
   size_t buffered_page_count = 0;
   size_t buffered_entry_count = 0;

@@ -13,6 +13,11 @@ constexpr size_t kMaxBatchesInFlight = 16;
 // index and to the time of a recovery.
 constexpr uint64_t kRangeWeight = kLogHeaderSize;
 
+uint64_t get_log_cost(const Extent& extent) {
+  return get_record_cost(extent.payload.data.size(), extent.range_table) -
+         get_index_cost(extent.range_table);
+}
+
 }  // namespace
 
 LogWriter::LogWriter(StoreContext& context, uint64_t last_sequence, Callback on_durable)
@@ -26,7 +31,7 @@ LogWriter::LogWriter(StoreContext& context, uint64_t last_sequence, Callback on_
 
 void LogWriter::append(std::shared_ptr<PendingRecord> pending) {
   pending->header.sequence = ++last_sequence_;
-  queued_cost_ += get_record_cost(pending->record.extent);
+  queued_cost_ += get_log_cost(pending->record.extent);
   queue_.push_back(std::move(pending));
   submit_batches_.schedule();
 }
@@ -90,7 +95,7 @@ LogWriter::Batch LogWriter::take_batch(SegmentId segment) {
     front_body_offset_ += size;
     if (front_body_offset_ == header.get_body_size()) {
       front_body_offset_ = 0;
-      queued_cost_ -= get_record_cost(queue_.front()->record.extent);
+      queued_cost_ -= get_log_cost(queue_.front()->record.extent);
       queue_.pop_front();
     }
   }

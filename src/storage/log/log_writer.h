@@ -22,7 +22,7 @@ class LogWriter {
 
   uint64_t get_last_sequence() const { return last_sequence_; }
   uint64_t get_durable_sequence() const { return durable_sequence_; }
-  // The get_record_cost() of the records that are not yet wholly assigned to a segment.
+  // The log space for the records that are not yet wholly assigned to a segment.
   uint64_t get_queued_cost() const { return queued_cost_; }
   // Every entry before the result is in its record's `parts`; no entry after it is.
   SegmentPosition get_replay_position() const;

@@ -14,6 +14,7 @@ struct PendingRecord {
   // The durable parts of the body, sorted by offset. Each holds a write pin. Those of a
   // recovered record can overlap and have gaps.
   absl::InlinedVector<RecordChunk, 1> parts;
+  uint64_t index_cost = 0;  // Its part of StoreContext::pending_index_cost.
   bool is_durable = false;
   // The group has dropped the record, so it takes no further parts.
   bool is_discarded = false;

@@ -82,6 +82,7 @@ EncodedSnapshot take_snapshot(StoreContext& context, GroupMap& groups, const Log
       snapshot.groups.push_back(std::move(stored));
     }
   }
+  context.committed_index_cost = 0;
   std::vector<SegmentId> unreferenced_segments;
   RowPacker<3> packer;
   for (const auto& [id, segment] : context.segments.get_segments()) {
