@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "runtime/descriptor_budget.h"
 #include "runtime/posix_disk.h"
+#include "storage/snapshot/root_files.h"
 
 namespace ldfs {
 namespace {
@@ -23,8 +24,7 @@ StatusOr<std::set<uint32_t>> find_shard_counts(const fs::path& directory) {
   for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator();
        entry.increment(error)) {
     const std::string name = entry->path().filename();
-    if (name == "identity" || name.starts_with("checkpoint-") || name.starts_with("segment-"))
-      counts.insert(1);
+    if (name.starts_with("checkpoint-") || name.starts_with("segment-")) counts.insert(1);
     for (uint32_t count = 2; count <= kMaxShardCount && name.starts_with("shard-"); ++count) {
       if (name.ends_with(fmt::format("-of-{}", count))) counts.insert(count);
     }
@@ -32,6 +32,14 @@ StatusOr<std::set<uint32_t>> find_shard_counts(const fs::path& directory) {
   if (error)
     return make_error(error.value(), "cannot list {:?}: {}", directory.string(), error.message());
   return counts;
+}
+
+// A program that knows only disk format 1 would take a directory of shards for an empty disk. It
+// refuses one with this file, which has nothing but the format version.
+Status write_format_marker(const fs::path& directory) {
+  std::error_code error;
+  if (fs::exists(directory / "identity", error)) return OkStatus();
+  return write_private_file(directory / "identity", storage::encode_envelope("").view());
 }
 
 uint32_t choose_shard_count(const fs::path& directory, const ServerConfig& config,
@@ -77,6 +85,7 @@ DiskDirectories ServerProcess::open_shards(const fs::path& directory, const Serv
       counts->empty() ? choose_shard_count(directory, config, loops_->size()) : *counts->begin();
   log_info("data directory {:?} has {} shards; the process has {} threads", directory.string(),
            shard_count, loops_->size());
+  if (shard_count > 1) LDFS_RETURN_IF_ERROR(write_format_marker(directory));
   std::vector<ShardDirectory> shards;
   for (uint32_t index = 0; index < shard_count; ++index) {
     const size_t loop_index = shard_disks_.size() % loops_->size();
