@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
-from suites import applications, failover, longevity, mount, partition, scale, throughput
+from suites import applications, failover, lists, longevity, mount, partition, scale, throughput
 from suites.measurement import Figures
 
 SUITES: dict[str, Callable[[Path], Figures]] = {
@@ -21,6 +21,7 @@ SUITES: dict[str, Callable[[Path], Figures]] = {
     "mpi-io": applications.measure_mpi_io,
     "fortran": applications.measure_fortran,
     "names": mount.measure_names,
+    "lists": lists.measure_lists,
     "failover": failover.measure_failover,
     "partition": partition.measure_partition,
     "slow-server": failover.measure_slow_server,
