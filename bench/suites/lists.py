@@ -30,7 +30,9 @@ def measure_lists(directory: Path) -> Figures:
             for name, value in map(str.split, output.splitlines()):
                 yield f"{case}_{name}", float(value)
             remove_files(cluster, "/state")
-        metrics = [scrape_metrics(cluster.directory / name) for name in cluster.get_node_names("server")]
+        metrics = [
+            scrape_metrics(cluster.directory / name) for name in cluster.get_node_names("server")
+        ]
         key = "ldfs_server_longest_loop_iteration_seconds"
         yield "lists_longest_iteration_ms", 1000 * max(values[key] for values in metrics)
         yield "lists_server_memory_mib", get_memory_mib(cluster)

@@ -3,6 +3,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "fuzz/store_fuzzing.h"
+#include "storage/packed_rows.h"
 
 namespace ldfs::storage {
 namespace {
@@ -28,27 +29,48 @@ RecordHeader consume_header(FuzzedDataProvider& input) {
   return header;
 }
 
-void append_entry(FuzzedDataProvider& input, const StoreSnapshot& snapshot, std::string& log) {
-  LogEntry entry{consume_header(input)};
-  const bool is_whole = input.ConsumeBool();
-  const std::string payload(
-      (is_whole ? entry.record.get_payload_size() : consume_number(input)) % 256, 'x');
+void append_entry(const StoreSnapshot& snapshot, const RecordHeader& record, uint64_t body_offset,
+                  std::string_view bytes, std::string& log) {
   const SegmentPosition start = snapshot.replay_position;
-  entry.record.payload_checksum =
-      compute_crc32c(std::string(entry.record.get_payload_size() % 256, 'x'));
-  entry.part = {is_whole ? 0 : static_cast<uint32_t>(consume_number(input)),
-                {start.segment, static_cast<uint32_t>(start.offset + log.size() + kLogHeaderSize),
-                 static_cast<uint32_t>(payload.size()), compute_crc32c(payload)}};
+  const Chunk chunk{start.segment,
+                    static_cast<uint32_t>(start.offset + log.size() + kLogHeaderSize),
+                    static_cast<uint32_t>(bytes.size()), compute_crc32c(bytes)};
   std::string header(kLogHeaderSize, '\0');
-  encode_log_header(entry, snapshot.identity.log_secret, header.data());
-  log += header + payload;
+  encode_log_header({record, {static_cast<uint32_t>(body_offset), chunk}},
+                    snapshot.identity.log_secret, header.data());
+  log += header;
+  log += bytes;
+}
+
+// Returns packed ranges that are mostly valid, and makes `header` agree with them.
+std::string consume_ranges(FuzzedDataProvider& input, RecordHeader& header) {
+  RowPacker<2> packer;
+  uint64_t payload_size = 0;
+  for (int count = input.ConsumeIntegralInRange(0, 6); count > 0; --count) {
+    const Row<2> row{consume_number(input), consume_number(input) / 8};
+    packer.add_row(row);
+    payload_size += row[1];
+  }
+  header.range = {payload_size, payload_size + packer.get_bytes().size()};
+  return packer.get_bytes();
+}
+
+void append_record(FuzzedDataProvider& input, const StoreSnapshot& snapshot, std::string& log) {
+  RecordHeader header = consume_header(input);
+  const std::string ranges = header.kind == RecordKind::kList ? consume_ranges(input, header) : "";
+  const bool is_whole = input.ConsumeBool();
+  const std::string payload((is_whole ? header.get_payload_size() : consume_number(input)) % 256,
+                            'x');
+  header.payload_checksum = compute_crc32c(std::string(header.get_payload_size() % 256, 'x'));
+  append_entry(snapshot, header, is_whole ? 0 : consume_number(input), payload, log);
+  if (!ranges.empty()) append_entry(snapshot, header, header.range.begin, ranges, log);
 }
 
 void fuzz_log(FuzzedDataProvider& input) {
   FuzzedStore fuzzed;
   std::string log;
   while (input.remaining_bytes() > 0 && log.size() < 16 * kKiB) {
-    append_entry(input, fuzzed.snapshot, log);
+    append_record(input, fuzzed.snapshot, log);
     if (input.ConsumeIntegral<uint8_t>() < 224) continue;
     const std::string bytes = input.ConsumeRandomLengthString(64);
     log.replace(input.ConsumeIntegralInRange<size_t>(0, log.size()), bytes.size(), bytes);

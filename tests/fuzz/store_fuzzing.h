@@ -7,16 +7,19 @@
 
 namespace ldfs {
 
-// A stopped store with a few index pages, applied entries and a pending record.
+// A stopped store with a few index pages, applied entries and a pending list.
 struct FuzzedStore : StoreHarness {
   FuzzedStore() {
     options.segment_bytes = 32 * kKiB;
     options.max_page_extents = 4;
     open_store();
     for (uint64_t index = 1; index <= 8; ++index) {
-      const Extent extent = index == 3
-                                ? make_tombstone(1, 15, {1, index})
-                                : make_data_extent(1, {index * 10, (index * 10) + 12}, {1, index});
+      const Extent extent =
+          index == 3 ? make_tombstone(1, 15, {1, index})
+                     : make_list_extent(1,
+                                        make_strided_list({index * 10, (index * 10) + 12}, 17,
+                                                          index % 2 == 0 ? 3 : 1),
+                                        {1, index});
       store->append({0, 0, {{1, index}, 1}, 0, extent});
     }
     wait_until_durable(8);
@@ -49,7 +52,8 @@ struct FuzzedStore : StoreHarness {
         LDFS_CHECK(storage::is_valid_extent(extent.inode, extent.range, extent.kind) &&
                    extent.payload.has_valid_checksum());
       }
-      const auto contents = simulator.run_task(store->read(group, 1, {0, 100}, {}));
+      const auto contents =
+          simulator.run_task(store->read(group, 1, make_strided_list({0, 60}, 70, 3), {}));
       LDFS_CHECK(contents.ok() || get_errno(contents.status()) == EIO);
     }
     simulator.run_for(4s);

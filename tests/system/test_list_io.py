@@ -6,7 +6,8 @@ import random
 
 import pytest
 
-from harness.list_io import transfer_list
+from harness.list_io import run_list, transfer_list
+from harness.metrics import scrape_metrics
 
 MIB = 1 << 20
 
@@ -81,3 +82,47 @@ def test_invalid_list_writes_nothing(mounts):
         with path.open(mode) as file, pytest.raises(OSError, match=os.strerror(expected_errno)):
             transfer_list(file.fileno(), ranges, bytearray(b"data"), is_write=True)
     assert path.read_bytes() == b"original"
+
+
+@pytest.mark.sanitizer
+def test_run_list_sends_few_requests_and_survives_loss_of_a_disk(cluster):
+    generator = random.Random(2)
+    ranges = draw_ascending_ranges(generator, 20_000)
+    generator.shuffle(ranges)
+    data = draw_data(generator, ranges)
+    expected = bytearray()
+    apply_writes(expected, ranges, data)
+    client = cluster.connect()
+    file = client.open("/file")
+    assert run_list(client, file, ranges, data, is_write=True) == [length for _, length in ranges]
+    request_count = sum(
+        scrape_metrics(cluster.directory / name)["ldfs_server_write_latency_seconds_count"]
+        for name in cluster.get_node_names("server")
+    )
+    # A range that crosses a stripe boundary is two requests of its own.
+    assert request_count <= 3 * (len(expected) // MIB + 1)
+
+    cluster.kill(*cluster.get_node_names("server"))
+    cluster.wipe_disk("server-0")
+    cluster.up()
+    ranges += [(len(expected) - 2, 9), (len(expected) + 20, 9), (5, 100), (50, 100)]
+    parts = [(expected[offset : offset + length], length) for offset, length in ranges]
+    actual = bytearray(b"?" * sum(length for _, length in ranges))
+    results = run_list(client, file, ranges, actual, is_write=False)
+    assert results == [len(part) for part, _ in parts]
+    assert actual == b"".join(part.ljust(length, b"?") for part, length in parts)
+    assert file.pread(len(expected) + 1, 0) == expected
+
+
+def test_run_list_fails_only_the_operations_of_unavailable_stripes(start_cluster):
+    cluster = start_cluster(servers=2, replicas=1)
+    client = cluster.connect()
+    file = client.open("/file")
+    cluster.kill("server-0")
+    client.set_timeout(3000)
+    ranges = [(stripe * MIB + offset, 8) for offset in (0, 100, 200) for stripe in range(32)]
+    results = run_list(client, file, ranges, bytearray(b"12345678" * 96), is_write=True)
+    assert set(results) == {8, -errno.ETIMEDOUT}
+    assert results == 3 * results[:32]
+    for (offset, length), result in zip(ranges, results, strict=True):
+        assert result < 0 or file.pread(length, offset) == b"12345678"

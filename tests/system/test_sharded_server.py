@@ -30,7 +30,11 @@ def test_disk_fails_under_load_without_a_failed_write(start_cluster):
     cluster.start(*servers)
     cluster.wait_until_balanced(group_count=64)
     failing_directory = cluster.get_data_directory("server-0") / "second"
-    assert {path.name for path in failing_directory.iterdir()} == {"shard-0-of-2", "shard-1-of-2"}
+    assert {path.name for path in failing_directory.iterdir()} == {
+        "identity",
+        "shard-0-of-2",
+        "shard-1-of-2",
+    }
 
     paths = []
 
@@ -76,7 +80,14 @@ def test_clients_past_the_descriptor_limit_are_refused(start_cluster):
     cluster.kill("server-0")
     add_server_keys(cluster, "server-0", "threads = 2")
     directory = cluster.directory / "server-0"
-    command = ["prlimit", "--nofile=128", LDFS_PROGRAM, "server", "run", f"--config={directory}/server.toml"]
+    command = [
+        "prlimit",
+        "--nofile=128",
+        LDFS_PROGRAM,
+        "server",
+        "run",
+        f"--config={directory}/server.toml",
+    ]
     with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
         try:
             cluster.wait_until_health("ok")

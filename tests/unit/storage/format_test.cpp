@@ -37,5 +37,36 @@ TEST_F(FormatTest, OpensVersion1) {
   EXPECT_TRUE(has_expected_payload(store->list_pending(kGroup).at(0)->extent));
 }
 
+TEST_F(FormatTest, UpgradeSurvivesPowerLossAndMarksEveryRootFile) {
+  for (Duration delay{}; delay < 5ms; delay += 20us) {
+    lose_power();
+    disk.restore_snapshot(load_fixture());
+    {
+      TaskGroup opening;
+      opening.spawn(forward_result(start_opening(),
+                                   Future<StatusOr<std::unique_ptr<Store>>>(process.get_clock())));
+      simulator.run_for(delay);
+      lose_power();
+    }
+    open_store();
+    ASSERT_EQ(count_intact_bytes(kInode, {0, 100}), 30);
+    for (const auto& [name, image] : disk.get_files()) {
+      if (name.starts_with("segment-")) continue;
+      ASSERT_EQ(image->read(0, kBlockSize).view().substr(0, 9), "ldfsdisk\2") << name;
+    }
+  }
+}
+
+TEST_F(FormatTest, ListMergesIntoPageOfVersion1) {
+  disk.restore_snapshot(load_fixture());
+  open_store();
+  wait_until_durable(
+      append_extent(make_list_extent(kInode, make_strided_list({200, 205}, 10, 8), {2, 1})));
+  store->commit(kGroup, {2, 1});
+  simulator.run_for(5s);
+  reopen_store();
+  EXPECT_EQ(count_intact_bytes(kInode, {0, 300}), 30 + 40);
+}
+
 }  // namespace
 }  // namespace ldfs
