@@ -57,14 +57,15 @@ int ldfs_set_timeout(ldfs_client* client, uint32_t timeout_ms);
 
 /* Files */
 
-/* `flags` is O_RDONLY, O_WRONLY or O_RDWR with any of O_CREAT, O_EXCL, O_TRUNC and O_NOFOLLOW.
- * O_APPEND, O_PATH, O_DIRECTORY and O_TMPFILE give EINVAL; other flags have no effect. No umask
+/* `flags` is O_RDONLY, O_WRONLY or O_RDWR with any of O_CREAT, O_EXCL, O_TRUNC, O_APPEND and
+ * O_NOFOLLOW. O_PATH, O_DIRECTORY and O_TMPFILE give EINVAL; other flags have no effect. No umask
  * applies to `mode`. */
 int ldfs_open(ldfs_client* client, const char* path, int flags, mode_t mode, ldfs_file** file);
 /* As ldfs_open(). A new file gets `stripe_size`, from 4 KiB to 4 MiB, instead of 1 MiB. */
 int ldfs_open_striped(ldfs_client* client, const char* path, int flags, mode_t mode,
                       uint32_t stripe_size, ldfs_file** file);
-/* Returns `length` once every byte is durable on all replicas. It is never short. */
+/* Returns `length` once every byte is durable on all replicas. It is never short. With O_APPEND it
+ * ignores `offset` and appends, and up to one stripe stays contiguous. */
 ssize_t ldfs_pwrite(ldfs_file* file, const void* buffer, size_t length, uint64_t offset);
 /* Short only at the end of the file. Holes read as zeros. */
 ssize_t ldfs_pread(ldfs_file* file, void* buffer, size_t length, uint64_t offset);
@@ -126,6 +127,8 @@ typedef struct ldfs_directory_entry {
 int ldfs_stat(ldfs_client* client, const char* path, ldfs_attributes* attributes);
 /* As ldfs_stat(), but describes a symbolic link itself. */
 int ldfs_lstat(ldfs_client* client, const char* path, ldfs_attributes* attributes);
+/* As ldfs_stat(). With a user credential, it finds an unlinked file only for its owner. */
+int ldfs_fstat(ldfs_file* file, ldfs_attributes* attributes);
 /* Does not follow a symbolic link at the end of `path`. */
 int ldfs_chmod(ldfs_client* client, const char* path, mode_t mode);
 /* The data stays until no client has the file open. */

@@ -4,7 +4,7 @@ namespace ldfs::capi {
 namespace {
 
 // O_TMPFILE includes O_DIRECTORY.
-constexpr int kUnsupportedOpenFlags = O_APPEND | O_PATH | O_TMPFILE;
+constexpr int kUnsupportedOpenFlags = O_PATH | O_TMPFILE;
 constexpr Duration kCloseTimeout = 1s;
 
 // The data is durable already, so closing succeeds while the managers are down.
@@ -32,9 +32,9 @@ int ldfs_open_striped(ldfs_client* client, const char* path, int flags, mode_t m
   if (!path || !file) return report_null_argument("path and file");
   *file = nullptr;
   if ((flags & kUnsupportedOpenFlags) != 0) {
-    return report_status(make_error(
-        EINVAL, "cannot open {:?}: O_APPEND, O_PATH, O_DIRECTORY and O_TMPFILE are not supported",
-        std::string_view(path)));
+    return report_status(
+        make_error(EINVAL, "cannot open {:?}: O_PATH, O_DIRECTORY and O_TMPFILE are not supported",
+                   std::string_view(path)));
   }
   StatusOr<OpenParameters> parameters = make_open_parameters(flags, mode);
   if (!parameters.ok()) return report_status(parameters.status());
@@ -46,8 +46,10 @@ int ldfs_open_striped(ldfs_client* client, const char* path, int flags, mode_t m
   StatusOr<FileHandle> opened = run_call(client, [&](Client& session, Duration timeout) {
     return session.open_file({timeout}, {path}, *parameters, truncates);
   });
-  if (opened.ok()) *file = new ldfs_file{{client->state}, std::move(*opened), truncates};
-  return report_status(opened.status());
+  if (!opened.ok()) return report_status(opened.status());
+  opened->appends = (flags & O_APPEND) != 0;
+  *file = new ldfs_file{{client->state}, std::move(*opened), truncates};
+  return 0;
 }
 
 ssize_t ldfs_pwrite(ldfs_file* file, const void* buffer, size_t length, uint64_t offset) {

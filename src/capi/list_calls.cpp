@@ -72,6 +72,9 @@ class ListRunner {
     LDFS_RETURN_IF_ERROR(file_state.status());
     if (file_state->get() != &state_) return make_error(EBADF, "file belongs to another client");
     if (!io.buffer && io.length > 0) return make_error(EINVAL, "buffer must not be NULL");
+    if (io.operation == LDFS_WRITE && io.file->file.appends) {
+      return make_error(EINVAL, "a list cannot write to a file that is open with O_APPEND");
+    }
     if (io.operation == LDFS_READ || io.operation == LDFS_WRITE) return OkStatus();
     return make_error(EINVAL, "operation is {}, expected LDFS_READ or LDFS_WRITE", io.operation);
   }

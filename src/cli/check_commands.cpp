@@ -139,6 +139,8 @@ void add_verify_command(Command group) {
                    "Accept EIO from reads, because as many disks failed as there are copies");
   command.add_duration_option("--timeout-tolerance", &options.timeout_tolerance,
                               "By how much a call may outlast its timeout");
+  command.add_duration_option("--lease-duration", &options.lease_duration,
+                              "The managers' lease_duration");
   command.enable_json();
   command.set_action([&](const GlobalOptions& global_options) {
     const auto logs = check::read_logs(directories);

@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include "client/appender.h"
 #include "client/range_reader.h"
 #include "client/range_runs.h"
 #include "client/writer.h"
@@ -76,7 +77,8 @@ struct Client::Components {
       : clock(runtime.clock),
         options(std::move(client_options)),
         names(runtime, {options.config.manager_addresses, options.config.credential}),
-        router(runtime, options, names.get_channel()) {}
+        router(runtime, options, names.get_channel()),
+        appender(router, sizes, writer, runtime.random) {}
 
   Clock& clock;
   ClientOptions options;
@@ -85,6 +87,7 @@ struct Client::Components {
   SizeQuerier sizes{router};
   LeaseClient leases{clock, names.get_channel(), sizes};
   Writer writer{router, sizes};
+  Appender appender;
 };
 
 Client::Client(Runtime runtime, ClientOptions options)
@@ -175,15 +178,33 @@ Task<Status> Client::prepare_file(const Capability& capability, bool is_created,
 
 Task<Status> Client::write(const FileHandle& file, std::string_view data, uint64_t offset,
                            IoOptions options) {
+  if (file.appends) co_return co_await append(file, data, std::move(options));
   if (needs_lock_check(file, options)) {
     co_return co_await run_under_locks(&Client::write, file, std::move(options), data, offset);
   }
   Status status = check_modification(file, offset, data.size());
   if (status.ok() && !data.empty()) {
     const IoRange range = make_write_range(data, offset);
-    status = co_await components_->writer.write(file.capability, {&range, 1}, std::move(options));
+    // If the second piece of a log record arrived first, a reader would find zeros before it.
+    const bool is_ordered = file.description &&
+                            file.description->file->tail.record_write(range.get_range()) &&
+                            data.size() <= file.capability.layout.stripe_size;
+    status = co_await components_->writer.write(file.capability, {&range, 1}, std::move(options),
+                                                is_ordered);
   }
   co_return status.ok() ? status : describe_io_error(status, "write", file, data.size(), offset);
+}
+
+Task<Status> Client::append(const FileHandle& file, std::string_view data, IoOptions options) {
+  if (needs_lock_check(file, options)) {
+    co_return co_await run_under_locks(&Client::append, file, std::move(options), data);
+  }
+  Status status = check_modification(file, 0, data.size());
+  if (status.ok())
+    status = co_await components_->appender.append(file.capability, data, std::move(options));
+  if (status.ok()) co_return status;
+  co_return add_context(
+      status, fmt::format("cannot append {} bytes to {}", data.size(), describe_file(file)));
 }
 
 Task<StatusOr<size_t>> Client::read(const FileHandle& file, std::span<char> destination,
@@ -199,6 +220,9 @@ Task<StatusOr<size_t>> Client::read(const FileHandle& file, std::span<char> dest
     RangeReader reader(components_->router, components_->sizes, file.capability, {&range, 1},
                        components_->clock.now() + options.timeout);
     const StatusOr<uint64_t> end_offset = co_await reader.read_ranges();
+    if (end_offset.ok() && *end_offset < range.get_range().end) {
+      get_leases().record_size(file.capability.layout.inode, *end_offset);
+    }
     if (end_offset.ok()) co_return range.count_bytes_below(*end_offset);
     status = end_offset.status();
   }
@@ -245,6 +269,7 @@ Task<Status> Client::truncate(const FileHandle& file, uint64_t size, IoOptions o
   }
   Status status = check_modification(file, size, 0);
   if (status.ok()) {
+    get_leases().record_size(file.capability.layout.inode, size);
     status = co_await components_->writer.truncate(file.capability, size, std::move(options));
   }
   co_return describe_resize_error(status, file, size);
@@ -267,7 +292,10 @@ Task<StatusOr<uint64_t>> Client::get_size(const FileHandle& file, IoOptions opti
   }
   const auto snapshot = co_await components_->sizes.query_size(
       file.capability, components_->clock.now() + options.timeout);
-  if (snapshot.ok()) co_return (*snapshot)->size;
+  if (snapshot.ok()) {
+    get_leases().record_size(file.capability.layout.inode, (*snapshot)->size);
+    co_return (*snapshot)->size;
+  }
   co_return add_context(snapshot.status(), "cannot get the size of " + describe_file(file));
 }
 

@@ -16,6 +16,7 @@ struct FileHandle {
   Capability capability;
   std::string path;  // For error messages, which name the inode if it is empty.
   std::shared_ptr<FileDescription> description;  // Null in a handle that only has a capability.
+  bool appends = false;  // Client::write() ignores its offset, as pwrite(2) does with O_APPEND.
 };
 
 // One element of a list call. A write does not modify `bytes`.
@@ -36,7 +37,8 @@ inline IoRange make_write_range(std::string_view data, uint64_t offset) {
 struct IoOptions {
   Duration timeout = 60s;
   // For a caller in another process. If it returns false, a write or truncate stops with ECANCELED.
-  // It is called after the fences are fixed and after each ticket, which gives P5.
+  // It is called before each attempt, so after the fences are fixed and after each ticket, which
+  // gives P5.
   std::function<bool()> is_caller_alive;
   bool are_locks_checked = false;  // For Client's own nested calls.
 };

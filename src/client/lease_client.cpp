@@ -52,6 +52,7 @@ StatusOr<std::shared_ptr<FileDescription>> LeaseClient::add_description(
       return make_error(EMFILE, "the client has its limit of {} open files", kMaxOpenFilesPerLease);
     }
     files_[inode] = std::make_shared<HeldFile>(capability);
+    if (last_size_.first == inode) record_size(inode, last_size_.second);
     mark_file_unsent(inode);
   }
   ++files_[inode]->description_count;
@@ -81,6 +82,11 @@ void LeaseClient::mark_file_unsent(InodeId inode) {
 HeldFile* LeaseClient::find_file(InodeId inode) {
   const auto found = files_.find(inode);
   return found == files_.end() ? nullptr : found->second.get();
+}
+
+void LeaseClient::record_size(InodeId inode, uint64_t size) {
+  last_size_ = {inode, size};
+  if (HeldFile* file = find_file(inode)) file->tail.record_size(size);
 }
 
 TimePoint LeaseClient::get_flush_deadline(Duration timeout) const {

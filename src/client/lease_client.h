@@ -50,8 +50,8 @@ class LeaseClient {
   // Waits until the leader knows `file` as open, on a recently renewed lease. Fails with ETIMEDOUT,
   // or with ENOENT if the file has been deleted since `open_time`.
   Task<Status> wait_until_registered(const HeldFile& file, TimePoint open_time, TimePoint deadline);
-  // Returns null unless `inode` is open.
-  HeldFile* find_file(InodeId inode);
+  // For the LogTail of `inode`.
+  void record_size(InodeId inode, uint64_t size);
   // Waits until the leader has all earlier changes. It gives up after `timeout`, or earlier if the
   // managers are down; the changes are then sent later.
   Task<> flush_changes(Duration timeout);
@@ -68,6 +68,8 @@ class LeaseClient {
 
  private:
   void remove_description(FileDescription& description);
+  // Returns null unless `inode` is open.
+  HeldFile* find_file(InodeId inode);
   void mark_file_unsent(InodeId inode);
   bool has_unsent_updates() const { return !unsent_inodes_.empty() || locks_.has_unsent_updates(); }
   bool is_request_due() const { return has_unsent_updates() || clock_.now() >= renewal_time_; }
@@ -102,6 +104,7 @@ class LeaseClient {
 
   std::map<InodeId, std::shared_ptr<HeldFile>> files_;
   std::set<InodeId> unsent_inodes_;
+  std::pair<InodeId, uint64_t> last_size_;  // From a stat that may precede the open.
   uint64_t last_description_number_ = 0;
   Condition request_due_;
   Condition reply_applied_;

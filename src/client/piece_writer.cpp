@@ -33,6 +33,7 @@ PieceWriter::PieceWriter(Router& router, const WriteCall& call, WriteRequest req
 Task<Status> PieceWriter::write_piece() {
   while (true) {
     LDFS_CO_RETURN_IF_ERROR(co_await route_.wait_for_primary());
+    LDFS_CO_RETURN_IF_ERROR(call_.check_caller());
     WriteRequest attempt = prepare_attempt();
     const Duration elapsed_at_send = attempt.elapsed;
     const StatusOr<WriteReply> reply = co_await route_.send_attempt(std::move(attempt));
@@ -41,6 +42,7 @@ Task<Status> PieceWriter::write_piece() {
       continue;
     }
     router_.get_pool().record_fences(route_.get_server(), reply->map_revision, reply->fences);
+    append_offset_ = reply->append_offset;
     if (!reply->conflict) co_return OkStatus();
     const Status status = handle_conflict(*reply->conflict, elapsed_at_send);
     if (!status.ok()) co_return route_.describe_error(status);
@@ -68,7 +70,8 @@ WriteRequest PieceWriter::prepare_attempt() {
 }
 
 bool PieceWriter::stage_payload() {
-  if (router_.get_options().config.payload_route != PayloadRoute::kDirect || request_.is_truncate) {
+  if (router_.get_options().config.payload_route != PayloadRoute::kDirect || request_.is_truncate ||
+      request_.is_conditional) {
     return false;
   }
   ServerPool& pool = router_.get_pool();
@@ -97,7 +100,7 @@ Status PieceWriter::handle_conflict(const Conflict& conflict, Duration elapsed_a
   ++request_.conflict_count;
   ticket_.reset();
   conflict_connection_ = route_.get_connection();
-  if (!call_.uses_tickets) return make_error(ESTALE, "the range has been written");
+  if (request_.is_conditional) return make_error(EEXIST, "the range has been written");
 
   // The primary measured the age at some time between the attempt and its reply.
   const std::optional<Duration> age = get_limiting_age(conflict);
@@ -110,7 +113,6 @@ Status PieceWriter::handle_conflict(const Conflict& conflict, Duration elapsed_a
     return make_error(ESTALE, "a retry found a write that may have started after this one");
   }
 
-  LDFS_RETURN_IF_ERROR(call_.check_caller());
   const TimePoint expiry_time = now + kTicketWait;
   if (expiry_time > call_.get_deadline() && call_.options.timeout >= kMinStrictTimeout) {
     return make_error(ETIMEDOUT, "timed out after {} conflicts", request_.conflict_count);

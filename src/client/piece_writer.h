@@ -11,8 +11,6 @@ struct WriteCall {
   IoOptions options;
   // The session's low-water mark, which advances while the call runs.
   const uint64_t& low_water_mark;
-  // If false, any conflict fails the piece with ESTALE.
-  bool uses_tickets = true;
 
   TimePoint get_deadline() const { return start_time + options.timeout; }
   // Fails with ECANCELED if the caller has died.
@@ -25,7 +23,10 @@ class PieceWriter {
   // `request` has the piece's target, request number, fence and payload, which never change.
   PieceWriter(Router& router, const WriteCall& call, WriteRequest request);
 
+  // A conflict fails a conditional request with EEXIST.
   Task<Status> write_piece();
+  // See WriteReply::append_offset.
+  std::optional<uint64_t> get_append_offset() const { return append_offset_; }
 
  private:
   struct HeldTicket {
@@ -50,6 +51,7 @@ class PieceWriter {
   std::shared_ptr<Connection> conflict_connection_;  // On which the last conflict arrived.
   bool is_resent_ = false;                           // Other than in answer to a conflict.
   uint32_t open_comparison_count_ = 0;
+  std::optional<uint64_t> append_offset_;
 };
 
 }  // namespace ldfs

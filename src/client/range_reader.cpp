@@ -97,7 +97,7 @@ Task<Status> RangeReader::query_size() {
   known_size_ = (*snapshot)->size;
   for (size_t index = 0; index < states_.size(); ++index) {
     const GroupId group = pieces_.get_group(index);
-    record_tombstone(group, (*snapshot)->tombstones[group]);
+    record_tombstone(group, (*snapshot)->groups[group].newest_tombstone);
   }
   co_return OkStatus();
 }
@@ -134,9 +134,10 @@ Status RangeReader::store_reply(size_t index, const ReadReply& reply, uint64_t s
   PieceState& state = states_[index];
   state.is_read = true;
   record_tombstone(pieces_.get_group(index), reply.file_size.newest_tombstone);
-  known_size_ = std::max(known_size_, reply.file_size.size);
-  state.valid_end =
-      std::clamp(std::max(reply.file_size.size, size_before_read), piece.begin, piece.end);
+  const uint64_t size =
+      get_visible_size(capability_.layout, pieces_.get_group(index), reply.file_size);
+  known_size_ = std::max(known_size_, size);
+  state.valid_end = std::clamp(std::max(size, size_before_read), piece.begin, piece.end);
 
   FragmentStream stream(reply.fragments, piece.begin);
   pieces_.visit_memory(index, [&](const IoRange& part) {

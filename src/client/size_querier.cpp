@@ -16,7 +16,7 @@ Task<SizeQuerier::Result> SizeQuerier::run_query(Capability capability, TimePoin
   std::vector<GroupId> groups(capability.layout.group_count);
   std::iota(groups.begin(), groups.end(), 0);
   Query query{capability, deadline};
-  query.snapshot.tombstones.resize(groups.size());
+  query.snapshot.groups.resize(groups.size());
   LDFS_CO_RETURN_IF_ERROR(co_await query_groups(query, std::move(groups)));
   co_return std::make_shared<const SizeSnapshot>(std::move(query.snapshot));
 }
@@ -54,8 +54,10 @@ Task<Status> SizeQuerier::query_primary(Query& query, std::vector<GroupId> group
                                                 reply->sizes.size(), groups.size()));
     }
     for (size_t index = 0; index < groups.size(); ++index) {
-      query.snapshot.size = std::max(query.snapshot.size, reply->sizes[index].size);
-      query.snapshot.tombstones[groups[index]] = reply->sizes[index].newest_tombstone;
+      const FileSize& file_size = query.snapshot.groups[groups[index]] = reply->sizes[index];
+      const uint64_t size = get_visible_size(query.capability.layout, groups[index], file_size);
+      query.snapshot.size = std::max(query.snapshot.size, size);
+      if (size < file_size.size) query.snapshot.overhang_offset = size;
     }
     co_return OkStatus();
   }

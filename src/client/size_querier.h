@@ -7,7 +7,8 @@ namespace ldfs {
 
 struct SizeSnapshot {
   uint64_t size = 0;
-  std::vector<Version> tombstones;  // The newest one of each group.
+  std::vector<FileSize> groups;
+  std::optional<uint64_t> overhang_offset;  // Of any one; see protocol/overhang.h.
 };
 
 // Finds a file's size with one request to each server. Concurrent calls share requests.

@@ -5,8 +5,8 @@
 namespace ldfs {
 
 Task<Status> Writer::write(const Capability& capability, std::span<const IoRange> ranges,
-                           IoOptions options) {
-  return apply_modification({capability, ranges}, std::move(options));
+                           IoOptions options, bool is_ordered) {
+  return apply_modification({capability, ranges, 0, is_ordered}, std::move(options));
 }
 
 Task<Status> Writer::truncate(const Capability& capability, uint64_t size, IoOptions options) {
@@ -19,19 +19,50 @@ Task<Status> Writer::extend(const Capability& capability, uint64_t size, IoOptio
   static constexpr char kZero = 0;
   Clock& clock = router_.get_clock();
   const TimePoint deadline = clock.now() + options.timeout;
-  const IoRange last_byte = make_write_range({&kZero, 1}, size - 1);
+  const GroupId group = locate_group(capability.layout, size - 1);
   Backoff backoff;
   while (true) {
     const auto snapshot = co_await sizes_.query_size(capability, deadline);
     if (!snapshot.ok() || (*snapshot)->size >= size) co_return snapshot.status();
-    const Version fence = (*snapshot)->tombstones[locate_group(capability.layout, size - 1)];
     options.timeout = deadline - clock.now();
     const Status status =
-        co_await apply_modification({capability, {&last_byte, 1}, 0, fence}, options);
-    if (get_errno(status) != ESTALE) co_return status;
+        (co_await write_conditionally({.capability = capability,
+                                       .group = group,
+                                       .range = {size - 1, size},
+                                       .fence = (*snapshot)->groups[group].newest_tombstone,
+                                       .payload = make_payload(Buffer::borrow({&kZero, 1}))},
+                                      options))
+            .status();
+    if (get_errno(status) != EEXIST) co_return status;
     const TimePoint now = clock.now();
     co_await sleep_for(clock, std::clamp(deadline - now, 0ns, backoff.record_attempt(now)));
   }
+}
+
+Task<StatusOr<std::optional<uint64_t>>> Writer::write_conditionally(WriteRequest request,
+                                                                    IoOptions options) {
+  const WriteCall call{router_.get_clock().now(), std::move(options), low_water_mark_};
+  const bool has_size_condition = request.size_condition.has_value();
+  const uint64_t request_number = request.request_number = reserve_numbers(1);
+  const absl::Cleanup finish_call = [&] { release_numbers(request_number); };
+  request.is_conditional = true;
+  PieceWriter writer(router_, call, std::move(request));
+  const Status status = co_await writer.write_piece();
+  if (status.ok()) co_return writer.get_append_offset();
+  // At a fixed offset, only a conflict gives ESTALE.
+  const bool is_conflict = get_errno(status) == ESTALE && !has_size_condition;
+  co_return is_conflict ? make_status(EEXIST, get_message(status)) : status;
+}
+
+uint64_t Writer::reserve_numbers(size_t count) {
+  first_request_numbers_.insert(next_request_number_);
+  return std::exchange(next_request_number_, next_request_number_ + count);
+}
+
+void Writer::release_numbers(uint64_t first_number) {
+  first_request_numbers_.erase(first_number);
+  low_water_mark_ =
+      first_request_numbers_.empty() ? next_request_number_ : *first_request_numbers_.begin();
 }
 
 Task<Status> Writer::apply_modification(Modification modification, IoOptions options) {
@@ -43,29 +74,21 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
     return is_truncate ? static_cast<GroupId>(index) : pieces.get_group(index);
   };
 
-  const WriteCall call{router_.get_clock().now(), std::move(options), low_water_mark_,
-                       !modification.required_fence};
+  const WriteCall call{router_.get_clock().now(), std::move(options), low_water_mark_};
   absl::InlinedVector<Version, 2> fences(piece_count);
   for (size_t index = 0; index < piece_count; ++index) {
-    fences[index] =
-        modification.required_fence.value_or(router_.get_routes().get_fence(get_group(index)));
+    fences[index] = router_.get_routes().get_fence(get_group(index));
   }
-  LDFS_CO_RETURN_IF_ERROR(call.check_caller());
 
-  const uint64_t first_number = next_request_number_;
-  next_request_number_ += piece_count;
-  first_request_numbers_.insert(first_number);
-  const absl::Cleanup release_numbers = [&] {
-    first_request_numbers_.erase(first_number);
-    low_water_mark_ =
-        first_request_numbers_.empty() ? next_request_number_ : *first_request_numbers_.begin();
-  };
+  const uint64_t first_number = reserve_numbers(piece_count);
+  const absl::Cleanup finish_call = [&] { release_numbers(first_number); };
 
   const size_t window_size = is_truncate
                                  ? kMaxWindowSize
                                  : pieces.get_window_size(router_.get_options().call_window_bytes);
   co_return co_await run_in_window(
-      router_.get_clock(), piece_count, window_size, [&](size_t index) {
+      router_.get_clock(), piece_count, modification.is_ordered ? 1 : window_size,
+      [&](size_t index) {
         WriteRequest request{.capability = modification.capability,
                              .group = get_group(index),
                              .range = is_truncate

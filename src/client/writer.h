@@ -13,11 +13,15 @@ class Writer {
  public:
   Writer(Router& router, SizeQuerier& sizes) : router_(router), sizes_(sizes) {}
 
-  // `ranges` are ascending and not empty.
+  // `ranges` are ascending and not empty. If `is_ordered`, each piece waits for the previous one.
   Task<Status> write(const Capability& capability, std::span<const IoRange> ranges,
-                     IoOptions options);
+                     IoOptions options, bool is_ordered = false);
   Task<Status> truncate(const Capability& capability, uint64_t size, IoOptions options);
   Task<Status> extend(const Capability& capability, uint64_t size, IoOptions options);
+  // Sends one piece or one group's truncate, which fails with EEXIST on a conflict. Returns
+  // WriteReply::append_offset.
+  Task<StatusOr<std::optional<uint64_t>>> write_conditionally(WriteRequest request,
+                                                              IoOptions options);
 
  private:
   // A write has a piece for each stripe. A truncate has no ranges, and a piece for each group.
@@ -25,10 +29,13 @@ class Writer {
     const Capability& capability;
     std::span<const IoRange> ranges;
     uint64_t truncated_size = 0;
-    // Replaces the session's fence, and makes any conflict an error.
-    std::optional<Version> required_fence;
+    bool is_ordered = false;
   };
 
+  // Returns the first of `count` request numbers, which hold back the low-water mark until
+  // released.
+  uint64_t reserve_numbers(size_t count);
+  void release_numbers(uint64_t first_number);
   Task<Status> apply_modification(Modification modification, IoOptions options);
   Task<Status> write_piece(const WriteCall& call, WriteRequest request);
 

@@ -74,6 +74,7 @@ struct FileSize {
   // The end of the last data extent or the size set by the newest tombstone, whichever is higher.
   uint64_t size = 0;
   Version newest_tombstone;
+  uint64_t truncated_size = 0;  // Set by that tombstone.
 };
 
 }  // namespace ldfs

@@ -13,12 +13,6 @@ constexpr size_t kCopyBufferSize = 16 * kMiB;
 // The caller cannot be interrupted during a request, so a longer copy returns a short count.
 constexpr size_t kMaxCopyLength = 256 * kMiB;
 
-Status check_append_flag(FileSystem& file_system, const FuseRequest& request, int flags) {
-  if ((flags & O_APPEND) == 0 || (flags & O_ACCMODE) == O_RDONLY) return OkStatus();
-  return file_system.refuse_request(
-      request, EOPNOTSUPP, "O_APPEND: appends from several nodes would overwrite each other");
-}
-
 // Returns the size of a file that a create request found to exist, after applying O_TRUNC.
 Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
                                                std::shared_ptr<OpenFile> file, int flags) {
@@ -32,7 +26,6 @@ Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
 }  // namespace
 
 Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags) {
-  LDFS_CO_RETURN_IF_ERROR(check_append_flag(file_system, request, flags));
   // The kernel only checks that somebody may execute the file.
   if ((flags & kExecuteFlag) != 0) {
     LDFS_CO_RETURN_IF_ERROR(co_await serve_access(file_system, request, inode, X_OK));
@@ -48,7 +41,6 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
 
 Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Location location,
                           int flags, mode_t mode) {
-  LDFS_CO_RETURN_IF_ERROR(check_append_flag(file_system, request, flags));
   // If another node has just created a symbolic link here, the kernel must resolve it.
   const StatusOr<OpenParameters> parameters = make_open_parameters(flags | O_NOFOLLOW, mode);
   LDFS_CO_RETURN_IF_ERROR(parameters.status());
@@ -86,11 +78,10 @@ Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosi
       co_await has_append_flag(file_system.get_clock(), request.get_thread_id(), position.offset)) {
     flags |= O_APPEND;
   }
-  Status status = check_append_flag(file_system, request, flags);
-  if (status.ok()) {
-    status = co_await file->write(data.view(), position.offset,
-                                  [&request] { return request.is_caller_alive(); });
-  }
+  const auto is_caller_alive = [&request] { return request.is_caller_alive(); };
+  const Status status = co_await ((flags & O_APPEND) != 0
+                                      ? file->append(data.view(), is_caller_alive)
+                                      : file->write(data.view(), position.offset, is_caller_alive));
   if (status.ok()) {
     cache.record_write(inode, position.offset + data.size());
     request.reply_written(data.size());

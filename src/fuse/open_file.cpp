@@ -12,10 +12,13 @@ Task<StatusOr<size_t>> OpenFile::read(std::span<char> destination, uint64_t offs
 
 Task<Status> OpenFile::write(std::string_view data, uint64_t offset,
                              std::function<bool()> is_caller_alive) {
-  const Status status = finish_change(
+  co_return finish_write(
       co_await client_.write(file_, data, offset, {timeout_, std::move(is_caller_alive)}));
-  write_error_.Update(status);
-  co_return status;
+}
+
+Task<Status> OpenFile::append(std::string_view data, std::function<bool()> is_caller_alive) {
+  co_return finish_write(
+      co_await client_.append(file_, data, {timeout_, std::move(is_caller_alive)}));
 }
 
 Task<StatusOr<uint64_t>> OpenFile::read_list(std::span<const IoRange> ranges) {
@@ -26,10 +29,8 @@ Task<StatusOr<uint64_t>> OpenFile::read_list(std::span<const IoRange> ranges) {
 
 Task<Status> OpenFile::write_list(std::span<const IoRange> ranges,
                                   std::function<bool()> is_caller_alive) {
-  const Status status = finish_change(
+  co_return finish_write(
       co_await client_.write_list(file_, ranges, {timeout_, std::move(is_caller_alive)}));
-  write_error_.Update(status);
-  co_return status;
 }
 
 Task<Status> OpenFile::truncate(uint64_t size) {
@@ -38,6 +39,12 @@ Task<Status> OpenFile::truncate(uint64_t size) {
 
 Task<Status> OpenFile::extend(uint64_t size) {
   co_return finish_change(co_await client_.extend(file_, size, {timeout_}));
+}
+
+Status OpenFile::finish_write(const Status& status) {
+  Status result = finish_change(status);
+  write_error_.Update(result);
+  return result;
 }
 
 Status OpenFile::finish_change(const Status& status) {

@@ -35,12 +35,14 @@ class OpenFile {
   Task<StatusOr<size_t>> read(std::span<char> destination, uint64_t offset);
   Task<Status> write(std::string_view data, uint64_t offset,
                      std::function<bool()> is_caller_alive = {});
+  Task<Status> append(std::string_view data, std::function<bool()> is_caller_alive);
   Task<StatusOr<uint64_t>> read_list(std::span<const IoRange> ranges);
   Task<Status> write_list(std::span<const IoRange> ranges, std::function<bool()> is_caller_alive);
   Task<Status> truncate(uint64_t size);
   Task<Status> extend(uint64_t size);
 
  private:
+  Status finish_write(const Status& status);
   Status finish_change(const Status& status);
   static Status report_failure(const Status& status);
 

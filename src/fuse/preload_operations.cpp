@@ -72,12 +72,16 @@ Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request,
           ? remaining_length
           : preload::kSlotSize - (offset + preload::kSlotSize) % layout.stripe_size;
 
+  const auto is_caller_alive = [&request] { return request.is_caller_alive(); };
   StatusOr<size_t> count = length;
   if (operation == preload::Operation::kRead) {
     count = co_await file->read({slot, length}, offset);
     LDFS_CO_RETURN_IF_ERROR(count.status());
+  } else if (offset >= preload::kAppendOffset) {
+    LDFS_CO_RETURN_IF_ERROR(co_await file->append({slot, length}, is_caller_alive));
+    KernelCache& cache = file_system.get_kernel_cache();
+    co_await cache.raise_size(layout.inode, cache.get_last_size(layout.inode) + length);
   } else {
-    const auto is_caller_alive = [&request] { return request.is_caller_alive(); };
     LDFS_CO_RETURN_IF_ERROR(co_await file->write({slot, length}, offset, is_caller_alive));
     if (length > 0)
       co_await file_system.get_kernel_cache().raise_size(layout.inode, offset + length);

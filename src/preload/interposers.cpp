@@ -30,9 +30,9 @@ auto get_next_function(const char* name) {
 }  // namespace ldfs::preload
 
 using ldfs::preload::get_next_function;
-using ldfs::preload::is_on_mount;
 using ldfs::preload::Operation;
 using ldfs::preload::refresh_cached_size;
+using ldfs::preload::try_append;
 using ldfs::preload::try_transfer;
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc uses reserved names.
@@ -77,10 +77,11 @@ ssize_t preadv(int descriptor, const iovec* vectors, int count, off_t offset) {
 }
 
 ssize_t pwritev2(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {
-  // The mount would see a plain write at the kernel's cached size, and could not refuse it.
-  if ((flags & RWF_APPEND) != 0 && is_on_mount(Operation::kWrite, descriptor)) {
-    errno = EOPNOTSUPP;
-    return -1;
+  // The kernel hides this flag from the mount, which finds it only in a caller that it may trace.
+  if (const auto result =
+          (flags & RWF_APPEND) != 0 ? try_append(descriptor, vectors, count) : std::nullopt) {
+    if (*result > 0 && offset == -1) lseek(descriptor, 0, SEEK_END);
+    return *result;
   }
   if (flags != 0) {
     return get_next_function<pwritev2>("pwritev2")(descriptor, vectors, count, offset, flags);

@@ -42,6 +42,9 @@ struct ListRange {
 // Bounds the time for which one transfer occupies the mount's event loop.
 inline constexpr size_t kMaxTransferRanges = 65'536;
 
+// A write at this offset or above appends.
+inline constexpr uint64_t kAppendOffset = uint64_t{1} << 63U;
+
 struct Transfer {
   RegionToken token{};
   uint64_t offset = 0;

@@ -40,22 +40,19 @@ ssize_t write_at_file_offset(const Slot& slot, int descriptor, MemoryCursor memo
 }
 
 std::optional<ssize_t> run_call(Operation operation, int descriptor, std::span<const iovec> vectors,
-                                std::optional<off_t> offset) {
+                                std::optional<uint64_t> offset) {
   Slot slot(operation, descriptor);
   const size_t length = slot.is_acquired() ? compute_total_length(vectors) : 0;
   if (length == 0) return std::nullopt;
   const MemoryCursor memory(vectors);
-  const ssize_t result = offset
-                             ? slot.transfer_range({static_cast<uint64_t>(*offset), length}, memory)
-                             : write_at_file_offset(slot, descriptor, memory, length);
+  const ssize_t result = offset ? slot.transfer_range({*offset, length}, memory)
+                                : write_at_file_offset(slot, descriptor, memory, length);
   return result < 0 && slot.should_use_kernel() ? std::nullopt : std::optional(result);
 }
 
-}  // namespace
-
-std::optional<ssize_t> try_transfer(Operation operation, int descriptor, const iovec* vectors,
-                                    int vector_count, std::optional<off_t> offset) {
-  if (vectors == nullptr || vector_count <= 0 || vector_count > IOV_MAX || offset.value_or(0) < 0) {
+std::optional<ssize_t> try_call(Operation operation, int descriptor, const iovec* vectors,
+                                int vector_count, std::optional<uint64_t> offset) {
+  if (vectors == nullptr || vector_count <= 0 || vector_count > IOV_MAX) {
     return std::nullopt;
   }
   const int saved_errno = errno;
@@ -63,6 +60,18 @@ std::optional<ssize_t> try_transfer(Operation operation, int descriptor, const i
       run_call(operation, descriptor, {vectors, static_cast<size_t>(vector_count)}, offset);
   if (result != -1) errno = saved_errno;
   return result;
+}
+
+}  // namespace
+
+std::optional<ssize_t> try_transfer(Operation operation, int descriptor, const iovec* vectors,
+                                    int vector_count, std::optional<off_t> offset) {
+  if (offset.value_or(0) < 0) return std::nullopt;
+  return try_call(operation, descriptor, vectors, vector_count, offset);
+}
+
+std::optional<ssize_t> try_append(int descriptor, const iovec* vectors, int vector_count) {
+  return try_call(Operation::kWrite, descriptor, vectors, vector_count, kAppendOffset);
 }
 
 bool is_on_mount(Operation operation, int descriptor) {

@@ -14,6 +14,9 @@ namespace ldfs::preload {
 std::optional<ssize_t> try_transfer(Operation operation, int descriptor, const iovec* vectors,
                                     int vector_count, std::optional<off_t> offset);
 
+// As try_transfer(), for a write with RWF_APPEND. Leaves the file offset alone.
+std::optional<ssize_t> try_append(int descriptor, const iovec* vectors, int vector_count);
+
 // Whether `descriptor` is a file on a mount, open for `operation`. Leaves errno alone.
 bool is_on_mount(Operation operation, int descriptor);
 

@@ -1,4 +1,4 @@
-// The primitives under credentials and the handshake: HMAC-SHA256 and X25519.
+// The primitives under credentials and the handshake: HMAC-SHA256, X25519 and AES-256-CTR.
 #pragma once
 
 #include <optional>
@@ -20,6 +20,9 @@ Key sign_values(const Key& key, const std::string& purpose, const Values&... val
   (Encoder(message).write(values), ...);
   return compute_hmac(key, message);
 }
+
+// Encrypts or decrypts. A key must be used for only one message.
+Buffer apply_keystream(const Key& key, std::string_view bytes);
 
 // Takes constant time.
 bool are_keys_equal(const Key& left, const Key& right);

@@ -19,10 +19,12 @@
 #include "protocol/cluster_map.h"
 #include "protocol/credential.h"
 #include "protocol/message_type.h"
+#include "protocol/overhang.h"
 
 namespace ldfs {
 
 inline constexpr Duration kTicketLifetime = 500ms;
+inline constexpr uint64_t kMaxAppendOffset = kMaxFileSize - (2 * uint64_t{kMaxStripeSize});
 
 struct GroupVersion {
   GroupId group = 0;
@@ -67,6 +69,13 @@ struct WriteReply {
   std::vector<GroupVersion> fences;
   // Empty if the piece is committed.
   std::optional<Conflict> conflict;
+  std::optional<uint64_t> append_offset;  // Empty if an earlier attempt has appended the record.
+};
+
+// What a request requires of its group's FileSize.
+struct SizeCondition {
+  uint64_t max_size = 0;
+  Version newest_tombstone;
 };
 
 enum class PayloadSource : uint8_t {
@@ -96,6 +105,12 @@ struct WriteRequest {
   Duration elapsed{};  // Since the call started.
   Duration timeout{};  // Until the call fails.
   PayloadSource payload_source = PayloadSource::kRequest;
+  // The request is not repeated after a conflict, so it gets no ticket.
+  bool is_conditional = false;
+  // Replaces the comparison with `fence`. A piece is then an append: the primary moves `range` up
+  // to the end of the group's data, and it may end in the next stripe.
+  std::optional<SizeCondition> size_condition;
+  std::optional<OverhangSeal> seal;  // If the payload is that of a ReadOverhangReply.
   // If not empty, the piece is a RangeList with the bounds `range`.
   Buffer range_table;
   Payload payload;
@@ -133,6 +148,22 @@ struct ReadRequest {
   ByteRange range;  // Non-empty and inside one stripe.
   Duration timeout{};
   Buffer range_table;  // As in WriteRequest.
+};
+
+struct ReadOverhangReply {
+  Version newest_tombstone;
+  OverhangSeal seal;
+  Payload payload;  // Sealed. Empty if there is no overhang.
+};
+
+struct ReadOverhangRequest {
+  static constexpr MessageType kType = MessageType::kReadOverhang;
+  using Reply = ReadOverhangReply;
+
+  Capability capability;  // For writing.
+  GroupId group = 0;
+  uint64_t offset = 0;  // Where a stripe of `group` ends, and one of another group starts.
+  Duration timeout{};
 };
 
 struct GetSizeReply {

@@ -20,6 +20,11 @@ uint32_t locate_shard(GroupId group, uint32_t shard_count) {
   return digit_sum % shard_count;
 }
 
+ByteRange get_stripe(const FileLayout& layout, uint64_t offset) {
+  const uint64_t begin = offset - (offset % layout.stripe_size);
+  return {begin, begin + layout.stripe_size};
+}
+
 ByteRange get_first_piece(const FileLayout& layout, ByteRange range) {
   const uint64_t stripe_remainder = layout.stripe_size - (range.begin % layout.stripe_size);
   return {range.begin, range.begin + std::min(range.size(), stripe_remainder)};

@@ -19,6 +19,8 @@ struct FileLayout {
 GroupId locate_group(const FileLayout& layout, uint64_t offset);
 // Returns the index of the shard that stores `group` on a disk with `shard_count` shards.
 uint32_t locate_shard(GroupId group, uint32_t shard_count);
+// Returns the stripe that contains `offset`.
+ByteRange get_stripe(const FileLayout& layout, uint64_t offset);
 // Returns the part of `range` that lies in the stripe of `range.begin`.
 ByteRange get_first_piece(const FileLayout& layout, ByteRange range);
 

@@ -24,6 +24,7 @@ enum class MessageType : uint16_t {
   kStagePayload = 103,
   kRead = 104,
   kGetSize = 105,
+  kReadOverhang = 120,
 
   // Client to server: relay_messages.h.
   kOpenRelay = 130,

@@ -91,6 +91,11 @@ class LogConverter {
   }
 
  private:
+  struct Description {
+    uint64_t number = 0;
+    Duration open_start{};
+  };
+
   Operation take_planned_call() {
     const PlannedCall& call = planned_calls_.front();
     planned_calls_ = planned_calls_.subspan(1);
@@ -99,7 +104,9 @@ class LogConverter {
             .range = {call.offset, call.offset + call.length},
             .size = call.offset,
             .tag = log_.header.id + call_count_++,
-            .timeout = log_.header.call_timeout};
+            .timeout = log_.header.call_timeout,
+            .description = descriptions_[inode_].number,
+            .open_start = descriptions_[inode_].open_start};
   }
 
   Status add_operation(Operation operation, Duration local_start, Duration local_end) {
@@ -115,6 +122,8 @@ class LogConverter {
 
   Status add_open(const OpenResult& open) {
     history_.stripe_sizes[open.inode] = open.stripe_size;
+    descriptions_[open.inode] = {history_.operations.size() + 1,
+                                 get_lower_bound(log_.samples, open.start)};
     history_.inodes_by_path[open.path].insert(open.inode);
     return add_operation({.kind = OperationKind::kOpen, .inode = open.inode, .error = 0},
                          open.start, open.end);
@@ -141,6 +150,7 @@ class LogConverter {
 
   const DecodedLog& log_;
   History& history_;
+  std::map<InodeId, Description> descriptions_;  // Of the last open of each file.
   InodeId inode_ = 0;
   std::span<const PlannedCall> planned_calls_;
   uint64_t call_count_ = 0;

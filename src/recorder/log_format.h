@@ -46,10 +46,10 @@ struct OpenResult {
 
 struct PlannedCall {
   OperationKind kind{};
-  uint64_t offset = 0;  // For a truncate, the size.
+  uint64_t offset = 0;  // For a truncate or a lock, Operation::size.
   uint32_t length = 0;
 
-  bool is_valid() const { return kind <= OperationKind::kUnlink && offset <= kMaxFileSize; }
+  bool is_valid() const { return kind <= OperationKind::kUnlock && offset <= kMaxFileSize; }
 };
 
 // The calls that the process makes next, one at a time. A plan is saved before its first call, so a

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "check/log_content.h"
 #include "common/checksum.h"
 
 namespace ldfs::check {
@@ -105,6 +106,7 @@ class RecordingClient {
   Status open_file(const Batch& batch, int flags) {
     if (files_.contains(batch.file_name)) return OkStatus();
     const std::string path = get_path(batch.file_name);
+    if (batch.is_log) flags |= O_APPEND;
     ldfs_file* handle = nullptr;
     const Duration start = read_monotonic_clock();
     LDFS_RETURN_IF_ERROR(convert_result(ldfs_open_striped(
@@ -112,16 +114,22 @@ class RecordingClient {
     const Duration end = read_monotonic_clock();
     OpenFile file;
     file.handle.reset(handle);
-    // No other client unlinks or renames this path, so it still leads to the open file.
-    LDFS_RETURN_IF_ERROR(convert_result(ldfs_stat(client_.get(), path.c_str(), &file.attributes)));
+    const Status status = convert_result(ldfs_fstat(handle, &file.attributes));
+    // Another client has unlinked the log, and this one has lost its lease.
+    if (get_errno(status) == ENOENT && batch.is_log)
+      return make_status(ETIMEDOUT, get_message(status));
+    LDFS_RETURN_IF_ERROR(status);
     const OpenResult result{path, file.attributes.inode, file.attributes.stripe_size, start, end};
     files_[batch.file_name] = std::move(file);
     return log_.append_entry(result);
   }
 
   // A failed call is a result to log, not an error of the batch.
-  Status run_batch(const Batch& batch) {
+  Status run_batch(Batch batch) {
     const OpenFile& file = files_.at(batch.file_name);
+    std::erase_if(batch.calls, [&](const PlannedCall& call) {
+      return call.kind == OperationKind::kAppend && file.attributes.size >= kMaxLogSize;
+    });
     LDFS_RETURN_IF_ERROR(log_.append_entry(Plan{file.attributes.inode, batch.calls}));
     LDFS_RETURN_IF_ERROR(log_.synchronize_log());
     for (const PlannedCall& call : batch.calls) {
@@ -139,6 +147,7 @@ class RecordingClient {
     // uses the buffer of the previous write.
     buffer_.assign(call.length, '\x01');
     if (call.kind == OperationKind::kWrite) fill_content(tag, call.offset, buffer_);
+    if (call.kind == OperationKind::kAppend) buffer_ = make_log_record(tag, call.length);
 
     const uint32_t start_ms = running_time_.get_time_ms();
     CallResult result{.start = read_monotonic_clock()};
@@ -149,6 +158,8 @@ class RecordingClient {
     result.error = get_errno(last_call_status_);
     if (call.kind == OperationKind::kRead && count > 0) {
       result.content = summarize_content(call.offset, std::string_view(buffer_).substr(0, count));
+    } else if (call.kind == OperationKind::kReadLog && count > 0) {
+      result.content = summarize_log(std::string_view(buffer_).substr(0, count));
     }
     return result;
   }
@@ -157,13 +168,19 @@ class RecordingClient {
                          std::optional<uint64_t>& size) {
     switch (call.kind) {
       case OperationKind::kWrite:
+      case OperationKind::kAppend:
         return ldfs_pwrite(file, buffer_.data(), call.length, call.offset);
       case OperationKind::kRead:
+      case OperationKind::kReadLog:
         return ldfs_pread(file, buffer_.data(), call.length, call.offset);
       case OperationKind::kTruncate:
         return ldfs_ftruncate(file, call.offset);
       case OperationKind::kGetSize:
         return ldfs_get_size(file, &size.emplace());
+      case OperationKind::kLock:
+        return ldfs_flock(file, call.offset != 0 ? LOCK_EX : LOCK_SH);
+      case OperationKind::kUnlock:
+        return ldfs_flock(file, LOCK_UN);
       default:
         const std::string path = get_path(batch.file_name);
         if (batch.rename_source.empty()) return ldfs_unlink(client_.get(), path.c_str());
@@ -204,7 +221,8 @@ class RecordingClient {
     if (!status.ok()) return get_errno(status) == ENOENT ? OkStatus() : status;
     const uint64_t last_block = files_.at(name).attributes.size / kFinalReadLength;
     for (uint64_t block = first_block; block <= last_block; block += stride) {
-      batch.calls = {{OperationKind::kRead, block * kFinalReadLength, kFinalReadLength}};
+      batch.calls = {{name.starts_with("log-") ? OperationKind::kReadLog : OperationKind::kRead,
+                      block * kFinalReadLength, kFinalReadLength}};
       LDFS_RETURN_IF_ERROR(retry_on_timeout([&] {
         LDFS_RETURN_IF_ERROR(run_batch(batch));
         return last_call_status_;

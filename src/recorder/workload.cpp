@@ -2,6 +2,8 @@
 
 #include <absl/random/distributions.h>
 
+#include "check/log_content.h"
+
 namespace ldfs::check {
 namespace {
 
@@ -15,12 +17,10 @@ Workload::Workload(WorkloadOptions options, uint32_t rank, LogId log_id)
 
 const std::map<std::string, Workload::Generator>& Workload::get_generators() {
   static const std::map<std::string, Generator> generators{
-      {"checkpoint", &Workload::generate_checkpoint},
-      {"neighbours", &Workload::generate_neighbours},
-      {"publish", &Workload::generate_publication},
-      {"readers", &Workload::generate_readers},
-      {"truncate", &Workload::generate_truncates},
-      {"zipf", &Workload::generate_zipf},
+      {"append", &Workload::generate_appends},      {"checkpoint", &Workload::generate_checkpoint},
+      {"locks", &Workload::generate_locks},         {"neighbours", &Workload::generate_neighbours},
+      {"publish", &Workload::generate_publication}, {"readers", &Workload::generate_readers},
+      {"truncate", &Workload::generate_truncates},  {"zipf", &Workload::generate_zipf},
   };
   return generators;
 }
@@ -109,6 +109,35 @@ std::vector<Batch> Workload::generate_checkpoint() {
     // Without this read, the write would hide a stale retry that undid the previous round.
     if (round >= 2) batch.calls.push_back({OperationKind::kRead, offset, length});
     batch.calls.push_back({OperationKind::kWrite, offset, length});
+  }
+  return {batch};
+}
+
+std::vector<Batch> Workload::generate_appends() {
+  const PlannedCall read{OperationKind::kReadLog, 0, 2 * kMaxLogSize};
+  Batch batch{.file_name = get_shared_file_name("log"),
+              .stripe_size = 16 * kKiB,
+              .keeps_file_open = false,
+              .is_log = true};
+  while (batch.calls.size() < kBatchSize / 2) {
+    const auto length = absl::LogUniform<uint32_t>(random_, kMinLogRecordSize, batch.stripe_size);
+    batch.calls.push_back(draw_below(8) == 0 ? read
+                                             : PlannedCall{OperationKind::kAppend, 0, length});
+  }
+  // Only the first rank of a file unlinks it, so the target of each unlink is known.
+  if (rank_ < get_shared_file_count()) batch.calls.push_back({OperationKind::kUnlink});
+  batch.calls.push_back(read);
+  return {batch};
+}
+
+std::vector<Batch> Workload::generate_locks() {
+  Batch batch{get_shared_file_name("locked")};
+  while (batch.calls.size() < kBatchSize) {
+    const uint64_t exclusive_flag = draw_below(4) == 0 ? 0 : 1;
+    batch.calls.push_back({OperationKind::kLock, exclusive_flag});
+    std::ranges::copy(draw_calls(4, {static_cast<int>(exclusive_flag), 1, 0, 0}, kKiB, 8 * kKiB),
+                      std::back_inserter(batch.calls));
+    batch.calls.push_back({OperationKind::kUnlock});
   }
   return {batch};
 }

@@ -9,6 +9,7 @@ namespace ldfs::check {
 
 // The only file that is larger than a few MiB.
 inline constexpr const char* kCheckpointFileName = "checkpoint";
+inline constexpr uint32_t kMaxLogSize = 256 * kKiB;
 
 struct WorkloadOptions {
   std::string name = "mixed";
@@ -28,6 +29,7 @@ struct Batch {
   bool keeps_file_open = true;
   // If it is set, an unlink renames this file over the batch's file.
   std::string rename_source;
+  bool is_log = false;  // Opened with O_APPEND. Appends are left out from kMaxLogSize on.
 };
 
 class Workload {
@@ -53,6 +55,8 @@ class Workload {
   std::vector<Batch> generate_truncates();
   std::vector<Batch> generate_publication();
   std::vector<Batch> generate_checkpoint();
+  std::vector<Batch> generate_appends();
+  std::vector<Batch> generate_locks();
 
   uint64_t draw_below(uint64_t limit);
   std::vector<PlannedCall> draw_calls(size_t count, CallWeights weights, uint64_t offset_limit,

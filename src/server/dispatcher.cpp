@@ -88,6 +88,11 @@ Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame
     case MessageType::kRead:
       return start_request<ReadRequest>(
           session, std::move(frame), [&](ReadRequest request) { return read(*session, request); });
+    case MessageType::kReadOverhang:
+      return start_request<ReadOverhangRequest>(session, std::move(frame),
+                                                [&](const ReadOverhangRequest& request) {
+                                                  return reads_.read_overhang(*session, request);
+                                                });
     case MessageType::kGetSize:
       return start_request<GetSizeRequest>(session, std::move(frame), [&](GetSizeRequest request) {
         return reads_.get_size(*session, std::move(request));

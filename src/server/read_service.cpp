@@ -70,6 +70,30 @@ Task<StatusOr<ReadReply>> ReadService::read(Session& session, ReadRequest reques
   co_return std::move(result->reply);
 }
 
+Task<StatusOr<ReadOverhangReply>> ReadService::read_overhang(Session& session,
+                                                             ReadOverhangRequest request) {
+  const auto& [capability, group, offset, timeout] = request;
+  const ClusterKey& cluster_key = context_.options.cluster_key;
+  LDFS_CO_RETURN_IF_ERROR(check_access(cluster_key, session, capability, Access::kWrite));
+  const FileLayout& layout = capability.layout;
+  const FileRange target{layout.inode, {offset, offset + layout.stripe_size}};
+  LDFS_CO_RETURN_IF_ERROR(check_piece_ranges(layout, target.get_ranges()));
+  if (locate_group(layout, offset - 1) != group || locate_group(layout, offset) == group) {
+    co_return make_error(EINVAL, "group {} can have no overhang at offset {}", group, offset);
+  }
+  const StatusOr<ReservedReply> result = co_await run_confirmed<ReservedReply>(
+      session, group, layout.inode, timeout, [&] { return read_store(session, group, target); });
+  if (!result.ok()) co_return result.status();
+  std::string bytes;
+  for (const ReadFragment& fragment : result->reply.fragments)
+    bytes += fragment.payload.data.view();
+  result->reservation->set_reply_size(bytes.size());
+  ReadOverhangReply reply{result->reply.file_size.newest_tombstone, {}, {0, Buffer::borrow(bytes)}};
+  reply.seal = seal_overhang(cluster_key, layout.inode, offset,
+                             context_.runtime.random.generate_uint64(), reply.payload);
+  co_return reply;
+}
+
 Task<StatusOr<ReadService::ReservedReply>> ReadService::read_store(Session& session, GroupId group,
                                                                    const FileRange& target) {
   const RangeList ranges = target.get_ranges();

@@ -18,6 +18,7 @@ class ReadService {
 
   // Leaves ReadReply::fence to the caller.
   Task<StatusOr<ReadReply>> read(Session& session, ReadRequest request);
+  Task<StatusOr<ReadOverhangReply>> read_overhang(Session& session, ReadOverhangRequest request);
   Task<StatusOr<GetSizeReply>> get_size(Session& session, GetSizeRequest request);
 
  private:

@@ -164,6 +164,8 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
       return router.route_by_group<StagePayload>();
     case MessageType::kRead:
       return router.route_by_group<ReadRequest>();
+    case MessageType::kReadOverhang:
+      return router.route_by_group<ReadOverhangRequest>();
     case MessageType::kFetchTail:
       return router.route_by_group<FetchTailRequest>();
     case MessageType::kScan:

@@ -17,6 +17,7 @@ struct WriteAttempt {
   uint64_t request_id = 0;
   std::shared_ptr<void> reservation;
   TimePoint arrival_time;
+  std::optional<uint64_t> append_offset;
 
   // An upper bound on the start of the caller's call.
   TimePoint get_start_time() const { return arrival_time - clamp_duration(request.elapsed); }

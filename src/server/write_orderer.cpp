@@ -152,6 +152,8 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
     return Outcome::kDone;
   }
   if (!*can_serve || !is_active_) return Outcome::kBlocked;
+  if (const auto condition = attempt.request.size_condition)
+    return try_order_at_end(attempt, *condition);
 
   const std::optional<NewerRecords> newer = find_newer_records(attempt);
   if (!newer) {
@@ -160,22 +162,28 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
   }
   if (newer->has_own_uncommitted) return Outcome::kDeferred;
   // A record's version is above its own fence, so an attempt without newer records is no duplicate.
-  if (newer->versions.empty()) return resolve_tickets(attempt, {});
+  if (!newer->versions.empty() && answer_resend(attempt)) return Outcome::kDone;
+  if (!attempt.request.is_conditional) return resolve_tickets(attempt, newer->versions);
+  if (newer->versions.empty()) return try_append_conditionally(attempt);
+  owner_.send_reply(attempt, Conflict{});
+  return Outcome::kDone;
+}
 
+bool WriteOrderer::answer_resend(const WriteAttempt& attempt) {
   if (context_.store.find_applied(group_, attempt.write_id)) {
     hit_probe<"server.duplicate_write">();
     ++context_.metrics.duplicate_write_count;
     owner_.send_reply(attempt, std::nullopt);
-    return Outcome::kDone;
+    return true;
   }
   if (attempt.request.has_unanswered_attempt &&
       attempt.request.fence < context_.store.get_expired_version(group_)) {
     hit_probe<"server.write_id_expired">();
     ++context_.metrics.refused_stale_write_count;
     attempt.send_error(make_error(ESTALE, "the outcome of an earlier attempt is no longer known"));
-    return Outcome::kDone;
+    return true;
   }
-  return resolve_tickets(attempt, newer->versions);
+  return false;
 }
 
 std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_newer_records(
@@ -218,6 +226,13 @@ WriteOrderer::Outcome WriteOrderer::resolve_tickets(WriteAttempt& attempt,
     return Outcome::kDeferred;
   }
   return try_append(attempt, ticket);
+}
+
+WriteOrderer::Outcome WriteOrderer::try_append_conditionally(WriteAttempt& attempt) {
+  const auto deadline = tickets_.find_priority_deadline(attempt.target, nullptr, context_.now());
+  if (!deadline) return try_append(attempt, nullptr);
+  schedule_timer(*deadline);
+  return Outcome::kDeferred;
 }
 
 WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Ticket* ticket) {
@@ -276,8 +291,13 @@ void WriteOrderer::send_conflict(const WriteAttempt& attempt,
 
 Task<> WriteOrderer::load_index(WriteAttempt attempt) {
   hit_probe<"server.index_load">();
-  const Status status =
-      co_await context_.store.load_index(group_, attempt.target.inode, attempt.target.get_ranges());
+  const InodeId inode = attempt.target.inode;
+  Status status;
+  if (attempt.request.size_condition) {
+    status = (co_await context_.store.get_file_size(group_, inode)).status();
+  } else {
+    status = co_await context_.store.load_index(group_, inode, attempt.target.get_ranges());
+  }
   // An unreadable index shrinks the coverage, and the attempt then waits for the backfill.
   if (!status.ok()) co_await sleep_for(context_.runtime.clock, kPollInterval);
   waiting_.push_back(std::move(attempt));

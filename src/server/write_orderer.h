@@ -15,6 +15,7 @@ namespace ldfs {
 // 2. No byte in the range has a version above the attempt's fence: append.
 // 3. The attempt holds a valid ticket: append.
 // 4. Otherwise: a conflict, with a new ticket.
+// write_orderer_appends.cpp has the rules for O_APPEND.
 class WriteOrderer {
  public:
   // What an orderer needs from the service that owns it.
@@ -59,8 +60,12 @@ class WriteOrderer {
   void schedule_timer(TimePoint deadline);
 
   Outcome try_order(WriteAttempt& attempt);
+  Outcome try_order_at_end(WriteAttempt& attempt, SizeCondition condition);
+  // Returns false if the attempt is new, as far as the applied table shows.
+  bool answer_resend(const WriteAttempt& attempt);
   std::optional<NewerRecords> find_newer_records(const WriteAttempt& attempt);
   Outcome resolve_tickets(WriteAttempt& attempt, const std::vector<Version>& newer_versions);
+  Outcome try_append_conditionally(WriteAttempt& attempt);
   Outcome try_append(WriteAttempt& attempt, const Ticket* ticket);
   Outcome handle_full_member(const WriteAttempt& attempt);
   void send_conflict(const WriteAttempt& attempt, const std::vector<Version>& newer_versions);

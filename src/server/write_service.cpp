@@ -7,6 +7,17 @@ namespace {
 
 constexpr Duration kFenceInterval = 250ms;
 
+Status check_append(const WriteRequest& request, uint64_t max_size) {
+  const FileLayout& layout = request.capability.layout;
+  const ByteRange range = request.range;
+  if (!range.empty() && range.size() <= layout.stripe_size && range.begin <= kMaxAppendOffset &&
+      max_size < get_stripe(layout, range.begin).end && request.range_table.empty()) {
+    return OkStatus();
+  }
+  return make_error(EINVAL, "invalid append of [{}, {}) with max_size {}", range.begin, range.end,
+                    max_size);
+}
+
 }  // namespace
 
 WriteService::WriteService(ServerContext& context, GroupTable& groups)
@@ -48,11 +59,16 @@ Status WriteService::validate_request(Session& session, const WriteRequest& requ
     return OkStatus();
   }
   const RangeList ranges(range, request.range_table);
-  LDFS_RETURN_IF_ERROR(check_piece_ranges(layout, ranges));
+  LDFS_RETURN_IF_ERROR(request.size_condition
+                           ? check_append(request, request.size_condition->max_size)
+                           : check_piece_ranges(layout, ranges));
   if (request.group != locate_group(layout, range.begin)) {
     return make_error(EINVAL, "offset {} is not in group {}", range.begin, request.group);
   }
-  if (request.payload_source == PayloadSource::kTicket) return OkStatus();
+  if (request.payload_source == PayloadSource::kTicket) {
+    if (!request.is_conditional && !request.size_condition && !request.seal) return OkStatus();
+    return make_error(EINVAL, "a conditional or sealed write needs its payload");
+  }
   if (request.payload.data.size() != ranges.count_bytes()) {
     return make_error(EINVAL, "the payload has {} bytes, expected {}", request.payload.data.size(),
                       ranges.count_bytes());
@@ -70,6 +86,10 @@ Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame
   if (!groups_.is_primary(request.group)) return groups_.can_serve(request.group, inode).status();
   if (request.is_truncate) {
     request.payload = {};
+    request.payload_source = PayloadSource::kRequest;
+  } else if (request.seal) {
+    LDFS_RETURN_IF_ERROR(unseal_overhang(context_.options.cluster_key, inode, request.range.begin,
+                                         *request.seal, request.payload));
     request.payload_source = PayloadSource::kRequest;
   }
   LDFS_RETURN_IF_ERROR(
@@ -90,7 +110,9 @@ Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame
 void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict) {
   const TimePoint now = context_.now();
   Session& session = *attempt.session;
-  WriteReply reply{.map_revision = groups_.get_map().get_revision(), .conflict = conflict};
+  WriteReply reply{.map_revision = groups_.get_map().get_revision(),
+                   .conflict = conflict,
+                   .append_offset = attempt.append_offset};
   if (now - session.fence_time >= kFenceInterval) {
     session.fence_time = now;
     reply.fences = list_fences();

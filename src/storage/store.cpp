@@ -190,8 +190,16 @@ class LogStore final : public Store {
     return fail_on_loss(state, load_file_size(state.get_index(), inode, {}));
   }
 
+  std::optional<FileSize> find_file_size(GroupId group, InodeId inode) override {
+    return find_loaded_file_size(get_group(group).get_index(), inode);
+  }
+
   std::optional<Version> find_applied(GroupId group, const WriteId& write_id) const override {
     return get_group(group).get_applied().find_version(write_id);
+  }
+
+  bool has_later_applied(GroupId group, const WriteId& write_id) const override {
+    return get_group(group).get_applied().has_later_write(write_id);
   }
 
   Version get_expired_version(GroupId group) const override {

@@ -152,12 +152,16 @@ class Store {
   virtual Task<StatusOr<RangeContents>> read(GroupId group, InodeId inode, RangeList ranges,
                                              ReadLimits limits) = 0;
   virtual Task<StatusOr<FileSize>> get_file_size(GroupId group, InodeId inode) = 0;
+  // Returns nothing if that needs a part of the index that is on disk, which get_file_size() loads.
+  virtual std::optional<FileSize> find_file_size(GroupId group, InodeId inode) = 0;
 
   // The applied table holds the write ids of committed records. An entry is dropped when its
   // session's low-water mark passes it, and expires after an hour, when the table is full, when all
   // tables exceed a quarter of the memory budget, or after
   // StoreOptions::low_space_applied_entry_lifetime.
   virtual std::optional<Version> find_applied(GroupId group, const WriteId& write_id) const = 0;
+  // Whether the session has an entry with a higher request number.
+  virtual bool has_later_applied(GroupId group, const WriteId& write_id) const = 0;
   // The highest version whose entry has expired.
   virtual Version get_expired_version(GroupId group) const = 0;
   // At most 100,000 entries, which is the limit of a group's table.

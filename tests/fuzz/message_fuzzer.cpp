@@ -3,6 +3,7 @@
 #include "protocol/admin_messages.h"
 #include "protocol/control_messages.h"
 #include "protocol/data_messages.h"
+#include "protocol/lease_messages.h"
 #include "protocol/namespace_messages.h"
 #include "protocol/peer_messages.h"
 #include "transport/frame.h"
@@ -34,7 +35,9 @@ void run_input(const Buffer& input) {
   check_round_trips<RegisterServerRequest, HeartbeatRequest, UpdateMapRequest, SealRequest,
                     PrepareRequest, DeleteInodesRequest, ScrubRequest>(input);
   check_round_trips<GetFencesRequest, GetRoutesRequest, WriteRequest, StagePayload, ReadRequest,
-                    GetSizeRequest>(input);
+                    GetSizeRequest, ReadOverhangRequest>(input);
+  check_round_trips<UpdateLeaseRequest, EndLeaseRequest, WatchLocksRequest, TestLockRequest,
+                    ReportUnlinkedRequest>(input);
   check_round_trips<LookupRequest, ReadDirectoryRequest, OpenRequest, CreateEntryRequest,
                     RemoveEntryRequest, RenameRequest, SetAttributesRequest, MarkModifiedRequest>(
       input);

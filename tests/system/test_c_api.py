@@ -139,7 +139,7 @@ def test_invalid_arguments_write_nothing(cluster):
         (errno.EINVAL, reader.pread, 1, 2**63),
         (errno.EINVAL, call_function, "ldfs_pwrite", writer.handle, None, 1, 0),
         (errno.EINVAL, call_function, "ldfs_pwrite", writer.handle, b"x", 2**31 + 1, 0),
-        (errno.EINVAL, client.open, "/file", os.O_WRONLY | os.O_APPEND),
+        (errno.EINVAL, client.open, "/file", os.O_WRONLY | os.O_PATH),
         (errno.EINVAL, client.open, "/file", os.O_RDONLY | os.O_TRUNC),
         (errno.EINVAL, client.set_timeout, 0),
         (errno.EEXIST, client.open, "/file", os.O_RDWR | os.O_CREAT | os.O_EXCL),

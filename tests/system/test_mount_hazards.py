@@ -36,28 +36,21 @@ def test_read_fstat_and_seek_see_remote_extension(descriptors):
     assert os.lseek(local, 0, os.SEEK_END) == 2 * MIB + 1
 
 
-def test_append_is_refused(mounts, descriptors):
+def test_append_flag_from_fcntl_appends_after_remote_data(descriptors):
     local, remote = descriptors
-    for name in ("file", "new"):
-        with expect_errno(errno.EOPNOTSUPP):
-            (mounts[0] / name).open("ab")
     fcntl.fcntl(local, fcntl.F_SETFL, os.O_APPEND)
     os.write(remote, RECORD)
-    with expect_errno(errno.EOPNOTSUPP):
-        os.write(local, b"appended")
-    assert os.pread(remote, MIB, 0) == RECORD
+    os.write(local, b"appended")
+    assert os.pread(remote, MIB, 0) == RECORD + b"appended"
 
 
-def test_preload_library_refuses_append_flag_of_one_call(cluster, mounts, descriptors):
-    local, remote = os.open(mounts[0] / "file", os.O_WRONLY), descriptors[1]
+def test_preloaded_rwf_append_appends_after_remote_data(cluster, descriptors):
+    local, remote = descriptors
     os.write(remote, RECORD)
-    script = f"import os; os.pwritev({local}, [b'x'], 0, os.RWF_APPEND)"
-    result = cluster.run(
-        "run", "--", sys.executable, "-c", script, pass_fds=[local], expected_status=1
-    )
-    os.close(local)
-    assert os.strerror(errno.EOPNOTSUPP) in result.stderr
-    assert os.pread(remote, MIB, 0) == RECORD
+    script = f"import os; os.pwritev({local}, [b'x', b'y'], -1, os.RWF_APPEND)"
+    cluster.run("run", "--", sys.executable, "-c", script, pass_fds=[local])
+    assert os.pread(remote, MIB, 0) == RECORD + b"xy"
+    assert os.lseek(local, 0, os.SEEK_CUR) == len(RECORD) + 2
 
 
 def test_copy_file_range_continues_past_cached_size(mounts, descriptors):
@@ -103,9 +96,8 @@ def test_fsync_and_close_repeat_write_error(cluster, short_timeout_mount):
 def test_rwf_append_does_not_overwrite(descriptors):
     local, remote = descriptors
     os.write(remote, RECORD)
-    with expect_errno(errno.EOPNOTSUPP):
-        os.pwritev(local, [b"appended"], 0, os.RWF_APPEND)
-    assert os.pread(remote, MIB, 0) == RECORD
+    os.pwritev(local, [b"appended"], 0, os.RWF_APPEND)
+    assert os.pread(remote, MIB, 0) == RECORD + b"appended"
 
 
 def test_asynchronous_rwf_append_does_not_overwrite(mounts, descriptors):
@@ -113,8 +105,8 @@ def test_asynchronous_rwf_append_does_not_overwrite(mounts, descriptors):
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         assert process.stdout.readline() == b"open\n"
         os.write(descriptors[1], RECORD)
-        assert int(process.communicate(b"\n")[0]) == -errno.EOPNOTSUPP
-    assert os.pread(descriptors[1], MIB, 0) == RECORD
+        assert int(process.communicate(b"\n")[0]) == 4096
+    assert os.pread(descriptors[1], MIB, 0)[:-4096] == RECORD
 
 
 def test_asynchronous_read_returns_preloaded_write(cluster, mounts):

@@ -205,10 +205,10 @@ def test_access_is_limited_to_that_of_the_descriptor(mounts):
         assert get_error_number(os.pread, os.open(path, os.O_WRONLY), 1, 0) == errno.EBADF
         assert get_error_number(os.pread, os.open(path, os.O_PATH), 1, 0) == errno.EBADF
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
-        assert get_error_number(os.write, descriptor, b"x") == errno.EOPNOTSUPP
+        os.pwrite(descriptor, b"x", 0)
     """
     run_rank(source, mounts[0] / "file")
-    assert (mounts[1] / "file").read_bytes() == b"data"
+    assert (mounts[1] / "file").read_bytes() == b"datax"
 
 
 def test_copy_file_range_sees_a_preloaded_extension(mounts):

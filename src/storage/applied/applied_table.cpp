@@ -118,6 +118,12 @@ std::optional<Version> AppliedTable::find_version(const WriteId& write_id) const
   return found.empty() ? std::nullopt : std::optional(found.front().version);
 }
 
+bool AppliedTable::has_later_write(const WriteId& write_id) const {
+  const auto session = sessions_.find(write_id.session);
+  return session != sessions_.end() && !session->second.empty() &&
+         session->second.back().request_number > write_id.request_number;
+}
+
 std::vector<AppliedWrite> AppliedTable::list_writes() const {
   std::vector<AppliedWrite> writes;
   writes.reserve(entries_.size());

@@ -14,7 +14,8 @@ std::variant<FileSize, IndexKey> find_file_size(ExtentIndex& index, InodeId inod
     if (!page->contents) return key;
     const auto tombstones = page->contents->find_tombstones(file_keys);
     if (!tombstones.empty() && tombstones.back().version > file_size.newest_tombstone) {
-      file_size = {tombstones.back().key.offset, tombstones.back().version};
+      const uint64_t size = tombstones.back().key.offset;
+      file_size = {size, tombstones.back().version, size};
     }
     const auto entries = page->contents->find_entries(file_keys);
     if (!entries.empty()) file_size.size = std::max(file_size.size, entries.back().range.end);

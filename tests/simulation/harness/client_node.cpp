@@ -1,5 +1,7 @@
 #include "simulation/harness/client_node.h"
 
+#include "check/log_content.h"
+
 namespace ldfs {
 namespace {
 
@@ -116,6 +118,28 @@ Task<StatusOr<uint64_t>> ClientNode::get_size(ClientFile file, Duration timeout)
                                   add_description(file, {.kind = kGetSize, .timeout = timeout}));
   const StatusOr<uint64_t> size = co_await client_->get_size(file.handle, {timeout});
   call.get_operation().size = size.value_or(0);
+  call.finish(size.status());
+  co_return size;
+}
+
+Task<Status> ClientNode::append_record(ClientFile file, uint32_t length, Duration timeout) {
+  const check::Operation operation{
+      .kind = kAppend, .range = {0, length}, .tag = recorder_.allocate_tag(), .timeout = timeout};
+  std::string record = check::make_log_record(operation.tag, length);
+  const Status status =
+      co_await run_recorded(file.get_layout().inode, add_description(file, operation),
+                            client_->append(file.handle, record, {timeout}));
+  check::fill_content(kUnusedTag, 0, record);
+  co_return status;
+}
+
+Task<StatusOr<size_t>> ClientNode::read_log(ClientFile file, uint64_t max_size, Duration timeout) {
+  RecordedCall call = record_call(
+      file.get_layout().inode,
+      add_description(file, {.kind = kReadLog, .range = {0, max_size}, .timeout = timeout}));
+  std::string buffer(max_size, kInvalidByte);
+  const StatusOr<size_t> size = co_await client_->read(file.handle, buffer, 0, {timeout});
+  call.get_operation().content = check::summarize_log({buffer.data(), size.value_or(0)});
   call.finish(size.status());
   co_return size;
 }

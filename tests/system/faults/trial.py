@@ -15,7 +15,7 @@ from faults.injector import FaultInjector
 from faults.network import ISOLATION_COMMAND
 
 FAULTS_PER_ROUND = 12
-EXPECTED_ERRORS = {"ETIMEDOUT", "ESTALE", "ENOENT", "no result"}
+EXPECTED_ERRORS = {"ETIMEDOUT", "ESTALE", "ENOENT", "ENOLCK", "no result"}
 LOGGER = logging.getLogger(__name__)
 
 

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "check/log_content.h"
+
 namespace ldfs::check {
 namespace {
 
@@ -301,6 +303,55 @@ TEST_F(CheckerTest, P8PathMustKeepItsFileUntilAnUnlink) {
   EXPECT_THAT(get_report(), testing::HasSubstr("\"/checkpoint\" led to inodes 1 and 2"));
   add_call(OperationKind::kUnlink, {1, 2}, ETIMEDOUT);
   EXPECT_EQ(get_report(), "");
+}
+
+TEST_F(CheckerTest, OpenFileMayVanishOnlyAfterALeaseCanHaveExpired) {
+  add_call(OperationKind::kUnlink, {1, 2});
+  add_call(OperationKind::kGetSize, {3, 4}, ENOENT).open_start = 0s;
+  expect_violation(kOpenFileDeleted);
+  add_call(OperationKind::kGetSize, {30, 31}, ENOENT).open_start = 0s;
+  EXPECT_EQ(get_report(), "");
+}
+
+TEST_F(CheckerTest, LogHasEachRecordOnceWholeAndInOrder) {
+  add_write({1, 2}, kA, {0, 50}).kind = OperationKind::kAppend;
+  add_write({3, 4}, kB, {0, 50}).kind = OperationKind::kAppend;
+  add_write({3, 4}, kC, {0, 50}, ETIMEDOUT).kind = OperationKind::kAppend;
+  const auto add_log_read = [this](const std::string& bytes) {
+    Operation& read = add_call(OperationKind::kReadLog, {5, 6});
+    read.range = {0, 1000};
+    read.content = summarize_log(bytes);
+  };
+  const std::string a = make_log_record(kA, 50);
+  const std::string b = make_log_record(kB, 50);
+  const std::string c = make_log_record(kC, 50);
+  for (const std::string& log :
+       {a, b + a, a + b + b, a + b.substr(0, 30), a + c.substr(0, 30) + b, a + b + '\0'}) {
+    add_log_read(log);
+    expect_violation(kBrokenLog);
+  }
+  for (const std::string& log : {a + b, a + b + c.substr(0, 30), a + b + c}) add_log_read(log);
+  add_log_read(a + c + b);
+  expect_violation(kBrokenLog);
+}
+
+TEST_F(CheckerTest, HolderOfALostLockNeitherSucceedsNorWrites) {
+  const auto add_lock = [this](Times times, uint64_t description) {
+    Operation& lock = add_call(OperationKind::kLock, times);
+    lock.size = 1;
+    lock.description = description;
+  };
+  add_lock({1, 2}, 1);
+  add_write({3, 40}, kA, {0, 100}, ENOLCK).description = 1;
+  add_lock({4, 30}, 2);
+  add_write({31, 32}, kB, {0, 100}).description = 2;
+  add_write({41, 42}, kC, {0, 100}, ENOLCK).description = 1;
+  add_call(OperationKind::kUnlock, {43, 44}).description = 1;
+  expect_violation(kConflictingLocks);
+  for (const uint64_t tag : {kA, kC}) {
+    add_read({50, 51}, {0, 100}, {{tag, 100}});
+    expect_violation(kLateWrite);
+  }
 }
 
 }  // namespace

@@ -86,8 +86,8 @@ TEST_F(ReadTest, SizeQueryIsSplitWhenOneOfItsGroupsMoves) {
   EXPECT_EQ(query.groups, (std::vector<GroupId>{0, 1}));
   fail_over();
   query.send_error(EREMOTE);
-  answer_size({7});
-  backup.wait_for_request<GetSizeRequest>().send_reply({{{9}}});
+  answer_size({7, {1, 1}, 7});
+  backup.wait_for_request<GetSizeRequest>().send_reply({{{9, {1, 1}, 9}}});
   EXPECT_EQ(wait_for_result(result).value(), 9);
 }
 

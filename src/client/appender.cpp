@@ -1,0 +1,132 @@
+#include "client/appender.h"
+
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+// Longer than a truncate takes to reach all groups of a healthy cluster.
+constexpr Duration kTruncateDelay = 50ms;
+
+}  // namespace
+
+Task<Status> Appender::append(const Capability& capability, std::string_view data,
+                              IoOptions options) {
+  const TimePoint deadline = router_.get_clock().now() + options.timeout;
+  Call call{capability, std::move(options), deadline};
+  const size_t stripe_size = capability.layout.stripe_size;
+  for (size_t position = 0; position < data.size(); position += stripe_size) {
+    LDFS_CO_RETURN_IF_ERROR(co_await append_record(
+        call, make_payload(Buffer::borrow(data.substr(position, stripe_size)))));
+  }
+  co_return OkStatus();
+}
+
+Task<Status> Appender::append_record(Call& call, Payload record) {
+  const FileLayout& layout = call.capability.layout;
+  for (Backoff backoff;;) {
+    const auto snapshot = co_await find_end(call);
+    LDFS_CO_RETURN_IF_ERROR(snapshot.status());
+    const uint64_t size = (*snapshot)->size;
+    if (size > kMaxAppendOffset) co_return make_error(EFBIG, "the file has {} bytes", size);
+    const GroupId group = locate_group(layout, size);
+    const uint64_t stripe_end = get_stripe(layout, size).end;
+    const auto offset = co_await send_write(
+        call, {.group = group,
+               .range = {size, size + record.data.size()},
+               .fence = router_.get_routes().get_fence(group),
+               .size_condition = {{stripe_end - 1, (*snapshot)->groups[group].newest_tombstone}},
+               .payload = record});
+    if (offset.ok()) {
+      // The reply to a resend lacks the offset, so assume that the record has an overhang.
+      const uint64_t end = offset->value_or(stripe_end) + record.data.size();
+      last_record_end_ = {layout.inode, end};
+      if (end <= stripe_end || locate_group(layout, stripe_end) == group) co_return OkStatus();
+      co_return co_await move_overhang(call, stripe_end, *snapshot);
+    }
+    if (get_errno(offset.status()) != EEXIST) co_return offset.status();
+    hit_probe<"client.append_repeated">();
+    const Duration max_delay = backoff.record_attempt(router_.get_clock().now());
+    co_await wait_for(call, Duration(random_.generate_uint64() % max_delay.count()));
+  }
+}
+
+Task<SizeQuerier::Result> Appender::find_end(Call& call) {
+  const FileLayout& layout = call.capability.layout;
+  for (std::pair confirmed_end = last_record_end_;;) {
+    const auto snapshot = co_await sizes_.query_size(call.capability, call.deadline);
+    LDFS_CO_RETURN_IF_ERROR(snapshot.status());
+    const auto& [size, groups, overhang_offset] = **snapshot;
+    if (overhang_offset) {
+      hit_probe<"client.other_overhang_found">();
+      LDFS_CO_RETURN_IF_ERROR(co_await move_overhang(call, *overhang_offset, *snapshot));
+      continue;
+    }
+    // A size from another group may be what a running truncate has yet to cut.
+    const std::pair end{layout.inode, size};
+    if (groups[locate_group(layout, size)].size == size ||
+        std::exchange(confirmed_end, end) == end) {
+      co_return snapshot;
+    }
+    if (groups[locate_group(layout, size)].newest_tombstone == Version{}) co_return snapshot;
+    co_await wait_for(call, kTruncateDelay);
+  }
+}
+
+// The snapshot precedes the read, so a truncate that follows the read makes the copy conflict.
+Task<Status> Appender::move_overhang(Call& call, uint64_t offset, Snapshot snapshot) {
+  const GroupId source_group = locate_group(call.capability.layout, offset - 1);
+  const GroupId target_group = locate_group(call.capability.layout, offset);
+  for (bool has_conflicted = false;; has_conflicted = true) {
+    const auto overhang = co_await read_overhang(call, {call.capability, source_group, offset});
+    if (!overhang.ok() || overhang->payload.data.empty()) co_return overhang.status();
+    const ByteRange range{offset, offset + overhang->payload.data.size()};
+    const FileSize& target = snapshot->groups[target_group];
+    Status status;
+    // With this fence the copy conflicts with any data, such as another appender's copy.
+    if ((has_conflicted ? target.size : target.truncated_size) <= offset) {
+      status = (co_await send_write(call, {.group = target_group,
+                                           .range = range,
+                                           .fence = target.newest_tombstone,
+                                           .seal = overhang->seal,
+                                           .payload = overhang->payload}))
+                   .status();
+    }
+    if (status.ok()) {
+      status =
+          (co_await send_write(call, {.group = source_group,
+                                      .range = {offset, kMaxFileSize},
+                                      .is_truncate = true,
+                                      .size_condition = {{range.end, overhang->newest_tombstone}}}))
+              .status();
+      co_return get_errno(status) == EEXIST ? OkStatus() : status;
+    }
+    if (get_errno(status) != EEXIST) co_return status;
+    hit_probe<"client.overhang_copy_conflicted">();
+    const auto next_snapshot = co_await sizes_.query_size(call.capability, call.deadline);
+    LDFS_CO_RETURN_IF_ERROR(next_snapshot.status());
+    snapshot = *next_snapshot;
+  }
+}
+
+Task<StatusOr<ReadOverhangReply>> Appender::read_overhang(Call& call, ReadOverhangRequest request) {
+  for (RoutedRequest route(router_, {&request.group, 1}, call.deadline);;) {
+    LDFS_CO_RETURN_IF_ERROR(co_await route.wait_for_primary());
+    const StatusOr<ReadOverhangReply> reply = co_await route.send_attempt(request);
+    if (reply.ok()) co_return reply;
+    LDFS_CO_RETURN_IF_ERROR(co_await route.prepare_resend(reply.status()));
+  }
+}
+
+Task<StatusOr<std::optional<uint64_t>>> Appender::send_write(Call& call, WriteRequest request) {
+  request.capability = call.capability;
+  call.options.timeout = call.deadline - router_.get_clock().now();
+  return writer_.write_conditionally(std::move(request), call.options);
+}
+
+Task<> Appender::wait_for(const Call& call, Duration delay) {
+  Clock& clock = router_.get_clock();
+  return sleep_for(clock, std::clamp(call.deadline - clock.now(), 0ns, delay));
+}
+
+}  // namespace ldfs

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "client/writer.h"
+
+namespace ldfs {
+
+// Appends without a lock. A size query finds the last stripe, whose primary chooses the offset. See
+// protocol/overhang.h for a record that does not fit in that stripe.
+class Appender {
+ public:
+  Appender(Router& router, SizeQuerier& sizes, Writer& writer, Random& random)
+      : router_(router), sizes_(sizes), writer_(writer), random_(random) {}
+
+  // Appends `data` as records of up to one stripe.
+  Task<Status> append(const Capability& capability, std::string_view data, IoOptions options);
+
+ private:
+  using Snapshot = std::shared_ptr<const SizeSnapshot>;
+
+  struct Call {
+    const Capability& capability;
+    IoOptions options;
+    TimePoint deadline;
+  };
+
+  Task<Status> append_record(Call& call, Payload record);
+  // Returns the size at which to append, once there is no overhang.
+  Task<SizeQuerier::Result> find_end(Call& call);
+  // Moves the overhang at `offset`, if there is one, to its stripe.
+  Task<Status> move_overhang(Call& call, uint64_t offset, Snapshot snapshot);
+  Task<StatusOr<ReadOverhangReply>> read_overhang(Call& call, ReadOverhangRequest request);
+  Task<StatusOr<std::optional<uint64_t>>> send_write(Call& call, WriteRequest request);
+  Task<> wait_for(const Call& call, Duration delay);
+
+  Router& router_;
+  SizeQuerier& sizes_;
+  Writer& writer_;
+  Random& random_;
+  std::pair<InodeId, uint64_t> last_record_end_;
+};
+
+}  // namespace ldfs

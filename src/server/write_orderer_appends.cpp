@@ -1,0 +1,50 @@
+// WriteOrderer's rules for the requests with a SizeCondition: appends, and removals of overhangs.
+//
+// The client repeats a refused append under a new write id. So a refusal rests only on committed
+// state that never reverts, and a delayed attempt with the old id is refused too.
+
+#include "common/probe.h"
+#include "server/write_orderer.h"
+
+namespace ldfs {
+
+WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
+                                                     SizeCondition condition) {
+  const WriteRequest& request = attempt.request;
+  const Store& store = context_.store;
+  attempt.append_offset.reset();
+  const std::optional<FileSize> file = context_.store.find_file_size(group_, attempt.target.inode);
+  if (!file) {
+    tasks_.spawn(load_index(std::move(attempt)));
+    return Outcome::kDone;
+  }
+  uint64_t end = file->size;  // Also kMaxFileSize during a truncate.
+  for (const UncommittedWrite& write : log_->get_uncommitted()) {
+    if (write.record.write_id == attempt.write_id) return Outcome::kDeferred;
+    const Extent& extent = write.record.extent;
+    if (extent.inode == attempt.target.inode) end = std::max(end, extent.range.end);
+  }
+
+  bool is_refused =
+      file->size > condition.max_size || file->newest_tombstone > condition.newest_tombstone;
+  if (!request.is_truncate) {
+    if (answer_resend(attempt)) return Outcome::kDone;
+    // Unlike a write, an append does not conflict with its own record once its id is forgotten.
+    is_refused = is_refused || request.fence < store.get_expired_version(group_) ||
+                 store.has_later_applied(group_, attempt.write_id);
+  }
+  if (is_refused) {
+    if (!request.is_truncate) hit_probe<"server.append_refused">();
+    owner_.send_reply(attempt, Conflict{});
+    return Outcome::kDone;
+  }
+  if (end > condition.max_size) return Outcome::kDeferred;
+
+  if (!request.is_truncate) {
+    const uint64_t offset = attempt.append_offset.emplace(std::max(end, request.range.begin));
+    attempt.target.range = {offset, offset + request.range.size()};
+  }
+  return try_append_conditionally(attempt);
+}
+
+}  // namespace ldfs

@@ -1,0 +1,148 @@
+// Appended and sequentially written logs, with records that cross the end of a stripe.
+
+#include "check/log_content.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace ldfs {
+namespace {
+
+class AppendTest : public RouteScenario {
+ protected:
+  static constexpr uint32_t kRecordSize = 1000;
+  static constexpr uint32_t kFirstSize = kStripeSize - (kRecordSize / 2);
+
+  void SetUp() override {
+    start_cluster();
+    writer_ = open_file();
+    other_ = open_file();
+  }
+
+  static Mutation start_append(const ClientFile& file, uint32_t length = kRecordSize) {
+    return {.result = file.client->start_task(file.client->append_record(file, length, kTimeout))};
+  }
+  void append_record(const ClientFile& file, uint32_t length = kRecordSize) {
+    ASSERT_EQ(wait_for_result(start_append(file, length)), 0);
+  }
+  // Returns the size. The check of the history verifies the records.
+  uint64_t read_log() {
+    return get_simulator().run_task(other_.client->read_log(other_, kMiB, kTimeout)).value();
+  }
+  HeldMessages& hold_second_stripe() {
+    MessageFilter filter{.type = MessageType::kWrite, .source = writer_.client};
+    filter.predicate = [](const ObservedMessage& message) {
+      return message.decode_body<WriteRequest>().range.begin == kStripeSize;
+    };
+    return proxy_->hold_messages(filter);
+  }
+
+  ClientFile writer_;
+  ClientFile other_;
+};
+LDFS_INSTANTIATE_ROUTES(AppendTest);
+
+TEST_P(AppendTest, ConcurrentRecordsOfUpToAStripeStayWhole) {
+  std::vector<ClientFile> files;
+  while (files.size() < 64) files.push_back(open_file());
+  std::vector<Mutation> appends;
+  uint64_t expected_size = 0;
+  for (const ClientFile& file : files) {
+    const uint32_t length = appends.size() % 4 == 0 ? kStripeSize : kRecordSize;
+    appends.push_back(start_append(file, length));
+    expected_size += length;
+  }
+  for (const Mutation& append : appends) EXPECT_EQ(wait_for_result(append), 0);
+  EXPECT_EQ(read_log(), expected_size);
+}
+
+TEST_P(AppendTest, NextAppendCompletesTheRecordOfADeadWriter) {
+  append_record(writer_, kFirstSize);
+  const HeldMessages& copies = hold_second_stripe();
+  start_append(writer_);
+  wait_until_held(copies);
+  const uint64_t tag = cluster_->get_recorder().get_history().operations.back().tag;
+  writer_.client->lose_power();
+  EXPECT_EQ(read_log(), kStripeSize);
+
+  ClientNode& client = cluster_->add_client();
+  const std::string record = check::make_log_record(tag, kRecordSize);
+  proxy_->add_observer(
+      {.type = MessageType::kReadOverhang, .is_reply = true, .destination = &client},
+      [record](const ObservedMessage& message) {
+        EXPECT_EQ(std::string_view(message.body.data(), message.body.size())
+                      .find(record.substr(kRecordSize - 16)),
+                  std::string_view::npos)
+            << "a client without the right to read has received the record";
+      });
+  append_record(
+      get_simulator().run_task(client.open_file({kPath}, kTimeout, {.can_write = true})).value());
+  EXPECT_EQ(read_log(), kFirstSize + (2 * kRecordSize));
+}
+
+TEST_P(AppendTest, PausedWriterSucceedsAfterAnotherHasCompletedItsRecord) {
+  append_record(writer_, kFirstSize);
+  HeldMessages& copies = hold_second_stripe();
+  const Mutation append = start_append(writer_);
+  wait_until_held(copies);
+  writer_.client->pause();
+  for (int count = 0; count < 10; ++count) append_record(other_, kStripeSize);
+  copies.release();
+  writer_.client->resume();
+  EXPECT_EQ(wait_for_result(append), 0);
+  EXPECT_EQ(read_log(), kFirstSize + kRecordSize + (10 * kStripeSize));
+}
+
+TEST_P(AppendTest, ResendAfterALostReplyAppendsOnce) {
+  append_record(writer_, kFirstSize);
+  const HeldMessages& replies = proxy_->hold_messages(match_write_replies(writer_));
+  const Mutation append = start_append(writer_);
+  wait_until_held(replies);
+  find_member(0).kill();
+  EXPECT_EQ(wait_for_result(append), 0);
+  EXPECT_EQ(get_probe_count("server.duplicate_write"), 1);
+  EXPECT_EQ(read_log(), kFirstSize + kRecordSize);
+}
+
+TEST_P(AppendTest, AttemptThatArrivesAfterItsIdIsForgottenAppendsNothing) {
+  HeldMessages& attempts = proxy_->hold_messages(match_attempts(writer_));
+  const Mutation append = start_append(writer_);
+  wait_until_held(attempts);
+  attempts.reset_senders();
+  ASSERT_EQ(wait_for_result(append), 0);
+  append_record(writer_);
+  attempts.release_without_reset();
+  run_for(1s);
+  EXPECT_EQ(get_probe_count("server.append_refused"), 1);
+  EXPECT_EQ(read_log(), 2 * kRecordSize);
+}
+
+TEST_P(AppendTest, AppendThatATruncateOvertakesLeavesNoHole) {
+  check_options_.reset();  // The checker's logs are never truncated.
+  append_record(writer_);
+  HeldMessages& attempts = proxy_->hold_messages(match_attempts(writer_));
+  const Mutation append = start_append(writer_);
+  wait_until_held(attempts);
+  ASSERT_EQ(wait_for_result(start_truncate(other_, 0, kTimeout)), 0);
+  attempts.release();
+  EXPECT_EQ(wait_for_result(append), 0);
+  EXPECT_EQ(read_log(), kRecordSize);
+}
+
+TEST_P(AppendTest, OnlyAWriteThatContinuesTheFileOrdersItsPieces) {
+  write_range(writer_, {0, kFirstSize});
+  for (const uint64_t gap_size : {0, 1}) {
+    HeldMessages& second_piece = hold_second_stripe();
+    HeldMessages& first_piece = proxy_->hold_messages(match_attempts(writer_));
+    const Mutation write =
+        start_write(writer_, {kFirstSize + gap_size, kFirstSize + kRecordSize + gap_size});
+    wait_until_held(first_piece);
+    run_for(10ms);
+    EXPECT_EQ(second_piece.messages.empty(), gap_size == 0);
+    first_piece.release();
+    wait_until_held(second_piece);
+    second_piece.release();
+    EXPECT_EQ(wait_for_result(write), 0);
+  }
+}
+
+}  // namespace
+}  // namespace ldfs

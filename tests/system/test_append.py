@@ -1,0 +1,83 @@
+"""Logs that are appended to or written sequentially, and the readers that follow them."""
+
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+LINE_COUNT = 300
+PRELOADED_WRITER = """
+import os, sys
+descriptor = os.open(sys.argv[1], int(sys.argv[2]))
+for line in sys.stdin.buffer:
+    os.write(descriptor, line)
+"""
+
+
+def make_lines(writer_index):
+    """Return about 5 MiB of lines, a third of them long enough to cross stripe boundaries often."""
+    return [
+        f"{writer_index} {index} {'x' * (47_000 if index % 3 == 0 else index)}\n".encode()
+        for index in range(LINE_COUNT)
+    ]
+
+
+def write_lines(cluster, interface, path, flags, lines):
+    flags |= os.O_WRONLY
+    if interface == "preload":
+        command = [sys.executable, "-c", PRELOADED_WRITER, path, flags]
+        cluster.run("run", "--", *command, input=b"".join(lines).decode())
+    elif interface == "mount":
+        with open(os.open(path, flags), "wb", 0) as file:
+            file.writelines(lines)
+    else:
+        with cluster.connect().open(f"/{path.name}", flags) as api_file:
+            offset = 0
+            for line in lines:
+                offset += api_file.pwrite(line, offset)
+
+
+def follow_log(path, writers):
+    """Return the bytes of `path`, each as the first read that reached it found it."""
+    chunks = []
+    with path.open("rb", 0) as file:
+        while not all(writer.done() for writer in writers):
+            chunks.append(file.read(1 << 20))
+        for writer in writers:
+            writer.result()
+        return b"".join(chunks) + file.readall()
+
+
+def test_shell_appends(mounts):
+    for index, mount in enumerate(mounts):
+        subprocess.run(["sh", "-c", f"echo {index} >> job.log"], cwd=mount, check=True)
+    assert (mounts[0] / "job.log").read_text() == "0\n1\n"
+
+
+@pytest.mark.sanitizer
+def test_concurrent_appends_are_whole_and_in_each_writers_order(cluster, mounts):
+    (mounts[0] / "log").touch()
+    interfaces = ["mount", "mount", "preload", "api", "api"]
+    lines = [make_lines(index) for index in range(len(interfaces))]
+
+    def append_lines(index):
+        path = mounts[index % 2] / "log"
+        write_lines(cluster, interfaces[index], path, os.O_APPEND, lines[index])
+
+    with ThreadPoolExecutor(len(interfaces)) as executor:
+        writers = [executor.submit(append_lines, index) for index in range(len(interfaces))]
+        log = follow_log(mounts[1] / "log", writers)
+    sorted_lines = sorted(log.splitlines(keepends=True), key=lambda line: line[0])
+    assert sorted_lines == [line for writer_lines in lines for line in writer_lines]
+
+
+@pytest.mark.parametrize("interface", ["mount", "preload", "api"])
+def test_follower_of_a_sequential_writer_reads_no_zeros(cluster, mounts, interface):
+    (mounts[0] / "log").touch()
+    lines = [b"x" * 700_000 + b"\n"] * 40
+    with ThreadPoolExecutor(1) as executor:
+        writer = executor.submit(write_lines, cluster, interface, mounts[0] / "log", 0, lines)
+        log = follow_log(mounts[1] / "log", [writer])
+    assert (len(log), log.count(0)) == (sum(map(len, lines)), 0)
