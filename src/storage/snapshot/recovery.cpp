@@ -21,11 +21,14 @@ class Recovery {
     for (const auto& [id, file_bytes] : file_sizes_) {
       if (is_in_log_tail(id)) LDFS_CO_RETURN_IF_ERROR(co_await replay_segment(id, file_bytes));
     }
-    LDFS_CO_RETURN_IF_ERROR(co_await load_pending_records(&Recovery::load_ranges));
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await load_pending_records(RecordKind::kList, &Recovery::load_ranges));
     for (auto& [id, group] : groups_) {
       for (const auto& [epoch, index] : commit_indexes_[id]) group.commit({epoch, index});
     }
-    LDFS_CO_RETURN_IF_ERROR(co_await load_pending_records(&Recovery::load_payload));
+    for (const RecordKind kind : {RecordKind::kData, RecordKind::kList}) {
+      LDFS_CO_RETURN_IF_ERROR(co_await load_pending_records(kind, &Recovery::load_payload));
+    }
     if (context_.segments.has_dangling_reference()) {
       co_return make_error(EBADMSG, "snapshot {} references a segment that it does not list",
                            snapshot_.generation);
@@ -150,11 +153,12 @@ class Recovery {
     index = std::max(index, version.index);
   }
 
-  Task<Status> load_pending_records(Task<Status> (Recovery::*load)(GroupStore&, PendingRecord&)) {
+  Task<Status> load_pending_records(RecordKind kind,
+                                    Task<Status> (Recovery::*load)(GroupStore&, PendingRecord&)) {
     std::vector<Task<Status>> loads;
     for (auto& [id, group] : groups_) {
       for (PendingRecord* pending : group.list_pending()) {
-        loads.push_back((this->*load)(group, *pending));
+        if (pending->header.kind == kind) loads.push_back((this->*load)(group, *pending));
       }
     }
     return run_concurrently(context_.clock, std::move(loads));
@@ -163,7 +167,6 @@ class Recovery {
   // Without its ranges a list is as unusable as a record without its header, so it is discarded.
   Task<Status> load_ranges(GroupStore& group, PendingRecord& pending) {
     const RecordHeader& header = pending.header;
-    if (header.kind != RecordKind::kList) co_return OkStatus();
     const StatusOr<ChunkBytes> bytes = co_await read_section(pending, header.range);
     if (!bytes.ok()) co_return bytes.status();
     if (const auto ranges =
@@ -180,7 +183,6 @@ class Recovery {
   // Discards `pending`, which is not known to be committed, unless its whole payload is intact.
   Task<Status> load_payload(GroupStore& group, PendingRecord& pending) {
     Extent& extent = pending.record.extent;
-    if (extent.kind != ExtentKind::kData) co_return OkStatus();
     const StatusOr<ChunkBytes> bytes =
         co_await read_section(pending, {0, pending.header.get_payload_size()});
     if (!bytes.ok()) co_return bytes.status();
