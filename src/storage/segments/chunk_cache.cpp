@@ -4,6 +4,8 @@ namespace ldfs::storage {
 namespace {
 
 constexpr size_t kMaxSlotCount = 8192;
+// A chunk that was read is not prefetched again until this many budgets of others have followed it.
+constexpr uint64_t kKnownBytesPerBudgetByte = 4;
 
 }  // namespace
 
@@ -94,7 +96,7 @@ Task<> ChunkCache::run_prefetch(std::vector<Chunk> chunks) {
 
 ChunkCache::Slot& ChunkCache::get_slot(const Chunk& chunk) {
   const auto [position, is_inserted] = slots_.try_emplace(chunk);
-  if (is_inserted) insertion_order_.push_back(chunk);
+  if (is_inserted) known_bytes_ += insertion_order_.emplace_back(chunk).size;
   return position->second;
 }
 
@@ -127,11 +129,13 @@ void ChunkCache::copy_old_slices() {
 }
 
 void ChunkCache::evict_slots() {
-  for (; cached_bytes_ > budget_bytes_ || slots_.size() > kMaxSlotCount;
+  for (; cached_bytes_ > budget_bytes_ || known_bytes_ > kKnownBytesPerBudgetByte * budget_bytes_ ||
+         slots_.size() > kMaxSlotCount;
        insertion_order_.pop_front()) {
     const auto oldest = slots_.find(insertion_order_.front());
     if (oldest->second.is_prefetching) return;
     cached_bytes_ -= oldest->second.bytes.size();
+    known_bytes_ -= oldest->first.size;
     slots_.erase(oldest);
   }
 }

@@ -69,6 +69,7 @@ class ChunkCache {
   uint64_t budget_bytes_;
   std::array<uint64_t, 2> credit_bytes_;  // By PrefetchKind.
   uint64_t cached_bytes_ = 0;
+  uint64_t known_bytes_ = 0;  // The sizes of the chunks of `slots_`.
   absl::node_hash_map<Chunk, Slot> slots_;
   std::deque<Chunk> insertion_order_;
   // The newest prefetched chunks, and their total size. These are cached without a copy.

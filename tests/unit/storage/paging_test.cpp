@@ -107,6 +107,27 @@ TEST_F(PagingTest, SequentialReadsArePrefetched) {
   EXPECT_LE(take_read_bytes(), 210 * kRecordSize);
 }
 
+TEST_F(PagingTest, NextStripeIsPrefetchedInEachPassOverAFile) {
+  constexpr uint64_t kRecordCount = 600;
+  options.memory_budget_bytes = 32 * kMiB;
+  reopen_store();
+  const auto get_range = [](uint64_t record) {
+    return get_record_range((record / 20 * 1000) + (record % 20));
+  };
+  while (last_index < kRecordCount) append_data(kInode, get_range(last_index));
+  commit_all();
+  for (int pass = 0; pass < 2; ++pass) {
+    int wait_count = 0;
+    for (uint64_t record = 0; record < kRecordCount; ++record) {
+      const Duration start_time = simulator.now();
+      EXPECT_EQ(count_intact_bytes(kInode, get_range(record)), kRecordSize);
+      if (simulator.now() - start_time >= disk.get_options().min_latency) ++wait_count;
+      simulator.run_for(10ms);
+    }
+    EXPECT_EQ(wait_count, 1);
+  }
+}
+
 TEST_F(PagingTest, UnusedPrefetchingFadesOut) {
   options.memory_budget_bytes = 8 * kMiB;
   reopen_store();
