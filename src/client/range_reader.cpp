@@ -2,6 +2,7 @@
 
 #include "client/routed_request.h"
 #include "common/probe.h"
+#include "runtime/io_loops.h"
 
 namespace ldfs {
 namespace {
@@ -109,6 +110,7 @@ bool RangeReader::needs_read(size_t index) const {
 
 Task<Status> RangeReader::read_piece(size_t index) {
   const GroupId group = pieces_.get_group(index);
+  const IoLoops::Call io_call(router_.get_options().io_loops);
   RoutedRequest route(router_, {&group, 1}, deadline_);
   while (true) {
     LDFS_CO_RETURN_IF_ERROR(co_await route.wait_for_primary());
@@ -117,9 +119,18 @@ Task<Status> RangeReader::read_piece(size_t index) {
         ReadRequest{.capability = capability_,
                     .range = pieces_.get_bounds(index),
                     .range_table = pieces_.get_ranges(index).get_table()});
-    const Status status =
-        reply.ok() ? store_reply(index, *reply, size_before_read) : reply.status();
+    StatusOr<uint64_t> valid_end;
+    if (reply.ok()) {
+      co_await io_call.run_work(pieces_.get_bounds(index).size(),
+                                [&] { valid_end = copy_reply(index, *reply, size_before_read); });
+    }
+    const Status status = reply.ok() ? valid_end.status() : reply.status();
     if (status.ok()) {
+      states_[index].is_read = true;
+      states_[index].valid_end = *valid_end;
+      record_tombstone(group, reply->file_size.newest_tombstone);
+      known_size_ =
+          std::max(known_size_, get_visible_size(capability_.layout, group, reply->file_size));
       const GroupVersion fence{group, reply->fence};
       router_.get_pool().record_fences(route.get_server(), reply->map_revision, {&fence, 1});
       co_return status;
@@ -128,22 +139,19 @@ Task<Status> RangeReader::read_piece(size_t index) {
   }
 }
 
-Status RangeReader::store_reply(size_t index, const ReadReply& reply, uint64_t size_before_read) {
+StatusOr<uint64_t> RangeReader::copy_reply(size_t index, const ReadReply& reply,
+                                           uint64_t size_before_read) const {
   const ByteRange piece = pieces_.get_bounds(index);
   LDFS_RETURN_IF_ERROR(validate_fragments(reply, pieces_.get_ranges(index)));
-  PieceState& state = states_[index];
-  state.is_read = true;
-  record_tombstone(pieces_.get_group(index), reply.file_size.newest_tombstone);
   const uint64_t size =
       get_visible_size(capability_.layout, pieces_.get_group(index), reply.file_size);
-  known_size_ = std::max(known_size_, size);
-  state.valid_end = std::clamp(std::max(size, size_before_read), piece.begin, piece.end);
+  const uint64_t valid_end = std::clamp(std::max(size, size_before_read), piece.begin, piece.end);
 
   FragmentStream stream(reply.fragments, piece.begin);
   pieces_.visit_memory(index, [&](const IoRange& part) {
-    stream.read_bytes(part.bytes.first(part.count_bytes_below(state.valid_end)));
+    stream.read_bytes(part.bytes.first(part.count_bytes_below(valid_end)));
   });
-  return OkStatus();
+  return valid_end;
 }
 
 void RangeReader::record_tombstone(GroupId group, Version tombstone) {

@@ -31,7 +31,9 @@ class RangeReader {
   Task<Status> query_size();
   bool needs_read(size_t index) const;
   Task<Status> read_piece(size_t index);
-  Status store_reply(size_t index, const ReadReply& reply, uint64_t size_before_read);
+  // Runs on any loop, and returns the `valid_end` of the piece.
+  StatusOr<uint64_t> copy_reply(size_t index, const ReadReply& reply,
+                                uint64_t size_before_read) const;
   void record_tombstone(GroupId group, Version tombstone);
 
   Router& router_;

@@ -1,6 +1,7 @@
 #include "client/writer.h"
 
 #include "client/pieces.h"
+#include "runtime/io_loops.h"
 
 namespace ldfs {
 
@@ -97,15 +98,18 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
                              .is_truncate = is_truncate,
                              .request_number = first_number + index,
                              .fence = fences[index]};
-        if (!is_truncate) {
-          request.range_table = pieces.get_ranges(index).get_table();
-          request.payload = make_payload(pieces.gather_bytes(index));
-        }
-        return write_piece(call, std::move(request));
+        return write_piece(call, std::move(request), pieces, index);
       });
 }
 
-Task<Status> Writer::write_piece(const WriteCall& call, WriteRequest request) {
+Task<Status> Writer::write_piece(const WriteCall& call, WriteRequest request,
+                                 const PieceList& pieces, size_t index) {
+  const IoLoops::Call io_call(request.is_truncate ? nullptr : router_.get_options().io_loops);
+  if (!request.is_truncate) {
+    request.range_table = pieces.get_ranges(index).get_table();
+    co_await io_call.run_work(request.range.size(),
+                              [&] { request.payload = make_payload(pieces.gather_bytes(index)); });
+  }
   PieceWriter writer(router_, call, std::move(request));
   co_return co_await writer.write_piece();
 }

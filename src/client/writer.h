@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "client/piece_writer.h"
+#include "client/pieces.h"
 #include "client/size_querier.h"
 
 namespace ldfs {
@@ -37,7 +38,8 @@ class Writer {
   uint64_t reserve_numbers(size_t count);
   void release_numbers(uint64_t first_number);
   Task<Status> apply_modification(Modification modification, IoOptions options);
-  Task<Status> write_piece(const WriteCall& call, WriteRequest request);
+  Task<Status> write_piece(const WriteCall& call, WriteRequest request, const PieceList& pieces,
+                           size_t index);
 
   Router& router_;
   SizeQuerier& sizes_;

@@ -167,7 +167,7 @@ Task<Status> serve_access(FileSystem& file_system, FuseRequest& request, InodeId
 Task<Status> serve_readlink(FileSystem& file_system, FuseRequest& request, InodeId inode) {
   const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
       file_system.make_context(request), {.base = inode});
-  if (entry.ok()) request.reply_data(entry->attributes.link_target);
+  if (entry.ok()) request.reply_data(Buffer::copy_from(entry->attributes.link_target));
   co_return request_new_lookup_if_deleted(entry.status());
 }
 

@@ -55,7 +55,7 @@ Task<Status> serve_readdir(FileSystem& file_system, FuseRequest& request, uint64
   for (const DirectoryEntry& entry : *entries) {
     if (!request.append_directory_entry(buffer, max_size, entry, ++offset)) break;
   }
-  request.reply_data(buffer);
+  request.reply_data(Buffer::copy_from(buffer));
   co_return OkStatus();
 }
 

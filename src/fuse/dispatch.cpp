@@ -10,19 +10,22 @@
 namespace ldfs {
 namespace {
 
-FileSystem& get_file_system(fuse_req_t request) {
-  return **static_cast<std::optional<FileSystem>*>(fuse_req_userdata(request));
+SessionState& get_session_state(fuse_req_t request) {
+  return *static_cast<SessionState*>(fuse_req_userdata(request));
 }
+
+FileSystem& get_file_system(fuse_req_t request) { return *get_session_state(request).file_system; }
 
 template <auto kOperation, typename... Arguments>
 Task<> run_operation(fuse_req_t raw_request, Arguments... arguments) {
   FileSystem& file_system = get_file_system(raw_request);
-  FuseRequest request(raw_request, file_system.get_clock(), file_system.get_kernel_cache());
+  FuseRequest request(raw_request, file_system.get_clock(), file_system.get_kernel_cache(),
+                      file_system.get_io_loops());
   request.reply_status(co_await request.run_interruptibly(
       kOperation(file_system, request, std::move(arguments)...)));
 }
 
-// `arguments` must own their data, because libfuse reuses its buffer for the next request.
+// `arguments` must own their data, because the request's buffer is freed.
 template <auto kOperation, typename... Arguments>
 void start_operation(fuse_req_t request, Arguments... arguments) {
   get_file_system(request).spawn_operation(
@@ -117,7 +120,8 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.write = [](fuse_req_t request, fuse_ino_t, const char* data, size_t length,
                         off_t offset, fuse_file_info* file) {
     const FilePosition position{file->fh, offset};
-    Buffer buffer = Buffer::copy_from({data, length});
+    const Buffer& bytes = get_session_state(request).request;
+    Buffer buffer = bytes.slice(data - bytes.data(), length);
     if (file->writepage) {
       start_operation<serve_page_write>(request, position, std::move(buffer));
     } else {

@@ -1,11 +1,15 @@
 #pragma once
 
-#include <fuse_lowlevel.h>
+#include "fuse/file_system.h"
 
 namespace ldfs {
 
-// The session's user data must point to a std::optional<FileSystem> that has a value while requests
-// are processed.
+// The user data of a libfuse session.
+struct SessionState {
+  std::optional<FileSystem> file_system;  // Has a value while requests are processed.
+  Buffer request;                         // The one that libfuse is processing.
+};
+
 fuse_lowlevel_ops make_fuse_operations();
 
 }  // namespace ldfs

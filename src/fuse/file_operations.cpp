@@ -64,7 +64,7 @@ Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosit
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
   Buffer buffer = Buffer::allocate(length);
   const StatusOr<size_t> count = co_await file->read(buffer.span(), position.offset);
-  if (count.ok()) request.reply_data(buffer.view().substr(0, *count));
+  if (count.ok()) request.reply_data(buffer.slice(0, *count));
   co_return count.status();
 }
 

@@ -13,13 +13,14 @@ constexpr Duration kOutageDuration = 30s;
 
 }  // namespace
 
-FileSystem::FileSystem(EventLoop& loop, const ClientConfig& config, fuse_session* session)
+FileSystem::FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& config, int device)
     : clock_(loop.get_runtime().clock),
+      io_loops_(io_loops),
       role_(config.credential.identity.role),
       timeout_(config.timeout),
-      kernel_cache_(loop, fuse_session_fd(session)),
+      kernel_cache_(loop, device),
       disk_worker_(loop, /*max_thread_count=*/1),
-      client_(loop.get_runtime(), {config}),
+      client_(loop.get_runtime(), {config, &io_loops}),
       sizes_(clock_, client_, kernel_cache_, timeout_),
       space_cache_(clock_, get_namespace().get_channel()),
       preload_regions_(loop) {}

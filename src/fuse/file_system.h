@@ -18,12 +18,14 @@ struct OpenResult : OpenReply {
 // The state of one mount. A FUSE node id is the inode number.
 class FileSystem {
  public:
-  FileSystem(EventLoop& loop, const ClientConfig& config, fuse_session* session);
+  // `device` is the descriptor of /dev/fuse.
+  FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& config, int device);
 
   NamespaceClient& get_namespace() { return client_.get_namespace(); }
   LeaseClient& get_leases() { return client_.get_leases(); }
   Duration get_timeout() const { return timeout_; }
   Clock& get_clock() { return clock_; }
+  IoLoops& get_io_loops() { return io_loops_; }
   KernelCache& get_kernel_cache() { return kernel_cache_; }
   WorkerPool& get_disk_worker() { return disk_worker_; }
   SizeReporter& get_sizes() { return sizes_; }
@@ -63,6 +65,7 @@ class FileSystem {
   void record_optional_call(const Status& status);
 
   Clock& clock_;
+  IoLoops& io_loops_;
   Role role_;
   Duration timeout_;
   KernelCache kernel_cache_;

@@ -45,8 +45,11 @@ bool send_struct(fuse_req_t request, const Reply& reply) {
 
 }  // namespace
 
-FuseRequest::FuseRequest(fuse_req_t request, Clock& clock, KernelCache& cache)
-    : request_(request), cache_(cache), interruption_(clock, get_thread_id()) {}
+FuseRequest::FuseRequest(fuse_req_t request, Clock& clock, KernelCache& cache, IoLoops& io_loops)
+    : request_(request),
+      cache_(cache),
+      io_loops_(io_loops),
+      interruption_(clock, get_thread_id()) {}
 
 FuseRequest::~FuseRequest() {
   if (request_) fuse_reply_err(take_request(), EIO);
@@ -66,6 +69,15 @@ bool FuseRequest::send_entry(const Attributes& attributes, uint64_t size, const 
   if (attributes.is_regular_file()) cache_.add_reference(attributes.layout.inode);
   cache_.record_reported_size(attributes.layout.inode, size);
   return true;
+}
+
+template <typename Function>
+void FuseRequest::post_reply(Function send_reply) {
+  fuse_req_interrupt_func(request_, nullptr, nullptr);
+  std::unique_ptr<fuse_req, decltype(&fuse_reply_none)> request(take_request(), fuse_reply_none);
+  io_loops_.post_work([request = std::move(request), send_reply = std::move(send_reply)]() mutable {
+    send_reply(request.release());
+  });
 }
 
 User FuseRequest::read_user() const {
@@ -118,14 +130,20 @@ bool FuseRequest::reply_create(const Attributes& attributes, uint64_t size, uint
                     CreateReply{convert_entry(attributes, size), {handle, kFileOpenFlags}});
 }
 
-void FuseRequest::reply_data(std::string_view data) {
-  fuse_reply_buf(take_request(), data.data(), data.size());
+void FuseRequest::reply_data(Buffer data) {
+  post_reply([data = std::move(data)](fuse_req_t request) {
+    fuse_reply_buf(request, data.data(), data.size());
+  });
 }
 
-void FuseRequest::reply_written(size_t byte_count) { fuse_reply_write(take_request(), byte_count); }
+void FuseRequest::reply_written(size_t byte_count) {
+  post_reply([byte_count](fuse_req_t request) { fuse_reply_write(request, byte_count); });
+}
 
-void FuseRequest::reply_ioctl(size_t result, std::span<const std::byte> output) {
-  fuse_reply_ioctl(take_request(), static_cast<int>(result), output.data(), output.size());
+void FuseRequest::reply_ioctl(size_t result, Buffer output) {
+  post_reply([result, output = std::move(output)](fuse_req_t request) {
+    fuse_reply_ioctl(request, static_cast<int>(result), output.data(), output.size());
+  });
 }
 
 void FuseRequest::reply_lock(const struct flock& lock) { fuse_reply_lock(take_request(), &lock); }

@@ -7,6 +7,7 @@
 #include "fuse/interruption.h"
 #include "fuse/kernel_cache.h"
 #include "protocol/namespace_messages.h"
+#include "runtime/io_loops.h"
 
 namespace ldfs {
 
@@ -14,7 +15,7 @@ namespace ldfs {
 class FuseRequest {
  public:
   // Replies record in `cache` what they tell the kernel.
-  FuseRequest(fuse_req_t request, Clock& clock, KernelCache& cache);
+  FuseRequest(fuse_req_t request, Clock& clock, KernelCache& cache, IoLoops& io_loops);
   FuseRequest(const FuseRequest&) = delete;
   FuseRequest& operator=(const FuseRequest&) = delete;
   ~FuseRequest();
@@ -42,9 +43,9 @@ class FuseRequest {
   // These two return false if the kernel did not take `handle`, and so will never release it.
   [[nodiscard]] bool reply_open(uint64_t handle, bool is_directory);
   [[nodiscard]] bool reply_create(const Attributes& attributes, uint64_t size, uint64_t handle);
-  void reply_data(std::string_view data);
+  void reply_data(Buffer data);
   void reply_written(size_t byte_count);
-  void reply_ioctl(size_t result, std::span<const std::byte> output = {});
+  void reply_ioctl(size_t result, Buffer output = {});
   void reply_lock(const struct flock& lock);
   void reply_space(const struct statvfs& space);
   // Does nothing if the request has a reply.
@@ -52,12 +53,16 @@ class FuseRequest {
 
  private:
   fuse_req_t take_request() { return std::exchange(request_, nullptr); }
+  // Calls `send_reply` with the request, on any loop.
+  template <typename Function>
+  void post_reply(Function send_reply);
   // Sends `reply`, which starts with the entry of `attributes` and `size`.
   template <typename Reply>
   bool send_entry(const Attributes& attributes, uint64_t size, const Reply& reply);
 
   fuse_req_t request_;
   KernelCache& cache_;
+  IoLoops& io_loops_;
   Interruption interruption_;
 };
 

@@ -1,7 +1,6 @@
 #include "fuse/mount.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sys/epoll.h>
 #include <syslog.h>
 #include <unistd.h>
 
@@ -11,57 +10,15 @@
 #include "fuse/dispatch.h"
 #include "fuse/file_system.h"
 #include "fuse/negotiation.h"
+#include "fuse/request_reader.h"
 #include "runtime/signal_watch.h"
 
 namespace ldfs {
 namespace {
 
 constexpr Duration kConnectTimeout = 10s;
-// Bounds how long requests from the kernel delay sending and the servers' replies.
-constexpr int kMaxRequestsPerIteration = 16;
-
-// Passes the kernel's requests to libfuse from an event loop, and stops the loop on unmount.
-class RequestReader {
- public:
-  RequestReader(EventLoop& loop, fuse_session* session) : loop_(loop), session_(session) {}
-  RequestReader(const RequestReader&) = delete;
-  RequestReader& operator=(const RequestReader&) = delete;
-  ~RequestReader() { std::free(buffer_.mem); }
-
-  Status run_until_stopped() {
-    const int descriptor = fuse_session_fd(session_);
-    if (fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) return make_system_error("fcntl /dev/fuse");
-    const auto watch =
-        loop_.watch_descriptor(descriptor, EPOLLIN, [this](uint32_t) { read_requests(); });
-    LDFS_RETURN_IF_ERROR(watch.status());
-    loop_.run();
-    return status_;
-  }
-
- private:
-  void read_requests() {
-    for (int count = 0; count < kMaxRequestsPerIteration; ++count) {
-      const int result = fuse_session_receive_buf(session_, &buffer_);
-      if (result == -EAGAIN || result == -EINTR) return;
-      if (result < 0) status_ = make_error(-result, "read /dev/fuse: {}", std::strerror(-result));
-      if (result > 0 && !std::exchange(is_initialized_, true)) {
-        status_ = answer_init_request(fuse_session_fd(session_), {static_cast<char*>(buffer_.mem),
-                                                                  static_cast<size_t>(result)});
-      }
-      if (result == 0 || !status_.ok()) {
-        loop_.stop();
-        return;
-      }
-      fuse_session_process_buf(session_, &buffer_);
-    }
-  }
-
-  EventLoop& loop_;
-  fuse_session* session_;
-  fuse_buf buffer_{};  // libfuse allocates its memory.
-  bool is_initialized_ = false;
-  Status status_;
-};
+constexpr size_t kCoresPerLoop = 4;
+constexpr size_t kMaxLoopCount = 8;
 
 void write_to_syslog(LogLevel level, std::string_view message) {
   syslog(level == LogLevel::kInfo ? LOG_INFO : LOG_WARNING, "%.*s",
@@ -77,20 +34,54 @@ Status check_cluster_access(const ClientConfig& config) {
       client.check_access({std::min(config.timeout, kConnectTimeout)}, {"/"}, F_OK));
 }
 
-fuse_session* create_session(bool allows_other_users, std::optional<FileSystem>& file_system) {
+fuse_session* create_session(bool allows_other_users, SessionState& state) {
   std::string program = "ldfs";
   std::string mount_flags = "-ofsname=ldfs,subtype=ldfs,nosuid,nodev,noatime";
   if (allows_other_users) mount_flags += ",allow_other";
   std::array arguments = {program.data(), mount_flags.data()};
   fuse_args parsed = FUSE_ARGS_INIT(arguments.size(), arguments.data());
   const fuse_lowlevel_ops operations = make_fuse_operations();
-  fuse_session* session = fuse_session_new(&parsed, &operations, sizeof(operations), &file_system);
+  fuse_session* session = fuse_session_new(&parsed, &operations, sizeof(operations), &state);
   fuse_opt_free_args(&parsed);
   return session;
 }
 
-Status serve_session(fuse_session* session, const ClientConfig& config,
-                     std::optional<FileSystem>& file_system) {
+// Returns after an unmount, or when the main loop of `group` is stopped.
+Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const ClientConfig& config,
+                      SessionState& state) {
+  EventLoop& loop = group.get_loop(IoLoops::kMainLoop);
+  const int device = fuse_session_fd(session);
+  if (fcntl(device, F_SETFL, O_NONBLOCK) != 0) return make_system_error("fcntl /dev/fuse");
+  IoLoops io_loops(group);
+  state.file_system.emplace(loop, io_loops, config, device);
+  Status status;
+  bool is_initialized = false;
+  RequestReader reader(group, io_loops, device, [&](StatusOr<Buffer> request) {
+    status.Update(request.status());
+    if (status.ok() && !std::exchange(is_initialized, true)) {
+      status = answer_init_request(device, request->view());
+    }
+    if (!status.ok()) {
+      loop.stop();
+      return;
+    }
+    state.request = *std::move(request);
+    const fuse_buf buffer{.size = state.request.size(), .mem = state.request.data()};
+    fuse_session_process_buf(session, &buffer);
+  });
+  loop.run();
+
+  reader.stop();
+  loop.run_task(state.file_system->get_leases().end_lease());
+  io_loops.wait_for_work();
+  // This releases the threads of the file system that wait for the kernel.
+  fuse_session_unmount(session);
+  state.file_system.reset();
+  group.stop();
+  return get_errno(status) == ENODEV ? OkStatus() : status;
+}
+
+Status serve_session(fuse_session* session, const ClientConfig& config, SessionState& state) {
   const auto created_loop = EventLoop::create();
   LDFS_RETURN_IF_ERROR(created_loop.status());
   EventLoop& loop = **created_loop;
@@ -100,14 +91,9 @@ Status serve_session(fuse_session* session, const ClientConfig& config,
     LDFS_RETURN_IF_ERROR(watch.status());
     signal_watches.push_back(*std::move(watch));
   }
-  file_system.emplace(loop, config, session);
-  const absl::Cleanup destroy_file_system = [&] {
-    // This releases the threads of the file system that wait for the kernel.
-    fuse_session_unmount(session);
-    loop.run_task(file_system->get_leases().end_lease());
-    file_system.reset();
-  };
-  return RequestReader(loop, session).run_until_stopped();
+  const auto group = ThreadedLoopGroup::create(
+      loop, std::clamp<size_t>(get_core_count() / kCoresPerLoop, 1, kMaxLoopCount));
+  return group.ok() ? serve_requests(**group, session, config, state) : group.status();
 }
 
 }  // namespace
@@ -132,10 +118,9 @@ Status run_mount(const ClientConfig& config, const MountOptions& options) {
   }
   LDFS_RETURN_IF_ERROR(check_cluster_access(config));
 
-  std::optional<FileSystem> file_system;
+  SessionState state;
   const std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)> session(
-      create_session(options.allows_other_users || (acts_for_local_users && geteuid() == 0),
-                     file_system),
+      create_session(options.allows_other_users || (acts_for_local_users && geteuid() == 0), state),
       fuse_session_destroy);
   // libfuse prints the cause of a failure.
   if (!session || fuse_session_mount(session.get(), mount_point.c_str()) != 0) {
@@ -144,7 +129,7 @@ Status run_mount(const ClientConfig& config, const MountOptions& options) {
   const absl::Cleanup unmount = [&session] { fuse_session_unmount(session.get()); };
   if (fuse_daemonize(options.is_foreground ? 1 : 0) != 0) return make_system_error("detach");
   set_log_sink(options.is_foreground ? write_to_stderr : write_to_syslog);
-  return serve_session(session.get(), config, file_system);
+  return serve_session(session.get(), config, state);
 }
 
 }  // namespace ldfs

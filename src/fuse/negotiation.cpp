@@ -5,8 +5,6 @@
 
 #include <array>
 
-#include "common/types.h"
-
 namespace ldfs {
 namespace {
 
@@ -49,7 +47,7 @@ Status answer_init_request(int device, std::string_view request) {
                         .minor = kMinorVersion,
                         .max_readahead = offer.max_readahead,
                         .flags = offer.flags & kFlags,
-                        .max_write = kMiB,
+                        .max_write = kMaxFuseWriteSize,
                         .max_pages = kMaxRequestPages,
                         .extended_flags = offer.extended_flags & kAllowMmapExtendedFlag};
   return write(device, &reply, sizeof(reply)) < 0 ? make_system_error("write /dev/fuse")

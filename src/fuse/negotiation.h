@@ -3,8 +3,11 @@
 #include <string_view>
 
 #include "common/status.h"
+#include "common/types.h"
 
 namespace ldfs {
+
+inline constexpr size_t kMaxFuseWriteSize = kMiB;
 
 // Answers the kernel's INIT `request` on the descriptor `device`. libfuse before 3.16 cannot allow
 // shared mappings, so call this before libfuse processes `request`; the kernel ignores its reply.

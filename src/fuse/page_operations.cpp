@@ -29,7 +29,7 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
     LDFS_CO_RETURN_IF_ERROR(status);
   }
   file_system.get_kernel_cache().record_page_read(file->get_capability().layout.inode);
-  request.reply_data(buffer.view().substr(0, *count));
+  request.reply_data(buffer.slice(0, *count));
   co_return OkStatus();
 }
 

@@ -103,8 +103,10 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
   if (command != preload::kGetEndpoint)
     co_return make_error(ENOTTY, "unknown ioctl {:#x}", command);
   const StatusOr<preload::Endpoint> endpoint = file_system.get_preload_regions().open_endpoint();
-  if (endpoint.ok()) request.reply_ioctl(0, std::as_bytes(std::span(&*endpoint, 1)));
-  co_return endpoint.status();
+  LDFS_CO_RETURN_IF_ERROR(endpoint.status());
+  request.reply_ioctl(
+      0, Buffer::copy_from({reinterpret_cast<const char*>(&*endpoint), sizeof(*endpoint)}));
+  co_return OkStatus();
 }
 
 }  // namespace ldfs

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/cleanup/cleanup.h>
-
 #include "runtime/future.h"
 #include "runtime/loop_group.h"
 
@@ -14,6 +12,23 @@ class IoLoops {
  public:
   static constexpr size_t kMainLoop = 0;
 
+  // Counts as a running call while it exists.
+  class Call {
+   public:
+    // With null, all work runs on the calling thread.
+    explicit Call(IoLoops* loops);
+    Call(const Call&) = delete;
+    Call& operator=(const Call&) = delete;
+    ~Call();
+
+    // Runs `function`, which reads `byte_count` bytes, on any loop. It does not run after the task
+    // has been destroyed.
+    Task<> run_work(size_t byte_count, absl::FunctionRef<void()> function) const;
+
+   private:
+    IoLoops* loops_;
+  };
+
   explicit IoLoops(LoopGroup& group, size_t min_call_count = 8)
       : group_(group),
         clock_(group.get_runtime(kMainLoop).clock),
@@ -22,26 +37,17 @@ class IoLoops {
 
   LoopGroup& get_group() { return group_; }
 
-  // A call counts as running while the result exists.
-  [[nodiscard]] auto add_call() {
-    if (++call_count_ >= min_call_count_) busy_until_ = clock_.now() + kBusyDuration;
-    is_active_ =
-        group_.size() > 1 && (call_count_ >= min_call_count_ || clock_.now() < busy_until_);
-    return absl::Cleanup([this] { --call_count_; });
-  }
   // Whether work should go to the other loops.
-  bool is_active() const { return is_active_; }
+  bool is_active() const { return clock_.now() < busy_until_; }
 
   // Returns the index of a loop for a descriptor.
   size_t assign_descriptor();
   // Runs `callback` on any loop, possibly inside this call.
   void post_work(Callback callback);
-  // As post_work(), and waits for `function`. It does not run after the task has been destroyed.
-  Task<> run_work(absl::FunctionRef<void()> function);
+  // Blocks until the work of earlier iterations has run.
+  void wait_for_work();
 
  private:
-  static constexpr Duration kBusyDuration = 100ms;
-
   // The loops from 1 to this index serve descriptors, and the others take work, if there are any.
   size_t get_last_descriptor_loop() const { return (group_.size() + 1) / 2; }
   size_t assign_work();
@@ -51,7 +57,6 @@ class IoLoops {
   size_t min_call_count_;
   size_t call_count_ = 0;
   TimePoint busy_until_ = TimePoint::min();
-  bool is_active_ = false;
   size_t descriptor_count_ = 0;
   size_t batch_count_ = 0;
   size_t batch_size_ = 0;

@@ -8,10 +8,16 @@ namespace {
 class FrameRelayTest : public TransportFixture {
  public:
   FrameRelayTest() {
-    std::ignore = active_loops.add_call();
+    keep_loops_active();
     connection->set_io_loops(&active_loops);
   }
 
+  void keep_loops_active() {
+    const IoLoops::Call call(&active_loops);
+    timer.start(10ms, [this] { keep_loops_active(); });
+  }
+
+  Timer timer{client_runtime.clock};
   std::unique_ptr<ThreadedLoopGroup> group = ThreadedLoopGroup::create(*loop, 3).value();
   IoLoops active_loops{*group, /*min_call_count=*/1};
   IoLoops inactive_loops{*group};
@@ -39,7 +45,7 @@ TEST_P(FrameRelayTest, KeepsOrderWhileTheSocketMovesBetweenLoops) {
   EXPECT_EQ(connection->get_unsent_bytes(), 0);
 }
 
-TEST_P(FrameRelayTest, ReportsResetAfterEarlierReplies) {
+TEST_P(FrameRelayTest, ReportsReset) {
   ASSERT_EQ(call_echo(connection), OkStatus());
   accepted[0]->close();
   EXPECT_EQ(get_errno(call_echo(connection)), ECONNRESET);
