@@ -1,10 +1,13 @@
 #include "fuse/caller.h"
 
+#include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <bit>
+#include <climits>
+#include <filesystem>
 
 #include "common/local_file.h"
 #include "runtime/future.h"
@@ -20,12 +23,16 @@ std::string read_thread_file(pid_t thread_id, std::string_view name) {
   return read_local_file(fmt::format("/proc/{}/{}", thread_id, name)).value_or("");
 }
 
+// Returns the number of bytes read, which is short at an unreadable page.
+ssize_t read_bytes(pid_t thread_id, uint64_t address, iovec destination) {
+  const iovec source{std::bit_cast<void*>(address), destination.iov_len};
+  return process_vm_readv(thread_id, &destination, 1, &source, 1, 0);
+}
+
 template <typename Value>
 std::optional<Value> read_memory(pid_t thread_id, uint64_t address) {
   Value value{};
-  const iovec local{&value, sizeof(value)};
-  const iovec remote{std::bit_cast<void*>(address), sizeof(value)};
-  if (process_vm_readv(thread_id, &local, 1, &remote, 1, 0) != sizeof(value)) return std::nullopt;
+  if (read_bytes(thread_id, address, {&value, sizeof(value)}) != sizeof(value)) return std::nullopt;
   return value;
 }
 
@@ -71,10 +78,19 @@ Task<SystemCall> read_system_call(Clock& clock, pid_t thread_id) {
   co_return call;
 }
 
-Task<bool> has_append_flag(Clock& clock, pid_t thread_id, uint64_t offset) {
+bool has_append_flag(const SystemCall& call, pid_t thread_id, uint64_t offset) {
+  if (call.number == SYS_io_submit) return submits_append(thread_id, call, offset);
+  return call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0;
+}
+
+Task<bool> is_opening_with_create(Clock& clock, pid_t thread_id, std::string name) {
   const SystemCall call = co_await read_system_call(clock, thread_id);
-  if (call.number == SYS_io_submit) co_return submits_append(thread_id, call, offset);
-  co_return call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0;
+  const uint64_t flags = call.arguments[2] & (O_CREAT | O_EXCL | O_PATH | O_DIRECTORY);
+  if (call.number != SYS_openat || flags != O_CREAT) co_return false;
+  std::array<char, PATH_MAX + 1> text{};
+  read_bytes(thread_id, call.arguments[1], {text.data(), PATH_MAX});
+  const std::filesystem::path path(text.data());
+  co_return std::ranges::count(path, path.filename()) == 1 && path.filename() == name;
 }
 
 uint64_t read_pending_signals(pid_t thread_id) {

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <string>
 
 #include "runtime/clock.h"
 #include "runtime/task.h"
@@ -19,7 +20,10 @@ struct SystemCall {
 Task<SystemCall> read_system_call(Clock& clock, pid_t thread_id);
 
 // Whether the thread's write at `offset` has RWF_APPEND, which the kernel does not pass on.
-Task<bool> has_append_flag(Clock& clock, pid_t thread_id, uint64_t offset);
+bool has_append_flag(const SystemCall& call, pid_t thread_id, uint64_t offset);
+
+// Whether the thread opens a path that ends in `name`, with O_CREAT and without O_EXCL.
+Task<bool> is_opening_with_create(Clock& clock, pid_t thread_id, std::string name);
 
 constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
 // Returns the bits of the signals that the thread will receive when its call returns. The kernel

@@ -34,6 +34,8 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   LDFS_CO_RETURN_IF_ERROR(parameters.status());
   const auto opened = co_await file_system.open_file(request, {.base = inode}, *parameters);
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
+  if ((flags & O_APPEND) != 0)
+    file_system.get_file(opened->handle)->get_inode().has_appender = true;
   if (!request.reply_open(opened->handle, /*is_directory=*/false))
     file_system.remove_file(opened->handle);
   co_return OkStatus();
@@ -49,6 +51,8 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
   LDFS_CO_RETURN_IF_ERROR(opened.status());
 
   absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
+  if ((flags & O_APPEND) != 0)
+    file_system.get_file(opened->handle)->get_inode().has_appender = true;
   StatusOr<uint64_t> size = 0;
   if (!opened->is_created) {
     size = co_await prepare_existing_file(file_system, file_system.get_file(opened->handle), flags);
@@ -73,20 +77,28 @@ Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosi
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
   const InodeId inode = file->get_capability().layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
-  if ((flags & O_APPEND) == 0 &&
-      std::cmp_greater_equal(position.offset, cache.get_min_size(inode)) &&
-      co_await has_append_flag(file_system.get_clock(), request.get_thread_id(), position.offset)) {
-    flags |= O_APPEND;
+  const pid_t thread_id = request.get_thread_id();
+  const uint64_t end = position.offset + data.size();
+  SystemCall call;
+  if ((flags & O_APPEND) == 0 && end > cache.get_min_size(inode)) {
+    call = co_await read_system_call(file_system.get_clock(), thread_id);
   }
+  if (has_append_flag(call, thread_id, position.offset)) flags |= O_APPEND;
+  if ((flags & O_APPEND) != 0) file->get_inode().has_appender = true;
   const auto is_caller_alive = [&request] { return request.is_caller_alive(); };
   const Status status = co_await ((flags & O_APPEND) != 0
                                       ? file->append(data.view(), is_caller_alive)
                                       : file->write(data.view(), position.offset, is_caller_alive));
   if (status.ok()) {
-    cache.record_write(inode, position.offset + data.size());
+    // An append leaves its file offset at the cached size, and only a traceable caller's lseek can
+    // be corrected.
+    if (call.number >= 0 && !file->get_inode().has_appender) {
+      co_await cache.allow_parallel_writes(inode, end, thread_id);
+    }
+    cache.record_write(inode, end);
     request.reply_written(data.size());
   } else {
-    file->get_inode().truncate_guard.discard_announcements(request.get_thread_id());
+    file->get_inode().truncate_guard.discard_announcements(thread_id);
   }
   co_return status;
 }

@@ -11,6 +11,8 @@
 namespace ldfs {
 namespace {
 
+constexpr uint64_t kSizeMargin = 1024 * kGiB;
+
 // No notification sets the size alone. A store of the last byte raises it before it copies that
 // byte, so a null source raises the size, fails with EFAULT and leaves no data in the page cache.
 ssize_t send_size_notification(int device, InodeId inode, uint64_t size) {
@@ -68,13 +70,27 @@ uint64_t KernelCache::get_min_size(InodeId inode) {
 }
 
 Task<> KernelCache::raise_size(InodeId inode, uint64_t size) {
-  const Entry* entry = find_entry(inode);
+  if (Entry* entry = find_entry(inode)) entry->last_size = std::max(entry->last_size, size);
+  return notify_size(inode, size);
+}
+
+Task<> KernelCache::allow_parallel_writes(InodeId inode, uint64_t end, pid_t thread_id) {
+  Entry* entry = find_entry(inode);
+  const pid_t previous_id = entry ? std::exchange(entry->extending_thread_id, thread_id) : 0;
+  if (previous_id == 0 || previous_id == thread_id || end > kMaxFileSize - kSizeMargin) co_return;
+  entry->max_reported_size = UINT64_MAX;
+  co_await notify_size(inode, end + kSizeMargin);
+}
+
+Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
+  Entry* entry = find_entry(inode);
   if (!entry || entry->min_size >= size) co_return;
   const uint64_t report_count = entry->report_count;
   co_await notifier_.run(std::bind_front(send_size_notification, device_, inode, size));
   // A reply in the meantime may have lowered the size again.
   entry = find_entry(inode);
-  if (entry && entry->report_count == report_count) record_write(inode, size);
+  if (entry && entry->report_count == report_count)
+    entry->min_size = std::max(entry->min_size, size);
 }
 
 // Only a reply can lower the size, so this calls stat on the caller's descriptor. If the kernel

@@ -35,6 +35,10 @@ class KernelCache {
 
   // Makes the cached size at least `size`.
   Task<> raise_size(InodeId inode, uint64_t size);
+  // For a write of the kernel that may have extended the cached size, before its reply. The kernel
+  // runs such writes one at a time, so once several threads make them, this sets the cached size
+  // far beyond `end`. stat does not return the cached size, and lseek cannot run during the write.
+  Task<> allow_parallel_writes(InodeId inode, uint64_t end, pid_t thread_id);
   // Makes the cached size `size`, or that of a later reply, while `thread_id` waits in lseek.
   Task<> set_size(InodeId inode, uint64_t size, pid_t thread_id);
   // Whether set_size() sent a GETATTR request. Answer it at once with get_last_size().
@@ -51,11 +55,13 @@ class KernelCache {
     uint64_t min_size = UINT64_MAX;
     uint64_t max_reported_size = 0;  // Of the replies that the kernel may still take.
     uint64_t report_count = 0;
+    pid_t extending_thread_id = 0;
     bool has_pages = false;
   };
 
   // Returns null unless the kernel has a reference to `inode`.
   Entry* find_entry(InodeId inode);
+  Task<> notify_size(InodeId inode, uint64_t size);
 
   Clock& clock_;
   int device_;

@@ -15,6 +15,7 @@ struct OpenInode {
   // The number of writes and size changes, and how many of them the modification time reflects.
   uint64_t change_count = 0;
   uint64_t marked_change_count = 0;
+  bool has_appender = false;
   TruncateGuard truncate_guard;
   std::optional<PageOriginals> page_originals;  // Set once a handle allows a writable mapping.
 };

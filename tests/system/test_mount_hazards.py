@@ -2,16 +2,19 @@
 
 import errno
 import fcntl
+import itertools
 import os
 import subprocess
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from harness.mount import build_application
+from harness.process import wait_until
 
 RECORD = bytes(range(1, 227)) * 208  # 47,008 bytes.
 MIB = 1 << 20
@@ -160,3 +163,52 @@ def test_failed_asynchronous_write_does_not_truncate(
     cluster.resume(*paused_servers)
     assert "refused the kernel's truncate" in short_timeout_mount.read_log()
     assert file.pread(MIB, 4 * MIB) == RECORD
+
+
+def test_extending_writes_run_in_parallel_and_leave_the_size_exact(cluster, mounts, descriptors):
+    local, remote = descriptors
+
+    def extend_in_thread(index):
+        thread = threading.Thread(target=os.pwrite, args=(local, RECORD, index * len(RECORD)))
+        thread.start()
+        return thread
+
+    for index in range(2):
+        extend_in_thread(index).join()
+    cluster.pause("manager-0", *cluster.get_node_names("server"))
+    threads = [extend_in_thread(index) for index in range(2, 6)]
+
+    def is_waiting_for_reply(thread):
+        # A thread that waits for the inode lock is in state D.
+        directory = Path(f"/proc/{thread.native_id}")
+        is_writing = hex(len(RECORD)) in (directory / "syscall").read_text()
+        return is_writing and "(sleeping)" in (directory / "status").read_text()
+
+    try:
+        wait_until(lambda: all(map(is_waiting_for_reply, threads)), "the mount has all writes")
+    finally:
+        cluster.resume(*cluster.get_node_names("server"), "manager-0")
+    for thread in threads:
+        thread.join()
+    assert os.lseek(local, 0, os.SEEK_END) == os.fstat(local).st_size == 6 * len(RECORD)
+    assert os.pread(remote, MIB, 0) == RECORD * 6
+
+
+def test_size_is_exact_under_concurrent_extension_stat_and_seek(mounts):
+    path = mounts[0] / "file"
+    path.touch()
+    indexes = itertools.count()
+
+    def extend_and_check(mount):
+        with (
+            (mount / "file").open("r+b", buffering=0) as writer,
+            path.open("rb", buffering=0) as reader,
+        ):
+            for _ in range(150):
+                offset = next(indexes)
+                os.pwrite(writer.fileno(), b"x", offset)
+                assert offset < reader.seek(0, os.SEEK_END) <= next(indexes)
+                assert offset < path.stat().st_size <= next(indexes)
+
+    with ThreadPoolExecutor(12) as executor:
+        list(executor.map(extend_and_check, [mounts[0], mounts[0], mounts[1]] * 4))
