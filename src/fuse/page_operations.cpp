@@ -2,7 +2,6 @@
 
 #include <sys/syscall.h>
 
-#include "client/pieces.h"
 #include "common/log.h"
 #include "fuse/caller.h"
 
@@ -40,12 +39,12 @@ Task<Status> serve_page_write(FileSystem& file_system, FuseRequest& request, Fil
   WorkerPool& worker = file_system.get_disk_worker();
   const auto changes = co_await originals.find_changes(worker, data, position.offset);
   LDFS_CO_RETURN_IF_ERROR(changes.status());
-  LDFS_CO_RETURN_IF_ERROR(co_await run_in_window(
-      file_system.get_clock(), changes->size(), kMaxWindowSize, [&](size_t index) {
-        const ByteRange range = (*changes)[index];
-        return file->write(data.view().substr(range.begin - position.offset, range.size()),
-                           range.begin);
-      }));
+  std::vector<IoRange> ranges;
+  for (const ByteRange& range : *changes) {
+    ranges.push_back(
+        {range.begin, data.span().subspan(range.begin - position.offset, range.size())});
+  }
+  LDFS_CO_RETURN_IF_ERROR(co_await file->write_list(ranges, /*is_caller_alive=*/{}));
   LDFS_CO_RETURN_IF_ERROR(co_await originals.save_pages(worker, data, position.offset));
   request.reply_written(data.size());
   co_return OkStatus();

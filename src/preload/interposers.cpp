@@ -2,10 +2,13 @@
 // does not serialize reads, and only it can advance a shared offset by a short count atomically.
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/sendfile.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <bit>
 
 #include "preload/fortran_guard.h"
 #include "preload/transfer.h"
@@ -26,11 +29,23 @@ auto get_next_function(const char* name) {
 // Signal handlers may call write(), but not dlsym().
 [[gnu::constructor]] void resolve_write() { get_next_function<::write>("write"); }
 
+// Allocators call mmap(), and dlsym() may allocate. Null until the library has been initialized.
+std::atomic<decltype(&mmap)> next_mmap = nullptr;
+[[gnu::constructor]] void resolve_mmap() { next_mmap = get_next_function<::mmap>("mmap"); }
+
+// Returns false if the size is unavailable. Each mmap() makes the kernel drop the file's pages.
+bool refresh_cached_pages(int descriptor) {
+  if (!is_on_mount(Operation::kRead, descriptor)) return true;
+  void* address = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor, 0);
+  return address != MAP_FAILED && munmap(address, 1) == 0;
+}
+
 }  // namespace
 }  // namespace ldfs::preload
 
 using ldfs::preload::get_next_function;
 using ldfs::preload::Operation;
+using ldfs::preload::refresh_cached_pages;
 using ldfs::preload::refresh_cached_size;
 using ldfs::preload::try_append;
 using ldfs::preload::try_transfer;
@@ -105,15 +120,32 @@ ssize_t copy_file_range(int source, off_t* source_offset, int target, off_t* tar
 ssize_t splice(int source, off_t* source_offset, int target, off_t* target_offset, size_t length,
                unsigned flags) {
   const auto next = get_next_function<splice>("splice");
-  if (!refresh_cached_size(source)) return -1;
+  if (!refresh_cached_pages(source)) return -1;
   return next(source, source_offset, target, target_offset, length, flags);
 }
 
 ssize_t sendfile(int target, int source, off_t* offset, size_t length) noexcept {
   const auto next = get_next_function<sendfile>("sendfile");
-  return refresh_cached_size(source) ? next(target, source, offset, length) : -1;
+  return refresh_cached_pages(source) ? next(target, source, offset, length) : -1;
 }
 
+void* mmap(void* address, size_t length, int protection, int flags, int descriptor,
+           off_t offset) noexcept {
+  const auto next = ldfs::preload::next_mmap.load();
+  if (!next)
+    return std::bit_cast<void*>(
+        syscall(SYS_mmap, address, length, protection, flags, descriptor, offset));
+  const bool maps_mount_file =
+      (flags & MAP_ANONYMOUS) == 0 && is_on_mount(Operation::kRead, descriptor);
+  if (maps_mount_file && !refresh_cached_size(descriptor)) return MAP_FAILED;
+  void* result = next(address, length, protection, flags, descriptor, offset);
+  if (!maps_mount_file || result != MAP_FAILED || errno != ENODEV || (protection & PROT_WRITE) != 0)
+    return result;
+  // Linux before 6.6 has no shared mappings on a mount. A read-only private one is equivalent.
+  return next(address, length, protection, (flags & ~MAP_TYPE) | MAP_PRIVATE, descriptor, offset);
+}
+
+[[gnu::alias("mmap")]] decltype(mmap) mmap64;
 [[gnu::alias("sendfile")]] decltype(sendfile) sendfile64;
 [[gnu::alias("pwrite")]] decltype(pwrite) pwrite64;
 [[gnu::alias("pread")]] decltype(pread) pread64;

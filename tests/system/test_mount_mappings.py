@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import subprocess
+import sys
 
 import pytest
 
@@ -102,3 +103,20 @@ def test_program_needs_execute_permission_of_its_caller(cluster, start_mount, tm
     path.chmod(0o655)
     with pytest.raises(PermissionError):
         subprocess.call([path])
+
+
+def test_preload_library_refreshes_size_and_pages(cluster, mounts):
+    source = """if True:
+        import contextlib, ctypes, mmap, os, sys
+        local, remote = (os.open(f"{mount}/file", os.O_RDWR | os.O_CREAT) for mount in sys.argv[1:])
+        os.pwrite(remote, b"old", 0)
+        # Unlike the mmap module, this calls no fstat.
+        map_file = ctypes.CDLL(None).mmap
+        map_file.restype = ctypes.c_char_p
+        data = map_file(None, 3, mmap.PROT_READ, mmap.MAP_PRIVATE, local, ctypes.c_long(0))
+        assert data == b"old"
+        os.pwrite(remote, b"new", 0)
+        with contextlib.suppress(OSError):
+            os.sendfile(1, local, 0, 3)
+    """
+    assert cluster.run("run", "--", sys.executable, "-c", source, *mounts).stdout in {"", "new"}
