@@ -1,10 +1,15 @@
 #include "client/router.h"
 
-#include <absl/container/btree_set.h>
-
 #include "common/probe.h"
 
 namespace ldfs {
+namespace {
+
+// A session contacts all primaries if there are this few, or once it has used this many.
+constexpr size_t kSmallClusterSize = 8;
+constexpr size_t kMinServersOfLargeWriter = 3;
+
+}  // namespace
 
 Router::Router(Runtime runtime, const ClientOptions& options, ManagerChannel& managers)
     : clock_(runtime.clock),
@@ -28,13 +33,53 @@ Task<Status> Router::load_routes(uint32_t group_count, TimePoint deadline) {
 }
 
 Task<> Router::refresh_fences(uint32_t group_count, TimePoint deadline) {
-  deadline = std::min(deadline, clock_.now() + options_.fence_refresh_timeout);
+  absl::btree_set<ServerId> servers = find_primaries(group_count);
+  if (servers.size() > kSmallClusterSize) {
+    erase_if(servers, [this](ServerId server) { return !fence_deadlines_.contains(server); });
+  }
+  for (const ServerId server : servers) start_fence_query(server);
+  co_await wait_for_fences(std::move(servers), deadline);
+}
+
+bool Router::lacks_fence(GroupId group) {
+  const std::optional<ServerId> server = get_routes().find_primary(group);
+  if (!server || get_routes().is_active(group)) return false;
+  const auto found = fence_deadlines_.find(*server);
+  return found == fence_deadlines_.end() ||
+         (pool_.has_fence_query(*server) && clock_.now() < found->second);
+}
+
+Task<> Router::load_fences(std::vector<GroupId> groups, TimePoint deadline) {
+  absl::btree_set<ServerId> servers;
+  const auto contact_server = [this](ServerId server) {
+    if (!fence_deadlines_.contains(server)) start_fence_query(server);
+  };
+  for (const GroupId group : groups) {
+    if (const auto primary = get_routes().find_primary(group)) servers.insert(*primary);
+  }
+  std::ranges::for_each(servers, contact_server);
+  if (fence_deadlines_.size() >= kMinServersOfLargeWriter) {
+    std::ranges::for_each(find_primaries(get_routes().get_group_count()), contact_server);
+  }
+  co_await wait_for_fences(std::move(servers), deadline);
+}
+
+absl::btree_set<ServerId> Router::find_primaries(size_t group_count) {
   absl::btree_set<ServerId> primaries;
   for (GroupId group = 0; group < group_count; ++group) {
     if (const auto primary = get_routes().find_primary(group)) primaries.insert(*primary);
   }
-  for (const ServerId server : primaries) pool_.query_fences(server);
-  for (const ServerId server : primaries) {
+  return primaries;
+}
+
+void Router::start_fence_query(ServerId server) {
+  fence_deadlines_[server] = clock_.now() + options_.fence_refresh_timeout;
+  pool_.query_fences(server);
+}
+
+Task<> Router::wait_for_fences(absl::btree_set<ServerId> servers, TimePoint deadline) {
+  deadline = std::min(deadline, clock_.now() + options_.fence_refresh_timeout);
+  for (const ServerId server : servers) {
     while (pool_.has_fence_query(server) && clock_.now() < deadline) {
       co_await pool_.get_change_condition().wait_for(deadline - clock_.now());
     }

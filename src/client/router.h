@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
 #include <boost/intrusive/list.hpp>
 
 #include "client/route_poller.h"
@@ -23,7 +26,13 @@ class Router {
   // Waits until the routes have `group_count` groups.
   Task<Status> load_routes(uint32_t group_count, TimePoint deadline);
   // Asks the primaries of the first `group_count` groups, and waits briefly for their replies.
+  // In a large cluster it leaves out those that the session has never contacted, because a client
+  // that writes little must not connect to every server.
   Task<> refresh_fences(uint32_t group_count, TimePoint deadline);
+  // Whether a call that writes to `group` should start with load_fences().
+  bool lacks_fence(GroupId group);
+  // As refresh_fences(), for the primaries of `groups` that it left out.
+  Task<> load_fences(std::vector<GroupId> groups, TimePoint deadline);
 
  private:
   friend class RoutedRequest;
@@ -40,6 +49,9 @@ class Router {
     std::optional<TimePoint> misrouted_time;
   };
 
+  absl::btree_set<ServerId> find_primaries(size_t group_count);
+  void start_fence_query(ServerId server);
+  Task<> wait_for_fences(absl::btree_set<ServerId> servers, TimePoint deadline);
   void add_request(PendingRequest& request);
   void schedule_check();
   void check_requests();
@@ -52,6 +64,8 @@ class Router {
   ServerPool pool_;
   RoutePoller poller_;
   Timer check_timer_;
+  // For each server that has been asked for fences, when to stop waiting for the last query.
+  absl::btree_map<ServerId, TimePoint> fence_deadlines_;
 };
 
 }  // namespace ldfs

@@ -76,6 +76,14 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
   };
 
   const WriteCall call{router_.get_clock().now(), std::move(options), low_water_mark_};
+  std::vector<GroupId> unknown_groups;
+  for (size_t index = 0; index < piece_count; ++index) {
+    if (router_.lacks_fence(get_group(index))) unknown_groups.push_back(get_group(index));
+  }
+  if (!unknown_groups.empty()) {
+    co_await router_.load_fences(std::move(unknown_groups),
+                                 call.start_time + call.options.timeout / 2);
+  }
   absl::InlinedVector<Version, 2> fences(piece_count);
   for (size_t index = 0; index < piece_count; ++index) {
     fences[index] = router_.get_routes().get_fence(get_group(index));
