@@ -39,11 +39,24 @@ Task<StatusOr<typename Request::Reply>> NamespaceClient::send_mutation(Request r
   co_return co_await channel_.call(std::move(request), deadline - clock_.now());
 }
 
+template <typename Request>
+Task<StatusOr<typename Request::Reply>> NamespaceClient::send_shared(
+    Coalescer<typename Request::Reply>& coalescer, Request request, Duration timeout) {
+  co_return co_await coalescer.run_call(encode(request), clock_.now() + timeout,
+                                        [this, request](TimePoint deadline) {
+                                          if constexpr (requires { request.id; }) {
+                                            return send_mutation(request, deadline - clock_.now());
+                                          } else {
+                                            return channel_.call(request, deadline - clock_.now());
+                                          }
+                                        });
+}
+
 Task<StatusOr<LookupReply>> NamespaceClient::look_up(CallContext context, Location location,
                                                      bool follows_last_link) {
-  return channel_.call(
-      LookupRequest{std::move(context.user), std::move(location), follows_last_link},
-      context.timeout);
+  return send_shared(lookups_,
+                     LookupRequest{std::move(context.user), std::move(location), follows_last_link},
+                     context.timeout);
 }
 
 Task<Status> NamespaceClient::check_access(CallContext context, Location location,
@@ -63,12 +76,14 @@ Task<StatusOr<ReadDirectoryReply>> NamespaceClient::read_directory(CallContext c
 
 Task<StatusOr<OpenReply>> NamespaceClient::open_file(CallContext context, Location location,
                                                      OpenParameters parameters) {
-  return send_mutation(OpenRequest{{}, std::move(context.user), std::move(location), parameters},
-                       context.timeout);
+  OpenRequest request{{}, std::move(context.user), std::move(location), parameters};
+  if (parameters.creates) return send_mutation(std::move(request), context.timeout);
+  return send_shared(opens_, std::move(request), context.timeout);
 }
 
-Task<StatusOr<Attributes>> NamespaceClient::mark_modified(Capability capability, Duration timeout) {
-  return channel_.call(MarkModifiedRequest{capability}, timeout);
+Task<StatusOr<Attributes>> NamespaceClient::mark_modified(Capability capability, Duration timeout,
+                                                          bool clears_set_id) {
+  return send_shared(modifications_, MarkModifiedRequest{capability, clears_set_id}, timeout);
 }
 
 Task<StatusOr<Attributes>> NamespaceClient::make_directory(CallContext context, Location location,

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/call_coalescer.h"
 #include "client/manager_channel.h"
 #include "protocol/namespace_messages.h"
 
@@ -21,6 +22,9 @@ StatusOr<OpenParameters> make_open_parameters(int flags, uint32_t mode);
 // Errors are those of the corresponding system call. After ETIMEDOUT a modification may have been
 // applied, or may be applied later, but a removal or rename never affects a file that has been
 // opened for writing since. The object must outlive the tasks that it returns.
+//
+// Equal concurrent calls of look_up(), mark_modified() and open_file() without `creates` share
+// requests.
 class NamespaceClient {
  public:
   NamespaceClient(Runtime runtime, ManagerChannelOptions options);
@@ -41,7 +45,8 @@ class NamespaceClient {
                                       OpenParameters parameters);
   // Updates the modification time. Call it when closing a file that was written or truncated, with
   // a short timeout, and ignore a failure: closing must work while the managers are down.
-  Task<StatusOr<Attributes>> mark_modified(Capability capability, Duration timeout);
+  Task<StatusOr<Attributes>> mark_modified(Capability capability, Duration timeout,
+                                           bool clears_set_id = false);
 
   Task<StatusOr<Attributes>> make_directory(CallContext context, Location location, uint32_t mode);
   Task<StatusOr<Attributes>> make_symbolic_link(CallContext context, Location location,
@@ -59,6 +64,12 @@ class NamespaceClient {
  private:
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> send_mutation(Request request, Duration timeout);
+  // The key is the encoded request.
+  template <typename Reply>
+  using Coalescer = CallCoalescer<std::string, Reply>;
+  template <typename Request>
+  Task<StatusOr<typename Request::Reply>> send_shared(Coalescer<typename Request::Reply>& coalescer,
+                                                      Request request, Duration timeout);
   Task<StatusOr<EntryVersion>> read_version(std::optional<User> user, Location location,
                                             TimePoint deadline);
   Task<Status> remove_entry(CallContext context, Location location, bool is_directory,
@@ -69,6 +80,9 @@ class NamespaceClient {
   uint64_t next_request_number_ = 1;
   std::set<uint64_t> pending_request_numbers_;
   Condition window_advanced_;
+  Coalescer<LookupReply> lookups_{clock_};
+  Coalescer<OpenReply> opens_{clock_};
+  Coalescer<Attributes> modifications_{clock_};
 };
 
 }  // namespace ldfs

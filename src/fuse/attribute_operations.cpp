@@ -96,11 +96,16 @@ Status request_new_lookup_if_deleted(const Status& status) {
 }
 
 Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Location location) {
+  RecentLookups& recent = file_system.get_recent_lookups();
+  if (const auto guess = co_await recent.guess_attributes(location, request.get_thread_id())) {
+    request.reply_entry(*guess, file_system.get_kernel_cache().get_last_size(guess->layout.inode));
+    co_return OkStatus();
+  }
   const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
       file_system.make_context(request), location, /*follows_last_link=*/false);
   LDFS_CO_RETURN_IF_ERROR(entry.status());
   request.reply_entry(entry->attributes, co_await query_entry_size(file_system, *entry));
-  file_system.remember_version(std::move(location), entry->get_version());
+  recent.add_entry(std::move(location), *entry);
   co_return OkStatus();
 }
 

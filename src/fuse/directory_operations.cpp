@@ -21,7 +21,7 @@ Task<Status> serve_symlink(FileSystem& file_system, FuseRequest& request, Locati
 }
 
 Task<Status> serve_unlink(FileSystem& file_system, FuseRequest& request, Location location) {
-  const EntryVersion version = file_system.get_remembered_version(location);
+  const EntryVersion version = file_system.get_recent_lookups().find_version(location);
   return file_system.get_namespace().unlink_file(file_system.make_context(request),
                                                  std::move(location), version);
 }

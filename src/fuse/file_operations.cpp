@@ -23,6 +23,28 @@ Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
   co_return 0;
 }
 
+// Completes a lookup that RecentLookups answered.
+Task<StatusOr<OpenResult>> open_guessed_file(FileSystem& file_system, FuseRequest& request,
+                                             Location location, InodeId inode,
+                                             OpenParameters parameters) {
+  parameters.follows_last_link = false;
+  const auto opened = co_await file_system.open_file(request, std::move(location), parameters);
+  if (get_errno(opened.status()) == ETIMEDOUT) co_return opened;
+  absl::Cleanup remove_file = [&] {
+    if (opened.ok()) file_system.remove_file(opened->handle);
+  };
+  if (!opened.ok() || opened->attributes.layout.inode != inode) {
+    file_system.get_recent_lookups().report_wrong_guess();
+    co_return make_error(ESTALE, "the name may have changed since its last lookup");
+  }
+  if (parameters.can_read) {
+    const uint64_t size = co_await file_system.get_sizes().query_size_for_cache(opened->capability);
+    co_await file_system.get_kernel_cache().raise_size(inode, size);
+  }
+  std::move(remove_file).Cancel();
+  co_return opened;
+}
+
 }  // namespace
 
 Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags) {
@@ -32,7 +54,10 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   }
   const StatusOr<OpenParameters> parameters = make_open_parameters(flags & O_ACCMODE, 0);
   LDFS_CO_RETURN_IF_ERROR(parameters.status());
-  const auto opened = co_await file_system.open_file(request, {.base = inode}, *parameters);
+  const auto location = file_system.get_recent_lookups().take_guess(request.get_thread_id(), inode);
+  const auto opened =
+      co_await (location ? open_guessed_file(file_system, request, *location, inode, *parameters)
+                         : file_system.open_file(request, {.base = inode}, *parameters));
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
   if ((flags & O_APPEND) != 0)
     file_system.get_file(opened->handle)->get_inode().has_appender = true;
@@ -46,7 +71,7 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
   // If another node has just created a symbolic link here, the kernel must resolve it.
   const StatusOr<OpenParameters> parameters = make_open_parameters(flags | O_NOFOLLOW, mode);
   LDFS_CO_RETURN_IF_ERROR(parameters.status());
-  const auto opened = co_await file_system.open_file(request, std::move(location), *parameters);
+  const auto opened = co_await file_system.open_file(request, location, *parameters);
   if (get_errno(opened.status()) == ELOOP) co_return make_error(ESTALE, "the name is now a link");
   LDFS_CO_RETURN_IF_ERROR(opened.status());
 
@@ -59,6 +84,7 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
   }
   if (size.ok() && request.reply_create(opened->attributes, *size, opened->handle)) {
     std::move(remove_file).Cancel();
+    file_system.get_recent_lookups().add_entry(std::move(location), {opened->attributes});
   }
   co_return size.status();
 }
@@ -90,6 +116,10 @@ Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosi
                                       ? file->append(data.view(), is_caller_alive)
                                       : file->write(data.view(), position.offset, is_caller_alive));
   if (status.ok()) {
+    if (file->get_inode().has_unprivileged_writer &&
+        (file->get_inode().attributes.mode & (S_ISUID | S_ISGID)) != 0) {
+      co_await file_system.try_update_modification_time(file);  // Clears those bits.
+    }
     // An append leaves its file offset at the cached size, and only a traceable caller's lseek can
     // be corrected.
     if (call.number >= 0 && !file->get_inode().has_appender) {

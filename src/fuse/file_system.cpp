@@ -36,7 +36,11 @@ Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Loc
   const StatusOr<OpenReply> opened =
       co_await get_namespace().open_file(make_context(request), std::move(location), parameters);
   LDFS_CO_RETURN_IF_ERROR(opened.status());
-  co_return co_await add_file(*opened, start_time);
+  const StatusOr<OpenResult> result = co_await add_file(*opened, start_time);
+  if (result.ok() && parameters.can_write && request.get_uid() != 0) {
+    get_file(result->handle)->get_inode().has_unprivileged_writer = true;
+  }
+  co_return result;
 }
 
 Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint start_time) {
@@ -71,15 +75,6 @@ uint64_t FileSystem::add_directory(CallContext context, InodeId inode) {
   return next_handle_++;
 }
 
-void FileSystem::remember_version(Location location, EntryVersion version) {
-  last_lookup_location_ = std::move(location);
-  last_lookup_version_ = version;
-}
-
-EntryVersion FileSystem::get_remembered_version(const Location& location) const {
-  return location == last_lookup_location_ ? last_lookup_version_ : EntryVersion{};
-}
-
 Task<StatusOr<LookupReply>> FileSystem::try_look_up(CallContext context, InodeId inode) {
   context.timeout = get_optional_call_timeout();
   StatusOr<LookupReply> reply = co_await get_namespace().look_up(context, {.base = inode});
@@ -91,8 +86,8 @@ Task<> FileSystem::try_update_modification_time(std::shared_ptr<OpenFile> file) 
   OpenInode& inode = file->get_inode();
   const uint64_t change_count = inode.change_count;
   if (change_count == inode.marked_change_count || !file->get_capability().can_write) co_return;
-  const StatusOr<Attributes> attributes =
-      co_await get_namespace().mark_modified(file->get_capability(), get_optional_call_timeout());
+  const StatusOr<Attributes> attributes = co_await get_namespace().mark_modified(
+      file->get_capability(), get_optional_call_timeout(), inode.has_unprivileged_writer);
   record_optional_call(attributes.status());
   if (!attributes.ok()) co_return;
   inode.attributes = *attributes;

@@ -6,6 +6,7 @@
 #include "fuse/fuse_request.h"
 #include "fuse/open_file.h"
 #include "fuse/preload_regions.h"
+#include "fuse/recent_lookups.h"
 #include "fuse/size_reporter.h"
 #include "fuse/space_cache.h"
 
@@ -29,6 +30,7 @@ class FileSystem {
   KernelCache& get_kernel_cache() { return kernel_cache_; }
   WorkerPool& get_disk_worker() { return disk_worker_; }
   SizeReporter& get_sizes() { return sizes_; }
+  RecentLookups& get_recent_lookups() { return recent_lookups_; }
   SpaceCache& get_space_cache() { return space_cache_; }
   PreloadRegions& get_preload_regions() { return preload_regions_; }
   // Acts for the caller of `request`, unless the credential is a user's.
@@ -46,10 +48,6 @@ class FileSystem {
   uint64_t add_directory(CallContext context, InodeId inode);
   DirectoryStream& get_directory(uint64_t handle) const { return *directories_.at(handle); }
   void remove_directory(uint64_t handle) { directories_.erase(handle); }
-
-  // The kernel looks a name up just before it unlinks it, so the version saves a round trip.
-  void remember_version(Location location, EntryVersion version);
-  EntryVersion get_remembered_version(const Location& location) const;
 
   // These two keep an open file usable while the managers are down: they fail after a short time.
   Task<StatusOr<LookupReply>> try_look_up(CallContext context, InodeId inode);
@@ -78,8 +76,7 @@ class FileSystem {
   absl::flat_hash_map<uint64_t, std::shared_ptr<OpenFile>> files_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> open_inodes_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<DirectoryStream>> directories_;
-  Location last_lookup_location_;
-  EntryVersion last_lookup_version_;
+  RecentLookups recent_lookups_{clock_};
   TimePoint managers_presumed_down_until_ = TimePoint::min();
   TimePoint next_refusal_log_time_ = TimePoint::min();
   TaskGroup operations_;

@@ -31,6 +31,7 @@ class FuseRequest {
 
   // Of the calling thread; 0 if it is outside this process's pid namespace.
   pid_t get_thread_id() const { return fuse_req_ctx(request_)->pid; }
+  uid_t get_uid() const { return fuse_req_ctx(request_)->uid; }
   // The caller, with its supplementary groups if /proc shows them.
   User read_user() const;
   // Appends an entry to `buffer`, unless it would then exceed `max_size`.

@@ -174,6 +174,10 @@ StatusOr<Attributes> RequestExecutor::execute(const MarkModifiedRequest& request
   auto entry = PathResolver(view_, environment_.user, /*trusts_base=*/true)
                    .find_entry({.base = capability.layout.inode}, /*follows_last_link=*/false);
   LDFS_RETURN_IF_ERROR(entry.status());
+  if (request.clears_set_id ||
+      (environment_.identity.role == Role::kUser && environment_.user.uid != 0)) {
+    entry->attributes.mode &= ~(S_ISUID | S_ISGID);
+  }
   entry->attributes.modification_time = environment_.now;
   entry->attributes.change_time = environment_.now;
   write_attributes(entry->name, entry->attributes);

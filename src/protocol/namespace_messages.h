@@ -216,6 +216,7 @@ struct MarkModifiedRequest {
   using Reply = Attributes;
 
   Capability capability;
+  bool clears_set_id = false;  // For a writer other than the superuser.
 };
 
 }  // namespace ldfs

@@ -154,3 +154,26 @@ def test_ncdump(mounts, kind):
     command = ["ncgen", "-k", kind, "-o", mounts[0] / "state.nc"]
     subprocess.run(command, input=text, text=True, check=True)
     assert "t = 4, 5, 6" in subprocess.check_output(["ncdump", mounts[1] / "state.nc"], text=True)
+
+
+@pytest.mark.parametrize("change", ["extend", "unlink", "rename", "replace", "symlink"])
+def test_open_with_create_sees_change_since_recent_lookup(mounts, change):
+    local, remote, other = mounts[0] / "file", mounts[1] / "file", mounts[1] / "other"
+    other.write_bytes(b"other")
+    local.touch()
+    if change == "extend":
+        remote.write_bytes(b"other")
+    elif change == "rename":
+        remote.rename(other)
+    elif change == "replace":
+        other.rename(remote)
+    else:
+        remote.unlink()
+    if change == "symlink":
+        remote.symlink_to("other")
+    descriptor = os.open(local, os.O_RDWR | os.O_CREAT)
+    # copy_file_range ends at the size that the kernel has cached.
+    with (mounts[0] / "copy").open("wb") as copy:
+        assert os.copy_file_range(descriptor, copy.fileno(), 100) == remote.stat().st_size
+    assert os.fstat(descriptor).st_ino == remote.stat().st_ino
+    os.close(descriptor)
