@@ -24,8 +24,8 @@ enum class OperationKind : uint8_t {
   kGetSize,
   kOpen,    // A successful open for writing that returned `inode`. Recording it is optional.
   kUnlink,  // An unlink of `inode`, or a rename over it.
-  // A file that has these two has no writes, reads, truncates or size queries.
-  kAppend,   // Of make_log_record(`tag`, `range.size()`), or a sequential write of it.
+  // The writes, reads, truncates and size queries of a file with appends are not checked.
+  kAppend,   // Of make_log_record(`tag`, `range.size()`).
   kReadLog,  // A read from offset 0, whose `content` is from summarize_log().
   kLock,     // `size` is 1 for an exclusive lock, and 0 for a shared one.
   kUnlock,

@@ -120,7 +120,7 @@ std::vector<const Operation*> check_sizes(const std::vector<const Operation*>& o
   for (const Operation* operation : operations) {
     if (operation->is_mutation() && !operation->is_rejected()) {
       roles.add_mutation(*operation, stripe_size);
-    } else if (operation->error == 0 && operation->kind != OperationKind::kReadLog) {
+    } else if (operation->error == 0) {
       roles.add_query(*operation);
     }
   }

@@ -100,7 +100,12 @@ Task<StatusOr<std::string>> ClientNode::read_range(ClientFile file, ByteRange ra
   std::string buffer(range.size(), kInvalidByte);
   const StatusOr<size_t> size = co_await client_->read(file.handle, buffer, range.begin, {timeout});
   buffer.resize(size.value_or(0));
-  call.get_operation().content = check::summarize_content(range.begin, buffer);
+  if (recorder_.is_log(file.get_layout().inode) && range.begin == 0) {
+    call.get_operation().kind = kReadLog;
+    call.get_operation().content = check::summarize_log(buffer);
+  } else {
+    call.get_operation().content = check::summarize_content(range.begin, buffer);
+  }
   call.finish(size.status());
   if (!size.ok()) co_return size.status();
   co_return buffer;
@@ -125,23 +130,13 @@ Task<StatusOr<uint64_t>> ClientNode::get_size(ClientFile file, Duration timeout)
 Task<Status> ClientNode::append_record(ClientFile file, uint32_t length, Duration timeout) {
   const check::Operation operation{
       .kind = kAppend, .range = {0, length}, .tag = recorder_.allocate_tag(), .timeout = timeout};
+  recorder_.add_log(file.get_layout().inode);
   std::string record = check::make_log_record(operation.tag, length);
   const Status status =
       co_await run_recorded(file.get_layout().inode, add_description(file, operation),
                             client_->append(file.handle, record, {timeout}));
   check::fill_content(kUnusedTag, 0, record);
   co_return status;
-}
-
-Task<StatusOr<size_t>> ClientNode::read_log(ClientFile file, uint64_t max_size, Duration timeout) {
-  RecordedCall call = record_call(
-      file.get_layout().inode,
-      add_description(file, {.kind = kReadLog, .range = {0, max_size}, .timeout = timeout}));
-  std::string buffer(max_size, kInvalidByte);
-  const StatusOr<size_t> size = co_await client_->read(file.handle, buffer, 0, {timeout});
-  call.get_operation().content = check::summarize_log({buffer.data(), size.value_or(0)});
-  call.finish(size.status());
-  co_return size;
 }
 
 Task<Status> ClientNode::set_lock(ClientFile file, LockRequest request, Duration timeout) {

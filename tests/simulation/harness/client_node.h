@@ -62,9 +62,8 @@ class ClientNode final : public Node {
   Task<StatusOr<std::string>> read_range(ClientFile file, ByteRange range, Duration timeout);
   Task<Status> truncate_file(ClientFile file, uint64_t size, Duration timeout);
   Task<StatusOr<uint64_t>> get_size(ClientFile file, Duration timeout);
+  // From then on, reads of the file from offset 0 are recorded as reads of a log.
   Task<Status> append_record(ClientFile file, uint32_t length, Duration timeout);
-  // Returns the byte count.
-  Task<StatusOr<size_t>> read_log(ClientFile file, uint64_t max_size, Duration timeout);
   Task<Status> set_lock(ClientFile file, LockRequest request, Duration timeout);
 
   // For tests that record something other than what they call.

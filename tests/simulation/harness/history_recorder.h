@@ -13,6 +13,8 @@ class HistoryRecorder {
 
   const check::History& get_history() const { return history_; }
   void add_file(InodeId inode, uint32_t stripe_size) { history_.stripe_sizes[inode] = stripe_size; }
+  void add_log(InodeId inode) { log_inodes_.insert(inode); }
+  bool is_log(InodeId inode) const { return log_inodes_.contains(inode); }
   uint64_t allocate_tag() { return ++last_tag_; }
   // Gives the successful calls of `kind` on `inode` an unknown outcome.
   void mark_as_failed(InodeId inode, check::OperationKind kind) {
@@ -30,6 +32,7 @@ class HistoryRecorder {
 
   const EventQueue& events_;
   check::History history_;
+  std::set<InodeId> log_inodes_;
   Duration last_timestamp_{};
   uint64_t last_tag_ = 0;
 };

@@ -24,9 +24,7 @@ class AppendTest : public RouteScenario {
     ASSERT_EQ(wait_for_result(start_append(file, length)), 0);
   }
   // Returns the size. The check of the history verifies the records.
-  uint64_t read_log() {
-    return get_simulator().run_task(other_.client->read_log(other_, kMiB, kTimeout)).value();
-  }
+  uint64_t read_log() { return read_range(other_, {0, kMiB}).value().size(); }
   HeldMessages& hold_second_stripe() {
     MessageFilter filter{.type = MessageType::kWrite, .source = writer_.client};
     filter.predicate = [](const ObservedMessage& message) {

@@ -20,6 +20,8 @@ WorkloadOptions draw_workload_options(SeededRandom& random) {
       .hot_range_probability = random.draw_choice({0.0, 0.2, 0.8}),
       .short_timeout_probability = random.draw_choice({0.0, 0.3, 0.95}),
       .replace_probability = random.draw_choice({0.0, 0.0, 0.02, 0.1}),
+      .append_probability = random.draw_choice({0.0, 0.0, 0.2, 0.9}),
+      .lock_probability = random.draw_choice({0.0, 0.0, 0.1, 0.5}),
   };
 }
 

@@ -6,6 +6,8 @@
 
 namespace ldfs {
 
+inline constexpr Duration kLongTimeout = 10s;
+
 struct WorkloadOptions {
   uint32_t client_count = 0;
   uint32_t workers_per_client = 0;
@@ -26,6 +28,9 @@ struct WorkloadOptions {
   double replace_probability = 0;
   // That a read or write is a list call.
   double list_probability = 0;
+  // That a burst starts with appends to the shared log, or with a critical section.
+  double append_probability = 0;
+  double lock_probability = 0;
 };
 
 enum class SwarmMode : uint8_t {

@@ -5,7 +5,6 @@
 namespace ldfs {
 namespace {
 
-constexpr Duration kLongTimeout = 10s;
 constexpr Duration kReaderTimeout = 50ms;
 constexpr double kReopenProbability = 0.05;
 constexpr double kSizeQueryProbability = 0.03;
@@ -66,6 +65,11 @@ Task<> Workload::run_worker(ClientNode& client) {
                        options_.burst_interval - phase + random_.draw_duration(100us, 1ms));
     for (size_t index = 0; index < files.size(); ++index)
       close_if_replaced(files[index], slots_[index]);
+    if (!is_enabled_) continue;
+    if (random_.draw_bool(options_.append_probability))
+      co_await shared_files_.run_log_burst(client);
+    if (random_.draw_bool(options_.lock_probability))
+      co_await shared_files_.run_critical_section(client);
     if (!is_enabled_) continue;
     const size_t index = random_.draw_below(slots_.size());
     if (random_.draw_bool(options_.replace_probability)) {
@@ -186,11 +190,6 @@ uint64_t Workload::draw_offset() {
   const uint64_t offset = random_.draw_below(options_.max_file_size);
   if (random_.draw_bool(0.7)) return offset;
   return offset - offset % kBlockSize + random_.draw_choice<uint64_t>({0, 1, kBlockSize - 1});
-}
-
-Duration Workload::draw_timeout() {
-  if (!random_.draw_bool(options_.short_timeout_probability)) return kLongTimeout;
-  return random_.draw_duration(1ms, random_.draw_choice<Duration>({10ms, 300ms, 2s}));
 }
 
 }  // namespace ldfs

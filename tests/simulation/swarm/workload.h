@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/swarm/swarm_options.h"
+#include "simulation/swarm/shared_file_workload.h"
 
 namespace ldfs {
 
@@ -40,11 +40,12 @@ class Workload {
   ByteRange draw_range();
   std::vector<ByteRange> draw_list();
   uint64_t draw_offset();
-  Duration draw_timeout();
+  Duration draw_timeout() { return ldfs::draw_timeout(random_, options_); }
 
   SimulatedCluster& cluster_;
   WorkloadOptions options_;
   SeededRandom random_;
+  SharedFileWorkload shared_files_{cluster_, options_, random_};
   std::vector<FileSlot> slots_;
   uint64_t path_count_ = 0;
   bool is_enabled_ = false;

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "simulation/swarm/swarm_options.h"
+
+namespace ldfs {
+
+// Appends to a shared log and reads of it, and critical sections on a shared file.
+class SharedFileWorkload {
+ public:
+  SharedFileWorkload(SimulatedCluster& cluster, const WorkloadOptions& options,
+                     SeededRandom& random)
+      : cluster_(cluster), options_(options), random_(random) {}
+
+  Task<> run_log_burst(ClientNode& client);
+  Task<> run_critical_section(ClientNode& client);
+
+ private:
+  void pause_beyond_lease(ClientNode& client);
+
+  SimulatedCluster& cluster_;
+  const WorkloadOptions& options_;
+  SeededRandom& random_;
+  uint64_t log_number_ = 0;
+  uint64_t log_size_ = 0;  // If all appends to the current log succeed.
+};
+
+Duration draw_timeout(SeededRandom& random, const WorkloadOptions& options);
+
+}  // namespace ldfs
