@@ -8,7 +8,17 @@ from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
-from suites import applications, failover, lists, longevity, mount, partition, scale, throughput
+from suites import (
+    applications,
+    failover,
+    leases,
+    lists,
+    longevity,
+    mount,
+    partition,
+    scale,
+    throughput,
+)
 from suites.measurement import Figures
 
 SUITES: dict[str, Callable[[Path], Figures]] = {
@@ -22,6 +32,7 @@ SUITES: dict[str, Callable[[Path], Figures]] = {
     "fortran": applications.measure_fortran,
     "names": mount.measure_names,
     "lists": lists.measure_lists,
+    "leases": leases.measure_leases,
     "failover": failover.measure_failover,
     "partition": partition.measure_partition,
     "slow-server": failover.measure_slow_server,

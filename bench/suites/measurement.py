@@ -76,22 +76,22 @@ def find_number(text: str, key: str) -> float:
     return float(re.findall(rf"(?m)^{key}\S*\s+(\S+)", text)[0])
 
 
-def read_server_files(cluster: Cluster, file_name: str) -> list[str]:
-    """Return the contents of /proc/PID/`file_name` for each server."""
-    pids = map(cluster.get_pid, cluster.get_node_names("server"))
+def read_process_files(cluster: Cluster, file_name: str, role: str = "server") -> list[str]:
+    """Return the contents of /proc/PID/`file_name` for each node with `role`."""
+    pids = map(cluster.get_pid, cluster.get_node_names(role))
     return [Path(f"/proc/{pid}/{file_name}").read_text() for pid in pids]
 
 
-def get_cpu_seconds(cluster: Cluster) -> float:
-    """Return the user and system time of all servers."""
-    rows = [text.rpartition(")")[2].split() for text in read_server_files(cluster, "stat")]
+def get_cpu_seconds(cluster: Cluster, role: str = "server") -> float:
+    """Return the user and system time of all nodes with `role`."""
+    rows = [text.rpartition(")")[2].split() for text in read_process_files(cluster, "stat", role)]
     return sum(int(row[11]) + int(row[12]) for row in rows) / os.sysconf("SC_CLK_TCK")
 
 
 def get_disk_write_bytes(cluster: Cluster) -> float:
-    return sum(find_number(text, "write_bytes") for text in read_server_files(cluster, "io"))
+    return sum(find_number(text, "write_bytes") for text in read_process_files(cluster, "io"))
 
 
 def get_memory_mib(cluster: Cluster, key: str = "VmHWM") -> float:
     """Return the highest value of `key`, by default the peak resident size, among the servers."""
-    return max(find_number(text, key) for text in read_server_files(cluster, "status")) / 1024
+    return max(find_number(text, key) for text in read_process_files(cluster, "status")) / 1024

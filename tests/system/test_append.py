@@ -30,7 +30,7 @@ def write_lines(cluster, interface, path, flags, lines):
         command = [sys.executable, "-c", PRELOADED_WRITER, path, flags]
         cluster.run("run", "--", *command, input=b"".join(lines).decode())
     elif interface == "mount":
-        with open(os.open(path, flags), "wb", 0) as file:
+        with os.fdopen(os.open(path, flags), "wb", 0) as file:
             file.writelines(lines)
     else:
         with cluster.connect().open(f"/{path.name}", flags) as api_file:
