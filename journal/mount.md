@@ -29,7 +29,7 @@ is sent from a second thread, with a null source. docs/applications.md lists wha
 ## Other choices
 
 - Page cache reads are refused. `sendfile` and `MAP_PRIVATE` cannot be told apart, and serving either leaves outdated pages.
-- `O_APPEND` is refused. Writing at a freshly queried size would still lose concurrent appends.
+- `O_APPEND` was refused at first, since writing at a freshly queried size loses concurrent appends. See append.md.
 - `fallocate` cannot be a truncate, which would cut a concurrent writer's bytes. It writes one zero byte, only if no newer version covers it.
 - A write is copied once out of libfuse's buffer, and one thread serves the kernel and the network.
 
