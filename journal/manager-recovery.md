@@ -30,4 +30,5 @@ The alternatives were rejected by reasoning, without being built.
 - A server acts on a map entry before its journal has it; waiting would add a sync to each failover. If all servers lose
   power in that moment, the command derives the missing epochs from the stores' coverage and pending records.
 - A backup from the same leader's term had the servers' map revision, so it was accepted and reused inode numbers.
-  Each update of the copy now raises the revision.
+  Each update of the copy now raises the revision, and a starting manager asks the servers for inodes that etcd has not
+  allocated. A server that is down at that moment is not asked.

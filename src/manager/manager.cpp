@@ -7,6 +7,7 @@
 #include "common/log.h"
 #include "lease/lease_service.h"
 #include "manager/placement_controller.h"
+#include "manager/recovery/allocation_check.h"
 #include "manager/recovery/namespace_copier.h"
 #include "manager/server_registry.h"
 #include "manager/status_report.h"
@@ -71,6 +72,8 @@ class Manager::Implementation {
     if (!is_serving_) {
       LDFS_CO_RETURN_IF_ERROR(co_await store_.refresh());
       co_await monitor_.poll_all_servers();
+      LDFS_CO_RETURN_IF_ERROR(
+          co_await verify_inode_allocation(runtime_.clock, key_value_store_, store_, monitor_));
     }
     LDFS_CO_RETURN_IF_ERROR(co_await store_.verify_revision(monitor_.get_highest_revision()));
     is_serving_ = true;

@@ -175,16 +175,20 @@ Task<Status> PlacementStore::commit(StateChange change) {
 
 Task<Status> PlacementStore::verify_revision(Revision seen_revision) {
   LDFS_CO_RETURN_IF_ERROR(co_await refresh());
-  if (seen_revision > state_.map.get_revision() && !state_.is_rolled_back) {
-    hit_probe<"manager.rollback_detected">();
-    log_error("a server has seen map revision {}, but etcd has revision {}: {}", seen_revision,
-              state_.map.get_revision(), get_message(make_rollback_error()));
-    state_.is_rolled_back = true;
-    on_change_();
+  if (seen_revision > state_.map.get_revision()) {
+    record_rollback(fmt::format("a server has seen map revision {}, but etcd has revision {}",
+                                seen_revision, state_.map.get_revision()));
   }
   if (!state_.is_rolled_back) co_return OkStatus();
   if (!is_rollback_stored_) (co_await commit({})).IgnoreError();  // The next call tries again.
   co_return make_rollback_error();
+}
+
+void PlacementStore::record_rollback(const std::string& evidence) {
+  if (std::exchange(state_.is_rolled_back, true)) return;
+  hit_probe<"manager.rollback_detected">();
+  log_error("{}: {}", evidence, get_message(make_rollback_error()));
+  on_change_();
 }
 
 Task<> PlacementStore::process_requests() {

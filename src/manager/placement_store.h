@@ -61,6 +61,8 @@ class PlacementStore {
   // Refreshes, and records a rollback if the stored map is older than `seen_revision`, which some
   // server has seen. Fails if there is or was one.
   Task<Status> verify_revision(Revision seen_revision);
+  // The next verify_revision() stores it.
+  void record_rollback(const std::string& evidence);
 
  private:
   struct PendingChange {

@@ -60,6 +60,7 @@ enum class MessageType : uint16_t {
   kAddRecoveryRecord = 312,
   kOfferRecoveryData = 313,
   kReadRecoveryData = 314,
+  kFindKnownInode = 315,
 
   // Administrator to manager: admin_messages.h.
   kGetStatus = 400,

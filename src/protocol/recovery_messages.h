@@ -38,6 +38,19 @@ struct AddRecoveryRecordRequest {
   RecoveryRecord record;
 };
 
+struct FindKnownInodeReply {
+  InodeId inode = 0;  // 0 if there is none.
+};
+
+// From a manager. Returns the highest of `inodes` that the recovery journal has as a file or as
+// deleted.
+struct FindKnownInodeRequest {
+  static constexpr MessageType kType = MessageType::kFindKnownInode;
+  using Reply = FindKnownInodeReply;
+
+  InodeSet inodes;
+};
+
 // A shard that no manager polls sends this to each manager's address once a second. Only `ldfs
 // manager recover` accepts it, and then sends its own requests over the same connection.
 struct OfferRecoveryDataRequest {

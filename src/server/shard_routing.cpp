@@ -3,6 +3,7 @@
 #include "protocol/control_messages.h"
 #include "protocol/layout.h"
 #include "protocol/peer_messages.h"
+#include "protocol/recovery_messages.h"
 #include "transport/connection.h"
 
 namespace ldfs {
@@ -31,6 +32,10 @@ void merge_reply(ConfirmEpochsReply& total, const ConfirmEpochsReply& part) {
 
 void merge_reply(UpdateMapReply& total, const UpdateMapReply& part) {
   total.map_revision = std::min(total.map_revision, part.map_revision);
+}
+
+void merge_reply(FindKnownInodeReply& total, const FindKnownInodeReply& part) {
+  total.inode = std::max(total.inode, part.inode);
 }
 
 // All shards have the same boot id.
@@ -182,6 +187,8 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
       return router.route_to_all(send_merged_reply<HeartbeatReply>);
     case MessageType::kUpdateMap:
       return router.route_to_all(send_merged_reply<UpdateMapReply>);
+    case MessageType::kFindKnownInode:
+      return router.route_to_all(send_merged_reply<FindKnownInodeReply>);
     case MessageType::kDeleteInodes:
       return router.route_to_all(send_merged_reply<DeleteInodesReply>);
     case MessageType::kGetSize:

@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "manager/placement_format.h"
+#include "manager/recovery/allocation_check.h"
 
 namespace ldfs {
 namespace {
@@ -101,7 +102,8 @@ Task<Status> NamespaceCopier::write_new_copy(std::vector<Member> holders) {
   initial_size_ = 0;
   const StatusOr<TransactionResult> guard = co_await store_.execute({.puts = {{kGuardKey, ""}}});
   LDFS_CO_RETURN_IF_ERROR(guard.status());
-  LDFS_CO_RETURN_IF_ERROR(co_await placement_.verify_revision(monitor_.get_highest_revision()));
+  // A copy of a restored backup must not replace a newer one.
+  LDFS_CO_RETURN_IF_ERROR(co_await verify_inode_allocation(clock_, store_, placement_, monitor_));
   id_ = {placement_.get_state().map.get_revision(), guard->revision};
   holders_ = std::move(holders);
   size_ = 0;

@@ -60,6 +60,7 @@ bool RecoveryService::try_serve(const Session& session, const Frame& frame) {
   if (session.connection->get_peer_identity().role != Role::kServer) return false;
   if (frame.type == MessageType::kHeartbeat) silent_interval_count_ = 0;
   return start_request<AddRecoveryRecordRequest>(*this, session.connection, frame) ||
+         start_request<FindKnownInodeRequest>(*this, session.connection, frame) ||
          start_request<AppendNamespaceCopyRequest>(copies_, session.connection, frame) ||
          start_request<RemoveNamespaceCopiesRequest>(copies_, session.connection, frame);
 }
@@ -90,6 +91,17 @@ Task<StatusOr<EmptyReply>> RecoveryService::handle(AddRecoveryRecordRequest requ
   journal_.add_record(std::move(request.record));
   LDFS_CO_RETURN_IF_ERROR(co_await journal_.sync());
   co_return EmptyReply{};
+}
+
+Task<StatusOr<FindKnownInodeReply>> RecoveryService::handle(FindKnownInodeRequest request) const {
+  const RecoveryState& state = journal_.get_state();
+  const InodeSet deleted = request.inodes.intersect(state.deleted_inodes);
+  InodeId inode = deleted.empty() ? 0 : deleted.intervals.back().end - 1;
+  for (const auto& [begin, end] : request.inodes.intervals) {
+    const auto next = state.files.lower_bound(end);
+    if (next != state.files.lower_bound(begin)) inode = std::max(inode, std::prev(next)->first);
+  }
+  co_return FindKnownInodeReply{inode};
 }
 
 Task<> RecoveryService::watch_managers() {

@@ -40,6 +40,7 @@ class RecoveryService {
   template <typename Request>
   bool start_request(auto& service, const auto& connection, const Frame& frame);
   Task<StatusOr<EmptyReply>> handle(AddRecoveryRecordRequest request);
+  Task<StatusOr<FindKnownInodeReply>> handle(FindKnownInodeRequest request) const;
   Task<StatusOr<Payload>> handle(ReadRecoveryDataRequest request);
   RecoveryReport make_report(std::vector<NamespaceCopyId> copies) const;
 

@@ -69,6 +69,15 @@ class ManagerRecoveryTest : public Scenario {
     require_ok(cluster_->wait_until_healthy());
   }
 
+  void restore_backup_and_recover(const KeyValueDatabase& backup) {
+    lose_manager_data(*cluster_);
+    get_simulator().get_database().replace_contents(backup.get_entries(), backup.get_revision());
+    cluster_->get_managers().front().start();
+    EXPECT_EQ(get_errno(look_up({"/"}).status()), EIO);
+    lose_manager_data(*cluster_);
+    run_recovery();
+  }
+
   static std::vector<std::string> find_files(const ServerNode& server, std::string_view name_part) {
     std::vector<std::string> names;
     for (const auto& [name, image] : server.get_disk().get_files()) {
@@ -202,19 +211,22 @@ TEST_F(ManagerRecoveryTest, DerivesEpochsThatNoJournalHas) {
   EXPECT_TRUE(are_replicas_equal());
 }
 
-TEST_F(ManagerRecoveryTest, BackupWithOlderNamespaceIsRefusedUntilRecovery) {
+TEST_F(ManagerRecoveryTest, BackupOlderThanTheCopyIsRefusedUntilRecovery) {
+  const InodeId inode = write_file("/first");
   run_for(1min);
-  KeyValueDatabase& database = get_simulator().get_database();
-  const KeyValueDatabase backup = database;
-  const InodeId inode = write_file("/named");
+  const KeyValueDatabase backup = get_simulator().get_database();
+  require_ok(
+      get_simulator().run_task(owner_->get_namespace().rename_entry({}, {"/first"}, {"/second"})));
   run_for(1min);
-  lose_manager_data(*cluster_);
-  database.replace_contents(backup.get_entries(), backup.get_revision());
-  cluster_->get_managers().front().start();
-  EXPECT_EQ(get_errno(look_up({"/named"}).status()), EIO);
-  lose_manager_data(*cluster_);
-  run_recovery();
-  expect_file("/named", inode);
+  restore_backup_and_recover(backup);
+  expect_file("/second", inode);
+}
+
+TEST_F(ManagerRecoveryTest, BackupOlderThanTheLastFileIsRefusedUntilRecovery) {
+  const KeyValueDatabase backup = get_simulator().get_database();
+  const InodeId inode = write_file("/newer");
+  restore_backup_and_recover(backup);
+  expect_found_file(inode);
 }
 
 TEST_F(ManagerRecoveryTest, StatusReportsOutdatedCopy) {

@@ -2,6 +2,7 @@
 
 #include "common/probe.h"
 #include "simulation/swarm/dishonest_client.h"
+#include "simulation/swarm/dying_caller.h"
 #include "simulation/swarm/fault_injector.h"
 #include "simulation/swarm/recovery_trial.h"
 #include "simulation/swarm/workload.h"
@@ -50,6 +51,8 @@ class SwarmRun {
     for (uint32_t round = 0; round < options_.round_count; ++round) {
       workload.set_enabled(true);
       dishonest_client.start();
+      ClientNode& mount = cluster_.get_clients().back();
+      mount.spawn_task(run_dying_callers(cluster_, mount, options_));
       faults_.start_round();
       simulator_.run_for(options_.round_duration);
       workload.set_enabled(false);

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "simulation/swarm/swarm_options.h"
+
+namespace ldfs {
+
+// For one round, `client` acts as a mount whose callers die during their writes. The history shows
+// the death, while the write continues in the client.
+Task<> run_dying_callers(SimulatedCluster& cluster, ClientNode& client,
+                         const SwarmOptions& options);
+
+}  // namespace ldfs
