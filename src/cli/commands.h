@@ -20,5 +20,6 @@ void add_run_command(Command root);
 void add_scrub_command(Command root);
 void add_server_commands(Command root);
 void add_status_commands(Command root);
+void add_top_command(Command root);
 
 }  // namespace ldfs::cli

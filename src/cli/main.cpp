@@ -12,6 +12,7 @@ void add_commands(Command root) {
   add_node_commands(root);
   add_server_commands(root);
   add_status_commands(root);
+  add_top_command(root);
   add_scrub_command(root);
   add_credential_commands(root);
   add_transfer_commands(root);

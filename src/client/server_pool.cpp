@@ -93,7 +93,7 @@ Connection& ServerPool::connect(ServerId server) {
 std::shared_ptr<Connection> ServerPool::open_connection(ServerId server, Network& network) {
   return Connection::connect({runtime_.clock, network, runtime_.random}, links_[server].address,
                              options_.config.credential, session_nonce_, {},
-                             Destination::make(server));
+                             Destination::make(server), options_.config.client_name);
 }
 
 void ServerPool::adopt_connection(ServerId server, std::shared_ptr<Connection> connection) {

@@ -1,6 +1,8 @@
 #include "config/client_config.h"
 
 #include <fmt/format.h>
+#include <sys/utsname.h>
+#include <unistd.h>
 
 #include <cstdlib>
 
@@ -28,6 +30,16 @@ Credential read_credential(ConfigTable table) {
   return credential;
 }
 
+std::string read_node_name(ConfigTable& root) {
+  utsname system{};
+  uname(&system);
+  std::string name = root.get_string("node_name", std::data(system.nodename));
+  if (name.size() > kMaxNodeNameLength) {
+    root.reject_value("node_name", fmt::format("expected at most {} bytes", kMaxNodeNameLength));
+  }
+  return name;
+}
+
 }  // namespace
 
 std::string resolve_client_config_path(const std::string& path) {
@@ -44,6 +56,7 @@ StatusOr<ClientConfig> load_client_config(const std::string& path) {
     if (config.timeout < 1ms) root.reject_value("timeout", "expected at least 1ms");
     config.payload_route = static_cast<PayloadRoute>(root.get_choice(
         "payload_route", kPayloadRouteNames, static_cast<size_t>(config.payload_route)));
+    config.client_name = fmt::format("{}:{}", read_node_name(root), getpid());
     config.credential = read_credential(root.get_table("credential"));
   };
   Status status = ConfigTable::read_file(resolve_client_config_path(path), read_root);

@@ -17,6 +17,7 @@ struct ClientConfig {
   Credential credential;
   Duration timeout = 60s;  // Of one call.
   PayloadRoute payload_route = PayloadRoute::kForward;
+  std::string client_name;  // "NODE:PID", as `ldfs top` shows it.
 };
 
 // Returns `path` unless it is empty, else $LDFS_CONFIG, else /etc/ldfs/client.toml.

@@ -138,8 +138,8 @@ void NamespaceService::handle_frame(const std::shared_ptr<Connection>& connectio
                                     const Frame& frame) {
   if (implementation_->dispatch_frame<LookupRequest, ReadDirectoryRequest, OpenRequest,
                                       CreateEntryRequest, RemoveEntryRequest, RenameRequest,
-                                      SetAttributesRequest, MarkModifiedRequest>(connection,
-                                                                                 frame)) {
+                                      SetAttributesRequest, MarkModifiedRequest, GetPathRequest>(
+          connection, frame)) {
     return;
   }
   connection->send_error(frame.request_id, make_error(ENOSYS, "unknown message type {}",

@@ -96,7 +96,8 @@ StatusOr<OpenReply> RequestExecutor::execute(const OpenRequest& request) {
   const Capability capability{attributes->layout,
                               parameters.can_read,
                               parameters.can_write,
-                              {attributes->uid, attributes->gid, attributes->change_time}};
+                              {attributes->uid, attributes->gid, attributes->change_time},
+                              environment_.user.uid};
   return OpenReply{*attributes,
                    sign_capability(environment_.cluster_key, environment_.identity, capability),
                    is_created};
@@ -182,6 +183,22 @@ StatusOr<Attributes> RequestExecutor::execute(const MarkModifiedRequest& request
   entry->attributes.change_time = environment_.now;
   write_attributes(entry->name, entry->attributes);
   return entry->attributes;
+}
+
+StatusOr<GetPathReply> RequestExecutor::execute(const GetPathRequest& request) {
+  if (environment_.identity.role != Role::kAdmin) {
+    return make_error(EACCES, "only an admin credential may ask for the path of an inode");
+  }
+  const auto entry = resolver_.find_entry({.base = request.inode}, /*follows_last_link=*/false);
+  LDFS_RETURN_IF_ERROR(entry.status());
+  const auto ancestors = resolver_.read_ancestors(*entry);
+  LDFS_RETURN_IF_ERROR(ancestors.status());
+  if (ancestors->empty()) return make_error(ENOENT, "inode {} is in no directory", request.inode);
+  std::string path = "/" + entry->name.name;
+  for (const NamespaceEntry& ancestor : *ancestors) {
+    if (ancestor.get_inode() != kRootInode) path.insert(0, "/" + ancestor.name.name);
+  }
+  return GetPathReply{path};
 }
 
 StatusOr<Attributes> RequestExecutor::read_attributes(const NamespaceEntry& entry) {

@@ -2,6 +2,7 @@
 
 #include "namespace/listing_cursors.h"
 #include "namespace/path_resolver.h"
+#include "protocol/activity_messages.h"
 
 namespace ldfs {
 
@@ -29,6 +30,7 @@ class RequestExecutor {
   StatusOr<ConditionalReply> execute(const RenameRequest& request);
   StatusOr<Attributes> execute(const SetAttributesRequest& request);
   StatusOr<Attributes> execute(const MarkModifiedRequest& request);
+  StatusOr<GetPathReply> execute(const GetPathRequest& request);
 
  private:
   // Returns the attributes of `entry`, with the current times if it is a directory.

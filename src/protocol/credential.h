@@ -25,6 +25,7 @@ enum class Role : uint8_t {
 inline constexpr std::array<std::string_view, 4> kRoleNames{"user", "node", "admin", "server"};
 
 inline constexpr size_t kMaxCredentialGids = 512;
+inline constexpr size_t kMaxNodeNameLength = 64;  // As HOST_NAME_MAX.
 
 struct Identity {
   ClusterId cluster_id = 0;
@@ -61,8 +62,9 @@ struct FileOwner {
 struct Capability {
   FileLayout layout;
   bool can_read = false;
-  bool can_write = false;  // With neither permission, the holder may only query the size.
-  FileOwner owner;         // Servers record it for `ldfs manager recover`.
+  bool can_write = false;   // With neither permission, the holder may only query the size.
+  FileOwner owner;          // Servers record it for `ldfs manager recover`.
+  uint32_t opener_uid = 0;  // For `ldfs top`.
   Key signature{};
 
   bool operator==(const Capability&) const = default;

@@ -67,6 +67,10 @@ enum class MessageType : uint16_t {
   kSetServerMode = 401,
   kAcceptDataLoss = 402,
 
+  // Administrator to server and to manager: activity_messages.h.
+  kGetActivity = 410,
+  kGetPath = 510,
+
   // Client to manager: namespace_messages.h.
   kLookup = 500,
   kReadDirectory = 501,

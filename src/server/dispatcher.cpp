@@ -107,6 +107,11 @@ Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame
       return relays_.handle_frame(session, std::move(frame));
     case MessageType::kHeartbeat:
       return call_service<HeartbeatRequest>(session, std::move(frame), *this);
+    case MessageType::kGetActivity:
+      LDFS_RETURN_IF_ERROR(check_role(*session, Role::kAdmin, frame.type));
+      session->connection->send_reply(
+          frame.request_id, GetActivityReply{context_.activity.list_bursts(context_.now())});
+      return OkStatus();
     case MessageType::kScrub:
       LDFS_RETURN_IF_ERROR(check_role(*session, Role::kAdmin, frame.type));
       return call_service<ScrubRequest>(session, std::move(frame), repairer_);

@@ -65,8 +65,8 @@ Task<StatusOr<ReadReply>> ReadService::read(Session& session, ReadRequest reques
     byte_count += fragment.payload.data.size();
   result->reservation->set_reply_size(byte_count);
   result->reply.map_revision = groups_.get_map().get_revision();
-  context_.metrics.read_bytes += byte_count;
-  context_.metrics.read_latency.add_sample(context_.now() - start_time);
+  context_.count_request(session, request.capability, Access::kRead, byte_count,
+                         {start_time, context_.now()});
   co_return std::move(result->reply);
 }
 

@@ -113,6 +113,8 @@ void ReplicatedLog::acknowledge(const BackupLink& link, uint64_t index, PeerRepo
     ++report.record_count;
     report.byte_count += write.record.extent.get_data_size();
     report.total_latency += now - write.order_time;
+    context_.activity.add_backup_latency(write.record.extent.inode, link.get_server(),
+                                         now - write.order_time, now);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "activity/activity_table.h"
 #include "protocol/cluster_map.h"
 #include "replication/credit.h"
 #include "runtime/runtime.h"
@@ -24,8 +25,20 @@ struct ServerContext {
   // The store forgets its deleted inodes at a restart. Until a manager has sent them again, it
   // cannot tell a peer whether a missing extent is a hole.
   bool has_earlier_deletions = false;
+  ActivityTable activity;
 
   TimePoint now() const { return runtime.clock.now(); }
+  // Counts a successful read or write in the metrics and in `activity`.
+  void count_request(const Session& session, const Capability& capability, Access access,
+                     uint64_t byte_count, Interval<TimePoint> time) {
+    const bool is_write = access == Access::kWrite;
+    (is_write ? metrics.written_bytes : metrics.read_bytes) += byte_count;
+    (is_write ? metrics.write_latency : metrics.read_latency).add_sample(time.end - time.begin);
+    const SessionConnection& peer = *session.connection;
+    activity.add_request({capability.layout.inode, peer.get_session()[0], capability.opener_uid,
+                          peer.get_peer_name(), is_write, byte_count, time.begin},
+                         time.end);
+  }
   // Whether the store's reclamation or a recall of credit will free space.
   bool expects_space(const StoreSpace& space) const {
     return space.is_reclaiming || credit_pool.has_excess(space.available_bytes);

@@ -58,6 +58,7 @@ class SessionConnection {
   }
   const Identity& get_peer_identity() const { return shared_->connection->get_peer_identity(); }
   const SessionId& get_session() const { return shared_->connection->get_session(); }
+  std::string_view get_peer_name() const { return shared_->connection->get_peer_name(); }
 
   void add_request(uint64_t request_id) { unanswered_request_ids_.insert(request_id); }
   // Answers each request of add_request() that has no answer yet.

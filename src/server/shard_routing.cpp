@@ -1,5 +1,6 @@
 #include "server/shard_routing.h"
 
+#include "activity/activity_summary.h"
 #include "protocol/control_messages.h"
 #include "protocol/layout.h"
 #include "protocol/peer_messages.h"
@@ -32,6 +33,11 @@ void merge_reply(ConfirmEpochsReply& total, const ConfirmEpochsReply& part) {
 
 void merge_reply(UpdateMapReply& total, const UpdateMapReply& part) {
   total.map_revision = std::min(total.map_revision, part.map_revision);
+}
+
+void merge_reply(GetActivityReply& total, const GetActivityReply& part) {
+  append_all(total.bursts, part.bursts);
+  total.bursts = merge_bursts(std::move(total.bursts));
 }
 
 void merge_reply(FindKnownInodeReply& total, const FindKnownInodeReply& part) {
@@ -187,6 +193,8 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
       return router.route_to_all(send_merged_reply<HeartbeatReply>);
     case MessageType::kUpdateMap:
       return router.route_to_all(send_merged_reply<UpdateMapReply>);
+    case MessageType::kGetActivity:
+      return router.route_to_all(send_merged_reply<GetActivityReply>);
     case MessageType::kFindKnownInode:
       return router.route_to_all(send_merged_reply<FindKnownInodeReply>);
     case MessageType::kDeleteInodes:

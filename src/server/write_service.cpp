@@ -122,8 +122,8 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
   context_.recovery.get_files().send_reply(attempt.request.capability.layout.inode,
                                            session.connection, attempt.request_id, reply);
   if (!conflict) {
-    context_.metrics.written_bytes += attempt.request.payload.data.size();
-    context_.metrics.write_latency.add_sample(now - attempt.arrival_time);
+    context_.count_request(session, attempt.request.capability, Access::kWrite,
+                           attempt.request.payload.data.size(), {attempt.arrival_time, now});
   }
 }
 

@@ -47,8 +47,9 @@ Connection::~Connection() { close(); }
 std::shared_ptr<Connection> Connection::connect(Runtime runtime, const std::string& address,
                                                 const Credential& credential,
                                                 SessionId session_nonce, Handlers handlers,
-                                                Destination destination) {
-  const ConnectorHandshake handshake(credential, session_nonce, runtime.random);
+                                                Destination destination,
+                                                const std::string& client_name) {
+  const ConnectorHandshake handshake(credential, session_nonce, runtime.random, client_name);
   std::shared_ptr<Connection> connection(
       new Connection(runtime.clock, runtime.network.connect(address)));
   connection->handshake_ = std::make_unique<HandshakeState>(runtime.clock, handshake);
@@ -246,6 +247,9 @@ void Connection::continue_handshake(const Frame& frame) {
   writer_.append_frames(std::move(handshake->queued_frames));
   peer_identity_ = handshake->driver.get_connector()->identity;
   session_ = handshake->driver.get_connector()->session;
+  if (const std::string& name = handshake->driver.get_connector()->name; !name.empty()) {
+    peer_name_ = std::make_unique<std::string>(name);
+  }
   is_established_ = true;
   if (peer_identity_.role == Role::kServer) {
     read_quantum_ = kServerReadQuantum;

@@ -37,7 +37,8 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   // `destination` applies to the frames that are sent without one.
   static std::shared_ptr<Connection> connect(Runtime runtime, const std::string& address,
                                              const Credential& credential, SessionId session_nonce,
-                                             Handlers handlers, Destination destination = {});
+                                             Handlers handlers, Destination destination = {},
+                                             const std::string& client_name = {});
   ~Connection() override;
 
   void set_handlers(Handlers handlers);
@@ -94,6 +95,7 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   // Of an accepted connection. Thread-safe.
   const Identity& get_peer_identity() const { return peer_identity_; }
   const SessionId& get_session() const { return session_; }
+  std::string_view get_peer_name() const { return peer_name_ ? *peer_name_ : std::string_view(); }
 
   // The time since bytes last arrived, or since the connection was created.
   Duration get_idle_time() const { return clock_.now() - receive_time_; }
@@ -177,6 +179,7 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   std::shared_ptr<Handlers> handlers_;
   Identity peer_identity_;
   SessionId session_{};
+  std::unique_ptr<std::string> peer_name_;  // Null unless a client has named itself.
   Status close_error_;
 
   FrameReader reader_;

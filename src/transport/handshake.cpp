@@ -23,8 +23,10 @@ Nonce generate_nonce(Random& random) {
 }
 
 ConnectorHandshake::ConnectorHandshake(const Credential& credential, SessionId session_nonce,
-                                       Random& random)
-    : hello_{.identity = credential.identity, .nonce = generate_nonce(random)},
+                                       Random& random, std::string client_name)
+    : hello_{.identity = credential.identity,
+             .nonce = generate_nonce(random),
+             .client_name = std::move(client_name)},
       credential_secret_(credential.secret) {
   const Key private_key = sign_values(credential.secret, "session private key", session_nonce);
   hello_.session_public_key = compute_public_key(private_key);
@@ -71,6 +73,7 @@ StatusOr<ChallengeMessage> AcceptorHandshake::answer_hello(const Buffer& hello_b
   const Credential credential = issue_credential(cluster_key_, hello->identity);
   const Key session_digest = sign_values(credential.secret, "session", hello->session_public_key);
   claimed_peer_.identity = credential.identity;
+  claimed_peer_.name = hello->client_name;
   std::memcpy(claimed_peer_.session.data(), session_digest.data(), sizeof(SessionId));
   const Proofs proofs = compute_proofs(credential.secret, *shared_secret, *hello, nonce_);
   expected_proof_ = proofs.connector;

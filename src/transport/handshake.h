@@ -21,6 +21,9 @@ struct HelloMessage {
   Identity identity;
   Key session_public_key{};
   Nonce nonce{};
+  std::string client_name;  // Not verified.
+
+  bool is_valid() const { return client_name.size() <= 2 * kMaxNodeNameLength; }
 };
 
 struct ChallengeMessage {
@@ -41,7 +44,8 @@ Nonce generate_nonce(Random& random);
 
 class ConnectorHandshake {
  public:
-  ConnectorHandshake(const Credential& credential, SessionId session_nonce, Random& random);
+  ConnectorHandshake(const Credential& credential, SessionId session_nonce, Random& random,
+                     std::string client_name = {});
 
   const HelloMessage& get_hello() const { return hello_; }
   // Fails with EACCES unless the acceptor holds the cluster key that issued the credential.
@@ -58,6 +62,7 @@ class AcceptorHandshake {
   struct Peer {
     Identity identity;
     SessionId session{};
+    std::string name;
   };
 
   AcceptorHandshake(const ClusterKey& cluster_key, Random& random);

@@ -30,6 +30,10 @@ def recover_managers(cluster, *arguments, **options):
     return cluster.run("manager", "recover", "--config", config_path, *arguments, **options)
 
 
+def count_live_bytes(cluster):
+    return sum(server["live_bytes"] for server in cluster.get_status()["servers"])
+
+
 def is_name_copied(cluster, name):
     return any(name in path.read_bytes() for path in cluster.directory.rglob("namespace-*"))
 
@@ -53,7 +57,9 @@ def test_recovery_restores_files(start_cluster, manager_count, has_backup, resta
         write_file(client, "/deleted")
         write_file(client, "/named")
         wait_until(lambda: is_name_copied(cluster, b"/named"), "the servers have the name")
+        live_bytes = count_live_bytes(cluster)
         client.unlink("/deleted")
+        wait_until(lambda: count_live_bytes(cluster) < live_bytes, "a server has deleted data")
         write_file(client, "/newer")
     named, newer = (cluster.run_json("stat", path) for path in ("/named", "/newer"))
 

@@ -3,29 +3,13 @@
 #include "cli/admin/admin_session.h"
 #include "cli/commands.h"
 #include "cli/json_output.h"
+#include "cli/table_output.h"
 #include "common/units.h"
 
 namespace ldfs::cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Table = std::vector<std::vector<std::string>>;
-
-void print_table(const Table& rows) {
-  std::vector<size_t> widths(rows.front().size() - 1);
-  for (const std::vector<std::string>& row : rows) {
-    for (size_t column = 0; column < widths.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size());
-    }
-  }
-  for (const std::vector<std::string>& row : rows) {
-    for (size_t column = 0; column < widths.size(); ++column) {
-      fmt::print("{:{}}  ", row[column], widths[column]);
-    }
-    fmt::print("{}\n", row.back());
-  }
-}
-
 std::string get_manager_state(const ManagerAnswer& manager) {
   if (!manager.status.ok()) return "down";
   return manager.status->is_leader ? "leader" : "up";

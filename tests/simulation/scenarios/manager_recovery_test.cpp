@@ -138,6 +138,7 @@ TEST_F(ManagerRecoveryTest, EntriesOfDeletedDirectoryArePrivateInLostAndFound) {
   run_for(1min);
   require_ok(get_simulator().run_task(names.rename_entry({}, {"/old/file"}, {"/moved"})));
   require_ok(get_simulator().run_task(names.remove_directory({}, {"/old"})));
+  run_for(1s);  // Until the servers know of the deletion.
   lose_manager_data(*cluster_);
   run_recovery();
   expect_found_file(inode);

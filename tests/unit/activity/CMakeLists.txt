@@ -1,0 +1,1 @@
+ldfs_add_test(activity_test ldfs_activity)
