@@ -32,3 +32,6 @@ The alternatives were rejected by reasoning, without being built.
 - A backup from the same leader's term had the servers' map revision, so it was accepted and reused inode numbers.
   Each update of the copy now raises the revision, and a starting manager asks the servers for inodes that etcd has not
   allocated. A server that is down at that moment is not asked.
+- A server registered with the map revision of its store, which is durable only after up to a second. Once restarts became
+  that fast, `test_sole_manager_on_an_old_disk_serves_nothing` failed: an old manager was accepted and changed epochs. The
+  registration now uses the journal's revisions too.

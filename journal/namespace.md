@@ -52,3 +52,14 @@ On an idle machine, with three managers and the check for two voters after each 
 
 The first gRPC version kept HTTP/1.1 for the JSON calls, and no cluster started until both used HTTP/2; libcurl apparently
 reused the HTTP/1.1 connection for gRPC.
+
+## Long ranges
+
+etcd 3.4 visits every key of a range, whatever the limit, so paging to the end of a range is quadratic. A listing of 60,000
+entries visited each key 117 times, and its transactions were those of all other requests. Hashed keys would have needed a
+migration and lost the order by name. `RangeCursor` instead limits each read to the common prefix of the previous page, and
+widens it after a short page; a test asserts fewer than 20 visits per key. Listings also got their own batcher.
+
+A new leader read the whole set of deleted inodes, in the same quadratic way, and sent it to every server before its first
+failover. It now uses at once the servers that report having the set. Merging sets one interval at a time was quadratic too: the
+scenario with 500,000 intervals did not end in 80 s until the store merged whole sets, and then took about 4 s.

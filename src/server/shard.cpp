@@ -37,7 +37,7 @@ Task<StatusOr<Shard::StoredState>> Shard::open_store(uint32_t shard_count) {
   recovery_ = std::make_unique<RecoveryService>(runtime_, disk_, *store_, options_, credential_,
                                                 shard_index_, shard_count);
   LDFS_CO_RETURN_IF_ERROR(co_await recovery_->start());
-  co_return StoredState{store_->get_disk_id(), store_->get_map_revision()};
+  co_return StoredState{store_->get_disk_id(), recovery_->find_map_revision()};
 }
 
 void Shard::start_serving(Member self, const MapDelta& map) {

@@ -114,11 +114,10 @@ StatusOr<PlacementState> rebuild_placement(const CollectedState& collected,
                                            InodeId boundary_inode) {
   auto servers = rebuild_servers(collected);
   LDFS_RETURN_IF_ERROR(servers.status());
-  MapDelta map{.revision = collected.map_revision};
+  MapDelta map{.revision = collected.map_revision + kRevisionMargin};
   std::set<ServerId> present_servers;
   std::map<GroupId, std::vector<GroupCopy>> copies;
   for (const auto& [entry, mode, disk_id] : *servers) {
-    map.revision = std::max(map.revision, entry.revision);
     const auto disk = collected.disks.find(entry.name);
     if (disk == collected.disks.end()) continue;
     present_servers.insert(entry.id);
@@ -139,12 +138,10 @@ StatusOr<PlacementState> rebuild_placement(const CollectedState& collected,
   for (const auto& [id, group] : collected.journals.groups) {
     map.groups.resize(id);
     map.groups.push_back(convert_from_stored(group));
-    map.revision = std::max(map.revision, group.revision);
   }
   map.groups.resize(
       std::max<size_t>({map.groups.size(), copies.empty() ? 0 : copies.rbegin()->first + 1,
                         group_counts.empty() ? 0 : *group_counts.rbegin()}));
-  map.revision += kRevisionMargin;
   for (GroupId id = 0; GroupEntry & group : map.groups) {
     group.id = id++;
     group.revision = map.revision;

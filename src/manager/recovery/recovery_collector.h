@@ -31,7 +31,7 @@ struct CollectedDisk {
 
 struct CollectedState {
   RecoveryState journals;
-  Revision map_revision = 0;                   // The highest of any store.
+  Revision map_revision = 0;                   // The highest of any shard.
   std::map<std::string, CollectedDisk> disks;  // By server name.
   std::optional<NamespaceImage> image;         // The newest.
 };

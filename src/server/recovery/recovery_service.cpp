@@ -76,6 +76,14 @@ void RecoveryService::record_group(const GroupEntry& group) {
   files_.handle_group_change(group.id);
 }
 
+Revision RecoveryService::find_map_revision() const {
+  const RecoveryState& state = journal_.get_state();
+  Revision revision = store_.get_map_revision();
+  for (const auto& [id, server] : state.servers) revision = std::max(revision, server.revision);
+  for (const auto& [id, group] : state.groups) revision = std::max(revision, group.revision);
+  return revision;
+}
+
 Task<> RecoveryService::delete_inodes(InodeSet inodes) {
   inodes = inodes.subtract(store_.get_deleted_inodes());
   if (inodes.empty()) co_return;
@@ -151,7 +159,7 @@ Task<StatusOr<Payload>> RecoveryService::handle(ReadRecoveryDataRequest request)
 
 RecoveryReport RecoveryService::make_report(std::vector<NamespaceCopyId> copies) const {
   RecoveryReport report{.journal = journal_.get_state().make_record(),
-                        .map_revision = store_.get_map_revision(),
+                        .map_revision = find_map_revision(),
                         .copies = std::move(copies)};
   for (const GroupId group : store_.list_groups()) {
     report.groups.push_back({group, store_.get_coverage(group)});

@@ -32,6 +32,8 @@ class RecoveryService {
   // Records the deletion, and then deletes the data from the store.
   Task<> delete_inodes(InodeSet inodes);
 
+  // The highest revision on the disk. The store's own may be a second old, the journal's is not.
+  Revision find_map_revision() const;
   FileRecorder& get_files() { return files_; }
 
  private:

@@ -230,6 +230,28 @@ TEST_F(ManagerRecoveryTest, BackupOlderThanTheLastFileIsRefusedUntilRecovery) {
   expect_found_file(inode);
 }
 
+TEST_F(ManagerRecoveryTest, ServersRefuseBackupAfterCrashRightAfterEpochChange) {
+  const KeyValueDatabase backup = get_simulator().get_database();
+  ServerNode& failed_server = find_member(0);
+  failed_server.kill();
+  wait_for_failover(failed_server);
+  const InodeId inode = write_file("/newer");
+  lose_manager_data(*cluster_);
+  get_simulator().get_database().replace_contents(backup.get_entries(), backup.get_revision());
+  proxy_->add_observer({MessageType::kSeal}, [this](const ObservedMessage&) {
+    EXPECT_GT(get_probe_count("manager.rollback_detected"), 0);
+  });
+  for (ServerNode& server : cluster_->get_servers()) {
+    if (server.is_running()) server.restart();
+  }
+  cluster_->get_managers().front().start();
+  run_for(5s);
+  failed_server.start();
+  lose_manager_data(*cluster_);
+  run_recovery();
+  expect_found_file(inode);
+}
+
 TEST_F(ManagerRecoveryTest, StatusReportsOutdatedCopy) {
   for (ServerNode& server : cluster_->get_servers()) server.kill();
   require_ok(cluster_->wait_for_status([](const ClusterStatus& status) {
