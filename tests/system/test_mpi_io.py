@@ -33,9 +33,16 @@ def check_semantics(mpi, case, directories, **variables):
     return run_ranks(mpi, build_application("mpiio_semantics", mpi), case, *paths, **variables)
 
 
+@pytest.mark.parametrize(("mpi", "first_seed"), [("mpich", 0), ("openmpi", 1000)])
+def test_random_calls_match_a_model(mounts, mpi, first_seed):
+    paths = [mount / "file" for mount in mounts]
+    run_ranks(mpi, build_application("mpiio_property", mpi), str(first_seed), "40", *paths)
+    assert not list(mounts[0].iterdir())
+
+
 @for_each_mpi
 def test_results_and_errors(mounts, mpi):
-    for case in ("open", "memory_limit"):
+    for case in ("open", "shared_pointer", "memory_limit"):
         check_semantics(mpi, case, mounts)
     assert "write failed: No space" in check_semantics(mpi, "failure_of_one_rank", mounts)
     messages = check_semantics(mpi, "refusals", mounts)
