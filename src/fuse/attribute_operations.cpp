@@ -97,8 +97,16 @@ Status request_new_lookup_if_deleted(const Status& status) {
 
 Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Location location) {
   RecentLookups& recent = file_system.get_recent_lookups();
-  if (const auto guess = co_await recent.guess_attributes(location, request.get_thread_id())) {
-    request.reply_entry(*guess, file_system.get_kernel_cache().get_last_size(guess->layout.inode));
+  std::optional<Attributes> known =
+      co_await recent.guess_attributes(location, request.get_thread_id());
+  if (OpenGrants::is_grant(location.path)) {
+    const StatusOr<Attributes> granted = file_system.get_open_grants().present_grant(
+        location.path, request.get_thread_id(), request.get_uid());
+    LDFS_CO_RETURN_IF_ERROR(granted.status());
+    known = *granted;
+  }
+  if (known) {
+    request.reply_entry(*known, file_system.get_kernel_cache().get_last_size(known->layout.inode));
     co_return OkStatus();
   }
   const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(

@@ -23,7 +23,8 @@ FileSystem::FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& c
       client_(loop.get_runtime(), {config, &io_loops}),
       sizes_(clock_, client_, kernel_cache_, timeout_),
       space_cache_(clock_, get_namespace().get_channel()),
-      preload_regions_(loop) {}
+      preload_regions_(loop),
+      open_grants_(clock_, config.credential.secret) {}
 
 CallContext FileSystem::make_context(const FuseRequest& request) const {
   if (role_ == Role::kUser) return {timeout_};
@@ -33,8 +34,14 @@ CallContext FileSystem::make_context(const FuseRequest& request) const {
 Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Location location,
                                                  OpenParameters parameters) {
   const TimePoint start_time = clock_.now();
-  const StatusOr<OpenReply> opened =
-      co_await get_namespace().open_file(make_context(request), std::move(location), parameters);
+  StatusOr<OpenReply> opened;
+  if (auto granted = open_grants_.redeem_grant(request.get_thread_id(), request.get_uid(), location,
+                                               parameters)) {
+    opened = *std::move(granted);
+  } else {
+    opened =
+        co_await get_namespace().open_file(make_context(request), std::move(location), parameters);
+  }
   LDFS_CO_RETURN_IF_ERROR(opened.status());
   const StatusOr<OpenResult> result = co_await add_file(*opened, start_time);
   if (result.ok() && parameters.can_write && request.get_uid() != 0) {
@@ -51,6 +58,7 @@ Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint star
   std::shared_ptr<OpenInode>& inode = open_inodes_[opened.attributes.layout.inode];
   if (!inode) inode = std::make_shared<OpenInode>(opened.attributes, opened.capability);
   ++inode->handle_count;
+  inode->is_created = opened.is_created;
   if (opened.capability.can_read && opened.capability.can_write && !inode->page_originals) {
     inode->page_originals.emplace();
   }

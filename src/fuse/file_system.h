@@ -5,6 +5,7 @@
 #include "fuse/directory_stream.h"
 #include "fuse/fuse_request.h"
 #include "fuse/open_file.h"
+#include "fuse/open_grants.h"
 #include "fuse/preload_regions.h"
 #include "fuse/recent_lookups.h"
 #include "fuse/size_reporter.h"
@@ -30,6 +31,7 @@ class FileSystem {
   KernelCache& get_kernel_cache() { return kernel_cache_; }
   WorkerPool& get_disk_worker() { return disk_worker_; }
   SizeReporter& get_sizes() { return sizes_; }
+  OpenGrants& get_open_grants() { return open_grants_; }
   RecentLookups& get_recent_lookups() { return recent_lookups_; }
   SpaceCache& get_space_cache() { return space_cache_; }
   PreloadRegions& get_preload_regions() { return preload_regions_; }
@@ -72,6 +74,7 @@ class FileSystem {
   SizeReporter sizes_;
   SpaceCache space_cache_;
   PreloadRegions preload_regions_;
+  OpenGrants open_grants_;
   uint64_t next_handle_ = 1;
   absl::flat_hash_map<uint64_t, std::shared_ptr<OpenFile>> files_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> open_inodes_;

@@ -16,6 +16,7 @@ struct OpenInode {
   uint64_t change_count = 0;
   uint64_t marked_change_count = 0;
   bool has_appender = false;
+  bool is_created = false;  // By its last open.
   bool has_unprivileged_writer = false;
   TruncateGuard truncate_guard;
   std::optional<PageOriginals> page_originals;  // Set once a handle allows a writable mapping.

@@ -91,6 +91,23 @@ Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request,
   co_return OkStatus();
 }
 
+void reply_struct(FuseRequest& request, const auto& output) {
+  request.reply_ioctl(0,
+                      Buffer::copy_from({reinterpret_cast<const char*>(&output), sizeof(output)}));
+}
+
+void reply_open_grant(FileSystem& file_system, FuseRequest& request, const OpenFile& file) {
+  const OpenInode& inode = file.get_inode();
+  const OpenReply opened{.attributes = inode.attributes,
+                         .capability = file.get_capability(),
+                         .is_created = inode.is_created && inode.change_count == 0};
+  const std::string name = file_system.get_open_grants().issue_grant(opened, request.get_uid());
+  preload::OpenGrant grant{.stripe_size = opened.capability.layout.stripe_size};
+  LDFS_CHECK(OpenGrants::is_grant(name) && name.size() < grant.name.size());
+  std::ranges::copy(name, grant.name.begin());
+  reply_struct(request, grant);
+}
+
 }  // namespace
 
 Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t handle,
@@ -100,12 +117,15 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
     std::memcpy(&transfer, input.data(), sizeof(transfer));
     co_return co_await serve_transfer(file_system, request, file_system.get_file(handle), transfer);
   }
+  if (command == preload::kGetOpenGrant) {
+    reply_open_grant(file_system, request, *file_system.get_file(handle));
+    co_return OkStatus();
+  }
   if (command != preload::kGetEndpoint)
     co_return make_error(ENOTTY, "unknown ioctl {:#x}", command);
   const StatusOr<preload::Endpoint> endpoint = file_system.get_preload_regions().open_endpoint();
   LDFS_CO_RETURN_IF_ERROR(endpoint.status());
-  request.reply_ioctl(
-      0, Buffer::copy_from({reinterpret_cast<const char*>(&*endpoint), sizeof(*endpoint)}));
+  reply_struct(request, *endpoint);
   co_return OkStatus();
 }
 

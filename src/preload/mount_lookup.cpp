@@ -54,28 +54,32 @@ bool is_mount_descriptor(int descriptor) {
          is_mount_device(status);
 }
 
-bool find_mount_point(const char* path, PathBuffer& mount_point) {
+std::optional<MountPath> find_mount_path(const char* path) {
   // The first component is the working directory or the root.
   PathBuffer full_path;
   if (std::snprintf(full_path.data(), full_path.size(), "%s%s", path[0] == '/' ? "/." : "./",
                     path) >= PATH_MAX) {
-    return false;
+    return std::nullopt;
   }
   int link_count = 0;
   for (size_t end = 0; full_path[end] != '\0';) {
     const size_t begin = end + std::strspn(&full_path[end], "/");
     end = begin + std::strcspn(&full_path[begin], "/");
-    mount_point = full_path;
+    PathBuffer mount_point = full_path;
     mount_point[end] = '\0';
     struct statx status;
     if (!read_cached_status(AT_FDCWD, mount_point.data(), AT_SYMLINK_NOFOLLOW, status)) break;
-    if (is_mount_device(status)) return true;
+    if (is_mount_device(status)) {
+      MountPath result{.mount_point = mount_point};
+      std::strcpy(result.remainder.data(), &full_path[end]);
+      return result;
+    }
     if (!S_ISLNK(status.stx_mode)) continue;
     if (++link_count > kMaxLinkCount) break;
     if (!expand_link(mount_point.data(), full_path, begin, end)) break;
     end = 0;
   }
-  return false;
+  return std::nullopt;
 }
 
 }  // namespace ldfs::preload

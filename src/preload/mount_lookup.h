@@ -3,6 +3,7 @@
 
 #include <array>
 #include <climits>
+#include <optional>
 
 #pragma GCC visibility push(default)  // For the MPI-IO backends.
 namespace ldfs::preload {
@@ -11,9 +12,13 @@ using PathBuffer = std::array<char, PATH_MAX>;
 
 bool is_mount_descriptor(int descriptor);
 
-// Resolves `path` until it enters a mount, and stores the first directory there in `mount_point`.
-// Returns false if it enters none. The rest of `path` need not exist, and may leave the mount.
-bool find_mount_point(const char* path, PathBuffer& mount_point);
+struct MountPath {
+  PathBuffer mount_point;  // Or the working directory, for a relative path that starts on a mount.
+  PathBuffer remainder;    // It need not exist, and may leave the mount again.
+};
+
+// Resolves `path` until it enters a mount. Returns nothing if it enters none.
+std::optional<MountPath> find_mount_path(const char* path);
 
 }  // namespace ldfs::preload
 #pragma GCC visibility pop

@@ -90,9 +90,8 @@ MpiFunction get_function(MpiCall& call, bool is_for_backend) {
 
 MpiFunction route_open(MpiCall& call, void* /*communicator*/, void* name) {
   const auto* const path = static_cast<const char*>(name);
-  PathBuffer mount_point;
   // Without the ABI, there is no way to return an error class or a null handle.
-  if (!has_backend() && path && find_mount_point(remove_driver_prefix(path), mount_point)) {
+  if (!has_backend() && path && find_mount_path(remove_driver_prefix(path))) {
     exit_with_error("MPI_File_open of %s is not supported: %s", path, load_error.data());
   }
   return get_function(call, has_backend());

@@ -64,6 +64,14 @@ inline constexpr unsigned kGetEndpoint = _IOR(0xd7, 0x6c, Endpoint);
 inline constexpr unsigned kTransfer = _IOW(0xd7, 0x6d, Transfer);
 inline constexpr size_t kIsIncomplete = size_t{1} << 30U;
 
+// A name under which the caller's other ranks open the same file; see fuse/open_grants.h.
+struct OpenGrant {
+  uint32_t stripe_size = 0;
+  std::array<char, 508> name{};
+};
+
+inline constexpr unsigned kGetOpenGrant = _IOR(0xd7, 0x6e, OpenGrant);
+
 // The message with which the mount process answers a connection.
 class AttachMessage {
  public:

@@ -8,7 +8,6 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/resource.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #define EXPECT(condition) check_condition(condition, #condition, __LINE__)
@@ -57,6 +56,17 @@ static void set_interleaved_view(MPI_File file, MPI_Offset displacement, MPI_Dat
   MPI_Type_free(&type);
 }
 
+// Returns the descriptor whose path contains `text`, or -1.
+static int find_descriptor(const char* text) {
+  for (int descriptor = 0; descriptor < 1000; descriptor++) {
+    char link_path[32], target[4096] = "";
+    sprintf(link_path, "/proc/self/fd/%d", descriptor);
+    if (readlink(link_path, target, sizeof(target) - 1) > 0 && strstr(target, text))
+      return descriptor;
+  }
+  return -1;
+}
+
 static int handler_call_count;
 
 static void count_handler_call(MPI_File* file, int* error_code, ...) {
@@ -70,9 +80,14 @@ static void check_open(void) {
   MPI_File other_file;
   EXPECT_CLASS(try_open(MPI_MODE_RDONLY, &other_file), MPI_ERR_NO_SUCH_FILE);
   EXPECT(other_file == MPI_FILE_NULL && handler_call_count == 1);
+  if (rank == 1) {  // The creation must wait for this.
+    usleep(100000);
+    unlink(path);
+  }
   MPI_File file = create_file(MPI_MODE_WRONLY);
   EXPECT_CLASS(MPI_File_read(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE), MPI_ERR_ACCESS);
   EXPECT(handler_call_count == 2);
+  EXPECT(find_descriptor(rank == 0 ? path : "/.ldfs-grant-") >= 0);
   EXPECT_CLASS(try_open(MPI_MODE_RDONLY | MPI_MODE_CREATE, &other_file), MPI_ERR_AMODE);
   EXPECT_CLASS(try_open(rank ? MPI_MODE_RDWR : MPI_MODE_RDONLY, &other_file), MPI_ERR_NOT_SAME);
   EXPECT_CLASS(try_open(MPI_MODE_RDWR | MPI_MODE_CREATE | MPI_MODE_EXCL, &other_file),
@@ -97,17 +112,6 @@ static void check_open(void) {
   EXPECT(file == MPI_FILE_NULL && access(path, F_OK) != 0);
 }
 
-// Makes this rank's writes to the file fail with ENOSPC, and its reads with EBADF.
-static void replace_descriptor(void) {
-  struct stat file_status, status;
-  EXPECT(stat(path, &file_status) == 0);
-  int descriptor = 0;
-  while (fstat(descriptor, &status) != 0 || status.st_dev != file_status.st_dev) {
-    EXPECT(++descriptor < 1000);
-  }
-  EXPECT(dup2(open("/dev/full", O_WRONLY), descriptor) == descriptor);
-}
-
 // Rank 0 is also the aggregator of these calls.
 static void check_failure_of_one_rank(void) {
   static int values[100000];
@@ -115,7 +119,8 @@ static void check_failure_of_one_rank(void) {
   MPI_File file = create_file(MPI_MODE_RDWR);
   EXPECT_CLASS(MPI_File_write_all(file, values, rank == 2 ? -1 : 1, MPI_INT, &status),
                MPI_ERR_COUNT);
-  if (rank == 0) replace_descriptor();
+  // From here on, its writes fail with ENOSPC and its reads with EBADF.
+  if (rank == 0) dup2(open("/dev/full", O_WRONLY), find_descriptor(path));
   EXPECT_CLASS(MPI_File_write_ordered(file, values, 100000, MPI_INT, &status), MPI_ERR_NO_SPACE);
   set_interleaved_view(file, 0, MPI_INT);
   const int count = rank == 0 ? 0 : 10000;

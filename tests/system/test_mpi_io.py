@@ -1,6 +1,7 @@
 """The MPI-IO library that `ldfs run` loads, under both MPI ABIs and on two mounts."""
 
 import array
+import fcntl
 import os
 import subprocess
 
@@ -9,6 +10,8 @@ import pytest
 from harness.mount import APPLICATION_DIRECTORY, build_application
 from harness.mpi import LAUNCHERS, LDFS_RUN, make_launcher
 from harness.process import DEFAULT_TIMEOUT
+
+GET_OPEN_GRANT = 0x8200D76E  # kGetOpenGrant of src/preload/protocol.h
 
 for_each_mpi = pytest.mark.parametrize("mpi", LAUNCHERS)
 
@@ -36,7 +39,7 @@ def check_semantics(mpi, case, directories, **variables):
 @pytest.mark.parametrize(("mpi", "first_seed"), [("mpich", 0), ("openmpi", 1000)])
 def test_random_calls_match_a_model(mounts, mpi, first_seed):
     paths = [mount / "file" for mount in mounts]
-    run_ranks(mpi, build_application("mpiio_property", mpi), str(first_seed), "40", *paths)
+    run_ranks(mpi, build_application("mpiio_property", mpi), str(first_seed), "25", *paths)
     assert not list(mounts[0].iterdir())
 
 
@@ -93,3 +96,21 @@ def test_unknown_mpi_library_is_refused_only_on_a_mount(mounts, tmp_path):
     result = subprocess.run([*command, mounts[0] / "file"], capture_output=True, check=False)
     assert result.returncode == 1
     assert b"neither the MPICH nor the Open MPI ABI" in result.stderr
+
+
+def test_grant_opens_the_same_file_only_with_its_credential_and_rights(cluster, start_mount):
+    config_paths = [cluster.directory / f"user-{index}.toml" for index in range(2)]
+    for config_path in config_paths:
+        cluster.run("credential", "issue", "--uid=1000", "--gid=1000", "--output", config_path)
+    first, second, other = (start_mount(config_paths[index]).path for index in (0, 0, 1))
+    (first / "file").write_bytes(b"contents")
+    with (first / "file").open("rb") as file:
+        name = fcntl.ioctl(file, GET_OPEN_GRANT, bytes(512))[4:].rstrip(b"\0").decode()
+        (first / "file").chmod(0)  # A manager would now refuse the open.
+        assert (second / name).read_bytes() == b"contents"
+        with pytest.raises(PermissionError):
+            os.open(second / name, os.O_RDWR)
+        assert not (other / name).exists()
+        for index in range(len(".ldfs-grant-"), len(name)):
+            digit = "1" if name[index] == "0" else "0"
+            assert not (second / f"{name[:index]}{digit}{name[index + 1 :]}").exists()

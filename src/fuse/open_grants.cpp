@@ -1,0 +1,63 @@
+#include "fuse/open_grants.h"
+
+#include <absl/strings/escaping.h>
+
+#include <climits>
+
+#include "protocol/cryptography.h"
+
+namespace ldfs {
+namespace {
+
+constexpr std::string_view kPrefix = ".ldfs-grant-";
+// A rank whose node's clock is further ahead opens the file by its path.
+constexpr Duration kGrantLifetime = 60s;
+
+}  // namespace
+
+bool OpenGrants::is_grant(std::string_view name) {
+  return name.size() > NAME_MAX && name.starts_with(kPrefix);
+}
+
+std::string OpenGrants::issue_grant(OpenReply opened, uint32_t uid) const {
+  Grant grant{std::move(opened), uid, clock_.get_wall_time().time_since_epoch() + kGrantLifetime};
+  grant.signature = compute_signature(grant);
+  return std::string(kPrefix) + absl::BytesToHexString(encode(grant));
+}
+
+StatusOr<Attributes> OpenGrants::present_grant(std::string_view name, pid_t thread_id,
+                                               uint32_t uid) {
+  const std::string digits(name.substr(kPrefix.size()));
+  const StatusOr<Grant> grant = decode<Grant>(absl::HexStringToBytes(digits));
+  if (!grant.ok() || !are_keys_equal(grant->signature, compute_signature(*grant)) ||
+      grant->uid != uid || is_expired(*grant)) {
+    return make_error(ENOENT, "the grant has expired, or is for another credential or user");
+  }
+  absl::erase_if(presented_grants_, [&](const auto& entry) { return is_expired(entry.second); });
+  presented_grants_.insert_or_assign(thread_id, *grant);
+  return grant->opened.attributes;
+}
+
+std::optional<OpenReply> OpenGrants::redeem_grant(pid_t thread_id, uint32_t uid,
+                                                  const Location& location,
+                                                  const OpenParameters& parameters) {
+  const auto entry = presented_grants_.extract(thread_id);
+  if (!entry || entry.mapped().uid != uid || is_expired(entry.mapped())) return std::nullopt;
+  const OpenReply& opened = entry.mapped().opened;
+  const Capability& capability = opened.capability;
+  if (location != Location{.base = capability.layout.inode} ||
+      parameters.can_read != capability.can_read || parameters.can_write != capability.can_write) {
+    return std::nullopt;
+  }
+  return opened;
+}
+
+Key OpenGrants::compute_signature(const Grant& grant) const {
+  return sign_values(secret_, "open grant", grant.opened, grant.uid, grant.expiry_time);
+}
+
+bool OpenGrants::is_expired(const Grant& grant) const {
+  return clock_.get_wall_time().time_since_epoch() > grant.expiry_time;
+}
+
+}  // namespace ldfs
