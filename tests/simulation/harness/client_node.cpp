@@ -8,6 +8,7 @@ namespace {
 using enum check::OperationKind;
 
 constexpr auto kInvalidByte = static_cast<char>(check::kInvalidPattern % 256);
+constexpr Duration kMaxQueueDelay = 2ms;
 constexpr uint64_t kUnusedTag = UINT64_MAX;
 
 check::Operation add_description(const ClientFile& file, check::Operation operation) {
@@ -29,11 +30,12 @@ std::string make_content(uint64_t tag, ByteRange range) {
 }
 
 ClientNode::ClientNode(Simulator& simulator, HistoryRecorder& recorder, uint32_t index,
-                       ClientOptions options)
+                       ClientOptions options, uint32_t loop_count)
     : Node(simulator, fmt::format("client-{}", index)),
       recorder_(recorder),
       index_(index),
-      options_(std::move(options)) {}
+      options_(std::move(options)),
+      loop_count_(loop_count) {}
 
 void ClientNode::set_application(std::function<void()> application) {
   application_ = std::move(application);
@@ -155,6 +157,8 @@ RecordedCall ClientNode::record_call(InodeId inode, check::Operation operation) 
 }
 
 void ClientNode::start_program() {
+  loops_.emplace(process_, loop_count_, kMaxQueueDelay);
+  options_.io_loops = &io_loops_.emplace(*loops_, /*min_call_count=*/3);
   client_.emplace(process_.get_runtime(), options_);
   if (application_) application_();
 }
@@ -162,6 +166,8 @@ void ClientNode::start_program() {
 void ClientNode::destroy_program() {
   tasks_.cancel_all();
   client_.reset();
+  io_loops_.reset();
+  loops_.reset();
 }
 
 Task<Status> ClientNode::run_recorded(InodeId inode, check::Operation operation,

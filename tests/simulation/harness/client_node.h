@@ -1,8 +1,10 @@
 #pragma once
 
 #include "client/client.h"
+#include "runtime/io_loops.h"
 #include "simulation/harness/history_recorder.h"
 #include "simulation/harness/node.h"
+#include "simulator/simulated_loop_group.h"
 
 namespace ldfs {
 
@@ -31,8 +33,8 @@ using PendingResult = std::shared_ptr<std::optional<T>>;
 // A client whose calls are recorded in the history.
 class ClientNode final : public Node {
  public:
-  ClientNode(Simulator& simulator, HistoryRecorder& recorder, uint32_t index,
-             ClientOptions options);
+  ClientNode(Simulator& simulator, HistoryRecorder& recorder, uint32_t index, ClientOptions options,
+             uint32_t loop_count);
 
   // Runs `application` now and after each restart.
   void set_application(std::function<void()> application);
@@ -84,6 +86,9 @@ class ClientNode final : public Node {
   uint32_t index_;
   ClientOptions options_;
   std::function<void()> application_;
+  uint32_t loop_count_;
+  std::optional<SimulatedLoopGroup> loops_;
+  std::optional<IoLoops> io_loops_;
   std::optional<Client> client_;
   TaskGroup tasks_;
 };

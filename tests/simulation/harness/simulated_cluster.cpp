@@ -91,7 +91,8 @@ ClientNode& SimulatedCluster::add_client(std::optional<Credential> credential) {
   ClientOptions client = options_.client;
   client.config.manager_addresses = manager_addresses_;
   client.config.credential = credential ? *std::move(credential) : issue_credential(Role::kUser, 0);
-  return start_node(clients_.emplace_back(simulator_, recorder_, clients_.size(), client));
+  return start_node(clients_.emplace_back(simulator_, recorder_, clients_.size(), client,
+                                          options_.client_loop_count));
 }
 
 Credential SimulatedCluster::issue_credential(Role role, uint32_t uid) {

@@ -22,6 +22,7 @@ struct ClusterOptions {
                                  .segment_bytes = 64 * kKiB}};
   ManagerOptions manager{.groups_per_server = 2};
   ClientOptions client;
+  uint32_t client_loop_count = 1;  // A mount has several.
   DiskDecorator decorate_disk;
   ServerTopology topology;
 };

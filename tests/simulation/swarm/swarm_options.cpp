@@ -109,6 +109,7 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
                               .shard_count = random.draw_choice({1U, 2U, 2U, 3U}),
                               .max_queue_delay = random.draw_choice<Duration>({100us, 2ms, 30ms})};
   // Each shard has its own reserve.
+  options.cluster.client_loop_count = options.cluster.topology.loop_count;
   options.cluster.server.store.capacity_bytes *= options.cluster.topology.shard_count;
   if (options.mode == SwarmMode::kFullCluster)
     options.workload.max_file_size *=
