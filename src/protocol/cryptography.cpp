@@ -12,6 +12,7 @@ namespace ldfs {
 namespace {
 
 constexpr size_t kMaxCachedSecrets = 28'000;
+constexpr size_t kContextCount = 8;
 constexpr Key kBasePoint{9};
 
 struct OpenSslDeleter {
@@ -90,12 +91,16 @@ class CryptoContext {
   absl::flat_hash_map<std::pair<Key, Key>, std::optional<Key>> secrets_;
 };
 
-// Calls `use` with the process's context, or with a temporary one if that is locked, since its
-// owner may not exist after fork(). It is not thread-local and never destroyed, because
+// Calls `use` with one of the process's contexts, or with a temporary one if all are locked, since
+// their owners may not exist after fork(). They are not thread-local and never destroyed, because
 // applications write files from exit handlers, which run after thread-local destructors.
 std::optional<Key> use_context(absl::FunctionRef<std::optional<Key>(CryptoContext&)> use) {
-  static auto* const shared = new std::pair<std::mutex, CryptoContext>();
-  if (const std::unique_lock lock{shared->first, std::try_to_lock}) return use(shared->second);
+  static auto* const pool =
+      new std::array<std::pair<std::mutex, std::optional<CryptoContext>>, kContextCount>();
+  for (auto& [mutex, context] : *pool) {
+    if (const std::unique_lock lock{mutex, std::try_to_lock})
+      return use(context ? *context : context.emplace());
+  }
   CryptoContext temporary;
   return use(temporary);
 }
