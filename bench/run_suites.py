@@ -28,6 +28,8 @@ SUITES: dict[str, Callable[[Path], Figures]] = {
     "routes": throughput.measure_routes,
     "ingest": throughput.measure_ingest,
     "mount": mount.measure_mount,
+    "one-mount": mount.measure_one_mount,
+    "opens": mount.measure_opens,
     "mpi-io": applications.measure_mpi_io,
     "fortran": applications.measure_fortran,
     "names": mount.measure_names,

@@ -26,7 +26,63 @@ kernel ignores that call's reply if any other reply arrived meanwhile. HDF5 woul
 nothing. One of a byte works, but locks a page whose holder may be waiting for the event loop, and could cache that byte. So it
 is sent from a second thread, with a null source. docs/applications.md lists what remains.
 
-## Other choices
+## Identifying the call
+
+The announcement rule lost data. `fallocate` and `copy_file_range` send the same `getxattr`, so a failed `io_submit` after
+either passed as a real truncate. Rejecting `/proc/TID/syscall` for its permission was wrong: the usual mount runs as root.
+The mount now uses both. `/proc` decides for `ftruncate` and `io_submit`; the announcement, which those two calls now consume,
+decides for io_uring and for callers that cannot be traced. The file reads "running" until the caller sleeps, so it is polled.
+
+The same file shows `RWF_APPEND`, which the kernel does not pass on. Only a write that ends beyond a lower bound of the cached
+size needs the check. io_uring's flags cannot be read, so that case remains.
+
+## `lseek(SEEK_END)`
+
+The kernel discards the call's own reply if it took another meanwhile, and then returns the other's size.
+
+| Option | Result |
+|---|---|
+| A new node id for each lookup | Not built. Measured elsewhere: 128 concurrent opens took 0.74 s against 0.1 s. Open files would also show as deleted in `/proc`. |
+| Discard the other replies with an invalidation | Not built: it can discard the reply of a seek that the mount has not read yet. |
+| Hold other replies until the seek has its size, and raise the cached size to it | Exact for a growing file. We expected the remaining window for a shrinking one to be negligible, but the first test of it failed: resuming a server releases both calls at once. |
+| **Also `stat` the caller's descriptor twice from a thread of the mount** | Chosen. Only a reply can lower the size. It runs only if a larger size was reported before. |
+
+A preloaded write beyond the cached size now raises it before it returns, so an asynchronous read finds it.
+
+## Extending writes
+
+With an exact `SEEK_END`, the rejected idea of a very large cached size became usable in a narrow form. The mount raises the size
+by 1 TiB while it holds a write, and so the inode lock, and only after two threads have extended the file and none has appended.
+Any later reply lowers it again. [client-io-loops.md](client-io-loops.md) has the gain.
+
+## Mappings
+
+Page faults are served, and `sendfile` and `splice` are refused by their call number. Python maps read-only with `MAP_SHARED` on
+an `O_RDWR` descriptor, which needs `FUSE_DIRECT_IO_ALLOW_MMAP`. That flag also admits writable shared mappings, and no request
+announces them.
+
+| Writable shared mappings | Result |
+|---|---|
+| Fail the writeback | Silent loss for programs that do not check `msync`. |
+| Fail the page fault | `SIGBUS` in linkers, which used to fall back after `ENODEV`. |
+| Write the pages | Reverts other nodes' bytes in those pages. |
+| **Write the bytes that differ from a copy of the page as it was read** | Chosen. The copies are in a temporary file, so memory is bounded. |
+
+Linux 7.3 answers `sendfile` from a mapping's pages without a request. We found no way to prevent that: expiring pages would
+make running programs fault forever and still leave a window, and an exact method would make writers wait for mappers. The pages
+are dropped on each `open`, `mmap` and `close`, and by the preload library before the call.
+
+## Signals
+
+`dd` handles `SIGINT`, so ending only killed callers' calls was not enough. Failing on every signal would break programs with timers,
+since FUSE ignores `SA_RESTART`. The call is cancelled a second after the signal, because cancelling a write resets a shared connection.
+
+## pjdfstest
+
+With the special types taken out of its loops, so that they hide nothing, it found that writes kept the set-ID bits and that an
+unlinked file was unusable. What still fails creates a hard link or special file, or expects a directory's link count (`rename/24.t`).
+
+## Choices of release 0.1.0
 
 - Page cache reads are refused. `sendfile` and `MAP_PRIVATE` cannot be told apart, and serving either leaves outdated pages.
 - `O_APPEND` was refused at first, since writing at a freshly queried size loses concurrent appends. See append.md.

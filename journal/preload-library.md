@@ -22,7 +22,7 @@ The data cannot travel in the `ioctl` itself, whose argument is limited to 16 Ki
 - The mount was to raise the kernel's cached size after each write, with a store notification of zero bytes. The kernel ignores
   that, so the library calls `fstat` before the three calls that stop at the cached size.
 - Freeing a region when a socket closes would leave a descriptor in the application, which may close or replace it. The mount
-  watches a pidfd instead.
+  watched a pidfd instead. Linux 4.18 has none, so it now checks its attached processes once a second.
 - `read` stays with the kernel. Reserving the range with `lseek`, as `write` does, cannot be undone atomically after a short read.
 
 ## Figures

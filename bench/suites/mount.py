@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from harness.build import LDFS_PROGRAM
 from harness.cluster import Cluster
@@ -17,12 +18,15 @@ from suites.measurement import (
     remove_files,
     run_bench,
     start_cluster,
+    write_and_verify,
 )
 
 SIZE = 2 * GIB
 NAME_COUNT = 12_000
 # The kernel serializes a mount's creates and unlinks in one directory, so they need many mounts.
 MOUNT_COUNT = 128
+RECORD_SIZE = 47_008
+PREFIXES: dict[str, list[object]] = {"mount": [], "preload": ["run", "--", LDFS_PROGRAM]}
 
 
 def create_and_unlink(directory: Path, first_index: int) -> None:
@@ -55,15 +59,57 @@ def measure_mount(directory: Path) -> Figures:
         measure_rate([], [])  # Allocates the servers' segments.
         first_reference = measure_rate([], [])
         flags = [f"--posix={path}" for path in paths]
-        prefixes: dict[str, list[object]] = {"mount": [], "preload": ["run", "--", LDFS_PROGRAM]}
         rates = {}
-        for name, prefix in prefixes.items():
+        for name, prefix in PREFIXES.items():
             rates[f"{name}_presized"] = measure_rate(prefix, [*flags, "--presize"])
             rates[f"{name}_extending"] = measure_rate(prefix, flags)
         reference = (first_reference + measure_rate([], [])) / 2
         yield "c_api_mib_s", reference
         for name, rate in rates.items():
             yield f"{name}_ratio", rate / reference
+
+
+def run_ranks(cluster: Cluster, prefix: list[object], paths: list[Path], *arguments: object) -> Any:
+    """Run `ldfs bench` with a process for each rank, spread over the mounts at `paths`."""
+    flags = [f"--posix={path}" for path in paths]
+    return cluster.run_json(*prefix, "bench", *arguments, *flags, timeout=COMMAND_TIMEOUT_SECONDS)
+
+
+def measure_one_mount(_directory: Path) -> Figures:
+    """128 ranks on one mount, with 2 servers on tmpfs so that the mount is the limit."""
+    with (
+        start_cluster(Path("/dev/shm"), servers=2, capacity=24 * GIB) as cluster,
+        start_mounts(cluster, 1) as paths,
+    ):
+        write_and_verify(cluster, "/state", size=2 * SIZE)  # Allocates the servers' segments.
+        for name, prefix in PREFIXES.items():
+            remove_files(cluster, "/state")
+            for command, ranks in (("checkpoint", "--writers=128"), ("restore", "--readers=100")):
+                result = run_ranks(
+                    cluster, prefix, paths, command, "/state", ranks, f"--size={2 * SIZE}"
+                )
+                yield f"one_{name}_{command}_mib_s", result["mib_per_second"]
+
+
+def measure_opens(directory: Path) -> Figures:
+    """Each rank opens a new file with O_CREAT, writes one record and closes it; 64 servers."""
+    with start_cluster(directory, servers=64, managers=3, capacity=GIB // 2) as cluster:
+        result = write_and_verify(cluster, "/api", 4000, size=4000 * RECORD_SIZE)
+        yield "4000_clients_open_write_close_s", result["seconds"]
+        size = 2000 * RECORD_SIZE
+        with start_mounts(cluster, 32) as paths:
+            for name, prefix in PREFIXES.items():
+                result = run_ranks(
+                    cluster,
+                    prefix,
+                    paths,
+                    "checkpoint",
+                    f"/{name}",
+                    "--writers=2000",
+                    f"--size={size}",
+                )
+                run_bench(cluster, "restore", f"/{name}", readers=100, size=size)
+                yield f"2000_{name}_ranks_open_write_close_s", result["seconds"]
 
 
 def measure_names(directory: Path) -> Figures:

@@ -38,7 +38,7 @@ def measure_idle_connections(directory: Path) -> Figures:
 
 
 def measure_opens(cluster: Cluster) -> float:
-    """Each client opens with O_CREAT, connects to all servers and writes one byte of the file."""
+    """Each client opens with O_CREAT and writes one byte of the file."""
     result = write_and_verify(cluster, "/open", CLIENT_COUNT, size=CLIENT_COUNT, record_size=1)
     return float(result["seconds"])
 
@@ -53,8 +53,6 @@ def measure_scale(directory: Path) -> Figures:
     with start_cluster(directory, managers=3) as cluster:
         yield "4000_opens_s", measure_opens(cluster)
     with start_cluster(directory, servers=64, managers=3, capacity=GIB // 2) as cluster:
-        yield "4000_opens_with_256000_connections_s", measure_opens(cluster)
-
         result = write_and_verify(cluster, "/state", CLIENT_COUNT, size=SIZE)
         yield "scale_healthy_s", result["seconds"]
         yield "scale_healthy_max_ms", result["max_ms"]

@@ -102,3 +102,5 @@ def test_node_mount_checks_each_local_user(cluster, start_mount):
     assert is_allowed("cat secret && chmod 640 secret", 1000)
     assert is_allowed("cat secret && ! test -w secret", 2000, extra_groups=range(900, 1001))
     assert not is_allowed("cat secret", 2000)
+    assert is_allowed("touch program && chmod 6777 program", 1000)
+    assert is_allowed("{ echo x && test ! -u program -a ! -g program; } 1<> program", 2000)
