@@ -1,0 +1,18 @@
+if(LDFS_SANITIZERS)
+  return()
+endif()
+
+# Spin writes its verifier to the working directory, so each variant has its own.
+function(ldfs_add_model_test model variant error_count)
+  set(directory ${CMAKE_CURRENT_BINARY_DIR}/${model}_${variant})
+  file(MAKE_DIRECTORY ${directory})
+  add_test(NAME Model.${model}.${variant} WORKING_DIRECTORY ${directory}
+           COMMAND spin -D${variant} -run ${CMAKE_CURRENT_SOURCE_DIR}/${model}.pml)
+  set_tests_properties(Model.${model}.${variant} PROPERTIES
+                       PASS_REGULAR_EXPRESSION "errors: ${error_count}"
+                       FAIL_REGULAR_EXPRESSION "too small;pan:1: invalid end state")
+endfunction()
+
+ldfs_add_model_test(backup_read ALL_RULES 0)
+ldfs_add_model_test(backup_read NO_PENDING_CHECK 1)
+ldfs_add_model_test(backup_read NO_CONFIRMATION 1)
