@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "common/status.h"
+
 namespace ldfs {
 namespace {
 
@@ -24,6 +26,12 @@ uint64_t get_end_index(const SealResult& result) {
 }
 
 void start_next_epoch(GroupEntry& group, const std::vector<Member>& members) {
+  LDFS_CHECK(!members.empty() && members.size() <= kMaxReplicas + 1,
+             "group {} would have {} members", group.id, members.size());
+  for (const Member& member : members) {
+    LDFS_CHECK(std::ranges::count(members, member.server, &Member::server) == 1,
+               "group {} would have server {} twice", group.id, member.server);
+  }
   group.holders = list_copy_servers(group);
   std::erase_if(group.holders, [&](ServerId server) { return contains_server(members, server); });
   ++group.epoch;
@@ -61,6 +69,8 @@ TailCopy choose_tail(const GroupEntry& group, const std::vector<SealAnswer>& ans
       tail.source = sender.server;
     }
   }
+  LDFS_CHECK(tail.commit_index <= tail.end_index, "group {} would discard a committed record",
+             group.id);
   return tail;
 }
 
@@ -94,6 +104,8 @@ GroupEntry make_read_only_successor(GroupEntry group, const Member& member) {
 
 GroupEntry make_writable_successor(GroupEntry group, const std::vector<Member>& members,
                                    uint64_t end_index) {
+  LDFS_CHECK(group.epoch_ends.empty() || group.epoch_ends.back().epoch < group.write_epoch,
+             "epoch {} of group {} has an end index already", group.write_epoch, group.id);
   if (group.write_epoch != 0) group.epoch_ends.push_back({group.write_epoch, end_index});
   start_next_epoch(group, members);
   group.write_epoch = group.epoch;

@@ -120,6 +120,7 @@ Task<StatusOr<SealReply>> ControlService::handle(SealRequest request) {
 
 SealResult ControlService::describe_log(const GroupEntry& entry) const {
   if (!is_current(entry)) return {.is_superseded = true};
+  LDFS_CHECK(groups_.is_sealed(entry.id), "group {} reports a log that can still grow", entry.id);
   const uint64_t commit_index = context_.store.get_commit_index(entry.id, entry.write_epoch);
   uint64_t last_index = commit_index;
   while (context_.store.find_pending(entry.id, {entry.write_epoch, last_index + 1}) != nullptr) {

@@ -73,6 +73,8 @@ void GroupTable::update_store(const GroupEntry& entry) {
 
 void GroupTable::seal(GroupId group) {
   if (is_sealed(group)) return;
+  LDFS_CHECK(get_state(group).sealed_epoch <= get_entry(group).epoch,
+             "the epoch of group {} has decreased", group);
   get_state(group).sealed_epoch = get_entry(group).epoch;
   notify_change(group);
 }

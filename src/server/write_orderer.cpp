@@ -59,6 +59,7 @@ void WriteOrderer::submit(WriteAttempt attempt) {
 
 void WriteOrderer::advance(uint64_t durable_sequence) {
   if (!is_active_) return;
+  LDFS_CHECK(!groups_.is_sealed(group_), "group {} commits in a sealed epoch", group_);
   for (const WriteAttempt& attempt : log_->commit(durable_sequence)) {
     owner_.send_reply(attempt, std::nullopt);
   }
@@ -241,6 +242,8 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
   full_since_.reset();
   if (admission == Admission::kWaiting) return Outcome::kBlocked;
 
+  LDFS_CHECK(groups_.is_primary(group_) && groups_.is_active(group_, log_->get_epoch()),
+             "group {} orders a record outside its active epoch", group_);
   tickets_.consume(attempt.target, ticket);
   const WriteId write_id = attempt.write_id;
   const TimePoint start_time = attempt.get_start_time();
