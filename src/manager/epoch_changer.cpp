@@ -158,6 +158,9 @@ Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
   members.insert(members.end(), incomplete.begin(), incomplete.end());
   GroupEntry successor = make_writable_successor(tail.group, members, tail.end_index);
   successor.is_backfill_deferred = is_deferred;
+  // Backfill tries the holders in this order.
+  std::ranges::partition(successor.holders,
+                         [&](ServerId holder) { return change.context.view[holder].is_healthy(); });
   co_return successor;
 }
 

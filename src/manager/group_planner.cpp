@@ -51,6 +51,17 @@ bool is_trusted(const PlanningContext& context, ServerId server) {
          !absl::c_linear_search(context.avoided_servers, server);
 }
 
+// Whether `server` has stalled, and a holder can become complete without it. That takes a copy of
+// what the holder has missed, which is usually faster than waiting for the server to be down.
+bool can_merge_without(const PlanningContext& context, ServerId server) {
+  const auto is_healthy_target = [&](ServerId holder) {
+    return context.view[holder].is_healthy() && absl::c_linear_search(context.target, holder);
+  };
+  return context.view[server].is_stalled && !context.group.holders.empty() &&
+         std::ranges::any_of(list_copy_servers(context.group), is_healthy_target) &&
+         count_copies(context.group, context.view, /*needs_proof=*/false) > 0;
+}
+
 // Chooses the members of a writable epoch.
 class MemberSelector {
  public:
@@ -97,7 +108,7 @@ class MemberSelector {
     for (const bool needs_member : {true, false}) {
       const auto found = std::ranges::find_if(candidates_, [&](ServerId server) {
         return is_member(server) == needs_member && view_[server].is_complete(context_.group) &&
-               get_rank(server) != Rank::kIneligible;
+               get_rank(server) != Rank::kIneligible && !can_merge_without(context_, server);
       });
       if (found == candidates_.end()) continue;
       selected_.push_back(*found);
@@ -215,7 +226,8 @@ bool needs_writable_epoch(const PlanningContext& context, const std::vector<Memb
   const auto is_complete = [&](const Member& member) {
     return view[member.server].is_complete(group);
   };
-  if (is_complete(group.members.front()) && std::ranges::none_of(members, is_complete)) {
+  if (is_complete(group.members.front()) && std::ranges::none_of(members, is_complete) &&
+      !can_merge_without(context, group.members.front().server)) {
     return false;
   }
   return members.front() != group.members.front() ||
@@ -233,12 +245,15 @@ bool needs_read_only_epoch(const PlanningContext& context) {
 }
 
 // Leaves out suspected and stopping servers, which may never answer, if the others suffice.
+// Likewise an overloaded primary, whose tail would be the longest and the slowest to copy.
 bool choose_servers_to_seal(const PlanningContext& context, EpochPlan& plan) {
   const auto& [view, group] = std::tie(context.view, context.group);
   std::vector<Member>& senders = plan.servers_to_seal;
   for (const bool needs_trusted : {true, false}) {
     for (const Member& member : group.write_members) {
-      if (is_ready(context, member.server) && is_trusted(context, member.server) == needs_trusted) {
+      const bool is_preferred = is_trusted(context, member.server) &&
+                                member.server == context.assignment.primary.value_or(member.server);
+      if (is_ready(context, member.server) && is_preferred == needs_trusted) {
         senders.push_back(view[member.server].heartbeat.sender);
       }
     }

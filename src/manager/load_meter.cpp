@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kMinWindowDuration = 35ms;
 constexpr Duration kMaxWindowDuration = 500ms;
 constexpr Duration kAveragingTime = kMaxWindowDuration;
+constexpr Duration kMinPauseDuration = 110ms;
+constexpr Duration kPauseRecoveryTime = 600ms;
 constexpr uint64_t kWindowRecordsPerServer = 24;
 // With fewer records in a window, a server has no sample.
 constexpr uint64_t kMinSampleRecordCount = 2;
@@ -43,6 +45,7 @@ std::optional<LoadWindow> LoadMeter::add_reports(const ClusterView& view, TimePo
   for (ServerId primary = 0; primary < view.size(); ++primary) {
     if (!view[primary].is_answering()) continue;
     const HeartbeatReply& heartbeat = view[primary].heartbeat;
+    detect_pause(servers_[primary], view[primary].heartbeat_time, now);
     if (std::exchange(servers_[primary].read_bytes, heartbeat.read_bytes) != heartbeat.read_bytes ||
         heartbeat.waiting_client_count != 0) {
       activity_time_ = now;
@@ -69,6 +72,15 @@ std::optional<LoadWindow> LoadMeter::add_reports(const ClusterView& view, TimePo
   return end_window(now);
 }
 
+// A pause stops both heartbeats and acknowledgements. Pauses in quick succession count as load.
+void LoadMeter::detect_pause(MeteredServer& server, TimePoint heartbeat_time, TimePoint now) {
+  if (now < std::max(heartbeat_time, server.progress_time) + kMinPauseDuration) return;
+  if (server.heartbeat_time != heartbeat_time && now < server.recovery_time + kPauseRecoveryTime)
+    return;
+  server.heartbeat_time = heartbeat_time;
+  server.recovery_time = now + kPauseRecoveryTime;
+}
+
 LoadWindow LoadMeter::end_window(TimePoint now) {
   std::vector<ServerLinks> links_by_server(servers_.size());
   for (ServerId primary = 0; primary < servers_.size(); ++primary) {
@@ -89,6 +101,9 @@ LoadWindow LoadMeter::end_window(TimePoint now) {
                         static_cast<double>(std::exchange(window_record_count_, 0)) /
                         std::chrono::duration<double>(duration).count()};
   for (const ServerLinks& links : links_by_server) window.samples.push_back(links.compute_sample());
+  for (const ServerLinks& links : links_by_server) {
+    window.mean_queue_length += std::chrono::duration<double>(links.total_latency) / (2 * duration);
+  }
   update_latencies(window, duration);
   return window;
 }

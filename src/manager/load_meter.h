@@ -19,6 +19,7 @@ struct LoadWindow {
   // Indexed by ServerId. Empty for a server with too few records.
   std::vector<std::optional<LoadSample>> samples;
   double records_per_second = 0;
+  double mean_queue_length = 0;  // The unacknowledged records of all servers.
 };
 
 class LoadMeter {
@@ -30,6 +31,8 @@ class LoadMeter {
 
   // When `server` last acknowledged a record as a backup.
   TimePoint get_progress_time(ServerId server) const { return servers_[server].progress_time; }
+  // Until then, the latency of `server` is the effect of one pause, and not of its load.
+  TimePoint get_recovery_time(ServerId server) const { return servers_[server].recovery_time; }
   // A moving average of the samples.
   Duration get_latency(ServerId server) const { return servers_[server].latency; }
   // When clients last wrote, read or waited for a route.
@@ -50,8 +53,11 @@ class LoadMeter {
     uint64_t read_bytes = 0;
     Duration latency{};
     TimePoint progress_time = TimePoint::min();
+    TimePoint heartbeat_time = TimePoint::min();  // The last one before its last pause.
+    TimePoint recovery_time = TimePoint::min();
   };
 
+  static void detect_pause(MeteredServer& server, TimePoint heartbeat_time, TimePoint now);
   LoadWindow end_window(TimePoint now);
   void update_latencies(LoadWindow& window, Duration duration);
 

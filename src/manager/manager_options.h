@@ -13,8 +13,8 @@ struct BalancerOptions {
   // A server's replication latency is compared with the others', both raised by this margin.
   Duration latency_margin = 4ms;
   // From these ratios on, the server gives up primaries, and then memberships.
-  double primary_latency_ratio = 2;
-  double membership_latency_ratio = 3;
+  double primary_latency_ratio = 2.5;
+  double membership_latency_ratio = 4;
   // It does so only once its overload has delayed records by this much in total.
   Duration min_total_latency = 2s;
   // The shortest time between two steps in which a server gets roles back.

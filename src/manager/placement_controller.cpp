@@ -59,13 +59,16 @@ void PlacementController::accept_data_loss(GroupId group, TimePoint deadline) {
 void PlacementController::handle_tick(Duration poll_interval) {
   const TimePoint now = clock_.now();
   if (const std::optional<LoadWindow> window = meter_.add_reports(view_, now)) {
-    counters_.moved_role_count += balancer_.update_assignments(*window, now);
+    const int count = balancer_.update_assignments(*window, now);
+    counters_.moved_role_count += count;
+    if (count != 0) schedule_planning();
   }
   if (const size_t count = stall_detector_.update_suspicions(view_, now, poll_interval)) {
     counters_.eviction_count += count;
     epoch_changer_.abandon_stalled_servers();
+    schedule_planning();
   }
-  schedule_planning();
+  if (now >= next_planning_time_) schedule_planning();
 
   const bool is_active = now < meter_.get_activity_time() + options_.failure_timeout;
   Duration interval = options_.heartbeat_interval;
@@ -80,6 +83,7 @@ void PlacementController::handle_tick(Duration poll_interval) {
 }
 
 void PlacementController::plan_groups() {
+  next_planning_time_ = clock_.now() + options_.heartbeat_interval * 9 / 10;
   deletions_.check_servers();
   mark_full_servers(view_);
   // A server with a newer map shows that the state is outdated, or even rolled back.

@@ -77,6 +77,7 @@ class PlacementController {
 
   std::vector<GroupProgress> progress_;  // Indexed by GroupId.
   ChangeBatch batch_;
+  TimePoint next_planning_time_;
   TargetParameters pending_parameters_;
   TimePoint parameter_change_time_;
   bool is_storing_targets_ = false;

@@ -11,12 +11,14 @@ namespace {
 
 // The fraction of a server's groups that one step moves, for each doubling of its latency.
 constexpr double kGain = 0.2;
-// An overload must last this many samples.
-constexpr uint32_t kMinOverloadCount = 2;
-// Each step raises the latency that the server needs for the next one, which damps oscillation.
-constexpr double kTolerancePerStep = 0.25;
+// Takes four samples at the lowest ratio, and two from a ratio of 4 on.
+constexpr double kMinOverloadSeverity = 4;
+// With a shorter mean queue on each server, the cluster can afford to copy at once.
+constexpr double kMinSaturatedQueueLength = 4;
+// Each overload raises the latency that the server needs for the next one, which damps oscillation.
+constexpr double kTolerancePerOverload = 0.25;
 constexpr double kToleranceDecay = 0.95;  // In each return interval.
-constexpr Duration kEpochChangeTime = 50ms;
+constexpr Duration kEpochChangeTime = 150ms;
 constexpr int kRolesPerReturn = 2;
 constexpr double kMaxReturnRatio = 1.1;
 constexpr int kMaxReturnDelayFactor = 32;
@@ -41,6 +43,9 @@ int RoleBalancer::update_assignments(const LoadWindow& window, TimePoint now) {
     const Duration latency = window.samples[server].value_or(LoadSample{}).latency;
     latencies.push_back(std::max(latency, meter_.get_latency(server)) + options_.latency_margin);
   }
+  if (window.mean_queue_length >= kMinSaturatedQueueLength * static_cast<double>(view_.size())) {
+    for (const GroupEntry& group : state_.map.get_groups()) adopt_spare(group);
+  }
   RoleMover mover(state_, view_, latencies, assignments_);
   // The returns of all servers share a map revision, since every client fetches each revision.
   const bool is_return_due = now >= next_return_time_;
@@ -55,7 +60,6 @@ int RoleBalancer::update_assignments(const LoadWindow& window, TimePoint now) {
                                         : mover.get_member_count(server) <= kRolesPerReturn;
     if (is_return_due && has_short_queue) return_roles(mover, server);
   }
-  if (moved_count != 0 && !deferral_end_time_) deferral_end_time_ = now + options_.max_deferral;
   mark_slow_servers();
   return moved_count;
 }
@@ -69,26 +73,30 @@ int RoleBalancer::relieve_server(RoleMover& mover, ServerId server, const LoadSa
   ServerControl& control = controls_[server];
   const Duration last_latency = std::exchange(control.last_latency, sample.latency);
   const double ratio = get_latency_ratio(sample) / (1 + control.tolerance);
-  if (ratio < options_.primary_latency_ratio) {
-    control.overload_count = 0;
-    control.overload_total_latency = {};
+  if (ratio < options_.primary_latency_ratio || now_ < meter_.get_recovery_time(server)) {
+    if (control.overload.step_count != 0) control.tolerance += kTolerancePerOverload;
+    control.overload = {};
     return 0;
   }
-  control.overload_total_latency += sample.total_latency;
+  Overload& overload = control.overload;
+  overload.total_latency += sample.total_latency;
+  overload.severity += std::log2(ratio);
   // The queue is the integral of the excess load: if it shrinks, the server has few enough roles.
   const bool is_draining = sample.latency < last_latency * 9 / 10;
-  if (++control.overload_count < kMinOverloadCount || is_draining || now_ < control.settle_time ||
-      control.overload_total_latency < options_.min_total_latency) {
+  if (overload.severity < kMinOverloadSeverity || is_draining || now_ < control.settle_time ||
+      overload.total_latency < options_.min_total_latency) {
     return 0;
   }
+  // Too few roles idle a part of one server, and too many a part of all others. So the steps grow
+  // while the overload lasts.
   const auto compute_count = [&](double min_ratio) {
-    return static_cast<int>(
-        std::ceil(mover.get_member_count(server) * kGain * std::log2(ratio / min_ratio)));
+    const double fraction = kGain * (std::log2(ratio / min_ratio) + overload.step_count);
+    return static_cast<int>(std::ceil(mover.get_member_count(server) * std::min(fraction, 0.5)));
   };
   const int membership_count =
       mover.move_memberships(server, compute_count(options_.membership_latency_ratio));
   const int primary_count =
-      mover.move_primaries(server, compute_count(options_.primary_latency_ratio));
+      mover.move_primaries(server, compute_count(options_.primary_latency_ratio / 2));
   if (primary_count + membership_count == 0) return 0;
   log_info("moving {} primaries and {} memberships off server {:?}: latency {} ms, expected {} ms",
            primary_count, membership_count, view_[server].name, sample.latency / 1ms,
@@ -97,8 +105,8 @@ int RoleBalancer::relieve_server(RoleMover& mover, ServerId server, const LoadSa
     control.return_delay =
         std::min(4 * control.return_delay, kMaxReturnDelayFactor * options_.return_interval);
   }
-  control.tolerance += kTolerancePerStep;
-  control.settle_time = now_ + 2 * sample.latency + kEpochChangeTime;
+  ++overload.step_count;
+  control.settle_time = now_ + sample.latency + kEpochChangeTime;
   control.next_return_time = control.settle_time + control.return_delay;
   return primary_count + membership_count;
 }
@@ -112,6 +120,19 @@ void RoleBalancer::return_roles(RoleMover& mover, ServerId server) {
   control.next_return_time = now_ + control.return_delay;
 }
 
+// A server that was absent for more than a moment also returns gradually, and copies afterwards.
+void RoleBalancer::adopt_spare(const GroupEntry& group) {
+  if (!group.is_backfill_deferred || assignments_[group.id].substitution) return;
+  const std::vector<ServerId>& target = state_.targets.groups[group.id];
+  const auto absent = std::ranges::find_if(target, [&](ServerId server) {
+    return !contains_server(group.members, server) &&
+           now_ >= view_[server].last_healthy_time + options_.idle_time;
+  });
+  const ServerId spare = group.members.back().server;
+  if (absent == target.end() || absl::c_linear_search(target, spare)) return;
+  assignments_[group.id] = {.substitution = {{*absent, spare}}, .defers_backfill = true};
+}
+
 void RoleBalancer::update_load_period(const LoadWindow& window) {
   peak_records_per_second_ = std::max(peak_records_per_second_, window.records_per_second);
   if (window.records_per_second > kLowLoadFraction * peak_records_per_second_) {
@@ -120,9 +141,9 @@ void RoleBalancer::update_load_period(const LoadWindow& window) {
     std::ranges::fill(assignments_, RoleAssignment{});
     controls_.clear();
     peak_records_per_second_ = 0;
-    deferral_end_time_.reset();
+    deferral_end_time_ = now_;
   }
-  if (!deferral_end_time_ || now_ < *deferral_end_time_) return;
+  if (now_ < deferral_end_time_) return;
   deferral_end_time_ = now_ + options_.max_deferral;
   for (RoleAssignment& assignment : assignments_) {
     assignment.defers_backfill = assignment.substitution.has_value();

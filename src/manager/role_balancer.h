@@ -21,12 +21,17 @@ class RoleBalancer {
   const RoleAssignment& get_assignment(const GroupEntry& group);
 
  private:
+  // Sums over a server's consecutive samples above the threshold.
+  struct Overload {
+    double severity = 0;  // Of the binary logarithms of the latency ratios.
+    Duration total_latency{};
+    int step_count = 0;
+  };
+
   struct ServerControl {
     Duration last_latency{};
     double tolerance = 0;  // The fraction by which its thresholds are raised.
-    // Of the consecutive overloaded samples.
-    uint32_t overload_count = 0;
-    Duration overload_total_latency{};
+    Overload overload;
     // The samples show the effect of the last step from this time on.
     TimePoint settle_time;
     TimePoint next_return_time;
@@ -37,6 +42,7 @@ class RoleBalancer {
   int relieve_server(RoleMover& mover, ServerId server, const LoadSample& sample);
   double get_latency_ratio(const LoadSample& sample) const;
   void return_roles(RoleMover& mover, ServerId server);
+  void adopt_spare(const GroupEntry& group);
   void update_load_period(const LoadWindow& window);
   void mark_slow_servers();
 
@@ -51,7 +57,7 @@ class RoleBalancer {
   // Of the current period of load.
   double peak_records_per_second_ = 0;
   TimePoint high_load_time_;
-  std::optional<TimePoint> deferral_end_time_;
+  TimePoint deferral_end_time_;
 };
 
 }  // namespace ldfs

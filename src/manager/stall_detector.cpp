@@ -13,6 +13,9 @@ constexpr Duration kSuspicionMemory = 30s;
 // In a cluster that is slow as a whole, a stall must also be this many times the median latency,
 // and half as many times that of its two servers. The balancer handles a server that is slow.
 constexpr int kStallLatencyRatio = 8;
+// With more stalled links at once, the cause is the server.
+constexpr size_t kMaxBrokenLinkCount = 3;
+constexpr ptrdiff_t kMaxLateServerCount = 8;
 constexpr int kMaxLinkTimeoutFactor = 8;  // Of the failure timeout.
 
 // Returns 1/`divisor` of the servers that answer, and at least 1.
@@ -101,7 +104,8 @@ size_t StallDetector::suspect_silent_servers(ClusterView& view) {
   const auto is_late = [&](const History& history) { return history.silence >= timeout / 2; };
   // Many late answers at once point to an overload, or to a manager that is cut off.
   const ptrdiff_t late_count = std::ranges::count_if(histories_, is_late);
-  if (late_count == 0 || late_count > get_server_quota(view, 4)) return 0;
+  if (late_count == 0 || late_count > std::min(get_server_quota(view, 4), kMaxLateServerCount))
+    return 0;
   const bool are_clients_waiting = std::ranges::any_of(view, [](const ServerView& server) {
     return server.is_healthy() && server.heartbeat.waiting_client_count != 0;
   });
@@ -134,7 +138,7 @@ size_t StallDetector::suspect_stalled_links(ClusterView& view) {
   std::vector<StalledLink> links = list_stalled_links(view, timeout / 2);
   std::map<ServerId, std::vector<StalledLink>> cover;
   while (const std::optional<ServerId> server = find_most_stalled(links, timeout)) {
-    if (std::ssize(cover) == get_server_quota(view, 4)) return 0;
+    if (std::ssize(cover) == std::min(get_server_quota(view, 4), kMaxLateServerCount)) return 0;
     const auto covered = std::ranges::partition(links, [&](const StalledLink& link) {
       return link.primary != server && link.backup != server;
     });
@@ -160,7 +164,7 @@ void StallDetector::suspect_server_or_links(ClusterView& view, ServerId id,
   }
   const bool has_progress = meter_.get_progress_time(id) > now_ - get_link_timeout() / 2;
   history.suspicion_time = now_;
-  if (partners.contains(id) ||
+  if (partners.contains(id) || partners.size() > kMaxBrokenLinkCount ||
       (!has_progress && partners.size() + server.unreachable_partners.size() > 1)) {
     hit_probe<"manager.stalled_server_suspected">();
     start_exclusion(history.exclusion);
