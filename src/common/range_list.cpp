@@ -93,7 +93,7 @@ RangeList RangeListBuilder::build_list() const {
   Buffer table = Buffer::allocate(earlier_size + sizeof(last_row_));
   std::memcpy(table.data(), earlier_rows_.data(), earlier_size);
   std::memcpy(table.data() + earlier_size, &last_row_, sizeof(last_row_));
-  return {bounds, std::move(table)};
+  return {bounds, {make_payload(std::move(table))}};
 }
 
 }  // namespace ldfs

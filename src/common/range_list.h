@@ -3,13 +3,23 @@
 #include <cstring>
 #include <vector>
 
-#include "common/buffer.h"
+#include "common/checksum.h"
 #include "common/types.h"
 
 namespace ldfs {
 
 // Bounds the time for which one request or record occupies an event loop.
 inline constexpr size_t kMaxListRanges = 16'384;
+
+// The rows of a RangeList. They have a checksum, since that of a frame leaves out large buffers.
+struct RangeTable {
+  Payload rows;
+
+  bool operator==(const RangeTable& other) const { return rows.data == other.rows.data; }
+  bool is_valid() const { return empty() || rows.has_valid_checksum(); }
+  bool empty() const { return rows.data.empty(); }
+  size_t size() const { return rows.data.size(); }  // In bytes.
+};
 
 // Ascending byte ranges of one file that neither overlap nor touch. Their bytes form one stream,
 // and a byte's *position* is its offset in that stream.
@@ -22,13 +32,13 @@ class RangeList {
 
   RangeList(uint64_t begin, uint64_t end) : bounds_{begin, end} {}
   // NOLINTNEXTLINE(google-explicit-constructor): a range is a list of one.
-  RangeList(ByteRange bounds, Buffer table = {}) : bounds_(bounds), table_(std::move(table)) {}
+  RangeList(ByteRange bounds, RangeTable table = {}) : bounds_(bounds), table_(std::move(table)) {}
 
   // Checks a table from another process. The other methods require a valid one.
   bool has_valid_table() const;
 
   const ByteRange& get_bounds() const { return bounds_; }
-  const Buffer& get_table() const { return table_; }
+  const RangeTable& get_table() const { return table_; }
   size_t size() const { return std::max<size_t>(table_.size() / sizeof(TableRow), 1); }
   ByteRange operator[](size_t index) const {
     if (table_.empty()) return bounds_;
@@ -63,12 +73,12 @@ class RangeList {
  private:
   TableRow get_row(size_t index) const {
     TableRow row;
-    std::memcpy(&row, table_.data() + (index * sizeof(row)), sizeof(row));
+    std::memcpy(&row, table_.rows.data.data() + (index * sizeof(row)), sizeof(row));
     return row;
   }
 
   ByteRange bounds_;
-  Buffer table_;
+  RangeTable table_;
 };
 
 class RangeListBuilder {

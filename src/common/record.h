@@ -32,7 +32,7 @@ struct Extent {
   ExtentKind kind = ExtentKind::kData;
   Payload payload;
   // If not empty, the extent is a list with the bounds `range`. Only that of a Record can be one.
-  Buffer range_table;
+  RangeTable range_table;
 
   bool is_valid() const {
     return range_table.empty() || (kind == ExtentKind::kData && get_ranges().has_valid_table());

@@ -112,7 +112,7 @@ struct WriteRequest {
   std::optional<SizeCondition> size_condition;
   std::optional<OverhangSeal> seal;  // If the payload is that of a ReadOverhangReply.
   // If not empty, the piece is a RangeList with the bounds `range`.
-  Buffer range_table;
+  RangeTable range_table;
   Payload payload;
 };
 
@@ -147,7 +147,7 @@ struct ReadRequest {
   Capability capability;
   ByteRange range;  // Non-empty and inside one stripe.
   Duration timeout{};
-  Buffer range_table;  // As in WriteRequest.
+  RangeTable range_table;  // As in WriteRequest.
 };
 
 struct ReadOverhangReply {

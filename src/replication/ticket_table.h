@@ -11,7 +11,7 @@ namespace ldfs {
 struct FileRange {
   InodeId inode = 0;
   ByteRange range;
-  Buffer range_table;
+  RangeTable range_table;
 
   bool operator==(const FileRange&) const = default;
   RangeList get_ranges() const { return {range, range_table}; }

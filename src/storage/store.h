@@ -68,9 +68,9 @@ constexpr uint64_t get_record_cost(uint64_t payload_size) {
 }
 
 // What the store sets aside for the index entries of a list, until a snapshot has written them.
-inline uint64_t get_index_cost(const Buffer& range_table) { return 2 * range_table.size(); }
+inline uint64_t get_index_cost(const RangeTable& range_table) { return 2 * range_table.size(); }
 
-inline uint64_t get_record_cost(uint64_t payload_size, const Buffer& range_table) {
+inline uint64_t get_record_cost(uint64_t payload_size, const RangeTable& range_table) {
   if (range_table.empty()) return get_record_cost(payload_size);
   return get_record_cost(payload_size) + get_record_cost(range_table.size()) +
          get_index_cost(range_table);

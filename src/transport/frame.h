@@ -14,7 +14,8 @@ namespace ldfs {
 
 // Limits on whole frames, by sender.
 inline constexpr size_t kMaxHandshakeFrameSize = 4 * kKiB;
-inline constexpr size_t kMaxClientFrameSize = kMaxStripeSize + 64 * kKiB;
+// A stripe, the range table of a list, and the other fields.
+inline constexpr size_t kMaxClientFrameSize = kMaxStripeSize + 192 * kKiB;
 inline constexpr size_t kMaxServerFrameSize = 64 * kMiB;
 
 // A part of the body that `body_checksum` leaves out: a large Buffer, which has its own checksum.

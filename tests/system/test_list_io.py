@@ -1,11 +1,13 @@
 """List I/O through a mount and through ldfs_run_list."""
 
+import ctypes
 import errno
 import os
 import random
 
 import pytest
 
+from harness.client import File, call_function
 from harness.list_io import run_list, transfer_list
 from harness.metrics import scrape_metrics
 
@@ -112,6 +114,18 @@ def test_run_list_sends_few_requests_and_survives_loss_of_a_disk(cluster):
     assert results == [len(part) for part, _ in parts]
     assert actual == b"".join(part.ljust(length, b"?") for part, length in parts)
     assert file.pread(len(expected) + 1, 0) == expected
+
+
+def test_largest_list_fits_into_a_frame(cluster):
+    client = cluster.connect()
+    handle = ctypes.c_void_p()
+    arguments = (client.handle, b"/file", os.O_RDWR | os.O_CREAT, 0o644, 4 * MIB)
+    call_function("ldfs_open_striped", *arguments, ctypes.byref(handle))
+    ranges = [(offset, 255) for offset in range(0, 4 * MIB, 256)]
+    with File(handle) as file:
+        data = bytearray(b"x" * 255 * len(ranges))
+        assert set(run_list(client, file, ranges, data, is_write=True)) == {255}
+        assert file.pread(4 * MIB, 0) == b"\0".join([b"x" * 255] * len(ranges))
 
 
 def test_run_list_fails_only_the_operations_of_unavailable_stripes(start_cluster):

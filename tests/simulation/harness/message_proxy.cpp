@@ -13,9 +13,10 @@ FrameHeader read_header(std::span<const char> frame) {
 
 void replace_body(std::span<char> frame, std::string_view body) {
   FrameHeader header = read_header(frame);
-  LDFS_CHECK(frame.size() == sizeof(header) + body.size(), "frame_size={} body_size={}",
-             frame.size(), body.size());
-  header.body_checksum = compute_crc32c(body);
+  LDFS_CHECK(header.body_size == body.size(), "old_size={} new_size={}", header.body_size,
+             body.size());
+  // In a frame with unchecked ranges, only changes within these go unnoticed.
+  if (frame.size() == sizeof(header) + body.size()) header.body_checksum = compute_crc32c(body);
   header.header_checksum = header.compute_header_checksum();
   std::memcpy(frame.data(), &header, sizeof(header));
   std::ranges::copy(body, frame.begin() + sizeof(header));

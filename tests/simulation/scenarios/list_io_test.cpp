@@ -115,10 +115,32 @@ TEST_P(ListIoTest, MalformedTableIsRefused) {
   start_cluster();
   const ClientFile file = open_file();
   proxy_->add_observer(match_attempts(file), [](ObservedMessage& message) {
-    message.decode_body<WriteRequest>().range_table.data()[8] = 0;  // The second range's begin.
+    auto request = message.decode_body<WriteRequest>();
+    request.range_table = {make_payload(Buffer::copy_from(encode(std::array{0U, 10U, 5U, 30U})))};
+    message.body = Buffer::copy_from(encode(request));
   });
   EXPECT_EQ(wait_for_result(start_list(file, {{0, 10}, {20, 30}})), EINVAL);
   EXPECT_EQ(read_range(file, kStripe).value(), "");
+}
+
+TEST_P(ListIoTest, LargeTableThatIsCorruptedInTransitIsResent) {
+  start_cluster();
+  const ClientFile file = open_file();
+  const std::vector<ByteRange> ranges = make_rank_ranges(0);
+  std::set<MessageType> corrupted_types;
+  for (const MessageType type : {MessageType::kWrite, MessageType::kAppend, MessageType::kRead}) {
+    proxy_->add_observer({.type = type}, [&](ObservedMessage& message) {
+      if (!corrupted_types.insert(message.type).second) return;
+      // The table stays well-formed.
+      const size_t offset = message.body.view().find(encode(std::array{64U, 80U}));
+      std::ranges::copy(encode(std::array{65U, 81U}), message.body.data() + offset);
+    });
+  }
+  ASSERT_EQ(wait_for_result(start_list(file, ranges)), 0);
+  require_ok(get_simulator().run_task(read_list(file, ranges, kTimeout)));
+  EXPECT_EQ(corrupted_types.size(), 3);
+  EXPECT_EQ(read_range(file, {80, 81}).value(), std::string(1, '\0'));
+  EXPECT_TRUE(are_replicas_equal());
 }
 
 TEST_P(ListIoTest, ScrubRepairsAllExtentsOfAChunkTogether) {

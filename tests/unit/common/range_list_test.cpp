@@ -22,7 +22,7 @@ RangeList make_list(uint64_t mask) {
 
 bool is_valid_table(ByteRange bounds, const std::vector<uint32_t>& values) {
   const std::string_view bytes(reinterpret_cast<const char*>(values.data()), 4 * values.size());
-  return RangeList(bounds, Buffer::copy_from(bytes)).has_valid_table();
+  return RangeList(bounds, {make_payload(Buffer::copy_from(bytes))}).has_valid_table();
 }
 
 TEST(RangeListTest, AgreesWithBitMasks) {
