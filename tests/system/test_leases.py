@@ -1,5 +1,6 @@
 """Unlinked open files and whole-file locks, through mounts and the C API."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -9,9 +10,11 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
+from harness.build import LDFS_PROGRAM
 from harness.cluster import set_config_value
 from harness.process import wait_until
 
@@ -224,3 +227,37 @@ def test_lock_and_unlinked_file_survive_the_loss_of_each_manager(start_cluster):
         assert other_file.pread(100, 0) == name.encode()
     file.flock(fcntl.LOCK_UN)
     other_file.flock(fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_history_with_paused_lock_holders_has_no_violation(short_lease_cluster, tmp_path):
+    cluster = short_lease_cluster
+    workloads = ["locks", "append"]
+    with contextlib.ExitStack() as stack:
+        child_lists = []
+        for name in workloads:
+            options = ["--clients=4", f"--workload={name}", f"--output={tmp_path / name}"]
+            command = [str(LDFS_PROGRAM), "check", "record", "/check", "--duration=1h", *options]
+            recorder = stack.enter_context(subprocess.Popen(command, env=cluster.environment))
+            stack.callback(recorder.terminate)
+            child_lists.append(Path(f"/proc/{recorder.pid}/task/{recorder.pid}/children"))
+
+        def pause_clients():
+            pids = [int(pid) for path in child_lists for pid in path.read_text().split()[1:]]
+            for signal_number, seconds in (
+                (signal.SIGSTOP, 1.5 * SHORT_LEASE_SECONDS),
+                (signal.SIGCONT, 1),
+            ):
+                for pid in pids:
+                    os.kill(pid, signal_number)
+                time.sleep(seconds)
+            return "a lease has expired with" in cluster.read_log("manager-0")
+
+        wait_until(lambda: get_live_bytes(cluster) > 0, "the clients write")
+        wait_until(pause_clients, "a paused client loses a lock")
+
+    directories = [tmp_path / name for name in workloads]
+    option = f"--lease-duration={SHORT_LEASE_SECONDS}s"
+    report = cluster.run_json("check", "verify", option, *directories)
+    assert report["violations"] == []
+    assert report["writes"] > 0
+    assert report["errors"].keys() <= {"ENOENT", "ENOLCK", "ETIMEDOUT"}
