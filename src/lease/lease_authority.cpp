@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "common/hash.h"
 #include "common/log.h"
 #include "common/probe.h"
 #include "protocol/data_messages.h"
@@ -23,6 +24,12 @@ constexpr size_t kMaxDeletionsPerTransaction = 128;
 // tickets have expired by then.
 Duration get_validity_margin(Duration lease_duration) {
   return kTicketLifetime + lease_duration / kClockDriftDivisor;
+}
+
+// Up to 5% shorter for each lease, so that the clients of one job do not all renew at once.
+Duration get_renewal_interval(LeaseId id, Duration lease_duration) {
+  const Duration interval = lease_duration / kRenewalsPerLease;
+  return interval - Duration(mix_bits(id) % (interval / 20).count());
 }
 
 std::vector<std::string> list_addresses(const LeaseOptions& options) {
@@ -240,7 +247,7 @@ UpdateLeaseReply LeaseAuthority::apply_update(LeaseId id, const UpdateLeaseReque
   const Duration history = now - open_files_.get_history_start();
   UpdateLeaseReply reply{.lease = id,
                          .term = store_.get_term(),
-                         .renewal_interval = lease.duration / kRenewalsPerLease,
+                         .renewal_interval = get_renewal_interval(id, lease.duration),
                          .deletion_history = history - history / kClockDriftDivisor};
   for (const FileUpdate& file : request.files) {
     if (!update_file(lease, file)) reply.deleted_inodes.push_back(file.capability.layout.inode);

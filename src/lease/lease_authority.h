@@ -32,7 +32,6 @@ class LeaseAuthority {
                  DeletionAnnouncer announce_deletions);
 
   bool is_superseded() const { return store_.is_superseded(); }
-  size_t get_lease_count() const { return leases_.size(); }
   // Ends the background work, and answers the WatchLocksRequests.
   void stop();
 

@@ -20,7 +20,6 @@ class LeaseService {
   bool try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame);
   // The unlinks of `inodes` are committed.
   void report_unlinked_files(std::vector<InodeId> inodes);
-  size_t get_lease_count() const { return authority_ ? authority_->get_lease_count() : 0; }
 
  private:
   template <typename Request>
