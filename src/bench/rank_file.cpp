@@ -34,11 +34,12 @@ class LibraryFile final : public RankFile {
     return client_.truncate(file_, size, {timeout_});
   }
 
-  // As ldfs_close(), which succeeds without the managers.
+  // As ldfs_close() and ldfs_disconnect(), which succeed without the managers.
   Task<Status> close() override {
     if (file_.capability.can_write) {
       (co_await client_.get_namespace().mark_modified(file_.capability, 1s)).IgnoreError();
     }
+    co_await client_.get_leases().end_lease();
     co_return OkStatus();
   }
 

@@ -6,26 +6,30 @@
 namespace ldfs {
 
 // Runs a client's event loop whenever its lease is due for renewal, also while the application
-// makes no call.
+// makes no call. Ends the lease on destruction, and when the process calls exit().
 class LeaseKeeper {
  public:
   LeaseKeeper(SharedLoop& loop, LeaseClient& leases) : loop_(loop), leases_(leases) {}
   LeaseKeeper(const LeaseKeeper&) = delete;
   LeaseKeeper& operator=(const LeaseKeeper&) = delete;
-  // Ends the lease.
   ~LeaseKeeper();
 
   // Starts the thread, unless it is running. Fails with EAGAIN.
   Status start();
+  // Makes the thread end the lease and exit.
+  void request_stop();
+  void wait_until_stopped(TimePoint deadline);
 
  private:
   void renew_until_stopped();
+  void end_lease();
 
   SharedLoop& loop_;
   LeaseClient& leases_;
   std::mutex mutex_;
-  std::condition_variable stop_requested_;
+  std::condition_variable state_changed_;
   bool is_stopping_ = false;
+  bool is_stopped_ = false;
   std::thread thread_;
 };
 

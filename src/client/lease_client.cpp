@@ -115,7 +115,7 @@ Task<Status> LeaseClient::wait_until_registered(const HeldFile& file, TimePoint 
 Task<> LeaseClient::flush_changes(Duration timeout) {
   const TimePoint deadline = get_flush_deadline(timeout);
   const uint64_t sequence_number = sequence_number_ + (has_unsent_updates() ? 1 : 0);
-  while (flushed_sequence_number_ < sequence_number && clock_.now() < deadline) {
+  while (!tasks_.empty() && flushed_sequence_number_ < sequence_number && clock_.now() < deadline) {
     co_await reply_applied_.wait_for(deadline - clock_.now());
   }
 }

@@ -19,6 +19,8 @@ constexpr Duration kRetryDelay = 100ms;
 // Finds the files whose manager died between the unlink and its report.
 constexpr Duration kUnlinkedScanInterval = 10s;
 constexpr size_t kMaxDeletionsPerTransaction = 128;
+// Between the background transactions, each of which delays those of opens and unlinks.
+constexpr Duration kBatchInterval = 50ms;
 
 // A client stops relying on its locks this long before they can pass to another, so that its write
 // tickets have expired by then.
@@ -131,8 +133,10 @@ Task<> LeaseAuthority::delete_unused_files() {
       co_await sleep_for(runtime_.clock, kRetryDelay);
       deleted_inodes = co_await store_.delete_unlinked_files(inodes);
     }
+    const bool is_batch_full = inodes.size() == kMaxDeletionsPerTransaction;
     open_files_.finish_deletion(std::move(inodes), runtime_.clock.now());
     if (!deleted_inodes->empty()) tasks_.spawn(announce_deletions_(*std::move(deleted_inodes)));
+    if (!is_batch_full) co_await sleep_for(runtime_.clock, kBatchInterval);
   }
 }
 
@@ -185,6 +189,8 @@ Task<> LeaseAuthority::expire_lease(LeaseId id, Lease& lease) {
 
 // A lock passes to another lease only after the removal, so that no later term restores it.
 Task<> LeaseAuthority::end_lease(LeaseId id) {
+  co_await sleep_for(runtime_.clock,
+                     kBatchInterval - runtime_.clock.now().time_since_epoch() % kBatchInterval);
   while (!(co_await store_.remove_lease(id)).ok()) co_await sleep_for(runtime_.clock, kRetryDelay);
   const auto found = leases_.find(id);
   if (found == leases_.end()) co_return;

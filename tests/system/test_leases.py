@@ -43,6 +43,12 @@ signal.signal(signal.SIGALRM, lambda *_: sys.exit(7))
 signal.setitimer(signal.ITIMER_REAL, 0.2)
 fcntl.flock(file, fcntl.LOCK_EX)
 """
+EXIT_SCRIPT = """
+import fcntl, sys
+sys.path.append(sys.argv[1])
+from harness.client import Client
+Client(sys.argv[2]).open("/file").flock(fcntl.LOCK_EX)
+"""
 LOCK_FUNCTIONS = pytest.mark.parametrize("function_name", ["flock", "lockf"])
 
 
@@ -123,6 +129,12 @@ def test_idle_c_api_client_keeps_its_file_and_lock(short_lease_cluster):
     other_file.flock(fcntl.LOCK_EX | fcntl.LOCK_NB)
     other_file.truncate(0)
     wait_until_empty(cluster)
+
+
+def test_exit_without_close_releases_the_lock(cluster):
+    test_directory = Path(__file__).parent
+    assert run_script(EXIT_SCRIPT, test_directory, cluster.config_path) == 0
+    cluster.connect().open("/file", os.O_RDONLY).flock(fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 def test_paused_mount_loses_its_lock_and_its_unlinked_file(short_lease_cluster, start_mount):
