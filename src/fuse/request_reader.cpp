@@ -19,7 +19,7 @@ RequestReader::RequestReader(ThreadedLoopGroup& group, IoLoops& io_loops, int de
       io_loops_(io_loops),
       device_(device),
       handler_(std::move(handler)),
-      other_index_(io_loops.assign_descriptor()),
+      other_index_(io_loops.get_input_loop()),
       watches_(group.size()),
       buffer_(Buffer::allocate(kMaxFuseWriteSize + kBlockSize)) {
   start_reading(IoLoops::kMainLoop);

@@ -14,8 +14,10 @@ constexpr Duration kBusyDuration = 100ms;
 
 }  // namespace
 
-size_t IoLoops::assign_descriptor() {
-  return group_.size() == 1 ? kMainLoop : 1 + descriptor_count_++ % get_last_descriptor_loop();
+size_t IoLoops::assign_socket() {
+  const size_t last_index = get_last_descriptor_loop();
+  // In a small group, the input loop takes sockets too.
+  return last_index - socket_count_++ % (last_index > 2 ? last_index - 1 : last_index);
 }
 
 size_t IoLoops::assign_work() {

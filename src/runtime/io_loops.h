@@ -40,8 +40,10 @@ class IoLoops {
   // Whether work should go to the other loops.
   bool is_active() const { return clock_.now() < busy_until_; }
 
-  // Returns the index of a loop for a descriptor.
-  size_t assign_descriptor();
+  // The index of the loop that reads the requests of the clients of this process.
+  size_t get_input_loop() const { return std::min<size_t>(1, group_.size() - 1); }
+  // Returns the index of a loop for a socket.
+  size_t assign_socket();
   // Runs `callback` on any loop, possibly inside this call.
   void post_work(Callback callback);
   // Blocks until the work of earlier iterations has run.
@@ -57,7 +59,7 @@ class IoLoops {
   size_t min_call_count_;
   size_t call_count_ = 0;
   TimePoint busy_until_ = TimePoint::min();
-  size_t descriptor_count_ = 0;
+  size_t socket_count_ = 0;
   size_t batch_count_ = 0;
   size_t batch_size_ = 0;
   DeferredCall end_batch_;

@@ -148,7 +148,7 @@ void Connection::start_relay() {
     }
     if (!arrivals.error.ok() && !is_closed()) fail(arrivals.error);
   };
-  relay_ = std::make_shared<FrameRelay>(io_loops_->get_group(), io_loops_->assign_descriptor(),
+  relay_ = std::make_shared<FrameRelay>(io_loops_->get_group(), io_loops_->assign_socket(),
                                         handle_arrivals);
   relay_->start({std::move(stream_), std::exchange(reader_, {})});
 }

@@ -10,8 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.build import REPOSITORY_ROOT
+from harness.build import LIBRARY_DIRECTORY, REPOSITORY_ROOT
 from harness.mount import APPLICATION_DIRECTORY, is_mounted
+from harness.process import DEFAULT_TIMEOUT, wait_until
 
 
 @pytest.mark.usefixtures("start_mount")
@@ -177,3 +178,20 @@ def test_open_with_create_sees_change_since_recent_lookup(mounts, change):
         assert os.copy_file_range(descriptor, copy.fileno(), 100) == remote.stat().st_size
     assert os.fstat(descriptor).st_ino == remote.stat().st_ino
     os.close(descriptor)
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("is_preloaded", [False, True])
+def test_many_ranks_on_one_mount_survive_server_crash(cluster, mounts, is_preloaded):
+    program = LIBRARY_DIRECTORY.parent / "bin/ldfs"  # Without sanitizers, which forbid preloading.
+    bench = [*([program, "run", "--"] if is_preloaded else []), program, "bench"]
+    options = ["/state", "--size=128MiB", f"--posix={mounts[0]}"]
+    path = mounts[1] / "state"
+    path.touch()
+    with subprocess.Popen([*bench, "checkpoint", *options, "--writers=24"]) as checkpoint:
+        wait_until(lambda: path.stat().st_size > 2**23, "the checkpoint has started")
+        cluster.kill("server-1")
+    assert checkpoint.returncode == 0
+    subprocess.run(
+        [*bench, "restore", *options, "--readers=20"], check=True, timeout=DEFAULT_TIMEOUT
+    )
