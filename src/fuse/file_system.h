@@ -42,7 +42,7 @@ class FileSystem {
   Task<StatusOr<OpenResult>> open_file(const FuseRequest& request, Location location,
                                        OpenParameters parameters);
   // The kernel passes only handles that it has not released.
-  const std::shared_ptr<OpenFile>& get_file(uint64_t handle) const { return files_.at(handle); }
+  std::shared_ptr<OpenFile> get_file(uint64_t handle) const { return files_.at(handle); }
   void remove_file(uint64_t handle);
   // Returns null unless `inode` is open on this mount.
   std::shared_ptr<OpenInode> find_open_inode(InodeId inode) const;

@@ -120,7 +120,7 @@ void KernelCache::record_page_read(InodeId inode) {
 
 Task<> KernelCache::drop_pages(InodeId inode) {
   Entry* entry = find_entry(inode);
-  if (!entry || !std::exchange(entry->has_pages, false)) co_return;
+  if (entry == nullptr || !std::exchange(entry->has_pages, false)) co_return;
   co_await notifier_.run(std::bind_front(send_invalidation, device_, inode));
 }
 

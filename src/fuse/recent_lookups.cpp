@@ -28,7 +28,8 @@ Task<std::optional<Attributes>> RecentLookups::guess_attributes(Location locatio
   guesses_.erase(thread_id);
   const Entry* found = find_entry(location);
   const TimePoint now = clock_.now();
-  if (!found || now > found->time + kMaxGuessAge || now < suspended_until_) co_return std::nullopt;
+  if (found == nullptr || now > found->time + kMaxGuessAge || now < suspended_until_)
+    co_return std::nullopt;
   const Entry entry = *found;
   if (!co_await is_opening_with_create(clock_, thread_id, location.path)) co_return std::nullopt;
   guesses_.insert_or_assign(thread_id, entry);
