@@ -8,7 +8,6 @@ from suites.measurement import (
     COMMAND_TIMEOUT_SECONDS,
     GIB,
     Figures,
-    remove_files,
     run_bench,
     start_cluster,
 )
@@ -46,7 +45,7 @@ def measure_mpi_io(directory: Path) -> Figures:
         hints_path.write_text(ROMIO_HINTS)
         paths = [mounts[rank % MOUNT_COUNT] / "state" for rank in range(RANK_COUNT)]
         # With the MPI library first in LD_PRELOAD, ROMIO runs on the preload library's pwrite.
-        variants = {
+        variants: dict[str, tuple[list[str], list[Path]]] = {
             "ldfs": ([], sorted(paths)),
             "romio": (["LD_PRELOAD=libmpich.so.12", f"ROMIO_HINTS={hints_path}"], paths),
         }
@@ -56,7 +55,7 @@ def measure_mpi_io(directory: Path) -> Figures:
                 cluster, "checkpoint", "/state", writers=RANK_COUNT, size=2 * GIB
             )
             restore = run_bench(cluster, "restore", "/state", readers=RANK_COUNT, size=2 * GIB)
-            remove_files(cluster, "/state")
+            cluster.run("rm", "/state")
         yield "c_api_write", checkpoint["seconds"] / 2
         yield "c_api_read", restore["seconds"] / 2
 
@@ -66,7 +65,7 @@ def measure_mpi_io(directory: Path) -> Figures:
                 byte_count, write_seconds, read_seconds = run_for_numbers(
                     *prefix, program, pattern, size, *rank_paths
                 )
-                remove_files(cluster, "/state")
+                cluster.run("rm", "/state")
                 yield f"{pattern}_{name}_write", write_seconds * GIB / byte_count
                 yield f"{pattern}_{name}_read", read_seconds * GIB / byte_count
 

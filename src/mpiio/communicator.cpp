@@ -11,14 +11,14 @@ constexpr int kPollsPerSleep = 16;
 constexpr std::chrono::nanoseconds kSpinDuration = std::chrono::microseconds(200);
 constexpr std::chrono::nanoseconds kMaxSleep = std::chrono::microseconds(500);
 
-void merge_reductions(void* inputs, void* outputs, int* count, MPI_Datatype* /*type*/) {
-  for (int index = 0; index < *count; ++index) {
-    const Reduction& input = static_cast<const Reduction*>(inputs)[index];
-    Reduction& output = static_cast<Reduction*>(outputs)[index];
-    std::ranges::transform(input.sums, output.sums, output.sums.begin(), std::plus());
-    std::ranges::transform(input.minima, output.minima, output.minima.begin(), std::ranges::min);
-    output.error_class = std::max(input.error_class, output.error_class);
-  }
+// Each level of the reduction's tree can wait for one sleep, so it has far fewer than
+// MPI_Allreduce.
+constexpr int kMaxChildCount = 64;
+
+void merge_values(const Reduction& input, Reduction& output) {
+  std::ranges::transform(input.sums, output.sums, output.sums.begin(), std::plus());
+  std::ranges::transform(input.minima, output.minima, output.minima.begin(), std::ranges::min);
+  output.error_class = std::max(input.error_class, output.error_class);
 }
 
 }  // namespace
@@ -46,23 +46,32 @@ Communicator::Communicator(MPI_Comm original) {
   PMPI_Comm_set_errhandler(handle_, MPI_ERRORS_ARE_FATAL);
   PMPI_Comm_rank(handle_, &rank_);
   PMPI_Comm_size(handle_, &rank_count_);
-  PMPI_Type_contiguous(sizeof(Reduction) / sizeof(int64_t), MPI_INT64_T, &reduction_type_);
-  PMPI_Type_commit(&reduction_type_);
-  PMPI_Op_create(merge_reductions, /*commute=*/1, &reduction_operation_);
 }
 
-Communicator::~Communicator() {
-  PMPI_Op_free(&reduction_operation_);
-  PMPI_Type_free(&reduction_type_);
-  PMPI_Comm_free(&handle_);
-}
+Communicator::~Communicator() { PMPI_Comm_free(&handle_); }
 
 void Communicator::combine_values(Reduction& values) const {
-  if (rank_count_ == 1) return;
-  const Reduction input = values;
-  MPI_Request request = MPI_REQUEST_NULL;
-  PMPI_Iallreduce(&input, &values, 1, reduction_type_, reduction_operation_, handle_, &request);
-  wait_with_backoff(request);
+  const auto receive_values = [&](int64_t rank) {
+    Reduction received;
+    MPI_Request request = MPI_REQUEST_NULL;
+    PMPI_Irecv(&received, sizeof(received), MPI_BYTE, rank, kReductionTag, handle_, &request);
+    wait_with_backoff(request);
+    return received;
+  };
+  const auto send_values = [&](int64_t rank) {
+    PMPI_Send(&values, sizeof(values), MPI_BYTE, rank, kReductionTag, handle_);
+  };
+  const int64_t first_child = int64_t{rank_} * kMaxChildCount + 1;
+  const int64_t child_end = std::min<int64_t>(first_child + kMaxChildCount, rank_count_);
+  for (int64_t child = first_child; child < child_end; ++child) {
+    merge_values(receive_values(child), values);
+  }
+  if (rank_ > 0) {
+    const int parent = (rank_ - 1) / kMaxChildCount;
+    send_values(parent);
+    values = receive_values(parent);
+  }
+  for (int64_t child = first_child; child < child_end; ++child) send_values(child);
 }
 
 int64_t Communicator::compute_prefix_sum(int64_t value) const {

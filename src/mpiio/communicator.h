@@ -9,6 +9,10 @@
 
 namespace ldfs::mpiio {
 
+inline constexpr int kReductionTag = 0;
+inline constexpr int kRangeTag = 1;
+inline constexpr int kDataTag = 2;
+
 // Values that the ranks combine in one reduction, together with their errors.
 struct Reduction {
   std::array<int64_t, 3> sums{};
@@ -68,8 +72,6 @@ class Communicator {
   void combine_values(Reduction& values) const;
 
   MPI_Comm handle_ = MPI_COMM_NULL;
-  MPI_Datatype reduction_type_ = MPI_DATATYPE_NULL;
-  MPI_Op reduction_operation_ = MPI_OP_NULL;
   int rank_ = 0;
   int rank_count_ = 0;
 };

@@ -16,8 +16,6 @@ struct ExchangeBuffers {
 
 namespace {
 
-constexpr int kRangeTag = 0;
-constexpr int kDataTag = 1;
 // Shares overlap if ranks read the same bytes, so their sum has no bound.
 constexpr size_t kMaxStagedBytes = size_t{8} << 20U;
 

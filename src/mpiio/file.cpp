@@ -136,7 +136,7 @@ void File::get_group(MPI_Group* group) {
   PMPI_Comm_group(communicator_->get(), &get_output(group));
 }
 
-void File::get_amode(int* access_mode) { get_output(access_mode) = access_mode_; }
+void File::get_amode(int* access_mode) const { get_output(access_mode) = access_mode_; }
 
 void File::set_atomicity(int flag) {
   communicator_->run_collectively([&] {

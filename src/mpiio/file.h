@@ -43,7 +43,7 @@ class File {
   void preallocate(MPI_Offset size);
   void get_size(MPI_Offset* size);
   void get_group(MPI_Group* group);
-  void get_amode(int* access_mode);
+  void get_amode(int* access_mode) const;
   void set_atomicity(int flag);
   void get_atomicity(int* flag);
 

@@ -22,14 +22,14 @@ FileTable& table = *new FileTable;
 // The MPI library takes some hints only at open, but then fails if they select other ranks as
 // aggregators.
 bool can_open_alone_with(MPI_Info info) {
-  if (info == MPI_INFO_NULL) return true;
 #ifdef MPICH
+  if (info == MPI_INFO_NULL) return true;
   std::array<char, MPI_MAX_INFO_VAL + 1> hosts{"*"};
   int is_set = 0;
   PMPI_Info_get(info, "cb_config_list", MPI_MAX_INFO_VAL, hosts.data(), &is_set);
   return hosts[0] == '*';
 #else
-  return false;
+  return info == MPI_INFO_NULL;
 #endif
 }
 

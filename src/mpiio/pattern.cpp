@@ -93,8 +93,7 @@ Pattern Pattern::Builder::build() && {
   if (node_.parts.empty()) return Pattern();
   if (node_.parts.size() == 1) return node_.parts.front().pattern;
   node_.last_start = node_.parts.back().pattern.get_last_start();
-  for (auto part = node_.parts.rbegin(); part != node_.parts.rend(); ++part) {
-    const Pattern& pattern = part->pattern;
+  for (const auto& [pattern, end_position] : std::views::reverse(node_.parts)) {
     node_.order = std::max(node_.order, pattern.get_order_before(node_.lowest_offset));
     node_.lowest_offset = std::min(node_.lowest_offset, pattern.get_lowest_offset());
     node_.end_offset = std::max(node_.end_offset, pattern.get_end_offset());

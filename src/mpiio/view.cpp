@@ -40,7 +40,7 @@ View::View(MPI_Offset displacement, MPI_Datatype elementary_type, MPI_Datatype f
 
 void View::get_arguments(MPI_Offset* displacement, MPI_Datatype* elementary_type,
                          MPI_Datatype* file_type, char* representation) const {
-  check_condition(displacement && elementary_type && file_type && representation, MPI_ERR_ARG);
+  if (!displacement || !elementary_type || !file_type || !representation) throw Error{MPI_ERR_ARG};
   *displacement = displacement_;
   *elementary_type = Datatype::duplicate(elementary_type_.get()).release();
   *file_type = Datatype::duplicate(file_type_.get()).release();

@@ -65,7 +65,7 @@ void* open_hidden_library(const char* symbol, const void* caller) {
 
 bool defines_symbol(const void* address, const char* symbol) {
   const char* const name = get_object_name(address);
-  return name && get_object_name(find_symbol(name, symbol)) == name;
+  return name != nullptr && get_object_name(find_symbol(name, symbol)) == name;
 }
 
 bool has_constant(const void* address, std::string_view text) {
