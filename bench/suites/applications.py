@@ -3,6 +3,7 @@
 import subprocess
 from pathlib import Path
 
+from harness.build import LIBRARY_DIRECTORY
 from harness.mpi import LDFS_RUN, make_launcher
 from suites.measurement import (
     COMMAND_TIMEOUT_SECONDS,
@@ -45,9 +46,10 @@ def measure_mpi_io(directory: Path) -> Figures:
         hints_path.write_text(ROMIO_HINTS)
         paths = [mounts[rank % MOUNT_COUNT] / "state" for rank in range(RANK_COUNT)]
         # With the MPI library first in LD_PRELOAD, ROMIO runs on the preload library's pwrite.
-        variants: dict[str, tuple[list[str], list[Path]]] = {
-            "ldfs": ([], sorted(paths)),
-            "romio": (["LD_PRELOAD=libmpich.so.12", f"ROMIO_HINTS={hints_path}"], paths),
+        romio_libraries = f"libmpich.so.12:{LIBRARY_DIRECTORY}/libldfs_preload.so"
+        variants = {
+            "ldfs": (LDFS_RUN, sorted(paths)),
+            "romio": (["env", f"LD_PRELOAD={romio_libraries}", f"ROMIO_HINTS={hints_path}"], paths),
         }
 
         for _ in range(2):  # The first pass allocates the servers' segments.
@@ -60,8 +62,8 @@ def measure_mpi_io(directory: Path) -> Figures:
         yield "c_api_read", restore["seconds"] / 2
 
         for pattern, size in PATTERN_SIZES.items():
-            for name, (variables, rank_paths) in variants.items():
-                prefix = [*make_launcher("mpich", RANK_COUNT), "env", *variables, *LDFS_RUN]
+            for name, (wrapper, rank_paths) in variants.items():
+                prefix = [*make_launcher("mpich", RANK_COUNT), *wrapper]
                 byte_count, write_seconds, read_seconds = run_for_numbers(
                     *prefix, program, pattern, size, *rank_paths
                 )

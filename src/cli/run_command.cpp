@@ -1,3 +1,4 @@
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <link.h>
@@ -54,9 +55,15 @@ StatusOr<std::string> make_preload_list(const std::string& library_path) {
     return make_error(EINVAL, "LD_PRELOAD cannot hold {:?}, which has a space or a colon",
                       library_path);
   }
-  // Libraries that come first, such as I/O profilers, still see every call.
-  const std::string libraries = get_variable("LD_PRELOAD");
-  return libraries.empty() ? library_path : libraries + ":" + library_path;
+  // Libraries that come first, such as I/O profilers, still see every call. An MPI library there
+  // would serve the MPI-IO calls itself.
+  std::vector<std::string> libraries =
+      absl::StrSplit(get_variable("LD_PRELOAD"), absl::ByAnyChar(" :"), absl::SkipEmpty());
+  const auto is_mpi_library = [](const std::filesystem::path& path) {
+    return path.filename().string().starts_with("libmpi");
+  };
+  libraries.insert(std::ranges::find_if(libraries, is_mpi_library), library_path);
+  return absl::StrJoin(libraries, ":");
 }
 
 Status execute_command(std::vector<std::string> command) {

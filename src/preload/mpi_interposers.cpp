@@ -60,7 +60,8 @@ const char* load_backend() {
 // would slow down other file systems.
 void remove_fallback_hints() {
   const char* const path = std::getenv("ROMIO_HINTS");
-  if (path && std::string_view(path).ends_with(kFallbackHintsPath)) unsetenv("ROMIO_HINTS");
+  if (path != nullptr && std::string_view(path).ends_with(kFallbackHintsPath))
+    unsetenv("ROMIO_HINTS");
 }
 
 bool has_backend() {
@@ -91,7 +92,7 @@ MpiFunction get_function(MpiCall& call, bool is_for_backend) {
 MpiFunction route_open(MpiCall& call, void* /*communicator*/, void* name) {
   const auto* const path = static_cast<const char*>(name);
   // Without the ABI, there is no way to return an error class or a null handle.
-  if (!has_backend() && path && find_mount_path(remove_driver_prefix(path))) {
+  if (!has_backend() && path != nullptr && find_mount_path(remove_driver_prefix(path))) {
     exit_with_error("MPI_File_open of %s is not supported: %s", path, load_error.data());
   }
   return get_function(call, has_backend());

@@ -20,7 +20,7 @@ int open_dataset(const char* symbol, const void* caller, const char* path, int m
                  size_t* buffer_size, int* dataset_id, Arguments... arguments) {
   size_t default_size = 0;
   if (!buffer_size) buffer_size = &default_size;
-  if (*buffer_size == 0 && (mode & kShareMode) == 0 && path && find_mount_path(path)) {
+  if (*buffer_size == 0 && (mode & kShareMode) == 0 && path != nullptr && find_mount_path(path)) {
     *buffer_size = kBufferSize;
   }
   void* const library = open_hidden_library(symbol, caller);

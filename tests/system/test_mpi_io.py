@@ -72,6 +72,10 @@ def test_the_resolved_path_selects_the_implementation(mounts, tmp_path, mpi):
         check_semantics(mpi, "pass_through", [directory])
 
 
+def test_preloaded_mpi_library_does_not_take_the_calls(mounts):
+    check_semantics("mpich", "refusals", mounts, LD_PRELOAD="libm.so.6 libmpich.so.12")
+
+
 @for_each_mpi
 def test_language_bindings(mounts, mpi):
     programs = [build_application(name, mpi) for name in ("fortran_mpiio", "fortran_mpiio_f08")]
