@@ -12,6 +12,9 @@ constexpr Duration kTransactionTimeout = 6s;
 constexpr Duration kWaiterTimeout = 50ms;
 constexpr Duration kWaiterPollInterval = 500us;
 
+// The trailer, and what etcd stores with each key.
+constexpr uint64_t kRecordOverheadBytes = 64;
+
 std::set<std::string> list_written_keys(const Transaction& transaction) {
   std::set<std::string> keys(transaction.removals.begin(), transaction.removals.end());
   for (const Transaction::Put& put : transaction.puts) keys.insert(put.key);
@@ -21,12 +24,12 @@ std::set<std::string> list_written_keys(const Transaction& transaction) {
 }  // namespace
 
 EtcdStore::EtcdStore(Clock& clock, MemberClient& client, const LauncherOptions& options,
-                     Hooks hooks)
+                     StoreHealth& health, Hooks hooks)
     : clock_(clock),
       client_(client),
       codec_(options.cluster_key.cluster_id),
       waiter_key_(kWaiterPrefix + options.local.name),
-      hooks_(std::move(hooks)),
+health_(health), hooks_(std::move(hooks)),
       write_mutex_(clock, 1) {}
 
 Task<StatusOr<TransactionResult>> EtcdStore::execute(Transaction transaction) {
@@ -95,6 +98,7 @@ Task<StatusOr<EtcdStore::Snapshot>> EtcdStore::read_snapshot(const Transaction& 
     co_return make_error(kDamageErrno, "the etcd member has skipped the revisions from {} to {}",
                          head->revision, waiter.revision);
   }
+  health_.used_bytes = head->byte_count + kRecordOverheadBytes * head->record_count;
 
   Snapshot snapshot{*head, std::move(response->reads[1]), {}, {.revision = head->revision}};
   std::ranges::sort(snapshot.waiters, {}, &KeyValue::revision);

@@ -20,9 +20,11 @@ class EtcdStore final : public KeyValueStore {
     std::function<void(const Status&)> on_damage;
   };
 
-  EtcdStore(Clock& clock, MemberClient& client, const LauncherOptions& options, Hooks hooks);
+  // Updates `used_bytes` of `health`.
+  EtcdStore(Clock& clock, MemberClient& client, const LauncherOptions& options, StoreHealth& health, Hooks hooks);
 
   Task<StatusOr<TransactionResult>> execute(Transaction transaction) override;
+  StoreHealth get_health() const override { return health_; }
 
  private:
   // The verified inputs of a transaction.
@@ -43,6 +45,7 @@ class EtcdStore final : public KeyValueStore {
   MemberClient& client_;
   RecordCodec codec_;
   std::string waiter_key_;
+  StoreHealth& health_;
   Hooks hooks_;
   Semaphore write_mutex_;
 };

@@ -15,6 +15,8 @@ constexpr Duration kSupervisionInterval = 500ms;
 constexpr Duration kLearnerStartTimeout = 300ms;
 // In election timeouts: how long a quorum must be absent before it counts as lost.
 constexpr int kQuorumLossFactor = 5;
+// The same for a member that applies no entry although its peers have a quorum.
+constexpr int kHungMemberFactor = 60;
 constexpr const char* kJoinFlag = "--initial-cluster-state=existing";
 
 Status make_retryable(const Status& status) {
@@ -109,6 +111,7 @@ Task<Status> Launcher::recover_cluster(Reports reports) {
   const Status status = co_await start_first_member();
   if (get_errno(status) != kDamageErrno) co_return status;
   log_error("the etcd data is damaged, so it cannot start the cluster: {}", get_message(status));
+  ++member_.get_health().damage_count;
   is_damaged_ = true;
   co_return make_retryable(status);
 }
@@ -156,7 +159,15 @@ Task<Status> Launcher::join_cluster(std::string url) {
   TaskGroup tasks;
   tasks.spawn(forward_result(catch_up_and_promote(url, *path), result));
   tasks.spawn(forward_result(wait_for_quorum_loss(url), result));
-  co_return co_await result;
+  const Status status = co_await result;
+  tasks.cancel_all();
+  if (status.ok()) {
+    co_await damaged_leader_.remove_former_leader(options_.local.get_client_url());
+  } else if (get_errno(status) == kDamageErrno || member_.has_failed_on_data()) {
+    std::ignore = co_await damaged_leader_.move_leadership(url);  // The next attempt repeats it.
+    co_return make_retryable(status);
+  }
+  co_return status;
 }
 
 // Removes this manager's previous member, and an abandoned learner, since etcd allows only one.
@@ -230,7 +241,7 @@ Task<Status> Launcher::verify_learner(uint64_t commit_index) {
     co_await sleep_for(runtime_.clock, kStartPollInterval);
   }
   const StatusOr<Revision> revision = co_await member_.get_contents().verify_records();
-  co_return make_retryable(add_context(revision.status(), "verify the copy from the etcd leader"));
+  co_return add_context(revision.status(), "verify the copy from the etcd leader");
 }
 
 Task<Status> Launcher::supervise_member() {
@@ -238,11 +249,12 @@ Task<Status> Launcher::supervise_member() {
   LDFS_CO_RETURN_IF_ERROR(delete_bootstrap_file());
   const Future<Status> result(runtime_.clock);
   TaskGroup tasks;
-  tasks.spawn(forward_result(member_.get_auditor().watch_member(directory_), result));
+  tasks.spawn(forward_result(member_.maintain_data(), result));
   tasks.spawn(forward_result(watch_membership(), result));
   const Status status = co_await result;
   if (get_errno(status) == kDamageErrno) {
     log_error("the etcd data is damaged, so the member stops: {}", get_message(status));
+    ++member_.get_health().damage_count;
   }
   co_return make_retryable(status);
 }
@@ -260,7 +272,7 @@ Task<Status> Launcher::watch_membership() {
       co_await update_membership(*members);
       quorum_time = clock.now();
     } else if (clock.now() - quorum_time >= kQuorumLossFactor * options_.election_timeout &&
-               co_await is_restart_needed(reports)) {
+               co_await is_restart_needed(reports, clock.now() - quorum_time)) {
       co_return make_error(EAGAIN, "the member was stopped because it cannot regain a quorum");
     }
     co_await sleep_for(clock, is_ready_ ? kSupervisionInterval : kRetryInterval);
@@ -284,11 +296,13 @@ Task<> Launcher::update_membership(Members members) {
 }
 
 // Returns whether the peers have a quorum of which the member is no part, or wait for it to stop.
-Task<bool> Launcher::is_restart_needed(Reports reports) {
+Task<bool> Launcher::is_restart_needed(Reports reports, Duration time_without_quorum) {
   for (const ManagerEndpoints& peer : options_.peers) {
     const StatusOr<Members> members = co_await membership_.list_members(peer.get_client_url());
-    if (members.ok())
-      co_return std::ranges::count(*members, member_.get_id(), &MemberEntry::id) == 0;
+    if (!members.ok()) continue;
+    co_return std::ranges::count(*members, member_.get_id(), &MemberEntry::id) == 0 ||
+        (time_without_quorum >= kHungMemberFactor * options_.election_timeout &&
+         !(co_await membership_.check_quorum(options_.local.get_client_url())).ok());
   }
   co_return should_stop_for_recovery(reports);
 }
@@ -296,11 +310,18 @@ Task<bool> Launcher::is_restart_needed(Reports reports) {
 Task<Launcher::Reports> Launcher::collect_reports() {
   Reports reports = co_await peers_.collect_reports();
   for (const LauncherReport& report : reports) {
-    const Status status = directory_.set_removed(report.name, false);
+    const Status status = set_removed(report.name, false);
     if (!status.ok()) log_error("{}", get_message(status));
   }
   reports.insert(reports.begin(), make_report());
   co_return reports;
+}
+
+Status Launcher::set_removed(const std::string& name, bool is_removed) {
+  LDFS_RETURN_IF_ERROR(directory_.set_removed(name, is_removed));
+  const std::set<std::string>& names = directory_.get_removed_names();
+  member_.get_health().removed_managers.assign(names.begin(), names.end());
+  return OkStatus();
 }
 
 Status Launcher::delete_bootstrap_file() const {
@@ -379,7 +400,7 @@ Status Launcher::handle_request(Connection& connection, const Frame& frame) {
   if (std::ranges::count(options_.peers, request->name, &ManagerEndpoints::name) == 0) {
     return make_error(ENOENT, "{:?} is not a peer of {}", request->name, options_.local.name);
   }
-  LDFS_RETURN_IF_ERROR(directory_.set_removed(request->name, true));
+  LDFS_RETURN_IF_ERROR(set_removed(request->name, true));
   log_info("{} is removed", request->name);
   connection.send_reply(frame.request_id, EmptyReply{});
   return OkStatus();

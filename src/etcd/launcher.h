@@ -7,6 +7,7 @@
 // damage stops and joins again.
 #pragma once
 
+#include "etcd/damaged_leader_handler.h"
 #include "etcd/data_directory.h"
 #include "etcd/launcher_client.h"
 #include "etcd/local_member.h"
@@ -49,8 +50,9 @@ class Launcher {
   // Returns whether the manager has no peers other than removed ones.
   bool allows_single_voter() const;
   Task<> update_membership(Members members);
-  Task<bool> is_restart_needed(Reports reports);
+  Task<bool> is_restart_needed(Reports reports, Duration time_without_quorum);
   Task<Reports> collect_reports();
+  Status set_removed(const std::string& name, bool is_removed);
   Status delete_bootstrap_file() const;
   void stop_member();
   void set_phase(Phase phase);
@@ -65,6 +67,7 @@ class Launcher {
   ReadinessHandler on_readiness_change_;
   LocalMember member_;
   Membership& membership_ = member_.get_membership();
+  DamagedLeaderHandler damaged_leader_{runtime_.clock, membership_};
   LauncherClient peers_;
   Phase phase_ = Phase::kStarting;  // Until run() has read the log.
   uint64_t phase_id_ = 0;

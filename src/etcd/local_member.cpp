@@ -28,11 +28,15 @@ LocalMember::LocalMember(EventLoop& loop, const LauncherOptions& options, DataDi
     : runtime_(loop.get_runtime()),
       options_(options),
       directory_(directory),
+      health_{.limit_bytes = options.metadata_limit_bytes,
+              .removed_managers = {directory.get_removed_names().begin(),
+                                   directory.get_removed_names().end()}},
       membership_(loop, options.tls_files),
       client_(loop, options, std::move(allows_single_voter)),
       contents_(client_, options.cluster_key.cluster_id),
       auditor_(loop, options, contents_, membership_),
-      store_(runtime_.clock, client_, options,
+      reclaimer_(loop, options, health_),
+      store_(runtime_.clock, client_, options, health_,
              {.check_database = [this] { return auditor_.check_database(); },
               .on_damage = [this](const Status& damage) { auditor_.report_damage(damage); }}) {}
 
@@ -73,6 +77,7 @@ Task<Status> LocalMember::verify_first_member(fs::path member_directory, Revisio
   Status status = co_await run_with_timeout(
       runtime_.clock, wait_until_applying(), timeout,
       make_error(kDamageErrno, "etcd applied no log entry within {} s of its start", timeout / 1s));
+  if (status.ok()) status = co_await reclaimer_.reclaim_if_needed();
   if (status.ok()) status = co_await contents_.migrate_format();
   if (status.ok()) {
     const StatusOr<Revision> revision = co_await auditor_.verify_database(member_directory);
@@ -90,6 +95,12 @@ Task<Status> LocalMember::verify_first_member(fs::path member_directory, Revisio
                                  : make_status(EAGAIN, get_message(status));
 }
 
+Task<Status> LocalMember::maintain_data() {
+  TaskGroup tasks;
+  tasks.spawn(reclaimer_.run());
+  co_return co_await auditor_.watch_member(directory_);
+}
+
 Task<Status> LocalMember::wait_until_applying() {
   while (true) {
     LDFS_CO_RETURN_IF_ERROR((co_await wait_until_serving()).status());
@@ -100,7 +111,6 @@ Task<Status> LocalMember::wait_until_applying() {
   }
 }
 
-// Excludes the other common causes of an exit: a signal, and a port that is in use.
 bool LocalMember::has_failed_on_data() {
   const auto can_listen = [this](const std::string& address) {
     return runtime_.network.listen(address, [](std::unique_ptr<Stream>) {}).ok();

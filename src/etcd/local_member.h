@@ -3,6 +3,7 @@
 #include "etcd/etcd_store.h"
 #include "etcd/member_auditor.h"
 #include "etcd/member_process.h"
+#include "etcd/space_reclaimer.h"
 
 namespace ldfs::etcd {
 
@@ -16,6 +17,8 @@ class LocalMember {
   Status start_process(const std::filesystem::path& member_directory,
                        const std::vector<std::string>& extra_flags = {});
   bool is_running() { return process_.is_running(); }
+  // Returns whether the process has exited, and neither for a signal nor for a port that is in use.
+  bool has_failed_on_data();
   void kill_process();
   // Lets the member transfer its leadership and exit.
   Task<> shut_down();
@@ -25,24 +28,28 @@ class LocalMember {
   // Waits for a member that has started without peers, migrates its format, and verifies that it
   // has every record and at least `min_revision`. Fails with kDamageErrno if its data is unusable.
   Task<Status> verify_first_member(std::filesystem::path member_directory, Revision min_revision);
+  // Audits the current member and reclaims its space. Returns the first damage.
+  Task<Status> maintain_data();
 
   uint64_t get_id() const { return id_; }  // As of the last wait_until_serving().
   Membership& get_membership() { return membership_; }
   StoreContents& get_contents() { return contents_; }
   MemberAuditor& get_auditor() { return auditor_; }
+  StoreHealth& get_health() { return health_; }
   KeyValueStore& get_store() { return store_; }
 
  private:
   Task<Status> wait_until_applying();
-  bool has_failed_on_data();
 
   Runtime runtime_;
   const LauncherOptions& options_;
   DataDirectory& directory_;
+  StoreHealth health_;
   Membership membership_;
   MemberClient client_;
   StoreContents contents_;
   MemberAuditor auditor_;
+  SpaceReclaimer reclaimer_;
   EtcdStore store_;
   MemberProcess process_;
   uint64_t id_ = 0;

@@ -41,10 +41,10 @@ std::vector<std::string> make_arguments(const LauncherOptions& options,
       // EtcdStore reads every compared and written key, and adds keys of its own.
       fmt::format("--max-txn-ops={}", 3 * kMaxTransactionOperations),
       fmt::format("--max-request-bytes={}", 2 * kMaxTransactionBytes),
-      fmt::format("--quota-backend-bytes={}", 8 * kGiB),
-      // Nothing reads old revisions.
+      fmt::format("--quota-backend-bytes={}", options.get_quota_bytes()),
+      // A verification reads all records at one revision.
       "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=1m",
+      "--auto-compaction-retention=3m",
       "--snapshot-count=10000",
       "--logger=zap",
       "--log-level=error",

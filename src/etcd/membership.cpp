@@ -67,6 +67,7 @@ Task<StatusOr<MemberStatus>> Membership::get_status(std::string url) {
       co_await gateway_.call(std::move(url), "maintenance/status", Json::object(), kRequestTimeout);
   if (!response.ok()) co_return response.status();
   co_return MemberStatus{.id = get_uint64(get_field(*response, "header"), "member_id"),
+                         .leader_id = get_uint64(*response, "leader"),
                          .commit_index = get_uint64(*response, "raftIndex"),
                          .applied_index = get_uint64(*response, "raftAppliedIndex"),
                          .is_learner = response->value("isLearner", false)};
@@ -94,6 +95,11 @@ Task<Status> Membership::promote_member(std::string url, uint64_t id) {
 
 Task<Status> Membership::remove_member(std::string url, uint64_t id) {
   return send_request(std::move(url), "cluster/member/remove", {{"ID", std::to_string(id)}});
+}
+
+Task<Status> Membership::move_leadership(std::string url, uint64_t successor_id) {
+  return send_request(std::move(url), "maintenance/transfer-leadership",
+                      {{"targetID", std::to_string(successor_id)}});
 }
 
 Task<Status> Membership::set_peer_url(std::string url, uint64_t id, std::string peer_url) {

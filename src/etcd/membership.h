@@ -16,6 +16,7 @@ struct MemberEntry {
 
 struct MemberStatus {
   uint64_t id = 0;
+  uint64_t leader_id = 0;
   uint64_t commit_index = 0;
   uint64_t applied_index = 0;
   bool is_learner = false;
@@ -40,6 +41,8 @@ class Membership {
   Task<StatusOr<std::vector<MemberEntry>>> add_learner(std::string url, std::string peer_url);
   Task<Status> promote_member(std::string url, uint64_t id);
   Task<Status> remove_member(std::string url, uint64_t id);
+  // Only the leader accepts it.
+  Task<Status> move_leadership(std::string url, uint64_t successor_id);
   Task<Status> set_peer_url(std::string url, uint64_t id, std::string peer_url);
 
  private:

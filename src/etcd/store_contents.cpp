@@ -1,11 +1,12 @@
 #include "etcd/store_contents.h"
 
 #include "common/log.h"
-#include "etcd/range_scanner.h"
+#include "runtime/range_cursor.h"
 
 namespace ldfs::etcd {
 namespace {
 
+constexpr uint32_t kPageSize = 4096;
 // Format 1 has the keys and values of the KeyValueStore with no prefix and no trailer.
 constexpr std::array kVersion1Prefixes{"namespace/", "placement/"};
 
@@ -25,12 +26,11 @@ Task<StatusOr<Revision>> StoreContents::verify_records() {
       (co_await read_records({kWaiterPrefix, kWaiterEnd}, latest->revision)).status());
 
   Head actual{.revision = expected->revision};
-  RangeScanner scanner(client_, std::string(kDataPrefix), latest->revision);
-  while (!scanner.is_finished()) {
-    StatusOr<RangeScanner::Page> page = co_await scanner.read_page();
-    if (!page.ok()) co_return page.status();
-    LDFS_CO_RETURN_IF_ERROR(codec_.decode_records(page->read, page->entries));
-    for (const KeyValue& record : page->entries) codec_.add_to_head(record, actual);
+  for (RangeCursor cursor(kDataPrefix, kPageSize); !cursor.is_finished();) {
+    const auto records = co_await read_records(cursor.get_read(), latest->revision);
+    if (!records.ok()) co_return records.status();
+    for (const KeyValue& record : *records) codec_.add_to_head(record, actual);
+    cursor.advance(*records);
   }
   if (actual == *expected) co_return actual.revision;
   co_return make_error(
@@ -41,16 +41,18 @@ Task<StatusOr<Revision>> StoreContents::verify_records() {
 Task<Status> StoreContents::migrate_format() {
   LDFS_CO_RETURN_IF_ERROR(co_await create_head_if_unused());
   for (const char* prefix : kVersion1Prefixes) {
-    for (RangeScanner scanner(client_, prefix, 0); !scanner.is_finished();) {
-      StatusOr<RangeScanner::Page> page = co_await scanner.read_page();
+    for (RangeCursor cursor(prefix, kPageSize); !cursor.is_finished();) {
+      StatusOr<TransactionResult> page = co_await client_.read_range(cursor.get_read(), 0);
       if (!page.ok()) co_return page.status();
-      if (page->entries.empty()) continue;
+      std::vector<KeyValue>& entries = page->reads[0];
+      cursor.advance(entries);
+      if (entries.empty()) continue;
       std::vector<Transaction::Put> puts;
-      for (KeyValue& entry : page->entries) {
+      for (KeyValue& entry : entries) {
         puts.push_back({std::move(entry.key), std::move(entry.value)});
       }
       LDFS_CO_RETURN_IF_ERROR(co_await add_records(std::move(puts), true));
-      log_info("migrated {} keys to etcd format {}", page->entries.size(), kFormatVersion);
+      log_info("migrated {} keys to etcd format {}", entries.size(), kFormatVersion);
     }
   }
   co_return OkStatus();

@@ -52,12 +52,26 @@ struct TransactionResult {
   std::vector<std::vector<KeyValue>> reads;
 };
 
+// What one manager has last seen of the store.
+struct StoreHealth {
+  uint64_t used_bytes = 0;  // Of the current keys and values, with their overhead.
+  uint64_t limit_bytes = UINT64_MAX;
+  uint64_t database_bytes = 0;  // Includes old revisions and free space.
+  bool refuses_writes = false;
+  uint64_t damage_count = 0;  // How often this process has found its own copy damaged.
+  std::vector<std::string> removed_managers;
+
+  // The store still takes every transaction then, but callers must create no more files.
+  bool is_full() const { return used_bytes >= limit_bytes; }
+};
+
 class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
 
   // Completes within a few seconds. After an error the transaction may have run, or may run later.
   virtual Task<StatusOr<TransactionResult>> execute(Transaction transaction) = 0;
+  virtual StoreHealth get_health() const { return {}; }
 };
 
 }  // namespace ldfs

@@ -47,7 +47,7 @@ class EtcdFixture : public testing::Test {
     LauncherOptions options = options_;
     options.local.name = manager_name;
     return std::make_unique<EtcdStore>(
-        runtime_.clock, *client_, options,
+        runtime_.clock, *client_, options, member_->get_health(),
         EtcdStore::Hooks{.check_database = [] { return OkStatus(); },
                          .on_damage = [this](const Status& damage) { damage_ = damage; }});
   }
