@@ -43,8 +43,8 @@ file(GLOB CPACK_DEBIAN_CLIENT_PACKAGE_CONTROL_EXTRA client/*)
 
 set(CPACK_DEBIAN_SERVER_PACKAGE_NAME ldfs)
 set(CPACK_DEBIAN_SERVER_DESCRIPTION "This package adds what servers and managers need.")
-# The launcher reads and extends etcd's log, and is tested with that release series alone.
+# The launcher reads and extends etcd's log, and is tested with that release alone.
 set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS
-    "adduser, etcd-server (>= 3.4.23), etcd-server (<< 3.5), ldfs-client (= ${PROJECT_VERSION})")
+    "adduser, etcd-server (>= 3.4.23), etcd-server (<< 3.4.24), ldfs-client (= ${PROJECT_VERSION})")
 file(GLOB CPACK_DEBIAN_SERVER_PACKAGE_CONTROL_EXTRA server/*)
 include(CPack)

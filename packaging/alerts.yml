@@ -53,3 +53,12 @@ groups:
         expr: ldfs_server_failed_disks > 0
         labels: {severity: warning}
         annotations: {summary: "A disk of {{ $labels.instance }} is out of service. See its log."}
+      - alert: LdfsManagerDataDamaged
+        expr: increase(ldfs_manager_damage_total[1d]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found its etcd data damaged. Check its disk."}
+      - alert: LdfsMetadataSpaceLow
+        expr: ldfs_manager_metadata_bytes / ldfs_manager_metadata_limit_bytes > 0.85
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The metadata is above 85% of metadata_limit."}

@@ -1,13 +1,15 @@
-// `ldfs credential issue`.
+// `ldfs credential issue` and `ldfs credential rotate-keys`.
 #include <absl/strings/numbers.h>
 #include <grp.h>
 #include <pwd.h>
 
 #include <climits>
 
+#include "cli/admin/revoke_command.h"
 #include "cli/commands.h"
 #include "cli/loop_action.h"
 #include "common/local_file.h"
+#include "common/units.h"
 #include "node/deployment.h"
 
 namespace ldfs::cli {
@@ -18,6 +20,7 @@ struct IssueArguments {
   std::string user_name;
   uint32_t uid = 0;
   std::vector<std::string> gids;
+  std::string expiry;
   std::string output_path;
 };
 
@@ -53,6 +56,15 @@ StatusOr<Identity> make_identity(const IssueArguments& arguments, bool has_uid) 
   return identity;
 }
 
+StatusOr<Duration> parse_expiry_time(const std::string& text, Duration now) {
+  const StatusOr<Duration> lifetime = parse_duration(text);
+  const Duration time = lifetime.ok() ? now + *lifetime : parse_time(text).value_or(0s);
+  if (time > now) return std::chrono::ceil<std::chrono::seconds>(time);
+  return make_usage_error(fmt::format(
+      "--expires: {:?} is neither a duration such as 90d, nor a future time such as {}", text,
+      format_time(now + std::chrono::days(90))));
+}
+
 Status write_client_config(const GlobalOptions& options, const Identity& identity,
                            const std::string& output_path, Random& random) {
   if (!identity.is_valid()) {
@@ -60,7 +72,8 @@ Status write_client_config(const GlobalOptions& options, const Identity& identit
   }
   const StatusOr<ClusterConfig> cluster = load_cluster_config_beside(options.config_path);
   if (!cluster.ok()) return cluster.status();
-  const std::string contents = issue_client_config(*cluster, identity, random);
+  const ClientConfig config = issue_client_config(*cluster, identity, random);
+  const std::string contents = format_client_config(config);
   if (output_path.empty()) {
     fmt::print("{}", contents);
     return OkStatus();
@@ -68,21 +81,18 @@ Status write_client_config(const GlobalOptions& options, const Identity& identit
   if (std::filesystem::exists(output_path)) {
     return make_error(EEXIST, "{:?} already exists", output_path);
   }
-  return write_private_file(output_path, contents);
+  LDFS_RETURN_IF_ERROR(write_private_file(output_path, contents));
+  fmt::print("issued credential {:016x}\n", config.credential.identity.credential_id);
+  return OkStatus();
 }
 
-}  // namespace
-
-void add_credential_commands(Command root) {
-  const std::string example =
-      "ldfs --config site/client.toml credential issue --user alice --output alice.toml\n"
-      "ldfs --config site/client.toml credential issue --role node --output node.toml";
-  Command command =
-      root.add_command("credential", "Issue credentials", example)
-          .add_command("issue",
-                       "Write a client configuration with a new credential; needs cluster.key in "
-                       "the directory of --config",
-                       example);
+void add_issue_command(Command credential) {
+  Command command = credential.add_command(
+      "issue",
+      "Write a client configuration with a new credential; needs cluster.key in "
+      "the directory of --config",
+      "ldfs --config site/client.toml credential issue --user alice --expires 90d -o alice.toml\n"
+      "ldfs --config site/client.toml credential issue --role node --output node.toml");
   auto& arguments = command.create_arguments<IssueArguments>();
   command
       .add_option("--role", &arguments.role,
@@ -94,15 +104,50 @@ void add_credential_commands(Command root) {
   command
       .add_option("--gid", &arguments.gids, "A group id; repeat it, with the primary group first")
       .set_value_name("N");
+  const Option expiry = command.add_option("--expires", &arguments.expiry, "A duration such as 90d, a date, or an RFC 3339 time (default: never)").set_value_name("WHEN");
   command.add_option("-o,--output", &arguments.output_path, "A new file (default: standard output)")
       .set_value_name("FILE");
   command.set_action(
-      make_loop_action([&arguments, uid](EventLoop& loop, const GlobalOptions& options) {
-        const StatusOr<Identity> identity = make_identity(arguments, uid.is_given());
+      make_loop_action([&arguments, uid, expiry](EventLoop& loop, const GlobalOptions& options) {
+        StatusOr<Identity> identity = make_identity(arguments, uid.is_given());
         if (!identity.ok()) return identity.status();
+        if (expiry.is_given()) {
+          const StatusOr<Duration> time = parse_expiry_time(
+              arguments.expiry, loop.get_runtime().clock.get_wall_time().time_since_epoch());
+          if (!time.ok()) return time.status();
+          identity->expiry_time = *time;
+        }
         return write_client_config(options, *identity, arguments.output_path,
                                    loop.get_runtime().random);
       }));
+}
+
+void add_rotate_command(Command credential) {
+  Command command = credential.add_command(
+      "rotate-keys",
+      "Replace the keys and certificates of a stopped cluster, which invalidates every credential",
+      "ldfs credential rotate-keys site");
+  auto& directory = command.create_arguments<std::string>();
+  command.add_option("DIR", &directory, "The directory of `ldfs cluster init` or `ldfs cluster up`")
+      .set_required();
+  command.set_action(make_loop_action([&directory](EventLoop& loop, const GlobalOptions&) {
+    LDFS_RETURN_IF_ERROR(rotate_keys(directory, loop.get_runtime().random));
+    fmt::print(
+        "wrote new keys; copy each node's directory to its host, start the nodes, and issue new "
+        "credentials\n");
+    return OkStatus();
+  }));
+}
+
+}  // namespace
+
+void add_credential_commands(Command root) {
+  const Command credential =
+      root.add_command("credential", "Issue and revoke credentials, and rotate the cluster's keys",
+                       "ldfs --config site/client.toml credential issue --user alice");
+  add_issue_command(credential);
+  add_revoke_command(credential);
+  add_rotate_command(credential);
 }
 
 }  // namespace ldfs::cli

@@ -32,6 +32,9 @@ class ManagerChannel {
     for (size_t attempt_count = 1; runtime_.clock.now() < deadline; ++attempt_count) {
       const std::shared_ptr<Connection> connection = get_connection();
       auto reply = co_await connection->call(request, deadline - runtime_.clock.now());
+      if (get_errno(reply.status()) == EKEYREJECTED) {
+        co_return make_status(EACCES, get_message(reply.status()));
+      }
       if (finish_attempt(*connection, reply.status())) co_return reply;
       if constexpr (requires { request.id.is_resend; }) {
         if (get_errno(reply.status()) != ECONNREFUSED) request.id.is_resend = true;

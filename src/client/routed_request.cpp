@@ -39,6 +39,10 @@ Task<Status> RoutedRequest::wait_for_primary() {
       state_.needs_routes = false;
       co_return OkStatus();
     }
+    if (const Status status = has_waited ? pool.check_credential() : OkStatus(); !status.ok()) {
+      // EACCES would promise that nothing was written.
+      co_return make_status(EIO, get_message(status));
+    }
     // Waiting for the handshake of a first connection is no sign of a stale route.
     if (!server || state_.has_seen_disconnect || (has_waited && !pool.has_fence_query(*server))) {
       request_routes();

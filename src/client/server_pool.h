@@ -35,6 +35,13 @@ class ServerPool {
   }
   // Why the last connection ended, unless the server has answered since.
   const Status& get_last_failure(ServerId server) const { return links_[server].last_failure; }
+  // Fails if the last connection to some server ended for a revoked or expired credential.
+  Status check_credential() const {
+    for (const Link& link : links_) {
+      if (get_errno(link.last_failure) == EKEYREJECTED) return link.last_failure;
+    }
+    return OkStatus();
+  }
   std::string describe_server(ServerId server) const;
 
   void apply_routes(const RouteDelta& delta);

@@ -1,6 +1,7 @@
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
 ldfs_add_library(ldfs_common absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map
-                 absl::flat_hash_set absl::statusor absl::strings Boost::headers PkgConfig::isal)
+                 absl::flat_hash_set absl::statusor absl::strings absl::time Boost::headers
+                 PkgConfig::isal)
 if(LDFS_STATIC_CXX_LIBRARIES)
   target_link_libraries(ldfs_common PUBLIC fmt::fmt-header-only spdlog::spdlog_header_only)
 else()

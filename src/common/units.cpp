@@ -1,5 +1,6 @@
 #include "common/units.h"
 
+#include <absl/time/time.h>
 #include <absl/numeric/int128.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
@@ -97,6 +98,24 @@ std::string format_duration(Duration duration) {
     return duration % Duration(candidate.multiplier) == 0s;
   });
   return fmt::format("{}{}", duration / Duration(unit.multiplier), unit.name);
+}
+
+StatusOr<Duration> parse_time(std::string_view text) {
+  for (const char* format : {"%E4Y-%m-%dT%H:%M:%S%Ez", "%E4Y-%m-%d"}) {
+    absl::Time time;
+    if (absl::ParseTime(format, std::string(text), &time, nullptr) && time >= absl::UnixEpoch() &&
+        absl::ToCivilYear(time, absl::UTCTimeZone()).year() <= 2200) {
+      return std::chrono::seconds(absl::ToUnixSeconds(time));
+    }
+  }
+  return make_error(EINVAL,
+                    "{:?} is not a time from 1970 to 2200, such as 2030-06-01 or 2030-06-01T12:00:00Z",
+                    text);
+}
+
+std::string format_time(Duration since_epoch) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixSeconds(since_epoch / 1s),
+                          absl::UTCTimeZone());
 }
 
 }  // namespace ldfs

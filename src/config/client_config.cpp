@@ -27,6 +27,11 @@ Credential read_credential(ConfigTable table) {
   if (credential.identity.gids.size() > kMaxCredentialGids) {
     table.reject_value("gids", fmt::format("expected at most {} groups", kMaxCredentialGids));
   }
+  if (table.has_key("expires")) {
+    const StatusOr<Duration> time = parse_time(table.get_string("expires"));
+    if (!time.ok()) table.reject_value("expires", get_message(time.status()));
+    credential.identity.expiry_time = time.value_or(0s);
+  }
   return credential;
 }
 
@@ -68,6 +73,7 @@ StatusOr<ClientConfig> load_client_config(const std::string& path) {
 
 std::string format_client_config(const ClientConfig& config) {
   const Identity& identity = config.credential.identity;
+  const std::string expiry_line = identity.expiry_time ? fmt::format("expires = \"{}\"\n", format_time(*identity.expiry_time)) : "";
   return fmt::format(
       R"(# ldfs client configuration. Whoever can read this file has the access of its credential.
 managers = {}
@@ -81,14 +87,14 @@ id = {}
 role = "{}"
 uid = {}
 gids = [{}]
-secret = {}
+{}secret = {}
 cluster_public_key = {}
 )",
       format_toml_strings(config.manager_addresses), format_duration(config.timeout),
       kPayloadRouteNames.at(static_cast<size_t>(config.payload_route)),
       format_toml_id(identity.cluster_id), format_toml_id(identity.credential_id),
       kRoleNames.at(static_cast<size_t>(identity.role)), identity.uid,
-      fmt::join(identity.gids, ", "), format_toml_secret(config.credential.secret),
+      fmt::join(identity.gids, ", "), expiry_line, format_toml_secret(config.credential.secret),
       format_toml_secret(config.credential.cluster_public_key));
 }
 

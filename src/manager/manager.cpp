@@ -9,8 +9,10 @@
 #include "manager/placement_controller.h"
 #include "manager/recovery/allocation_check.h"
 #include "manager/recovery/namespace_copier.h"
+#include "manager/revocation_service.h"
 #include "manager/server_registry.h"
 #include "manager/status_report.h"
+#include "manager/store_status.h"
 #include "protocol/data_messages.h"
 #include "transport/acceptor.h"
 
@@ -26,6 +28,10 @@ class Manager::Implementation {
                [this] { monitor_.handle_state_change(); }),
         monitor_(runtime, options_, store_.get_state(), [this] { schedule_planning(); }),
         registry_(store_, monitor_),
+        revocations_(runtime.clock, store, monitor_,
+                     [this](const auto& ids) {
+                       if (acceptor_) acceptor_->revoke_credentials(ids);
+                     }),
         election_(runtime.clock, store, options_),
         lease_service_(runtime, store,
                        {options_.cluster_key, options_.manager_addresses, options_.lease_duration,
@@ -74,6 +80,7 @@ class Manager::Implementation {
       co_await monitor_.poll_all_servers();
       LDFS_CO_RETURN_IF_ERROR(
           co_await verify_inode_allocation(runtime_.clock, key_value_store_, store_, monitor_));
+      LDFS_CO_RETURN_IF_ERROR(co_await revocations_.sync_lists());
     }
     LDFS_CO_RETURN_IF_ERROR(co_await store_.verify_revision(monitor_.get_highest_revision()));
     is_serving_ = true;
@@ -123,6 +130,8 @@ class Manager::Implementation {
     } else if (!try_serve<GetRoutesRequest>(connection, frame) &&
                !try_serve<RegisterServerRequest>(connection, frame) &&
                !try_serve<GetStatusRequest>(connection, frame) &&
+               !try_serve<RevokeCredentialRequest>(connection, frame) &&
+               !try_serve<SyncRevocationsRequest>(connection, frame) &&
                !try_serve<SetServerModeRequest>(connection, frame) &&
                !try_serve<AcceptDataLossRequest>(connection, frame)) {
       connection->send_error(frame.request_id,
@@ -133,10 +142,13 @@ class Manager::Implementation {
 
   Status check_request(Role role, MessageType type) const {
     if (type == MessageType::kGetStatus) return OkStatus();
-    if (type == MessageType::kRegisterServer && role != Role::kServer) {
-      return make_error(EPERM, "only a server credential may register a server");
+    if ((type == MessageType::kRegisterServer || type == MessageType::kSyncRevocations) &&
+        role != Role::kServer) {
+      return make_error(EPERM,
+                        "only a server credential may register a server or sync revocations");
     }
-    if ((type == MessageType::kSetServerMode || type == MessageType::kAcceptDataLoss) &&
+    if ((type == MessageType::kSetServerMode || type == MessageType::kAcceptDataLoss ||
+         type == MessageType::kRevokeCredential) &&
         role != Role::kAdmin) {
       return make_error(EPERM, "only an admin credential may change the cluster");
     }
@@ -174,6 +186,14 @@ class Manager::Implementation {
 
   Task<StatusOr<EmptyReply>> handle_request(SetServerModeRequest request) {
     return registry_.set_server_mode(std::move(request));
+  }
+
+  Task<StatusOr<RevokeCredentialReply>> handle_request(RevokeCredentialRequest request) {
+    return revocations_.handle_request(request);
+  }
+
+  Task<StatusOr<SyncRevocationsReply>> handle_request(SyncRevocationsRequest request) {
+    return revocations_.handle_request(std::move(request));
   }
 
   Task<StatusOr<ClusterStatus>> handle_request(GetStatusRequest /*request*/) {
@@ -220,6 +240,7 @@ class Manager::Implementation {
 
   ClusterStatus build_status(const PlacementState& state, const Status& store_status) const {
     ClusterStatus status = build_cluster_status(state, monitor_.get_view(), options_, store_status);
+    add_store_health(key_value_store_.get_health(), status);
     status.is_leader = controller_.has_value() && store_status.ok();
     status.failover_count = counters_.failover_count;
     if (auto problem = copier_ ? copier_->find_problem() : std::nullopt) {
@@ -238,6 +259,7 @@ class Manager::Implementation {
   PlacementStore store_;
   ServerMonitor monitor_;
   ServerRegistry registry_;
+  RevocationService revocations_;
   LeaderElection election_;
   LeaseService lease_service_;
   NamespaceService namespace_service_;

@@ -7,8 +7,10 @@
 namespace ldfs {
 
 inline constexpr std::string_view kChangeLogPrefix = "namespace/changes/";
+inline constexpr std::string_view kRevokedCredentialsKey = "credentials/revoked";
 // All other keys of the namespace are temporary, or can be derived from these.
-inline constexpr std::array kCopiedKeyPrefixes{kEntryKeyPrefix, kTimesKeyPrefix, kInodeCounterKey};
+inline constexpr std::array kCopiedKeyPrefixes{kEntryKeyPrefix, kTimesKeyPrefix, kInodeCounterKey,
+                                               kRevokedCredentialsKey};
 
 bool is_copied_key(std::string_view key);
 

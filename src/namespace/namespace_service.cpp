@@ -29,6 +29,7 @@ class NamespaceService::Implementation {
   Implementation(Runtime runtime, KeyValueStore& store, const ClusterKey& cluster_key,
                  NamespaceHooks hooks, const NamespaceOptions& options)
       : clock_(runtime.clock),
+        store_(store),
         cluster_key_(cluster_key),
         hooks_(std::move(hooks)),
         inode_block_seed_(runtime.random.generate_uint64()),
@@ -102,7 +103,7 @@ class NamespaceService::Implementation {
         (inode_block_seed_ + batcher_.get_last_failed_round()) % kInodeBlockCount);
     RequestExecutor executor(
         view, {cluster_key_, identity, *user, listings_, clock_.get_wall_time().time_since_epoch(),
-               hooks_.get_group_count(), inode_block_index});
+               hooks_.get_group_count(), inode_block_index, store_.get_health().is_full()});
     StatusOr<typename Request::Reply> reply = executor.execute(request);
     if (!reply.ok()) view.discard_writes();
     if constexpr (requires { request.id; }) {
@@ -114,6 +115,7 @@ class NamespaceService::Implementation {
   }
 
   Clock& clock_;
+  KeyValueStore& store_;
   ClusterKey cluster_key_;
   NamespaceHooks hooks_;
   uint64_t inode_block_seed_;

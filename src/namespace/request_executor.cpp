@@ -246,6 +246,9 @@ StatusOr<Attributes> RequestExecutor::create_entry(const ResolvedPath& path,
     return make_error(EISDIR, "only the path of a directory may end in a slash");
   }
   LDFS_RETURN_IF_ERROR(resolver_.check_access(path.parent, W_OK));
+  if (environment_.is_store_full) {
+    return make_error(ENOSPC, "the managers have reached their metadata_limit");
+  }
   const StatusOr<InodeId> inode = allocate_inode(view_, environment_.inode_block_index);
   LDFS_RETURN_IF_ERROR(inode.status());
   Attributes attributes = make_initial_attributes(environment_.user, path.parent.attributes,

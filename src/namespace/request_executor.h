@@ -15,6 +15,7 @@ struct RequestEnvironment {
   Duration now{};  // Since the Unix epoch.
   uint32_t group_count = 0;
   uint32_t inode_block_index = 0;
+  bool is_store_full = false;
 };
 
 // Runs one request against a view. The caller discards the view's writes after an error.

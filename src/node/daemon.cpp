@@ -36,6 +36,7 @@ class ManagerNode {
   }
 
   Duration get_longest_iteration() const { return loop_.get_longest_iteration(); }
+  StoreHealth get_store_health() { return launcher_.get_store().get_health(); }
 
  private:
   void set_serving(bool is_serving) {
@@ -82,7 +83,9 @@ Status run_manager(EventLoop& loop, const ManagerConfig& config) {
       config.data_directory, config.manager.cluster_key.cluster_id, config.manager.name);
   if (!directory.ok()) return directory.status();
   ManagerNode node(loop, config, std::move(*directory));
-  return run_node(loop, config, node, export_manager_metrics);
+  return run_node(loop, config, node, [&node](const auto& metrics, Duration longest_iteration) {
+    return export_manager_metrics(metrics, node.get_store_health(), longest_iteration);
+  });
 }
 
 }  // namespace ldfs

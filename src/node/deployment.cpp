@@ -7,7 +7,6 @@
 
 #include "common/local_file.h"
 #include "common/units.h"
-#include "config/client_config.h"
 #include "config/cluster_key_file.h"
 
 namespace ldfs {
@@ -48,21 +47,52 @@ class DeploymentBuilder {
     LDFS_RETURN_IF_ERROR(is_new_ ? create_cluster() : load_cluster());
     LDFS_RETURN_IF_ERROR(add_managers());
     LDFS_RETURN_IF_ERROR(add_servers());
-    if (are_managers_changed_) {
-      add_cluster_files(directory_);
-      files_.emplace_back(
-          directory_ / kClientConfigName,
-          issue_client_config(cluster_, {.role = Role::kAdmin, .uid = 0, .gids = {0}}, random_));
+    if (are_managers_changed_) add_top_level_files();
+    LDFS_RETURN_IF_ERROR(flush_files());
+    return changed_names_;
+  }
+
+  Status rotate_keys() {
+    LDFS_RETURN_IF_ERROR(load_cluster());
+    generate_keys();
+    for (size_t index = 0; index < cluster_.manager_addresses.size(); ++index) {
+      add_node(get_manager_name(index));
+      LDFS_RETURN_IF_ERROR(add_certificate_files(
+          get_manager_name(index), parse_address(cluster_.manager_addresses[index])->host));
     }
+    for (const std::string& name : list_servers(directory_)) add_node(name);
+    add_top_level_files();
+    return flush_files();
+  }
+
+ private:
+  Status flush_files() {
     LDFS_RETURN_IF_ERROR(create_private_directory(directory_));
     for (const auto& [path, contents] : files_) {
       LDFS_RETURN_IF_ERROR(create_private_directory(path.parent_path()));
       LDFS_RETURN_IF_ERROR(write_private_file(path, contents));
     }
-    return changed_names_;
+    return OkStatus();
   }
 
- private:
+  // Keeps the settings of an existing client.toml.
+  void add_top_level_files() {
+    add_cluster_files(directory_);
+    const ClientConfig issued =
+        issue_client_config(cluster_, {.role = Role::kAdmin, .uid = 0, .gids = {0}}, random_);
+    ClientConfig config = load_client_config(directory_ / kClientConfigName).value_or(issued);
+    config.manager_addresses = issued.manager_addresses;
+    config.credential = issued.credential;
+    files_.emplace_back(directory_ / kClientConfigName, format_client_config(config));
+  }
+
+  void generate_keys() {
+    random_.fill_bytes({reinterpret_cast<char*>(cluster_.key.key.data()), cluster_.key.key.size()});
+    authority_ = etcd::create_authority();
+    files_.emplace_back(directory_ / kAuthorityKeyName, authority_.private_key);
+    files_.emplace_back(etcd::TlsFiles{directory_}.get_authority_path(), authority_.certificate);
+  }
+
   Status create_cluster() {
     for (const char* name : {kClientConfigName, kClusterKeyName, kAuthorityKeyName}) {
       if (fs::exists(directory_ / name)) {
@@ -72,14 +102,11 @@ class DeploymentBuilder {
     }
     if (plan_.managers.empty()) return make_error(EINVAL, "a new cluster needs a manager");
     cluster_.key.cluster_id = random_.generate_uint64();
-    random_.fill_bytes({reinterpret_cast<char*>(cluster_.key.key.data()), cluster_.key.key.size()});
+    generate_keys();
     cluster_.replicas = plan_.replicas != 0 ? plan_.replicas : ManagerOptions().replicas;
     for (const NodePlan& node : plan_.servers) {
       cluster_.initial_server_count += 1 + node.additional_data_directories.size();
     }
-    authority_ = etcd::create_authority();
-    files_.emplace_back(directory_ / kAuthorityKeyName, authority_.private_key);
-    files_.emplace_back(etcd::TlsFiles{directory_}.get_authority_path(), authority_.certificate);
     return OkStatus();
   }
 
@@ -128,13 +155,18 @@ class DeploymentBuilder {
     return OkStatus();
   }
 
-  Status add_manager_files(const std::string& name, const NodePlan& node) {
-    const StatusOr<etcd::CertifiedKey> key = etcd::issue_certificate(authority_, node.address.host);
+  Status add_certificate_files(const std::string& name, const std::string& host) {
+    const StatusOr<etcd::CertifiedKey> key = etcd::issue_certificate(authority_, host);
     if (!key.ok()) return key.status();
     const etcd::TlsFiles tls_files{directory_ / name};
     files_.emplace_back(tls_files.get_authority_path(), authority_.certificate);
     files_.emplace_back(tls_files.get_certificate_path(), key->certificate);
     files_.emplace_back(tls_files.get_key_path(), key->private_key);
+    return OkStatus();
+  }
+
+  Status add_manager_files(const std::string& name, const NodePlan& node) {
+    LDFS_RETURN_IF_ERROR(add_certificate_files(name, node.address.host));
     if (is_new_) {
       files_.emplace_back(directory_ / name / kBootstrapFileName,
                           "Lets the managers create an empty file system. Deleted on first use.\n");
@@ -276,10 +308,14 @@ StatusOr<std::vector<std::string>> write_deployment(const fs::path& directory,
   return DeploymentBuilder(directory, plan, random).write_files();
 }
 
-std::string issue_client_config(const ClusterConfig& cluster, Identity identity, Random& random) {
+Status rotate_keys(const fs::path& directory, Random& random) {
+  return DeploymentBuilder(directory, {}, random).rotate_keys();
+}
+
+ClientConfig issue_client_config(const ClusterConfig& cluster, Identity identity, Random& random) {
   identity.credential_id = random.generate_uint64();
-  return format_client_config({.manager_addresses = cluster.manager_addresses,
-                               .credential = issue_credential(cluster.key, std::move(identity))});
+  return {.manager_addresses = cluster.manager_addresses,
+          .credential = issue_credential(cluster.key, std::move(identity))};
 }
 
 }  // namespace ldfs

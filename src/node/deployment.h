@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/address.h"
+#include "config/client_config.h"
 #include "node/node_config.h"
 #include "runtime/runtime.h"
 
@@ -44,7 +45,11 @@ std::vector<std::string> list_servers(const std::filesystem::path& directory);
 StatusOr<std::vector<std::string>> write_deployment(const std::filesystem::path& directory,
                                                     const DeploymentPlan& plan, Random& random);
 
-// Returns the contents of a client configuration file with a new credential for `identity`.
-std::string issue_client_config(const ClusterConfig& cluster, Identity identity, Random& random);
+// Replaces the cluster key, the managers' certificates and their authority, and the credential of
+// client.toml. After an interruption, call it again.
+Status rotate_keys(const std::filesystem::path& directory, Random& random);
+
+// Returns a client configuration with a new credential for `identity`.
+ClientConfig issue_client_config(const ClusterConfig& cluster, Identity identity, Random& random);
 
 }  // namespace ldfs

@@ -125,7 +125,7 @@ MetricFamilies export_server_metrics(const ServerMetrics& metrics, Duration long
 }
 
 MetricFamilies export_manager_metrics(const std::optional<ManagerMetrics>& metrics,
-                                      Duration longest_iteration) {
+                                      const StoreHealth& store, Duration longest_iteration) {
   FamilyBuilder builder;
   const bool is_leader = metrics && metrics->status.is_leader;
   builder.add_gauge("ldfs_manager_ready", "0 while the manager waits for its etcd member.",
@@ -133,6 +133,14 @@ MetricFamilies export_manager_metrics(const std::optional<ManagerMetrics>& metri
   builder.add_gauge("ldfs_manager_leader", "1 if this manager leads placement.", is_leader);
   builder.add_gauge("ldfs_manager_longest_loop_iteration_seconds", kIterationHelp,
                     convert_to_seconds(longest_iteration));
+  builder.add_gauge("ldfs_manager_metadata_bytes", "Size of the current keys and values in etcd.",
+                    store.used_bytes);
+  builder.add_gauge("ldfs_manager_metadata_limit_bytes", "The size at which creating files fails.",
+                    store.limit_bytes);
+  builder.add_gauge("ldfs_manager_database_bytes", "Size of the etcd member's database file.",
+                    store.database_bytes);
+  builder.add_counter("ldfs_manager_damage_total",
+                      "Times that the etcd member's data was found damaged.", store.damage_count);
   if (!metrics) return std::move(builder.families);
   builder.add_counter("ldfs_manager_requests_total", "Requests received.", metrics->request_count);
   builder.add_counter("ldfs_manager_epoch_changes_total", "Epoch changes of groups.",

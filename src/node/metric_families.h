@@ -5,6 +5,7 @@
 
 #include "manager/manager_metrics.h"
 #include "node/metrics_endpoint.h"
+#include "runtime/key_value_store.h"
 #include "server/server_metrics.h"
 
 namespace ldfs {
@@ -12,6 +13,6 @@ namespace ldfs {
 MetricFamilies export_server_metrics(const ServerMetrics& metrics, Duration longest_iteration);
 // `metrics` is not set while the manager waits for its etcd member.
 MetricFamilies export_manager_metrics(const std::optional<ManagerMetrics>& metrics,
-                                      Duration longest_iteration);
+                                      const StoreHealth& store, Duration longest_iteration);
 
 }  // namespace ldfs

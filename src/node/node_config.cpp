@@ -144,6 +144,10 @@ StatusOr<ManagerConfig> load_manager_config(const fs::path& path) {
     }
     read_timeout("failure_timeout", manager.failure_timeout);
     read_timeout("election_timeout", launcher.election_timeout);
+    uint64_t& limit = launcher.metadata_limit_bytes;
+    limit = table.get_size("metadata_limit", limit);
+    if (limit < kMiB || limit > 64 * kGiB)
+      table.reject_value("metadata_limit", "expected 1MiB to 64GiB");
   }));
   const fs::path directory = fs::absolute(path).parent_path();
   const StatusOr<ClusterConfig> cluster = load_cluster_config(directory);

@@ -89,6 +89,9 @@ struct ClusterStatus {
   GroupCounts groups;
   std::vector<ServerStatus> servers;  // Indexed by ServerId.
   std::vector<Problem> problems;
+  uint64_t metadata_bytes = 0;
+  uint64_t metadata_limit_bytes = 0;
+  std::vector<std::string> removed_managers;
 };
 
 // Every manager answers, from heartbeats that it sends after the request arrives. Only the leader

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,7 +33,8 @@ struct Identity {
   uint64_t credential_id = 0;
   Role role = Role::kUser;
   uint32_t uid = 0;
-  std::vector<uint32_t> gids;  // The primary group first.
+  std::vector<uint32_t> gids;           // The primary group first.
+  std::optional<Duration> expiry_time;  // Since the Unix epoch.
 
   bool operator==(const Identity&) const = default;
   bool is_valid() const { return role <= Role::kServer && gids.size() <= kMaxCredentialGids; }

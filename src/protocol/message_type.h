@@ -88,6 +88,10 @@ enum class MessageType : uint16_t {
   kTestLock = 523,
   kReportUnlinked = 524,
 
+  // Revoked credentials: revocation_messages.h.
+  kSyncRevocations = 330,
+  kRevokeCredential = 420,
+
   // To the launchers of etcd members: etcd/launcher_messages.h.
   kGetLauncherReport = 600,
   kRemoveManager = 601,

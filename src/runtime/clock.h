@@ -26,7 +26,7 @@ class Clock {
 
   // Monotonic, and keeps advancing while the process is paused.
   virtual TimePoint now() const = 0;
-  // May step in either direction. For file times only.
+  // May step in either direction. For file times and the expiry of credentials only.
   virtual std::chrono::system_clock::time_point get_wall_time() const = 0;
 
   // Runs `callback` after the I/O events of the current loop iteration, in posting order, which

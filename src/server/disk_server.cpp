@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "protocol/revocation_messages.h"
 #include "transport/channel.h"
 
 namespace ldfs {
@@ -112,6 +113,14 @@ Task<StatusOr<RegisterServerReply>> DiskServer::register_with_manager(
         options_.manager_addresses[attempt % options_.manager_addresses.size()];
     Channel channel(runtime_, address, credential);
     StatusOr<RegisterServerReply> reply = co_await channel.call(request, kRegisterTimeout);
+    if (reply.ok()) {
+      const auto revoked = co_await channel.call(SyncRevocationsRequest{}, kRegisterTimeout);
+      if (revoked.ok()) {
+        host_.revoke_credentials(revoked->credential_ids);
+      } else {
+        reply = revoked.status();
+      }
+    }
     if (reply.ok() && reply->map.revision < request.map_revision) {
       hit_probe<"server.old_manager_refused">();
       reply = make_error(ESTALE, "it has map revision {}, but this disk has seen {}",

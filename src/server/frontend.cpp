@@ -17,12 +17,12 @@ bool is_client(const Connection& connection) {
 }  // namespace
 
 Frontend::Frontend(LoopGroup& loops, size_t loop_index, const ServerOptions& options,
-                   size_t disk_count, std::atomic<uint64_t>& client_count)
+                   size_t disk_count, std::atomic<uint64_t>& client_count, RevocationHandler on_revocations)
     : loops_(loops),
       loop_index_(loop_index),
       runtime_(loops.get_runtime(loop_index)),
       client_count_(client_count),
-      max_client_count_(options.max_client_connections),
+on_revocations_(std::move(on_revocations)), max_client_count_(options.max_client_connections),
       memory_timer_(runtime_.clock) {
   AcceptorOptions acceptor_options{
       .cluster_key = options.cluster_key,
@@ -109,6 +109,7 @@ void Frontend::handle_frame(Peer& peer, Frame frame) {
 }
 
 Status Frontend::forward_frame(Peer& peer, LocalServer& server, Frame frame) {
+  if (frame.type == SyncRevocationsRequest::kType) return sync_revocations(peer, frame);
   StatusOr<ShardRoute> route = route_frame(frame, server.shards.size());
   if (!route.ok()) return route.status();
   LDFS_RETURN_IF_ERROR(limit_held_bytes(server, frame));
@@ -122,6 +123,20 @@ Status Frontend::forward_frame(Peer& peer, LocalServer& server, Frame frame) {
     if (is_split) frame.request_id = next_part_id_++;
     send_to_shard(peer, *server.shards[part.shard_index], frame);
   }
+  return OkStatus();
+}
+
+Status Frontend::sync_revocations(const Peer& peer, const Frame& frame) {
+  if (is_client(*peer.shared->connection)) {
+    return make_error(EPERM, "only a manager may send revocations");
+  }
+  StatusOr<SyncRevocationsRequest> request = decode<SyncRevocationsRequest>(frame.body);
+  if (!request.ok()) return request.status();
+  on_revocations_(*std::move(request), [this, id = peer.shared->id, request_id = frame.request_id](
+                                           const SyncRevocationsReply& reply) {
+    const auto found = peers_.find(id);
+    if (found != peers_.end()) found->second.shared->connection->send_reply(request_id, reply);
+  });
   return OkStatus();
 }
 

@@ -12,15 +12,19 @@ namespace ldfs {
 // shards, and merges the replies of requests that concern several shards.
 class Frontend final : private SharedConnection::Owner {
  public:
+  // Gets each SyncRevocationsRequest, and must call `send_reply` on the frontend's loop.
+  using RevocationHandler = absl::AnyInvocable<void(SyncRevocationsRequest request, absl::AnyInvocable<void(const SyncRevocationsReply&)> send_reply)>;
+
   // All frontends of the process share `client_count`.
   Frontend(LoopGroup& loops, size_t loop_index, const ServerOptions& options, size_t disk_count,
-           std::atomic<uint64_t>& client_count);
+           std::atomic<uint64_t>& client_count, RevocationHandler on_revocations);
   ~Frontend() override;
 
   // Takes a stream of a StreamDistributor.
   void add_stream(std::unique_ptr<Stream> stream, const FrameHeader& first_header);
   void add_server(ServerId server, std::vector<Shard*> shards);
   void remove_server(ServerId server) { servers_.erase(server); }
+  void revoke_credentials(const std::vector<uint64_t>& ids) { acceptor_->revoke_credentials(ids); }
   size_t get_connection_count() const { return peers_.size(); }
 
  private:
@@ -46,6 +50,7 @@ class Frontend final : private SharedConnection::Owner {
   void close_connection(uint64_t connection_id) override;
   void handle_frame(Peer& peer, Frame frame);
   Status forward_frame(Peer& peer, LocalServer& server, Frame frame);
+  Status sync_revocations(const Peer& peer, const Frame& frame);
   Status limit_held_bytes(LocalServer& server, Frame& frame) const;
   void send_to_shard(Peer& peer, Shard& shard, Frame frame);
   void finish_part(uint64_t connection_id, uint64_t part_id, StatusOr<Buffer> reply) override;
@@ -55,6 +60,7 @@ class Frontend final : private SharedConnection::Owner {
   size_t loop_index_;
   Runtime runtime_;
   std::atomic<uint64_t>& client_count_;
+  RevocationHandler on_revocations_;
   uint64_t max_client_count_;
   std::optional<uint64_t> max_held_bytes_;  // Of one server, if there are several.
   std::optional<Acceptor> acceptor_;

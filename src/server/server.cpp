@@ -1,6 +1,7 @@
 #include "server/server.h"
 
 #include <deque>
+#include <functional>
 
 #include "common/log.h"
 #include "server/disk_server.h"
@@ -36,7 +37,7 @@ class Server::Implementation final : private DiskServer::Host {
                        assign_stream(std::move(stream), header);
                      }) {
     for (size_t index = 0; index < loops.size(); ++index)
-      frontends_.emplace_back(loops, index, options, disks.size(), client_count_);
+      frontends_.emplace_back(loops, index, options, disks.size(), client_count_, std::bind_front(&Implementation::sync_revocations, this, index));
     for (const DiskDirectories& directories : disks) {
       ServerOptions disk_options = options;
       disk_options.name = get_disk_server_name(options.name, disks_.size());
@@ -91,6 +92,23 @@ class Server::Implementation final : private DiskServer::Host {
     notify_frontends([=](Frontend& frontend) { frontend.add_server(server, shards); });
   }
 
+  void revoke_credentials(const std::vector<uint64_t>& ids) override {
+    if (!revoked_.insert_all(ids)) return;
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      loops_.run_and_wait(index, [&] { frontends_[index].revoke_credentials(ids); });
+    }
+  }
+
+  // Called on the loop `loop_index`.
+  void sync_revocations(size_t loop_index, SyncRevocationsRequest request,
+                        absl::AnyInvocable<void(const SyncRevocationsReply&)> send_reply) {
+    auto serve_request = [this, loop_index, request = std::move(request), send_reply = std::move(send_reply)]() mutable {
+      revoke_credentials(request.credential_ids);
+      loops_.send(0, loop_index, std::bind_front(std::move(send_reply), request.make_reply(revoked_)));
+    };
+    loops_.send(loop_index, 0, std::move(serve_request));
+  }
+
   void notify_frontends(const auto& function) {
     for (size_t index = 0; index < loops_.size(); ++index) {
       loops_.send(0, index, [function, &frontend = frontends_[index]] { function(frontend); });
@@ -123,6 +141,7 @@ class Server::Implementation final : private DiskServer::Host {
   std::deque<Frontend> frontends_;  // By loop.
   std::deque<DiskServer> disks_;
   StreamDistributor distributor_;
+  RevocationList revoked_;
   uint64_t assigned_stream_count_ = 0;
   uint64_t failed_disk_count_ = 0;
 };

@@ -27,9 +27,11 @@ StatusOr<std::unique_ptr<Acceptor>> Acceptor::listen(Runtime runtime, AcceptorOp
 
 void Acceptor::start_handshake(std::unique_ptr<Stream> stream, std::string_view received_bytes) {
   const uint64_t id = next_handshake_id_++;
+  const AcceptorHandshake handshake(
+      options_.cluster_key, runtime_.random,
+      [this](const Identity& identity) { return guard_.check_identity(identity); });
   auto connection =
-      Connection::accept(runtime_.clock, std::move(stream), received_bytes,
-                         AcceptorHandshake(options_.cluster_key, runtime_.random),
+      Connection::accept(runtime_.clock, std::move(stream), received_bytes, handshake,
                          options_.handshake_timeout, [this, id] { hand_over_connection(id); });
   connection->set_handlers({.on_close = [this, id](const Status& error) {
     log_failed_handshake(error);
@@ -44,6 +46,7 @@ void Acceptor::hand_over_connection(uint64_t handshake_id) {
   connection->handlers_.reset();
   if (connection->get_peer_identity().role != Role::kServer) {
     connection->limit_requests(request_memory_);
+    guard_.watch_connection(connection);
   }
   on_accept_(std::move(connection));
 }

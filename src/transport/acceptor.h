@@ -1,6 +1,7 @@
 #pragma once
 
 #include "transport/connection.h"
+#include "transport/credential_guard.h"
 
 namespace ldfs {
 
@@ -30,6 +31,9 @@ class Acceptor {
   // `received_bytes`, at most a FrameHeader, were read from `stream` already.
   void start_handshake(std::unique_ptr<Stream> stream, std::string_view received_bytes = {});
 
+  // See CredentialGuard::revoke_credentials.
+  void revoke_credentials(const std::vector<uint64_t>& ids) { guard_.revoke_credentials(ids); }
+
   // Whether a connection is waiting for request memory.
   bool is_memory_exhausted() const { return request_memory_->has_waiters(); }
   uint16_t get_port() const { return listener_->get_port(); }
@@ -41,6 +45,7 @@ class Acceptor {
   Runtime runtime_;
   AcceptorOptions options_;
   AcceptHandler on_accept_;
+  CredentialGuard guard_{runtime_.clock};
   std::shared_ptr<RequestMemory> request_memory_;
   std::map<uint64_t, std::shared_ptr<Connection>> handshakes_;
   uint64_t next_handshake_id_ = 0;

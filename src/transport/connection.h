@@ -104,6 +104,7 @@ class Connection final : public std::enable_shared_from_this<Connection>,
 
  private:
   friend class Acceptor;
+  friend class CredentialGuard;
   struct HandshakeState;
 
   Connection(Clock& clock, std::unique_ptr<Stream> stream);

@@ -51,8 +51,11 @@ StatusOr<ProofMessage> ConnectorHandshake::answer_challenge(const Buffer& challe
                     "the peer's cluster key");
 }
 
-AcceptorHandshake::AcceptorHandshake(const ClusterKey& cluster_key, Random& random)
-    : cluster_key_(cluster_key), nonce_(generate_nonce(random)) {}
+AcceptorHandshake::AcceptorHandshake(const ClusterKey& cluster_key, Random& random,
+                                     IdentityCheck check_identity)
+    : cluster_key_(cluster_key),
+      check_identity_(std::move(check_identity)),
+      nonce_(generate_nonce(random)) {}
 
 StatusOr<ChallengeMessage> AcceptorHandshake::answer_hello(const Buffer& hello_body) {
   uint16_t version = 0;
@@ -65,6 +68,8 @@ StatusOr<ChallengeMessage> AcceptorHandshake::answer_hello(const Buffer& hello_b
   }
   const auto hello = decode<HelloMessage>(hello_body);
   if (!hello.ok()) return hello.status();
+  // The connector sends requests with its proof, and a refusal after that may be lost in a reset.
+  LDFS_RETURN_IF_ERROR(check_identity_(hello->identity));
   const std::optional<Key> shared_secret =
       compute_shared_secret(derive_cluster_private_key(cluster_key_), hello->session_public_key);
   if (!shared_secret) return make_error(EACCES, "authentication failed: invalid session key");
@@ -86,6 +91,7 @@ StatusOr<AcceptorHandshake::Peer> AcceptorHandshake::verify_proof(const Buffer& 
   if (!expected_proof_ || !are_keys_equal(*expected_proof_, message->proof)) {
     return make_error(EACCES, "authentication failed: the proof does not match the credential");
   }
+  LDFS_RETURN_IF_ERROR(check_identity_(claimed_peer_.identity));
   return claimed_peer_;
 }
 

@@ -5,6 +5,8 @@
 // join the session.
 #pragma once
 
+#include <functional>
+
 #include "common/buffer.h"
 #include "protocol/credential.h"
 #include "protocol/message_type.h"
@@ -59,21 +61,27 @@ class ConnectorHandshake {
 
 class AcceptorHandshake {
  public:
+  using IdentityCheck = std::function<Status(const Identity&)>;
+
   struct Peer {
     Identity identity;
     SessionId session{};
     std::string name;
   };
 
-  AcceptorHandshake(const ClusterKey& cluster_key, Random& random);
+  AcceptorHandshake(
+      const ClusterKey& cluster_key, Random& random,
+      IdentityCheck check_identity = [](const Identity&) { return OkStatus(); });
 
   bool has_answered_hello() const { return expected_proof_.has_value(); }
   StatusOr<ChallengeMessage> answer_hello(const Buffer& hello_body);
   // Fails with EACCES unless the connector holds the credential of the identity that it claimed.
+  // Both methods also return the error of `check_identity`.
   StatusOr<Peer> verify_proof(const Buffer& proof_body) const;
 
  private:
   ClusterKey cluster_key_;
+  IdentityCheck check_identity_;
   Nonce nonce_;
   Peer claimed_peer_;
   std::optional<Key> expected_proof_;

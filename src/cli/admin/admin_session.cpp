@@ -41,6 +41,10 @@ void assign_names(std::vector<ManagerAnswer>& managers) {
 
 Problem describe_down_manager(const ManagerAnswer& manager) {
   const std::string name = manager.name.empty() ? "manager-N" : manager.name;
+  if (manager.is_removed) {
+    return {fmt::format("{} is removed, so the namespace has one copy fewer", name),
+            "start it, or its replacement, with " + format_start_commands(name)};
+  }
   return {fmt::format("{} at {} is down or has not rejoined etcd: {}",
                       manager.name.empty() ? "the manager" : manager.name, manager.address,
                       get_message(manager.status.status())),
@@ -61,8 +65,9 @@ void choose_status(ClusterReport& report) {
         {"no manager answers, so only open files work and no group can fail over",
          "check the client configuration, or start the managers"});
   }
-  for (const ManagerAnswer& manager : report.managers) {
+  for (ManagerAnswer& manager : report.managers) {
     if (manager.status.ok()) continue;
+    manager.is_removed = std::ranges::count(report.status.removed_managers, manager.name) != 0;
     // Each manager holds a copy of the namespace.
     report.status.health = std::max(report.status.health, Health::kDegraded);
     report.status.problems.push_back(describe_down_manager(manager));

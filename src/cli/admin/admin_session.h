@@ -12,6 +12,7 @@ struct ManagerAnswer {
   std::string address;
   StatusOr<ClusterStatus> status;
   std::string name;  // Empty if unknown.
+  bool is_removed = false;
 };
 
 struct ClusterReport {
@@ -26,6 +27,7 @@ class AdminSession {
   AdminSession(Runtime runtime, ClientConfig config);
 
   Clock& get_clock() const { return runtime_.clock; }
+  const ClientConfig& get_config() const { return config_; }
   Role get_role() const { return config_.credential.identity.role; }
   std::shared_ptr<Connection> connect(const std::string& address,
                                       Destination destination = {}) const;

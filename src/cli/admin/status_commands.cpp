@@ -11,7 +11,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 std::string get_manager_state(const ManagerAnswer& manager) {
-  if (!manager.status.ok()) return "down";
+  if (!manager.status.ok()) return manager.is_removed ? "removed" : "down";
   return manager.status->is_leader ? "leader" : "up";
 }
 
@@ -28,6 +28,8 @@ Json convert_to_json(const ClusterReport& report) {
   Json object = add_space({{"health", get_name(status.health)},
                            {"replicas", status.replicas},
                            {"map_revision", status.map_revision},
+                           {"metadata_bytes", status.metadata_bytes},
+                           {"metadata_limit_bytes", status.metadata_limit_bytes},
                            {"failover_count", status.failover_count},
                            {"backfill_remaining_bytes", status.backfill_remaining_bytes}},
                           status);
@@ -65,6 +67,8 @@ void print_summary(const ClusterStatus& status) {
   fmt::print("\nspace:    {} used and {} available of {}, counting all copies\n",
              format_size(status.used_bytes), format_size(status.available_bytes),
              format_size(status.capacity_bytes));
+  fmt::print("metadata: {} of {}\n", format_size(status.metadata_bytes),
+             format_size(status.metadata_limit_bytes));
   if (status.backfill_remaining_bytes == 0) return;
   fmt::print("backfill: {} left to copy\n", format_size(status.backfill_remaining_bytes));
 }

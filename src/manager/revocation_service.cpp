@@ -1,0 +1,106 @@
+#include "manager/revocation_service.h"
+
+#include "common/log.h"
+#include "namespace/change_log.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kSyncInterval = 1s;
+
+}  // namespace
+
+RevocationService::RevocationService(Clock& clock, KeyValueStore& store, ServerMonitor& monitor,
+                                     ChangeHandler on_change)
+    : clock_(clock), store_(store), monitor_(monitor), on_change_(std::move(on_change)) {
+  tasks_.spawn(sync_periodically());
+}
+
+Task<Status> RevocationService::sync_lists() {
+  co_await sync_with_servers();
+  co_return co_await store_revocations(revoked_.get_ids());
+}
+
+Task<StatusOr<RevokeCredentialReply>> RevocationService::handle_request(
+    RevokeCredentialRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(co_await store_revocations({request.credential_id}));
+  log_info("credential {:016x} is revoked", request.credential_id);
+  co_await monitor_.poll_all_servers();
+  co_return RevokeCredentialReply{co_await sync_with_servers()};
+}
+
+Task<StatusOr<SyncRevocationsReply>> RevocationService::handle_request(
+    SyncRevocationsRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(co_await store_revocations(request.credential_ids));
+  co_return request.make_reply(revoked_);
+}
+
+Task<> RevocationService::sync_periodically() {
+  while (true) {
+    co_await sleep_for(clock_, kSyncInterval);
+    (co_await sync_lists()).IgnoreError();
+  }
+}
+
+Task<std::vector<std::string>> RevocationService::sync_with_servers() {
+  const ClusterView& view = monitor_.get_view();
+  std::vector<Task<Status>> syncs;
+  syncs.reserve(view.size());
+  for (ServerId server = 0; server < view.size(); ++server)
+    syncs.push_back(sync_with_server(server));
+  const std::vector<Status> results = co_await wait_for_all(clock_, std::move(syncs));
+  std::vector<std::string> names;
+  for (ServerId server = 0; server < results.size(); ++server) {
+    if (!results[server].ok() && view[server].mode != ServerMode::kRemoved) {
+      names.push_back(view[server].name);
+    }
+  }
+  co_return names;
+}
+
+Task<Status> RevocationService::sync_with_server(ServerId server) {
+  if (!monitor_.get_view()[server].is_answering()) {
+    co_return make_error(EHOSTDOWN, "the server is down");
+  }
+  for (SyncRevocationsRequest request;; request.credential_ids = revoked_.get_ids()) {
+    request.digest = revoked_.get_digest();
+    const StatusOr<SyncRevocationsReply> reply = co_await monitor_.call(server, request);
+    if (!reply.ok()) co_return reply.status();
+    add_revocations(reply->credential_ids);
+    if (reply->digest == revoked_.get_digest()) co_return OkStatus();
+  }
+}
+
+// Also loads the stored revocations. Fails with EAGAIN, so that the sender tries another manager.
+Task<Status> RevocationService::store_revocations(std::vector<uint64_t> credential_ids) {
+  const std::string key(kRevokedCredentialsKey);
+  while (true) {
+    const StatusOr<TransactionResult> read = co_await store_.execute({.reads = {{key}}});
+    if (!read.ok()) co_return make_status(EAGAIN, get_message(read.status()));
+    RevocationList stored;
+    Revision revision = 0;
+    for (const KeyValue& entry : read->reads[0]) {
+      const auto ids = decode_stored_value<std::vector<uint64_t>>(key, entry.value);
+      if (!ids.ok()) co_return ids.status();
+      stored.insert_all(*ids);
+      revision = entry.revision;
+    }
+    add_revocations(stored.get_ids());
+    if (!stored.insert_all(credential_ids)) co_return OkStatus();
+    if (stored.get_ids().size() > kMaxRevokedCredentials) {
+      co_return make_error(ENOSPC, "at most {} credentials can be revoked", kMaxRevokedCredentials);
+    }
+    const std::string value = encode_stored_value(stored.get_ids());
+    Transaction transaction{.puts = {{key, value}}};
+    log_changes({{key, value}}, {}, transaction);
+    transaction.comparisons = {{key, revision}};
+    const StatusOr<TransactionResult> write = co_await store_.execute(std::move(transaction));
+    if (!write.ok()) co_return make_status(EAGAIN, get_message(write.status()));
+  }
+}
+
+void RevocationService::add_revocations(const std::vector<uint64_t>& credential_ids) {
+  if (revoked_.insert_all(credential_ids)) on_change_(revoked_.get_ids());
+}
+
+}  // namespace ldfs

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "manager/server_monitor.h"
+#include "protocol/revocation_messages.h"
+
+namespace ldfs {
+
+// Merges the lists of revoked credentials in the store, in this manager and in the servers. Every
+// manager runs one. A server has its list in memory, and gets it from a manager before it serves.
+class RevocationService {
+ public:
+  using ChangeHandler = absl::AnyInvocable<void(const std::vector<uint64_t>& credential_ids)>;
+
+  RevocationService(Clock& clock, KeyValueStore& store, ServerMonitor& monitor,
+                    ChangeHandler on_change);
+
+  // It must succeed once before the manager serves.
+  Task<Status> sync_lists();
+  Task<StatusOr<RevokeCredentialReply>> handle_request(RevokeCredentialRequest request);
+  Task<StatusOr<SyncRevocationsReply>> handle_request(SyncRevocationsRequest request);
+
+ private:
+  Task<> sync_periodically();
+  // Returns the names of the servers that did not answer.
+  Task<std::vector<std::string>> sync_with_servers();
+  Task<Status> sync_with_server(ServerId server);
+  Task<Status> store_revocations(std::vector<uint64_t> credential_ids);
+  void add_revocations(const std::vector<uint64_t>& credential_ids);
+
+  Clock& clock_;
+  KeyValueStore& store_;
+  ServerMonitor& monitor_;
+  ChangeHandler on_change_;
+  RevocationList revoked_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs
