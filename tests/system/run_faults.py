@@ -20,6 +20,12 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--trials", type=int, default=21, help="clusters to run")
     parser.add_argument("--faults", type=int, default=48, help="faults in each trial")
+    parser.add_argument(
+        "--long-rounds",
+        type=int,
+        default=2,
+        help="further rounds in each trial, whose faults last 60 s",
+    )
     parser.add_argument("--first-seed", type=int, default=0, help="seed of the first trial")
     default_job_count = max(1, len(os.sched_getaffinity(0)) // 4)
     parser.add_argument("--jobs", type=int, default=default_job_count, help="concurrent trials")
@@ -36,7 +42,13 @@ def main() -> int:
     results = []
     with ThreadPoolExecutor(arguments.jobs) as executor:
         trials = [
-            executor.submit(run_trial, output_directory / f"seed-{seed}", seed, arguments.faults)
+            executor.submit(
+                run_trial,
+                output_directory / f"seed-{seed}",
+                seed,
+                arguments.faults,
+                arguments.long_rounds,
+            )
             for seed in range(arguments.first_seed, arguments.first_seed + arguments.trials)
         ]
         try:

@@ -2,21 +2,25 @@
 
 import contextlib
 import itertools
-import json
 import os
 import random
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
 
-from harness.etcd import connect_to_etcd
+from harness.etcd import (
+    MANAGERS,
+    call_etcd,
+    check_files,
+    create_file,
+    extend_log_past_snapshot,
+    get_etcd_pid,
+    kill_managers,
+)
 from harness.load import run_workloads
-from harness.process import get_child_pids, wait_for_exit, wait_until
-
-MANAGERS = ["manager-0", "manager-1", "manager-2"]
+from harness.process import wait_until
 
 
 @pytest.fixture
@@ -24,32 +28,9 @@ def cluster(start_cluster):
     return start_cluster(servers=2, managers=3, capacity="64MiB")
 
 
-def create_file(cluster, path):
-    with cluster.connect() as client, client.open(path) as file:
-        file.pwrite(path.encode(), 0)
-
-
-def check_files(cluster, *paths):
-    with cluster.connect() as client:
-        for path in paths:
-            assert client.open(path, os.O_RDONLY).pread(100, 0) == path.encode()
-
-
 def check_no_manager_answers(cluster, path):
     with cluster.connect(timeout_ms=3000) as client, pytest.raises(TimeoutError):
         client.open(path, os.O_RDONLY)
-
-
-def get_etcd_pid(cluster, name):
-    (pid,) = get_child_pids(cluster.get_pid(name))
-    return pid
-
-
-def kill_managers(cluster, *names):
-    """Kill managers that are ready, and wait until their etcd members have exited too."""
-    etcd_pids = [get_etcd_pid(cluster, name) for name in names]
-    cluster.kill(*names)
-    wait_until(lambda: all(wait_for_exit(pid, 0) for pid in etcd_pids), "etcd has exited")
 
 
 def take_snapshot(cluster, name):
@@ -104,12 +85,6 @@ def test_each_manager_in_turn_rejoins_on_an_empty_disk(cluster):
         cluster.run("stat", f"/{name}")
 
 
-def call_etcd(node_directory, method, **request):
-    with connect_to_etcd(node_directory) as connection:
-        connection.request("POST", f"/v3/{method}", json.dumps(request))
-        return json.load(connection.getresponse())
-
-
 def test_a_late_member_removal_acknowledges_nothing_on_one_voter(cluster):
     """The removals stand for that of a learner that was promoted while the request was delayed."""
     directory = cluster.directory / "manager-0"
@@ -137,17 +112,8 @@ def test_a_late_member_removal_acknowledges_nothing_on_one_voter(cluster):
     check_files(cluster, "/first", "/third")
 
 
-def append_etcd_entries(node_directory, count):
-    with connect_to_etcd(node_directory) as connection:
-        while count > 0:
-            connection.request("POST", "/v3/kv/deleterange", '{"key": "dGVzdA=="}')
-            count -= b"revision" in connection.getresponse().read()
-
-
 def test_members_catch_up_from_a_snapshot_of_a_long_log(cluster):
-    with ThreadPoolExecutor(30) as executor:  # etcd truncates its log after 10,000 entries.
-        list(executor.map(append_etcd_entries, [cluster.directory / "manager-0"] * 30, [350] * 30))
-    assert list(cluster.get_data_directory("manager-0").rglob("*.snap"))
+    extend_log_past_snapshot(cluster)
     for count in (1, 2, 3):
         create_file(cluster, f"/{count}")
         kill_managers(cluster, *MANAGERS[:count])
@@ -192,6 +158,16 @@ def test_a_sole_manager_refuses_an_empty_disk(start_cluster):
     assert "no manager has any data" in result.stderr
 
 
+def test_an_untested_etcd_version_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2, capacity="64MiB")
+    kill_managers(cluster, "manager-0")
+    (tmp_path / "etcd").write_text("#!/bin/sh\necho 'etcd Version: 3.5.16'\n")
+    (tmp_path / "etcd").chmod(0o700)
+    cluster.environment["PATH"] = f"{tmp_path}:{os.environ['PATH']}"
+    result = cluster.run("cluster", "up", cluster.directory, expected_status=1)
+    assert "tested only with etcd 3.4.23" in result.stderr
+
+
 def remove_manager(cluster, name, running_count):
     """Repeat the command until all `running_count` managers, which may be starting, record it."""
     wait_until(
@@ -210,6 +186,9 @@ def test_recovery_skips_a_removed_manager_only_until_it_returns(cluster):
     cluster.start(*MANAGERS[1:])
     remove_manager(cluster, "manager-0", 2)
     create_file(cluster, "/second")
+    status = cluster.get_status()
+    assert status["managers"][0]["state"] == "removed"
+    assert "manager remove" not in str(status["problems"])
 
     cluster.kill(*MANAGERS[1:])
     cluster.start(*MANAGERS[1:])

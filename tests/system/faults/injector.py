@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from faults.hosts import IsolatedCluster, get_role
+from harness.manager_damage import DAMAGE_KINDS, FILE_PATTERNS, damage_file, find_files
 from harness.process import get_child_pids, is_stopped, send_signal, wait_until
 
 T = TypeVar("T")
@@ -25,6 +26,8 @@ PROGRESS_HISTORY_BYTES = 20_000
 MAX_PROGRESS_WAIT_SECONDS = 3
 # In seconds. The longest outlasts failure detection and the backfill grace period together.
 FAULT_DURATIONS = (0.0, 0.1, 0.4, 0.7, 1.3, 2.0, 3.0)
+# Outlasts every timeout of clients, leases and TCP keepalives.
+LONG_FAULT_SECONDS = 60.0
 LOGGER = logging.getLogger(__name__)
 
 
@@ -46,6 +49,7 @@ class FaultInjector:
         self._snapshots: dict[str, Path] = {}
         self._drained_servers: set[str] = set()
         self._spares_managers = False
+        self._fault_durations: tuple[float, ...] = FAULT_DURATIONS
         self._rule_numbers = itertools.count()
         self._fault_weights: dict[Callable[[], None], int] = {
             self.kill_node: 8,
@@ -62,6 +66,7 @@ class FaultInjector:
             self.wipe_disk: 6,
             self.roll_back_disk: 12,
             self.corrupt_disk: 4,
+            self.corrupt_manager: 8,
             self.add_server: 2,
             self.drain_server: 2,
         }
@@ -74,7 +79,28 @@ class FaultInjector:
         # Failover needs the managers, so some rounds spare them.
         self._spares_managers = self._random.randrange(2) == 0
         with ThreadPoolExecutor(self._random.randint(1, MAX_CONCURRENT_FAULT_COUNT)) as executor:
-            list(executor.map(lambda _: self._inject_fault(), range(fault_count - kills_cluster)))
+            faults = list(self._fault_weights)
+            list(executor.map(self._inject_fault, [faults] * (fault_count - kills_cluster)))
+        self.wait_until_recovered()
+
+    def run_long_round(self) -> None:
+        """Hold up to three faults for LONG_FAULT_SECONDS, then require a full recovery."""
+        faults: list[Callable[[], None]] = [
+            self.kill_node,
+            self.pause_node,
+            self.power_off_host,
+            self.pause_client,
+            self.isolate_host,
+            self.isolate_server_with_clients,
+            self.split_network,
+            self.hold_traffic,
+        ]
+        self._spares_managers = False
+        self._fault_durations = (LONG_FAULT_SECONDS,)
+        fault_count = self._random.randint(1, MAX_CONCURRENT_FAULT_COUNT)
+        with ThreadPoolExecutor(fault_count) as executor:
+            list(executor.map(self._inject_fault, [faults] * fault_count))
+        self._fault_durations = FAULT_DURATIONS
         self.wait_until_recovered()
 
     def wait_until_recovered(self) -> None:
@@ -98,7 +124,10 @@ class FaultInjector:
             self._restart_node(name, self._wait_randomly)
 
     def kill_cluster(self) -> None:
-        """Kill all servers or all nodes. The first to return has an old disk."""
+        """Kill all servers or all nodes. The first to return has an old disk.
+
+        The first manager to return has damaged files, unless it has that old disk.
+        """
         names = self._random.choice(
             [self.cluster.servers, self.cluster.servers + self.cluster.managers]
         )
@@ -109,6 +138,10 @@ class FaultInjector:
         self._wait_for_progress()
         self.cluster.kill(*names)
         self.cluster.restore_disk(names[0], snapshot)
+        managers = [name for name in names if name in self.cluster.managers]
+        if managers and managers[0] != names[0]:
+            self._damaged_nodes.add(managers[0])
+            self._damage_manager_files(managers[0])
         for name in names:
             self.cluster.start(name)
             time.sleep(self._random.uniform(0, 0.7))
@@ -151,7 +184,7 @@ class FaultInjector:
             *self._random.sample(self.cluster.client_hosts, 3),
         ]
         with self._drop_packets(self._get_links(side)):
-            time.sleep(max(FAULT_DURATIONS))
+            time.sleep(max(self._fault_durations))
 
     def split_network(self) -> None:
         hosts = self._get_hosts()
@@ -204,6 +237,22 @@ class FaultInjector:
         with self._reserve_node(self.cluster.servers, damages_disk=True) as name:
             self._restart_node(name, lambda: self._damage_segments(name))
 
+    def corrupt_manager(self) -> None:
+        """Damage files of a manager, while it is stopped or while it runs.
+
+        It restarts in both cases, since damage that it has not found yet would outlast the round.
+        """
+        if self._spares_managers:
+            raise NoTargetError
+        with self._reserve_node(self.cluster.managers, damages_disk=True) as name:
+            if self._random.randrange(2) == 0:
+                self._restart_node(name, lambda: self._damage_manager_files(name))
+            else:
+                with self._pause_with_children(name):
+                    self._damage_manager_files(name)
+                self._wait_randomly()
+                self._restart_node(name, lambda: None)
+
     def add_server(self) -> None:
         with self._lock:
             if not self.cluster.unused_servers:
@@ -240,9 +289,9 @@ class FaultInjector:
                 MAX_PROGRESS_WAIT_SECONDS,
             )
 
-    def _inject_fault(self) -> None:
+    def _inject_fault(self, faults: list[Callable[[], None]]) -> None:
         self._wait_for_progress()
-        faults, weights = zip(*self._fault_weights.items(), strict=True)
+        weights = [self._fault_weights[fault] for fault in faults]
         while True:
             with contextlib.suppress(NoTargetError):
                 return self._run_fault(self._random.choices(faults, weights)[0])
@@ -251,7 +300,8 @@ class FaultInjector:
         threading.current_thread().name = fault.__name__
         fault()
         with self._lock:
-            self.fault_counts[fault.__name__] += 1
+            prefix = "" if self._fault_durations == FAULT_DURATIONS else "long_"
+            self.fault_counts[prefix + fault.__name__] += 1
 
     def _get_nodes(self) -> list[str]:
         return self.cluster.servers + ([] if self._spares_managers else self.cluster.managers)
@@ -265,7 +315,7 @@ class FaultInjector:
         return [*itertools.product(side, others), *itertools.product(others, side)]
 
     def _wait_randomly(self) -> None:
-        time.sleep(self._random.choice(FAULT_DURATIONS))
+        time.sleep(self._random.choice(self._fault_durations))
 
     def _draw_subset(self, elements: list[T]) -> list[T]:
         """Return a random subset, which is empty only if `elements` is."""
@@ -317,20 +367,31 @@ class FaultInjector:
         self._wait_randomly()
         send_signal(pids, signal.SIGCONT)
 
-    def _take_snapshot(self, name: str) -> Path:
+    @contextlib.contextmanager
+    def _pause_with_children(self, name: str) -> Iterator[None]:
         self.cluster.pause(name)
         pid = self.cluster.get_pid(name)
         children = get_child_pids(pid)
         send_signal(children, signal.SIGSTOP)
         wait_until(lambda: all(map(is_stopped, children)), "etcd is stopped")
-        snapshot = self.cluster.snapshot_disk(name)
+        yield
         send_signal([pid, *children], signal.SIGCONT)
-        return snapshot
+
+    def _take_snapshot(self, name: str) -> Path:
+        with self._pause_with_children(name):
+            return self.cluster.snapshot_disk(name)
 
     def _restart_node(self, name: str, action_while_stopped: Callable[[], None]) -> None:
         self.cluster.kill(name)
         action_while_stopped()
         self.cluster.start(name)
+
+    def _damage_manager_files(self, name: str) -> None:
+        for file_kind in self._draw_subset(list(FILE_PATTERNS)):
+            for path in find_files(self.cluster.get_data_directory(name), file_kind):
+                damage_kind = self._random.choice(DAMAGE_KINDS)
+                LOGGER.info("%s %s", damage_kind, path)
+                damage_file(path, damage_kind, self._random, self._random.choice([1, 10, 100]))
 
     def _damage_segments(self, name: str) -> None:
         """Delete, shorten or overwrite a few bytes of some segment files."""

@@ -1,4 +1,7 @@
-"""One cluster's run from its start to the verdict. Usage: trial.py DIRECTORY SEED FAULT_COUNT."""
+"""One cluster's run from its start to the verdict.
+
+Usage: trial.py DIRECTORY SEED FAULT_COUNT LONG_ROUND_COUNT
+"""
 
 import json
 import logging
@@ -29,9 +32,17 @@ def get_configuration(seed: int) -> Configuration:
     )
 
 
-def run_trial(directory: Path, seed: int, fault_count: int) -> Any:
+def run_trial(directory: Path, seed: int, fault_count: int, long_round_count: int = 0) -> Any:
     """Return the result of a trial in new namespaces. `directory` is kept only if it failed."""
-    command = [sys.executable, "-m", "faults.trial", directory.resolve(), seed, fault_count]
+    command = [
+        sys.executable,
+        "-m",
+        "faults.trial",
+        directory.resolve(),
+        seed,
+        fault_count,
+        long_round_count,
+    ]
     output = subprocess.check_output(
         [*ISOLATION_COMMAND, *map(str, command)], cwd=Path(__file__).parents[1]
     )
@@ -41,11 +52,13 @@ def run_trial(directory: Path, seed: int, fault_count: int) -> Any:
     return result
 
 
-def record_history(injector: FaultInjector, fault_count: int) -> None:
+def record_history(injector: FaultInjector, fault_count: int, long_round_count: int) -> None:
     cluster = injector.cluster
     cluster.start_nodes()
     injector.wait_until_recovered()
     cluster.start(*cluster.client_hosts)
+    for _ in range(long_round_count):
+        injector.run_long_round()
     for injected_count in range(0, fault_count, FAULTS_PER_ROUND):
         injector.run_round(min(FAULTS_PER_ROUND, fault_count - injected_count))
     cluster.terminate(*cluster.client_hosts)
@@ -66,7 +79,8 @@ def find_failures(report: Any) -> list[str]:
 def main() -> None:
     if os.getpid() != 1:
         sys.exit("a trial changes its network and mounts; start it with run_trial()")
-    directory, seed, fault_count = Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
+    directory = Path(sys.argv[1])
+    seed, fault_count, long_round_count = map(int, sys.argv[2:])
     directory.mkdir(parents=True)
     logging.basicConfig(
         filename=directory / "faults.log",
@@ -77,7 +91,7 @@ def main() -> None:
     injector = FaultInjector(cluster, seed)
     failures = []
     try:
-        record_history(injector, fault_count)
+        record_history(injector, fault_count, long_round_count)
     except (AssertionError, TimeoutError, subprocess.SubprocessError) as error:
         LOGGER.exception("status: %s", cluster.run("status", expected_status=None).stdout)
         failures.append(str(error))

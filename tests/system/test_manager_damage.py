@@ -1,0 +1,206 @@
+"""Damage to one manager's files changes no answer, and its peers repair it."""
+
+import contextlib
+import os
+import random
+import re
+import signal
+
+import pytest
+
+from harness.etcd import (
+    MANAGERS,
+    call_etcd,
+    check_files,
+    create_file,
+    extend_log_past_snapshot,
+    get_etcd_pid,
+    kill_managers,
+)
+from harness.manager_damage import (
+    DAMAGE_KINDS,
+    FILE_PATTERNS,
+    damage_file,
+    find_files,
+    find_records,
+    flip_bits,
+)
+from harness.metrics import scrape_metrics
+from harness.process import is_stopped, wait_until
+
+# Clients ask this manager first, and a recovery prefers it among equal logs.
+DAMAGED = MANAGERS[0]
+NAMES = [f"checkpoint-{index:03}" for index in range(96)]
+PATHS = [f"/{name}" for name in NAMES]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(servers=2, managers=3, capacity="64MiB")
+
+
+@contextlib.contextmanager
+def pause_member(cluster, name=DAMAGED):
+    pid = get_etcd_pid(cluster, name)
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: is_stopped(pid), "etcd is stopped")
+    yield
+    os.kill(pid, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def restart_managers(cluster):
+    names = cluster.get_node_names("manager")
+    for name in filter(cluster.is_running, reversed(names)):
+        kill_managers(cluster, name)
+    yield
+    cluster.start(*names)
+
+
+def get_database(cluster, name=DAMAGED):
+    (path,) = find_files(cluster.get_data_directory(name), "database")
+    return path
+
+
+def create_stored_files(cluster):
+    for path in PATHS:
+        create_file(cluster, path)
+    wait_until(
+        lambda: all(
+            find_records(get_database(cluster, name).read_bytes(), NAMES[-1])
+            for name in cluster.get_node_names("manager")
+            if not is_stopped(get_etcd_pid(cluster, name))
+        ),
+        "etcd has written its databases",
+    )
+
+
+def flip_record_bits(cluster, field, name=DAMAGED):
+    """Flip a bit in `field` of the entry of each of NAMES, at an offset that differs among them."""
+    database = get_database(cluster, name).read_bytes()
+    offsets = []
+    for index, file_name in enumerate(NAMES):
+        for record in find_records(database, file_name):
+            key_end = record.start() + len(file_name)
+            candidates = {
+                "key": range(record.start(), key_end),
+                "revisions": [
+                    offset + 1
+                    for offset in range(key_end, record.end() - 2)
+                    if database[offset] == ord("\x18")
+                ][-1:],
+                "value": range(record.end(), record.end() + record[1][0]),
+            }[field]
+            offsets.append(candidates[index % len(candidates)])
+    assert len(offsets) >= len(NAMES)
+    flip_bits(get_database(cluster, name), offsets)
+
+
+def check_damaged_manager_is_repaired(cluster, *paths):
+    """Check `paths` with the data of DAMAGED alone."""
+    cluster.up()
+    with restart_managers(cluster):
+        for name in MANAGERS[1:]:
+            cluster.wipe_disk(name)
+    check_files(cluster, *paths)
+
+
+@pytest.mark.parametrize("interrupt", [pause_member, restart_managers])
+@pytest.mark.parametrize("field", ["key", pytest.param("value", marks=pytest.mark.sanitizer)])
+def test_a_flipped_bit_in_an_entry_changes_no_answer(cluster, field, interrupt):
+    create_stored_files(cluster)
+    listing = cluster.run_json("ls", "/")
+    with interrupt(cluster):
+        flip_record_bits(cluster, field)
+    check_files(cluster, *PATHS)
+    assert cluster.run_json("ls", "/") == listing
+    if interrupt is pause_member:
+        assert scrape_metrics(cluster.directory / DAMAGED)["ldfs_manager_damage_total"] >= 1
+    check_damaged_manager_is_repaired(cluster, *PATHS)
+
+
+def test_a_flipped_bit_in_a_revision_of_etcd_loses_no_change(cluster):
+    """If etcd compared that revision, the damaged member alone would apply the renames."""
+    create_stored_files(cluster)
+    with pause_member(cluster):
+        flip_record_bits(cluster, "revisions")
+    with cluster.connect() as client:
+        for path in PATHS:
+            client.rename(path, f"{path}.old")
+    kill_managers(cluster, DAMAGED)
+    assert cluster.run("ls", "/").stdout.split() == [f"{name}.old" for name in NAMES]
+
+
+@pytest.mark.parametrize("file_kind", FILE_PATTERNS)
+@pytest.mark.parametrize("interrupt", [pause_member, restart_managers])
+def test_each_damaged_file_is_repaired(cluster, file_kind, interrupt):
+    def count_repairs():
+        log = cluster.read_log(DAMAGED)
+        return log.count("the etcd member is ready") + log.count("is rewritten")
+
+    def wait_for_repair(previous_count):
+        wait_until(lambda: count_repairs() > previous_count, "the damage is repaired")
+
+    generator = random.Random(1)
+    if file_kind == "snapshot":
+        extend_log_past_snapshot(cluster)
+    paths: list[str] = []
+    for damage_kind in DAMAGE_KINDS:
+        if interrupt is restart_managers:  # Only one undamaged manager gets the next file.
+            kill_managers(cluster, MANAGERS[2])
+        paths.append(f"/{len(paths)}")
+        create_file(cluster, paths[-1])
+        repair_count = count_repairs()
+        with interrupt(cluster):
+            path = find_files(cluster.get_data_directory(DAMAGED), file_kind)[-1]
+            damage_file(path, damage_kind, generator)
+        check_files(cluster, *paths)
+        wait_for_repair(repair_count)
+        cluster.up()
+    check_damaged_manager_is_repaired(cluster, *paths)
+
+
+def test_a_joining_manager_refuses_a_damaged_copy(cluster):
+    """Both running members are damaged, so whichever leads sends a damaged snapshot."""
+    extend_log_past_snapshot(cluster)
+    create_stored_files(cluster)
+    kill_managers(cluster, MANAGERS[2])
+    intact_database = get_database(cluster, MANAGERS[2])
+    for name in MANAGERS[:2]:
+        with pause_member(cluster, name):
+            flip_record_bits(cluster, "key", name)
+    cluster.start(MANAGERS[2])
+    wait_until(lambda: "ldfs manager recover" in cluster.read_log(MANAGERS[2]), "all refuse")
+    assert cluster.get_health() == "unavailable"
+    assert intact_database.exists()
+
+
+def test_a_leader_whose_database_no_member_can_load_is_replaced(cluster):
+    """A member reads a deleted token only when it loads a database."""
+    extend_log_past_snapshot(cluster)
+    create_file(cluster, "/file")
+    statuses = {
+        name: call_etcd(cluster.directory / name, "maintenance/status") for name in MANAGERS
+    }
+    joiner, _, leader = sorted(
+        MANAGERS, key=lambda name: statuses[name]["leader"] == statuses[name]["header"]["member_id"]
+    )
+    kill_managers(cluster, joiner)
+    with pause_member(cluster, leader):
+        database = get_database(cluster, leader)
+        tokens = list(re.finditer(rb"token/(?=0{15}5\x10)", database.read_bytes()))
+        assert tokens
+        flip_bits(database, [token.end() for token in tokens])
+    cluster.up()
+    assert f"the copy from {leader} is damaged" in cluster.read_log(joiner)
+    wait_until(lambda: not database.exists(), "the former leader has a new copy")
+    check_files(cluster, "/file")
+
+
+def test_a_sole_damaged_manager_refuses_to_start(start_cluster):
+    cluster = start_cluster(servers=2, capacity="64MiB")
+    create_stored_files(cluster)
+    kill_managers(cluster, DAMAGED)
+    flip_record_bits(cluster, "key")
+    result = cluster.run("cluster", "up", cluster.directory, expected_status=1)
+    assert "the data of manager-0 is damaged" in result.stderr

@@ -1,0 +1,63 @@
+"""The managers keep etcd below its quota, and recover from its NOSPACE alarm."""
+
+import errno
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.cluster import set_config_value
+from harness.etcd import MANAGERS, call_etcd, check_files, create_file
+from harness.metrics import scrape_metrics
+
+LIMIT_BYTES = 2**20
+FILE_COUNT = 1500  # With long names they exceed LIMIT_BYTES.
+
+
+def make_long_path(index):
+    return f"/{index:0250}"
+
+
+@pytest.mark.parametrize("manager_count", [1, 3])
+def test_a_nospace_alarm_is_cleared(start_cluster, manager_count):
+    cluster = start_cluster(servers=2, managers=manager_count, capacity="64MiB")
+    create_file(cluster, "/old")
+    directory = cluster.directory / MANAGERS[0]
+    alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "7"}
+    assert call_etcd(directory, "maintenance/alarm", **alarm)["alarms"]
+    cluster.connect().unlink("/old")
+    create_file(cluster, "/new")
+    check_files(cluster, "/new")
+    cluster.wait_until_health()
+
+
+def test_full_metadata_refuses_only_new_files(start_cluster):
+    def call_concurrently(function):
+        with ThreadPoolExecutor(64) as executor:
+            list(executor.map(function, map(make_long_path, range(FILE_COUNT))))
+
+    cluster = start_cluster(servers=2, capacity="64MiB")
+    client = cluster.connect()
+    call_concurrently(lambda path: client.open(path).close())
+    directory = cluster.directory / MANAGERS[0]
+    set_config_value(directory / "manager.toml", "metadata_limit", str(LIMIT_BYTES))
+    cluster.kill(MANAGERS[0])
+    cluster.start(MANAGERS[0])
+    with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+        client.open("/new")
+    status = cluster.get_status()
+    assert status["health"] != "ok"
+    assert "no file can be created" in str(status["problems"])
+    assert status["metadata_bytes"] >= status["metadata_limit_bytes"] == LIMIT_BYTES
+
+    # Each open for writing adds a revision. Together they exceed etcd's quota of 4 * LIMIT_BYTES.
+    for _ in range(8):
+        call_concurrently(lambda path: client.open(path, os.O_RDWR).close())
+    assert "defragmented" in cluster.read_log(MANAGERS[0])
+    metrics = scrape_metrics(directory)
+    assert metrics["ldfs_manager_metadata_bytes"] >= LIMIT_BYTES
+    assert metrics["ldfs_manager_database_bytes"] >= LIMIT_BYTES
+
+    call_concurrently(client.unlink)
+    cluster.wait_until_health()
+    create_file(cluster, "/new")
