@@ -5,7 +5,7 @@
 namespace ldfs::mpiio {
 namespace {
 
-// journal/mpi-io.md has the measurements behind these values.
+// journal/mpi-io.md has the reasons for these values.
 constexpr int64_t kMaxDomainSize = int64_t{4} << 20U;
 constexpr int64_t kMaxAggregatorCount = 512;
 // A rank whose ranges average this length gains nothing from an exchange.

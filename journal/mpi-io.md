@@ -1,0 +1,65 @@
+# MPI-IO inside ldfs
+
+## Problem
+
+Release 0.1.0 made ROMIO and Open MPI safe through environment settings. That failed in both directions. A program's own
+hint `romio_cb_write=enable` brought back read-modify-write, Open MPI's shared pointer corrupted files, and a failed HDF5
+read reported success. With the settings in force, each small range was one request, and WRF-IO ran 170 times slower.
+
+## Decision
+
+The preload library defines the `MPI_File_*` symbols with six integer arguments and no MPI dependency. Its first call
+loads the build of `src/mpiio` for the process's ABI.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Datatypes | A tree of repetitions, walked on demand | A flat list takes 16 bytes per range: 192 MiB for 12 MiB of single bytes. |
+| Merging at an aggregator | Copy into an image of the domain, with one bit per byte | Sorting the ranges is not linear, and overlaps need more code. |
+| Who exchanges | Each rank decides from its mean range length | A common decision needs one more reduction before any I/O starts. |
+| Shared pointer | Reductions for collective calls; an `O_APPEND` log of increments for the others | An RMA window must be created at every open, can fail under Open MPI, and under MPICH needs progress on rank 0. |
+| One request per open | A signed file name that carries the manager's reply | An ioctl needs a descriptor on the mount, and opening one asks a manager. |
+| Nonblocking calls | Independent, and complete on return | An exchange would wait for other ranks, and a thread needs `MPI_THREAD_MULTIPLE`. |
+| Unknown ABI | Exit with a message, for paths on a mount only | Without the ABI, neither error classes nor the null handle are known. |
+
+The rejected options were not built. The threshold of 32 KiB and the domain size of 4 MiB are estimates: the first keeps
+47 KB records out of the exchange, and the second is the largest stripe.
+
+## Measurements
+
+Seconds as the programs report them, median and range of three alternating runs. 8 ranks, MPICH 4.0.2, 4 mounts and 4
+servers on tmpfs, on 32 cores with a load average near 80, so only large differences count. ROMIO had its unsafe
+buffering and one aggregator per mount.
+
+| Program | ldfs | ROMIO |
+|---|--:|--:|
+| WRF-IO, 176 MiB, write | 0.42 (0.32-0.46) | 0.47 (0.43-0.49) |
+| The same, read | 0.30 (0.21-0.36) | 0.29 (0.26-0.35) |
+| FLASH-IO, 574 MiB | 1.06 (0.90-1.28) | 1.79 (1.45-1.87) |
+| E3SM-IO F, 47 MiB | 0.58 (0.56-0.61) | 0.79 (0.71-0.95) |
+| E3SM-IO I, 337 MiB | 0.81 (0.77-0.81) | 1.14 (1.14-1.25) |
+
+Before one request could carry a stripe's ranges, the I case took 2.1 s against ROMIO's 0.7 s (one run). In a profile of
+it, this library has 2% of all samples; most of the ranks' time is the MPI library's polling.
+
+## What went wrong
+
+- Rank 0 at first created the file as soon as it entered `MPI_File_open`. ROMIO's test `creat_excl` deletes the file on
+  every rank and then creates it, with no barrier, and one run lost the new file. The open now starts with a barrier.
+- MPICH 4.0.2 releases a reference to the default file error handler at each close, without taking one at open. The
+  handles that report failed opens made it abort.
+- `sched_yield` in the waiting loop was blamed for a property test that took 15 s for four seeds. The time was the same
+  without it; the cause was one request per range. Ranks now spin during an exchange, and sleep while others do I/O.
+- Views with decreasing displacements first worked through the independent path. They are now refused, as the standard
+  and MPICH's `tst_fileview` require.
+- E3SM-IO's I case differed from its output on tmpfs. The reference was wrong: ROMIO had written uninitialized memory
+  into the gaps, which ldfs leaves as zeros.
+
+## Fortran and netCDF
+
+A buffer of one byte made gfortran report write errors, and arrays 1,000 times slower. Now the buffer stays, and a failed
+`write` from libgfortran ends the program. `dladdr` and symbol tables miss a static or stripped libgfortran, so the library
+searches the calling object's constants for the name of one of its environment variables, only after a failure. Arrays,
+sections and big-endian records took 0.91, 1.13 and 1.03 times their time without `ldfs run` (one run, same machine).
+
+`ncks` copied 64 MB in 31 s with netCDF's buffer of 8 KiB, 0.90-1.04 s with 1 MiB, and 0.74-0.80 s with 4 MiB. The choice
+is 1 MiB, because each access to a single value reads a whole buffer.
