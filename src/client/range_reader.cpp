@@ -112,8 +112,13 @@ Task<Status> RangeReader::read_piece(size_t index) {
   const GroupId group = pieces_.get_group(index);
   const IoLoops::Call io_call(router_.get_options().io_loops);
   RoutedRequest route(router_, {&group, 1}, deadline_);
-  while (true) {
-    LDFS_CO_RETURN_IF_ERROR(co_await route.wait_for_primary());
+  ReplicaSelector& selector = router_.get_replica_selector();
+  const Clock& clock = router_.get_clock();
+  for (bool uses_backup = route.select_backup();; uses_backup = false) {
+    if (!uses_backup) {
+      LDFS_CO_RETURN_IF_ERROR(co_await route.wait_for_primary());
+    }
+    const TimePoint send_time = clock.now();
     const uint64_t size_before_read = known_size_;
     const StatusOr<ReadReply> reply = co_await route.send_attempt(
         ReadRequest{.capability = capability_,
@@ -121,6 +126,7 @@ Task<Status> RangeReader::read_piece(size_t index) {
                     .range_table = pieces_.get_ranges(index).get_table()});
     StatusOr<uint64_t> valid_end;
     if (reply.ok()) {
+      selector.record_latency(route.get_server(), clock.now() - send_time);
       co_await io_call.run_work(pieces_.get_bounds(index).size(),
                                 [&] { valid_end = copy_reply(index, *reply, size_before_read); });
     }
@@ -135,7 +141,11 @@ Task<Status> RangeReader::read_piece(size_t index) {
       router_.get_pool().record_fences(route.get_server(), reply->map_revision, {&fence, 1});
       co_return status;
     }
-    LDFS_CO_RETURN_IF_ERROR(co_await route.prepare_resend(status));
+    if (uses_backup) {
+      selector.record_refusal(clock.now());
+    } else {
+      LDFS_CO_RETURN_IF_ERROR(co_await route.prepare_resend(status));
+    }
   }
 }
 

@@ -5,8 +5,6 @@
 namespace ldfs {
 namespace {
 
-// A host that lost power sends no reset, so a connection is confirmed after this much idle time.
-constexpr Duration kMaxIdleTime = 60s;
 // Time to learn that a lost group's disk has returned.
 constexpr Duration kLostGroupDelay = 1s;
 constexpr uint32_t kMaxChecksumErrors = 3;
@@ -54,7 +52,7 @@ Task<Status> RoutedRequest::wait_for_primary() {
 
 bool RoutedRequest::is_primary_ready() {
   return router_.get_routes().is_active(state_.groups.front()) &&
-         router_.pool_.get_connection(get_server())->get_idle_time() < kMaxIdleTime;
+         router_.pool_.is_connection_fresh(get_server());
 }
 
 void RoutedRequest::finish_attempt(bool is_write) {

@@ -17,6 +17,13 @@ class RoutedRequest {
 
   // Waits for a connection to an active primary. Fails with ETIMEDOUT, or EIO for a lost group.
   Task<Status> wait_for_primary();
+  // An alternative to wait_for_primary() for a read. Returns whether a backup should get it.
+  bool select_backup() {
+    state_.may_use_backup = true;
+    state_.server = router_.select_backup(state_.groups.front());
+    if (state_.server) connection_ = router_.pool_.get_connection(*state_.server);
+    return state_.server.has_value();
+  }
 
   // Call it directly after wait_for_primary(). If a write gets no answer, its connection is reset
   // before the task ends or is destroyed, so that no more of its payload is read.

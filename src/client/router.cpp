@@ -1,5 +1,7 @@
 #include "client/router.h"
 
+#include <absl/algorithm/container.h>
+
 #include "common/probe.h"
 
 namespace ldfs {
@@ -18,6 +20,7 @@ Router::Router(Runtime runtime, const ClientOptions& options, ManagerChannel& ma
             {.on_disconnect = [this](ServerId server) { handle_disconnect(server); },
              .on_primary_change = [this] { abandon_misrouted_attempts(); }}),
       poller_(runtime, options, pool_, managers),
+      replica_selector_(runtime.random.generate_uint64()),
       check_timer_(clock_) {}
 
 Task<Status> Router::load_routes(uint32_t group_count, TimePoint deadline) {
@@ -86,6 +89,19 @@ Task<> Router::wait_for_fences(absl::btree_set<ServerId> servers, TimePoint dead
   }
 }
 
+std::optional<ServerId> Router::select_backup(GroupId group) {
+  const std::optional<ServerId> primary = get_routes().find_primary(group);
+  if (!primary) return std::nullopt;
+  const std::optional<ServerId> backup =
+      replica_selector_.select_backup(*primary, get_routes().get_backups(group), clock_.now());
+  if (!backup || !pool_.get_connection(*backup) ||
+      !pool_.get_connection(*backup)->is_established() || pool_.is_silent(*backup) ||
+      !pool_.is_connection_fresh(*backup)) {
+    return std::nullopt;
+  }
+  return backup;
+}
+
 void Router::add_request(PendingRequest& request) {
   requests_.push_back(request);
   if (!check_timer_.is_pending()) schedule_check();
@@ -120,7 +136,9 @@ void Router::abandon_misrouted_attempts() {
   const TimePoint now = clock_.now();
   for (PendingRequest& request : requests_) {
     const auto has_moved = [&](GroupId group) {
-      return get_routes().find_primary(group) != request.server;
+      return get_routes().find_primary(group) != request.server &&
+             (!request.may_use_backup ||
+              !absl::c_linear_search(get_routes().get_backups(group), request.server));
     };
     if (!request.is_in_flight || std::ranges::none_of(request.groups, has_moved)) continue;
     if (!request.misrouted_time) request.misrouted_time = now;

@@ -5,6 +5,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "client/replica_selector.h"
 #include "client/route_poller.h"
 #include "client/server_pool.h"
 
@@ -21,6 +22,7 @@ class Router {
   Clock& get_clock() { return clock_; }
   const ClientOptions& get_options() const { return options_; }
   ServerPool& get_pool() { return pool_; }
+  ReplicaSelector& get_replica_selector() { return replica_selector_; }
   RouteTable& get_routes() { return pool_.get_routes(); }
 
   // Waits until the routes have `group_count` groups.
@@ -43,6 +45,7 @@ class Router {
     TimePoint start_time;
     std::optional<ServerId> server;  // That it waits for, or was last sent to.
     bool is_in_flight = false;
+    bool may_use_backup = false;
     bool needs_routes = false;
     bool has_seen_disconnect = false;
     // When it was first found in flight to a former primary.
@@ -52,6 +55,8 @@ class Router {
   absl::btree_set<ServerId> find_primaries(size_t group_count);
   void start_fence_query(ServerId server);
   Task<> wait_for_fences(absl::btree_set<ServerId> servers, TimePoint deadline);
+  // Returns a backup of `group` that should serve the next read, and has a working connection.
+  std::optional<ServerId> select_backup(GroupId group);
   void add_request(PendingRequest& request);
   void schedule_check();
   void check_requests();
@@ -63,6 +68,7 @@ class Router {
   boost::intrusive::list<PendingRequest, boost::intrusive::constant_time_size<false>> requests_;
   ServerPool pool_;
   RoutePoller poller_;
+  ReplicaSelector replica_selector_;
   Timer check_timer_;
   // For each server that has been asked for fences, when to stop waiting for the last query.
   absl::btree_map<ServerId, TimePoint> fence_deadlines_;

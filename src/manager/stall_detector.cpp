@@ -43,7 +43,7 @@ std::optional<ServerId> find_most_stalled(const std::vector<StalledLink>& links,
 
 size_t StallDetector::update_suspicions(ClusterView& view, TimePoint now, Duration poll_interval) {
   now_ = now;
-  if (now >= wrong_suspicion_time_ + kSuspicionMemory) wrongly_suspected_silence_ = {};
+  if (now >= last_pause_time_ + kSuspicionMemory) wrongly_suspected_silence_ = {};
   histories_.resize(view.size(), {.stall_base_time = now});
   for (ServerId id = 0; id < view.size(); ++id) {
     refresh_history(view[id], histories_[id], poll_interval);
@@ -65,8 +65,8 @@ void StallDetector::refresh_history(ServerView& server, History& history, Durati
     if (std::exchange(history.is_suspected_for_silence, false)) {
       hit_probe<"manager.wrong_suspicion">();
       wrongly_suspected_silence_ = std::max(wrongly_suspected_silence_, history.silence);
-      wrong_suspicion_time_ = now_;
     }
+    if (history.silence >= options_.get_min_silence_timeout()) last_pause_time_ = now_;
     history.silence = {};
   }
   const bool is_stalled = history.is_suspected_for_silence || now_ < history.exclusion.end_time;

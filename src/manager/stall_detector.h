@@ -58,9 +58,10 @@ class StallDetector {
   const LoadMeter& meter_;
   TimePoint now_;
   std::vector<History> histories_;  // Indexed by ServerId.
-  // The longest recent silence of a suspected server that then answered before it was down.
+  // The longest recent silence of a suspected server that then answered before it was down. It
+  // is kept while such pauses recur.
   Duration wrongly_suspected_silence_{};
-  TimePoint wrong_suspicion_time_ = TimePoint::min();
+  TimePoint last_pause_time_ = TimePoint::min();
 };
 
 }  // namespace ldfs

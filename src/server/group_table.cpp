@@ -126,6 +126,11 @@ VersionSet GroupTable::get_missing_versions(GroupId group) const {
   return required.subtract(context_.store.get_coverage(group));
 }
 
+bool GroupTable::can_read_as_backup(GroupId group, InodeId inode) const {
+  return !is_primary(group) && is_active(group, get_entry(group).write_epoch) &&
+         is_complete(group) && inode >= get_entry(group).first_inode;
+}
+
 StatusOr<bool> GroupTable::can_serve(GroupId group, InodeId inode) {
   if (context_.store.is_deleted(inode)) return make_error(ENOENT, "inode {} is deleted", inode);
   if (!is_primary(group)) return make_error(EREMOTE, "not the primary of group {}", group);

@@ -65,6 +65,7 @@ class GroupTable {
   // Returns whether this process can serve `inode` in `group` now, or an error if waiting for that
   // is pointless.
   StatusOr<bool> can_serve(GroupId group, InodeId inode);
+  bool can_read_as_backup(GroupId group, InodeId inode) const;
 
  private:
   bool is_in_shard(GroupId group) const;

@@ -5,7 +5,7 @@
 
 namespace ldfs {
 
-// Limits a background task to a fifth of the time while clients are writing to this server.
+// Limits a background task to a fifth of the time while clients are using this server.
 class Pacer {
  public:
   explicit Pacer(const ServerContext& context) : context_(context) {}
@@ -24,7 +24,8 @@ class Pacer {
 
  private:
   uint64_t get_client_bytes() const {
-    return context_.metrics.written_bytes + context_.metrics.replicated_bytes;
+    return context_.metrics.written_bytes + context_.metrics.replicated_bytes +
+           context_.metrics.read_bytes;
   }
 
   const ServerContext& context_;

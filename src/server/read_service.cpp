@@ -21,6 +21,21 @@ ReadService::ReadService(ServerContext& context, GroupTable& groups, EpochConfir
       memory_(context.runtime.clock, context.options.read_memory_bytes) {}
 
 template <typename Result, typename Query>
+Task<std::optional<StatusOr<Result>>> ReadService::try_confirmed(GroupId group, InodeId inode,
+                                                                 Query& query) {
+  const uint64_t loss_count = context_.store.get_loss_count(group);
+  EpochConfirmer::Confirmation confirmation = confirmer_.start_confirmation(group);
+  StatusOr<Result> result = co_await query();
+  const bool is_confirmed = co_await confirmer_.wait_for_confirmation(std::move(confirmation));
+  // A deletion or a loss of metadata during the query would look like a hole.
+  if (!is_confirmed || context_.store.is_deleted(inode) ||
+      loss_count != context_.store.get_loss_count(group)) {
+    co_return std::nullopt;
+  }
+  co_return std::move(result);
+}
+
+template <typename Result, typename Query>
 Task<StatusOr<Result>> ReadService::run_confirmed(Session& session, GroupId group, InodeId inode,
                                                   Duration timeout, Query query) {
   const TimePoint deadline = context_.now() + clamp_duration(timeout);
@@ -30,16 +45,10 @@ Task<StatusOr<Result>> ReadService::run_confirmed(Session& session, GroupId grou
     if (!can_serve.ok()) co_return can_serve.status();
     const Epoch epoch = groups_.get_entry(group).epoch;
     if (*can_serve) {
-      const uint64_t loss_count = context_.store.get_loss_count(group);
-      EpochConfirmer::Confirmation confirmation = confirmer_.start_confirmation(group);
-      StatusOr<Result> result = co_await query();
-      const bool is_confirmed = co_await confirmer_.wait_for_confirmation(std::move(confirmation));
-      // A deletion or a loss of metadata during the query would look like a hole.
+      std::optional<StatusOr<Result>> result = co_await try_confirmed<Result>(group, inode, query);
       if (context_.store.is_deleted(inode)) continue;
-      if (is_confirmed && loss_count == context_.store.get_loss_count(group)) {
-        if (get_errno(result.status()) != EAGAIN) co_return result;
-        cause = ": " + get_message(result.status());
-      }
+      if (result && get_errno(result->status()) != EAGAIN) co_return *std::move(result);
+      if (result) cause = ": " + get_message(result->status());
     }
     if (groups_.get_entry(group).epoch == epoch) {
       co_await groups_.get_state(group).changed.wait_for(kRetryInterval);
@@ -56,9 +65,12 @@ Task<StatusOr<ReadReply>> ReadService::read(Session& session, ReadRequest reques
   LDFS_CO_RETURN_IF_ERROR(check_piece_ranges(layout, target.get_ranges()));
   const GroupId group = locate_group(layout, request.range.begin);
   const TimePoint start_time = context_.now();
-  StatusOr<ReservedReply> result =
-      co_await run_confirmed<ReservedReply>(session, group, layout.inode, request.timeout,
-                                            [&] { return read_store(session, group, target); });
+  Task<StatusOr<ReservedReply>> task =
+      groups_.can_read_as_backup(group, layout.inode)
+          ? read_on_backup(session, group, target)
+          : run_confirmed<ReservedReply>(session, group, layout.inode, request.timeout,
+                                         [&] { return read_store(session, group, target); });
+  StatusOr<ReservedReply> result = co_await task;
   if (!result.ok()) co_return result.status();
   uint64_t byte_count = 0;
   for (const ReadFragment& fragment : result->reply.fragments)
@@ -68,6 +80,25 @@ Task<StatusOr<ReadReply>> ReadService::read(Session& session, ReadRequest reques
   context_.count_request(session, request.capability, Access::kRead, byte_count,
                          {start_time, context_.now()});
   co_return std::move(result->reply);
+}
+
+Task<StatusOr<ReadService::ReservedReply>> ReadService::read_on_backup(Session& session,
+                                                                       GroupId group,
+                                                                       const FileRange& target) {
+  // The primary may have acknowledged a record that is pending here, and it may change the size.
+  const bool has_pending_record = std::ranges::any_of(
+      context_.store.list_pending(group),
+      [&](const Record* record) { return record->extent.inode == target.inode; });
+  if (!has_pending_record) {
+    const auto query = [&] { return read_store(session, group, target); };
+    auto result = co_await try_confirmed<ReservedReply>(group, target.inode, query);
+    if (result && result->ok()) {
+      hit_probe<"server.read_on_backup">();
+      co_return *std::move(result);
+    }
+  }
+  hit_probe<"server.read_on_backup_refused">();
+  co_return make_error(EREMOTE, "only the primary of group {} can serve this read", group);
 }
 
 Task<StatusOr<ReadOverhangReply>> ReadService::read_overhang(Session& session,

@@ -10,7 +10,8 @@
 
 namespace ldfs {
 
-// Serves reads and size queries on a primary. Each returns committed data of a confirmed epoch.
+// Serves reads and size queries on a primary, and reads on a backup. Each returns committed data of
+// a confirmed epoch.
 class ReadService {
  public:
   ReadService(ServerContext& context, GroupTable& groups, EpochConfirmer& confirmer,
@@ -32,6 +33,12 @@ class ReadService {
   template <typename Result, typename Query>
   Task<StatusOr<Result>> run_confirmed(Session& session, GroupId group, InodeId inode,
                                        Duration timeout, Query query);
+  // One attempt. Empty if it was not confirmed.
+  template <typename Result, typename Query>
+  Task<std::optional<StatusOr<Result>>> try_confirmed(GroupId group, InodeId inode, Query& query);
+  // Leaves every error, and every wait for the group, to the primary.
+  Task<StatusOr<ReservedReply>> read_on_backup(Session& session, GroupId group,
+                                               const FileRange& target);
   Task<StatusOr<ReservedReply>> read_store(Session& session, GroupId group,
                                            const FileRange& target);
   Task<StatusOr<FileSize>> get_stored_size(GroupId group, InodeId inode);

@@ -145,7 +145,11 @@ void WriteService::release_memory() {
   for (auto& [group, orderer] : orderers_) orderer.release_memory();
 }
 
-Version WriteService::get_fence(GroupId group) const { return orderers_.at(group).get_fence(); }
+Version WriteService::get_fence(GroupId group) const {
+  if (groups_.is_primary(group)) return orderers_.at(group).get_fence();
+  const Epoch epoch = groups_.get_entry(group).write_epoch;
+  return {epoch, context_.store.get_commit_index(group, epoch)};
+}
 
 std::vector<GroupVersion> WriteService::list_fences() const {
   std::vector<GroupVersion> fences;

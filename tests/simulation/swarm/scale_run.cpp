@@ -42,6 +42,7 @@ class ScaleRun {
     LDFS_RETURN_IF_ERROR(run_phase("failure", writer_count_, &ScaleRun::write_records));
     // A client asks a manager for routes only if the server that it asked has failed too.
     LDFS_RETURN_IF_ERROR(check_manager_requests(initial_request_count + files_.size()));
+    LDFS_RETURN_IF_ERROR(check_epoch_changes());
     LDFS_RETURN_IF_ERROR(run_phase("restore", files_.size(), &ScaleRun::read_block));
     return cluster_.check_history();
   }
@@ -99,6 +100,17 @@ class ScaleRun {
     const uint64_t block_size = record_count_ * kRecordSize / files_.size();
     const ByteRange range{client_index * block_size, (client_index + 1) * block_size};
     co_return (co_await file.client->read_range(file, range, kTimeout)).status();
+  }
+
+  // Only the groups of the failed server may have changed, and about once each.
+  Status check_epoch_changes() {
+    const ClusterMap map = cluster_.load_map();
+    uint64_t count = 0;
+    for (const GroupEntry& group : map.get_groups()) count += group.epoch - 1;
+    const uint64_t max_count = 4 * map.get_groups().size() / options_.server_count;
+    fmt::print("epoch_changes={}\n", count);
+    if (count <= max_count) return OkStatus();
+    return make_error(EIO, "{} epoch changes, expected at most {}", count, max_count);
   }
 
   uint64_t count_manager_requests() {

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kTimeout = 60s;
 // What an empty shard may still use: its open segments and its metadata.
 constexpr uint64_t kMaxResidualSegments = 6;
+// The mean over the groups. A move of all three members takes this many.
+constexpr uint64_t kMaxEpochsPerFault = 4;
 
 class SwarmRun {
  public:
@@ -67,6 +69,7 @@ class SwarmRun {
       LDFS_RETURN_IF_ERROR(run_rollback_trial(cluster_, faults_.get_proxy()));
     }
     if (options_.mode == SwarmMode::kFullCluster) return OkStatus();
+    LDFS_RETURN_IF_ERROR(check_placement_settles());
     // The capacity is sized for the files in use, without those that failed replacements left
     // behind.
     LDFS_RETURN_IF_ERROR(unlink_files(cluster_.get_clients().front(), [&](const std::string& path) {
@@ -77,6 +80,29 @@ class SwarmRun {
                                        "write after the faults by " + client.get_name()));
     }
     return OkStatus();
+  }
+
+  // Fails if the groups keep changing their epochs without faults or load, or have changed them
+  // more often than the faults explain.
+  Status check_placement_settles() {
+    LDFS_RETURN_IF_ERROR(cluster_.wait_until_healthy());
+    const uint64_t settled_count = count_epoch_changes();
+    simulator_.run_for(1s);
+    const uint64_t count = count_epoch_changes();
+    const uint64_t limit_per_fault = kMaxEpochsPerFault * cluster_.load_map().get_groups().size();
+    const uint32_t fault_count = options_.round_count * options_.faults_per_round;
+    if (count <= std::min(settled_count + limit_per_fault, limit_per_fault * (fault_count + 1)))
+      return OkStatus();
+    return make_error(
+        EIO, "placement oscillates: {} epoch changes after {} faults, and {} a second later",
+        settled_count, fault_count, count);
+  }
+
+  uint64_t count_epoch_changes() {
+    uint64_t count = 0;
+    for (const ManagerNode& manager : cluster_.get_managers())
+      count += manager.get_metrics().counters.epoch_change_count;
+    return count;
   }
 
   Status recover_cluster() {
