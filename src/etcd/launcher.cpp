@@ -241,7 +241,8 @@ Task<Status> Launcher::verify_learner(uint64_t commit_index) {
     co_await sleep_for(runtime_.clock, kStartPollInterval);
   }
   const StatusOr<Revision> revision = co_await member_.get_contents().verify_records();
-  co_return add_context(revision.status(), "verify the copy from the etcd leader");
+  const Status status = add_context(revision.status(), "verify the copy from the etcd leader");
+  co_return get_errno(status) == kDamageErrno ? status : make_retryable(status);
 }
 
 Task<Status> Launcher::supervise_member() {
