@@ -60,9 +60,9 @@ StatusOr<Duration> parse_expiry_time(const std::string& text, Duration now) {
   const StatusOr<Duration> lifetime = parse_duration(text);
   const Duration time = lifetime.ok() ? now + *lifetime : parse_time(text).value_or(0s);
   if (time > now) return std::chrono::ceil<std::chrono::seconds>(time);
-  return make_usage_error(fmt::format(
-      "--expires: {:?} is neither a duration such as 90d, nor a future time such as {}", text,
-      format_time(now + std::chrono::days(90))));
+  return make_usage_error(
+      fmt::format("--expires: {:?} is neither a duration such as 90d, nor a future time such as {}",
+                  text, format_time(now + std::chrono::days(90))));
 }
 
 Status write_client_config(const GlobalOptions& options, const Identity& identity,
@@ -104,7 +104,11 @@ void add_issue_command(Command credential) {
   command
       .add_option("--gid", &arguments.gids, "A group id; repeat it, with the primary group first")
       .set_value_name("N");
-  const Option expiry = command.add_option("--expires", &arguments.expiry, "A duration such as 90d, a date, or an RFC 3339 time (default: never)").set_value_name("WHEN");
+  const Option expiry =
+      command
+          .add_option("--expires", &arguments.expiry,
+                      "A duration such as 90d, a date, or an RFC 3339 time (default: never)")
+          .set_value_name("WHEN");
   command.add_option("-o,--output", &arguments.output_path, "A new file (default: standard output)")
       .set_value_name("FILE");
   command.set_action(

@@ -1,9 +1,9 @@
 #include "common/units.h"
 
-#include <absl/time/time.h>
 #include <absl/numeric/int128.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/time/time.h>
 
 #include <array>
 #include <optional>
@@ -108,9 +108,9 @@ StatusOr<Duration> parse_time(std::string_view text) {
       return std::chrono::seconds(absl::ToUnixSeconds(time));
     }
   }
-  return make_error(EINVAL,
-                    "{:?} is not a time from 1970 to 2200, such as 2030-06-01 or 2030-06-01T12:00:00Z",
-                    text);
+  return make_error(
+      EINVAL, "{:?} is not a time from 1970 to 2200, such as 2030-06-01 or 2030-06-01T12:00:00Z",
+      text);
 }
 
 std::string format_time(Duration since_epoch) {

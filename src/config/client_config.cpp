@@ -73,7 +73,9 @@ StatusOr<ClientConfig> load_client_config(const std::string& path) {
 
 std::string format_client_config(const ClientConfig& config) {
   const Identity& identity = config.credential.identity;
-  const std::string expiry_line = identity.expiry_time ? fmt::format("expires = \"{}\"\n", format_time(*identity.expiry_time)) : "";
+  const std::string expiry_line =
+      identity.expiry_time ? fmt::format("expires = \"{}\"\n", format_time(*identity.expiry_time))
+                           : "";
   return fmt::format(
       R"(# ldfs client configuration. Whoever can read this file has the access of its credential.
 managers = {}

@@ -29,7 +29,8 @@ EtcdStore::EtcdStore(Clock& clock, MemberClient& client, const LauncherOptions& 
       client_(client),
       codec_(options.cluster_key.cluster_id),
       waiter_key_(kWaiterPrefix + options.local.name),
-health_(health), hooks_(std::move(hooks)),
+      health_(health),
+      hooks_(std::move(hooks)),
       write_mutex_(clock, 1) {}
 
 Task<StatusOr<TransactionResult>> EtcdStore::execute(Transaction transaction) {

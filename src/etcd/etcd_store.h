@@ -21,7 +21,8 @@ class EtcdStore final : public KeyValueStore {
   };
 
   // Updates `used_bytes` of `health`.
-  EtcdStore(Clock& clock, MemberClient& client, const LauncherOptions& options, StoreHealth& health, Hooks hooks);
+  EtcdStore(Clock& clock, MemberClient& client, const LauncherOptions& options, StoreHealth& health,
+            Hooks hooks);
 
   Task<StatusOr<TransactionResult>> execute(Transaction transaction) override;
   StoreHealth get_health() const override { return health_; }

@@ -74,13 +74,13 @@ Status RecordCodec::decode_records(const Transaction::Read& read,
 
 void RecordCodec::add_to_head(const KeyValue& record, Head& head) const {
   ++head.record_count;
-head.byte_count += record.key.size() + record.value.size();
+  head.byte_count += record.key.size() + record.value.size();
   head.digest += compute_hash(record);
 }
 
 void RecordCodec::remove_from_head(const KeyValue& record, Head& head) const {
   --head.record_count;
-head.byte_count -= record.key.size() + record.value.size();
+  head.byte_count -= record.key.size() + record.value.size();
   head.digest -= compute_hash(record);
 }
 

@@ -22,7 +22,7 @@ struct Head {
   Revision revision = 0;
   uint64_t record_count = 0;
   uint64_t byte_count = 0;  // Of their keys and values.
-  uint64_t digest = 0;  // The sum of the records' hashes.
+  uint64_t digest = 0;      // The sum of the records' hashes.
 
   bool operator==(const Head&) const = default;
 };

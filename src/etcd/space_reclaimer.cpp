@@ -53,7 +53,8 @@ Task<StatusOr<Json>> SpaceReclaimer::read_status() {
       co_await gateway_.call(url_, "maintenance/status", Json::object(), kRequestTimeout);
   if (status.ok()) {
     health_.database_bytes = get_uint64(*status, "dbSize");
-    health_.refuses_writes = get_field(*status, "errors").dump().find("NOSPACE") != std::string::npos;
+    health_.refuses_writes =
+        get_field(*status, "errors").dump().find("NOSPACE") != std::string::npos;
   }
   co_return status;
 }

@@ -8,7 +8,8 @@ Credential issue_credential(const ClusterKey& cluster_key, Identity identity) {
   identity.cluster_id = cluster_key.cluster_id;
   // Issued credentials depend on this list of fields.
   const auto& [cluster_id, credential_id, role, uid, gids, expiry_time] = identity;
-  Key secret = sign_values(cluster_key.key, "credential", cluster_id, credential_id, role, uid, gids);
+  Key secret =
+      sign_values(cluster_key.key, "credential", cluster_id, credential_id, role, uid, gids);
   if (expiry_time) secret = sign_values(secret, "expiry", *expiry_time);
   return {std::move(identity), secret, compute_public_key(derive_cluster_private_key(cluster_key))};
 }

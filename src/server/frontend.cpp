@@ -17,12 +17,14 @@ bool is_client(const Connection& connection) {
 }  // namespace
 
 Frontend::Frontend(LoopGroup& loops, size_t loop_index, const ServerOptions& options,
-                   size_t disk_count, std::atomic<uint64_t>& client_count, RevocationHandler on_revocations)
+                   size_t disk_count, std::atomic<uint64_t>& client_count,
+                   RevocationHandler on_revocations)
     : loops_(loops),
       loop_index_(loop_index),
       runtime_(loops.get_runtime(loop_index)),
       client_count_(client_count),
-on_revocations_(std::move(on_revocations)), max_client_count_(options.max_client_connections),
+      on_revocations_(std::move(on_revocations)),
+      max_client_count_(options.max_client_connections),
       memory_timer_(runtime_.clock) {
   AcceptorOptions acceptor_options{
       .cluster_key = options.cluster_key,

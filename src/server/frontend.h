@@ -13,7 +13,9 @@ namespace ldfs {
 class Frontend final : private SharedConnection::Owner {
  public:
   // Gets each SyncRevocationsRequest, and must call `send_reply` on the frontend's loop.
-  using RevocationHandler = absl::AnyInvocable<void(SyncRevocationsRequest request, absl::AnyInvocable<void(const SyncRevocationsReply&)> send_reply)>;
+  using RevocationHandler =
+      absl::AnyInvocable<void(SyncRevocationsRequest request,
+                              absl::AnyInvocable<void(const SyncRevocationsReply&)> send_reply)>;
 
   // All frontends of the process share `client_count`.
   Frontend(LoopGroup& loops, size_t loop_index, const ServerOptions& options, size_t disk_count,

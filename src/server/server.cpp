@@ -37,7 +37,8 @@ class Server::Implementation final : private DiskServer::Host {
                        assign_stream(std::move(stream), header);
                      }) {
     for (size_t index = 0; index < loops.size(); ++index)
-      frontends_.emplace_back(loops, index, options, disks.size(), client_count_, std::bind_front(&Implementation::sync_revocations, this, index));
+      frontends_.emplace_back(loops, index, options, disks.size(), client_count_,
+                              std::bind_front(&Implementation::sync_revocations, this, index));
     for (const DiskDirectories& directories : disks) {
       ServerOptions disk_options = options;
       disk_options.name = get_disk_server_name(options.name, disks_.size());
@@ -102,9 +103,11 @@ class Server::Implementation final : private DiskServer::Host {
   // Called on the loop `loop_index`.
   void sync_revocations(size_t loop_index, SyncRevocationsRequest request,
                         absl::AnyInvocable<void(const SyncRevocationsReply&)> send_reply) {
-    auto serve_request = [this, loop_index, request = std::move(request), send_reply = std::move(send_reply)]() mutable {
+    auto serve_request = [this, loop_index, request = std::move(request),
+                          send_reply = std::move(send_reply)]() mutable {
       revoke_credentials(request.credential_ids);
-      loops_.send(0, loop_index, std::bind_front(std::move(send_reply), request.make_reply(revoked_)));
+      loops_.send(0, loop_index,
+                  std::bind_front(std::move(send_reply), request.make_reply(revoked_)));
     };
     loops_.send(loop_index, 0, std::move(serve_request));
   }

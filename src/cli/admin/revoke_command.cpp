@@ -56,7 +56,8 @@ Task<Status> revoke_credential(AdminSession& session, std::string id_text) {
 
 void add_revoke_command(Command credential) {
   Command command = credential.add_command(
-      "revoke", "End a credential's connections, and refuse it from now on; needs an admin credential",
+      "revoke",
+      "End a credential's connections, and refuse it from now on; needs an admin credential",
       "ldfs credential revoke 5f0c2a9be1d47733");
   auto& id = command.create_arguments<std::string>();
   command.add_option("ID", &id, "The `id` in the credential's client configuration").set_required();

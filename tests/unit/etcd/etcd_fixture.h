@@ -64,7 +64,9 @@ class EtcdFixture : public testing::Test {
     return loop_->run_task(client_->execute(std::move(transaction))).value();
   }
 
-  Status verify_records() { return loop_->run_task(member_->get_contents().verify_records()).status(); }
+  Status verify_records() {
+    return loop_->run_task(member_->get_contents().verify_records()).status();
+  }
 
   std::unique_ptr<EventLoop> loop_ = EventLoop::create().value();
   Runtime runtime_ = loop_->get_runtime();
