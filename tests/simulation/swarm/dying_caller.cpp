@@ -31,7 +31,7 @@ Task<> run_dying_callers(SimulatedCluster& cluster, ClientNode& client,
   const auto page = co_await client.get_namespace().read_directory({kTimeout}, {"/"}, "");
   if (!page.ok() || page->entries.empty()) co_return;
   const std::string& name = random.draw_element(page->entries).name;
-  if (!name.starts_with("file")) co_return;
+  if (!name.starts_with("file") || name.starts_with("file-log")) co_return;
   const auto file = co_await client.open_file({name}, kTimeout);
   // The workload's hot range, during its bursts.
   const ByteRange range{options.workload.stripe_size - 50, options.workload.stripe_size + 50};
