@@ -29,7 +29,8 @@ class File {
   virtual Task<StatusOr<Buffer>> read(uint64_t offset, size_t length) = 0;
   virtual Task<Status> write(uint64_t offset, Buffer data, Durability durability) = 0;
   // Writes the concatenation of `parts`, of which only the total size must be aligned.
-  Task<Status> write_gathered(uint64_t offset, std::vector<Buffer> parts, Durability durability) {
+  virtual Task<Status> write_gathered(uint64_t offset, std::vector<Buffer> parts,
+                                      Durability durability) {
     Buffer data = Buffer::allocate_aligned(get_total_size(parts));
     concatenate_buffers(parts, data.data());
     return write(offset, std::move(data), durability);

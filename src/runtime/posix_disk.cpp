@@ -1,10 +1,13 @@
 #include "runtime/posix_disk.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 
+#include <climits>
 #include <filesystem>
 
 #include "common/local_file.h"
@@ -38,6 +41,10 @@ struct OpenFile {
   }
 };
 
+int get_write_flags(Durability durability) {
+  return durability == Durability::kSynced ? RWF_DSYNC : 0;
+}
+
 ssize_t run_blocking_transfer(FileTransfer& transfer) {
   const iovec vector{transfer.buffer.data(), transfer.buffer.size()};
   const ssize_t count = (transfer.is_write ? pwritev2 : preadv2)(
@@ -48,25 +55,40 @@ ssize_t run_blocking_transfer(FileTransfer& transfer) {
 // Each kind of operation has its own threads, so that a write queues only behind other writes.
 struct DiskState {
   DiskState(EventLoop& loop, OpenFile locked_directory)
-      : directory(std::move(locked_directory)),
+      : clock(loop.get_runtime().clock),
+        directory(std::move(locked_directory)),
         write_workers(loop, 8),
         read_workers(loop, 16),
         metadata_workers(loop, 4),
         removal_workers(loop, 1) {}
 
+  // The caller resumes from a posted callback, so a series of transfers yields to the sockets.
+  template <typename Function>
+  Task<std::invoke_result_t<Function&>> run_on_loop(Function function) {
+    const Future<bool> turn(clock);
+    clock.post([turn] { turn.set_value(true); });
+    co_await turn;
+    co_return function();
+  }
+
   Task<ssize_t> run_transfer(FileTransfer transfer) {
     if (ring) return ring->run_transfer(std::move(transfer));
     WorkerPool& workers = transfer.is_write ? write_workers : read_workers;
-    return workers.run(
-        [transfer = std::move(transfer)]() mutable { return run_blocking_transfer(transfer); });
+    auto function = [transfer = std::move(transfer)]() mutable {
+      return run_blocking_transfer(transfer);
+    };
+    return is_in_memory ? run_on_loop(std::move(function)) : workers.run(std::move(function));
   }
 
-  OpenFile directory;  // Declared first: jobs use it, and its lock must outlast them.
+  Clock& clock;
+  OpenFile directory;  // Before the pools: jobs use it, and its lock must outlast them.
   WorkerPool write_workers;
   WorkerPool read_workers;
   WorkerPool metadata_workers;
   WorkerPool removal_workers;
   std::unique_ptr<IoRing> ring;  // If set, it replaces the write and read workers.
+  // A transfer on tmpfs is one copy and waits for no device, so the loop makes it itself.
+  bool is_in_memory = false;
 };
 
 Task<StatusOr<Buffer>> read_all(std::shared_ptr<DiskState> disk,
@@ -95,12 +117,36 @@ Task<Status> write_all(std::shared_ptr<DiskState> disk, std::shared_ptr<const Op
                                      .is_write = true,
                                      .buffer = data.slice(size, data.size() - size),
                                      .offset = offset + size,
-                                     .flags = durability == Durability::kSynced ? RWF_DSYNC : 0});
+                                     .flags = get_write_flags(durability)});
     if (count == -EINTR) continue;
     if (count <= 0) co_return make_path_error("write", file->path, count == 0 ? EIO : -count);
     size += count;
   }
   co_return OkStatus();
+}
+
+// For a file that needs no alignment.
+Status write_parts(const OpenFile& file, uint64_t offset, std::span<Buffer> parts,
+                   Durability durability) {
+  std::vector<iovec> vectors;
+  vectors.reserve(parts.size());
+  for (Buffer& part : parts) {
+    if (!part.empty()) vectors.push_back({part.data(), part.size()});
+  }
+  for (std::span rest(vectors); !rest.empty();) {
+    const ssize_t count = TEMP_FAILURE_RETRY(pwritev2(file.descriptor.get(), rest.data(),
+                                                      std::min<size_t>(rest.size(), IOV_MAX),
+                                                      offset, get_write_flags(durability)));
+    if (count <= 0) return make_path_error("write", file.path, count == 0 ? EIO : errno);
+    offset += count;
+    size_t size = count;
+    for (; !rest.empty() && rest.front().iov_len <= size; rest = rest.subspan(1))
+      size -= rest.front().iov_len;
+    if (size > 0)
+      rest.front() = {static_cast<char*>(rest.front().iov_base) + size,
+                      rest.front().iov_len - size};
+  }
+  return OkStatus();
 }
 
 class PosixFile final : public File {
@@ -121,6 +167,14 @@ class PosixFile final : public File {
 
   Task<Status> write(uint64_t offset, Buffer data, Durability durability) override {
     return write_all(disk_, file_, offset, std::move(data), durability);
+  }
+
+  Task<Status> write_gathered(uint64_t offset, std::vector<Buffer> parts,
+                              Durability durability) override {
+    if (!disk_->is_in_memory) return File::write_gathered(offset, std::move(parts), durability);
+    return disk_->run_on_loop([=, file = file_, parts = std::move(parts)]() mutable {
+      return write_parts(*file, offset, parts, durability);
+    });
   }
 
   Task<Status> sync() override {
@@ -223,7 +277,10 @@ StatusOr<std::unique_ptr<Disk>> open_posix_disk(EventLoop& loop, const std::stri
   auto locked = lock_path(directory, 0s);
   if (!locked.ok()) return add_context(locked.status(), "data directory");
   auto state = std::make_shared<DiskState>(loop, OpenFile{directory, *std::move(locked)});
-  if (backend == DiskBackend::kIoUring) {
+  struct statfs file_system{};
+  fstatfs(state->directory.descriptor.get(), &file_system);
+  state->is_in_memory = backend != DiskBackend::kThreads && file_system.f_type == TMPFS_MAGIC;
+  if (backend == DiskBackend::kIoUring && !state->is_in_memory) {
     StatusOr<std::unique_ptr<IoRing>> ring = IoRing::create(loop);
     if (!ring.ok())
       log_info("using threads for the I/O on {:?}: {}", directory, get_message(ring.status()));
