@@ -57,7 +57,7 @@ void Shard::shut_down() {
   dispatcher_.reset();
   recovery_.reset();
   store_.reset();
-  for (const auto& [id, session] : sessions_) {
+  for (const auto& [id, session] : std::map(sessions_.begin(), sessions_.end())) {
     const Role role = session->connection->get_peer_identity().role;
     // A client's connection also leads to the other disks of the process.
     if (role == Role::kServer) {

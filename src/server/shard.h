@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
 
 #include "protocol/cluster_map.h"
 #include "server/server_metrics.h"
@@ -71,8 +71,8 @@ class Shard {
   ServerMetrics metrics_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<RecoveryService> recovery_;
-  std::map<uint64_t, std::shared_ptr<Session>> sessions_;  // By connection id.
-  std::unique_ptr<Dispatcher> dispatcher_;                 // Null unless the shard serves.
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Session>> sessions_;  // By connection id.
+  std::unique_ptr<Dispatcher> dispatcher_;  // Null unless the shard serves.
   TaskGroup calls_;
 };
 

@@ -7,6 +7,8 @@ namespace {
 
 // For a larger frame, a second read and the copy of the first are negligible.
 constexpr size_t kMaxSpeculativeFrameSize = 256 * kKiB;
+// Holds the next header, and small frames that would otherwise shift a large one out of its buffer.
+constexpr size_t kLookaheadSize = 256;
 
 // `content` is the frame without its header.
 bool has_valid_body(const FrameHeader& header, std::string_view content) {
@@ -30,7 +32,7 @@ std::span<char> FrameReader::prepare_read(size_t max_speculative_size) {
     const size_t speculative_size =
         frame_size_ < kMinReadSize ? std::min(speculative_size_, max_speculative_size) : 0;
     // Reading the next header along with this frame gives the size of the next buffer.
-    reallocate_buffer(std::max(frame_size_ + sizeof(FrameHeader), speculative_size));
+    reallocate_buffer(std::max(frame_size_ + kLookaheadSize, speculative_size));
   }
   return buffer_.span().subspan(end_);
 }
@@ -64,7 +66,7 @@ StatusOr<std::optional<Frame>> FrameReader::take_frame(size_t max_frame_size) {
   if (frame_size > kMaxSpeculativeFrameSize) {
     speculative_size_ = kMinReadSize;
   } else if (frame_size >= kMinReadSize) {
-    speculative_size_ = frame_size + sizeof(header);
+    speculative_size_ = frame_size + kLookaheadSize;
   }
   return Frame{header.type, header.request_id, std::move(body), nullptr, header.destination};
 }
