@@ -1,6 +1,7 @@
 #include "lease/lease_service.h"
 
 #include "common/probe.h"
+#include "transport/serve_request.h"
 
 namespace ldfs {
 namespace {
@@ -74,38 +75,33 @@ Task<StatusOr<typename Request::Reply>> LeaseService::call_leader(const Request&
 }
 
 template <typename Request>
-Task<> LeaseService::serve_request(std::shared_ptr<Connection> connection, Frame frame) {
-  const Identity& peer = connection->get_peer_identity();
-  StatusOr<Request> request = decode<Request>(frame.body);
+Task<StatusOr<typename Request::Reply>> LeaseService::compute_reply(const Identity& peer,
+                                                                    Request request) {
   StatusOr<typename Request::Reply> reply;
-  if (!request.ok()) {
-    reply = request.status();
-  } else if (peer.role == Role::kServer) {
-    reply = co_await call_authority(*request);
+  if (peer.role == Role::kServer) {
+    reply = co_await call_authority(request);
   } else if constexpr (std::is_same_v<Request, ReportUnlinkedRequest>) {
     reply = make_error(EPERM, "only a manager may report unlinked files");
   } else if constexpr (std::is_same_v<Request, UpdateLeaseRequest>) {
-    verify_capabilities(options_.cluster_key, peer, *request);
-    reply = co_await call_leader(*request);
+    verify_capabilities(options_.cluster_key, peer, request);
+    reply = co_await call_leader(request);
     if (reply.ok() && reply->expiry_marker) {
       reply->expiry_marker->capability =
           sign_capability(options_.cluster_key, peer, {ExpiryMarker::kLayout});
     }
   } else {
-    reply = co_await call_leader(*request);
+    reply = co_await call_leader(request);
   }
-  if (reply.ok()) {
-    connection->send_reply(frame.request_id, *reply);
-  } else {
-    connection->send_error(frame.request_id, reply.status());
-  }
+  co_return reply;
 }
 
 template <typename Request>
 bool LeaseService::start_request(const std::shared_ptr<Connection>& connection,
                                  const Frame& frame) {
   if (frame.type != Request::kType) return false;
-  tasks_.spawn(serve_request<Request>(connection, frame));
+  tasks_.spawn(serve_request<Request>(connection, frame, [this, connection](Request request) {
+    return compute_reply(connection->get_peer_identity(), std::move(request));
+  }));
   return true;
 }
 

@@ -25,7 +25,7 @@ class LeaseService {
   template <typename Request>
   bool start_request(const std::shared_ptr<Connection>& connection, const Frame& frame);
   template <typename Request>
-  Task<> serve_request(std::shared_ptr<Connection> connection, Frame frame);
+  Task<StatusOr<typename Request::Reply>> compute_reply(const Identity& peer, Request request);
   // Repeats `request` until a leader serves it.
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> call_leader(const Request& request);

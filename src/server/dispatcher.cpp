@@ -1,6 +1,7 @@
 #include "server/dispatcher.h"
 
 #include "protocol/layout.h"
+#include "transport/serve_request.h"
 
 namespace ldfs {
 namespace {
@@ -10,16 +11,10 @@ constexpr Duration kMaxRouteWait = 10s;
 // Lets the last replies leave before the connections are reset.
 constexpr Duration kFinalFlushDelay = 50ms;
 
-template <typename Reply>
-Task<> send_result(std::shared_ptr<Session> session, Frame frame, Task<StatusOr<Reply>> task) {
+Task<> count_request(std::shared_ptr<Session> session, Task<> request) {
   ++session->request_count;
-  const StatusOr<Reply> reply = co_await task;
+  co_await request;
   --session->request_count;
-  if (reply.ok()) {
-    session->connection->send_reply(frame.request_id, *reply);
-  } else {
-    session->connection->send_error(frame.request_id, reply.status());
-  }
 }
 
 Status check_role(const Session& session, Role required_role, MessageType type) {
@@ -53,12 +48,11 @@ Dispatcher::Dispatcher(ServerContext context, const MapDelta& map)
 template <typename Request, typename Handler>
 Status Dispatcher::start_request(const std::shared_ptr<Session>& session, Frame frame,
                                  Handler handler) {
-  StatusOr<Request> request = decode<Request>(frame.body);
-  if (!request.ok()) return request.status();
   if (session->request_count >= kMaxRequestsPerSession) {
     return make_error(EAGAIN, "the connection has {} requests in progress", session->request_count);
   }
-  requests_.spawn(send_result(session, std::move(frame), handler(*std::move(request))));
+  requests_.spawn(count_request(
+      session, serve_request<Request>(session->connection, std::move(frame), handler)));
   return OkStatus();
 }
 

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "common/codec.h"
+#include "runtime/task.h"
+#include "transport/frame.h"
+
+namespace ldfs {
+
+// Decodes `frame`, awaits `handle(request)`, and sends its reply or error on `connection`. The
+// frame keeps its memory reservation until then. `handle` runs before the first suspension.
+template <typename Request, typename Peer, typename Handler>
+Task<> serve_request(std::shared_ptr<Peer> connection, Frame frame, Handler handle) {
+  StatusOr<Request> request = decode<Request>(frame.body);
+  if (!request.ok()) {
+    connection->send_error(frame.request_id, request.status());
+  } else if (const auto reply = co_await handle(*std::move(request)); reply.ok()) {
+    connection->send_reply(frame.request_id, *reply);
+  } else {
+    connection->send_error(frame.request_id, reply.status());
+  }
+}
+
+}  // namespace ldfs
