@@ -72,7 +72,10 @@ Status run_node(EventLoop& loop, const NodeConfig& config, auto& node, auto expo
 
 Status run_server(EventLoop& loop, const ServerConfig& config) {
   auto loops = ThreadedLoopGroup::create(
-      loop, config.thread_count != 0 ? config.thread_count : choose_thread_count(1));
+      loop,
+      config.thread_count != 0
+          ? config.thread_count
+          : choose_thread_count(get_core_count(), 1 + config.additional_data_directories.size()));
   if (!loops.ok()) return loops.status();
   ServerProcess server(*std::move(loops), config);
   return run_node(loop, config, server, export_server_metrics);

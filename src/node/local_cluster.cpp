@@ -8,6 +8,7 @@
 #include "node/local_node.h"
 #include "node/port_allocator.h"
 #include "protocol/admin_messages.h"
+#include "runtime/threaded_loop_group.h"
 #include "transport/channel.h"
 
 namespace ldfs {
@@ -90,6 +91,13 @@ Status plan_nodes(size_t count, uint16_t port_count, Random& random, std::vector
   return OkStatus();
 }
 
+// The servers divide half of the cores, which leaves the rest to the clients, and their one disk.
+uint32_t choose_local_thread_count(const fs::path& directory, uint32_t server_count) {
+  size_t total_count = get_core_count() / 2;
+  if (!is_on_tmpfs(directory)) total_count = std::min<size_t>(total_count, kDefaultThreadsPerDisk);
+  return choose_thread_count(total_count / server_count, 1);
+}
+
 Status add_missing_nodes(const fs::path& directory, LocalClusterOptions options, Random& random) {
   LDFS_RETURN_IF_ERROR(create_private_directory(directory));
   const StatusOr<FileDescriptor> lock = lock_path(directory, kLockTimeout);
@@ -108,8 +116,7 @@ Status add_missing_nodes(const fs::path& directory, LocalClusterOptions options,
     if (options.manager_count == 0) options.manager_count = 1;
   }
   DeploymentPlan plan{.replicas = options.replicas, .capacity_bytes = options.capacity_bytes};
-  // The other half of the cores is for the clients.
-  plan.thread_count = choose_thread_count(size_t{2} * total_server_count);
+  plan.thread_count = choose_local_thread_count(directory, total_server_count);
   LDFS_RETURN_IF_ERROR(plan_nodes(options.manager_count, kManagerPortCount, random, plan.managers));
   LDFS_RETURN_IF_ERROR(plan_nodes(options.server_count, kServerPortCount, random, plan.servers));
   return write_deployment(directory, plan, random).status();

@@ -7,7 +7,6 @@
 #include "config/client_config.h"
 #include "config/cluster_key_file.h"
 #include "config/config_table.h"
-#include "runtime/threaded_loop_group.h"
 
 namespace ldfs {
 namespace {
@@ -46,9 +45,10 @@ std::string get_manager_name(size_t index) { return fmt::format("manager-{}", in
 
 std::string get_server_name(size_t index) { return fmt::format("server-{}", index); }
 
-uint32_t choose_thread_count(size_t divisor) {
+uint32_t choose_thread_count(size_t core_count, size_t disk_count) {
   constexpr size_t kMaxDefaultThreadCount = 16;
-  return std::clamp<size_t>(get_core_count() / divisor, 1, kMaxDefaultThreadCount);
+  return std::clamp<size_t>(std::min(core_count, kDefaultThreadsPerDisk * disk_count), 1,
+                            kMaxDefaultThreadCount);
 }
 
 std::string normalize_failure_domain(const std::string& name) {

@@ -20,6 +20,8 @@ inline constexpr const char* kBootstrapFileName = "bootstrap";
 
 inline constexpr uint32_t kMaxManagerCount = 5;
 inline constexpr uint32_t kMaxServerCount = 1024;
+// More loops or shards add wakeups and no throughput. See journal/sharded-server.md.
+inline constexpr uint32_t kDefaultThreadsPerDisk = 8;
 inline constexpr uint32_t kMaxThreadCount = 64;
 inline constexpr uint64_t kMinCapacityBytes = 4 * kMiB;  // 32 segments of the smallest size.
 
@@ -54,8 +56,8 @@ struct ManagerConfig : NodeConfig {
 
 std::string get_manager_name(size_t index);
 std::string get_server_name(size_t index);
-// The default number of event loops of a server that gets one in `divisor` of this machine's cores.
-uint32_t choose_thread_count(size_t divisor);
+// The default number of event loops of a server with `core_count` cores and `disk_count` disks.
+uint32_t choose_thread_count(size_t core_count, size_t disk_count);
 // Drops case and surrounding whitespace: "Rack1" and "rack1" must not hold both copies of a byte.
 std::string normalize_failure_domain(const std::string& name);
 std::vector<etcd::ManagerEndpoints> get_manager_endpoints(const ClusterConfig& cluster);

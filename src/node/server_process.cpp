@@ -13,7 +13,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kMaxDefaultShardCount = 8;
 // Each shard has its own reserve, which would take too much of a smaller disk.
 constexpr uint64_t kMinDefaultShardBytes = 2 * kGiB;
 
@@ -52,7 +51,7 @@ uint32_t choose_shard_count(const fs::path& directory, const ServerConfig& confi
   const size_t disk_count = 1 + config.additional_data_directories.size();
   return std::clamp<uint64_t>(
       std::min(loop_count / disk_count, capacity_bytes / kMinDefaultShardBytes), 1,
-      kMaxDefaultShardCount);
+      kDefaultThreadsPerDisk);
 }
 
 }  // namespace

@@ -271,15 +271,18 @@ class PosixDisk final : public Disk {
 
 }  // namespace
 
+bool is_on_tmpfs(const std::string& path) {
+  struct statfs file_system{};
+  return statfs(path.c_str(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
 StatusOr<std::unique_ptr<Disk>> open_posix_disk(EventLoop& loop, const std::string& directory,
                                                 DiskBackend backend) {
   LDFS_RETURN_IF_ERROR(add_context(create_private_directory(directory), "data directory"));
   auto locked = lock_path(directory, 0s);
   if (!locked.ok()) return add_context(locked.status(), "data directory");
   auto state = std::make_shared<DiskState>(loop, OpenFile{directory, *std::move(locked)});
-  struct statfs file_system{};
-  fstatfs(state->directory.descriptor.get(), &file_system);
-  state->is_in_memory = backend != DiskBackend::kThreads && file_system.f_type == TMPFS_MAGIC;
+  state->is_in_memory = backend != DiskBackend::kThreads && is_on_tmpfs(directory);
   if (backend == DiskBackend::kIoUring && !state->is_in_memory) {
     StatusOr<std::unique_ptr<IoRing>> ring = IoRing::create(loop);
     if (!ring.ok())

@@ -18,4 +18,6 @@ enum class DiskBackend : uint8_t {
 StatusOr<std::unique_ptr<Disk>> open_posix_disk(EventLoop& loop, const std::string& directory,
                                                 DiskBackend backend = DiskBackend::kIoUring);
 
+bool is_on_tmpfs(const std::string& path);
+
 }  // namespace ldfs
