@@ -18,6 +18,7 @@ from suites import (
     mount,
     partition,
     scale,
+    server,
     throughput,
 )
 from suites.measurement import Figures
@@ -28,6 +29,8 @@ SUITES: dict[str, Callable[[Path], Figures]] = {
     "overwrite": throughput.measure_overwrite,
     "routes": throughput.measure_routes,
     "ingest": throughput.measure_ingest,
+    "server": server.measure_server,
+    "cores": server.measure_cores,
     "mount": mount.measure_mount,
     "one-mount": mount.measure_one_mount,
     "opens": mount.measure_opens,
