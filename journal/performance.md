@@ -53,6 +53,8 @@ gained nothing. One partial batch cut the CPU time of small records by 11% and d
 
 ## Socket threads
 
+The [sharded server](sharded-server.md) has since replaced them.
+
 A loop for each group of connections would have put connection state on several threads. Instead only the
 system call moves. The loop allocates the destination, offers the `recv` to a worker, and collects the
 result later in the same iteration; if no worker has started, it makes the call itself. So flow control,
