@@ -15,6 +15,7 @@
 #include "manager/store_status.h"
 #include "protocol/data_messages.h"
 #include "transport/acceptor.h"
+#include "transport/serve_request.h"
 
 namespace ldfs {
 
@@ -159,20 +160,9 @@ class Manager::Implementation {
   template <typename Request>
   bool try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame) {
     if (frame.type != Request::kType) return false;
-    tasks_.spawn(serve<Request>(connection, frame));
+    tasks_.spawn(serve_request<Request>(
+        connection, frame, [this](Request request) { return handle_request(std::move(request)); }));
     return true;
-  }
-
-  template <typename Request>
-  Task<> serve(std::shared_ptr<Connection> connection, Frame frame) {
-    StatusOr<Request> request = decode<Request>(frame.body);
-    if (!request.ok()) {
-      connection->send_error(frame.request_id, request.status());
-    } else if (const auto reply = co_await handle_request(*std::move(request)); reply.ok()) {
-      connection->send_reply(frame.request_id, *reply);
-    } else {
-      connection->send_error(frame.request_id, reply.status());
-    }
   }
 
   // The copy may be a round old, and it still serves while etcd is down. Servers have newer routes.

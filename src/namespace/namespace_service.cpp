@@ -5,6 +5,7 @@
 #include "namespace/request_executor.h"
 #include "namespace/session_results.h"
 #include "namespace/unlinked_files.h"
+#include "transport/serve_request.h"
 
 namespace ldfs {
 namespace {
@@ -54,31 +55,22 @@ class NamespaceService::Implementation {
   template <typename Request>
   bool start_request(const std::shared_ptr<Connection>& connection, const Frame& frame) {
     if (frame.type != Request::kType) return false;
-    tasks_.spawn(serve_request<Request>(connection, frame));
+    tasks_.spawn(serve_request<Request>(connection, frame, [this, connection](Request request) {
+      return compute_reply(*connection, std::move(request));
+    }));
     return true;
   }
 
   template <typename Request>
-  Task<> serve_request(std::shared_ptr<Connection> connection, Frame frame) {
-    const auto reply = co_await compute_reply<Request>(*connection, frame.body);
-    if (reply.ok()) {
-      connection->send_reply(frame.request_id, *reply);
-    } else {
-      connection->send_error(frame.request_id, reply.status());
-    }
-  }
-
-  template <typename Request>
-  Task<StatusOr<typename Request::Reply>> compute_reply(const Connection& connection, Buffer body) {
-    const StatusOr<Request> request = decode<Request>(body);
-    LDFS_CO_RETURN_IF_ERROR(request.status());
+  Task<StatusOr<typename Request::Reply>> compute_reply(const Connection& connection,
+                                                        Request request) {
     // Only the writes of the last run are committed. Every effect outside the store derives from
     // them, and none from the request or the reply: a resend gets a reply without any write.
     std::optional<InodeId> unlinked_inode;
     TransactionBatcher& batcher =
         std::is_same_v<Request, ReadDirectoryRequest> ? listing_batcher_ : batcher_;
     StatusOr<typename Request::Reply> reply = co_await batcher.execute([&](StoreView& view) {
-      auto result = run_request(view, connection, *request);
+      auto result = run_request(view, connection, request);
       unlinked_inode = find_unlinked_inode(view.get_accesses().writes);
       return result;
     });
