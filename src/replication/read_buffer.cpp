@@ -29,10 +29,13 @@ void ReadBuffer::add_stored_extents(std::span<const Extent> extents) {
       const char* input = extent.payload.data.data() + (range.begin - extent.range.begin);
       if (is_committed_.empty()) {
         std::copy_n(input, range.size(), data_.data() + position);
+        data_size_ = position + range.size();
         return;
       }
       for (size_t offset = 0; offset < range.size(); ++offset) {
-        if (!is_committed_[position + offset]) data_.data()[position + offset] = input[offset];
+        if (is_committed_[position + offset]) continue;
+        data_.data()[position + offset] = input[offset];
+        data_size_ = std::max(data_size_, position + offset + 1);
       }
     });
   }
@@ -41,7 +44,7 @@ void ReadBuffer::add_stored_extents(std::span<const Extent> extents) {
 void ReadBuffer::apply_commit(const Extent& extent) {
   const bool is_tombstone = extent.kind == ExtentKind::kTombstone;
   if (is_tombstone) {
-    committed_size_ = {extent.range.begin, extent.version};
+    committed_size_ = {extent.range.begin, extent.version, extent.range.begin};
   } else {
     committed_size_.size = std::max(committed_size_.size, extent.range.end);
   }
@@ -55,9 +58,11 @@ void ReadBuffer::apply_commit(const Extent& extent) {
       std::fill_n(is_committed_.begin() + static_cast<ptrdiff_t>(position), range.size(), true);
       if (is_tombstone) {
         std::fill_n(data_.data() + position, range.size(), '\0');
+        data_size_ = std::min(data_size_, position);
       } else {
         std::copy_n(extent.payload.data.data() + payload_position + (range.begin - written.begin),
                     range.size(), data_.data() + position);
+        data_size_ = std::max(data_size_, position + range.size());
       }
     });
   });
@@ -67,13 +72,11 @@ ReadReply ReadBuffer::make_reply(FileSize file_size) const {
   if (committed_size_.newest_tombstone != Version{}) file_size = committed_size_;
   file_size.size = std::max(file_size.size, committed_size_.size);
   ReadReply reply{.file_size = file_size};
-  if (const uint64_t size = ranges_.count_bytes_below(file_size.size); size > 0) {
-    // A slice would hold more memory than the reply is charged for.
-    reply.fragments.push_back(
-        {ranges_.get_bounds().begin,
-         make_payload(size == data_.size() ? data_
-                                           : Buffer::copy_from(data_.view().substr(0, size)))});
-  }
+  if (data_size_ == 0) return reply;
+  // A slice would hold more memory than the reply is charged for.
+  const Buffer data =
+      data_size_ == data_.size() ? data_ : Buffer::copy_from(data_.view().substr(0, data_size_));
+  reply.fragments.push_back({ranges_.get_bounds().begin, make_payload(data)});
   return reply;
 }
 

@@ -15,7 +15,7 @@ class ReadBuffer {
   void add_stored_extents(std::span<const Extent> extents);
   // Call it, in version order, for each record of the file that commits during the read.
   void apply_commit(const Extent& extent);
-  // `file_size` is from any instant during the read.
+  // `file_size` is from any instant during the read. The fragment leaves out a final hole.
   ReadReply make_reply(FileSize file_size) const;
 
  private:
@@ -27,6 +27,7 @@ class ReadBuffer {
   RangeList ranges_;
   std::vector<uint32_t> positions_;  // Of each range in `data_`.
   Buffer data_;
+  size_t data_size_ = 0;  // The rest of `data_` is a hole.
   // Whether a commit has set each byte. Empty until one has.
   std::vector<bool> is_committed_;
   // The newest tombstone among the commits, and the size that they imply.

@@ -65,11 +65,8 @@ def run_list(
 ) -> list[int]:
     """Call ldfs_run_list on consecutive parts of `memory`, and return each operation's result."""
     addresses = itertools.accumulate((length for _, length in ranges), initial=get_address(memory))
-    operations = (ListOperation * len(ranges))(
-        *(
-            (file.handle, 2 if is_write else 1, address, length, offset)
-            for (offset, length), address in zip(ranges, addresses, strict=False)
-        )
-    )
+    operations = (ListOperation * len(ranges))()
+    for index, ((offset, length), address) in enumerate(zip(ranges, addresses, strict=False)):
+        operations[index] = ListOperation(file.handle, 1 + is_write, address, length, offset)
     load_library().ldfs_run_list(client.handle, operations, c_size_t(len(ranges)))
     return [operation.result for operation in operations]
