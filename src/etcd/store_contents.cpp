@@ -48,6 +48,7 @@ Task<Status> StoreContents::migrate_format() {
       cursor.advance(entries);
       if (entries.empty()) continue;
       std::vector<Transaction::Put> puts;
+      puts.reserve(entries.size());
       for (KeyValue& entry : entries) {
         puts.push_back({std::move(entry.key), std::move(entry.value)});
       }
