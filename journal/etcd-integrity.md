@@ -48,10 +48,18 @@ only creation stops at the limit, and etcd's quota is four times higher.
 
 A script flipped 1 to 30 bits in records, page headers, etcd's own buckets or the log, in a running or a
 stopped manager, then changed files, restarted managers and listed through each. In 68 rounds no answer was
-wrong. In one round a manager could not join for a minute, and two more rounds took that long: the leader's file
+wrong. Three rounds took a minute. In the one that was examined, a manager could not join: the leader's file
 was damaged where no current record lay, so it passed every audit, while each learner crashed on the snapshot.
 The guess that verifying all records verifies the file was wrong. A joining manager now moves the leadership
-after a damaged copy, and removes the former leader once a copy from another voter has worked.
+after a damaged copy, and removes the former leader once a copy from another voter has worked. The next
+56 rounds had no wrong answer, and the longest took 17 s.
 
 The tests of a damaged log or snapshot on a stopped manager already passed before this work, at their seed:
 such a log only looks shorter.
+
+## Cost
+
+Each change has one more local read, commits of different managers no longer overlap, and with peers each read
+waits for a sync. A test with 10,500 changes, sent through three managers at once, took 76 and 81 s against
+27 s before. Those are single runs under different unrelated loads. `bench/run.sh metadata` measures these
+costs, and has not been run on an idle machine yet.
