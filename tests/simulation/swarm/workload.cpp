@@ -118,11 +118,13 @@ Task<Status> Workload::replace_file(ClientNode& client, FileSlot& slot) {
   FileSlot successor{new_path, file->get_layout().inode};
   const std::string old_path = slot.path;
   if (const std::optional<InodeId> old_inode = std::exchange(slot.inode, std::nullopt)) {
-    if (random_.draw_bool()) {
+    if (random_.draw_bool() || slot.may_have_moved) {
       (co_await client.unlink_file(old_path, *old_inode, draw_timeout())).IgnoreError();
     } else if ((co_await client.replace_file(new_path, old_path, *old_inode, draw_timeout()))
                    .ok()) {
       successor.path = old_path;
+    } else {
+      successor.may_have_moved = true;
     }
   }
   slot = successor;

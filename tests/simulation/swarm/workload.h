@@ -30,6 +30,8 @@ class Workload {
   struct FileSlot {
     std::string path;
     std::optional<InodeId> inode;
+    // After its failed rename. A rename over `path` could then succeed without removing `inode`.
+    bool may_have_moved = false;
   };
 
   Task<> run_worker(ClientNode& client);
