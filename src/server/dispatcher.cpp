@@ -27,7 +27,7 @@ Status check_role(const Session& session, Role required_role, MessageType type) 
 }  // namespace
 
 Dispatcher::Dispatcher(ServerContext context, const MapDelta& map)
-    : context_(context),
+    : context_(std::move(context)),
       groups_(context_,
               [this](GroupId group) {
                 writes_.handle_group_change(group);
@@ -80,8 +80,9 @@ Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame
     case MessageType::kStagePayload:
       return pass_to_backups<StagePayload>(*session, frame);
     case MessageType::kRead:
-      return start_request<ReadRequest>(
-          session, std::move(frame), [&](ReadRequest request) { return read(*session, request); });
+      return start_request<ReadRequest>(session, std::move(frame), [&](ReadRequest request) {
+        return read(*session, std::move(request));
+      });
     case MessageType::kReadOverhang:
       return start_request<ReadOverhangRequest>(session, std::move(frame),
                                                 [&](const ReadOverhangRequest& request) {

@@ -106,6 +106,10 @@ class IsolatedCluster(Cluster):
             *(f"--server={self.network.addresses[name]}:{SERVER_PORT}" for name in names),
         ]
         self.run("cluster", "init", self.directory, *options, *init_options)
+        # By default, so small a capacity would give every server one shard.
+        for index, name in enumerate(names):
+            with (self.directory / name / "server.toml").open("a") as config:
+                config.write(f"threads = 3\nshards = {3 - index % 3}\n")
         for name in names:
             if self.configuration.has_proxies:
                 self._start_proxy(name)

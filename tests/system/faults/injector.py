@@ -396,7 +396,7 @@ class FaultInjector:
     def _damage_segments(self, name: str) -> None:
         """Delete, shorten or overwrite a few bytes of some segment files."""
         for path in self._draw_subset(
-            sorted(self.cluster.get_data_directory(name).glob("segment*"))
+            sorted(self.cluster.get_data_directory(name).rglob("segment*"))
         ):
             offset = self._random.randint(0, path.stat().st_size)
             match self._random.randrange(8):
