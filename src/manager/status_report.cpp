@@ -147,6 +147,18 @@ class StatusBuilder {
     }
   }
 
+  // A server that is down beside one that answers at its address is a failed disk of that process.
+  std::string describe_restart(ServerId id) const {
+    const ServerEntry& entry = state_.servers[id].entry;
+    const bool is_process_running =
+        std::ranges::any_of(state_.servers, [&](const ServerRecord& other) {
+          return other.entry.address == entry.address && view_[other.entry.id].is_answering();
+        });
+    return fmt::format("{}start it with {}",
+                       is_process_running ? "repair its disk, stop the process, and " : "",
+                       format_start_commands(entry.name.substr(0, entry.name.find('.'))));
+  }
+
   void describe_groups() {
     const GroupCounts& counts = status_.groups;
     if (state_.targets.groups.empty() && state_.servers.size() < options_.initial_server_count) {
@@ -195,9 +207,9 @@ class StatusBuilder {
       const uint32_t count = waiting_group_counts_[id];
       add_problem(fmt::format("server {} at {} is down{}", name, server.address,
                               count == 0 ? "" : fmt::format(", and {} groups wait for it", count)),
-                  fmt::format("start it with {}; if its disk is gone for good, run "
+                  fmt::format("{}; if its disk is gone for good, run "
                               "`ldfs server remove {}`",
-                              format_start_commands(name), name));
+                              describe_restart(id), name));
     } else if (server.state == ServerState::kSlow || server.state == ServerState::kStalled) {
       add_problem(fmt::format("server {} is {}, and other servers stand in for it", name,
                               get_name(server.state)),

@@ -55,6 +55,8 @@ def test_disk_fails_under_load_without_a_failed_write(start_cluster):
         )
     states = {server["name"]: server["state"] for server in cluster.get_status()["servers"]}
     assert [name for name, state in states.items() if state == "down"] == ["server-0.1"]
+    remedies = " ".join(problem["remedy"] for problem in cluster.get_status()["problems"])
+    assert "stop the process, and start it with `systemctl start ldfs-server@0`" in remedies
     for path in paths:
         cluster.run("bench", "restore", path, "--readers=5", "--size=64MiB")
     cluster.terminate("server-0")
