@@ -68,3 +68,25 @@ the first of its table in one thing.
 - **Threads cost CPU time.** The same checkpoint takes 2.5 s/GiB on one loop and 4.3 on four, because batches shrink
   and records change cores. So the default is at most 8 loops for a disk, divided among a local cluster's servers.
   Running several loops on one thread under light load would save part of that; it was not built.
+
+## Against 0.1.0
+
+Default settings, three alternating runs each; median and range. The host took CPU time from the second and third
+run of the new code (49 and 111 s of waiting, against under 1 s for 0.1.0), so its best run is the undisturbed one.
+The tmpfs runs wrote 8 GiB, and those on few cores 1 GiB.
+
+| Measure | 0.1.0 | Sharded | Against the model |
+|---|--:|--:|--:|
+| tmpfs checkpoint | 1,543 (1,478-1,594) | 3,093 (2,100-3,283) | 0.66 (0.58-0.70) |
+| Restore | 2,544 (2,174-2,699) | 3,755 (2,430-4,830) | 0.80 (0.67-1.03) |
+| 4,700-byte records | 373 (313-385) | 700 (423-868) | 0.64 (0.45-0.65) |
+| Checkpoint of 4,000 writers, 12 GiB | | 2,487 (2,345-3,006) | |
+| Checkpoint with 1 core for each server | 663 (645-682) | 642 (534-656) | |
+| With 2 cores | 902 (827-927) | 941 (803-971) | |
+| With 4 cores | 982 (899-1,003) | 1,343 (1,183-1,435) | |
+| Restore; 4,700-byte records, with 1 core | 1,687; 242 | 1,574; 185 | |
+| Disk checkpoint | 1,125 (1,038-1,239) | 1,092 (1,065-1,120) | |
+| Its CPU time | 2.7 (2.7-3.0) | 3.5 (3.4-3.6) | |
+
+The checkpoint missed its target of 0.75: the 16 loops take 5.0 s/GiB, where the model's 16 threads take at most 3.5.
+The CPU time on the disk should have fallen by 45%, and rose by 30%. `threads = 1` brings it back to 2.5 to 2.7.
