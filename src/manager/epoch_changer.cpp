@@ -37,12 +37,11 @@ Task<StatusOr<typename Request::Reply>> EpochChanger::call_server(ServerId serve
 }
 
 Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, EpochPlan plan) {
-  // A working group is sealed only for new members that are likely to prepare quickly. The
-  // balancer chooses members by their latency, so they need no probe.
+  // A working group is sealed only for new members that are likely to prepare quickly.
   for (const Member& member : plan.members) {
-    if (plan.is_failover || context.assignment.defers_backfill || context.group.epoch == 0) break;
+    if (plan.is_failover || context.group.epoch == 0) break;
     if (contains_server(context.group.members, member.server)) continue;
-    const Status status = co_await probe_disk(member.server);
+    const Status status = co_await probe_member(context, member.server);
     if (!status.ok())
       co_return Outcome{
           add_context(status, context.view[member.server].name), {member.server}, false};
@@ -56,11 +55,17 @@ Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, 
   co_return Outcome{status, std::move(change.failed_servers)};
 }
 
-// A seal of no groups only waits for the disk.
-Task<Status> EpochChanger::probe_disk(ServerId server) {
+// A seal of no groups only waits for the disk and for the links to the members. The balancer
+// chooses members by their latency, so their disks need no probe.
+Task<Status> EpochChanger::probe_member(const PlanningContext& context, ServerId server) {
+  SealRequest request{.needs_sync = !context.assignment.is_substitute(server)};
+  for (const Member& member : context.group.members) {
+    if (context.view[member.server].is_healthy()) request.probed_peers.push_back(member.server);
+  }
   const auto reply = co_await run_with_timeout(
-      clock_, call_server(server, SealRequest{}), probe_timeout_,
-      make_error(ETIMEDOUT, "no disk sync in {} ms", probe_timeout_ / 1ms));
+      clock_, call_server(server, std::move(request)), probe_timeout_,
+      make_error(ETIMEDOUT, "no disk sync or no answer from a member in {} ms",
+                 probe_timeout_ / 1ms));
   co_return reply.status();
 }
 

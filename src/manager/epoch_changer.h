@@ -44,7 +44,7 @@ class EpochChanger {
     std::vector<ServerId> failed_servers;
   };
 
-  Task<Status> probe_disk(ServerId server);
+  Task<Status> probe_member(const PlanningContext& context, ServerId server);
   Task<Status> seal_epoch(Change& change);
   Task<Status> start_read_only_epoch(Change& change);
   Task<Status> start_writable_epoch(Change& change);

@@ -251,8 +251,11 @@ bool choose_servers_to_seal(const PlanningContext& context, EpochPlan& plan) {
   std::vector<Member>& senders = plan.servers_to_seal;
   for (const bool needs_trusted : {true, false}) {
     for (const Member& member : group.write_members) {
-      const bool is_preferred = is_trusted(context, member.server) &&
-                                member.server == context.assignment.primary.value_or(member.server);
+      const ServerId primary = context.assignment.primary.value_or(member.server);
+      const bool is_preferred =
+          is_trusted(context, member.server) &&
+          (member.server == primary || !contains_server(group.write_members, primary) ||
+           !is_trusted(context, primary));
       if (is_ready(context, member.server) && is_preferred == needs_trusted) {
         senders.push_back(view[member.server].heartbeat.sender);
       }

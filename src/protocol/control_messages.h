@@ -128,6 +128,8 @@ struct SealRequest {
   // Without it the results may describe records that are not durable yet. That is enough before a
   // writable epoch, all of whose members sync the tail.
   bool needs_sync = true;
+  // The request fails unless these servers answer this one.
+  std::vector<ServerId> probed_peers;
 };
 
 // The records in (commit_index, end_index] of `group.write_epoch`, which sealed `source` holds.

@@ -9,6 +9,7 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kFetchTailTimeout = 2s;
+constexpr Duration kProbeTimeout = 1s;
 // A heartbeat that waited longer for a busy disk would make a live server look silent.
 constexpr Duration kHeartbeatSyncTimeout = 15ms;
 
@@ -112,6 +113,10 @@ Task<StatusOr<SealReply>> ControlService::handle(SealRequest request) {
   // Described before the sync, which makes only the records appended until now durable.
   SealReply reply{context_.self};
   for (const GroupEntry& entry : request.groups) reply.results.push_back(describe_log(entry));
+  for (const ServerId peer : request.probed_peers) {
+    LDFS_CO_RETURN_IF_ERROR(
+        (co_await channels_.call(peer, ConfirmEpochsRequest{}, kProbeTimeout)).status());
+  }
   if (request.needs_sync) {
     LDFS_CO_RETURN_IF_ERROR(co_await context_.store.sync());
   }

@@ -105,8 +105,8 @@ TEST_F(StallTest, BrokenLinkBetweenServersMovesOnlyTheirCommonGroups) {
   run_for(1500ms);
   EXPECT_EQ(get_status().health, Health::kOk);
   for (const ServerStatus& server : get_status().servers) EXPECT_GE(server.member_count, 20);
-  run_for(20s);  // The link is tried again after 2, 4 and 8 s.
-  EXPECT_EQ(get_counters().eviction_count, 4);
+  run_for(20s);  // Each later attempt fails its probe, and delays no write.
+  EXPECT_EQ(get_counters().eviction_count, 1);
   get_network().heal_all();
   require_ok(cluster_->wait_until_healthy());
   finish_load();

@@ -159,6 +159,17 @@ TEST_F(GroupPlannerTest, EvictedServerIsReplacedWithoutWaitingForItsSeal) {
   EXPECT_EQ(list_servers(get_plan().servers_to_seal), Servers{1});
 }
 
+TEST_F(GroupPlannerTest, OnlyTheAssignedPrimaryIsSealedUnlessItHasStalled) {
+  PlanningContext context = get_context();
+  context.assignment.primary = 1;
+  const auto list_sealed = [&] {
+    return list_servers(plan_epoch(context, loads).value_or(EpochPlan{}).servers_to_seal);
+  };
+  EXPECT_EQ(list_sealed(), Servers{1});
+  view[1].is_stalled = true;
+  EXPECT_EQ(list_sealed(), Servers{0});
+}
+
 TEST_F(GroupPlannerTest, EvictedServerStaysIfThereIsNoSpare) {
   view[1].is_stalled = true;
   stop_servers({2, 3});
