@@ -1,5 +1,8 @@
 # Failure detection and eviction
 
+Eviction for slowness and the 2 s stall timeout were later replaced: see
+[slow-servers.md](slow-servers.md) and [stalls-and-broken-links.md](stalls-and-broken-links.md).
+
 **Problem.** One failed server stops every synchronous writer, so detection adds directly to the
 checkpoint. Yet a saturated cluster must not fail over. The figures from real processes are rough:
 other jobs kept the 32-core machine at a load of 70 to 240.

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kRefusalTime = 1s;
 // A primary keeps all reads unless its latency is above 3/2 of the backup's plus this margin.
-constexpr Duration kLatencyMargin = 1ms;
+constexpr Duration kLatencyMargin = 2ms;
 // The rest keeps the primary's latency up to date.
 constexpr double kMaxBackupShare = 0.9;
 
@@ -16,7 +16,9 @@ constexpr double kMaxBackupShare = 0.9;
 void ReplicaSelector::record_latency(ServerId server, Duration latency) {
   if (server >= latencies_.size()) latencies_.resize(size_t{server} + 1);
   mean_latency_ += (latency - mean_latency_) / (mean_latency_ == 0s ? 1 : 16);
-  latencies_[server] = (3 * get_latency(server) + latency) / 4;
+  // The limit keeps the cache misses of a healthy server from diverting its reads.
+  const Duration average = get_latency(server);
+  latencies_[server] = (3 * average + std::min(latency, 2 * average + kLatencyMargin)) / 4;
 }
 
 void ReplicaSelector::record_refusal(TimePoint now) { refusal_end_time_ = now + kRefusalTime; }

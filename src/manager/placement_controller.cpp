@@ -10,8 +10,8 @@ namespace {
 constexpr uint32_t kMaxBackoffFactor = 10;
 // After this many, the group is read-only between the attempts at a writable epoch.
 constexpr uint32_t kRetryCountBeforeReadOnly = 2;
-// Limits the leader to 5,000 heartbeats a second beyond the regular ones.
-constexpr Duration kMinPollIntervalPerServer = 200us;
+// Limits the leader to 2,000 heartbeats a second beyond the regular ones, or a fifth of a core.
+constexpr Duration kMinPollIntervalPerServer = 500us;
 
 void add_load(std::vector<ServerLoad>& loads, const std::vector<Member>& members, int difference) {
   for (const Member& member : members) loads[member.server].member_count += difference;
@@ -70,14 +70,12 @@ void PlacementController::handle_tick(Duration poll_interval) {
   }
   if (now >= next_planning_time_) schedule_planning();
 
-  const bool is_active = now < meter_.get_activity_time() + options_.failure_timeout;
-  Duration interval = options_.heartbeat_interval;
-  if (is_active) {
-    interval =
-        std::min(interval, std::max<Duration>(options_.active_heartbeat_interval,
-                                              std::ssize(view_) * kMinPollIntervalPerServer));
-    monitor_.request_heartbeats();
-  }
+  const Duration active_interval = std::max<Duration>(
+      options_.active_heartbeat_interval, std::ssize(view_) * kMinPollIntervalPerServer);
+  const bool is_active = now < meter_.get_activity_time() + options_.failure_timeout &&
+                         active_interval < options_.heartbeat_interval;
+  const Duration interval = is_active ? active_interval : options_.heartbeat_interval;
+  if (is_active) monitor_.request_heartbeats();
   // Otherwise the monitor sends the next heartbeat at some time within the interval.
   tick_timer_.start(interval, [=, this] { handle_tick(is_active ? interval : interval / 2); });
 }
@@ -220,7 +218,9 @@ bool PlacementController::is_rebalancing_due(const TargetParameters& parameters)
            parameters.count_failure_domains() >= options_.replicas &&
            (has_settled || std::ranges::all_of(parameters.servers, is_ready));
   }
-  return has_settled || parameters.servers.size() < state_.targets.parameters.servers.size();
+  // A recovered table has no parameters, and one target too many for each group that was moving.
+  const size_t stored_count = state_.targets.parameters.servers.size();
+  return has_settled || stored_count == 0 || parameters.servers.size() < stored_count;
 }
 
 Task<> PlacementController::store_targets(TargetTable targets) {

@@ -15,7 +15,7 @@ class BackupReadTest : public RouteScenario {
     reader_ = open_file();
     write_range(writer_, {0, kStripeCount * kStripeSize});
     primary_->get_host().set_send_rate(kMiB);
-    for (uint64_t index = 0; index < 4 * kStripeCount; ++index) {
+    for (uint64_t index = 0; index < 8 * kStripeCount; ++index) {
       const uint64_t offset = index % kStripeCount * kStripeSize;
       require_ok(read_range(reader_, {offset, offset + kStripeSize}).status());
     }

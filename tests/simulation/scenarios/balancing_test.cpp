@@ -10,6 +10,7 @@ class BalancingTest : public LoadScenario, public testing::WithParamInterface<bo
  protected:
   static constexpr size_t kServerCount = 8;
   static constexpr size_t kSlowIndex = 3;
+  static constexpr uint64_t kFullSpeed = 4 * kMiB;
 
   void start_saturating_load(int speed_percentage) {
     options_.server_count = kServerCount;
@@ -35,9 +36,6 @@ class BalancingTest : public LoadScenario, public testing::WithParamInterface<bo
     for (const ServerNode& server : cluster_->get_servers()) sum += server.get_metrics().*field;
     return sum;
   }
-
- private:
-  static constexpr uint64_t kFullSpeed = 4 * kMiB;
 };
 INSTANTIATE_TEST_SUITE_P(, BalancingTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Network" : "Disk"; });
@@ -67,6 +65,15 @@ TEST_P(BalancingTest, ServerThatWasAlwaysSlowKeepsAShareWithoutOscillation) {
   for (const ServerStatus& server : get_status().servers) EXPECT_GE(server.member_count, 12);
   finish_load();
   require_ok(cluster_->wait_until_healthy());
+}
+
+TEST_P(BalancingTest, ThroughputDoublesDespiteAServerThatWasAlwaysSlow) {
+  start_saturating_load(33);
+  run_for(3s);
+  // With equal shares, every server stores the slow one's rate of 4,000-byte records.
+  const uint64_t equal_share_rate = kServerCount * (kFullSpeed * 33 / 100) / 4000 / 2;
+  EXPECT_GE(count_writes(2s) / 2, 2 * equal_share_rate);
+  finish_load();
 }
 
 TEST_P(BalancingTest, NearlyEqualServersCopyLittle) {
