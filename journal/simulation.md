@@ -104,3 +104,13 @@ write that replaces a concurrent one), so the scenarios have to guard them. Afte
 the swarm gained held write messages, partitions that keep a client with a deposed primary, and a
 reader with a 50 ms timeout; before, all of a client's workers could wait out a fault and observe
 nothing.
+
+
+## Scale run of release 0.1.0
+
+| Phase | Calls | Longest call (virtual) | Requests to managers | Connections |
+|---|---|---|---|---|
+| 4,000 opens with `O_CREAT` | 4,000 | 15 ms | 8,000 | 1,032,608 |
+| Checkpoint | 512,000 | 2 ms | 0 | 1,032,628 |
+| Overwrite with shifted ranks; one server loses power | 512,000 | 1,045 ms | 0 | 1,030,550 |
+| Restore | 4,000 | 201 ms | 0 | 1,034,598 |

@@ -43,3 +43,9 @@ copy that starts from nothing. The cost: a replaced disk of a cluster that is ov
 
 The first threshold, 1/64 of the capacity, was below one record on the smallest server of the fill test. Writes then failed while
 the server did not count as full, in 8 of 24 seeds. At 1/32, two of the largest records fit on any server of 256 MiB or more.
+
+## Reclamation that is too slow
+
+In 2 of 8,000 seeds a write to a full cluster got neither success nor `ENOSPC` in 10 s. I suspected a livelock, but compaction
+made real progress: 4 KiB every 0.6 s, with an index memory of 16 KiB, and two shards split what it freed. A fixed limit on the wait
+would give a false `ENOSPC` on a slow disk. So a write that has waited 6 s for reclamation gets `ENOSPC` only in place of its timeout.

@@ -19,8 +19,8 @@ uint64_t CreditBalance::get_unused_bytes() const {
 
 Admission CreditBalance::check_admission(uint64_t cost) const {
   if (cost <= get_unused_bytes()) return Admission::kAdmitted;
-  const bool is_full = grant_ && cost > grant_->obtainable_bytes && !grant_->is_reclaiming;
-  return is_full ? Admission::kFull : Admission::kWaiting;
+  if (!grant_ || cost <= grant_->obtainable_bytes) return Admission::kWaiting;
+  return grant_->is_reclaiming ? Admission::kReclaiming : Admission::kFull;
 }
 
 RequestCredit CreditBalance::return_unused(uint64_t needed_bytes) {

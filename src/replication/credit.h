@@ -9,7 +9,8 @@ namespace ldfs {
 
 enum class Admission : uint8_t {
   kAdmitted,
-  kWaiting,  // Credit or space is on its way.
+  kWaiting,     // Credit is on its way.
+  kReclaiming,  // Space is on its way.
   kFull,
 };
 

@@ -10,7 +10,7 @@ constexpr Duration kTimerInterval = 50ms;
 constexpr Duration kStagedPayloadTimeout = 200ms;
 // How long a silent primary keeps its credit, without and with an active group on this server.
 constexpr Duration kFormerPrimaryCreditTimeout = 200ms;
-constexpr Duration kActivePrimaryCreditTimeout = 10s;
+constexpr Duration kActivePrimaryCreditTimeout = 5s;
 
 // Gives `message` its data if `payload`, whose checksum is verified, is the one that was ordered.
 bool attach_payload(Append& message, Payload payload) {

@@ -37,13 +37,13 @@ Admission ReplicatedLog::request_admission(const WriteAttempt& attempt) {
   }
   if (attempt.request.is_truncate) {
     if (context_.store.has_reserve(get_record_cost(0))) return Admission::kAdmitted;
-    return context_.store.get_space().is_reclaiming ? Admission::kWaiting : Admission::kFull;
+    return context_.store.get_space().is_reclaiming ? Admission::kReclaiming : Admission::kFull;
   }
   const uint64_t cost =
       get_record_cost(attempt.request.payload.data.size(), attempt.target.range_table);
   const StoreSpace space = context_.store.get_space();
   if (cost > context_.credit_pool.get_ungranted_bytes(space.available_bytes)) {
-    return context_.expects_space(space) ? Admission::kWaiting : Admission::kFull;
+    return context_.expects_space(space) ? Admission::kReclaiming : Admission::kFull;
   }
   Admission admission = Admission::kAdmitted;
   for (const Backup& backup : backups_) {

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 // A deletion may be on its way from the managers, so ENOSPC is reported only after this delay.
 constexpr Duration kNoSpaceDelay = 500ms;
+// Longer than a silent primary can keep its credit.
+constexpr Duration kMinReclamationTime = 6s;
 // Longer than an epoch change takes.
 constexpr Duration kMinMemoryHoldTime = 500ms;
 constexpr Duration kMinPriorityTime = 2ms;
@@ -241,6 +243,8 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
   if (admission == Admission::kFull) return handle_full_member(attempt);
   full_since_.reset();
   if (admission == Admission::kWaiting) return Outcome::kBlocked;
+  if (admission == Admission::kReclaiming) return handle_reclaiming_member(attempt);
+  reclaiming_since_.reset();
 
   LDFS_CHECK(groups_.is_primary(group_) && groups_.is_active(group_, log_->get_epoch()),
              "group {} orders a record outside its active epoch", group_);
@@ -257,6 +261,23 @@ WriteOrderer::Outcome WriteOrderer::handle_full_member(const WriteAttempt& attem
   const TimePoint now = context_.now();
   if (!full_since_) full_since_ = now;
   if (now - std::max(*full_since_, attempt.arrival_time) < kNoSpaceDelay) return Outcome::kBlocked;
+  return send_no_space_error(attempt);
+}
+
+// ENOSPC names the cause, which the timeout that is about to follow would not.
+WriteOrderer::Outcome WriteOrderer::handle_reclaiming_member(const WriteAttempt& attempt) {
+  const TimePoint now = context_.now();
+  if (!reclaiming_since_) reclaiming_since_ = now;
+  const TimePoint deadline = attempt.arrival_time + clamp_duration(attempt.request.timeout);
+  if (now - std::max(*reclaiming_since_, attempt.arrival_time) < kMinReclamationTime ||
+      deadline - now > kNoSpaceDelay) {
+    return Outcome::kBlocked;
+  }
+  hit_probe<"server.reclamation_too_slow">();
+  return send_no_space_error(attempt);
+}
+
+WriteOrderer::Outcome WriteOrderer::send_no_space_error(const WriteAttempt& attempt) {
   hit_probe<"server.no_space">();
   ++context_.metrics.no_space_count;
   attempt.send_error(make_error(ENOSPC, "a server of group {} has no space for {} bytes", group_,

@@ -68,6 +68,8 @@ class WriteOrderer {
   Outcome try_append_conditionally(WriteAttempt& attempt);
   Outcome try_append(WriteAttempt& attempt, const Ticket* ticket);
   Outcome handle_full_member(const WriteAttempt& attempt);
+  Outcome handle_reclaiming_member(const WriteAttempt& attempt);
+  Outcome send_no_space_error(const WriteAttempt& attempt);
   void send_conflict(const WriteAttempt& attempt, const std::vector<Version>& newer_versions);
   Task<> load_index(WriteAttempt attempt);
 
@@ -82,6 +84,7 @@ class WriteOrderer {
   std::list<WriteAttempt> waiting_;
   // Since when a member has had neither space nor reclamation under way.
   std::optional<TimePoint> full_since_;
+  std::optional<TimePoint> reclaiming_since_;
 
   TicketTable tickets_;
   uint64_t last_ticket_number_ = 0;

@@ -34,7 +34,7 @@ TEST(CreditTest, SpaceIsNeverGrantedTwice) {
     EXPECT_LE(pool.granted_bytes, 1000);
     EXPECT_EQ(balance.check_admission(900), Admission::kFull);
     balance.apply_grant(second.grant(1000, true, 900));
-    EXPECT_EQ(balance.check_admission(900), Admission::kWaiting);
+    EXPECT_EQ(balance.check_admission(900), Admission::kReclaiming);
   }
   balance.apply_grant(second.grant(1000, false, 900));
   EXPECT_EQ(balance.check_admission(900), Admission::kAdmitted);
