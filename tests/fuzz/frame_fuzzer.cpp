@@ -21,7 +21,10 @@ std::string generate_frame(FuzzedDataProvider& input) {
   const auto range_count = input.ConsumeIntegralInRange<uint16_t>(
       0, std::min<size_t>(content.size() / sizeof(UncheckedRange), 4));
   FrameHeader header{static_cast<uint32_t>(content.size() - range_count * sizeof(UncheckedRange)),
-                     static_cast<MessageType>(input.ConsumeIntegral<uint8_t>()), range_count, 0,
+                     static_cast<MessageType>(input.ConsumeIntegral<uint8_t>()),
+                     range_count,
+                     0,
+                     {},
                      compute_crc32c(content)};
   header.header_checksum = header.compute_header_checksum();
   return encode(header) + content;
