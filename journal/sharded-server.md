@@ -61,9 +61,9 @@ the first of its table in one thing.
   entering the kernel is about 1%, while the TCP stack and the wakeup, which a ring would not save, are the cost.
 - **The batched link** held records and commit notices while the backup had twice as many to work on. I expected it
   to save a quarter of the sends. It gained 2%, and nothing on the disk, where a link has only about five records in
-  flight. It also delays commit notices. Dropped; the branch `experiment/batched-replication-link` has it.
+  flight. It also delays commit notices. Dropped; [this patch](experiments/batched-replication-link.patch) has it.
 - **Wakeups** are 21 to 28% of the profile, yet neither spinning nor timed polling helped. The rest is flat: each
-  stage handles one to three records with cold caches. `experiment/server-threading` has the switches.
+  stage handles one to three records with cold caches. [This patch](experiments/server-threading.patch) has the switches.
 - **Pinning** may gain 4%, but is wrong as a default on a host that runs anything else.
 - **Threads cost CPU time.** The same checkpoint takes 2.5 s/GiB on one loop and 4.3 on four, because batches shrink
   and records change cores. So the default is at most 8 loops for a disk, divided among a local cluster's servers.
