@@ -77,6 +77,7 @@ TEST_P(ListIoTest, InterleavedListsDoNotConflict) {
   start_cluster();
   const std::array files{open_file(), open_file(), open_file()};
   std::vector<Mutation> lists;
+  lists.reserve(files.size());
   for (const ClientFile& file : files)
     lists.push_back(start_list(file, make_rank_ranges(lists.size())));
   for (const Mutation& list : lists) EXPECT_EQ(wait_for_result(list), 0);
