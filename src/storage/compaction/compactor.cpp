@@ -67,13 +67,15 @@ Task<> Compactor::run_rounds() {
       continue;
     }
     hit_probe<"storage.compaction_round">();
+    const size_t segment_count = context_.segments.get_segments().size();
     if (const Status status = co_await evacuate_segments(victims); !status.ok()) {
       log_warning("compaction failed: {}", get_message(status));
       co_await sleep_for(context_.clock, kResourceRetryDelay);
     }
     context_.schedule.request_snapshot();
     co_await context_.schedule.flush_mutations();
-    if (std::ranges::all_of(
+    if (context_.segments.get_segments().size() >= segment_count &&
+        std::ranges::all_of(
             victims, [](SegmentId id) { return get_segment_kind(id) == SegmentKind::kIndex; })) {
       min_index_generation_ = context_.schedule.get_durable_generation() + 1;
     }

@@ -42,8 +42,9 @@ class Compactor {
   // The conditions under which the last selection found no victim.
   uint64_t selection_change_count_ = 0;
   CompactionLevel selection_level_ = CompactionLevel::kNone;
-  // Evacuating index segments creates index garbage. So that this cannot go on forever, they are
-  // victims only after this snapshot, which another cause must start.
+  // Evacuating index segments creates index garbage. So that this cannot go on forever, after a
+  // round that gained no segment they are victims only from this snapshot on, which another cause
+  // must start.
   uint64_t min_index_generation_ = 0;
   Condition check_requested_{context_.clock};
   TaskGroup tasks_;

@@ -427,6 +427,9 @@ TEST_P(StoreModelTest, AgreesWithModel) {
   }
 }
 
+// This seed fills its disk with more index garbage than one round of compaction frees.
+TEST(StoreModelRegressionTest, IndexGarbageIsReclaimed) { ModelRun(1008).run_operations(800); }
+
 INSTANTIATE_TEST_SUITE_P(Shards, StoreModelTest, testing::Range<uint64_t>(0, kShardCount));
 
 }  // namespace
