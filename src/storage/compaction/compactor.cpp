@@ -8,6 +8,8 @@ namespace {
 
 // The search for live entries yields to the event loop after this many pages.
 constexpr size_t kPagesPerSlice = 256;
+// Each snapshot pads its pages to a block, so moving them one at a time would free no space.
+constexpr size_t kPagesPerMove = 32;
 
 }  // namespace
 
@@ -94,6 +96,7 @@ Task<Status> Compactor::evacuate_segments(SegmentSet victims) {
     status.Update(co_await evacuate_index(group.get_index(), victims));
   }
   status.Update(co_await relocator_.finish_copying());
+  mark_moved_pages_dirty();
   for (const SegmentId id : victims) context_.segments.remove_read_pin(id);
   co_return status;
 }
@@ -113,7 +116,8 @@ Task<Status> Compactor::evacuate_index(ExtentIndex& index, const SegmentSet& vic
       LDFS_CO_RETURN_IF_ERROR(co_await index.load_pages({make_key_range(key)}));
       continue;
     }
-    if (page->descriptor.blob.uses_any(victims)) index.mark_dirty(page);
+    if (page->descriptor.blob.uses_any(victims)) moved_pages_.emplace_back(&index, page);
+    if (moved_pages_.size() >= kPagesPerMove) mark_moved_pages_dirty();
     const KeyRange keys{std::exchange(key, page_keys.end), page_keys.end};
     for (const IndexEntry& entry : page->contents->find_entries(keys)) {
       if (!victims.contains(entry.chunk.segment)) continue;
@@ -126,6 +130,12 @@ Task<Status> Compactor::evacuate_index(ExtentIndex& index, const SegmentSet& vic
     if (relocator_.is_batch_full()) LDFS_CO_RETURN_IF_ERROR(co_await relocator_.copy_batch());
   }
   co_return OkStatus();
+}
+
+void Compactor::mark_moved_pages_dirty() {
+  for (const auto& [index, page] : std::exchange(moved_pages_, {})) {
+    if (!page->is_removed) index->mark_dirty(page);
+  }
 }
 
 }  // namespace ldfs::storage

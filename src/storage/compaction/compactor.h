@@ -32,10 +32,13 @@ class Compactor {
   Task<> run_rounds();
   Task<Status> evacuate_segments(SegmentSet victims);
   Task<Status> evacuate_index(ExtentIndex& index, const SegmentSet& victims);
+  void mark_moved_pages_dirty();
 
   StoreContext& context_;
   GroupMap& groups_;
   Relocator relocator_;
+  // Loaded pages whose blobs are in a victim.
+  std::vector<std::pair<ExtentIndex*, PagePointer>> moved_pages_;
   TimePoint last_write_time_;
   bool is_compacting_ = false;
   bool has_dropped_group_ = false;
