@@ -43,7 +43,9 @@ Task<StatusOr<ReadReply>> ReadAssembler::read_ranges(GroupId group, InodeId inod
     const ReadLimits limits{
         .max_cost = std::min((ranges.count_bytes() * 3 / 2) + kUnslicedExtraCost,
                              4 * context_.options.read_slice_cost),
-        .allows_partial_result = false};
+        .allows_partial_result = false,
+        // A backup gets only some of a stripe's reads.
+        .allows_read_ahead = groups_.is_primary(group)};
     StatusOr<RangeContents> contents = co_await context_.store.read(group, inode, ranges, limits);
     if (!contents.ok()) co_return contents.status();
     if (std::ranges::any_of(contents->extents, is_damaged)) {

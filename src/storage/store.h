@@ -46,6 +46,7 @@ struct ReadLimits {
   uint64_t max_cost = 2 * kMiB;
   // If false, a read that would have a `next_offset` returns no extents.
   bool allows_partial_result = true;
+  bool allows_read_ahead = true;
 };
 
 struct RangeContents {
