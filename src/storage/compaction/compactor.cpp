@@ -112,7 +112,8 @@ Task<Status> Compactor::evacuate_index(ExtentIndex& index, const SegmentSet& vic
       continue;
     }
     if (!page->contents) {
-      co_await context_.page_cache.wait_for_memory();
+      // The cache cannot evict `moved_pages_`.
+      if (moved_pages_.empty()) co_await context_.page_cache.wait_for_memory();
       LDFS_CO_RETURN_IF_ERROR(co_await index.load_pages({make_key_range(key)}));
       continue;
     }
