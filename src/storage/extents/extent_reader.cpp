@@ -129,7 +129,7 @@ Task<StatusOr<RangeContents>> read_ranges(StoreContext& context, ExtentIndex& in
   if (context.deleted_inodes.contains_value(inode)) co_return RangeContents{};
   std::optional<FileSize> file_size = find_loaded_file_size(index, inode);
   ReadSelection selection = select_entries(index, inode, ranges, limits);
-  while (!file_size || (selection.has_unloaded_page && selection.entries.empty())) {
+  if (!file_size || (selection.has_unloaded_page && selection.entries.empty())) {
     const StatusOr<FileSize> loaded_size = co_await load_file_size(
         index, inode,
         list_page_keys(index, inode, ranges, limits.start_offset, kMaxLoadedPagesPerRead));

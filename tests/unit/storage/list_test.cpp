@@ -35,6 +35,14 @@ TEST_F(ListTest, RangeTakesFewBytesOfLogAndIndex) {
   EXPECT_EQ(count_intact_bytes(kInode, {0, kMiB}), 8 * kRangeCount);
 }
 
+TEST_F(ListTest, ReadOfHolesInManyUnloadedPagesEnds) {
+  write_list(kInode, make_strided_list({0, 8}, 16, kMaxListRanges));
+  sync_store();
+  reopen_store();
+  EXPECT_TRUE(
+      read_range(kGroup, kInode, make_strided_list({8, 16}, 16, kMaxListRanges)).extents.empty());
+}
+
 TEST_F(ListTest, CostCoversTheSpaceOfAnIrregularList) {
   RangeListBuilder builder;
   for (uint64_t offset = 0; offset < kMaxListRanges / 2 * 300; offset += 300) {
