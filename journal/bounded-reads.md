@@ -37,6 +37,9 @@ Any expiry used to visit and rewrite the whole table, in all groups at once. Ent
 blocks of 512. After 100 more sessions on a full table, a snapshot writes under 256 KiB instead of 7.4 MiB. A block is not rewritten for
 each entry that a low-water mark drops, since recovery drops it again. The blobs have the same encoding as before.
 
+After 68,130 real sessions that each wrote to all 16 groups of one server, its longest iteration was 144 ms, at a load
+average of 80 on 32 cores.
+
 Removing a session's entries at a clean disconnect would take a record in each of its groups, and would not help after a crash. A
 budget for all tables does both jobs. Early expiry is safe: it can only turn an undecidable retry into `ESTALE`.
 

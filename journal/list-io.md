@@ -46,6 +46,9 @@ cause of the run at 0.39 is unknown.
   largest list exceeded.
 - The reserve assumed that the index is at most a quarter of the log. For single bytes it is nearly three times the log, and
   32 such lists filled a small disk so that no snapshot fitted. A list now holds its index's space until the snapshot.
+- 160 seeds of the model test passed, and 2,400 found three more faults. A list read of nothing but holes loaded the same
+  pages forever. With more pages than before, compaction of index segments stopped after one round, and under a tiny
+  memory budget it gave each moved page a padded snapshot of its own.
 - The first benchmark with 8 threads ran for minutes. Seven of them found the attachment to the mount in progress, and sent
   their whole lists through the kernel.
 
@@ -54,6 +57,9 @@ cause of the run at 0.39 is unknown.
 A read now also prefetches the file's next stripe in its group, on a credit of its own, and prefetched chunks are no longer
 copied. That hides latency, but the reads stay small: 28,100 for 2 GiB with four shards, against 24,700 in 0.1.0. The records
 of a stripe arrive at different times, between those of groups for which the server is a backup.
+
+Reads from backups made both copies prefetch a stripe: 2,700 to 3,000 MiB from the disk for a restore of 2,048. Without
+read-ahead on backups it is 2,300 to 2,400, and before reads went to backups it was 2,150.
 
 fio on the benchmark's disk shows why depth cannot reach 0.85 (six runs, MiB/s):
 
