@@ -1,0 +1,58 @@
+# A mount that keeps up with a node's ranks
+
+## Problem
+
+One thread did everything for 128 ranks, at 38 µs for each 47,008-byte record: 0.25 of the traffic model. More connections
+were ruled out, since every server already has one from each node.
+
+## Options
+
+| Design | Result |
+|---|---|
+| A client for each loop | Not built. A session belongs to its connections, so it multiplies them. |
+| A loop for each set of servers | Not built. A piece would change loops in a failover, with its write id. |
+| Threads that take turns under one lock | Not built. It needs a second kind of event loop. |
+| **All state on one loop; the kernel's requests, sockets, checksums, copies and replies on others** | Chosen. The ordering rules stay single-threaded, and the simulator runs the same handovers. |
+
+Closing a connection waits for its loop, so payloads stay borrowed. Below 8 concurrent pieces everything returns to the main loop,
+because a handover adds two wakeups.
+
+## Measurements
+
+Idle 32-core AMD EPYC, 2 servers on tmpfs, 3 GiB from 128 ranks and back to 100; three runs, MiB/s. The model gave 3,527 to 4,705.
+"Plain" is 0.75 GiB of extending writes without the preload library. Each of the last five rows differs from "8 loops" alone.
+
+| Variant | Checkpoint | Restore | Plain | Main loop, µs a record |
+|---|--:|--:|--:|--:|
+| Release 0.1.0 | 977-1,107 | 1,234-1,422 | 459-534 | 38; 31; 56 |
+| Sharded servers, 1 loop | 990-1,110 | 1,153-1,366 | 724-845 | 41; 33; 50 |
+| 8 loops | 1,337-1,443 | 2,033-2,152 | 921-1,148 | 23; 15; 20 |
+| Requests read on the main loop | 1,319-1,489 | 2,150-2,214 | 676-1,175 | 26; 17; 32 |
+| Checksums and copies on the main loop | 1,367-1,439 | 2,023-2,078 | 975-1,159 | 23; 20; 20 |
+| Replies on the main loop | 1,418-1,466 | 1,886-1,896 | 1,011-1,141 | 27; 22; 28 |
+| Reno instead of BBR | 1,382-1,493 | 2,125-2,164 | 827-1,109 | 23; 15; 21 |
+| The cached size never raised | 1,331-1,488 | 2,067-2,138 | 659-716 | 21; 15; 23 |
+
+We had expected the mount to remain the limit, and its main loop to need 8 µs. With 8 loops it is 70% busy, and one thread
+of each server is at 85 to 93%: 128 clients with their own connections reach 2,760. So the variants hardly differ.
+
+One extending writer fell from 95-104 to 79-88 MiB/s. Raising the cached size after each write costs that: without it, 97-107.
+
+## Opening one file from many ranks
+
+| Change | Why |
+|---|---|
+| Lookups for `O_CREAT` are answered from the last result, and `OPEN` verifies the name | The kernel holds the directory's lock, so 62 ranks asked a manager and every server one after another. An entry timeout would have made `stat` stale too. |
+| Equal lookups, opens and time updates share the next request | The running one may miss a change that preceded the caller. |
+| With more than 8 primaries, connections open on the first writes | Opening made 256,000 connections. Doing so only for unmodified files fails, because early ranks close before late ones open. |
+
+They were measured only together:
+
+| Open, write one record, close | Release 0.1.0 | Now |
+|---|--:|--:|
+| `sendmsg` calls of a mount with 62 ranks and 12 servers (one run) | 1,193 | 265 |
+| 2,000 ranks on 32 mounts and 32 servers, separate machines (not alternating) | 2.5-2.8 s | 0.35-0.39 s |
+| The same with 64 servers on one machine | 1.57-1.71 s | 0.48-1.00 s |
+| 4,000 clients and 64 servers on one machine | 3.02-3.04 s | 1.48-1.72 s |
+
+In the last row the manager's process is busy throughout, at 0.4 ms for each client.
