@@ -117,20 +117,22 @@ Task<Status> Compactor::evacuate_index(ExtentIndex& index, const SegmentSet& vic
       LDFS_CO_RETURN_IF_ERROR(co_await index.load_pages({make_key_range(key)}));
       continue;
     }
-    if (page->descriptor.blob.uses_any(victims)) moved_pages_.emplace_back(&index, page);
-    if (moved_pages_.size() >= kPagesPerMove) mark_moved_pages_dirty();
-    const KeyRange keys{std::exchange(key, page_keys.end), page_keys.end};
-    for (const IndexEntry& entry : page->contents->find_entries(keys)) {
-      if (!victims.contains(entry.chunk.segment)) continue;
-      relocator_.add_entry(index, entry);
-      if (relocator_.is_batch_full()) {
-        key = entry.get_keys().end;
-        break;
-      }
-    }
+    key = evacuate_page(index, page, {key, page_keys.end}, victims);
     if (relocator_.is_batch_full()) LDFS_CO_RETURN_IF_ERROR(co_await relocator_.copy_batch());
   }
   co_return OkStatus();
+}
+
+IndexKey Compactor::evacuate_page(ExtentIndex& index, const PagePointer& page, const KeyRange& keys,
+                                  const SegmentSet& victims) {
+  if (page->descriptor.blob.uses_any(victims)) moved_pages_.emplace_back(&index, page);
+  if (moved_pages_.size() >= kPagesPerMove) mark_moved_pages_dirty();
+  for (const IndexEntry& entry : page->contents->find_entries(keys)) {
+    if (!victims.contains(entry.chunk.segment)) continue;
+    relocator_.add_entry(index, entry);
+    if (relocator_.is_batch_full()) return entry.get_keys().end;
+  }
+  return keys.end;
 }
 
 void Compactor::mark_moved_pages_dirty() {

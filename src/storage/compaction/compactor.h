@@ -32,6 +32,9 @@ class Compactor {
   Task<> run_rounds();
   Task<Status> evacuate_segments(SegmentSet victims);
   Task<Status> evacuate_index(ExtentIndex& index, const SegmentSet& victims);
+  // Stops once the batch is full, and returns the key at which to continue.
+  IndexKey evacuate_page(ExtentIndex& index, const PagePointer& page, const KeyRange& keys,
+                         const SegmentSet& victims);
   void mark_moved_pages_dirty();
 
   StoreContext& context_;
