@@ -53,6 +53,7 @@ def run_writers(cluster, writer_count=4):
     for written in indexes_by_writer:
         for data, offset in map(get_record, written):
             assert file.pread(RECORD_SIZE, offset) == data
+    file.close()
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "terminate"])
@@ -123,8 +124,12 @@ def test_growth_under_load_spreads_the_data_evenly(cluster):
         cluster.up(servers=8)
         cluster.wait_until_balanced(group_count=128)
     cluster.run("rm", "/load")
-    sizes = [server["live_bytes"] for server in get_servers(cluster).values()]
-    assert sizes == pytest.approx([2 * len(DATA) / 8] * 8, rel=0.05)
+
+    def list_sizes():
+        return [server["live_bytes"] for server in get_servers(cluster).values()]
+
+    wait_until(lambda: sum(list_sizes()) == 2 * len(DATA), "the servers have deleted /load")
+    assert list_sizes() == pytest.approx([2 * len(DATA) / 8] * 8, rel=0.05)
     verify_file(cluster)
 
 
@@ -171,8 +176,8 @@ def test_server_that_was_down_frees_a_deleted_file(cluster):
     file = client.open("/file")
     cluster.kill("server-0")
     client.unlink("/file")
-    with pytest.raises(FileNotFoundError):
-        file.pread(len(DATA), 0)
+    assert file.pread(RECORD_SIZE, 0) == DATA[:RECORD_SIZE]
+    file.close()
     cluster.kill("manager-0")
     cluster.up()
     cluster.wait_until_balanced(group_count=64)
