@@ -43,6 +43,8 @@ full queues.
 - The retry of a broken link sealed the group and then waited 2 s for the tail copy. A new member now shows
   first that it reaches the others.
 - A slow server's links looked broken. A stall must now be four times the server's own latency.
+- A server that failed an epoch change by exiting stayed avoided for 5 s after its restart. A restart of all
+  servers then made spares copy up to all stored data.
 - Heartbeats every 20 ms took a sixth of the manager's core for 32 servers, so their rate is capped.
 - The new oscillation check found that a recovered target table listed all members of a moving group as
   targets. The group then gained and dropped one every 100 ms, until the table was balanced 2 s later.

@@ -159,7 +159,8 @@ Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
     }
     (answer->second.is_complete ? members : incomplete).push_back(member);
   }
-  const bool is_deferred = should_defer_backfill(change.context, members, incomplete);
+  const bool is_deferred = (change.plan.defers_backfill && !incomplete.empty()) ||
+                           should_defer_backfill(change.context, members, incomplete);
   members.insert(members.end(), incomplete.begin(), incomplete.end());
   GroupEntry successor = make_writable_successor(tail.group, members, tail.end_index);
   successor.is_backfill_deferred = is_deferred;

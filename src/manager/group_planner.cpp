@@ -302,10 +302,10 @@ bool can_rely_on_holders(const PlanningContext& context) {
          count_copies(context.group, context.view, /*needs_proof=*/false) >= context.replicas;
 }
 
-bool can_keep_deferring(const PlanningContext& context) {
+bool can_members_defer(const PlanningContext& context, const std::vector<Member>& members) {
   std::vector<Member> complete;
   std::vector<Member> incomplete;
-  for (const Member& member : context.group.members) {
+  for (const Member& member : members) {
     const bool is_complete = context.view[member.server].is_complete(context.group);
     (is_complete ? complete : incomplete).push_back(member);
   }
@@ -330,6 +330,7 @@ std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
     if (!plan.discards_data && !needs_writable_epoch(context, plan.members)) return std::nullopt;
   }
   if (!choose_servers_to_seal(context, plan)) return std::nullopt;
+  plan.defers_backfill = can_members_defer(context, plan.members);
   plan.is_failover = std::ranges::any_of(context.group.members, [&](const Member& member) {
     const ServerView& server = context.view[member.server];
     return !server.is_running(member) || server.is_stalled;
@@ -341,7 +342,7 @@ std::optional<GroupEntry> plan_entry_update(const PlanningContext& context) {
   const GroupEntry& group = context.group;
   if (is_awaiting_heartbeat(context)) return std::nullopt;
   const bool is_lost = are_all_disks_lost(group, context.view);
-  const bool is_deferred = group.is_backfill_deferred && can_keep_deferring(context);
+  const bool is_deferred = group.is_backfill_deferred && can_members_defer(context, group.members);
   const size_t retained_count = std::min<size_t>(group.epoch_ends.size(), kRetainedEpochEndCount);
   const bool drops_history = (!group.holders.empty() || retained_count < group.epoch_ends.size()) &&
                              !are_holders_needed(group, context.view);
@@ -369,7 +370,9 @@ bool should_defer_backfill(const PlanningContext& context, std::span<const Membe
   const auto is_lost = [&](const Member& member) {
     return view[member.server].has_lost_disk(member);
   };
-  const auto is_absent = [&](ServerId server) { return !view[server].is_healthy(); };
+  const auto is_absent = [&](ServerId server) {
+    return !view[server].is_healthy() || !is_ready(context, server);
+  };
   const auto is_overdue = [&](ServerId server) {
     return is_absent(server) && view[server].last_healthy_time <= context.grace_period_start;
   };

@@ -36,6 +36,8 @@ struct EpochPlan {
   std::vector<Member> members;
   std::vector<Member> servers_to_seal;
   bool is_failover = false;
+  // Holds even if the absent target returns during the change, since it then replaces the spare.
+  bool defers_backfill = false;
   bool is_retry = false;  // Some server has failed a recent change of this group.
   bool discards_data = false;
 };

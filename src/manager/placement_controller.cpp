@@ -107,6 +107,8 @@ void PlacementController::plan_groups() {
 void PlacementController::plan_group(const GroupEntry& group, std::vector<ServerLoad>& loads) {
   GroupProgress& progress = progress_[group.id];
   const TimePoint now = clock_.now();
+  // Otherwise a server that failed a change by exiting would lose its groups after its restart.
+  std::erase_if(progress.avoided_servers, [&](ServerId id) { return !view_[id].is_answering(); });
   if (progress.is_changing || now < progress.retry_time) return;
   if (now >= progress.avoidance_end) progress.avoided_servers.clear();
   PlanningContext context = make_context(group, state_.targets.groups[group.id]);

@@ -22,6 +22,24 @@ TEST_F(PlacementTest, KilledServersLoadSpreadsEvenlyAndReturns) {
   EXPECT_LE(longest_write_ms_, 100);
 }
 
+TEST_F(PlacementTest, ServersThatExitDuringFailoversCopyNothingAfterTheirRestart) {
+  start_load();
+  finish_load();
+  run_for(2s);
+  for (const Duration interval : {100us, 300us, 600us}) {
+    for (ServerNode& server : cluster_->get_servers()) {
+      server.kill();
+      run_for(interval);
+    }
+    run_for(100ms);
+    for (ServerNode& server : cluster_->get_servers()) server.start();
+    require_ok(cluster_->wait_until_healthy());
+    for (const ServerNode& server : cluster_->get_servers()) {
+      EXPECT_EQ(server.get_metrics().backfilled_bytes, 0);
+    }
+  }
+}
+
 TEST_F(PlacementTest, StoppingServerHandsItsGroupsOver) {
   start_load();
   get_server(1).request_stop();
