@@ -178,6 +178,7 @@ Task<> LeaseClient::send_requests() {
     if (!unanswered_since_) unanswered_since_ = send_time;
     const StatusOr<UpdateLeaseReply> reply = co_await managers_.call(request, kRequestTimeout);
     last_failure_ = reply.status();
+    locks_.set_credential_status(get_errno(last_failure_) == EACCES ? last_failure_ : OkStatus());
     if (reply.ok() && reply->state == LeaseState::kValid &&
         reply->lock_results.size() == request.locks.size()) {
       apply_reply(request, *reply, send_time);

@@ -64,6 +64,7 @@ Task<Status> LockClient::wait_for_grant(const Lock& lock, LockMode mode, bool wa
     if (lock.result == LockResult::kDeadlock) {
       co_return make_error(waits ? EDEADLK : EAGAIN, "another holder waits to upgrade its lock");
     }
+    LDFS_CO_RETURN_IF_ERROR(credential_status_);
     const bool has_conflict = lock.result == LockResult::kQueued;
     if (has_conflict && !waits) deadline = std::min(deadline, now + kConflictDelay);
     if (now >= deadline) {
@@ -91,6 +92,7 @@ bool LockClient::are_locks_valid(const LockKeySet& keys) const {
 Task<Status> LockClient::confirm_locks(const LockKeySet& keys, TimePoint deadline) {
   while (!are_locks_valid(keys)) {
     if (has_lost_lock(keys)) co_return make_lost_error();
+    LDFS_CO_RETURN_IF_ERROR(credential_status_);
     if (clock_.now() >= deadline) co_return make_timeout_error();
     hit_probe<"client.lease_renewal_awaited">();
     co_await changed_.wait_for(deadline - clock_.now());
@@ -145,6 +147,11 @@ void LockClient::handle_lease_end() {
   validity_end_ = TimePoint::min();
   for (auto& [key, lock] : locks_) mark_lost(lock);
   changed_.notify_all();
+}
+
+void LockClient::set_credential_status(Status status) {
+  credential_status_ = std::move(status);
+  if (!credential_status_.ok()) changed_.notify_all();
 }
 
 void LockClient::mark_unsent(const LockKey& key) {

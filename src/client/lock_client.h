@@ -19,7 +19,8 @@ class LockClient {
       : clock_(clock), on_change_(std::move(on_change)), changed_(clock) {}
 
   // Takes or converts a lock, and adds it to `description`, which must outlive the lock and the
-  // task. Fails with EAGAIN on a conflict unless `waits`, and with EDEADLK, ENOLCK or ETIMEDOUT.
+  // task. Fails with EAGAIN on a conflict unless `waits`, and with EACCES, EDEADLK, ENOLCK or
+  // ETIMEDOUT.
   Task<Status> acquire_lock(LockKeySet& description, LockKey key, LockMode mode, bool waits,
                             TimePoint deadline);
   void release_lock(LockKey key);
@@ -27,7 +28,7 @@ class LockClient {
 
   // Whether no other client can have a conflicting lock now.
   bool are_locks_valid(const LockKeySet& keys) const;
-  // Waits until are_locks_valid(). Fails with ENOLCK if one of them is lost, or with ETIMEDOUT.
+  // Waits until are_locks_valid(). Fails with ENOLCK if one of them is lost, EACCES or ETIMEDOUT.
   Task<Status> confirm_locks(const LockKeySet& keys, TimePoint deadline);
 
   bool has_unsent_updates() const { return !unsent_keys_.empty(); }
@@ -39,6 +40,8 @@ class LockClient {
   void resend_all_locks();
   void extend_validity(TimePoint end_time);
   void handle_lease_end();
+  // Unless `status` is OK, the calls that would wait for a manager fail with it.
+  void set_credential_status(Status status);
 
  private:
   struct Lock {
@@ -63,6 +66,7 @@ class LockClient {
   std::set<LockKey> unsent_keys_;
   std::set<LockKey> waiting_keys_;  // Whose last result was kQueued or kUndecided.
   TimePoint validity_end_ = TimePoint::min();
+  Status credential_status_;
   Condition changed_;
 };
 

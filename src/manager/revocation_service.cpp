@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "namespace/change_log.h"
+#include "protocol/recovery_messages.h"
 
 namespace ldfs {
 namespace {
@@ -67,8 +68,18 @@ Task<Status> RevocationService::sync_with_server(ServerId server) {
     const StatusOr<SyncRevocationsReply> reply = co_await monitor_.call(server, request);
     if (!reply.ok()) co_return reply.status();
     add_revocations(reply->credential_ids);
-    if (reply->digest == revoked_.get_digest()) co_return OkStatus();
+    if (reply->digest == revoked_.get_digest()) co_return co_await store_on_server(server);
   }
+}
+
+Task<Status> RevocationService::store_on_server(ServerId server) {
+  const std::pair version(monitor_.get_view()[server].heartbeat.sender.boot_id,
+                          revoked_.get_digest());
+  if (revoked_.get_ids().empty() || stored_versions_[server] == version) co_return OkStatus();
+  const AddRecoveryRecordRequest request{{.revoked_credential_ids = revoked_.get_ids()}};
+  LDFS_CO_RETURN_IF_ERROR((co_await monitor_.call(server, request)).status());
+  stored_versions_[server] = version;
+  co_return OkStatus();
 }
 
 // Also loads the stored revocations. Fails with EAGAIN, so that the sender tries another manager.

@@ -6,7 +6,8 @@
 namespace ldfs {
 
 // Merges the lists of revoked credentials in the store, in this manager and in the servers. Every
-// manager runs one. A server has its list in memory, and gets it from a manager before it serves.
+// manager runs one. A server gets its list from a manager before it serves. Its recovery journal
+// has the list too, for `ldfs manager recover`.
 class RevocationService {
  public:
   using ChangeHandler = absl::AnyInvocable<void(const std::vector<uint64_t>& credential_ids)>;
@@ -21,9 +22,10 @@ class RevocationService {
 
  private:
   Task<> sync_periodically();
-  // Returns the names of the servers that did not answer.
+  // Returns the names of the servers that did not apply and store the list.
   Task<std::vector<std::string>> sync_with_servers();
   Task<Status> sync_with_server(ServerId server);
+  Task<Status> store_on_server(ServerId server);
   Task<Status> store_revocations(std::vector<uint64_t> credential_ids);
   void add_revocations(const std::vector<uint64_t>& credential_ids);
 
@@ -32,6 +34,8 @@ class RevocationService {
   ServerMonitor& monitor_;
   ChangeHandler on_change_;
   RevocationList revoked_;
+  // The process that last confirmed a durable list, and the digest of that list.
+  std::map<ServerId, std::pair<BootId, uint64_t>> stored_versions_;
   TaskGroup tasks_;
 };
 

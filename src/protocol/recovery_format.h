@@ -20,6 +20,7 @@ struct RecoveryRecord {
   std::vector<StoredGroup> groups;
   std::vector<StoredFile> files;
   std::vector<StoredInodeRange> deleted_inodes;  // Sorted.
+  std::vector<uint64_t> revoked_credential_ids;
 };
 
 // Identifies one copy of the namespace. A newer copy has a higher id, also after a recovery.

@@ -42,12 +42,15 @@ RecoveryRecord RecoveryState::merge_record(RecoveryRecord record) {
     return deleted_inodes.contains_value(file.layout.inode) ||
            !store_if_newer(files, file.layout.inode, file, &StoredFile::change_time);
   });
+  std::erase_if(record.revoked_credential_ids,
+                [&](uint64_t id) { return !revoked_credential_ids.insert(id).second; });
   return record;
 }
 
 RecoveryRecord RecoveryState::make_record() const {
   return {list_values(servers), list_values(groups), list_values(files),
-          convert_to_stored(deleted_inodes)};
+          convert_to_stored(deleted_inodes),
+          std::vector(revoked_credential_ids.begin(), revoked_credential_ids.end())};
 }
 
 std::vector<StoredInodeRange> convert_to_stored(const InodeSet& inodes) {

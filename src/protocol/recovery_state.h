@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <set>
+
 #include "common/interval_set.h"
 #include "protocol/recovery_format.h"
 
@@ -13,9 +15,11 @@ struct RecoveryState {
   absl::btree_map<GroupId, StoredGroup> groups;
   absl::btree_map<InodeId, StoredFile> files;
   InodeSet deleted_inodes;
+  std::set<uint64_t> revoked_credential_ids;
 
   bool empty() const {
-    return servers.empty() && groups.empty() && files.empty() && deleted_inodes.empty();
+    return servers.empty() && groups.empty() && files.empty() && deleted_inodes.empty() &&
+           revoked_credential_ids.empty();
   }
   // Returns the part of `record` that was new.
   RecoveryRecord merge_record(RecoveryRecord record);

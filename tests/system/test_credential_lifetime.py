@@ -1,6 +1,7 @@
 """Revocation, expiry and key rotation end a credential's access, and no other's."""
 
 import errno
+import fcntl
 import os
 import shutil
 import tomllib
@@ -72,16 +73,11 @@ def test_revocation_ends_connections_and_survives_restarts(cluster):
 
 @pytest.mark.parametrize("restarts_servers", [False, True])
 def test_revocation_survives_the_loss_of_the_managers_data(start_cluster, restarts_servers):
-    def is_copied():
-        copies = cluster.directory.rglob("namespace-*")
-        return any(b"credentials/revoked" in copy.read_bytes() for copy in copies)
-
     cluster = start_cluster(servers=2, capacity="64MiB")
     path = issue_config(cluster, "revoked")
     cluster.run("credential", "revoke", read_credential(path)["id"])
     if restarts_servers:
-        wait_until(is_copied, "the servers' copy of the namespace has the revocation")
-        cluster.down()
+        cluster.kill(*cluster.get_node_names())
         cluster.start(*cluster.get_node_names("server"))
     else:
         cluster.kill(MANAGERS[0])
@@ -123,6 +119,17 @@ def test_an_expired_credential_loses_its_connections(start_cluster):
     for old, new in ((expiry_text, "2100-01-01"), ("expires =", "# expires =")):
         path.write_text(text.replace(old, new))
         check_command_fails(cluster, path, "the credential was modified")
+
+
+def test_waiting_flock_fails_with_eacces_when_the_credential_expires(start_cluster):
+    cluster = start_cluster(servers=2, capacity="64MiB")
+    with cluster.connect() as holder, holder.open("/file") as locked_file:
+        locked_file.flock(fcntl.LOCK_EX)
+        with Client(issue_config(cluster, "expiring", "--expires=6s")) as client:
+            file = client.open("/file")
+            for operation in (fcntl.LOCK_EX, fcntl.LOCK_SH | fcntl.LOCK_NB):
+                with pytest.raises(PermissionError):
+                    file.flock(operation)
 
 
 def test_key_rotation_keeps_the_files_and_invalidates_the_old_keys(cluster, tmp_path):

@@ -1,5 +1,6 @@
 """`ldfs manager recover` after the managers' data was lost or replaced by a backup."""
 
+import fcntl
 import os
 import random
 
@@ -86,6 +87,25 @@ def test_recovery_restores_files(start_cluster, manager_count, has_backup, resta
     assert cluster.run_json("stat", "/next")["inode"] > newer["inode"]
     cluster.wait_until_health()
     cluster.run("scrub")
+
+
+def test_unlinked_open_file_survives_recovery_until_its_close(start_cluster):
+    cluster = start_cluster(servers=2, capacity="256MiB")
+    contents = make_contents("/file")
+    with cluster.connect() as client:
+        with client.open("/file") as file:
+            file.pwrite(contents, 0)
+            client.unlink("/file")
+            wait_until(lambda: is_name_copied(cluster, b"unlinked/"), "the copy has the unlink")
+            cluster.kill("manager-0")
+            cluster.wipe_disk("manager-0")
+            recover_managers(cluster)
+            cluster.up()
+            file.flock(fcntl.LOCK_EX)  # Returns after the grace period, when deletions resume.
+            file.pwrite(b"end", len(contents))
+            assert file.pread(4_000_000, 0) == contents + b"end"
+            assert cluster.run("ls", "/").stdout == ""
+        wait_until(lambda: count_live_bytes(cluster) < 4096, "the servers have deleted the data")
 
 
 def test_recovery_refuses_while_a_manager_runs(start_cluster):

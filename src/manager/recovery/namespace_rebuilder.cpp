@@ -5,6 +5,7 @@
 #include "lease/lease_store.h"
 #include "manager/deletion_log.h"
 #include "namespace/path_resolver.h"
+#include "namespace/unlinked_files.h"
 
 namespace ldfs {
 namespace {
@@ -27,7 +28,10 @@ EntryName parse_entry_key(std::string_view key) {
 class NamespaceRebuilder {
  public:
   NamespaceRebuilder(const RecoveryState& journals, Duration now)
-      : journals_(journals), now_(now), deleted_inodes_(journals.deleted_inodes) {}
+      : journals_(journals),
+        now_(now),
+        deleted_inodes_(journals.deleted_inodes),
+        revoked_credential_ids_(journals.revoked_credential_ids) {}
 
   Status load_image(const NamespaceImage& image) {
     image_ = &image;
@@ -40,8 +44,10 @@ class NamespaceRebuilder {
         const auto attributes = decode_stored_value<StoredAttributes>(key, value);
         LDFS_RETURN_IF_ERROR(attributes.status());
         add_copied_entry({parse_entry_key(key), *attributes});
-      } else if (!key.starts_with(kTimesKeyPrefix)) {
-        result_.contents.push_back({key, value});
+      } else if (key == kRevokedCredentialsKey) {
+        const auto ids = decode_stored_value<std::vector<uint64_t>>(key, value);
+        LDFS_RETURN_IF_ERROR(ids.status());
+        revoked_credential_ids_.insert(ids->begin(), ids->end());
       }
     }
     return OkStatus();
@@ -71,8 +77,6 @@ class NamespaceRebuilder {
  private:
   void add_copied_entry(Entry entry) {
     const InodeId inode = entry.attributes.layout.inode;
-    // The others without a parent are unlinked files that were still open.
-    if (entry.name.parent == 0 && inode != kRootInode) deleted_inodes_.insert({inode, inode + 1});
     if (deleted_inodes_.contains_value(inode)) return;
     inodes_by_key_[make_entry_key(entry.name)] = inode;
     entries_[inode] = std::move(entry);
@@ -90,7 +94,8 @@ class NamespaceRebuilder {
   void adopt_orphans() {
     std::vector<InodeId> orphans;
     for (const auto& [inode, entry] : entries_) {
-      if (inode == kRootInode) continue;
+      // The leader deletes an unlinked file unless a client reports it as open in the grace period.
+      if (inode == kRootInode || is_unlinked_name(entry.name)) continue;
       if (entry.name.parent == kRootInode || entries_.contains(entry.name.parent)) {
         ++result_.named_count;
       } else {
@@ -133,6 +138,8 @@ class NamespaceRebuilder {
     copy_key(make_times_key(kRootInode));
     contents.push_back({std::string(kInodeCounterKey), encode_stored_value(next_inode_)});
     std::ranges::move(encode_deleted_inodes(deleted_inodes_), std::back_inserter(contents));
+    const std::vector ids(revoked_credential_ids_.begin(), revoked_credential_ids_.end());
+    contents.push_back({std::string(kRevokedCredentialsKey), encode_stored_value(ids)});
   }
 
   void copy_key(const std::string& key) {
@@ -144,6 +151,7 @@ class NamespaceRebuilder {
   const NamespaceImage* image_ = nullptr;
   Duration now_;
   InodeSet deleted_inodes_;
+  std::set<uint64_t> revoked_credential_ids_;
   absl::btree_map<InodeId, Entry> entries_;
   absl::flat_hash_map<std::string, InodeId> inodes_by_key_;
   InodeId next_inode_ = kRootInode + 1;
