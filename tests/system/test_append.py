@@ -7,6 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.build import LIBRARY_DIRECTORY
+from harness.process import DEFAULT_TIMEOUT
+
 LINE_COUNT = 300
 PRELOADED_WRITER = """
 import os, sys
@@ -27,8 +30,15 @@ def make_lines(writer_index):
 def write_lines(cluster, interface, path, flags, lines):
     flags |= os.O_WRONLY
     if interface == "preload":
-        command = [sys.executable, "-c", PRELOADED_WRITER, path, flags]
-        cluster.run("run", "--", *command, input=b"".join(lines).decode())
+        command = [sys.executable, "-c", PRELOADED_WRITER, path, str(flags)]
+        # A sanitizer build's `ldfs run` would preload a library that Python cannot load.
+        program = LIBRARY_DIRECTORY.parent / "bin/ldfs"
+        subprocess.run(
+            [program, "run", "--", *command],
+            input=b"".join(lines),
+            check=True,
+            timeout=DEFAULT_TIMEOUT,
+        )
     elif interface == "mount":
         with os.fdopen(os.open(path, flags), "wb", 0) as file:
             file.writelines(lines)
