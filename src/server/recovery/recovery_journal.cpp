@@ -10,7 +10,7 @@ namespace {
 
 constexpr const char* kFileName = "recovery.journal";
 constexpr const char* kTemporaryFileName = "recovery.journal.new";
-// Deletions are recorded in this space even if the file system is full.
+// Records fit into this space even if the file system is full.
 constexpr uint64_t kPreallocatedBytes = 32 * kKiB;
 constexpr uint64_t kMinCompactionBytes = 128 * kKiB;
 constexpr Duration kRetryDelay = 1s;
@@ -46,6 +46,7 @@ Task<Status> RecoveryJournal::load_file() {
 RecoveryRecord RecoveryJournal::add_record(RecoveryRecord record) {
   record = state_.merge_record(std::move(record));
   unwritten_.merge_record(record);
+  for (const auto& [begin, end] : record.deleted_inodes) unsynced_deletions_.insert({begin, end});
   if (writer_.empty() && !unwritten_.empty()) writer_.spawn(write_records());
   return record;
 }
@@ -67,6 +68,7 @@ Task<> RecoveryJournal::write_records() {
     if (std::exchange(write_status_, status).ok() && !status.ok()) {
       log_warning("cannot write {}: {}", kFileName, get_message(status));
     }
+    if (status.ok()) unsynced_deletions_ = unwritten_.deleted_inodes;
     ++finished_write_count_;
     write_finished_.notify_all();
     if (status.ok()) continue;

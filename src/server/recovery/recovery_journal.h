@@ -18,6 +18,7 @@ class RecoveryJournal {
   RecoveryRecord add_record(RecoveryRecord record);
   // Waits until all earlier records are durable, or a write has failed.
   Task<Status> sync();
+  const InodeSet& get_unsynced_deletions() const { return unsynced_deletions_; }
 
  private:
   Task<> write_records();
@@ -28,6 +29,7 @@ class RecoveryJournal {
   Disk& disk_;
   RecoveryState state_;
   RecoveryState unwritten_;
+  InodeSet unsynced_deletions_;  // Of `unwritten_` and of the write in flight.
   std::shared_ptr<File> file_;
   uint64_t end_offset_ = 0;
   uint64_t allocated_bytes_ = 0;

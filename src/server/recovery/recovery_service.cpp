@@ -31,6 +31,7 @@ RecoveryService::RecoveryService(Runtime runtime, Disk& disk, Store& store,
       credential_(credential),
       offer_{options.name, shard_index, shard_count, store.get_disk_id()},
       journal_(runtime.clock, disk),
+      deletion_reserve_(runtime.clock, disk, journal_),
       copies_(runtime.clock, disk),
       files_(runtime, journal_, credential, options.name) {
   for (const std::string& address : options.manager_addresses) {
@@ -40,6 +41,7 @@ RecoveryService::RecoveryService(Runtime runtime, Disk& disk, Store& store,
 
 Task<Status> RecoveryService::start() {
   LDFS_CO_RETURN_IF_ERROR(co_await journal_.load_file());
+  LDFS_CO_RETURN_IF_ERROR(co_await deletion_reserve_.load_file());
   store_.delete_inodes(journal_.get_state().deleted_inodes);
   tasks_.spawn(watch_managers());
   co_return OkStatus();
@@ -86,13 +88,12 @@ Revision RecoveryService::find_map_revision() const {
 
 Task<> RecoveryService::delete_inodes(InodeSet inodes) {
   inodes = inodes.subtract(store_.get_deleted_inodes());
-  if (inodes.empty()) co_return;
-  journal_.add_record({.deleted_inodes = convert_to_stored(inodes)});
-  // The deletion must proceed on a full file system. The journal retries the write.
-  for (Status status; !(status = co_await journal_.sync()).ok() && get_errno(status) != ENOSPC;) {
-    co_await sleep_for(runtime_.clock, kSyncRetryDelay);
+  while (!inodes.empty()) {
+    const InodeSet recorded_inodes = co_await deletion_reserve_.record_deletions(inodes);
+    store_.delete_inodes(recorded_inodes);
+    inodes = inodes.subtract(recorded_inodes);
+    if (!inodes.empty()) co_await sleep_for(runtime_.clock, kSyncRetryDelay);
   }
-  store_.delete_inodes(inodes);
 }
 
 Task<StatusOr<EmptyReply>> RecoveryService::handle(AddRecoveryRecordRequest request) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "protocol/cluster_map.h"
+#include "server/recovery/deletion_reserve.h"
 #include "server/recovery/file_recorder.h"
 #include "server/recovery/namespace_copy_store.h"
 #include "server/server_options.h"
@@ -51,6 +52,7 @@ class RecoveryService {
   const Credential& credential_;
   OfferRecoveryDataRequest offer_;
   RecoveryJournal journal_;
+  DeletionReserve deletion_reserve_;
   NamespaceCopyStore copies_;
   FileRecorder files_;
   std::deque<Channel> manager_channels_;
