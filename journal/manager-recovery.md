@@ -35,3 +35,10 @@ The alternatives were rejected by reasoning, without being built.
 - A server registered with the map revision of its store, which is durable only after up to a second. Once restarts became
   that fast, `test_sole_manager_on_an_old_disk_serves_nothing` failed: an old manager was accepted and changed epochs. The
   registration now uses the journal's revisions too.
+- On a full file system, a deletion went ahead without its record once the journal's 32 KiB of preallocated space were used
+  up. An independent check then killed all nodes and got 200 deleted files back as zeros. More preallocation only moves the
+  limit, at 4 KiB a frame, and plain waiting would keep a deletion from freeing space. Such deletions now go to a
+  preallocated file that is overwritten in place.
+- A recent backup that started before the servers could allocate a number before any server was asked, and no server knows
+  an open file that is still empty. Delaying creation until all servers have answered would let one dead server stop it.
+  Each start now skips numbers, stores the skipped intervals, and asks each late server about them.

@@ -29,6 +29,7 @@ class Manager::Implementation {
                [this] { monitor_.handle_state_change(); }),
         monitor_(runtime, options_, store_.get_state(), [this] { schedule_planning(); }),
         registry_(store_, monitor_),
+        allocation_guard_(runtime, store, store_, monitor_),
         revocations_(runtime.clock, store, monitor_,
                      [this](const auto& ids) {
                        if (acceptor_) acceptor_->revoke_credentials(ids);
@@ -79,8 +80,7 @@ class Manager::Implementation {
     if (!is_serving_) {
       LDFS_CO_RETURN_IF_ERROR(co_await store_.refresh());
       co_await monitor_.poll_all_servers();
-      LDFS_CO_RETURN_IF_ERROR(
-          co_await verify_inode_allocation(runtime_.clock, key_value_store_, store_, monitor_));
+      LDFS_CO_RETURN_IF_ERROR(co_await allocation_guard_.start());
       LDFS_CO_RETURN_IF_ERROR(co_await revocations_.sync_lists());
     }
     LDFS_CO_RETURN_IF_ERROR(co_await store_.verify_revision(monitor_.get_highest_revision()));
@@ -249,6 +249,7 @@ class Manager::Implementation {
   PlacementStore store_;
   ServerMonitor monitor_;
   ServerRegistry registry_;
+  AllocationGuard allocation_guard_;
   RevocationService revocations_;
   LeaderElection election_;
   LeaseService lease_service_;

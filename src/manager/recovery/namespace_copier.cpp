@@ -103,7 +103,8 @@ Task<Status> NamespaceCopier::write_new_copy(std::vector<Member> holders) {
   const StatusOr<TransactionResult> guard = co_await store_.execute({.puts = {{kGuardKey, ""}}});
   LDFS_CO_RETURN_IF_ERROR(guard.status());
   // A copy of a restored backup must not replace a newer one.
-  LDFS_CO_RETURN_IF_ERROR(co_await verify_inode_allocation(clock_, store_, placement_, monitor_));
+  LDFS_CO_RETURN_IF_ERROR(
+      (co_await verify_inode_allocation(clock_, store_, placement_, monitor_)).status());
   id_ = {placement_.get_state().map.get_revision(), guard->revision};
   holders_ = std::move(holders);
   size_ = 0;

@@ -212,6 +212,52 @@ TEST_F(ManagerRecoveryTest, DerivesEpochsThatNoJournalHas) {
   EXPECT_TRUE(are_replicas_equal());
 }
 
+TEST_F(ManagerRecoveryTest, FilesDeletedOnFullFileSystemsStayDeleted) {
+  std::map<std::string, InodeId> inodes;
+  for (int index = 0; index < 30; ++index) {
+    const std::string path = fmt::format("/deleted-{}", index);
+    inodes[path] = write_file(path);
+  }
+  const InodeId kept_inode = write_file("/kept");
+  run_for(1min);
+  const auto set_capacities = [this](uint64_t capacity) {
+    for (ServerNode& server : cluster_->get_servers())
+      server.get_disk().get_options().capacity = capacity;
+  };
+  set_capacities(0);
+  for (const auto& [path, inode] : inodes) {
+    unlink_file(path, inode);
+    run_for(300ms);
+  }
+  run_for(3s);
+  EXPECT_GT(get_probe_count("server.recovery_journal_write_failed"), 0);
+
+  lose_manager_data(*cluster_);
+  set_capacities(SimulatedDiskOptions().capacity);
+  cycle_server_power();
+  run_recovery();
+  for (const auto& [path, inode] : inodes)
+    EXPECT_EQ(get_errno(look_up({path}).status()), ENOENT) << path;
+  expect_file("/kept", kept_inode);
+}
+
+TEST_F(ManagerRecoveryTest, BackupThatStartsBeforeTheServersReusesNoInode) {
+  const KeyValueDatabase backup = get_simulator().get_database();
+  const InodeId inode = write_file("/newer");
+  lose_manager_data(*cluster_);
+  for (ServerNode& server : cluster_->get_servers()) server.kill();
+  get_simulator().get_database().replace_contents(backup.get_entries(), backup.get_revision());
+  cluster_->get_managers().front().start();
+  EXPECT_GT(await_value(owner_->get_namespace().make_directory({}, {"/next"}, 0700)).layout.inode,
+            inode);
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  run_for(1s);
+  EXPECT_EQ(get_errno(look_up({"/"}).status()), EIO);
+  lose_manager_data(*cluster_);
+  run_recovery();
+  expect_found_file(inode);
+}
+
 TEST_F(ManagerRecoveryTest, BackupOlderThanTheCopyIsRefusedUntilRecovery) {
   const InodeId inode = write_file("/first");
   run_for(1min);
