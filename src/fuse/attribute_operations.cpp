@@ -100,8 +100,9 @@ Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Locatio
   std::optional<Attributes> known =
       co_await recent.guess_attributes(location, request.get_thread_id());
   if (OpenGrants::is_grant(location.path)) {
-    const StatusOr<Attributes> granted = file_system.get_open_grants().present_grant(
-        location.path, request.get_thread_id(), request.get_uid());
+    const User user = file_system.make_context(request).user.value_or(User{request.get_uid()});
+    const StatusOr<Attributes> granted =
+        file_system.get_open_grants().present_grant(location.path, request.get_thread_id(), user);
     LDFS_CO_RETURN_IF_ERROR(granted.status());
     known = *granted;
   }

@@ -10,8 +10,8 @@ namespace ldfs {
 namespace {
 
 constexpr std::string_view kPrefix = ".ldfs-grant-";
-// A rank whose node's clock is further ahead opens the file by its path.
-constexpr Duration kGrantLifetime = 60s;
+// A rank that is later, or whose node's clock differs by more, opens the file by its path.
+constexpr Duration kGrantLifetime = 5s;
 
 }  // namespace
 
@@ -19,18 +19,19 @@ bool OpenGrants::is_grant(std::string_view name) {
   return name.size() > NAME_MAX && name.starts_with(kPrefix);
 }
 
-std::string OpenGrants::issue_grant(OpenReply opened, uint32_t uid) const {
-  Grant grant{std::move(opened), uid, clock_.get_wall_time().time_since_epoch() + kGrantLifetime};
+std::string OpenGrants::issue_grant(OpenReply opened, const User& user) const {
+  Grant grant{std::move(opened), user.uid, compute_user_digest(user),
+              clock_.get_wall_time().time_since_epoch() + kGrantLifetime};
   grant.signature = compute_signature(grant);
   return std::string(kPrefix) + absl::BytesToHexString(encode(grant));
 }
 
 StatusOr<Attributes> OpenGrants::present_grant(std::string_view name, pid_t thread_id,
-                                               uint32_t uid) {
+                                               const User& user) {
   const std::string digits(name.substr(kPrefix.size()));
   const StatusOr<Grant> grant = decode<Grant>(absl::HexStringToBytes(digits));
   if (!grant.ok() || !are_keys_equal(grant->signature, compute_signature(*grant)) ||
-      grant->uid != uid || is_expired(*grant)) {
+      grant->user_digest != compute_user_digest(user) || is_expired(*grant)) {
     return make_error(ENOENT, "the grant has expired, or is for another credential or user");
   }
   absl::erase_if(presented_grants_, [&](const auto& entry) { return is_expired(entry.second); });
@@ -53,11 +54,17 @@ std::optional<OpenReply> OpenGrants::redeem_grant(pid_t thread_id, uint32_t uid,
 }
 
 Key OpenGrants::compute_signature(const Grant& grant) const {
-  return sign_values(secret_, "open grant", grant.opened, grant.uid, grant.expiry_time);
+  return sign_values(secret_, "open grant", grant.opened, grant.uid, grant.user_digest,
+                     grant.expiry_time);
+}
+
+Key OpenGrants::compute_user_digest(const User& user) const {
+  return sign_values(secret_, "open grant user", user);
 }
 
 bool OpenGrants::is_expired(const Grant& grant) const {
-  return clock_.get_wall_time().time_since_epoch() > grant.expiry_time;
+  const Duration remaining_time = grant.expiry_time - clock_.get_wall_time().time_since_epoch();
+  return remaining_time < 0s || remaining_time > 2 * kGrantLifetime;
 }
 
 }  // namespace ldfs

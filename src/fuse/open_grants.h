@@ -10,16 +10,17 @@ namespace ldfs {
 // Lets the ranks of a collective open share one request to a manager.
 //
 // A grant is a file name that holds the manager's reply to the first rank, signed with the mount's
-// credential. For a short time, the same user can open that name in any directory of any mount with
-// that credential. It is longer than NAME_MAX, and so never hides a file.
+// credential. For a short time, a process with the same uid and gids can open that name in any
+// directory of any mount with that credential. It is longer than NAME_MAX, and so never hides a
+// file.
 class OpenGrants {
  public:
   OpenGrants(Clock& clock, const Key& secret) : clock_(clock), secret_(secret) {}
 
   static bool is_grant(std::string_view name);
-  std::string issue_grant(OpenReply opened, uint32_t uid) const;
-  // Answers the lookup of a grant. Fails with ENOENT unless it is valid for this mount and `uid`.
-  StatusOr<Attributes> present_grant(std::string_view name, pid_t thread_id, uint32_t uid);
+  std::string issue_grant(OpenReply opened, const User& user) const;
+  // Answers the lookup of a grant. Fails with ENOENT unless it is valid for this mount and `user`.
+  StatusOr<Attributes> present_grant(std::string_view name, pid_t thread_id, const User& user);
   // Answers the thread's open that follows, if the grant has the rights that it asks for.
   std::optional<OpenReply> redeem_grant(pid_t thread_id, uint32_t uid, const Location& location,
                                         const OpenParameters& parameters);
@@ -28,11 +29,13 @@ class OpenGrants {
   struct Grant {
     OpenReply opened;
     uint32_t uid = 0;
+    Key user_digest{};       // The gids themselves may not fit into a name.
     Duration expiry_time{};  // Since the Unix epoch.
     Key signature{};
   };
 
   Key compute_signature(const Grant& grant) const;
+  Key compute_user_digest(const User& user) const;
   bool is_expired(const Grant& grant) const;
 
   Clock& clock_;

@@ -96,16 +96,22 @@ void reply_struct(FuseRequest& request, const auto& output) {
                       Buffer::copy_from({reinterpret_cast<const char*>(&output), sizeof(output)}));
 }
 
-void reply_open_grant(FileSystem& file_system, FuseRequest& request, const OpenFile& file) {
+Status reply_open_grant(FileSystem& file_system, FuseRequest& request, const OpenFile& file) {
+  const std::optional<User> user = file_system.make_context(request).user;
+  if (user && user->uid != file.get_capability().opener_uid) {
+    return make_error(EPERM, "uid {} did not open this descriptor", user->uid);
+  }
   const OpenInode& inode = file.get_inode();
   const OpenReply opened{.attributes = inode.attributes,
                          .capability = file.get_capability(),
                          .is_created = inode.is_created && inode.change_count == 0};
-  const std::string name = file_system.get_open_grants().issue_grant(opened, request.get_uid());
+  const std::string name =
+      file_system.get_open_grants().issue_grant(opened, user.value_or(User{request.get_uid()}));
   preload::OpenGrant grant{.stripe_size = opened.capability.layout.stripe_size};
   LDFS_CHECK(OpenGrants::is_grant(name) && name.size() < grant.name.size());
   std::ranges::copy(name, grant.name.begin());
   reply_struct(request, grant);
+  return OkStatus();
 }
 
 }  // namespace
@@ -118,8 +124,7 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
     co_return co_await serve_transfer(file_system, request, file_system.get_file(handle), transfer);
   }
   if (command == preload::kGetOpenGrant) {
-    reply_open_grant(file_system, request, *file_system.get_file(handle));
-    co_return OkStatus();
+    co_return reply_open_grant(file_system, request, *file_system.get_file(handle));
   }
   if (command != preload::kGetEndpoint)
     co_return make_error(ENOTTY, "unknown ioctl {:#x}", command);

@@ -9,7 +9,7 @@ import pytest
 
 from harness.mount import APPLICATION_DIRECTORY, build_application
 from harness.mpi import LAUNCHERS, LDFS_RUN, make_launcher
-from harness.process import DEFAULT_TIMEOUT
+from harness.process import DEFAULT_TIMEOUT, wait_until
 
 GET_OPEN_GRANT = 0x8200D76E  # kGetOpenGrant of src/preload/protocol.h
 
@@ -118,3 +118,35 @@ def test_grant_opens_the_same_file_only_with_its_credential_and_rights(cluster, 
         for index in range(len(".ldfs-grant-"), len(name)):
             digit = "1" if name[index] == "0" else "0"
             assert not (second / f"{name[:index]}{digit}{name[index + 1 :]}").exists()
+
+
+def test_grant_on_a_node_mount_needs_the_openers_uid_and_gids_and_expires(mounts):
+    def run_python(source, uid=1000, extra_groups=(77,), **options):
+        return subprocess.run(
+            ["/usr/bin/python3", "-Ic", f"import fcntl, os; os.write(1, {source})"],
+            user=uid,
+            group=1000,
+            extra_groups=extra_groups,
+            cwd=mounts[0],
+            capture_output=True,
+            text=True,
+            check=False,
+            **options,
+        )
+
+    def request_grant(descriptor, **options):
+        return run_python(f"fcntl.ioctl({descriptor}, {GET_OPEN_GRANT}, bytes(512))[4:]", **options)
+
+    path = mounts[0] / "file"
+    path.write_text("contents")
+    os.chown(path, 0, 77)
+    path.chmod(0o640)
+    with path.open() as file:
+        assert "PermissionError" in request_grant(0, stdin=file).stderr
+    name = request_grant("open('file')").stdout.rstrip("\0")
+    path.chmod(0o600)
+    source = f"open('{name}', 'rb').read()"
+    assert run_python(source).stdout == "contents"
+    assert "FileNotFoundError" in run_python(source, extra_groups=()).stderr
+    assert "FileNotFoundError" in run_python(source, uid=2000).stderr
+    wait_until(lambda: "FileNotFoundError" in run_python(source).stderr, "the grant has expired")
