@@ -42,6 +42,19 @@ def take_snapshot(cluster, name):
     return snapshot
 
 
+def test_each_namespace_read_is_ordered_through_the_raft_log(cluster):
+    """etcd's linearizable reads add no log entry, and can be stale after a process pause."""
+
+    def read_raft_index():
+        replies = (call_etcd(cluster.directory / name, "maintenance/status") for name in MANAGERS)
+        return max(int(reply["raftIndex"]) for reply in replies)
+
+    for _ in range(30):
+        previous_index = read_raft_index()
+        cluster.run("stat", "/")
+        assert read_raft_index() > previous_index
+
+
 @pytest.mark.parametrize("disk", ["old", "empty"])
 def test_r11_a_stale_majority_never_reports_a_file_missing(cluster, disk):
     absent, damaged, intact = MANAGERS
