@@ -101,7 +101,7 @@ std::string format_duration(Duration duration) {
 }
 
 StatusOr<Duration> parse_time(std::string_view text) {
-  for (const char* format : {"%E4Y-%m-%dT%H:%M:%S%Ez", "%E4Y-%m-%d"}) {
+  for (const char* format : {"%E4Y-%m-%dT%H:%M:%S%Ez", "%E4Y-%m-%d %H:%M:%S%Ez", "%E4Y-%m-%d"}) {
     absl::Time time;
     if (absl::ParseTime(format, std::string(text), &time, nullptr) && time >= absl::UnixEpoch() &&
         absl::ToCivilYear(time, absl::UTCTimeZone()).year() <= 2200) {

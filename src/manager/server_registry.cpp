@@ -106,8 +106,8 @@ Task<StatusOr<RegisterServerReply>> ServerRegistry::register_server(RegisterServ
     if (stored != nullptr && matches_record(request, *stored)) {
       co_return RegisterServerReply{stored->entry.id, state.map.get_delta(0)};
     }
-    if (stored == nullptr && state.servers.size() >= kMaxServerCount) {
-      co_return make_error(EPERM, "the cluster has its limit of {} servers", kMaxServerCount);
+    if (stored == nullptr && state.servers.size() >= kMaxRegisteredDiskCount) {
+      co_return make_error(EPERM, "the cluster has its limit of {} disks", kMaxRegisteredDiskCount);
     }
     log_info("registering server {:?} at {:?} with disk {:016x}", request.name, request.address,
              request.disk_id);

@@ -5,7 +5,7 @@
 
 namespace ldfs {
 
-inline constexpr size_t kMaxServerCount = 2048;  // Including removed ones.
+inline constexpr size_t kMaxRegisteredDiskCount = 2048;  // Including removed ones.
 
 // Fails with EBUSY if `server` may not enter `request.mode`.
 Status check_mode_change(const PlacementState& state, const ClusterView& view, ServerId server,

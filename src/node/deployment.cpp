@@ -107,6 +107,11 @@ class DeploymentBuilder {
     for (const NodePlan& node : plan_.servers) {
       cluster_.initial_server_count += 1 + node.additional_data_directories.size();
     }
+    if (cluster_.initial_server_count > kMaxServerCount) {
+      return make_error(EINVAL,
+                        "a new cluster has at most {} disks, not {}; add the other servers later",
+                        kMaxServerCount, cluster_.initial_server_count);
+    }
     return OkStatus();
   }
 

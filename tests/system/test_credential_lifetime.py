@@ -105,6 +105,8 @@ def test_an_expired_credential_loses_its_connections(start_cluster):
     cluster = start_cluster(servers=2, capacity="64MiB")
     lasting_path = issue_config(cluster, "lasting", "--expires=2100-01-01T02:00:00+02:00")
     assert read_credential(lasting_path)["expires"] == "2100-01-01T00:00:00Z"
+    path = issue_config(cluster, "spaced", "--expires=2100-01-01 02:00:00+02:00")
+    assert read_credential(path)["expires"] == "2100-01-01T00:00:00Z"
     path = issue_config(cluster, "expiring", "--expires=8s")
     expiry_text = read_credential(path)["expires"]
     with Client(path) as client:

@@ -220,6 +220,20 @@ def test_rolling_restart(site):
     site.check_contents()
 
 
+def test_init_accepts_disks_up_to_the_limit(tmp_path):
+    def init_cluster(host_count, **options):
+        disks = " ".join(f"data=/mnt/{index}" for index in range(8))
+        lines = [f"store{index} {disks}" for index in range(host_count)]
+        (tmp_path / "servers").write_text("\n".join(lines))
+        arguments = ["cluster", "init", "site", "--manager=admin", "--servers-file=servers"]
+        return run_ldfs(*arguments, cwd=tmp_path, **options)
+
+    assert "at most 1024 disks, not 1032" in init_cluster(129, expected_status=1).stderr
+    assert not (tmp_path / "site").exists()
+    for _ in range(2):  # The second run loads the cluster.toml of the first, as a node does.
+        init_cluster(128)
+
+
 def test_a_servers_file_may_have_crlf_a_byte_order_mark_and_comments(tmp_path):
     lines = ["# disks", "Store1 data=/mnt/a", "", " store1:7420\tdata=/mnt/b # second", "[::1]"]
     (tmp_path / "servers").write_text("\r\n".join(lines), encoding="utf-8-sig")
