@@ -63,7 +63,9 @@ class ClusterScrub {
 
   Status get_result(const GroupCounts& groups) const {
     if (totals_.unrecoverable_bytes != 0 || totals_.mismatched_bytes != 0) {
-      return make_error(EIO, "{} bytes have no valid copy, and {} bytes differ between copies",
+      return make_error(EIO,
+                        "{} bytes have no valid copy on a server that answered, and {} bytes "
+                        "differ between copies",
                         totals_.unrecoverable_bytes, totals_.mismatched_bytes);
     }
     const auto count =
