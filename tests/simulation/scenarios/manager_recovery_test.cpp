@@ -242,6 +242,10 @@ TEST_F(ManagerRecoveryTest, FilesDeletedOnFullFileSystemsStayDeleted) {
 }
 
 TEST_F(ManagerRecoveryTest, BackupThatStartsBeforeTheServersReusesNoInode) {
+  // A recovered store has no inode blocks, so the next inode is the same for every block index.
+  lose_manager_data(*cluster_);
+  run_recovery();
+  run_for(1min);
   const KeyValueDatabase backup = get_simulator().get_database();
   const InodeId inode = write_file("/newer");
   lose_manager_data(*cluster_);
