@@ -17,6 +17,7 @@ from suites.measurement import Figures, find_number, get_cpu_seconds, start_clus
 from suites.mount import start_mounts
 
 CLIENT_COUNT = 4000
+WRITER_COUNT = 256
 MOUNT_COUNT = 32
 IDLE_SECONDS = 10  # Two renewals of each lease.
 CALL_COUNT = 1024
@@ -43,6 +44,11 @@ def measure_hdf5_opens(cluster: Cluster) -> float:
     subprocess.run(["mpicc.mpich", "-O2", "-o", program, source, *flags.split()], check=True)
     with start_mounts(cluster, MOUNT_COUNT) as mounts:
         return run_for_numbers(program, CLIENT_COUNT, *(mount / "input.h5" for mount in mounts))[0]
+
+
+def open_files(cluster: Cluster, flags: int, count: int) -> list[File]:
+    with ThreadPoolExecutor(64) as executor:
+        return list(executor.map(lambda _: cluster.connect().open("/log", flags), range(count)))
 
 
 def measure_call_rate(files: list[File], call: Callable[[File], object]) -> float:
@@ -75,16 +81,14 @@ def measure_leases(directory: Path) -> Figures:
         yield "4000_hdf5_opens_s", measure_hdf5_opens(cluster)
         yield from measure_idle_managers(cluster, "no_clients")
 
-        flags = os.O_RDWR | os.O_CREAT | os.O_APPEND
-        with ThreadPoolExecutor(64) as executor:
-            files = list(
-                executor.map(lambda _: cluster.connect().open("/log", flags), range(CLIENT_COUNT))
-            )
-        for count in (1, 32, 1024):
+        files = open_files(cluster, os.O_RDWR | os.O_CREAT | os.O_APPEND, WRITER_COUNT)
+        for count in (1, 32, WRITER_COUNT):
             yield f"locks_per_s_of_{count}", measure_call_rate(files[:count], lock_and_unlock)
             for record_size in (100, 47_008):
                 rate = measure_append_rate(files[:count], record_size)
                 yield f"{record_size}_byte_appends_per_s_of_{count}", rate
+        # Readers connect to no server, which keeps this process within its descriptor limit.
+        files += open_files(cluster, os.O_RDONLY, CLIENT_COUNT - WRITER_COUNT)
         for file in files:
             file.flock(fcntl.LOCK_SH)
         yield from measure_idle_managers(cluster, "4000_idle_clients")
