@@ -164,7 +164,7 @@ Task<StatusOr<LeaseId>> LeaseAuthority::create_lease() {
   if (leases_.size() >= kMaxLeaseCount) {
     co_return make_error(EUSERS, "the cluster has its limit of {} leases", kMaxLeaseCount);
   }
-  const LeaseId id = runtime_.random.generate_uint64() | 1U;
+  const LeaseId id = store_.generate_lease_id(runtime_.random);
   const Status status = co_await store_.add_lease(id, lease_duration_);
   if (!status.ok()) {
     tasks_.spawn(end_lease(id));

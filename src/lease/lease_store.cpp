@@ -9,18 +9,42 @@ namespace ldfs {
 namespace {
 
 constexpr const char* kTermKey = "leases/term";
-constexpr const char* kLeaseKeyPrefix = "leases/lease/";
+constexpr const char* kBlockKeyPrefix = "leases/block/";
 constexpr uint32_t kPageSize = 1024;
 constexpr size_t kMaxCachedKeys = 4096;
 
-std::string make_lease_key(LeaseId lease) {
-  return fmt::format("{}{:016x}", kLeaseKeyPrefix, lease);
+constexpr unsigned kBlockShift = 52;
+constexpr uint64_t kLeasesPerBlock = 64;
+
+struct StoredLease {
+  LeaseId id = 0;
+  Duration duration{};
+};
+using LeaseBlock = std::vector<StoredLease>;
+
+std::string make_block_key(LeaseId lease) {
+  return fmt::format("{}{:016x}", kBlockKeyPrefix, lease >> kBlockShift);
+}
+
+// Removes the lease if `duration` is empty.
+Status write_lease(StoreView& view, LeaseId lease, std::optional<Duration> duration) {
+  const std::string key = make_block_key(lease);
+  auto block = read_stored_value<LeaseBlock>(view, key);
+  LDFS_RETURN_IF_ERROR(block.status());
+  std::erase_if(block->value, [&](const StoredLease& stored) { return stored.id == lease; });
+  if (duration) block->value.push_back({lease, *duration});
+  if (block->value.empty()) {
+    view.remove_key(key);
+  } else {
+    view.put_key(key, encode_stored_value(block->value));
+  }
+  return OkStatus();
 }
 
 }  // namespace
 
 Transaction::Put make_placeholder_lease() {
-  return {make_lease_key(0), encode_stored_value(Duration())};
+  return {make_block_key(0), encode_stored_value(LeaseBlock(1))};
 }
 
 LeaseStore::LeaseStore(Clock& clock, KeyValueStore& store, TermId term)
@@ -36,13 +60,13 @@ Task<StatusOr<std::map<LeaseId, Duration>>> LeaseStore::start_term() {
     view.put_key(kTermKey, encode_stored_value(term_));
     return OkStatus();
   }));
-  const auto pairs = co_await read_numbered_keys(kLeaseKeyPrefix);
+  const auto pairs = co_await read_numbered_keys(kBlockKeyPrefix);
   LDFS_CO_RETURN_IF_ERROR(pairs.status());
   std::map<LeaseId, Duration> durations;
-  for (const auto& [lease, pair] : *pairs) {
-    const StatusOr<Duration> duration = decode_stored_value<Duration>(pair.key, pair.value);
-    LDFS_CO_RETURN_IF_ERROR(duration.status());
-    durations[lease] = *duration;
+  for (const auto& [number, pair] : *pairs) {
+    const StatusOr<LeaseBlock> block = decode_stored_value<LeaseBlock>(pair.key, pair.value);
+    LDFS_CO_RETURN_IF_ERROR(block.status());
+    for (const auto& [lease, duration] : *block) durations[lease] = duration;
   }
   co_return durations;
 }
@@ -51,18 +75,17 @@ Task<Status> LeaseStore::confirm_term() {
   return run_in_term([](StoreView& /*view*/) { return OkStatus(); });
 }
 
+LeaseId LeaseStore::generate_lease_id(Random& random) {
+  const uint64_t block_number = generated_id_count_++ / kLeasesPerBlock;
+  return (block_number << kBlockShift) | (random.generate_uint64() >> (64 - kBlockShift)) | 1U;
+}
+
 Task<Status> LeaseStore::add_lease(LeaseId lease, Duration duration) {
-  return run_in_term([=](StoreView& view) {
-    view.put_key(make_lease_key(lease), encode_stored_value(duration));
-    return OkStatus();
-  });
+  return run_in_term([=](StoreView& view) { return write_lease(view, lease, duration); });
 }
 
 Task<Status> LeaseStore::remove_lease(LeaseId lease) {
-  return run_in_term([=](StoreView& view) {
-    view.remove_key(make_lease_key(lease));
-    return OkStatus();
-  });
+  return run_in_term([=](StoreView& view) { return write_lease(view, lease, std::nullopt); });
 }
 
 Task<StatusOr<std::vector<InodeId>>> LeaseStore::list_unlinked_files() {

@@ -5,6 +5,7 @@
 #include "common/interval_set.h"
 #include "namespace/transaction_batcher.h"
 #include "protocol/lease_messages.h"
+#include "runtime/runtime.h"
 
 namespace ldfs {
 
@@ -27,6 +28,8 @@ class LeaseStore {
   // Ends the previous term, and returns the duration of each lease.
   Task<StatusOr<std::map<LeaseId, Duration>>> start_term();
   Task<Status> confirm_term();
+  // Consecutive leases share a key, so that the start of a job writes few keys.
+  LeaseId generate_lease_id(Random& random);
   Task<Status> add_lease(LeaseId lease, Duration duration);
   Task<Status> remove_lease(LeaseId lease);
 
@@ -42,6 +45,7 @@ class LeaseStore {
 
   Clock& clock_;
   TermId term_;
+  uint64_t generated_id_count_ = 0;
   bool is_superseded_ = false;
   TimePoint confirmation_time_;
   TransactionBatcher batcher_;
