@@ -59,3 +59,22 @@ group may need them to become writable.
 - A leader that was cut off from etcd kept renewing leases that its successor was about to expire. It now sends its
   clients away after an eighth of a lease.
 - `ldfs manager recover` forgets all leases, so it stores one that nobody reclaims, which forces a whole grace period.
+- `ldfs bench` exited without ending its leases, and each removal of its file then took 20 s. `exit` now ends them.
+
+## Cost
+
+An idle 32-core machine, 4 servers and 3 managers, three alternating runs. The reference is the same commit with lease
+requests and ordered pieces disabled. Medians and ranges, in seconds:
+
+| Measure | Reference | With leases |
+|---|---|---|
+| 2 GiB checkpoint of 256 writers on tmpfs (12 values) | 0.89 (0.65-1.44) | 0.77 (0.65-1.24) |
+| 4,000 clients open, write a byte and close (9 values) | 1.12 (0.90-1.41) | 1.28 (1.07-1.83) |
+| 4,000 processes on 32 mounts open one HDF5 file | | 0.74 (0.74-0.95) |
+
+The opens pay for two more requests for each client, and each lease had its own etcd key. Now 64 leases share a key:
+4,000 opens, 64 at a time, made 2,402 puts of all kinds, where the leases alone had needed 4,000. The gain in time was not
+measured. Not tried: creating the lease in the request and transaction of the open.
+
+On a loaded machine, 4,000 idle clients with a lock each raised the three managers' CPU time from 0.075 to 0.13 cores.
+etcd's puts stayed at 12 a second. The leader confirms its term with one read a second, whatever the number of leases.
