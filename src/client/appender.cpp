@@ -17,12 +17,12 @@ Task<Status> Appender::append(const Capability& capability, std::string_view dat
   const size_t stripe_size = capability.layout.stripe_size;
   for (size_t position = 0; position < data.size(); position += stripe_size) {
     LDFS_CO_RETURN_IF_ERROR(co_await append_record(
-        call, make_payload(Buffer::borrow(data.substr(position, stripe_size)))));
+        call, make_payload_view(BufferView::borrow(data.substr(position, stripe_size)))));
   }
   co_return OkStatus();
 }
 
-Task<Status> Appender::append_record(Call& call, Payload record) {
+Task<Status> Appender::append_record(Call& call, PayloadView record) {
   const FileLayout& layout = call.capability.layout;
   for (Backoff backoff;;) {
     const auto snapshot = co_await find_end(call);
@@ -85,12 +85,14 @@ Task<Status> Appender::move_overhang(Call& call, uint64_t offset, Snapshot snaps
     Status status;
     // With this fence the copy conflicts with any data, such as another appender's copy.
     if ((has_conflicted ? target.size : target.truncated_size) <= offset) {
-      status = (co_await send_write(call, {.group = target_group,
-                                           .range = range,
-                                           .fence = target.newest_tombstone,
-                                           .seal = overhang->seal,
-                                           .payload = overhang->payload}))
-                   .status();
+      status =
+          (co_await send_write(
+               call, {.group = target_group,
+                      .range = range,
+                      .fence = target.newest_tombstone,
+                      .seal = overhang->seal,
+                      .payload = {overhang->payload.checksum, BufferView(overhang->payload.data)}}))
+              .status();
     }
     if (status.ok()) {
       status =
@@ -118,7 +120,7 @@ Task<StatusOr<ReadOverhangReply>> Appender::read_overhang(Call& call, ReadOverha
   }
 }
 
-Task<StatusOr<std::optional<uint64_t>>> Appender::send_write(Call& call, WriteRequest request) {
+Task<StatusOr<std::optional<uint64_t>>> Appender::send_write(Call& call, WriteRequestView request) {
   request.capability = call.capability;
   call.options.timeout = call.deadline - router_.get_clock().now();
   return writer_.write_conditionally(std::move(request), call.options);

@@ -23,13 +23,13 @@ class Appender {
     TimePoint deadline;
   };
 
-  Task<Status> append_record(Call& call, Payload record);
+  Task<Status> append_record(Call& call, PayloadView record);
   // Returns the size at which to append, once there is no overhang.
   Task<SizeQuerier::Result> find_end(Call& call);
   // Moves the overhang at `offset`, if there is one, to its stripe.
   Task<Status> move_overhang(Call& call, uint64_t offset, Snapshot snapshot);
   Task<StatusOr<ReadOverhangReply>> read_overhang(Call& call, ReadOverhangRequest request);
-  Task<StatusOr<std::optional<uint64_t>>> send_write(Call& call, WriteRequest request);
+  Task<StatusOr<std::optional<uint64_t>>> send_write(Call& call, WriteRequestView request);
   Task<> wait_for(const Call& call, Duration delay);
 
   Router& router_;

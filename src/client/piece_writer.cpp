@@ -23,7 +23,7 @@ Status WriteCall::check_caller() const {
   return make_error(ECANCELED, "the calling process has exited");
 }
 
-PieceWriter::PieceWriter(Router& router, const WriteCall& call, WriteRequest request)
+PieceWriter::PieceWriter(Router& router, const WriteCall& call, WriteRequestView request)
     : router_(router),
       clock_(router.get_clock()),
       call_(call),
@@ -34,7 +34,7 @@ Task<Status> PieceWriter::write_piece() {
   while (true) {
     LDFS_CO_RETURN_IF_ERROR(co_await route_.wait_for_primary());
     LDFS_CO_RETURN_IF_ERROR(call_.check_caller());
-    WriteRequest attempt = prepare_attempt();
+    WriteRequestView attempt = prepare_attempt();
     const Duration elapsed_at_send = attempt.elapsed;
     const StatusOr<WriteReply> reply = co_await route_.send_attempt(std::move(attempt));
     if (!reply.ok()) {
@@ -49,12 +49,12 @@ Task<Status> PieceWriter::write_piece() {
   }
 }
 
-WriteRequest PieceWriter::prepare_attempt() {
+WriteRequestView PieceWriter::prepare_attempt() {
   if (conflict_connection_ && conflict_connection_ != route_.get_connection()) {
     ticket_.reset();
     is_resent_ = true;
   }
-  WriteRequest attempt = request_;
+  WriteRequestView attempt = request_;
   attempt.low_water_mark = call_.low_water_mark;
   attempt.elapsed = clock_.now() - call_.start_time;
   if (ticket_) {

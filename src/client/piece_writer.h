@@ -21,7 +21,7 @@ struct WriteCall {
 class PieceWriter {
  public:
   // `request` has the piece's target, request number, fence and payload, which never change.
-  PieceWriter(Router& router, const WriteCall& call, WriteRequest request);
+  PieceWriter(Router& router, const WriteCall& call, WriteRequestView request);
 
   // A conflict fails a conditional request with EEXIST.
   Task<Status> write_piece();
@@ -35,7 +35,7 @@ class PieceWriter {
     TimePoint expiry_time;  // An upper bound.
   };
 
-  WriteRequest prepare_attempt();
+  WriteRequestView prepare_attempt();
   bool stage_payload();
   Status handle_conflict(const Conflict& conflict, Duration elapsed_at_send);
   Task<Status> handle_failure(Status error);
@@ -45,7 +45,7 @@ class PieceWriter {
   Router& router_;
   Clock& clock_;
   const WriteCall& call_;
-  WriteRequest request_;
+  WriteRequestView request_;
   RoutedRequest route_;
   std::optional<HeldTicket> ticket_;
   std::shared_ptr<Connection> conflict_connection_;  // On which the last conflict arrived.

@@ -41,7 +41,7 @@ PieceList::PieceList(const FileLayout& layout, std::span<const IoRange> ranges)
   }
 }
 
-Buffer PieceList::gather_bytes(size_t index) const {
+BufferView PieceList::gather_bytes(size_t index) const {
   const char* end = nullptr;
   size_t size = 0;
   bool is_contiguous = true;
@@ -50,13 +50,13 @@ Buffer PieceList::gather_bytes(size_t index) const {
     end = part.bytes.data() + part.bytes.size();
     size += part.bytes.size();
   });
-  if (is_contiguous) return Buffer::borrow({end - size, size});
+  if (is_contiguous) return BufferView::borrow({end - size, size});
   Buffer bytes = Buffer::allocate(size);
   char* output = bytes.data();
   visit_memory(index, [&](const IoRange& part) {
     output = std::copy_n(part.bytes.data(), part.bytes.size(), output);
   });
-  return bytes;
+  return BufferView(std::move(bytes));
 }
 
 size_t PieceList::get_window_size(uint64_t window_bytes) const {

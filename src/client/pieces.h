@@ -33,7 +33,7 @@ class PieceList {
     }
   }
   // Returns the bytes of the piece, which are borrowed if they are contiguous in memory.
-  Buffer gather_bytes(size_t index) const;
+  BufferView gather_bytes(size_t index) const;
   // Returns how many pieces may be in flight at once.
   size_t get_window_size(uint64_t window_bytes) const;
 

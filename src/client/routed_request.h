@@ -34,7 +34,9 @@ class RoutedRequest {
     state_.is_in_flight = true;
     state_.misrouted_time.reset();
     is_answered_ = false;
-    const absl::Cleanup cleanup = [this] { finish_attempt(std::is_same_v<Request, WriteRequest>); };
+    const absl::Cleanup cleanup = [this] {
+      finish_attempt(std::is_same_v<Request, WriteRequestView>);
+    };
     auto reply =
         co_await connection_->call(std::move(request), timeout, Destination::make(get_server()));
     is_answered_ =

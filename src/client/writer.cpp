@@ -26,21 +26,21 @@ Task<Status> Writer::extend(const Capability& capability, uint64_t size, IoOptio
     const auto snapshot = co_await sizes_.query_size(capability, deadline);
     if (!snapshot.ok() || (*snapshot)->size >= size) co_return snapshot.status();
     options.timeout = deadline - clock.now();
-    const Status status =
-        (co_await write_conditionally({.capability = capability,
-                                       .group = group,
-                                       .range = {size - 1, size},
-                                       .fence = (*snapshot)->groups[group].newest_tombstone,
-                                       .payload = make_payload(Buffer::borrow({&kZero, 1}))},
-                                      options))
-            .status();
+    const Status status = (co_await write_conditionally(
+                               {.capability = capability,
+                                .group = group,
+                                .range = {size - 1, size},
+                                .fence = (*snapshot)->groups[group].newest_tombstone,
+                                .payload = make_payload_view(BufferView::borrow({&kZero, 1}))},
+                               options))
+                              .status();
     if (get_errno(status) != EEXIST) co_return status;
     const TimePoint now = clock.now();
     co_await sleep_for(clock, std::clamp(deadline - now, 0ns, backoff.record_attempt(now)));
   }
 }
 
-Task<StatusOr<std::optional<uint64_t>>> Writer::write_conditionally(WriteRequest request,
+Task<StatusOr<std::optional<uint64_t>>> Writer::write_conditionally(WriteRequestView request,
                                                                     IoOptions options) {
   const WriteCall call{router_.get_clock().now(), std::move(options), low_water_mark_};
   const bool has_size_condition = request.size_condition.has_value();
@@ -98,25 +98,26 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
   co_return co_await run_in_window(
       router_.get_clock(), piece_count, modification.is_ordered ? 1 : window_size,
       [&](size_t index) {
-        WriteRequest request{.capability = modification.capability,
-                             .group = get_group(index),
-                             .range = is_truncate
-                                          ? ByteRange{modification.truncated_size, kMaxFileSize}
-                                          : pieces.get_bounds(index),
-                             .is_truncate = is_truncate,
-                             .request_number = first_number + index,
-                             .fence = fences[index]};
+        WriteRequestView request{.capability = modification.capability,
+                                 .group = get_group(index),
+                                 .range = is_truncate
+                                              ? ByteRange{modification.truncated_size, kMaxFileSize}
+                                              : pieces.get_bounds(index),
+                                 .is_truncate = is_truncate,
+                                 .request_number = first_number + index,
+                                 .fence = fences[index]};
         return write_piece(call, std::move(request), pieces, index);
       });
 }
 
-Task<Status> Writer::write_piece(const WriteCall& call, WriteRequest request,
+Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request,
                                  const PieceList& pieces, size_t index) {
   const IoLoops::Call io_call(request.is_truncate ? nullptr : router_.get_options().io_loops);
   if (!request.is_truncate) {
     request.range_table = pieces.get_ranges(index).get_table();
-    co_await io_call.run_work(request.range.size(),
-                              [&] { request.payload = make_payload(pieces.gather_bytes(index)); });
+    co_await io_call.run_work(request.range.size(), [&] {
+      request.payload = make_payload_view(pieces.gather_bytes(index));
+    });
   }
   PieceWriter writer(router_, call, std::move(request));
   co_return co_await writer.write_piece();

@@ -21,7 +21,7 @@ class Writer {
   Task<Status> extend(const Capability& capability, uint64_t size, IoOptions options);
   // Sends one piece or one group's truncate, which fails with EEXIST on a conflict. Returns
   // WriteReply::append_offset.
-  Task<StatusOr<std::optional<uint64_t>>> write_conditionally(WriteRequest request,
+  Task<StatusOr<std::optional<uint64_t>>> write_conditionally(WriteRequestView request,
                                                               IoOptions options);
 
  private:
@@ -38,7 +38,7 @@ class Writer {
   uint64_t reserve_numbers(size_t count);
   void release_numbers(uint64_t first_number);
   Task<Status> apply_modification(Modification modification, IoOptions options);
-  Task<Status> write_piece(const WriteCall& call, WriteRequest request, const PieceList& pieces,
+  Task<Status> write_piece(const WriteCall& call, WriteRequestView request, const PieceList& pieces,
                            size_t index);
 
   Router& router_;

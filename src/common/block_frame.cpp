@@ -8,21 +8,21 @@ namespace {
 
 constexpr std::array<char, 8> kMagic = {'l', 'd', 'f', 's', 'f', 'r', 'm', '1'};
 
+template <typename Body>
 struct StoredFrame {
   std::array<char, 8> magic{};
   uint64_t offset = 0;
   uint32_t checksum = 0;  // Of `body`.
-  Buffer body;
+  Body body;
 };
 
 }  // namespace
 
 Buffer encode_block_frame(std::string_view body, uint64_t offset) {
-  const std::string bytes =
-      encode(StoredFrame{kMagic, offset, compute_crc32c(body), Buffer::borrow(body)});
-  const std::array parts{Buffer::borrow(bytes), get_block_padding(bytes.size())};
-  Buffer frame = Buffer::allocate_aligned(get_total_size(parts));
-  concatenate_buffers(parts, frame.data());
+  const std::string bytes = encode(
+      StoredFrame<BufferView>{kMagic, offset, compute_crc32c(body), BufferView::borrow(body)});
+  Buffer frame = Buffer::allocate_aligned(bytes.size() + get_block_padding(bytes.size()).size());
+  std::ranges::fill(frame.span().subspan(bytes.copy(frame.data(), bytes.size())), '\0');
   return frame;
 }
 
@@ -30,7 +30,7 @@ std::vector<BlockFrame> find_block_frames(const Buffer& contents) {
   std::vector<BlockFrame> frames;
   for (uint64_t offset = 0; offset < contents.size();) {
     Decoder decoder(contents.slice(offset, contents.size() - offset));
-    StoredFrame frame;
+    StoredFrame<Buffer> frame;
     if (!decoder.read(frame) || frame.magic != kMagic || frame.offset != offset ||
         frame.checksum != compute_crc32c(frame.body.view())) {
       offset += kBlockSize;

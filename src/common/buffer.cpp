@@ -1,7 +1,7 @@
 #include "common/buffer.h"
 
 #include <algorithm>
-#include <array>
+#include <string>
 
 #include "common/buffer_pool.h"
 #include "common/status.h"
@@ -19,12 +19,8 @@ Buffer Buffer::allocate_aligned(size_t size) { return {allocate_block(size), siz
 
 Buffer Buffer::copy_from(std::string_view bytes) {
   Buffer buffer = allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  bytes.copy(buffer.data(), bytes.size());
   return buffer;
-}
-
-Buffer Buffer::borrow(std::string_view bytes) {
-  return {{std::shared_ptr<void>(), const_cast<char*>(bytes.data())}, bytes.size()};
 }
 
 Buffer Buffer::slice(size_t offset, size_t length) const {
@@ -33,9 +29,27 @@ Buffer Buffer::slice(size_t offset, size_t length) const {
   return {std::shared_ptr<char>(data_, data_.get() + offset), length};
 }
 
+BufferView BufferView::borrow(std::string_view bytes) {
+  BufferView result;
+  result.data_ = {std::shared_ptr<void>(), bytes.data()};
+  result.size_ = bytes.size();
+  return result;
+}
+
+void BufferView::remove_prefix(size_t length) {
+  LDFS_CHECK(length <= size(), "length={} size={}", length, size());
+  size_ = size() - length;
+  if (size_ == 0) {
+    data_.reset();
+  } else {
+    data_ = {data_, data_.get() + length};
+  }
+}
+
 Buffer get_block_padding(size_t size) {
-  static constexpr std::array<char, kBlockSize> kZeros{};
-  return Buffer::borrow({kZeros.data(), -size % kBlockSize});
+  // One for each thread, so that the loops do not contend for its reference count.
+  thread_local const Buffer kZeros = Buffer::copy_from(std::string(kBlockSize, '\0'));
+  return kZeros.slice(0, -size % kBlockSize);
 }
 
 size_t get_total_size(std::span<const Buffer> buffers) {

@@ -11,8 +11,8 @@ namespace ldfs {
 // The alignment of memory, offsets and lengths that O_DIRECT needs.
 inline constexpr size_t kBlockSize = 4096;
 
-// A reference-counted view of bytes. Copies and slices share the storage, so fill a buffer before
-// sharing it. The last reference may be dropped on any thread.
+// Owns its bytes by reference counting. Copies and slices share the storage, so fill a buffer
+// before sharing it. The last reference may be dropped on any thread.
 class Buffer {
  public:
   Buffer() = default;
@@ -22,8 +22,6 @@ class Buffer {
   // As allocate(), at an address that is a multiple of kBlockSize.
   static Buffer allocate_aligned(size_t size);
   static Buffer copy_from(std::string_view bytes);
-  // Refers to bytes that the caller keeps valid for as long as any copy is read. Not writable.
-  static Buffer borrow(std::string_view bytes);
 
   char* data() { return data_.get(); }
   const char* data() const { return data_.get(); }
@@ -37,9 +35,33 @@ class Buffer {
   bool operator==(const Buffer& other) const { return view() == other.view(); }
 
  private:
+  friend class BufferView;
+
   Buffer(std::shared_ptr<char> data, size_t size) : data_(std::move(data)), size_(size) {}
 
   std::shared_ptr<char> data_;
+  size_t size_ = 0;
+};
+
+// Read-only bytes that may be borrowed. It can be encoded and sent, but does not convert to a
+// Buffer, so no code that keeps a Buffer can get borrowed memory.
+class BufferView {
+ public:
+  BufferView() = default;
+  // Keeps the storage of `buffer` alive.
+  explicit BufferView(Buffer buffer) : data_(std::move(buffer.data_)), size_(buffer.size_) {}
+  // The caller keeps `bytes` valid for as long as any copy of the result is read.
+  static BufferView borrow(std::string_view bytes);
+
+  size_t size() const { return data_ ? size_ : 0; }
+  bool empty() const { return size() == 0; }
+  std::string_view view() const { return {data_.get(), size()}; }
+
+  // Releases the storage if no byte remains.
+  void remove_prefix(size_t length);
+
+ private:
+  std::shared_ptr<const char> data_;
   size_t size_ = 0;
 };
 

@@ -21,4 +21,8 @@ Payload make_payload(Buffer data) {
   return {checksum, std::move(data)};
 }
 
+PayloadView make_payload_view(BufferView data) {
+  return {compute_crc32c(data.view()), std::move(data)};
+}
+
 }  // namespace ldfs

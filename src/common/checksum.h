@@ -18,6 +18,13 @@ struct Payload {
   bool has_valid_checksum() const { return compute_crc32c(data.view()) == checksum; }
 };
 
+// A Payload whose data may be borrowed. It has the same encoding.
+struct PayloadView {
+  uint32_t checksum = 0;
+  BufferView data;
+};
+
 Payload make_payload(Buffer data);
+PayloadView make_payload_view(BufferView data);
 
 }  // namespace ldfs

@@ -27,7 +27,7 @@ template <typename T>
 concept FixedWidth = std::is_arithmetic_v<T> || std::is_enum_v<T> || std::is_same_v<T, Duration>;
 
 // Writes values to a sink that has `append(std::string_view)`, such as std::string. A sink that
-// also has `append(const Buffer&)` receives buffers by reference and can avoid copying them.
+// also has `append(BufferView)` receives buffers as views and can avoid copying them.
 template <typename Sink>
 class Encoder {
  public:
@@ -47,14 +47,8 @@ class Encoder {
     sink_.append(std::string_view(text));
   }
 
-  void write(const Buffer& buffer) {
-    write(static_cast<uint32_t>(buffer.size()));
-    if constexpr (requires { sink_.append(buffer); }) {
-      sink_.append(buffer);
-    } else {
-      sink_.append(buffer.view());
-    }
-  }
+  void write(const Buffer& buffer) { write_buffer(buffer); }
+  void write(const BufferView& buffer) { write_buffer(buffer); }
 
   template <typename T>
   void write(const std::vector<T>& elements) {
@@ -74,6 +68,15 @@ class Encoder {
   }
 
  private:
+  void write_buffer(const auto& buffer) {
+    write(static_cast<uint32_t>(buffer.size()));
+    if constexpr (requires { sink_.append(BufferView()); }) {
+      sink_.append(BufferView(buffer));
+    } else {
+      sink_.append(buffer.view());
+    }
+  }
+
   Sink& sink_;
 };
 

@@ -85,7 +85,8 @@ enum class PayloadSource : uint8_t {
 };
 
 // One attempt of a piece, or of a truncate on one group.
-struct WriteRequest {
+template <typename PayloadType>
+struct BasicWriteRequest {
   static constexpr MessageType kType = MessageType::kWrite;
   using Reply = WriteReply;
 
@@ -113,8 +114,12 @@ struct WriteRequest {
   std::optional<OverhangSeal> seal;  // If the payload is that of a ReadOverhangReply.
   // If not empty, the piece is a RangeList with the bounds `range`.
   RangeTable range_table;
-  Payload payload;
+  PayloadType payload;
 };
+
+using WriteRequest = BasicWriteRequest<Payload>;
+// What a client sends, without a copy of the application's memory.
+using WriteRequestView = BasicWriteRequest<PayloadView>;
 
 // Gives a backup the payload of a piece ahead of the primary's order. It has no reply; a backup
 // that lacks the payload gets it from the primary.

@@ -119,7 +119,8 @@ Task<StatusOr<ReadOverhangReply>> ReadService::read_overhang(Session& session,
   for (const ReadFragment& fragment : result->reply.fragments)
     bytes += fragment.payload.data.view();
   result->reservation->set_reply_size(bytes.size());
-  ReadOverhangReply reply{result->reply.file_size.newest_tombstone, {}, {0, Buffer::borrow(bytes)}};
+  ReadOverhangReply reply{
+      result->reply.file_size.newest_tombstone, {}, {0, Buffer::copy_from(bytes)}};
   reply.seal = seal_overhang(cluster_key, layout.inode, offset,
                              context_.runtime.random.generate_uint64(), reply.payload);
   co_return reply;

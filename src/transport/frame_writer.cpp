@@ -22,7 +22,7 @@ FrameWriter::FrameSink::FrameSink(FrameWriter& writer)
   writer.copied_bytes_.append(sizeof(FrameHeader), '\0');
 }
 
-void FrameWriter::FrameSink::append(const Buffer& buffer) {
+void FrameWriter::FrameSink::append(BufferView buffer) {
   if (buffer.size() < kMinReferencedSize) {
     append(buffer.view());
     return;
@@ -30,7 +30,7 @@ void FrameWriter::FrameSink::append(const Buffer& buffer) {
   Encoder(encoded_ranges_)
       .write(UncheckedRange{get_body_size(), static_cast<uint32_t>(buffer.size())});
   referenced_size_ += buffer.size();
-  finish_segment(buffer);
+  finish_segment(std::move(buffer));
 }
 
 void FrameWriter::FrameSink::finish_frame(MessageType type, uint32_t request_id,
@@ -50,7 +50,7 @@ uint32_t FrameWriter::FrameSink::get_body_size() const {
   return writer_.copied_bytes_.size() - header_offset_ - sizeof(FrameHeader) + referenced_size_;
 }
 
-void FrameWriter::FrameSink::finish_segment(Buffer buffer) {
+void FrameWriter::FrameSink::finish_segment(BufferView buffer) {
   const size_t end_offset = writer_.copied_bytes_.size();
   writer_.append_segment({end_offset - segment_offset_, std::move(buffer)});
   segment_offset_ = end_offset;
@@ -103,8 +103,7 @@ void FrameWriter::consume_bytes(size_t size) {
     size -= from_copy + from_buffer;
     copied_size -= from_copy;
     copied_offset_ += from_copy;
-    const size_t unsent_size = buffer.size() - from_buffer;
-    buffer = unsent_size == 0 ? Buffer() : buffer.slice(from_buffer, unsent_size);
+    buffer.remove_prefix(from_buffer);
     if (copied_size == 0 && buffer.empty()) ++segment_index_;
   }
   // Dropping the sent prefix only when it is at least half keeps the total cost linear.

@@ -30,7 +30,7 @@ class FrameWriter {
   // The next `copied_size` bytes of `copied_bytes_`, followed by `buffer`.
   struct Segment {
     size_t copied_size = 0;
-    Buffer buffer;
+    BufferView buffer;
   };
 
   class FrameSink {
@@ -38,12 +38,12 @@ class FrameWriter {
     explicit FrameSink(FrameWriter& writer);
 
     void append(std::string_view bytes) { writer_.copied_bytes_.append(bytes); }
-    void append(const Buffer& buffer);
+    void append(BufferView buffer);
     void finish_frame(MessageType type, uint32_t request_id, Destination destination);
 
    private:
     uint32_t get_body_size() const;
-    void finish_segment(Buffer buffer);
+    void finish_segment(BufferView buffer);
 
     FrameWriter& writer_;
     size_t header_offset_;   // In `copied_bytes_`.

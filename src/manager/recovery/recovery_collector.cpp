@@ -72,7 +72,7 @@ void RecoveryCollector::accept_connection(std::shared_ptr<Connection> connection
 Task<Status> RecoveryCollector::read_report(Source& source) {
   const StatusOr<std::string> bytes = co_await read_data(source, std::nullopt);
   LDFS_CO_RETURN_IF_ERROR(bytes.status());
-  StatusOr<RecoveryReport> report = decode<RecoveryReport>(Buffer::borrow(*bytes));
+  StatusOr<RecoveryReport> report = decode<RecoveryReport>(*bytes);
   LDFS_CO_RETURN_IF_ERROR(report.status());
 
   const auto& [name, shard_index, shard_count, store_id] = source.offer.value();
@@ -107,7 +107,7 @@ Task<Status> RecoveryCollector::read_newest_copy() {
     if (get_errno(bytes.status()) != EIO)
       LDFS_CO_RETURN_IF_ERROR(add_context(bytes.status(), name));
     std::erase(source->copies, id);
-    auto image = bytes.ok() ? decode_namespace_copy(Buffer::borrow(*bytes)) : std::nullopt;
+    auto image = bytes.ok() ? decode_namespace_copy(Buffer::copy_from(*bytes)) : std::nullopt;
     if (!image) {
       log_warning("the copy of the namespace on server {:?} is damaged", name);
     } else if (!state_.image || id > image_id_ ||

@@ -23,6 +23,25 @@ void check_random_allocations(uint32_t seed) {
   }
 }
 
+static_assert(!std::is_constructible_v<Buffer, BufferView>);
+
+TEST(BufferViewTest, BorrowsWithoutCopying) {
+  const std::string_view bytes = "abcdef";
+  BufferView view = BufferView::borrow(bytes);
+  view.remove_prefix(2);
+  EXPECT_EQ(&view.view().front(), &bytes[2]);
+  EXPECT_EQ(view.size(), 4U);
+}
+
+TEST(BufferViewTest, KeepsTheStorageOfABuffer) {
+  BufferView view(Buffer::copy_from("abcdef"));
+  const Buffer other = Buffer::copy_from("uvwxyz");
+  view.remove_prefix(2);
+  EXPECT_EQ(view.view(), "cdef");
+  view.remove_prefix(4);
+  EXPECT_TRUE(view.empty());
+}
+
 TEST(BufferTest, ConcurrentAllocationsAreAlignedAndDisjoint) {
   const std::jthread other(check_random_allocations, 1);
   check_random_allocations(2);

@@ -52,10 +52,18 @@ TEST_P(FrameRelayTest, ReportsReset) {
   EXPECT_TRUE(connection->is_closed());
 }
 
+struct HeldRequestView {
+  static constexpr MessageType kType = HeldRequest::kType;
+
+  BufferView data;
+};
+
 TEST_P(FrameRelayTest, ReadsNoBorrowedBufferAfterClose) {
   ASSERT_EQ(call_echo(connection), OkStatus());
   std::string bytes(64 * kKiB, 'x');
-  for (size_t index = 0; index < 500; ++index) connection->send(HeldRequest{Buffer::borrow(bytes)});
+  for (size_t index = 0; index < 500; ++index) {
+    connection->send(HeldRequestView{BufferView::borrow(bytes)});
+  }
   ASSERT_TRUE(run_until([&] { return !held_frames.empty(); }));
   connection->close();
   std::ranges::fill(bytes, 'y');
