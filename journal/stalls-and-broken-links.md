@@ -48,3 +48,21 @@ full queues.
 - Heartbeats every 20 ms took a sixth of the manager's core for 32 servers, so their rate is capped.
 - The new oscillation check found that a recovered target table listed all members of a moving group as
   targets. The group then gained and dropped one every 100 ms, until the table was balanced 2 s later.
+
+## `ESTALE` without a failure
+
+Every resend made a piece late, and a late piece fails if it overlaps a younger call. Once primaries moved
+in a healthy cluster, concurrent overlapping writers therefore failed. P1 to P8 rest on fences, tickets
+and the applied table; lateness only decides whether a retry may win against a concurrent call.
+
+| Option | Verdict |
+|---|---|
+| A redirection never makes a piece late | A server that resumes after a long pause redirects too, and the old write would then replace a newer one. |
+| Only a redirection after 2 s of silence does | Chosen, but not enough: the client reset a silent or slow former primary within 100 ms, so no redirection arrived. |
+| Groups with recent conflicts do not move | A reset for one group makes the pieces of all groups on that connection late. The busiest groups could never leave a slow server. |
+| Always wait 2 s for the former primary | Undoes the fast failover for checkpoints, which never conflict. |
+| Wait for a live one, and for a silent one only after a recent conflict | Chosen. Overlapping writers wait 2 s for a server that has really failed, as they did before the fast failover. |
+| Resend at once, keep the old attempt open, and await its answer only on a conflict | Would also cover a session's first conflict. Not built: the old connection may still be reading the caller's buffer. |
+
+What remains is a session's first conflict in a minute, if it falls into a silence of over 125 ms. A server also
+counted as silent from the moment at which a keepalive was sent; it now gets 50 ms to answer.

@@ -265,6 +265,30 @@ TEST_P(PrimaryChangeTest, W7_RedirectedWriteFailsWithEstale) {
   EXPECT_TRUE(is_stored(b));
 }
 
+TEST_P(WriteOrderingTest, W7_WriteThatAFailedPrimaryRedirectsFailsWithEstale) {
+  const ClientFile file_a = open_file();
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
+  const Mutation a = start_write(file_a);
+  wait_until_held(attempt);
+  file_a.client->pause();  // It would otherwise reset the connection.
+  ServerNode& primary = find_member(0);
+  primary.pause();
+  wait_for_failover(primary);
+  const Mutation b = write_range(open_file());
+  run_for(options_.client.suspicion_timeout);
+  // The former primary stays incomplete, so its role does not return.
+  proxy_->hold_messages({.type = MessageType::kScan}, SIZE_MAX);
+  primary.resume();
+  run_for(1s);
+  attempt.release();
+  run_for(kDeliveryTime);
+  file_a.client->resume();
+
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_EQ(get_probe_count("client.redirected"), 1);
+  EXPECT_TRUE(is_stored(b));
+}
+
 TEST_P(WriteOrderingTest, W8_TicketedAttemptOfFailedCallIsRefused) {
   const ClientFile file_a = open_file();
   HeldMessages& first_attempt = proxy_->hold_messages(match_attempts(file_a));
