@@ -1,5 +1,7 @@
 """FUSE mounts of a cluster. Each mount stands for one compute node."""
 
+import platform
+import re
 import subprocess
 from pathlib import Path
 
@@ -7,6 +9,8 @@ from harness.build import BUILD_DIRECTORY, LDFS_PROGRAM, REPOSITORY_ROOT
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
 APPLICATION_DIRECTORY = REPOSITORY_ROOT / "tests/applications"
+KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
+HAS_SHARED_MAPPINGS = KERNEL_VERSION >= (6, 6)
 
 
 def is_mounted(path: Path) -> bool:
