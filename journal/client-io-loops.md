@@ -38,6 +38,26 @@ of each server is at 85 to 93%: 128 clients with their own connections reach 2,7
 
 One extending writer fell from 95-104 to 79-88 MiB/s. Raising the cached size after each write costs that: without it, 97-107.
 
+## The server's side of one connection
+
+The busy server thread owned the mount's connection and a shard. A server with enough cores now has two loops without a shard,
+which its first clients get. The host took the cores away during two of three runs, so this is one run of each variant; the model
+gave 2,876 and 3,581 next to them. The last five rows each differ from the second.
+
+| Variant | Checkpoint | Restore | Plain |
+|---|--:|--:|--:|
+| Before | 1,485 | 2,131 | 1,124 |
+| Loops without a shard | 1,883 | 2,144 | 710 |
+| Reading 32 KiB of a connection at a time, not 256 KiB (kept) | 1,877 | 2,203 | 1,241 |
+| Checksums of writes on the main loop | 2,017 | 2,157 | 1,335 |
+| The same with one loop for copies and replies, not three | 2,052 | 1,924 | 1,287 |
+| Checksums of writes and reading of requests on the main loop | 2,083 | 2,329 | 1,071 |
+| Two loops for copies and replies (kept) | 2,144 | 2,248 | 1,126 |
+
+No thread is saturated now, and 128 synchronous ranks are limited by the wakeups in each call. 128 separate clients wrote
+2,571 against 2,729, so the new loops may cost them a little. A file without readers now has its cached size raised on the main
+loop, which saves two wakeups; one writer's 82 to 99 MiB/s against 88 does not show a gain.
+
 ## Opening one file from many ranks
 
 | Change | Why |

@@ -58,6 +58,7 @@ Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint star
   std::shared_ptr<OpenInode>& inode = open_inodes_[opened.attributes.layout.inode];
   if (!inode) inode = std::make_shared<OpenInode>(opened.attributes, opened.capability);
   ++inode->handle_count;
+  if (opened.capability.can_read) kernel_cache_.record_reader(opened.attributes.layout.inode);
   inode->is_created = opened.is_created;
   if (opened.capability.can_read && opened.capability.can_write && !inode->page_originals) {
     inode->page_originals.emplace();
@@ -68,7 +69,10 @@ Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint star
 
 void FileSystem::remove_file(uint64_t handle) {
   OpenInode& inode = get_file(handle)->get_inode();
-  if (--inode.handle_count == 0) open_inodes_.erase(inode.attributes.layout.inode);
+  if (--inode.handle_count == 0) {
+    kernel_cache_.record_last_release(inode.attributes.layout.inode);
+    open_inodes_.erase(inode.attributes.layout.inode);
+  }
   files_.erase(handle);
 }
 

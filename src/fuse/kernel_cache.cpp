@@ -86,7 +86,11 @@ Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
   Entry* entry = find_entry(inode);
   if (!entry || entry->min_size >= size) co_return;
   const uint64_t report_count = entry->report_count;
-  co_await notifier_.run(std::bind_front(send_size_notification, device_, inode, size));
+  if (readable_inodes_.contains(inode)) {
+    co_await notifier_.run(std::bind_front(send_size_notification, device_, inode, size));
+  } else {
+    send_size_notification(device_, inode, size);
+  }
   // A reply in the meantime may have lowered the size again.
   entry = find_entry(inode);
   if (entry && entry->report_count == report_count)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 
@@ -44,6 +45,9 @@ class KernelCache {
   // Whether set_size() sent a GETATTR request. Answer it at once with get_last_size().
   bool is_own_thread(pid_t thread_id) const { return thread_id == own_thread_id_; }
 
+  // Call it before the kernel gets a handle that can read.
+  void record_reader(InodeId inode) { readable_inodes_.insert(inode); }
+  void record_last_release(InodeId inode) { readable_inodes_.erase(inode); }
   void record_page_read(InodeId inode);
   // Removes the pages that mappings have read from the page cache, where sendfile could find them.
   Task<> drop_pages(InodeId inode);
@@ -67,7 +71,9 @@ class KernelCache {
   int device_;
   std::atomic<pid_t> own_thread_id_ = -1;
   absl::flat_hash_map<InodeId, Entry> entries_;
-  // A notification locks a page, whose holder may be waiting for the reply to a read.
+  // A notification locks a page, whose holder may be waiting for the reply to a read. So those for
+  // these inodes need another thread.
+  absl::flat_hash_set<InodeId> readable_inodes_;
   WorkerPool notifier_;
 };
 

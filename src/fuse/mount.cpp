@@ -18,7 +18,7 @@ namespace {
 
 constexpr Duration kConnectTimeout = 10s;
 constexpr size_t kCoresPerLoop = 4;
-constexpr size_t kMaxLoopCount = 8;
+constexpr size_t kMaxLoopCount = 7;
 
 void write_to_syslog(LogLevel level, std::string_view message) {
   syslog(level == LogLevel::kInfo ? LOG_INFO : LOG_WARNING, "%.*s",

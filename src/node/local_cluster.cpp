@@ -95,7 +95,9 @@ Status plan_nodes(size_t count, uint16_t port_count, Random& random, std::vector
 uint32_t choose_local_thread_count(const fs::path& directory, uint32_t server_count) {
   size_t total_count = get_core_count() / 2;
   if (!is_on_tmpfs(directory)) total_count = std::min<size_t>(total_count, kDefaultThreadsPerDisk);
-  return choose_thread_count(total_count / server_count, 1);
+  const size_t share = total_count / server_count;
+  // A server with the full number of shards also gets the default threads without a shard.
+  return choose_thread_count(share < kDefaultThreadsPerDisk ? share : 2 * share, 1);
 }
 
 Status add_missing_nodes(const fs::path& directory, LocalClusterOptions options, Random& random) {

@@ -47,8 +47,10 @@ std::string get_server_name(size_t index) { return fmt::format("server-{}", inde
 
 uint32_t choose_thread_count(size_t core_count, size_t disk_count) {
   constexpr size_t kMaxDefaultThreadCount = 16;
-  return std::clamp<size_t>(std::min(core_count, kDefaultThreadsPerDisk * disk_count), 1,
-                            kMaxDefaultThreadCount);
+  constexpr size_t kThreadsWithoutShard = 2;
+  return std::clamp<size_t>(
+      std::min(core_count, (kDefaultThreadsPerDisk * disk_count) + kThreadsWithoutShard), 1,
+      kMaxDefaultThreadCount);
 }
 
 std::string normalize_failure_domain(const std::string& name) {

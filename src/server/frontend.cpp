@@ -71,6 +71,7 @@ void Frontend::add_connection(const std::shared_ptr<Connection>& connection) {
     connection->close_with_error(error);
     return;
   }
+  if (is_client(*connection)) ++own_client_count_;
   const uint64_t id = (++accepted_count_ * loops_.size()) + loop_index_;
   Peer& peer = peers_[id];
   peer.shared =
@@ -86,7 +87,10 @@ void Frontend::close_connection(uint64_t connection_id) {
   if (!peer) return;
   Connection& connection = *peer.mapped().shared->connection;
   connection.close();
-  if (is_client(connection)) --client_count_;
+  if (is_client(connection)) {
+    --client_count_;
+    --own_client_count_;
+  }
   for (Shard* shard : peer.mapped().shards) {
     loops_.send(loop_index_, shard->get_loop_index(),
                 [shard, connection_id] { shard->close_session(connection_id); });

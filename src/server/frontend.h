@@ -28,6 +28,8 @@ class Frontend final : private SharedConnection::Owner {
   void remove_server(ServerId server) { servers_.erase(server); }
   void revoke_credentials(const std::vector<uint64_t>& ids) { acceptor_->revoke_credentials(ids); }
   size_t get_connection_count() const { return peers_.size(); }
+  // Thread-safe.
+  size_t get_own_client_count() const { return own_client_count_; }
 
  private:
   struct LocalServer {
@@ -62,6 +64,7 @@ class Frontend final : private SharedConnection::Owner {
   size_t loop_index_;
   Runtime runtime_;
   std::atomic<uint64_t>& client_count_;
+  std::atomic<size_t> own_client_count_ = 0;
   RevocationHandler on_revocations_;
   uint64_t max_client_count_;
   std::optional<uint64_t> max_held_bytes_;  // Of one server, if there are several.

@@ -11,6 +11,10 @@
 namespace ldfs {
 namespace {
 
+constexpr size_t kMaxPreferredClientCount = 4;  // For each loop without a shard.
+// A frontend counts a client only after its handshake, which normally takes less than this.
+constexpr Duration kHandshakeDuration = 20ms;
+
 // Adds each number in `part` to the same one in `total`.
 template <typename T>
 void add_fields(T& total, const T& part) {
@@ -39,7 +43,12 @@ class Server::Implementation final : private DiskServer::Host {
     for (size_t index = 0; index < loops.size(); ++index)
       frontends_.emplace_back(loops, index, options, disks.size(), client_count_,
                               std::bind_front(&Implementation::sync_revocations, this, index));
+    for (size_t index = 0; index < loops.size(); ++index)
+      shardless_loops_[index] = TimePoint::min();
     for (const DiskDirectories& directories : disks) {
+      for (const ShardDirectory& shard : directories.value_or(std::vector<ShardDirectory>())) {
+        shardless_loops_.erase(shard.loop_index);
+      }
       ServerOptions disk_options = options;
       disk_options.name = get_disk_server_name(options.name, disks_.size());
       disks_.emplace_back(loops, static_cast<Host&>(*this), directories, std::move(disk_options));
@@ -118,13 +127,22 @@ class Server::Implementation final : private DiskServer::Host {
     }
   }
 
-  // A connection to one shard goes to that shard's loop, so that its frames cross no queue. The
-  // others go to each loop in turn, from the last, since the first loops have the most shards.
+  // A connection to one shard goes to that shard's loop, so that its frames cross no queue. A
+  // few clients may each send a large part of the load, so they prefer the loops without a shard.
+  // The others go to each loop in turn, from the last, since the first loops have the most shards.
   size_t choose_loop(Destination destination) {
     for (const DiskServer& disk : disks_) {
       if (destination.shard_number != 0 && disk.get_id() == destination.server_number - 1U) {
         const std::vector<Shard*>& shards = disk.get_shards();
         return shards[(destination.shard_number - 1) % shards.size()]->get_loop_index();
+      }
+    }
+    const TimePoint now = loops_.get_runtime(0).clock.now();
+    for (size_t client_count = 0; client_count < kMaxPreferredClientCount; ++client_count) {
+      for (auto& [index, ready_time] : shardless_loops_) {
+        if (now < ready_time || frontends_[index].get_own_client_count() != client_count) continue;
+        ready_time = now + kHandshakeDuration;
+        return index;
       }
     }
     return loops_.size() - 1 - (assigned_stream_count_++ % loops_.size());
@@ -141,7 +159,8 @@ class Server::Implementation final : private DiskServer::Host {
   LoopGroup& loops_;
   std::string listen_address_;
   std::atomic<uint64_t> client_count_ = 0;
-  std::deque<Frontend> frontends_;  // By loop.
+  std::deque<Frontend> frontends_;               // By loop.
+  std::map<size_t, TimePoint> shardless_loops_;  // By index: when it may be preferred again.
   std::deque<DiskServer> disks_;
   StreamDistributor distributor_;
   RevocationList revoked_;
