@@ -68,9 +68,14 @@ announces them.
 | Write the pages | Reverts other nodes' bytes in those pages. |
 | **Write the bytes that differ from a copy of the page as it was read** | Chosen. The copies are in a temporary file, so memory is bounded. |
 
-Linux 7.3 answers `sendfile` from a mapping's pages without a request. We found no way to prevent that: expiring pages would
-make running programs fault forever and still leave a window, and an exact method would make writers wait for mappers. The pages
-are dropped on each `open`, `mmap` and `close`, and by the preload library before the call.
+Linux 7.3 answers `sendfile` from a mapping's pages without a request.
+
+| Option | Result |
+|---|---|
+| Expire the pages | Not built: running programs would fault forever, and a window would remain. |
+| Drop them on each `open`, `mmap` and `close`, and in the preload library | Kept, but a live mapping still gave outdated bytes on the plain mount. We wrongly concluded that nothing more was possible. |
+| Pass only mappings through to a second, hidden mount | Not built. It needs root too, and a backing file for every open. |
+| **A fanotify permission mark on each mapped file** | Chosen. Receiving the event opens the file, which drops its pages. It needs root, and `read` triggers it too. |
 
 ## Signals
 

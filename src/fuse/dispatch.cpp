@@ -32,6 +32,17 @@ void start_operation(fuse_req_t request, Arguments... arguments) {
       run_operation<kOperation>(request, std::move(arguments)...));
 }
 
+// Answers an OPEN or OPENDIR request if the SpliceGuard made it.
+bool try_open_for_guard(fuse_req_t request) {
+  if (!get_file_system(request).get_splice_guard().is_own_thread(fuse_req_ctx(request)->pid))
+    return false;
+  fuse_file_info file{};
+  file.fh = SpliceGuard::kOwnHandle;
+  file.direct_io = 1;
+  fuse_reply_open(request, &file);
+  return true;
+}
+
 template <int kErrorNumber, typename... Arguments>
 void reply_with_error(fuse_req_t request, Arguments... /*arguments*/) {
   fuse_reply_err(request, kErrorNumber);
@@ -87,7 +98,7 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
                                   flags);
   };
   operations.opendir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
-    start_operation<serve_opendir>(request, inode);
+    if (!try_open_for_guard(request)) start_operation<serve_opendir>(request, inode);
   };
   operations.readdir = [](fuse_req_t request, fuse_ino_t, size_t max_size, off_t offset,
                           fuse_file_info* directory) {
@@ -101,7 +112,7 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    start_operation<serve_open>(request, inode, file->flags);
+    if (!try_open_for_guard(request)) start_operation<serve_open>(request, inode, file->flags);
   };
   operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                          fuse_file_info* file) {
@@ -146,13 +157,17 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
                                  std::string(static_cast<const char*>(input), input_size));
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
-    start_operation<serve_close>(request, *file);
+    if (file->fh == SpliceGuard::kOwnHandle) {
+      fuse_reply_err(request, 0);
+    } else {
+      start_operation<serve_close>(request, *file);
+    }
   };
   operations.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* file) {
     start_operation<serve_flush>(request, file->fh);
   };
   operations.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
-    get_file_system(request).remove_file(file->fh);
+    if (file->fh != SpliceGuard::kOwnHandle) get_file_system(request).remove_file(file->fh);
     fuse_reply_err(request, 0);
   };
 }

@@ -6,6 +6,7 @@ namespace ldfs {
 
 // The user data of a libfuse session.
 struct SessionState {
+  std::string mount_point;
   std::optional<FileSystem> file_system;  // Has a value while requests are processed.
   Buffer request;                         // The one that libfuse is processing.
 };

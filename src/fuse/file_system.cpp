@@ -13,12 +13,14 @@ constexpr Duration kOutageDuration = 30s;
 
 }  // namespace
 
-FileSystem::FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& config, int device)
+FileSystem::FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& config, int device,
+                       std::string mount_point)
     : clock_(loop.get_runtime().clock),
       io_loops_(io_loops),
       role_(config.credential.identity.role),
       timeout_(config.timeout),
       kernel_cache_(loop, device),
+      splice_guard_(loop, std::move(mount_point)),
       disk_worker_(loop, /*max_thread_count=*/1),
       client_(loop.get_runtime(), {config, &io_loops}),
       sizes_(clock_, client_, kernel_cache_, timeout_),
@@ -71,6 +73,7 @@ void FileSystem::remove_file(uint64_t handle) {
   OpenInode& inode = get_file(handle)->get_inode();
   if (--inode.handle_count == 0) {
     kernel_cache_.record_last_release(inode.attributes.layout.inode);
+    splice_guard_.remove_inode(inode.attributes.layout.inode);
     open_inodes_.erase(inode.attributes.layout.inode);
   }
   files_.erase(handle);

@@ -10,6 +10,7 @@
 #include "fuse/recent_lookups.h"
 #include "fuse/size_reporter.h"
 #include "fuse/space_cache.h"
+#include "fuse/splice_guard.h"
 
 namespace ldfs {
 
@@ -21,7 +22,8 @@ struct OpenResult : OpenReply {
 class FileSystem {
  public:
   // `device` is the descriptor of /dev/fuse.
-  FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& config, int device);
+  FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& config, int device,
+             std::string mount_point);
 
   NamespaceClient& get_namespace() { return client_.get_namespace(); }
   LeaseClient& get_leases() { return client_.get_leases(); }
@@ -33,6 +35,7 @@ class FileSystem {
   SizeReporter& get_sizes() { return sizes_; }
   OpenGrants& get_open_grants() { return open_grants_; }
   RecentLookups& get_recent_lookups() { return recent_lookups_; }
+  SpliceGuard& get_splice_guard() { return splice_guard_; }
   SpaceCache& get_space_cache() { return space_cache_; }
   PreloadRegions& get_preload_regions() { return preload_regions_; }
   // Acts for the caller of `request`, unless the credential is a user's.
@@ -69,6 +72,7 @@ class FileSystem {
   Role role_;
   Duration timeout_;
   KernelCache kernel_cache_;
+  SpliceGuard splice_guard_;
   WorkerPool disk_worker_;
   Client client_;
   SizeReporter sizes_;

@@ -53,7 +53,7 @@ Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const Cli
   const int device = fuse_session_fd(session);
   if (fcntl(device, F_SETFL, O_NONBLOCK) != 0) return make_system_error("fcntl /dev/fuse");
   IoLoops io_loops(group);
-  state.file_system.emplace(loop, io_loops, config, device);
+  state.file_system.emplace(loop, io_loops, config, device, state.mount_point);
   Status status;
   bool is_initialized = false;
   RequestReader reader(group, io_loops, device, [&](StatusOr<Buffer> request) {
@@ -118,7 +118,7 @@ Status run_mount(const ClientConfig& config, const MountOptions& options) {
   }
   LDFS_RETURN_IF_ERROR(check_cluster_access(config));
 
-  SessionState state;
+  SessionState state{mount_point};
   const std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)> session(
       create_session(options.allows_other_users || (acts_for_local_users && geteuid() == 0), state),
       fuse_session_destroy);

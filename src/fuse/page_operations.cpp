@@ -17,6 +17,7 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
         request, EINVAL, "sendfile or splice: the page cache would return outdated bytes");
   }
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
+  co_await file_system.get_splice_guard().add_inode(file->get_capability().layout.inode);
   Buffer buffer = Buffer::allocate(length);
   const StatusOr<size_t> count = co_await file->read(buffer.span(), position.offset);
   LDFS_CO_RETURN_IF_ERROR(count.status());

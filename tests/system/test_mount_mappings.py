@@ -7,6 +7,7 @@ import random
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -57,6 +58,29 @@ def test_call_leaves_no_pages(descriptors, call_name):
     assert read_through_pipe(local, call_name) in {b"old", None}
     os.pwrite(remote, b"new", 0)
     assert read_through_pipe(local, call_name) in {b"new", None}
+
+
+@pytest.mark.sanitizer
+@pytest.mark.skipif(os.geteuid() != 0, reason="fanotify permission events need root")
+@pytest.mark.parametrize("call_name", ["sendfile", "splice"])
+def test_call_never_returns_pages_of_a_live_mapping(mounts, call_name):
+    def overwrite_and_check(index):
+        # Each open follows a last close, after which the mount stops watching the file.
+        for _ in range(10):
+            with (
+                (mounts[1] / str(index)).open("w+b") as remote,
+                (mounts[0] / str(index)).open("rb") as local,
+            ):
+                os.pwrite(remote.fileno(), b"old", 0)
+                assert os.pread(local.fileno(), 3, 0) == b"old"
+                with mmap.mmap(local.fileno(), 0, access=mmap.ACCESS_READ) as mapping:
+                    for contents in (b"one", b"two", b"end"):
+                        assert mapping[:3] != contents
+                        os.pwrite(remote.fileno(), contents, 0)
+                        assert read_through_pipe(local.fileno(), call_name) in {contents, None}
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(overwrite_and_check, range(4)))
 
 
 def test_private_changes_survive_other_calls_and_stay_private(cluster, mounts, descriptors):
