@@ -60,10 +60,25 @@ Operation make_fenced_call(Operation call, Duration loss_time) {
   return call;
 }
 
+void check_lock_errors(const std::vector<const Operation*>& operations,
+                       std::vector<Violation>& violations) {
+  std::set<uint64_t> locking_descriptions;
+  for (const Operation* call : operations) {
+    if (call->kind == OperationKind::kLock) locking_descriptions.insert(call->description);
+  }
+  const auto found = std::ranges::find_if(operations, [&](const Operation* call) {
+    return call->error == ENOLCK && !locking_descriptions.contains(call->description);
+  });
+  if (found == operations.end()) return;
+  violations.push_back({ViolationKind::kConflictingLocks,
+                        "a call got ENOLCK without a lock\n  " + describe_operation(**found)});
+}
+
 }  // namespace
 
 void check_locks(std::vector<const Operation*>& operations, std::deque<Operation>& fenced_calls,
                  std::vector<Violation>& violations) {
+  check_lock_errors(operations, violations);
   const std::deque<CriticalSection> sections = find_sections(operations);
   SuccessfulCalls successful_calls;
   for (const CriticalSection& section : sections) {

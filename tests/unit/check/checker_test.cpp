@@ -335,6 +335,11 @@ TEST_F(CheckerTest, LogHasEachRecordOnceWholeAndInOrder) {
   expect_violation(kBrokenLog);
 }
 
+TEST_F(CheckerTest, OnlyAHolderGetsEnolck) {
+  add_write({1, 2}, kA, {0, 100}, ENOLCK).description = 1;
+  expect_violation(kConflictingLocks);
+}
+
 TEST_F(CheckerTest, HolderOfALostLockNeitherSucceedsNorWrites) {
   const auto add_lock = [this](Times times, uint64_t description) {
     Operation& lock = add_call(OperationKind::kLock, times);
