@@ -8,7 +8,7 @@ import signal
 import stat
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from ctypes import byref, c_char, c_int, c_int64, c_size_t, c_ssize_t, c_uint32, c_uint64, c_void_p
+from ctypes import byref, c_char, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
 import pytest
@@ -16,22 +16,12 @@ import pytest
 from harness.build import LIBRARY_DIRECTORY
 from harness.client import Client, File, call_function, load_library
 from harness.cluster import set_config_value
+from harness.list_io import ListOperation
 from harness.process import wait_until
 
 MIB = 1 << 20
 RECORD_SIZE = 47_008
 LDFS_READ, LDFS_WRITE = 1, 2
-
-
-class Io(ctypes.Structure):
-    _fields_ = (
-        ("file", c_void_p),
-        ("operation", c_int),
-        ("buffer", c_void_p),
-        ("length", c_size_t),
-        ("offset", c_uint64),
-        ("result", c_ssize_t),
-    )
 
 
 class Attributes(ctypes.Structure):
@@ -67,8 +57,11 @@ def get_last_error():
 def make_list(file, operation, buffer, ranges):
     """Return the operations on the (offset, length) `ranges`, with `buffer` as the file's image."""
     address = ctypes.addressof(buffer)
-    entries = [Io(file.handle, operation, address + start, size, start) for start, size in ranges]
-    return (Io * len(entries))(*entries)
+    entries = [
+        ListOperation(file.handle, operation, address + start, size, start)
+        for start, size in ranges
+    ]
+    return (ListOperation * len(entries))(*entries)
 
 
 def submit_list(client, entries):
@@ -199,7 +192,7 @@ def test_only_the_lease_and_asynchronous_calls_start_threads_and_they_block_sign
     client = cluster.connect()
     client.open("/file").pwrite(b"x", 0)
     assert len(set(tasks.iterdir()) - initial_threads) == 1
-    request = submit_list(client, (Io * 0)())
+    request = submit_list(client, (ListOperation * 0)())
     wait_until(lambda: call_function("ldfs_is_complete", request), "the request is complete")
     call_function("ldfs_wait", request)
     threads = set(tasks.iterdir()) - initial_threads
