@@ -59,6 +59,8 @@ class Disk {
   virtual Task<StatusOr<std::vector<FileEntry>>> list_files() = 0;
   // The bytes that the underlying file system can still allocate.
   virtual Task<StatusOr<uint64_t>> get_free_bytes() = 0;
+  // Whether a transfer is only a copy, and waits for no device.
+  virtual bool is_in_memory() const { return false; }
 };
 
 }  // namespace ldfs

@@ -265,6 +265,8 @@ class PosixDisk final : public Disk {
     });
   }
 
+  bool is_in_memory() const override { return state_->is_in_memory; }
+
  private:
   std::shared_ptr<DiskState> state_;
 };

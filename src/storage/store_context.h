@@ -21,6 +21,7 @@ struct StoreContext {
         options(std::move(store_options)),
         limits(space_limits),
         identity(snapshot.identity),
+        is_read_ahead_enabled(!disk.is_in_memory()),
         map_revision(snapshot.map_revision),
         health(clock, std::move(handlers.on_failure)),
         schedule(clock, options.snapshot_interval, snapshot.generation),
@@ -36,6 +37,8 @@ struct StoreContext {
   const StoreOptions options;
   const SpaceLimits limits;
   const DiskIdentity identity;
+  // From memory it hides no latency, and its bytes leave the CPU's cache before they are sent.
+  const bool is_read_ahead_enabled;
   Revision map_revision;
   InodeSet deleted_inodes;
   // Sums over all groups.

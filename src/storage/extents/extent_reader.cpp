@@ -140,8 +140,8 @@ Task<StatusOr<RangeContents>> read_ranges(StoreContext& context, ExtentIndex& in
   if (selection.next_offset && !limits.allows_partial_result) {
     co_return RangeContents{{}, *file_size, limits.start_offset};
   }
-  if (limits.allows_read_ahead && ranges.size() == 1 && !selection.entries.empty() &&
-      !selection.next_offset) {
+  if (context.is_read_ahead_enabled && limits.allows_read_ahead && ranges.size() == 1 &&
+      !selection.entries.empty() && !selection.next_offset) {
     start_read_ahead(context.chunk_cache, index, selection.entries);
   }
   auto extents = co_await read_entries(context, index, selection.entries, CacheMode::kUse);
