@@ -4,6 +4,7 @@
 #include <atomic>
 #include <bit>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "common/buffer.h"
@@ -16,6 +17,8 @@ constexpr size_t kMaxUnpooledSize = 8 * kKiB;
 constexpr size_t kMaxPooledSize = 16 * kMiB;
 // The cache only holds what was once in use, so a client stays far below this.
 constexpr size_t kMaxCachedBytes = 192 * kMiB;
+constexpr size_t kMaxThreadCachedSize = 64 * kKiB;
+constexpr size_t kThreadBlocksPerClass = 8;
 // Each doubling of the size has 2^kPrecisionBits classes, which wastes at most an eighth.
 constexpr int kPrecisionBits = 3;
 constexpr std::align_val_t kAlignment{kBlockSize};
@@ -78,7 +81,46 @@ BlockCache& get_cache() {
   return *cache;
 }
 
+struct ThreadFreeList {
+  size_t count = 0;
+  std::array<void*, kThreadBlocksPerClass> blocks{};
+};
+using ThreadFreeLists = std::array<ThreadFreeList, get_size_class(kMaxThreadCachedSize).index + 1>;
+
+// Owned by the thread's ThreadBlockCache. It has no destructor, since a thread may release a block
+// while it exits.
+thread_local ThreadFreeLists* thread_lists = nullptr;
+
+ThreadFreeList* find_thread_list(SizeClass size_class) {
+  if (thread_lists == nullptr || size_class.index >= thread_lists->size()) return nullptr;
+  return &(*thread_lists)[size_class.index];
+}
+
+void* take_block(SizeClass size_class) {
+  ThreadFreeList* list = find_thread_list(size_class);
+  if (list != nullptr && list->count > 0) return list->blocks[--list->count];
+  return get_cache().take_block(size_class.index);
+}
+
+void release_block(SizeClass size_class, void* block) {
+  ThreadFreeList* list = find_thread_list(size_class);
+  if (list == nullptr || list->count == list->blocks.size()) {
+    get_cache().release_block(size_class, block);
+    return;
+  }
+  list->blocks[list->count++] = block;
+}
+
 }  // namespace
+
+ThreadBlockCache::ThreadBlockCache() { thread_lists = new ThreadFreeLists(); }
+
+ThreadBlockCache::~ThreadBlockCache() {
+  const std::unique_ptr<ThreadFreeLists> lists(std::exchange(thread_lists, nullptr));
+  for (const ThreadFreeList& list : *lists) {
+    for (void* block : std::span(list.blocks).first(list.count)) operator delete(block, kAlignment);
+  }
+}
 
 bool is_pooled_size(size_t size) {
   // A cached block would hide overflows and use after free from AddressSanitizer.
@@ -92,9 +134,9 @@ std::shared_ptr<char> allocate_block(size_t size) {
             [](char* block) { operator delete(block, kAlignment); }};
   }
   const SizeClass size_class = get_size_class(size);
-  void* cached = get_cache().take_block(size_class.index);
+  void* cached = take_block(size_class);
   return {static_cast<char*>(cached ? cached : operator new(size_class.block_size, kAlignment)),
-          [size_class](char* block) { get_cache().release_block(size_class, block); }};
+          [size_class](char* block) { release_block(size_class, block); }};
 }
 
 }  // namespace ldfs

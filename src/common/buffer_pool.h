@@ -12,4 +12,14 @@ bool is_pooled_size(size_t size);
 // Returns uninitialized memory at a multiple of kBlockSize. Thread-safe, and safe after fork().
 std::shared_ptr<char> allocate_block(size_t size);
 
+// While it exists, its thread reuses the small blocks that it has released itself, which takes no
+// lock and keeps them in that core's cache. It holds at most 6 MiB. A thread has at most one.
+class ThreadBlockCache {
+ public:
+  ThreadBlockCache();
+  ThreadBlockCache(const ThreadBlockCache&) = delete;
+  ThreadBlockCache& operator=(const ThreadBlockCache&) = delete;
+  ~ThreadBlockCache();
+};
+
 }  // namespace ldfs

@@ -1,5 +1,6 @@
 #include "node/daemon.h"
 
+#include "common/buffer_pool.h"
 #include "etcd/launcher.h"
 #include "manager/manager.h"
 #include "node/metric_families.h"
@@ -71,6 +72,7 @@ Status run_node(EventLoop& loop, const NodeConfig& config, auto& node, auto expo
 }  // namespace
 
 Status run_server(EventLoop& loop, const ServerConfig& config) {
+  const ThreadBlockCache block_cache;
   auto loops = ThreadedLoopGroup::create(
       loop,
       config.thread_count != 0

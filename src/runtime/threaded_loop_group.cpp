@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "common/buffer_pool.h"
+
 namespace ldfs {
 
 ThreadedLoopGroup::Member::Member(ThreadedLoopGroup& group, EventLoop& event_loop,
@@ -26,6 +28,7 @@ StatusOr<std::unique_ptr<ThreadedLoopGroup>> ThreadedLoopGroup::create(EventLoop
     for (size_t index = 1; index < size; ++index) {
       group->threads_.emplace_back([index, &loop = group->get_loop(index)] {
         pthread_setname_np(pthread_self(), fmt::format("loop-{}", index).c_str());
+        const ThreadBlockCache block_cache;
         loop.run();
       });
     }

@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "common/buffer_pool.h"
 #include "common/types.h"
 
 namespace ldfs {
@@ -20,6 +21,25 @@ void check_random_allocations(uint32_t seed) {
     buffers[index] = Buffer::allocate_aligned(random() % 64 * kKiB + random() % 2);
     ASSERT_EQ(reinterpret_cast<uintptr_t>(buffers[index].data()) % kBlockSize, 0);
     std::ranges::fill(buffers[index].span(), marker);
+  }
+}
+
+TEST(ThreadBlockCacheTest, BlocksStayDistinctAndOutliveTheirThread) {
+  std::vector<Buffer> buffers(200);
+  for (uint32_t seed = 0; seed < 4; ++seed) {
+    std::thread([&] {
+      const ThreadBlockCache cache;
+      std::mt19937 random(seed);
+      for (size_t count = 0; count < 300; ++count) {
+        const size_t index = random() % buffers.size();
+        buffers[index] = Buffer::allocate(random() % (80 * kKiB));
+        std::ranges::fill(buffers[index].span(), static_cast<char>(index));
+      }
+    }).join();
+    for (size_t index = 0; index < buffers.size(); ++index) {
+      EXPECT_EQ(buffers[index].view().find_first_not_of(static_cast<char>(index)),
+                std::string_view::npos);
+    }
   }
 }
 
