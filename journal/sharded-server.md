@@ -67,7 +67,7 @@ the first of its table in one thing.
 - **Pinning** may gain 4%, but is wrong as a default on a host that runs anything else.
 - **Threads cost CPU time.** The same checkpoint takes 2.5 s/GiB on one loop and 4.3 on four, because batches shrink
   and records change cores. So the default is at most 8 loops for a disk, divided among a local cluster's servers.
-  Running several loops on one thread under light load would save part of that; it was not built.
+  Running several loops on one thread under light load would save part of that; it was [not built](server-cost-per-record.md).
 
 ## Against 0.1.0
 

@@ -31,6 +31,7 @@ Buffer Buffer::slice(size_t offset, size_t length) const {
 
 BufferView BufferView::borrow(std::string_view bytes) {
   BufferView result;
+  // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): `size_` has the size.
   result.data_ = {std::shared_ptr<void>(), bytes.data()};
   result.size_ = bytes.size();
   return result;
@@ -48,8 +49,8 @@ void BufferView::remove_prefix(size_t length) {
 
 Buffer get_block_padding(size_t size) {
   // One for each thread, so that the loops do not contend for its reference count.
-  thread_local const Buffer kZeros = Buffer::copy_from(std::string(kBlockSize, '\0'));
-  return kZeros.slice(0, -size % kBlockSize);
+  thread_local const Buffer zeros = Buffer::copy_from(std::string(kBlockSize, '\0'));
+  return zeros.slice(0, -size % kBlockSize);
 }
 
 size_t get_total_size(std::span<const Buffer> buffers) {
