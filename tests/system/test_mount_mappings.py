@@ -1,5 +1,6 @@
 """mmap and executing files on a mount, and the calls that could see their pages."""
 
+import contextlib
 import errno
 import mmap
 import os
@@ -11,7 +12,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.mount import HAS_SHARED_MAPPINGS
+
 DATA = random.Random(1).randbytes(300_000)
+
+
+def expect_refusal_if_unsupported(access):
+    """Return a context that expects ENODEV if the kernel has no mappings with `access`."""
+    if HAS_SHARED_MAPPINGS or access == mmap.ACCESS_COPY:
+        return contextlib.nullcontext()
+    return pytest.raises(OSError, match=os.strerror(errno.ENODEV))
 
 
 def read_through_pipe(descriptor, call_name):
@@ -40,7 +50,7 @@ def test_new_mapping_and_other_calls_return_current_data(mounts, descriptors, ac
         os.lseek(local, 0, os.SEEK_END)
         for call_name in ("sendfile", "splice"):
             assert read_through_pipe(local, call_name) in {contents, None}
-        with mmap.mmap(local, 0, access=access) as mapping:
+        with expect_refusal_if_unsupported(access), mmap.mmap(local, 0, access=access) as mapping:
             assert mapping[:] == contents + DATA
             os.pwrite(remote, b"new", 0)
             assert os.pread(local, 3, 0) == b"new"
@@ -64,6 +74,8 @@ def test_call_leaves_no_pages(descriptors, call_name):
 @pytest.mark.skipif(os.geteuid() != 0, reason="fanotify permission events need root")
 @pytest.mark.parametrize("call_name", ["sendfile", "splice"])
 def test_call_never_returns_pages_of_a_live_mapping(mounts, call_name):
+    access = mmap.ACCESS_READ if HAS_SHARED_MAPPINGS else mmap.ACCESS_COPY
+
     def overwrite_and_check(index):
         # Each open follows a last close, after which the mount stops watching the file.
         for _ in range(10):
@@ -73,7 +85,7 @@ def test_call_never_returns_pages_of_a_live_mapping(mounts, call_name):
             ):
                 os.pwrite(remote.fileno(), b"old", 0)
                 assert os.pread(local.fileno(), 3, 0) == b"old"
-                with mmap.mmap(local.fileno(), 0, access=mmap.ACCESS_READ) as mapping:
+                with mmap.mmap(local.fileno(), 0, access=access) as mapping:
                     for contents in (b"one", b"two", b"end"):
                         assert mapping[:3] != contents
                         os.pwrite(remote.fileno(), contents, 0)
@@ -99,7 +111,11 @@ def test_private_changes_survive_other_calls_and_stay_private(cluster, mounts, d
 def test_shared_mappings_of_two_nodes_write_only_their_changes(descriptors):
     os.write(descriptors[0], DATA)
     expected = bytearray(DATA)
-    with mmap.mmap(descriptors[0], 0) as first, mmap.mmap(descriptors[1], 0) as second:
+    with (
+        expect_refusal_if_unsupported(mmap.ACCESS_WRITE),
+        mmap.mmap(descriptors[0], 0) as first,
+        mmap.mmap(descriptors[1], 0) as second,
+    ):
         for index, offset in enumerate(range(0, len(DATA), 1000)):
             record = bytes([index % 256]) * 900
             (first, second)[index % 2][offset : offset + 900] = record
@@ -127,6 +143,13 @@ def test_program_needs_execute_permission_of_its_caller(cluster, start_mount, tm
     path.chmod(0o655)
     with pytest.raises(PermissionError):
         subprocess.call([path])
+
+
+def test_preload_library_has_read_only_shared_mappings_on_every_kernel(cluster, descriptors):
+    local, remote = descriptors
+    os.write(remote, b"data")
+    source = f"import mmap, os; os.write(1, mmap.mmap({local}, 0, access=mmap.ACCESS_READ)[:])"
+    assert cluster.run("run", "--", sys.executable, "-c", source, pass_fds=[local]).stdout == "data"
 
 
 def test_preload_library_refreshes_size_and_pages(cluster, mounts):
