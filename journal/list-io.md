@@ -36,8 +36,8 @@ Ranges and gaps of 8 to 512 bytes, 4 servers with 2 copies on one disk, an idle 
 | One mount, 8 ranks | 3.8 (2.5-3.8) | 7.0 (6.1-8.2) |
 | One mount, 32 interleaved ranks | 1.7 (0.39-2.8) | 2.7 (1.7-4.9) |
 
-Interleaved ranks are the worst case: a request has only 63 ranges, and each is merged into all of its stripe's pages. The
-cause of the run at 0.39 is unknown.
+Interleaved ranks are the worst case: a request has only 63 ranges, and each is merged into all of its stripe's pages. Six
+later runs with no backfill wrote 1.6 to 2.0 million and read 4.4 to 5.4 million.
 
 ## What went wrong
 
@@ -61,7 +61,7 @@ of a stripe arrive at different times, between those of groups for which the ser
 Reads from backups made both copies prefetch a stripe: 2,700 to 3,000 MiB from the disk for a restore of 2,048. Without
 read-ahead on backups it is 2,300 to 2,400, and before reads went to backups it was 2,150.
 
-fio on the benchmark's disk shows why depth cannot reach 0.85 (six runs, MiB/s):
+fio on the benchmark's disk suggested that depth cannot reach 0.85 (six runs, MiB/s):
 
 | Sequential, 256 KiB | Random 48 KiB, 100 in flight | 256 in flight | Random 96 KiB, 256 in flight |
 |--:|--:|--:|--:|
@@ -71,7 +71,20 @@ An experiment with other prefetch depths and gap sizes was spoiled: restarting t
 backfill. It did show the remedy. Once the backfill had rewritten the data in key order, a restore took 7,400 to 10,800
 reads for 3 GiB and ran at 2,435 to 2,723 MiB/s, or 0.80 to 1.06 of fio. So the layout has to change: separate logs for a
 server's primary and backup groups, or sorting in idle time at the cost of writing everything twice. Neither was built.
-The gain of the next-stripe prefetch by itself was not measured.
+
+The experiment was repeated with the manager restarted too, which caused no backfill. 3 GiB, 100 readers, three
+alternating runs, each against its own fio:
+
+| Variant | MiB/s | Of fio | MiB from the disk |
+|---|--:|--:|--:|
+| 0.1.0 | 1,863-1,937 | 0.64-0.66 | 3,206-3,213 |
+| Next-stripe prefetch and reads from backups (six runs) | 1,802-2,196 | 0.66-0.81 | 3,201-4,064 |
+| Without the next-stripe prefetch | 1,855-2,073 | 0.68-0.82 | 3,200-3,232 |
+| Without reads from backups | 2,044-2,432 | 0.83-0.87 | 3,190-3,203 |
+| The same with 3 stripes ahead, 2 reads in flight per shard | 1,981-2,144 | 0.76-0.84 | 3,172-3,191 |
+
+So my conclusion from fio was too pessimistic: the prefetch gains about 15%, and reads from backups take that away. Presumably
+its hits make a server with a queue look slow beside the others, and each diverted read wastes a prefetched chunk.
 
 ## The store's CPU time
 
