@@ -1,7 +1,7 @@
 # Throughput on separate machines, and the default payload route
 
 **Problem.** The goals are 0.85 of iperf3's bound, and 0.9 of the throughput per server from 4 to 64
-servers. The results were 0.29 to 0.70, and 0.72. [docs/scaling.md](../docs/scaling.md) has the tables.
+servers. The results were 0.29 to 0.70, and 0.72. [release-figures.md](release-figures.md#release-010-on-separate-machines) has the tables.
 
 ## The bottleneck
 

@@ -1,0 +1,254 @@
+# The figures of the releases
+
+The manual's performance pages had become a lab notebook, with five commits, unexplained targets and two results for the
+restore. They now give each figure once. This entry keeps the targets, the misses and the figures of 0.1.0.
+
+## Release 0.1.0 on one machine
+
+[performance.md](performance.md) says what was tried for that release, and what each change gained.
+
+### Method
+
+The machine is an idle virtual machine with 32 AMD EPYC cores, 125 GiB of memory, Linux 6.18 and one virtio disk
+with ext4. It runs all servers and clients, over loopback. Unless a row says otherwise, 256 synchronous writers
+interleave 47,008-byte records in one 4 GiB file on 4 servers, with two copies and default settings. Every write
+is durable on return. Files are read back and compared; of a series of checkpoints, every tenth or the last.
+
+A result is the median and range of three runs, and a ratio uses a reference from the same run. "Baseline" is
+commit `1065c65`, the first working version. It and Ceph ran alternately with the commit named.
+The host is shared, so speeds vary. Once 12 GiB are written and not deleted, the disk falls to about a quarter
+of its speed, with fio too.
+
+### Roofline
+
+| Resource | Limit | Bound |
+|---|---|---|
+| Disk, fio's sequential direct write | 1,673 MiB/s (1,337-2,227) | Half of that for a checkpoint with two copies |
+| Disk, fio's sequential direct read | 2,359 MiB/s (2,279-2,470) | The same for a restore |
+| The servers' event loops, one each | 35 to 40 µs for both copies of a small record | About 100,000 records/s on 4 servers |
+| One durable disk write | 0.2 to 0.3 ms | One writer's latency |
+
+fio runs 4 jobs at a queue depth of 16, with the better of 256 KiB and 1 MiB blocks. A ratio to it can exceed 1,
+because the disk's speed changes between the two measurements.
+
+### Checkpoint and restore
+
+Suites `checkpoint`, `patterns` and `ingest`, commit `a38d918`.
+
+| Measure | Target | Result | Baseline |
+|---|---|---|---|
+| First checkpoint on a new cluster, MiB/s | | 848 (818-1,187) | 686 (654-708) |
+| The same, both copies against fio | 0.9 | 1.06 (0.97-1.26) | 0.77 (0.62-0.85) |
+| Its p99 latency against its median | at most 3 | 1.98 (1.73-1.98) | 1.81 (1.79-1.85) |
+| Its server CPU time, s/GiB | | 2.79 (2.79-2.86) | 3.29 (3.18-3.30) |
+| Restore by 100 readers after `SIGKILL` of every node, against fio | 0.7 | 0.75 (0.69-0.77) | 0.44 (0.43-0.50) |
+| `ldfs get` against fio | 0.7 | 0.90 (0.86-1.00) | 0.60 (0.59-0.63) |
+| Later checkpoints, MiB/s | | 1,178 (1,131-1,318) | 1,069* |
+| The same against aligned 1 MiB writes to a file per writer | 0.9 | **Missed:** 0.77 (0.76-0.90) | 0.82* |
+| One contiguous block per rank, against interleaved | 0.8 | 1.01 (0.96-1.05) | 0.91* |
+| Uneven ranks | 0.8 | 0.93 (0.84-0.96) | 0.86* |
+| Mixed record sizes | 0.8 | 0.93 (0.93-0.96) | 1.04* |
+| 4,700-byte records, thousands/s | | 81 (71-82) | 75* |
+| 470-byte records, thousands/s | | 86 (78-90) | 76* |
+| One server, 4,000 connections, tmpfs: sustained GB/s | 2.1 | **Missed:** 1.99 (1.95-2.16) | 0.75 (0.73-0.77) |
+| Cores that it uses | | 3.8 (3.8-3.9) | 1.5 (1.5-1.5) |
+| Its GB/s including connection setup | | 1.61 (1.54-1.81) | 0.68 (0.67-0.75) |
+| The same server on the disk (two runs on `9850d21`): sustained, against one fio job | 0.9 | 1.04 (0.60-1.08) | |
+| Including connection setup | | 0.86 (0.56-0.88) | |
+
+\* One run. In the other two, the baseline did not free the space of a deleted file within 120 s.
+
+"Sustained" is the rate between 25% and 80% of an 8 GiB file.
+
+The ratios to fio depend on the host. These are of commit `60ede1c`; the first three rows have 15 runs on three
+machines.
+
+| Measure | Target | Result |
+|---|---|---|
+| First checkpoint, both copies against fio | 0.9 | 1.07 (0.82-1.26), at 1,112 MiB/s (731-1,276) |
+| Cold restore against fio | 0.7 | **Missed:** 0.61 (0.42-0.82), at 1,739 MiB/s (999-1,897) |
+| `ldfs get` against fio | 0.7 | 0.81 (0.57-0.97) |
+| One server on tmpfs with one copy and 4,000 connections, sustained GB/s | 2.1 | **Missed:** 2.02 (1.93-2.09) |
+| Checkpoint on tmpfs, five runs | | 1,972 MiB/s (1,549-2,044), which is 1.03 GB/s into each server |
+
+The last row has two copies, and 64 writers for each server.
+
+Suite `overwrite`, commit `9850d21`, against a checkpoint to a new file at 920 MiB/s (779-1,180):
+
+| Measure | Target | Result |
+|---|---|---|
+| Overwrite of an old checkpoint | 0.8 | 1.23 (0.95-1.39) |
+| `ldfs put` | 0.8 | 1.04 (1.02-1.30) |
+| Zipf overlap in a 1 GiB file, with 32 concurrent readers | 0.5 | 0.98 (0.68-0.99) |
+| Its slowest writer's records against its fastest's | no starvation | 0.87 (0.87-0.89) |
+
+### Against Ceph
+
+Commit `25da3a6` and Ceph 16.2.15, with 4 BlueStore OSDs on the same disk, two copies, SSD settings, and
+authentication and debug logs off. One load driver, which is not in this repository, runs a process for each
+writer through each system's client library for 4 s, and then compares every byte. The gain is against the
+better of RADOS and CephFS in each run.
+
+| Measure | ldfs | RADOS | CephFS | Target | Gain |
+|---|---|---|---|---|---|
+| 256 writers, MiB/s | 1,292 (1,248-1,484) | 382 (350-398) | 256 (253-277) | 2 | 3.3 (3.1-4.2) |
+| 64 writers, MiB/s | 1,058 (1,016-1,145) | 260 (257-265) | 263 (245-268) | 2 | 3.9 (3.9-4.2) |
+| 256 writers, p99 in ms | 15 (13-16) | 90 (88-98) | 348 (317-361) | | 6.1 (5.4-7.5) |
+| Server CPU time, s/GiB | 2.90 (2.76-2.94) | 33 (32-36) | 46 (45-50) | 20 | **Missed:** 11.5 (10.8-12.8) |
+| One writer, median in ms | 0.58 (0.48-0.61) | 1.85 (1.79-2.23) | 2.15 (1.96-2.34) | 8 | **Missed:** 3.6 (3.1-3.6) |
+| 4,700-byte records, thousands/s | 17.7 (14.9-62.1) | 10.4 (9.2-10.7) | 8.2 (7.4-8.9) | 10 | **Missed:** 1.7 (1.6-5.8) |
+| 470-byte records, thousands/s | 72 (71-78) | 3.8 (3.5-4.0) | 3.0 (2.3-3.2) | 10 | 19.8 (18.9-20.6) |
+
+### Mounts
+
+Suite `mount`, commit `25da3a6`: 64 processes on 4 mounts write 2 GiB. Ratios are against the C API's
+1,034 MiB/s (1,027-1,045).
+
+| Path | Target | Presized file | Extending writes |
+|---|---|---|---|
+| Preload library (`ldfs run`) | 0.9 | 0.91 (0.90-0.98) | 0.96 (0.91-1.02) |
+| Mount alone | 0.7 if presized | 0.92 (0.89-0.94) | 0.44 (0.43-0.44); the kernel serializes them |
+
+### Failures
+
+Suites `failover` and `partition`, commit `25da3a6`: 8 servers and 3 managers, with the fault a quarter
+of the way into an 8 GiB checkpoint. No write failed.
+
+| Fault | Target, ms | Longest write, ms |
+|---|---|---|
+| None | | 145 (132-207) |
+| Server killed | 1,000 | 100 (94-129) |
+| Server paused | 2,500 | 1,078 (1,077-1,091) |
+| Server cut off from the network | 2,500 | 1,078 (1,047-1,092) |
+| Server stopped with `SIGTERM` | 300 | 96 (89-117) |
+| Leading manager killed | | 206 (174-319) |
+
+The suites `slow-server` and `saturation` use the same cluster, on commit `9850d21`.
+
+| Measure | Target | Result |
+|---|---|---|
+| One server runs a third of the time: throughput 7 to 10 s later against before, on tmpfs | 0.8 | 1.08 (0.68-1.58) |
+| The same on the disk (commit `25da3a6`) | 0.8 | **Missed:** 0.24 (0.20-1.56) |
+| Failovers in 10 minutes of full load | 0 | 0, in one run that wrote 248 GiB |
+
+### Space, memory and growth
+
+Suites `retention`, `extents` and `growth` on commit `9850d21` (one `retention` run on `a38d918`), and
+`compaction` on `25da3a6`. The servers that fill up have 256 MiB to 1 GiB each.
+
+| Measure | Target | Result |
+|---|---|---|
+| 100 checkpoints at 80% full, oldest of four deleted: slowest against the first | 0.9 | 1.00; the first was always the slowest |
+| Their bytes written per stored byte | at most 1.1 | 1.022 in each run |
+| 100 overwrites of one file at 80% full, by 128 to 227 ranks: slowest against the first | 0.9 | 0.93 (0.92-0.94) |
+| Their bytes written per stored byte | at most 1.1 | **Missed:** 1.13 (1.11-1.14) |
+| Zipf overwrites of 20 times the capacity at 70% full | no error | No error; 191 MiB/s (179-203), 2.7 bytes written per stored byte |
+| Peak memory of a server with 10 million extents | 512 MiB, the default budget | 470 MiB (461-471) |
+| Its time from a restart to the first read | 2 s | 0.31 s (0.23-0.32) |
+| Growing from 4 to 8 servers with 3 GiB of files, under load | no failed write | None; 8.8 s (8.0-10.9) |
+| Draining back to 4 | no failed write | None; 5.4 s (5.0-6.7) |
+| Deviation from an even distribution after each | 5% | Under 0.01% |
+
+One 2 TB file on 64 servers puts 62.5 GB in 1.39 million extents on each. A server with that many extents,
+of 47 bytes each, has 64 MiB of index files and uses 273 MiB (270-275) of memory at its peak. After a restart
+it serves in 0.32 s (0.23-0.45) and uses 87 MiB (86-89).
+
+### 4,000 clients
+
+Suite `scale` on commit `9850d21` (one run on `a38d918`), and `names` on `a38d918`, with three managers.
+
+| Measure | Target | Result |
+|---|---|---|
+| 4,000 clients connect, open one file with `O_CREAT`, write a byte and close: 4 servers | 2 s | 1.24 s (1.12-2.45) |
+| The same with 64 servers | 2 s | **Missed:** 3.56 s (3.53-4.23) |
+| Their 8 GiB checkpoint on 64 servers | | 15.6 s (14.4-16.2); longest write 3.3 s (2.1-4.5); no failover |
+| The same with one server killed | no error | No error; 19.9 s (15.1-21.6); longest write 2.6 s (1.9-3.1) |
+| A server's resident memory for an idle connection | 16 KiB | 1.1 KiB in each run |
+| 12,000 creates and unlinks in one directory, through 128 mounts | 5 s | 4.88 s (4.51-5.02) |
+
+### Missed targets
+
+| Measure | Bottleneck |
+|---|---|
+| Checkpoint against aligned writes | The checkpoint already matches fio, and the aligned writes exceed it. Four times the writers gain nothing. |
+| Cold restore | Each record is one disk read, with no read-ahead. The restore reaches 0.96 (0.90-1.09) of fio's rate of random 48 KiB reads. |
+| Ingest on tmpfs | One event loop runs all of a server's protocol logic. Only socket calls and disk writes are on other threads. |
+| Server CPU time, 4,700-byte records | The sends, receives and thread wakeups for each record. Two of the three runs against Ceph also had stalls (p99 of 160 to 169 ms, against 21 ms), whose cause is unknown. |
+| One writer's latency | The target, 0.23 ms, is about one durable disk write. Two round trips and six thread wakeups come on top. |
+| Slow server on the disk | The server was evicted in every run. The load keeps 16 GiB on the disk, so the disk's own slowdown is the likely cause. See the [result with separate disks](#a-slow-disk). |
+| Bytes written when overwriting at 80% full | Compaction has to copy the live records of segments that are only partly overwritten. Writing a new file and deleting the old one avoids it. |
+| 4,000 opens with 64 servers | 256,000 TCP connections and their authentication, with both ends on the same 32 cores. |
+
+## Release 0.1.0 on separate machines
+
+Unless noted, figures are of commit `7734101`, with default settings, two copies and 47,008-byte records.
+The clock includes the opens and the connection setup. A range is that of three runs; other figures are
+single runs.
+
+The servers were 4-core virtual machines whose disks were far faster than their network. That network
+is a software tunnel on the machines' own cores, with a round trip of 2 to 3 ms, and it is the
+bottleneck of every run. Machines differed by a factor of 2 to 4, so there are two bounds, both
+from iperf3 into all servers at once:
+
+| Bound | Definition |
+|---|---|
+| Total | Half of the sum of the servers' inbound rates. |
+| Slowest server | Half of the slowest server's rate, times the number of servers. ldfs gives all servers equal shares. |
+
+### From 4 to 128 servers
+
+Up to 64 servers, each had one 4-core client machine, 62.5 writers and 640 MiB of the file. The 128 servers
+took a 64 GiB file from 64 client machines.
+
+| Servers | Writers | Checkpoint, MiB/s | Per server, against 4 | Of the total bound | Of the slowest-server bound | Restore, MiB/s |
+|--:|--:|--:|--:|--:|--:|--:|
+| 4 | 250 | 289 (271-306) | 1.00 | 0.70 | 0.74 | 420 |
+| 16 | 1,000 | 983 (943-985) | 0.85 | 0.51 | 0.75 | 1,671 |
+| 64 | 4,000 | 3,320 (2,819-3,651) | 0.72 | 0.45 | 0.66 | 4,616 |
+| 128 | 4,000 | 4,929 | 0.53 | 0.35 | 0.74 | 4,908 |
+
+This misses the goals of 0.9 per server and 0.85 of the total bound. A larger cluster has a slower
+slowest machine, and all synchronous writers queue there. Opening 256,000 connections also took 2 of
+the 12 s on 64 servers.
+
+No run has reached the 22.2 GB/s of 2 TB in 90 s. The total bound of the 128 servers was 14.9 GB/s.
+
+### Payload routes
+
+| Servers | `forward` (default), MiB/s | `direct`, MiB/s |
+|--:|--:|--:|
+| 4 | 289 | 257 |
+| 8 | 848 (788-853) | 894 (893-957) |
+| 16 | 983 | 960 |
+| 64 | 3,320 | 3,046 |
+| 128 | 4,929 | 4,295 |
+
+The 8 servers were other, faster machines, with 500 writers. There `forward` reached 0.49 (0.49-0.52) of
+the total bound and 0.95 (0.72-0.96) of the slowest-server bound. On a third set of machines it reached
+397 (361-456) MiB/s, which is 0.29 and 0.37.
+
+`direct` doubles what clients send, and frees the servers from sending payloads. Try it if your
+clients have bandwidth to spare.
+
+### A slow disk
+
+At commit `8a4f536`, with 500 writers on 8 servers, one disk was limited to about a quarter of its load during
+a checkpoint. Its server was evicted after 4 to 4.3 s. From 7 to 10 s after the fault, the throughput was
+0.81 (0.55-0.83) of that before it. No write failed.
+
+### 4,000 processes on 500 machines
+
+3 managers, 64 servers, and 433 one-core client machines. Each writer and reader was a process.
+There is no result from more machines.
+
+| Step | Result |
+|---|---|
+| Write 125 GB | 33.8 s, 3,532 MiB/s: 0.53 of the total bound, 0.78 of the slowest-server bound |
+| Restore it | 17.8 s, 6,709 MiB/s, no wrong byte |
+| Write and restore 3 GiB in 2,938-byte records | 126,000 and 130,000 records/s, no wrong byte |
+| Write 25 GiB, without and with a killed server | 9.9 s and 10.1 s; no failed write, the longest took 1.07 s |
+| Overwrite 20 GB for 40 s with shifted ranks, under [`ldfs check`](../docs/checking.md) | 2,948,355 calls, no violation |
+
+During the last step, one server and one client machine each lost power, were paused, and were cut off.
+55 calls returned `ESTALE` and one `ETIMEDOUT`. During the first, one server was
+evicted as slow for 25 s.
