@@ -73,6 +73,7 @@ and every variant beat it, so part of each gain may come from the order.
 - **Loops that share a thread under light load** were not built. `threads = 1` bounds their gain at 22%, and that
   thread is 70% busy at this rate, where a policy that protects the checkpoint's time would already start a second one.
 
+The two kept changes were timed only as these switches, not in their final form.
 No combination comes near 1.5 s/GiB. On one core, small records remain 8% slower than with 0.1.0.
 
 ## Two cleanups
