@@ -58,6 +58,10 @@ No thread is saturated now, and 128 synchronous ranks are limited by the wakeups
 2,571 against 2,729, so the new loops may cost them a little. A file without readers now has its cached size raised on the main
 loop, which saves two wakeups; one writer's 82 to 99 MiB/s against 88 does not show a gain.
 
+A last series of the kept design against release 0.1.0 also ran on a contended host, where the model gave 1,921 to 2,625. The
+checkpoint gave 916 to 1,864 against 842 to 941, the restore 1,039 to 1,401 against 1,131 to 1,196, and the plain mount 752 to
+833 against 390 to 426. So the gain shrinks or vanishes when the loops wait for cores, and the ratios on an idle host are not settled.
+
 ## Opening one file from many ranks
 
 | Change | Why |
