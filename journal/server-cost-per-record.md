@@ -73,7 +73,14 @@ and every variant beat it, so part of each gain may come from the order.
 - **Loops that share a thread under light load** were not built. `threads = 1` bounds their gain at 22%, and that
   thread is 70% busy at this rate, where a policy that protects the checkpoint's time would already start a second one.
 
-The two kept changes were timed only as these switches, not in their final form.
+Four alternating runs of the final code on tmpfs confirm the restore's gain. The cache saves only 3% of the CPU time:
+its 12% higher rate above came from the order of the runs. Median and range:
+
+| Both changes | Checkpoint | Its CPU time | Restore | 4,700 bytes |
+|---|--:|--:|--:|--:|
+| Off | 3,001 (2,610-3,069) | 5.20 (5.15-5.71) | 4,344 (4,120-4,503) | 713 (659-788) |
+| On | 3,036 (2,961-3,305) | 5.03 (4.87-5.05) | 4,957 (4,495-5,093) | 716 (626-759) |
+
 No combination comes near 1.5 s/GiB. On one core, small records remain 8% slower than with 0.1.0.
 
 ## Two cleanups
