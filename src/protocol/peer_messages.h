@@ -142,6 +142,7 @@ struct ScanRequest {
   GroupEntry group;
   VersionSet versions;
   ScanCursor cursor;
+  uint64_t page_bytes = UINT64_MAX;  // The source's `copy_page_bytes` also limits the page.
 };
 
 struct FetchRangeReply {

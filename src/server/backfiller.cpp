@@ -10,6 +10,10 @@ namespace ldfs {
 namespace {
 
 constexpr uint64_t kMaxConcurrentPages = 4;
+// Heartbeats and client requests queue behind the pages in flight, so a page must take much less
+// time than the silence for which a server is evicted.
+constexpr Duration kTargetPageTime = 40ms;
+constexpr uint64_t kMinPageBytes = 128 * kKiB;
 // The store does not announce a loss of coverage.
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kRetryDelay = 250ms;
@@ -25,6 +29,7 @@ Backfiller::Backfiller(ServerContext& context, GroupTable& groups, PeerChannels&
       groups_(groups),
       channels_(channels),
       page_slots_(context.runtime.clock, kMaxConcurrentPages),
+      page_bytes_(kMinPageBytes),
       starting_(context.runtime.clock, [this] { start_backfills(); }),
       timer_(context.runtime.clock) {}
 
@@ -91,6 +96,12 @@ uint64_t Backfiller::compute_retained_bytes(GroupId group) const {
                   context_.store.get_space().capacity_bytes / 16);
 }
 
+void Backfiller::adjust_page_size(uint64_t requested_bytes, Duration page_time) {
+  const uint64_t bytes =
+      page_time > kTargetPageTime ? requested_bytes / 2 : requested_bytes * 5 / 4;
+  page_bytes_ = std::max(kMinPageBytes, std::min(bytes, context_.options.copy_page_bytes));
+}
+
 Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
   // An empty request first, so that an unresponsive source does not occupy the page slots.
   LDFS_CO_RETURN_IF_ERROR(
@@ -101,9 +112,12 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
   while (true) {
     const Semaphore::Permit permit = co_await page_slots_.acquire(1);
     Pacer pacer(context_);
+    const TimePoint start_time = context_.now();
+    request.page_bytes = groups_.is_primary(group) ? context_.options.copy_page_bytes : page_bytes_;
     StatusOr<ScanReply> page = co_await channels_.call(source, request, kPageTimeout);
     if (!page.ok()) co_return page.status();
     if (page->versions.empty()) co_return OkStatus();
+    if (page->next_cursor) adjust_page_size(request.page_bytes, context_.now() - start_time);
     if (!std::ranges::all_of(page->extents, &Extent::has_valid_payload)) {
       co_return make_error(EBADMSG, "an extent from server {} does not match its checksum", source);
     }

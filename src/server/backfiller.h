@@ -21,12 +21,14 @@ class Backfiller {
   Task<> backfill_group(GroupId group);
   uint64_t compute_retained_bytes(GroupId group) const;
   Task<Status> copy_from(GroupId group, ServerId source);
+  void adjust_page_size(uint64_t requested_bytes, Duration page_time);
 
   ServerContext& context_;
   GroupTable& groups_;
   PeerChannels& channels_;
   std::set<GroupId> running_groups_;
   Semaphore page_slots_;
+  uint64_t page_bytes_;
   DeferredCall starting_;
   Timer timer_;
   TaskGroup tasks_;

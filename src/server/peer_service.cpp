@@ -103,8 +103,9 @@ Task<StatusOr<ScanReply>> PeerService::handle(ScanRequest request) {
   if (!context_.has_earlier_deletions) co_return make_unknown_deletions_error();
 
   const uint64_t loss_count = store.get_loss_count(group);
-  StatusOr<ScanPage> page =
-      co_await store.scan(group, reply.versions, request.cursor, context_.options.copy_page_bytes);
+  StatusOr<ScanPage> page = co_await store.scan(
+      group, reply.versions, request.cursor,
+      std::clamp<uint64_t>(request.page_bytes, 1, context_.options.copy_page_bytes));
   if (!page.ok()) co_return page.status();
   if (store.get_loss_count(group) != loss_count) {
     co_return make_error(EAGAIN, "group {} lost extents during the scan", group);

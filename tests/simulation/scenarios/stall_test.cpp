@@ -158,6 +158,31 @@ TEST_F(StallTest, WrongSuspicionsFailNoOverlappingWrite) {
   EXPECT_GT(get_probe_count("client.redirected"), 0);
 }
 
+TEST_F(StallTest, BackfillOverASlowNetworkCausesNoEviction) {
+  options_.manager.groups_per_server = 4;
+  start_cluster();
+  get_network().get_options().buffer_size = 4 * kMiB;  // Linux's default limit.
+  const ClientFile file = open_file();
+  ServerNode& server = get_server(1);
+  server.kill();
+  run_for(1s);
+  write_range(file, {0, 48 * kMiB});
+  server.start();
+  server.get_host().set_receive_rate(16 * kMiB);
+  const Duration end_time = get_simulator().now() + 60s;
+  Duration longest_read{};
+  while (server.get_metrics().backfilled_bytes < 20 * kMiB && get_simulator().now() < end_time) {
+    const Duration start_time = get_simulator().now();
+    require_ok(read_range(file, {0, 16 * uint64_t{kStripeSize}}).status());
+    longest_read = std::max(longest_read, get_simulator().now() - start_time);
+    run_for(20ms);
+  }
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_GE(server.get_metrics().backfilled_bytes, 20 * kMiB);
+  EXPECT_EQ(get_counters().eviction_count, 0);
+  EXPECT_LE(longest_read / 1ms, 125);
+}
+
 TEST_F(StallTest, DirectWritesReachAllFourMembersOfAMovingGroup) {
   options_.manager.replicas = 3;
   options_.client.config.payload_route = PayloadRoute::kDirect;
