@@ -43,6 +43,8 @@ SUITES: dict[str, Callable[[Path], Figures]] = {
     "failover": failover.measure_failover,
     "partition": partition.measure_partition,
     "slow-server": failover.measure_slow_server,
+    "pauses": failover.measure_pauses,
+    "overlaps": failover.measure_overlaps,
     "saturation": failover.measure_saturation,
     "retention": longevity.measure_retention,
     "compaction": longevity.measure_compaction,

@@ -65,8 +65,12 @@ def remove_files(cluster: Cluster, path: str) -> None:
 
 def get_written_bytes(cluster: Cluster) -> float:
     """Return the bytes that clients have written to the running servers."""
+    return sum_server_metric(cluster, "ldfs_server_written_bytes_total")
+
+
+def sum_server_metric(cluster: Cluster, metric: str) -> float:
     return sum(
-        scrape_metrics(cluster.directory / name)["ldfs_server_written_bytes_total"]
+        scrape_metrics(cluster.directory / name)[metric]
         for name in filter(cluster.is_running, cluster.get_node_names("server"))
     )
 
