@@ -38,6 +38,7 @@ struct Options {
   double hedge_delay = 0;
   bool pins_writers = false;
   bool picks_least_loaded = false;
+  bool has_two_choices = false;
 };
 
 double get_time() {
@@ -75,7 +76,7 @@ class ServerLoop : public MessageLoop {
   };
 
   void handle_message(Connection& connection, Message message) override {
-    const auto [size, backup, id] = message.header;
+    auto [size, backup, id] = message.header;
     if (size == 0) {
       PendingWrite& pending = *links_[id].writes.front();
       if (Connection* client = std::exchange(pending.client, nullptr)) {
@@ -91,6 +92,7 @@ class ServerLoop : public MessageLoop {
       queue_message(connection, {{0, kNoBackup, id}});
       return;
     }
+    if (options_.has_two_choices) backup = choose_partner(backup);
     forward_write(
         backup == kLeastLoadedBackup || is_late(links_[backup], 0) ? find_least_loaded_partner()
                                                                    : backup,
@@ -117,6 +119,15 @@ class ServerLoop : public MessageLoop {
         forward_write(find_least_loaded_partner(), link.writes[index], allocate_payload());
       }
     }
+  }
+
+  // The group's third member is the partner after `backup`.
+  int32_t choose_partner(int32_t backup) const {
+    const auto server_count = static_cast<int32_t>(links_.size());
+    const int32_t partner = (backup + server_count - options_.server_index) % server_count;
+    const int32_t other =
+        (options_.server_index + (partner % options_.partner_count) + 1) % server_count;
+    return links_[other].writes.size() < links_[backup].writes.size() ? other : backup;
   }
 
   size_t find_least_loaded_partner() const {
@@ -248,6 +259,9 @@ int main(int argc, char** argv) {
   app.add_flag("--pin", options.pins_writers, "Each writer uses one primary");
   app.add_flag("--least-loaded", options.picks_least_loaded,
                "The primary picks the partner with the shortest queue");
+  app.add_flag("--two-choices", options.has_two_choices,
+               "The primary picks the one of a group's two backups with the shorter queue")
+      ->excludes("--least-loaded");
   CLI11_PARSE(app, argc, argv);
   ldfs::model::run_threads(options);
 }
