@@ -44,7 +44,17 @@ to the model is therefore not placement. The tunnel took 1.1 cores of a server a
 sends more packets per record. One event loop instead of four gave 1,554 against 1,742.
 
 A capped network drops packets, and an epoch change that involves it took up to 0.9 s. Its catch-up after the
-checkpoint also fills that network, so a restore straight afterwards gets it evicted once or twice.
+checkpoint also filled that network: each of four shards had four pages of 4 MiB in flight, or 0.6 s of it.
+Pages now halve when one takes over 40 ms. A restore straight after the checkpoint, in three alternating runs:
+
+| Pages | Evictions | Longest read, ms | MiB/s |
+|---|---|---|---|
+| 4 MiB | 3, 4, 4 | 1,485, 990, 927 | 2,217, 2,143, 2,451 |
+| Adaptive | 0, 0, 0 | 367, 306, 366 | 2,334, 2,118, 2,057 |
+
+On those machines a healthy checkpoint ran at 1,829 MiB/s, the nine with a capped network at 0.79 to 0.95 of that,
+and one with 200 ms pauses at 0.68; a paused server gave a write of 0.86 s. These builds had the client change that
+was [later reverted](stalls-and-broken-links.md#estale-without-a-failure), which waited longer for a former primary.
 
 ## Reads from a backup
 
@@ -72,6 +82,6 @@ The third member loses 14% and 23%, so it is not in the product. In a saturated 
 and a second transmission lengthens the queues. It also does nothing for a paused primary. Only one delay
 was tried.
 
-A free choice of backup gained 17% in this run and 12% in earlier runs on 32 servers. It is not built: no backup
-would be complete, so the failover of a primary would have to seal every partner and merge their records.
+A free choice of backup gained 17% in this run and 12% in earlier runs on 32 servers. It is not built;
+[backup-choice.md](backup-choice.md) has a design.
 Pinned writers need a layout that depends on the writer, and then an index of every record to find it.

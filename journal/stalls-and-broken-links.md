@@ -51,18 +51,16 @@ full queues.
 
 ## `ESTALE` without a failure
 
-Every resend made a piece late, and a late piece fails if it overlaps a younger call. Once primaries moved
-in a healthy cluster, concurrent overlapping writers therefore failed. P1 to P8 rest on fences, tickets
-and the applied table; lateness only decides whether a retry may win against a concurrent call.
+Every resend makes a piece late, and a late piece fails if it overlaps a younger call. Once primaries moved
+in a healthy cluster, concurrent overlapping writers therefore failed.
 
 | Option | Verdict |
 |---|---|
-| A redirection never makes a piece late | A server that resumes after a long pause redirects too, and the old write would then replace a newer one. |
-| Only a redirection after 2 s of silence does | Chosen, but not enough: the client reset a silent or slow former primary within 100 ms, so no redirection arrived. |
-| Groups with recent conflicts do not move | A reset for one group makes the pieces of all groups on that connection late. The busiest groups could never leave a slow server. |
-| Always wait 2 s for the former primary | Undoes the fast failover for checkpoints, which never conflict. |
-| Wait for a live one, and for a silent one only after a recent conflict | Chosen. Overlapping writers wait 2 s for a server that has really failed, as they did before the fast failover. |
-| Resend at once, keep the old attempt open, and await its answer only on a conflict | Would also cover a session's first conflict. Not built: the old connection may still be reading the caller's buffer. |
+| A live server's redirection does not make a piece late | Built (`eb8f961`) and reverted. After a pause of 0.5 s, the redirected write replaced a younger one that the new primary had acknowledged. That is linearizable, so no checker objected, but it is a retry that brings back older data, which P3 and W7 forbid. The wrong guess was that only a long silence is a failover. |
+| Groups with recent conflicts do not move | A client resets its connection to a former primary, which makes the pieces of all groups there late. |
 
-What remains is a session's first conflict in a minute, if it falls into a silence of over 125 ms. A server also
-counted as silent from the moment at which a keepalive was sent; it now gets 50 ms to answer.
+## Linear retransmission timeouts
+
+A server with a capped network had 661 retransmission timeouts, and a healthy one 29. With
+`TCP_THIN_LINEAR_TIMEOUTS` the longest write was 1.09, 1.57 and 2.26 s, against 1.20 to 2.02 s in six runs without.
+It is not used.

@@ -13,8 +13,6 @@ struct ClientOptions {
 
   // A request that has waited this long starts the polling of routes, and keepalives.
   Duration stall_threshold = 100ms;
-  // A server that answers within this time has not failed, even if its roles have moved.
-  Duration suspicion_timeout = 2s;
   // A connection that has been silent for this long despite keepalives is dead.
   Duration keepalive_timeout = 10s;
   // The longest that opening a file for writing waits for fences.

@@ -53,7 +53,6 @@ WriteRequestView PieceWriter::prepare_attempt() {
   if (conflict_connection_ && conflict_connection_ != route_.get_connection()) {
     ticket_.reset();
     is_resent_ = true;
-    if (std::exchange(conflict_connection_, nullptr)->is_closed()) is_late_ = true;
   }
   WriteRequestView attempt = request_;
   attempt.low_water_mark = call_.low_water_mark;
@@ -102,7 +101,6 @@ Status PieceWriter::handle_conflict(const Conflict& conflict, Duration elapsed_a
   ticket_.reset();
   conflict_connection_ = route_.get_connection();
   if (request_.is_conditional) return make_error(EEXIST, "the range has been written");
-  if (conflict.age) router_.get_pool().record_conflict(*conflict.age);
 
   // The primary measured the age at some time between the attempt and its reply.
   const std::optional<Duration> age = get_limiting_age(conflict);
@@ -124,7 +122,8 @@ Status PieceWriter::handle_conflict(const Conflict& conflict, Duration elapsed_a
 }
 
 std::optional<Duration> PieceWriter::get_limiting_age(const Conflict& conflict) const {
-  if (!is_late_ && !route_.has_seen_disconnect()) return std::nullopt;
+  const bool is_late = is_resent_ || route_.has_seen_disconnect();
+  if (!is_late) return std::nullopt;
   // A first transmission may replace recovered records, so that an overwrite survives an outage.
   if (!is_resent_ || !conflict.recovered_age) return conflict.age;
   return std::min(conflict.age.value_or(Duration::max()), *conflict.recovered_age);
@@ -132,8 +131,6 @@ std::optional<Duration> PieceWriter::get_limiting_age(const Conflict& conflict) 
 
 Task<Status> PieceWriter::handle_failure(Status error) {
   is_resent_ = true;
-  // A live server's refusal ends the attempt as a conflict does: no copy of it remains in flight.
-  if (!route_.is_answered() || route_.has_suspicion_expired()) is_late_ = true;
   if (!route_.is_answered() || get_errno(error) == EREMOTE) request_.has_unanswered_attempt = true;
   const std::optional<HeldTicket> ticket = std::exchange(ticket_, std::nullopt);
   const TimePoint now = clock_.now();

@@ -50,7 +50,6 @@ class PieceWriter {
   std::optional<HeldTicket> ticket_;
   std::shared_ptr<Connection> conflict_connection_;  // On which the last conflict arrived.
   bool is_resent_ = false;                           // Other than in answer to a conflict.
-  bool is_late_ = false;                             // Resent after a failure.
   uint32_t open_comparison_count_ = 0;
   std::optional<uint64_t> append_offset_;
 };

@@ -29,8 +29,7 @@ class RoutedRequest {
   // before the task ends or is destroyed, so that no more of its payload is read.
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> send_attempt(Request request) {
-    state_.live_time = router_.clock_.now();
-    request.timeout = deadline_ - state_.live_time;
+    request.timeout = deadline_ - router_.clock_.now();
     const Duration timeout = request.timeout;
     state_.is_in_flight = true;
     state_.misrouted_time.reset();
@@ -53,8 +52,6 @@ class RoutedRequest {
   const std::shared_ptr<Connection>& get_connection() const { return connection_; }
   // Whether the server answered the last attempt.
   bool is_answered() const { return is_answered_; }
-  // Whether the server was silent for `suspicion_timeout` during the last attempt.
-  bool has_suspicion_expired() const { return router_.has_suspicion_expired(state_); }
   // Whether a connection that the request used or waited for has failed.
   bool has_seen_disconnect() const { return state_.has_seen_disconnect; }
   // Adds the group and the server to the message of `error`.

@@ -114,23 +114,14 @@ void Router::schedule_check() {
 void Router::check_requests() {
   if (requests_.empty()) return;
   const TimePoint now = clock_.now();
-  for (PendingRequest& request : requests_) {
+  for (const PendingRequest& request : requests_) {
     const Duration wait_time = now - request.start_time;
     if (wait_time < options_.stall_threshold && !request.needs_routes) continue;
-    if (request.server) {
-      pool_.check_liveness(*request.server);
-      if (pool_.get_silence_time(*request.server) <= 0s && !has_suspicion_expired(request)) {
-        request.live_time = now;
-      }
-    }
+    if (request.server) pool_.check_liveness(*request.server);
     poller_.request_polling(wait_time);
   }
   abandon_misrouted_attempts();
   schedule_check();
-}
-
-bool Router::has_suspicion_expired(const PendingRequest& request) const {
-  return clock_.now() - request.live_time >= options_.suspicion_timeout;
 }
 
 void Router::handle_disconnect(ServerId server) {
@@ -139,8 +130,8 @@ void Router::handle_disconnect(ServerId server) {
   }
 }
 
-// A reset makes all pieces on the connection late, and a late piece fails if it overlaps a younger
-// call. So a former primary gets time to answer, unless it is silent and no overlap is likely.
+// A live former primary gets time to answer, because a reset also makes the connection's other
+// pieces late.
 void Router::abandon_misrouted_attempts() {
   const TimePoint now = clock_.now();
   for (PendingRequest& request : requests_) {
@@ -151,9 +142,8 @@ void Router::abandon_misrouted_attempts() {
     };
     if (!request.is_in_flight || std::ranges::none_of(request.groups, has_moved)) continue;
     if (!request.misrouted_time) request.misrouted_time = now;
-    const bool has_failed = pool_.get_silence_time(*request.server) > 0s &&
-                            (!pool_.has_recent_conflict() || has_suspicion_expired(request));
-    if (has_failed || now - *request.misrouted_time >= options_.suspicion_timeout) {
+    if (pool_.is_silent(*request.server) ||
+        now - *request.misrouted_time >= options_.stall_threshold) {
       hit_probe<"client.former_primary_abandoned">();
       pool_.reset_connection(*request.server, make_error(ECONNRESET, "no longer the primary"));
     }

@@ -43,8 +43,6 @@ class Router {
                               boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     std::span<const GroupId> groups;
     TimePoint start_time;
-    // When the attempt was sent, or its server last passed a liveness check.
-    TimePoint live_time;
     std::optional<ServerId> server;  // That it waits for, or was last sent to.
     bool is_in_flight = false;
     bool may_use_backup = false;
@@ -62,7 +60,6 @@ class Router {
   void add_request(PendingRequest& request);
   void schedule_check();
   void check_requests();
-  bool has_suspicion_expired(const PendingRequest& request) const;
   void handle_disconnect(ServerId server);
   void abandon_misrouted_attempts();
 

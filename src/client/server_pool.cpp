@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kMaxIdleTime = 60s;
 // A connection that has left a query unanswered for this long may be in TCP's backoff.
 constexpr Duration kMaxQueryTime = 1s;
-constexpr Duration kConflictRetentionTime = 60s;
 
 }  // namespace
 
@@ -200,15 +199,9 @@ bool ServerPool::poll_routes(ServerId server, Duration max_wait) {
 void ServerPool::check_liveness(ServerId server) {
   Link& link = links_[server];
   const TimePoint now = runtime_.clock.now();
-  if (link.connection) {
-    link.silence_time = link.silence.check_connection(*link.connection, now, get_check_interval());
-  }
-  if (is_silent(server) && has_recent_conflict() &&
-      link.silence_time < options_.suspicion_timeout) {
-    link.prober.reset();
-    return;
-  }
-  if (link.connection && link.silence_time > options_.keepalive_timeout) {
+  if (link.connection &&
+      link.silence.check_connection(*link.connection, now, get_check_interval()) >
+          options_.keepalive_timeout) {
     hit_probe<"client.dead_connection">();
     reset_connection(server, make_error(ETIMEDOUT, "no answer to keepalives"));
   }
@@ -234,11 +227,6 @@ bool ServerPool::is_silent(ServerId server) const {
   const Link& link = links_[server];
   return link.connection &&
          link.silence.has_unanswered_keepalive(*link.connection, runtime_.clock.now());
-}
-
-void ServerPool::record_conflict(Duration age) {
-  if (age >= options_.suspicion_timeout) return;
-  conflict_expiry_time_ = runtime_.clock.now() + kConflictRetentionTime;
 }
 
 void ServerPool::reset_connection(ServerId server, const Status& reason) {

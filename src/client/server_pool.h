@@ -68,15 +68,6 @@ class ServerPool {
   bool is_connection_fresh(ServerId server);
   // Whether a keepalive is unanswered.
   bool is_silent(ServerId server) const;
-  // For how long check_liveness() has waited for the answer to a keepalive.
-  Duration get_silence_time(ServerId server) const {
-    return is_silent(server) ? links_[server].silence_time - get_check_interval() : 0s;
-  }
-  // Notes a conflict with a call that started `age` ago.
-  void record_conflict(Duration age);
-  // Whether the session overlaps concurrent writers. It then keeps a silent connection for
-  // `suspicion_timeout`, because a resend could fail with ESTALE.
-  bool has_recent_conflict() const { return runtime_.clock.now() < conflict_expiry_time_; }
   // Affects all servers at the address of `server`.
   void reset_connection(ServerId server, const Status& reason);
 
@@ -89,7 +80,6 @@ class ServerPool {
     Status last_failure;
     Backoff backoff;  // Of connection attempts and fence queries.
     SilenceDetector silence;
-    Duration silence_time{};                   // The last result of `silence`.
     std::unique_ptr<ConnectionProber> prober;  // While the server fails its liveness checks.
     TimePoint check_time = TimePoint::min();
     bool is_relayed = false;
@@ -114,7 +104,6 @@ class ServerPool {
   Revision requested_revision_ = 0;
   uint64_t route_reply_count_ = 0;
   uint64_t relay_rotation_;
-  TimePoint conflict_expiry_time_ = TimePoint::min();
   Condition changed_;
   std::vector<Link> links_;
 };

@@ -86,15 +86,6 @@ TEST_P(BalancingTest, NearlyEqualServersCopyLittle) {
             sum_metric(&ServerMetrics::written_bytes) / 50);
 }
 
-TEST_P(BalancingTest, MovedRolesFailNoOverlappingWrite) {
-  range_count_ = 256;
-  start_saturating_load(25);
-  run_for(3s);
-  finish_load();
-  EXPECT_GT(get_probe_count("client.redirected"), 0);
-  EXPECT_GT(get_probe_count("server.conflict"), 0);
-}
-
 // The other members of the slow server's groups have the only complete copies.
 TEST_P(BalancingTest, PartnerOfARelievedServerLosesItsDisk) {
   start_saturating_load(25);

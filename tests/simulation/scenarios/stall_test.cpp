@@ -142,22 +142,6 @@ TEST_F(StallTest, RepeatedShortPausesCauseOneFailover) {
   require_ok(cluster_->wait_until_healthy());
 }
 
-TEST_F(StallTest, WrongSuspicionsFailNoOverlappingWrite) {
-  range_count_ = 16;
-  start_load(32);
-  size_t index = 0;
-  for (const Duration duration : {200ms, 600ms, 1500ms}) {
-    ServerNode& server = get_server(index++);
-    server.pause();
-    run_for(duration);
-    server.resume();
-    run_for(2s);
-  }
-  finish_load();
-  EXPECT_GE(get_counters().eviction_count, 2);
-  EXPECT_GT(get_probe_count("client.redirected"), 0);
-}
-
 TEST_F(StallTest, BackfillOverASlowNetworkCausesNoEviction) {
   options_.manager.groups_per_server = 4;
   start_cluster();

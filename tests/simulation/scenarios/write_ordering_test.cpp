@@ -265,7 +265,16 @@ TEST_P(PrimaryChangeTest, W7_RedirectedWriteFailsWithEstale) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(WriteOrderingTest, W7_WriteThatAFailedPrimaryRedirectsFailsWithEstale) {
+struct PrimaryPause : NamedVariant {
+  Duration duration{};  // After the end of B.
+};
+
+using FormerPrimaryTest = VariantScenario<PrimaryPause>;
+LDFS_INSTANTIATE_VARIANTS(FormerPrimaryTest,
+                          Values(PrimaryPause{{"Short"}, 0s}, PrimaryPause{{"Long"}, 20s}));
+
+TEST_P(FormerPrimaryTest, W7_WriteThatAResumedPrimaryRedirectsFailsWithEstale) {
+  start_cluster();
   const ClientFile file_a = open_file();
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
   const Mutation a = start_write(file_a);
@@ -275,11 +284,11 @@ TEST_P(WriteOrderingTest, W7_WriteThatAFailedPrimaryRedirectsFailsWithEstale) {
   primary.pause();
   wait_for_failover(primary);
   const Mutation b = write_range(open_file());
-  run_for(options_.client.suspicion_timeout);
+  run_for(variant_.duration);
   // The former primary stays incomplete, so its role does not return.
   proxy_->hold_messages({.type = MessageType::kScan}, SIZE_MAX);
   primary.resume();
-  run_for(1s);
+  run_for(kDeliveryTime);
   attempt.release();
   run_for(kDeliveryTime);
   file_a.client->resume();
