@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.mount import HAS_PARALLEL_WRITES, build_application
+from harness.mount import KERNEL_VERSION, build_application
 from harness.process import wait_until
 
 RECORD = bytes(range(1, 227)) * 208  # 47,008 bytes.
@@ -184,11 +184,12 @@ def test_extending_writes_run_in_parallel_and_leave_the_size_exact(cluster, moun
         is_writing = hex(len(RECORD)) in (directory / "syscall").read_text()
         return is_writing and "(sleeping)" in (directory / "status").read_text()
 
-    expected_count = len(threads) if HAS_PARALLEL_WRITES else 1
+    # An older kernel may have a backport, as Debian's 6.1.197 does.
+    expected_counts = {len(threads)} if KERNEL_VERSION >= (6, 2) else {1, len(threads)}
     try:
         wait_until(
-            lambda: sum(map(is_waiting_for_reply, threads)) == expected_count,
-            f"the mount has {expected_count} of the writes",
+            lambda: sum(map(is_waiting_for_reply, threads)) in expected_counts,
+            f"the count of writes at the mount is in {expected_counts}",
         )
     finally:
         cluster.resume(*cluster.get_node_names("server"), "manager-0")
