@@ -58,6 +58,16 @@ in a healthy cluster, concurrent overlapping writers therefore failed.
 |---|---|
 | A live server's redirection does not make a piece late | Built (`eb8f961`) and reverted. After a pause of 0.5 s, the redirected write replaced a younger one that the new primary had acknowledged. That is linearizable, so no checker objected, but it is a retry that brings back older data, which P3 and W7 forbid. The wrong guess was that only a long silence is a failover. |
 | Groups with recent conflicts do not move | A client resets its connection to a former primary, which makes the pieces of all groups there late. |
+| Servers with recent conflicts keep all their primaries | Chosen. No ordering rule changes. |
+
+Overlapping writers now wait for a slow server, and so does every job that shares it with them. What
+remains is the first overlap on a server in 5 s, if it coincides with a move or an eviction: it gets `ESTALE`.
+
+**Open:** `SlowServerFailsNoOverlappingWrite` fails if the network is the bottleneck, with a queue of 0.5 s. Clients
+replaced 4,869 connections, no write finished for 6 s, and the eviction then gave `ESTALE`. A client switches
+whenever a keepalive is outstanding, even if the old connection has answered meanwhile. With that forbidden, a
+write timed out instead, perhaps because its tickets expire in the queue, and an oscillation test counted 73 epoch
+changes against a limit of 64. That change is not in the product.
 
 ## Linear retransmission timeouts
 

@@ -46,10 +46,18 @@ bool ServerView::has_full_copy(const GroupEntry& group) const {
   return report != nullptr && report->is_complete && !report->is_unsynced && !report->has_damage;
 }
 
+bool ServerView::has_recent_conflict() const {
+  return std::ranges::any_of(heartbeat.groups, &GroupReport::has_recent_conflict);
+}
+
 uint64_t ServerView::get_live_bytes() const {
   uint64_t bytes = 0;
   for (const GroupReport& report : heartbeat.groups) bytes += report.live_bytes;
   return bytes;
+}
+
+bool is_primary_pinned(const ClusterView& view, const GroupEntry& group) {
+  return !group.members.empty() && view[group.members.front().server].has_recent_conflict();
 }
 
 bool contains_server(const std::vector<Member>& members, ServerId server) {

@@ -47,11 +47,16 @@ struct ServerView {
   // Complete, durable and undamaged.
   bool has_full_copy(const GroupEntry& group) const;
   uint64_t get_live_bytes() const;
+  // Such a server keeps all its primaries until it fails: its groups share the clients'
+  // connections.
+  bool has_recent_conflict() const;
 };
 
 // Indexed by ServerId.
 using ClusterView = std::vector<ServerView>;
 
+// Whether the balancer must leave `group` as it is.
+bool is_primary_pinned(const ClusterView& view, const GroupEntry& group);
 bool contains_server(const std::vector<Member>& members, ServerId server);
 bool is_link_broken(const ClusterView& view, ServerId first, ServerId second);
 // Returns how many failure domains have each record of the earlier epochs of `group`, at least, on

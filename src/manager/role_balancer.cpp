@@ -138,7 +138,9 @@ void RoleBalancer::update_load_period(const LoadWindow& window) {
   if (window.records_per_second > kLowLoadFraction * peak_records_per_second_) {
     high_load_time_ = now_;
   } else if (now_ >= high_load_time_ + options_.idle_time) {
-    std::ranges::fill(assignments_, RoleAssignment{});
+    for (const GroupEntry& group : state_.map.get_groups()) {
+      if (!is_primary_pinned(view_, group)) assignments_[group.id] = {};
+    }
     controls_.clear();
     peak_records_per_second_ = 0;
     deferral_end_time_ = now_;

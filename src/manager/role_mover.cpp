@@ -84,13 +84,17 @@ int RoleMover::move_memberships(ServerId server, int max_count) {
 
 int RoleMover::return_roles(ServerId server, int max_count) {
   int count = 0;
-  for (RoleAssignment& assignment : assignments_) {
+  const std::vector<GroupEntry>& groups = state_.map.get_groups();
+  for (const GroupEntry& group : groups) {
+    RoleAssignment& assignment = assignments_[group.id];
     if (count == max_count || !assignment.is_relieved(server)) continue;
+    if (is_primary_pinned(view_, group)) continue;
     assignment.substitution.reset();
     ++count;
   }
   for (GroupId group = 0; group < assignments_.size() && count < max_count; ++group) {
     if (!assignments_[group].primary || state_.targets.groups[group].front() != server) continue;
+    if (is_primary_pinned(view_, groups[group])) continue;
     assignments_[group].primary.reset();
     ++count;
   }
@@ -107,7 +111,7 @@ bool RoleMover::can_change(const GroupEntry& group, ServerId server) const {
              !assignment.is_relieved(member.server)));
   };
   return contains_server(group.members, server) && group.members.size() == target.size() &&
-         std::ranges::all_of(group.members, is_as_assigned) &&
+         !is_primary_pinned(view_, group) && std::ranges::all_of(group.members, is_as_assigned) &&
          view_[group.members.front().server].is_complete(group) &&
          (!assignment.primary || assignment.primary == group.members.front().server);
 }

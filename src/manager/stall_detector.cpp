@@ -91,7 +91,9 @@ std::vector<StalledLink> StallDetector::list_stalled_links(const ClusterView& vi
       const Duration latency =
           std::max(meter_.get_latency(primary), meter_.get_latency(peer.server));
       if (stall_time >= std::max(min_time, kStallLatencyRatio / 2 * latency) &&
-          !is_link_broken(view, primary, peer.server)) {
+          !is_link_broken(view, primary, peer.server) &&
+          (stall_time >= 2 * options_.failure_timeout ||
+           (!view[primary].has_recent_conflict() && !view[peer.server].has_recent_conflict()))) {
         links.push_back({primary, peer.server, stall_time});
       }
     }
@@ -120,7 +122,8 @@ size_t StallDetector::suspect_silent_servers(ClusterView& view) {
   for (ServerId id = 0; id < view.size(); ++id) {
     History& history = histories_[id];
     if (history.silence < timeout || !view[id].is_healthy() || !can_suspect_another(view) ||
-        meter_.get_progress_time(id) > now_ - timeout / 2 || !is_awaited(id)) {
+        meter_.get_progress_time(id) > now_ - timeout / 2 || !is_awaited(id) ||
+        view[id].has_recent_conflict()) {
       continue;
     }
     hit_probe<"manager.silent_server_suspected">();

@@ -53,6 +53,8 @@ struct GroupReport {
   std::vector<ServerId> failed_sources;
   uint64_t live_bytes = 0;
   VersionSet missing_versions;  // Empty if `is_complete`.
+  // Concurrent writes have overlapped, so a move of the primary could fail some with ESTALE.
+  bool has_recent_conflict = false;
 };
 
 // What a primary observes of one of its backups. A report on itself has the stall time of its disk.

@@ -63,6 +63,8 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
                              .live_bytes = store.get_live_bytes(group),
                              .missing_versions = groups_.get_missing_versions(group)};
     reply.groups.push_back(report);
+    reply.groups.back().has_recent_conflict =
+        context_.now() < groups_.get_state(group).conflict_expiry_time;
     reply.groups.back().failed_sources = groups_.get_state(group).failed_sources;
     // The map drops old end indexes only when all members are complete.
     const SyncedState state{report.is_complete ? report.epoch / (kRetainedEpochEndCount / 2) : 0,

@@ -16,6 +16,7 @@ struct GroupState {
 
   Epoch sealed_epoch = 0;
   WriteAges ages;
+  TimePoint conflict_expiry_time = TimePoint::min();  // See GroupReport::has_recent_conflict.
   uint64_t backfill_count = 0;  // How often a copy from another server has raised the coverage.
   // The last backfill pass left versions missing.
   bool is_backfill_blocked = false;

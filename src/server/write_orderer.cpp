@@ -13,6 +13,9 @@ constexpr Duration kNoSpaceDelay = 500ms;
 constexpr Duration kMinReclamationTime = 6s;
 // Longer than an epoch change takes.
 constexpr Duration kMinMemoryHoldTime = 500ms;
+// Two calls count as concurrent if the other started at most this long before the attempt's call.
+constexpr Duration kConcurrencyMargin = 500ms;
+constexpr Duration kConflictRetentionTime = 5s;
 constexpr Duration kMinPriorityTime = 2ms;
 constexpr Duration kMaxPriorityTime = kTicketLifetime * 4 / 5;
 
@@ -298,6 +301,9 @@ void WriteOrderer::send_conflict(const WriteAttempt& attempt,
   tickets_.merge_into(conflict, attempt.target, attempt.write_id, now);
 
   const WriteRequest& request = attempt.request;
+  if (conflict.age && *conflict.age < now - attempt.get_start_time() + kConcurrencyMargin) {
+    groups_.get_state(group_).conflict_expiry_time = now + kConflictRetentionTime;
+  }
   const bool has_payload = request.payload_source != PayloadSource::kTicket;
   conflict.is_payload_retained = tickets_.issue({
       .number = conflict.ticket,

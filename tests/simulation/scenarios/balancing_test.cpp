@@ -86,6 +86,18 @@ TEST_P(BalancingTest, NearlyEqualServersCopyLittle) {
             sum_metric(&ServerMetrics::written_bytes) / 50);
 }
 
+// The network variant still fails: see "Overlapping writers" in docs/failover.md.
+using SlowDiskTest = BalancingTest;
+INSTANTIATE_TEST_SUITE_P(, SlowDiskTest, testing::Values(false));
+
+TEST_P(SlowDiskTest, SlowServerFailsNoOverlappingWrite) {
+  range_count_ = 256;
+  start_saturating_load(25);
+  run_for(3s);
+  finish_load();
+  EXPECT_GT(get_probe_count("server.conflict"), 0);
+}
+
 // The other members of the slow server's groups have the only complete copies.
 TEST_P(BalancingTest, PartnerOfARelievedServerLosesItsDisk) {
   start_saturating_load(25);

@@ -35,7 +35,7 @@ class LoadScenario : public Scenario {
       require_ok(writer->value_or(OkStatus()));
     }
     const ClientFile file = open_file();
-    for (uint64_t index = 0; index < record_count_; ++index) {
+    for (uint64_t index = 0; index < std::min(record_count_, range_count_); ++index) {
       require_ok(read_range(file, get_record_range(index)).status());
     }
   }
@@ -77,6 +77,8 @@ class LoadScenario : public Scenario {
   PlacementCounters get_counters() { return find_leader().get_metrics().counters; }
 
   int64_t longest_write_ms_ = 0;
+  // The records cycle through this many ranges.
+  uint64_t range_count_ = UINT64_MAX;
 
  private:
   static ByteRange get_record_range(uint64_t index) {
@@ -87,7 +89,7 @@ class LoadScenario : public Scenario {
     while (!is_stopping_) {
       const Duration start = get_simulator().now();
       LDFS_CO_RETURN_IF_ERROR(
-          co_await file.client->write_range(file, get_record_range(record_count_++),
+          co_await file.client->write_range(file, get_record_range(record_count_++ % range_count_),
                                             cluster_->get_recorder().allocate_tag(), kTimeout));
       longest_write_ms_ = std::max(longest_write_ms_, (get_simulator().now() - start) / 1ms);
       co_await sleep_for(file.client->get_clock(), interval);

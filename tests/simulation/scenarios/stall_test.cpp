@@ -142,6 +142,22 @@ TEST_F(StallTest, RepeatedShortPausesCauseOneFailover) {
   require_ok(cluster_->wait_until_healthy());
 }
 
+TEST_F(StallTest, PausesBelowTheFailureTimeoutFailNoOverlappingWrite) {
+  range_count_ = 16;
+  start_load(32);
+  size_t index = 0;
+  for (const Duration duration : {200ms, 500ms, 800ms}) {
+    ServerNode& server = get_server(index++);
+    server.pause();
+    run_for(duration);
+    server.resume();
+    run_for(2s);
+  }
+  finish_load();
+  EXPECT_EQ(get_counters().eviction_count, 0);
+  EXPECT_GT(get_probe_count("server.conflict"), 0);
+}
+
 TEST_F(StallTest, BackfillOverASlowNetworkCausesNoEviction) {
   options_.manager.groups_per_server = 4;
   start_cluster();
