@@ -85,3 +85,19 @@ was tried.
 A free choice of backup gained 17% in this run and 12% in earlier runs on 32 servers. It is not built;
 [backup-choice.md](backup-choice.md) has a design.
 Pinned writers need a layout that depends on the writer, and then an index of every record to find it.
+
+## Oscillation among the healthy servers
+
+With one network at 70%, the healthy servers shed roles to each other once the slow one was relieved. The scenario allows 64 epoch
+changes in 4 s, and had passed by the luck of its seed. Epoch changes for seeds 1 to 6, or 1 to 9:
+
+| Rise of the threshold after each overload | Epoch changes |
+|---|---|
+| 25% for that server | 73, 88, 88, 75, 25, 27 |
+| 50% (kept) | 26, 20, 31, 66, 27, 33, 41, 71, 19 |
+| 75% | 24, 21, 34, 72, 34, 23, 38, 82, 22 |
+| 25%, and 6% for all servers | 30, 48, 80, 36, 58, 19 |
+| 25%, and 12% for all servers | 30, 63, 0, 21, 62, 62 |
+| 50%, and 6% for all servers | 28, 75, 72, 36, 73, 19, 15, 34, 19 |
+
+So the oscillation is reduced, not removed: 2 of 9 seeds still exceed the limit. All figures from separate machines above used 25%.

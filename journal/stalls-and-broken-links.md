@@ -66,8 +66,8 @@ remains is the first overlap on a server in 5 s, if it coincides with a move or 
 **Open:** `SlowServerFailsNoOverlappingWrite` fails if the network is the bottleneck, with a queue of 0.5 s. Clients
 replaced 4,869 connections, no write finished for 6 s, and the eviction then gave `ESTALE`. A client switches
 whenever a keepalive is outstanding, even if the old connection has answered meanwhile. With that forbidden, a
-write timed out instead, perhaps because its tickets expire in the queue, and an oscillation test counted 73 epoch
-changes against a limit of 64. That change is not in the product.
+write timed out instead, perhaps because its tickets expire in the queue. That change is not in the product;
+[experiments/keep-answering-connection.patch](experiments/keep-answering-connection.patch) has it.
 
 ## Linear retransmission timeouts
 

@@ -16,7 +16,7 @@ constexpr double kMinOverloadSeverity = 4;
 // With a shorter mean queue on each server, the cluster can afford to copy at once.
 constexpr double kMinSaturatedQueueLength = 4;
 // Each overload raises the latency that the server needs for the next one, which damps oscillation.
-constexpr double kTolerancePerOverload = 0.25;
+constexpr double kTolerancePerOverload = 0.5;
 constexpr double kToleranceDecay = 0.95;  // In each return interval.
 constexpr Duration kEpochChangeTime = 150ms;
 constexpr int kRolesPerReturn = 2;
