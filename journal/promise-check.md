@@ -1,8 +1,103 @@
 # Independent check of the promises
 
-A model that wrote none of the code checked commit `89e0a84`. It found no broken promise.
+For each release, a model that wrote none of the code made this check and wrote this record.
 
-## Runs
+## Release 0.2.0
+
+### Method
+
+The clients and the checker were written for this check, and share no code with `ldfs check`. 42 to 78 processes
+recorded each call's arguments, times and result, through the C API, two mounts and `ldfs run`, with timeouts of 0.7 to 60 s.
+
+| Promise | Workload | Rule |
+|---|---|---|
+| P1 to P8, list I/O | Adjacent unaligned ranges, each with one writer; single and list calls | A read has a whole version that was sent, and is no older than any that was acknowledged or read before. |
+| P5, P6 | Eight writers of the same ranges (from `662a082`) | The history of each range is linearizable. |
+| P9, mappings | Readers hold a file that renames keep replacing | Whole content, no older than the open; `ENOENT` only after a lease could expire. |
+| P10 | Appenders, a sequential writer and followers | Each record is there once, whole and in order. Followers read the final bytes and no early end. |
+| P11 | A counter under shared and exclusive locks | No conflicting holders, and no lost update. |
+| Names | Creates, renames and unlinks | The final directory matches the acknowledged calls. |
+| No stale cache | One process uses one file through all interfaces, with truncates and mappings | Each result equals that of a byte array. |
+
+As a control, disks were rolled back with one replica. The checker then reported violations in every row but P11.
+
+**One machine.** 3 managers and 5 servers, two of them with two disks, each in its own network namespace; two and three
+copies, and both payload routes. The faults were kills, pauses, wiped, rolled-back and corrupt disks of servers and managers,
+drains, killed mounts, expired leases, partitions, broken and one-way links, and throttled servers.
+In 14 runs, 2,913,157 calls under 557 faults broke no rule. Of those, 312,489 calls and 75 faults were on the final code,
+`ca1f800`.
+
+**Separate machines**, on `7caadd2`, which lacks only the last changes to eviction and balancing. 3 managers, 5 servers and
+4 client hosts with two mounts each. The same workloads and a checkpoint of 2.3 GB ran through:
+
+- 6 power losses that dropped unsynced writes, among them one of all nodes and one of all servers and managers;
+- 4 partitions, and 4 pauses, one of them of a client host for 26 s;
+- a corrupt manager, a wiped server, and the destruction of a server and of the leading manager.
+
+The 310,291 calls broke no rule. No write of the checkpoint failed, every record was restored, and the scrub was clean.
+
+The first evaluation allowed 50 ms between clocks, and reported that two hosts' locks overlapped by 9 ms. That rule applied
+the allowance in only one direction. Since no read ends before its value exists, the record itself bounds the offset of those
+clocks to 8.6 to 22.9 ms. With each clock corrected by the midpoint of its bounds, all rules hold with no allowance.
+
+### Faults found
+
+Directed scenarios found the first four. None of them needs a rare interleaving.
+
+| Fault | Promise | Outcome |
+|---|---|---|
+| 200 files were deleted while the servers' file systems were full. After a crash of all nodes and `manager recover`, all were back without their data, and reads succeeded. | Deleted files stay deleted | Fixed, and checked again |
+| A crash of all nodes straight after a revocation, and `manager recover`, made the credential valid again. | Revocation is permanent | Fixed, and checked again |
+| `manager recover` deleted an unlinked file that was open. | P9 | Fixed, and checked again |
+| With `eb8f961`, a write that had waited 0.5 s at a paused primary was resent, and replaced a later acknowledged write. That is linearizable, so no history checker reports it. | P3 | Reverted, and checked again |
+| A scrub reported bytes without a valid copy while the other copy's server was throttled. The next scrub was clean. | None; a false alarm | The message now says "on a server that answered". |
+
+### Other scenarios
+
+Each ran on an earlier commit, from which the figures are, and passed again on `7caadd2`. There, with two copies, the
+throttled primary moved no read to its backup, so only the run with three copies tested such reads.
+
+| Promise | How checked | Result |
+|---|---|---|
+| `manager recover` | Also after a crash of all nodes, with a wiped, lost or rolled-back server, and with damaged recovery files | All files whole, under their names or in `/lost+found`; no inode reused |
+| Upgrade from 0.1.0 | The old cluster killed under load; the first start interrupted 8 times, or a server and a manager wiped | All bytes and names |
+| One disk of a host fails | ext4 frozen, then shut down, under load; swapped disks and shards | No failed write; the longest took 0.5 s |
+| Full servers | Unequal file systems, filled 4 times; logs and locks on a full cluster | 97% of what `df` reported fitted, unless another program took the space; only `ENOSPC`; nothing lost |
+| Reads from a backup | The primary throttled, then the backup wiped, or cut off with the reader | None of 57,536 reads stale; other servers than the primary served at least 768 |
+| A lost lock | Nine kinds of call, with `flock` and `fcntl` | All fail, and the next holder's data stands |
+| Dying appenders and lock holders | 150 processes killed while servers were paused | No violation |
+| Writable mappings | Two mounts and three other writers share pages, 400 rounds | No stale or lost byte |
+| MPI-IO errors | 106 strided writes under MPICH and Open MPI, of which faults failed 33 | Errors on all ranks and at close; gaps unchanged |
+| Fortran errors | 627 runs with three kinds of linking, of which 24 failed | None hidden; no neighbouring record changed |
+| Revocation, expiry, key rotation | Also with stopped and paused nodes | No access afterwards |
+
+### Review of the changed fault tests
+
+All changes to the tests of `70b0426` were read. Those not listed are as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| The trace of syncs ran only without io_uring, which is the default | Loosened. A test of the ring's flags now closes the gap. |
+| No test required twice the throughput despite a server that was always slow | Loosened, and restored. |
+| The fault driver accepts `ENOLCK` | Loosened. The checker now reports it for a descriptor without a lock. |
+| A paused server is now evicted, and the trial eviction of a slow one is gone | Justified by the faster failover and the balancer. The limit on a write fell from 1.3 to 0.3 s. |
+| Tests of a full server have no spare, and a full cluster may be `degraded` | Justified: a spare now takes over. |
+| Locks, appends, mappings and unlinked files no longer give errors, and MPI's atomic mode does | Justified by those features. |
+
+One test of this release was narrowed: that a slow server fails no overlapping write is now required for a slow disk, and
+no longer for a slow network, where such a write can get `ESTALE`.
+
+### Not checked
+
+- A missing sync after an `O_DIRECT` write, torn blocks, drift of monotonic clocks, and five managers.
+- On separate machines: three copies, several disks in a host, MPI-IO and `manager recover`.
+- Kernels other than 7.3, mounts without root, forged requests, the packages and the client archive.
+
+## Release 0.1.0
+
+The check of commit `89e0a84` found no broken promise.
+
+### Runs
 
 **Separate machines.** 3 managers, 5 servers, 4 client hosts and a collector without faults; two
 copies, both payload routes, timeouts of 1 to 20 s. While 32 clients of `ldfs check` recorded:
@@ -19,7 +114,7 @@ files that were damaged on purpose in a rehearsal.
 and restarts: with two copies, with three, under ThreadSanitizer, and with 16 KiB send buffers. Under
 that load the socket threads did more than half of the sending.
 
-## Results
+### Results
 
 | Promise | How checked | Result |
 |---|---|---|
@@ -40,7 +135,7 @@ that load the socket threads did more than half of the sending.
 repetitions, one of them on other machines, stayed below 0.5 s. It may have been a stall of a machine,
 but 5 s is also how long a client polls the servers for routes before it asks a manager.
 
-## Reviews
+### Reviews
 
 | Commit | Finding |
 |---|---|
@@ -49,7 +144,7 @@ but 5 s is also how long a client polls the servers for routes before it asks a 
 | `e10b70a`, the power-cut test | As strict: `degraded` with no degraded group and exactly two live managers is the former `ok`. |
 | `0281ed8`, the voter guard | Correct by reading, and the managers recovered from every power loss with it. No test reproduces the window that it closes. |
 
-## Not checked
+### Not checked
 
 - On separate machines: three copies, five managers, mounts, and more than 13 hosts.
 - Rolled-back, corrupt and full disks, torn blocks, and drift of monotonic clocks.
