@@ -76,7 +76,8 @@ class Site(Cluster):
             return (
                 status["health"] == expected_health
                 and status["groups"]["moving"] == status["groups"]["degraded"] == 0
-                and sum(node["state"] in ("leader", "up") for node in status["managers"]) == manager_count
+                and sum(node["state"] in ("leader", "up") for node in status["managers"])
+                == manager_count
                 and sum(node["member_count"] > 0 for node in status["servers"]) == server_count
             )
 
