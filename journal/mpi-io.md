@@ -63,3 +63,19 @@ sections and big-endian records took 0.91, 1.13 and 1.03 times their time withou
 
 `ncks` copied 64 MB in 31 s with netCDF's buffer of 8 KiB, 0.90-1.04 s with 1 MiB, and 0.74-0.80 s with 4 MiB. The choice
 is 1 MiB, because each access to a single value reads a whole buffer.
+
+## Collective calls of one record
+
+With 32 ranks on 4 mounts and 32 cores, collective IOR with ior-hard's layout wrote 2 GiB in 3.69 s (3.63-4.38) and read it in 3.40 s
+(3.36-4.04). That is 0.41 and 0.59 of the time with ROMIO's buffering, but 3.2 and 4.0 times the C API's, against a target of 1.5.
+I suspected that the waiting ranks take the cores. That explains a fifth at most; one run each:
+
+| Wait | Write, s | Read, s |
+|---|--:|--:|
+| Spin 200 µs, then 16 polls for each sleep of 1/64 of the time waited (kept) | 3.69 | 3.40 |
+| 10 µs, 2 polls, 1/8 | 2.98 | 3.06 |
+| 10 µs, 16 polls, 1/4 | 3.22 | 2.98 |
+
+The C API was faster by as much in those two runs, so neither is a proven gain. The next guess is the lockstep: each call covers 1.5 MB,
+so two or three groups serve all ranks, and the call ends with the slowest. Not tried: exchanging such records into whole stripes, and
+smaller stripes.
