@@ -3,6 +3,59 @@
 The manual's performance pages had become a lab notebook, with five commits, unexplained targets and two results for the
 restore. They now give each figure once. This entry keeps the targets, the misses and the figures of 0.1.0.
 
+## Release 0.2.0 against 0.1.0
+
+Commits `7caadd2` and `70b0426` ran alternately, three times each, with default settings and the
+[manual's workloads](../docs/performance.md). The next two product commits change only eviction and balancing.
+
+The host was contended. The virtual CPUs waited for it for 71, 161 and 152 s in the runs of 0.1.0, and for 12, 665 and 682 s
+in those of 0.2.0. In the second and third round, the traffic model fell to under half of its rate. So the medians describe a
+machine that is short of cores, and only the first round is near an idle one. The series was not repeated.
+
+| Measure | 0.1.0, median (range) | 0.2.0, median (range) | First round: 0.1.0; 0.2.0 | Target |
+|---|--:|--:|--:|---|
+| Traffic model, MiB/s | 2,144 (2,040-4,636) | 1,966 (1,813-4,245) | 4,636; 4,245 | |
+| tmpfs checkpoint, MiB/s | 1,112 (981-1,334) | 1,601 (1,524-3,476) | 1,334; 3,476 | |
+| The same against the model | 0.48 (0.29-0.52) | 0.82 (0.78-0.88) | 0.29; 0.82 | 0.75 |
+| tmpfs restore, MiB/s | 1,549 (1,314-2,066) | 1,962 (1,719-5,823) | 2,066; 5,823 | |
+| The same against the model | 0.64 (0.45-0.72) | 1.08 (0.87-1.37) | 0.45; 1.37 | 1.0; missed in one run |
+| Model with 4,700-byte records, MiB/s | 342 (287-1,149) | 338 (330-1,409) | 1,149; 1,409 | |
+| 4,700-byte records, MiB/s | 219 (214-305) | 216 (208-818) | 305; 818 | |
+| The same against that model | 0.64 (0.27-0.75) | 0.62 (0.58-0.65) | 0.27; 0.58 | 0.6; missed in the undisturbed run |
+| Checkpoint on one mount under `ldfs run`, MiB/s | 679 (643-788) | 750 (661-1,861) | 788; 1,861 | |
+| The same against the model | 0.32 (0.17-0.32) | 0.38 (0.36-0.44) | 0.17; 0.44 | 0.5, **missed** |
+| Its restore, MiB/s | 971 (916-1,385) | 955 (833-2,396) | 1,385; 2,396 | |
+| The same against the model | 0.45 (0.30-0.45) | 0.49 (0.46-0.56) | 0.30; 0.56 | 0.6, **missed** |
+| Extending writes on the plain mount, MiB/s | 328 (295-363) | 611 (606-657) | 363; 657 | |
+| The same against `ldfs run` | 0.46 (0.46-0.48) | 0.81 (0.35-0.92) | 0.46; 0.35 | 0.7; **missed** in the undisturbed run |
+| fio's write, MiB/s | 1,599 (1,437-1,900) | 1,703 (1,609-2,716) | 1,900; 2,716 | |
+| Disk checkpoint, MiB/s | 938 (898-1,283) | 879 (790-1,133) | 1,283; 1,133 | |
+| Both copies against fio | 1.25 (1.17-1.35) | 0.98 (0.83-1.03) | 1.35; 0.83 | 0.95; missed in the undisturbed run |
+| Its p99 latency against its median | 1.79 (1.75-1.86) | 1.78 (1.69-1.89) | 1.79; 1.69 | |
+| Its servers' CPU time, s/GiB | 3.39 (2.73-3.53) | 4.15 (3.31-4.52) | 2.73; 3.31 | 1.5, **missed** |
+| fio's read, MiB/s | 1,693 (1,482-2,860) | 2,084 (1,741-2,674) | 2,860; 2,674 | |
+| Cold restore, MiB/s | 1,371 (1,302-1,863) | 1,641 (1,577-1,679) | 1,863; 1,641 | |
+| The same against fio | 0.81 (0.65-0.88) | 0.76 (0.61-0.96) | 0.65; 0.61 | 0.85, **missed** |
+| `ldfs get` against fio | 1.18 (0.77-1.26) | 0.96 (0.73-1.16) | 0.77; 0.73 | |
+
+Only the tmpfs checkpoint and the plain mount were faster in every run than 0.1.0 in any. The checkpoint's ratio also depends on
+the model's rate: an [earlier series](sharded-server.md#against-010) gave 0.66 (0.58-0.70), with a best run of 3,283 MiB/s.
+
+### Misses and worse results
+
+| Measure | What is known |
+|---|---|
+| Disk checkpoint | It was 2 to 16% slower than 0.1.0 in each round, although the ranges overlap. fio was faster beside it, which lowers the ratio further. The cause was not isolated. |
+| Servers' CPU time | It rose by 18 to 33% in each round. With more loops, batches shrink and records [change cores](server-cost-per-record.md). |
+| Cold restore | It was 12% slower in the first round, and 21 to 22% faster in the others. [Reads from backups](list-io.md#cold-restore-still-missed) cancel the gain of the prefetch. |
+| One mount | 128 synchronous ranks are limited by the [wakeups in each call](client-io-loops.md). |
+| One mount and 4,700-byte records, on the contended host | The gains of 1.7 to 2.7 times in the first round shrink to 17% at most. In the second round, all three measures were below 0.1.0. |
+| Plain mount | It stays near 600 MiB/s. Its ratio met the target only where `ldfs run` was slowed. |
+| IOR and E3SM-IO through MPI-IO | They take 1.6 to 8.2 times as long as the C API does for as many bytes in 47,008-byte records. |
+
+Not repeated for 0.2.0: the comparison with Ceph, the runs on 64 or more server machines, and the suites for access patterns,
+overwrites, partitions, space, memory and growth.
+
 ## Release 0.1.0 on one machine
 
 [performance.md](performance.md) says what was tried for that release, and what each change gained.
