@@ -51,10 +51,10 @@ the model's rate: an [earlier series](sharded-server.md#against-010) gave 0.66 (
 | One mount | 128 synchronous ranks are limited by the [wakeups in each call](client-io-loops.md). |
 | One mount and 4,700-byte records, on the contended host | The gains of 1.7 to 2.7 times in the first round shrink to 17% at most. In the second round, all three measures were below 0.1.0. |
 | Plain mount | It stays near 600 MiB/s. Its ratio met the target only where `ldfs run` was slowed. |
-| IOR and E3SM-IO through MPI-IO | They take 1.6 to 8.2 times as long as the C API does for as many bytes in 47,008-byte records. |
+| IOR and E3SM-IO through MPI-IO | They take 1.6 to 8.2 times as long as their bytes would at the C API's rate. This ran on `ca1f800`, as did the suites `fortran`, `lists` and `leases`. |
 
-Not repeated for 0.2.0: the comparison with Ceph, the runs on 64 or more server machines, and the suites for access patterns,
-overwrites, partitions, space, memory and growth.
+Not repeated for 0.2.0: the comparison with Ceph, the runs on 64 or more server machines, the simulator's scale run, and the
+suites for failovers, names, access patterns, overwrites, partitions, space, memory and growth. No run wrote 2 TB.
 
 ## Release 0.1.0 on one machine
 
