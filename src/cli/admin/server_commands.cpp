@@ -10,6 +10,7 @@ namespace ldfs::cli {
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
+constexpr Duration kRemovalRetryTime = 5s;
 
 struct ModeArguments {
   std::vector<std::string> names;
@@ -53,10 +54,23 @@ Task<Status> accept_data_loss(AdminSession& session, std::optional<std::string> 
   co_return OkStatus();
 }
 
+// Just after an epoch change, the manager does not know yet that the other copies are complete.
+Task<Status> set_mode(AdminSession& session, SetServerModeRequest request) {
+  const TimePoint deadline = session.get_clock().now() + kRemovalRetryTime;
+  while (true) {
+    const Status status = (co_await session.call_manager(request)).status();
+    if (get_errno(status) != EBUSY || request.mode != ServerMode::kRemoved ||
+        session.get_clock().now() >= deadline) {
+      co_return status;
+    }
+    co_await sleep_for(session.get_clock(), kPollInterval);
+  }
+}
+
 Task<Status> set_modes(AdminSession& session, const ModeArguments& arguments) {
   for (const std::string& name : arguments.names) {
     const SetServerModeRequest request{name, arguments.mode, arguments.accepts_data_loss};
-    LDFS_CO_RETURN_IF_ERROR((co_await session.call_manager(request)).status());
+    LDFS_CO_RETURN_IF_ERROR(co_await set_mode(session, request));
     fmt::print("server {} is {}\n", name, get_name(arguments.mode));
   }
   if (arguments.accepts_data_loss) {
