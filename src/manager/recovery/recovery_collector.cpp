@@ -36,6 +36,10 @@ Task<StatusOr<CollectedState>> RecoveryCollector::collect_state() {
     if (quiet_time < kMinQuietTime) continue;
     status.Update(co_await read_newest_copy());
     status.Update(check_servers());
+    // Empty disks name no server, so they do not show that all have answered.
+    if (state_.journals.servers.empty()) {
+      status.Update(make_error(ENODATA, "only servers with empty disks have answered"));
+    }
     if (status.ok()) co_return std::move(state_);
     if (quiet_time >= options_.timeout) co_return status;
   }

@@ -90,6 +90,20 @@ class ManagerRecoveryTest : public Scenario {
   std::map<InodeId, uint64_t> tags_;
 };
 
+TEST_F(ManagerRecoveryTest, WaitsForOtherServersIfAnEmptyDiskAnswersFirst) {
+  const InodeId inode = write_file("/state");
+  run_for(1min);
+  lose_manager_data(*cluster_);
+  std::deque<ServerNode>& servers = cluster_->get_servers();
+  for (ServerNode& server : servers) server.kill();
+  servers.front().wipe_disk();
+  servers.front().start();
+  run_for(4500ms);
+  for (ServerNode& server : servers) server.start();
+  run_recovery();
+  expect_file("/state", inode);
+}
+
 enum class ServerFault : uint8_t { kNone, kPowerLoss, kEmptyDisk, kDamagedCopies };
 
 class RecoveryWithServerFaultTest : public ManagerRecoveryTest,
