@@ -4,16 +4,22 @@ A fixture is the directory of `ldfs cluster up --servers 3`, with throwaway keys
 one: add another for each new format version.
 """
 
+import json
 import subprocess
-import tarfile
 from pathlib import Path
+
+import pytest
 
 from faults.network import ISOLATION_COMMAND
 from harness.build import LDFS_PROGRAM
 from harness.process import DEFAULT_TIMEOUT
 
-SCRIPT = """
+# The stored ports are always free in a new network namespace.
+SCRIPT_PREFIX = """
 ldfs() { "$0" --config cluster/client.toml "$@"; }
+ip link set lo up
+"""
+CHECKPOINT_SCRIPT = """
 {
   "$0" cluster up cluster
   ldfs bench restore /run/state --readers 3 --size 188032 --seed 7
@@ -21,16 +27,60 @@ ldfs() { "$0" --config cluster/client.toml "$@"; }
   ldfs bench checkpoint /run/state --writers 3 --size 1MiB --seed 8
   ldfs bench restore /run/state --readers 2 --size 1MiB --seed 8
 } >&2
-ldfs ls /run
-ldfs get /run/truncated -
+"""
+VERSION_2_SCRIPT = """
+ldfs ls / --json > root.json
+for name in list truncated; do ldfs get "/run/$name" "$name"; done >&2
+ldfs status --json > status.json
+"$0" --config cluster/revoked.toml ls / 2>&1 | grep -q 'is revoked'
+"""
+RECOVERY_SCRIPT = """
+rm -r cluster/manager-0/data
+for index in 0 1 2; do "$0" cluster start cluster "server-$index"; done >&2
+"$0" manager recover --config cluster/manager-0/manager.toml >&2
 """
 
 
+def run_on_fixture(directory, version, script):
+    fixture = Path(__file__).parent / f"fixtures/cluster_version_{version}.tar.xz"
+    subprocess.run(["tar", "--no-same-owner", "-xf", fixture], cwd=directory, check=True)
+    command = [*ISOLATION_COMMAND, "bash", "-ec", SCRIPT_PREFIX + script, LDFS_PROGRAM]
+    return subprocess.check_output(command, cwd=directory, text=True, timeout=DEFAULT_TIMEOUT)
+
+
 def test_format_version_1_opens(tmp_path):
-    with tarfile.open(Path(__file__).parent / "fixtures/cluster_version_1.tar.xz") as archive:
-        for member in archive:
-            archive.extract(member, tmp_path, set_attrs=False)
-    # The stored ports are always free in a new network namespace.
-    command = [*ISOLATION_COMMAND, "bash", "-ec", f"ip link set lo up; {SCRIPT}", LDFS_PROGRAM]
-    output = subprocess.check_output(command, cwd=tmp_path, text=True, timeout=DEFAULT_TIMEOUT)
-    assert output == "state\ntruncated\nhello"
+    script = CHECKPOINT_SCRIPT + "ldfs ls /run; ldfs get /run/truncated -"
+    assert run_on_fixture(tmp_path, 1, script) == "state\ntruncated\nhello"
+
+
+def check_version_2_contents(directory):
+    entries = json.loads((directory / "root.json").read_text())["entries"]
+    attributes = {entry["name"]: entry for entry in entries}
+    assert attributes["link"]["link_target"] == "run/truncated"
+    assert attributes["private"] == attributes["private"] | {
+        "inode": 2829973,
+        "mode": "0711",
+        "uid": 1000,
+        "gid": 100,
+        "modification_time": "2023-11-14T22:13:20Z",
+    }
+    assert (directory / "truncated").read_bytes() == b"hello"
+    assert (directory / "list").read_bytes() == bytes(992).join(b"%08d" % i for i in range(3000))
+    servers = json.loads((directory / "status.json").read_text())["servers"]
+    assert [server["state"] for server in servers] == ["up"] * 4
+
+
+def test_format_version_2_opens(tmp_path):
+    """Release 0.2.0 was killed with an open lease, a lock and an unlinked file.
+
+    server-0 has two shards, and server-1 two disks. The last append is only in the log's tail.
+    """
+    script = CHECKPOINT_SCRIPT + VERSION_2_SCRIPT + "ldfs ls /run; ldfs get /run/log -"
+    output = run_on_fixture(tmp_path, 2, script)
+    assert output.split() == ["list", "log", "state", "truncated", "first", "second", "third"]
+    check_version_2_contents(tmp_path)
+
+
+def test_managers_recover_from_the_servers_of_format_version_2(tmp_path):
+    run_on_fixture(tmp_path, 2, RECOVERY_SCRIPT + CHECKPOINT_SCRIPT + VERSION_2_SCRIPT)
+    check_version_2_contents(tmp_path)
