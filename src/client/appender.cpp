@@ -10,19 +10,20 @@ constexpr Duration kTruncateDelay = 50ms;
 
 }  // namespace
 
-Task<Status> Appender::append(const Capability& capability, std::string_view data,
-                              IoOptions options) {
+Task<StatusOr<uint64_t>> Appender::append(const Capability& capability, std::string_view data,
+                                          IoOptions options) {
   const TimePoint deadline = router_.get_clock().now() + options.timeout;
   Call call{capability, std::move(options), deadline};
   const size_t stripe_size = capability.layout.stripe_size;
-  for (size_t position = 0; position < data.size(); position += stripe_size) {
-    LDFS_CO_RETURN_IF_ERROR(co_await append_record(
-        call, make_payload_view(BufferView::borrow(data.substr(position, stripe_size)))));
+  StatusOr<uint64_t> end_offset = 0;
+  for (size_t position = 0; end_offset.ok() && position < data.size(); position += stripe_size) {
+    end_offset = co_await append_record(
+        call, make_payload_view(BufferView::borrow(data.substr(position, stripe_size))));
   }
-  co_return OkStatus();
+  co_return end_offset;
 }
 
-Task<Status> Appender::append_record(Call& call, PayloadView record) {
+Task<StatusOr<uint64_t>> Appender::append_record(Call& call, PayloadView record) {
   const FileLayout& layout = call.capability.layout;
   for (Backoff backoff;;) {
     const auto snapshot = co_await find_end(call);
@@ -38,11 +39,13 @@ Task<Status> Appender::append_record(Call& call, PayloadView record) {
                .size_condition = {{stripe_end - 1, (*snapshot)->groups[group].newest_tombstone}},
                .payload = record});
     if (offset.ok()) {
-      // The reply to a resend lacks the offset, so assume that the record has an overhang.
+      // The offset is unknown if a resend found the record replaced. Assume an overhang then.
       const uint64_t end = offset->value_or(stripe_end) + record.data.size();
       last_record_end_ = {layout.inode, end};
-      if (end <= stripe_end || locate_group(layout, stripe_end) == group) co_return OkStatus();
-      co_return co_await move_overhang(call, stripe_end, *snapshot);
+      if (end > stripe_end && locate_group(layout, stripe_end) != group) {
+        LDFS_CO_RETURN_IF_ERROR(co_await move_overhang(call, stripe_end, *snapshot));
+      }
+      co_return offset->value_or(size) + record.data.size();
     }
     if (get_errno(offset.status()) != EEXIST) co_return offset.status();
     hit_probe<"client.append_repeated">();

@@ -11,8 +11,9 @@ class Appender {
   Appender(Router& router, SizeQuerier& sizes, Writer& writer, Random& random)
       : router_(router), sizes_(sizes), writer_(writer), random_(random) {}
 
-  // Appends `data` as records of up to one stripe.
-  Task<Status> append(const Capability& capability, std::string_view data, IoOptions options);
+  // Appends `data` as records of up to one stripe. Returns the end offset of the last one, or 0.
+  Task<StatusOr<uint64_t>> append(const Capability& capability, std::string_view data,
+                                  IoOptions options);
 
  private:
   using Snapshot = std::shared_ptr<const SizeSnapshot>;
@@ -23,7 +24,7 @@ class Appender {
     TimePoint deadline;
   };
 
-  Task<Status> append_record(Call& call, PayloadView record);
+  Task<StatusOr<uint64_t>> append_record(Call& call, PayloadView record);
   // Returns the size at which to append, once there is no overhang.
   Task<SizeQuerier::Result> find_end(Call& call);
   // Moves the overhang at `offset`, if there is one, to its stripe.

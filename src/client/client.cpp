@@ -178,7 +178,7 @@ Task<Status> Client::prepare_file(const Capability& capability, bool is_created,
 
 Task<Status> Client::write(const FileHandle& file, std::string_view data, uint64_t offset,
                            IoOptions options) {
-  if (file.appends) co_return co_await append(file, data, std::move(options));
+  if (file.appends) co_return (co_await append(file, data, std::move(options))).status();
   if (needs_lock_check(file, options)) {
     co_return co_await run_under_locks(&Client::write, file, std::move(options), data, offset);
   }
@@ -195,14 +195,18 @@ Task<Status> Client::write(const FileHandle& file, std::string_view data, uint64
   co_return status.ok() ? status : describe_io_error(status, "write", file, data.size(), offset);
 }
 
-Task<Status> Client::append(const FileHandle& file, std::string_view data, IoOptions options) {
+Task<StatusOr<uint64_t>> Client::append(const FileHandle& file, std::string_view data,
+                                        IoOptions options) {
   if (needs_lock_check(file, options)) {
     co_return co_await run_under_locks(&Client::append, file, std::move(options), data);
   }
   Status status = check_modification(file, 0, data.size());
-  if (status.ok())
-    status = co_await components_->appender.append(file.capability, data, std::move(options));
-  if (status.ok()) co_return status;
+  if (status.ok()) {
+    const StatusOr<uint64_t> end_offset =
+        co_await components_->appender.append(file.capability, data, std::move(options));
+    if (end_offset.ok()) co_return end_offset;
+    status = end_offset.status();
+  }
   co_return add_context(
       status, fmt::format("cannot append {} bytes to {}", data.size(), describe_file(file)));
 }

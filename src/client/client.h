@@ -36,8 +36,9 @@ class Client {
   // If `file` has a lock, the calls below succeed only if the lock was held throughout.
   Task<Status> write(const FileHandle& file, std::string_view data, uint64_t offset,
                      IoOptions options);
-  // Up to one stripe of `data` stays contiguous, whatever other clients append.
-  Task<Status> append(const FileHandle& file, std::string_view data, IoOptions options);
+  // Up to one stripe of `data` stays contiguous, whatever other clients append. Returns the offset
+  // after its last byte, or 0 if it is empty.
+  Task<StatusOr<uint64_t>> append(const FileHandle& file, std::string_view data, IoOptions options);
   // Returns the byte count, which is short only at the end of the file.
   Task<StatusOr<size_t>> read(const FileHandle& file, std::span<char> destination, uint64_t offset,
                               IoOptions options);

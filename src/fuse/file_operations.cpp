@@ -93,7 +93,13 @@ Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosit
                         size_t length) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
   Buffer buffer = Buffer::allocate(length);
-  const StatusOr<size_t> count = co_await file->read(buffer.span(), position.offset);
+  StatusOr<size_t> count = make_status(EINTR, "");  // If a signal cancels this task.
+  const absl::Cleanup record_failure = [&, thread_id = request.get_thread_id()] {
+    if (count.ok() && *count == length) return;
+    file->set_read_failure(thread_id,
+                           {static_cast<uint64_t>(position.offset), get_errno(count.status())});
+  };
+  count = co_await file->read(buffer.span(), position.offset);
   if (count.ok()) request.reply_data(buffer.slice(0, *count));
   co_return count.status();
 }
@@ -112,9 +118,12 @@ Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosi
   if (has_append_flag(call, thread_id, position.offset)) flags |= O_APPEND;
   if ((flags & O_APPEND) != 0) file->get_inode().has_appender = true;
   const auto is_caller_alive = [&request] { return request.is_caller_alive(); };
-  const Status status = co_await ((flags & O_APPEND) != 0
-                                      ? file->append(data.view(), is_caller_alive)
-                                      : file->write(data.view(), position.offset, is_caller_alive));
+  Status status;
+  if ((flags & O_APPEND) != 0) {
+    status = (co_await file->append(data.view(), is_caller_alive)).status();
+  } else {
+    status = co_await file->write(data.view(), position.offset, is_caller_alive);
+  }
   if (status.ok()) {
     if (file->get_inode().has_unprivileged_writer &&
         (file->get_inode().attributes.mode & (S_ISUID | S_ISGID)) != 0) {

@@ -4,6 +4,19 @@
 
 namespace ldfs {
 
+preload::ReadFailure OpenFile::get_read_failure(pid_t thread_id) const {
+  const auto found = read_failures_.find(thread_id);
+  return found == read_failures_.end() ? preload::ReadFailure{} : found->second;
+}
+
+void OpenFile::set_read_failure(pid_t thread_id, preload::ReadFailure failure) {
+  if (failure.error_number == 0) {
+    read_failures_.erase(thread_id);
+  } else {
+    read_failures_[thread_id] = failure;
+  }
+}
+
 Task<StatusOr<size_t>> OpenFile::read(std::span<char> destination, uint64_t offset) {
   const StatusOr<size_t> count = co_await client_.read(file_, destination, offset, {timeout_});
   LDFS_CO_RETURN_IF_ERROR(report_failure(count.status()));
@@ -16,9 +29,12 @@ Task<Status> OpenFile::write(std::string_view data, uint64_t offset,
       co_await client_.write(file_, data, offset, {timeout_, std::move(is_caller_alive)}));
 }
 
-Task<Status> OpenFile::append(std::string_view data, std::function<bool()> is_caller_alive) {
-  co_return finish_write(
-      co_await client_.append(file_, data, {timeout_, std::move(is_caller_alive)}));
+Task<StatusOr<uint64_t>> OpenFile::append(std::string_view data,
+                                          std::function<bool()> is_caller_alive) {
+  const StatusOr<uint64_t> end_offset =
+      co_await client_.append(file_, data, {timeout_, std::move(is_caller_alive)});
+  LDFS_CO_RETURN_IF_ERROR(finish_write(end_offset.status()));
+  co_return end_offset;
 }
 
 Task<StatusOr<uint64_t>> OpenFile::read_list(std::span<const IoRange> ranges) {

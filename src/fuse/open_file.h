@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "client/client.h"
 #include "fuse/page_originals.h"
 #include "fuse/truncate_guard.h"
+#include "preload/protocol.h"
 
 namespace ldfs {
 
@@ -33,12 +36,15 @@ class OpenFile {
   FileDescription& get_description() const { return *file_.description; }
   // The first failed write, which fsync and close report again.
   const Status& get_write_error() const { return write_error_; }
+  // Why the last READ request of `thread_id` that returned less than its length did so.
+  preload::ReadFailure get_read_failure(pid_t thread_id) const;
+  void set_read_failure(pid_t thread_id, preload::ReadFailure failure);
 
   // As those of Client. The caller keeps this object alive.
   Task<StatusOr<size_t>> read(std::span<char> destination, uint64_t offset);
   Task<Status> write(std::string_view data, uint64_t offset,
                      std::function<bool()> is_caller_alive = {});
-  Task<Status> append(std::string_view data, std::function<bool()> is_caller_alive);
+  Task<StatusOr<uint64_t>> append(std::string_view data, std::function<bool()> is_caller_alive);
   Task<StatusOr<uint64_t>> read_list(std::span<const IoRange> ranges);
   Task<Status> write_list(std::span<const IoRange> ranges, std::function<bool()> is_caller_alive);
   Task<Status> truncate(uint64_t size);
@@ -54,6 +60,7 @@ class OpenFile {
   Duration timeout_;
   std::shared_ptr<OpenInode> inode_;
   Status write_error_;
+  absl::flat_hash_map<pid_t, preload::ReadFailure> read_failures_;
 };
 
 }  // namespace ldfs

@@ -78,9 +78,10 @@ Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request,
     count = co_await file->read({slot, length}, offset);
     LDFS_CO_RETURN_IF_ERROR(count.status());
   } else if (offset >= preload::kAppendOffset) {
-    LDFS_CO_RETURN_IF_ERROR(co_await file->append({slot, length}, is_caller_alive));
-    KernelCache& cache = file_system.get_kernel_cache();
-    co_await cache.raise_size(layout.inode, cache.get_last_size(layout.inode) + length);
+    const StatusOr<uint64_t> end_offset = co_await file->append({slot, length}, is_caller_alive);
+    LDFS_CO_RETURN_IF_ERROR(end_offset.status());
+    std::memcpy(slot, &*end_offset, sizeof(*end_offset));
+    if (length > 0) co_await file_system.get_kernel_cache().raise_size(layout.inode, *end_offset);
   } else {
     LDFS_CO_RETURN_IF_ERROR(co_await file->write({slot, length}, offset, is_caller_alive));
     if (length > 0)
@@ -125,6 +126,10 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
   }
   if (command == preload::kGetOpenGrant) {
     co_return reply_open_grant(file_system, request, *file_system.get_file(handle));
+  }
+  if (command == preload::kGetReadFailure) {
+    reply_struct(request, file_system.get_file(handle)->get_read_failure(request.get_thread_id()));
+    co_return OkStatus();
   }
   if (command != preload::kGetEndpoint)
     co_return make_error(ENOTTY, "unknown ioctl {:#x}", command);

@@ -2,9 +2,12 @@
 
 namespace ldfs::preload {
 
-// To be called when write() has failed for the code at `caller`. Ends the process if that is
-// libgfortran and `descriptor` is on a mount: it would report success, and later write the same
-// buffer at another record's offset. Leaves errno alone.
-void exit_if_fortran_write(int descriptor, const void* caller);
+// To be called when the libc `function` has failed for the code at `caller`. Ends the process if
+// that is a Fortran runtime and `descriptor` is on a mount. Leaves errno alone.
+//
+// gfortran and flang report success after a failed write of their buffer, and gfortran later writes
+// it at another record's offset. gfortran reports a failed formatted read as the end of the file,
+// and after an unformatted one takes its old buffer for the bytes at the new offset.
+void exit_if_fortran_call(const char* function, int descriptor, const void* caller);
 
 }  // namespace ldfs::preload

@@ -1,5 +1,4 @@
-// The libc functions that libldfs_preload.so replaces. read() and readv() stay with the kernel: it
-// does not serialize reads, and only it can advance a shared offset by a short count atomically.
+// The libc functions that libldfs_preload.so replaces.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -26,8 +25,29 @@ auto get_next_function(const char* name) {
   return reinterpret_cast<decltype(kInterposer)>(address.load());
 }
 
-// Signal handlers may call write(), but not dlsym().
-[[gnu::constructor]] void resolve_write() { get_next_function<::write>("write"); }
+// Signal handlers may call these, but not dlsym().
+[[gnu::constructor]] void resolve_signal_safe_functions() {
+  get_next_function<::read>("read");
+  get_next_function<::write>("write");
+  get_next_function<::ftruncate>("ftruncate");
+}
+
+// Runs `call` for the code at `caller`. The kernel gets it through the definition of `name` that
+// `kInterposer` hides, with the descriptor and `arguments`.
+template <auto kInterposer>
+ssize_t run_io_call(const char* name, const void* caller, const IoCall& call, auto... arguments) {
+  std::optional<ssize_t> count = try_transfer(call);
+  if (!count) {
+    count = get_next_function<kInterposer>(name)(call.descriptor, arguments...);
+    if (call.operation == Operation::kRead) count = check_short_read(call, *count);
+  }
+  if (*count < 0) exit_if_fortran_call(name, call.descriptor, caller);
+  return *count;
+}
+
+std::optional<off_t> convert_offset(off_t offset) {
+  return offset == -1 ? std::nullopt : std::optional(offset);
+}
 
 // Allocators call mmap(), and dlsym() may allocate. Null until the library has been initialized.
 std::atomic<decltype(&mmap)> next_mmap = nullptr;
@@ -43,71 +63,106 @@ bool refresh_cached_pages(int descriptor) {
 }  // namespace
 }  // namespace ldfs::preload
 
+using ldfs::preload::convert_offset;
 using ldfs::preload::get_next_function;
 using ldfs::preload::Operation;
 using ldfs::preload::refresh_cached_pages;
 using ldfs::preload::refresh_cached_size;
-using ldfs::preload::try_append;
-using ldfs::preload::try_transfer;
+using ldfs::preload::run_io_call;
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc uses reserved names.
 #pragma GCC visibility push(default)
 extern "C" {
 
-ssize_t write(int descriptor, const void* buffer, size_t length) {
-  const iovec vector{const_cast<void*>(buffer), length};
-  const auto result = try_transfer(Operation::kWrite, descriptor, &vector, 1, std::nullopt);
-  const ssize_t count =
-      result ? *result : get_next_function<write>("write")(descriptor, buffer, length);
-  if (count < 0) ldfs::preload::exit_if_fortran_write(descriptor, __builtin_return_address(0));
-  return count;
-}
-
-ssize_t writev(int descriptor, const iovec* vectors, int count) {
-  const auto result = try_transfer(Operation::kWrite, descriptor, vectors, count, std::nullopt);
-  return result ? *result : get_next_function<writev>("writev")(descriptor, vectors, count);
-}
-
-ssize_t pwrite(int descriptor, const void* buffer, size_t length, off_t offset) {
-  const iovec vector{const_cast<void*>(buffer), length};
-  const auto result = try_transfer(Operation::kWrite, descriptor, &vector, 1, offset);
-  return result ? *result : get_next_function<pwrite>("pwrite")(descriptor, buffer, length, offset);
+ssize_t read(int descriptor, void* buffer, size_t length) {
+  const iovec vector{buffer, length};
+  return run_io_call<read>("read", __builtin_return_address(0),
+                           {Operation::kRead, descriptor, &vector, 1}, buffer, length);
 }
 
 ssize_t pread(int descriptor, void* buffer, size_t length, off_t offset) {
   const iovec vector{buffer, length};
-  const auto result = try_transfer(Operation::kRead, descriptor, &vector, 1, offset);
-  return result ? *result : get_next_function<pread>("pread")(descriptor, buffer, length, offset);
+  return run_io_call<pread>("pread", __builtin_return_address(0),
+                            {Operation::kRead, descriptor, &vector, 1, offset}, buffer, length,
+                            offset);
 }
 
-ssize_t pwritev(int descriptor, const iovec* vectors, int count, off_t offset) {
-  const auto result = try_transfer(Operation::kWrite, descriptor, vectors, count, offset);
-  if (result) return *result;
-  return get_next_function<pwritev>("pwritev")(descriptor, vectors, count, offset);
+ssize_t readv(int descriptor, const iovec* vectors, int count) {
+  return run_io_call<readv>("readv", __builtin_return_address(0),
+                            {Operation::kRead, descriptor, vectors, count}, vectors, count);
 }
 
 ssize_t preadv(int descriptor, const iovec* vectors, int count, off_t offset) {
-  const auto result = try_transfer(Operation::kRead, descriptor, vectors, count, offset);
-  return result ? *result : get_next_function<preadv>("preadv")(descriptor, vectors, count, offset);
-}
-
-ssize_t pwritev2(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {
-  // The kernel hides this flag from the mount, which finds it only in a caller that it may trace.
-  if (const auto result =
-          (flags & RWF_APPEND) != 0 ? try_append(descriptor, vectors, count) : std::nullopt) {
-    if (*result > 0 && offset == -1) lseek(descriptor, 0, SEEK_END);
-    return *result;
-  }
-  if (flags != 0) {
-    return get_next_function<pwritev2>("pwritev2")(descriptor, vectors, count, offset, flags);
-  }
-  return offset == -1 ? writev(descriptor, vectors, count)
-                      : pwritev(descriptor, vectors, count, offset);
+  return run_io_call<preadv>("preadv", __builtin_return_address(0),
+                             {Operation::kRead, descriptor, vectors, count, offset}, vectors, count,
+                             offset);
 }
 
 ssize_t preadv2(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {
-  if (flags == 0 && offset != -1) return preadv(descriptor, vectors, count, offset);
-  return get_next_function<preadv2>("preadv2")(descriptor, vectors, count, offset, flags);
+  return run_io_call<preadv2>(
+      "preadv2", __builtin_return_address(0),
+      {Operation::kRead, descriptor, vectors, count, convert_offset(offset), flags}, vectors, count,
+      offset, flags);
+}
+
+ssize_t write(int descriptor, const void* buffer, size_t length) {
+  const iovec vector{const_cast<void*>(buffer), length};
+  return run_io_call<write>("write", __builtin_return_address(0),
+                            {Operation::kWrite, descriptor, &vector, 1}, buffer, length);
+}
+
+ssize_t pwrite(int descriptor, const void* buffer, size_t length, off_t offset) {
+  const iovec vector{const_cast<void*>(buffer), length};
+  return run_io_call<pwrite>("pwrite", __builtin_return_address(0),
+                             {Operation::kWrite, descriptor, &vector, 1, offset}, buffer, length,
+                             offset);
+}
+
+ssize_t writev(int descriptor, const iovec* vectors, int count) {
+  return run_io_call<writev>("writev", __builtin_return_address(0),
+                             {Operation::kWrite, descriptor, vectors, count}, vectors, count);
+}
+
+ssize_t pwritev(int descriptor, const iovec* vectors, int count, off_t offset) {
+  return run_io_call<pwritev>("pwritev", __builtin_return_address(0),
+                              {Operation::kWrite, descriptor, vectors, count, offset}, vectors,
+                              count, offset);
+}
+
+ssize_t pwritev2(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {
+  return run_io_call<pwritev2>(
+      "pwritev2", __builtin_return_address(0),
+      {Operation::kWrite, descriptor, vectors, count, convert_offset(offset), flags}, vectors,
+      count, offset, flags);
+}
+
+// Programs that are built with _FORTIFY_SOURCE call these two.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+[[noreturn]] void __chk_fail();
+
+ssize_t __read_chk(int descriptor, void* buffer, size_t length, size_t buffer_size) {
+  if (length > buffer_size) __chk_fail();
+  const iovec vector{buffer, length};
+  return run_io_call<read>("read", __builtin_return_address(0),
+                           {Operation::kRead, descriptor, &vector, 1}, buffer, length);
+}
+
+ssize_t __pread_chk(int descriptor, void* buffer, size_t length, off_t offset, size_t buffer_size) {
+  if (length > buffer_size) __chk_fail();
+  const iovec vector{buffer, length};
+  return run_io_call<pread>("pread", __builtin_return_address(0),
+                            {Operation::kRead, descriptor, &vector, 1, offset}, buffer, length,
+                            offset);
+}
+
+[[gnu::alias("__pread_chk")]] decltype(__pread_chk) __pread64_chk;
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
+int ftruncate(int descriptor, off_t size) noexcept {
+  const int result = get_next_function<ftruncate>("ftruncate")(descriptor, size);
+  if (result < 0)
+    ldfs::preload::exit_if_fortran_call("ftruncate", descriptor, __builtin_return_address(0));
+  return result;
 }
 
 ssize_t copy_file_range(int source, off_t* source_offset, int target, off_t* target_offset,
@@ -146,6 +201,7 @@ void* mmap(void* address, size_t length, int protection, int flags, int descript
 }
 
 [[gnu::alias("mmap")]] decltype(mmap) mmap64;
+[[gnu::alias("ftruncate")]] decltype(ftruncate) ftruncate64;
 [[gnu::alias("sendfile")]] decltype(sendfile) sendfile64;
 [[gnu::alias("pwrite")]] decltype(pwrite) pwrite64;
 [[gnu::alias("pread")]] decltype(pread) pread64;

@@ -54,6 +54,12 @@ bool is_mount_descriptor(int descriptor) {
          is_mount_device(status);
 }
 
+bool has_anonymous_device(int descriptor) {
+  struct statx status;
+  return read_cached_status(descriptor, "", AT_EMPTY_PATH, status) && S_ISREG(status.stx_mode) &&
+         status.stx_dev_major == 0;
+}
+
 std::optional<MountPath> find_mount_path(const char* path) {
   // The first component is the working directory or the root.
   PathBuffer full_path;

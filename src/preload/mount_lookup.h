@@ -11,6 +11,8 @@ namespace ldfs::preload {
 using PathBuffer = std::array<char, PATH_MAX>;
 
 bool is_mount_descriptor(int descriptor);
+// A quick necessary condition: whether it is a regular file of a file system without a device.
+bool has_anonymous_device(int descriptor);
 
 struct MountPath {
   PathBuffer mount_point;  // Or the working directory, for a relative path that starts on a mount.

@@ -16,8 +16,8 @@
 
 namespace ldfs::preload {
 
-// Changes with the protocol. Its bytes spell "ldfspre2".
-inline constexpr uint64_t kProtocolId = 0x326572707366646c;
+// Changes with the protocol. Its bytes spell "ldfspre3".
+inline constexpr uint64_t kProtocolId = 0x336572707366646c;
 
 // A region has one slot for each concurrent call. Only the pages that are used take memory.
 inline constexpr size_t kSlotSize = size_t{8} << 20U;
@@ -42,7 +42,7 @@ struct ListRange {
 // Bounds the time for which one transfer occupies the mount's event loop.
 inline constexpr size_t kMaxTransferRanges = 65'536;
 
-// A write at this offset or above appends.
+// A write at this offset or above appends. The slot then starts with the uint64_t end of its bytes.
 inline constexpr uint64_t kAppendOffset = uint64_t{1} << 63U;
 
 struct Transfer {
@@ -71,6 +71,15 @@ struct OpenGrant {
 };
 
 inline constexpr unsigned kGetOpenGrant = _IOR(0xd7, 0x6e, OpenGrant);
+
+// The kernel splits a long read into several requests, and returns a short count if a later one
+// fails. This tells that from the end of the file, for the calling thread's last short read.
+struct ReadFailure {
+  uint64_t offset = 0;       // Of the request that failed.
+  int64_t error_number = 0;  // 0 if the read reached the end of the file.
+};
+
+inline constexpr unsigned kGetReadFailure = _IOR(0xd7, 0x6a, ReadFailure);
 
 // The message with which the mount process answers a connection.
 class AttachMessage {

@@ -8,16 +8,17 @@
 
 namespace ldfs::preload {
 
-Attachment* find_attachment(Operation operation, int descriptor) {
+Attachment* find_attachment(Operation operation, int descriptor, int& status_flags) {
   // This reads cached attributes, and sends no request to any file system. FUSE has major number 0.
   struct statx status;
   if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0 ||
       !S_ISREG(status.stx_mode) || status.stx_dev_major != 0) {
     return nullptr;
   }
-  const int flags = fcntl(descriptor, F_GETFL);
+  status_flags = fcntl(descriptor, F_GETFL);
   const int excluded_mode = operation == Operation::kWrite ? O_RDONLY : O_WRONLY;
-  if (flags < 0 || (flags & (O_APPEND | O_PATH)) != 0 || (flags & O_ACCMODE) == excluded_mode) {
+  if (status_flags < 0 || (status_flags & O_PATH) != 0 ||
+      (status_flags & O_ACCMODE) == excluded_mode) {
     return nullptr;
   }
   return Attachment::find_or_create(descriptor, status.stx_dev_minor);
@@ -26,7 +27,7 @@ Attachment* find_attachment(Operation operation, int descriptor) {
 Slot::Slot(Operation operation, int descriptor)
     : operation_(operation),
       descriptor_(descriptor),
-      attachment_(find_attachment(operation, descriptor)) {
+      attachment_(find_attachment(operation, descriptor, status_flags_)) {
   const std::optional<uint32_t> index = attachment_ ? attachment_->acquire_slot() : std::nullopt;
   index_ = index.value_or(0);
   if (!index) attachment_ = nullptr;
@@ -34,6 +35,12 @@ Slot::Slot(Operation operation, int descriptor)
 
 Slot::~Slot() {
   if (attachment_) attachment_->release_slot(index_);
+}
+
+uint64_t Slot::get_append_end() const {
+  uint64_t end_offset = 0;
+  std::memcpy(&end_offset, attachment_->get_slot(index_), sizeof(end_offset));
+  return end_offset;
 }
 
 ssize_t Slot::transfer_range(ListRange range, MemoryCursor memory) const {

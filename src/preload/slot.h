@@ -5,8 +5,9 @@
 
 namespace ldfs::preload {
 
-// Returns null unless `descriptor` is a file on a mount, open for `operation`.
-Attachment* find_attachment(Operation operation, int descriptor);
+// Returns null unless `descriptor` is a file on a mount, open for `operation`. Otherwise it also
+// stores the descriptor's status flags in `status_flags`.
+Attachment* find_attachment(Operation operation, int descriptor, int& status_flags);
 
 // Holds a slot of the shared memory region for the duration of one call.
 class Slot {
@@ -18,6 +19,10 @@ class Slot {
 
   // If false, the call is for the kernel.
   bool is_acquired() const { return attachment_ != nullptr; }
+  // Those of the descriptor, such as O_APPEND, which the transfers ignore.
+  int get_status_flags() const { return status_flags_; }
+  // After a transfer to kAppendOffset, returns the offset after its last byte.
+  uint64_t get_append_end() const;
   // Has the result and errno of pread or pwrite.
   ssize_t transfer_range(ListRange range, MemoryCursor memory) const;
   // As ldfs_preload_transfer_list().
@@ -32,6 +37,7 @@ class Slot {
 
   Operation operation_;
   int descriptor_;
+  int status_flags_ = 0;
   Attachment* attachment_;
   uint32_t index_ = 0;
 };

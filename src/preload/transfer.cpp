@@ -1,19 +1,27 @@
 #include "preload/transfer.h"
 
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <climits>
 #include <span>
 
+#include "preload/kernel_io.h"
+#include "preload/mount_lookup.h"
 #include "preload/slot.h"
 
 namespace ldfs::preload {
 namespace {
 
-// The kernel shortens a longer call.
-constexpr size_t kMaxCallLength = 0x7ffff000;
+constexpr int kAppendFlags = RWF_APPEND | kNoAppendFlag;
+// Every write is synchronous. The kernel judges the other flags.
+constexpr int kSupportedFlags = RWF_HIPRI | RWF_DSYNC | RWF_SYNC | kAppendFlags;
+
+std::span<const iovec> get_vectors(const IoCall& call) {
+  return {call.vectors, static_cast<size_t>(call.vector_count)};
+}
 
 // Returns 0 if a vector is invalid or the total exceeds kMaxCallLength.
 size_t compute_total_length(std::span<const iovec> vectors) {
@@ -25,58 +33,107 @@ size_t compute_total_length(std::span<const iovec> vectors) {
   return length;
 }
 
+// Undoes a call that has advanced the file offset by `length` to `end`. If another call has taken
+// the next range, the offset stays, because going back would use that range twice.
+void restore_file_offset(int descriptor, off_t end, off_t length) {
+  if (lseek(descriptor, 0, SEEK_CUR) == end &&
+      lseek(descriptor, -length, SEEK_CUR) > end - length) {
+    lseek(descriptor, length, SEEK_CUR);
+  }
+}
+
 // One relative lseek reserves the range, so writers that share the offset never overlap.
 ssize_t write_at_file_offset(const Slot& slot, int descriptor, MemoryCursor memory, size_t size) {
   const auto length = static_cast<off_t>(size);
   const off_t end = lseek(descriptor, length, SEEK_CUR);
   if (end < 0) return -1;
   const ssize_t result = slot.transfer_range({end - size, size}, memory);
-  // If another writer has reserved the next range, going back would let a later write replace it.
-  if (result < 0 && lseek(descriptor, 0, SEEK_CUR) == end &&
-      lseek(descriptor, -length, SEEK_CUR) > end - length) {
-    lseek(descriptor, length, SEEK_CUR);
-  }
+  if (result < 0) restore_file_offset(descriptor, end, length);
   return result;
 }
 
-std::optional<ssize_t> run_call(Operation operation, int descriptor, std::span<const iovec> vectors,
-                                std::optional<uint64_t> offset) {
-  Slot slot(operation, descriptor);
-  const size_t length = slot.is_acquired() ? compute_total_length(vectors) : 0;
+ssize_t transfer_bytes(const Slot& slot, const IoCall& call, MemoryCursor memory, size_t length) {
+  if (call.operation == Operation::kWrite && is_append(slot.get_status_flags(), call.flags)) {
+    const ssize_t result = slot.transfer_range({kAppendOffset, length}, memory);
+    if (result > 0 && !call.offset) {
+      lseek(call.descriptor, static_cast<off_t>(slot.get_append_end()), SEEK_SET);
+    }
+    return result;
+  }
+  if (!call.offset) return write_at_file_offset(slot, call.descriptor, memory, length);
+  return slot.transfer_range({static_cast<uint64_t>(*call.offset), length}, memory);
+}
+
+std::optional<ssize_t> run_call(const IoCall& call) {
+  Slot slot(call.operation, call.descriptor);
+  const size_t length = slot.is_acquired() ? compute_total_length(get_vectors(call)) : 0;
   if (length == 0) return std::nullopt;
-  const MemoryCursor memory(vectors);
-  const ssize_t result = offset ? slot.transfer_range({*offset, length}, memory)
-                                : write_at_file_offset(slot, descriptor, memory, length);
+  const ssize_t result = transfer_bytes(slot, call, MemoryCursor(get_vectors(call)), length);
   return result < 0 && slot.should_use_kernel() ? std::nullopt : std::optional(result);
 }
 
-std::optional<ssize_t> try_call(Operation operation, int descriptor, const iovec* vectors,
-                                int vector_count, std::optional<uint64_t> offset) {
-  if (vectors == nullptr || vector_count <= 0 || vector_count > IOV_MAX) {
-    return std::nullopt;
+// Whether the kernel can have started another request after `count` bytes. A request has at least
+// kMinRequestPages pages or vectors, and ends where one of those does.
+bool is_request_boundary(std::span<const iovec> vectors, size_t count) {
+  if (count >= kMaxCallLength || count / kPageSize + 2 * vectors.size() < kMinRequestPages) {
+    return false;
   }
-  const int saved_errno = errno;
-  const std::optional<ssize_t> result =
-      run_call(operation, descriptor, {vectors, static_cast<size_t>(vector_count)}, offset);
-  if (result != -1) errno = saved_errno;
-  return result;
+  for (const auto& [base, size] : vectors) {
+    if (count < size) {
+      return count == 0 || (reinterpret_cast<uintptr_t>(base) + count) % kPageSize == 0;
+    }
+    count -= size;
+  }
+  return false;
+}
+
+ReadFailure query_read_failure(const IoCall& call, ssize_t count) {
+  ReadFailure failure;
+  if (!has_anonymous_device(call.descriptor) ||
+      ioctl(call.descriptor, kGetReadFailure, &failure) == 0) {
+    return failure;
+  }
+  if (errno == ENOTTY || !is_mount_descriptor(call.descriptor)) return {};
+  // The mount process has died, or the kernel refuses ioctls on another user's descriptor.
+  const off_t end = call.offset ? *call.offset + count : lseek(call.descriptor, 0, SEEK_CUR);
+  char byte = 0;
+  const bool is_at_end = syscall(SYS_pread64, call.descriptor, &byte, 1, end) == 0;
+  return {static_cast<uint64_t>(end), is_at_end ? 0 : EIO};
 }
 
 }  // namespace
 
-std::optional<ssize_t> try_transfer(Operation operation, int descriptor, const iovec* vectors,
-                                    int vector_count, std::optional<off_t> offset) {
-  if (offset.value_or(0) < 0) return std::nullopt;
-  return try_call(operation, descriptor, vectors, vector_count, offset);
+std::optional<ssize_t> try_transfer(const IoCall& call) {
+  // Only the kernel can advance a shared file offset by a short count atomically.
+  if (call.operation == Operation::kRead && !call.offset) return std::nullopt;
+  if (call.vectors == nullptr || call.vector_count <= 0 || call.vector_count > IOV_MAX ||
+      call.offset.value_or(0) < 0 || (call.flags & ~kSupportedFlags) != 0 ||
+      (call.flags & kAppendFlags) == kAppendFlags) {
+    return std::nullopt;
+  }
+  const int saved_errno = errno;
+  const std::optional<ssize_t> result = run_call(call);
+  if (result != -1) errno = saved_errno;
+  return result;
 }
 
-std::optional<ssize_t> try_append(int descriptor, const iovec* vectors, int vector_count) {
-  return try_call(Operation::kWrite, descriptor, vectors, vector_count, kAppendOffset);
+ssize_t check_short_read(const IoCall& call, ssize_t count) {
+  if (count <= 0 || !is_request_boundary(get_vectors(call), count)) return count;
+  const int saved_errno = errno;
+  const auto [end, error_number] = query_read_failure(call, count);
+  if (error_number == 0) {
+    errno = saved_errno;
+    return count;
+  }
+  if (!call.offset) restore_file_offset(call.descriptor, static_cast<off_t>(end), count);
+  errno = static_cast<int>(error_number);
+  return -1;
 }
 
 bool is_on_mount(Operation operation, int descriptor) {
   const int saved_errno = errno;
-  const bool is_attached = find_attachment(operation, descriptor) != nullptr;
+  int status_flags = 0;
+  const bool is_attached = find_attachment(operation, descriptor, status_flags) != nullptr;
   errno = saved_errno;
   return is_attached;
 }

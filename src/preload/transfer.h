@@ -8,14 +8,24 @@
 
 namespace ldfs::preload {
 
-// Reads or writes through the mount process, with the result and errno of the system call. A write
-// without `offset` uses the kernel's file offset. Returns nothing, and leaves errno alone, if the
-// call is for the kernel: that is always correct, and gives the usual errors for invalid arguments.
-std::optional<ssize_t> try_transfer(Operation operation, int descriptor, const iovec* vectors,
-                                    int vector_count, std::optional<off_t> offset);
+// The arguments of preadv2() or pwritev2(), of which the other calls are special cases.
+struct IoCall {
+  Operation operation{};
+  int descriptor = -1;
+  const iovec* vectors = nullptr;
+  int vector_count = 0;
+  std::optional<off_t> offset;  // Without it, the call uses and advances the kernel's file offset.
+  int flags = 0;
+};
 
-// As try_transfer(), for a write with RWF_APPEND. Leaves the file offset alone.
-std::optional<ssize_t> try_append(int descriptor, const iovec* vectors, int vector_count);
+// Reads or writes through the mount process, with the result and errno of the system call. Returns
+// nothing, and leaves errno alone, if the call is for the kernel, which gives the usual errors for
+// invalid arguments.
+std::optional<ssize_t> try_transfer(const IoCall& call);
+
+// Takes the kernel's result of a read. If `count` is short because a part of the call failed on a
+// mount, restores the file offset and returns -1 with that error. Otherwise returns `count`.
+ssize_t check_short_read(const IoCall& call, ssize_t count);
 
 // Whether `descriptor` is a file on a mount, open for `operation`. Leaves errno alone.
 bool is_on_mount(Operation operation, int descriptor);

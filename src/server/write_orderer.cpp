@@ -325,6 +325,11 @@ Task<> WriteOrderer::load_index(WriteAttempt attempt) {
   Status status;
   if (attempt.request.size_condition) {
     status = (co_await context_.store.get_file_size(group_, inode)).status();
+    if (status.ok() && context_.store.find_applied(group_, attempt.write_id)) {
+      const RangeList offsets(attempt.request.range.begin,
+                              attempt.request.size_condition->max_size + 1);
+      status = co_await context_.store.load_index(group_, inode, offsets);
+    }
   } else {
     status = co_await context_.store.load_index(group_, inode, attempt.target.get_ranges());
   }

@@ -61,6 +61,9 @@ class WriteOrderer {
 
   Outcome try_order(WriteAttempt& attempt);
   Outcome try_order_at_end(WriteAttempt& attempt, SizeCondition condition);
+  // Sets the `append_offset` of a resend whose record has `version`, unless that record has been
+  // replaced. Returns false if that needs a part of the index that is on disk.
+  bool locate_appended_record(WriteAttempt& attempt, Version version);
   // Returns false if the attempt is new, as far as the applied table shows.
   bool answer_resend(const WriteAttempt& attempt);
   std::optional<NewerRecords> find_newer_records(const WriteAttempt& attempt);

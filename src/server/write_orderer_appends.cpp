@@ -28,6 +28,11 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
   bool is_refused =
       file->size > condition.max_size || file->newest_tombstone > condition.newest_tombstone;
   if (!request.is_truncate) {
+    const std::optional<Version> version = store.find_applied(group_, attempt.write_id);
+    if (version && !locate_appended_record(attempt, *version)) {
+      tasks_.spawn(load_index(std::move(attempt)));
+      return Outcome::kDone;
+    }
     if (answer_resend(attempt)) return Outcome::kDone;
     // Unlike a write, an append does not conflict with its own record once its id is forgotten.
     is_refused = is_refused || request.fence < store.get_expired_version(group_) ||
@@ -45,6 +50,25 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
     attempt.target.range = {offset, offset + request.range.size()};
   }
   return try_append_conditionally(attempt);
+}
+
+// A binary search for the first byte with `version`, among the offsets that the request allows.
+bool WriteOrderer::locate_appended_record(WriteAttempt& attempt, Version version) {
+  const WriteRequest& request = attempt.request;
+  ByteRange offsets{request.range.begin, request.size_condition.value().max_size + 1};
+  while (!offsets.empty()) {
+    const uint64_t middle = offsets.begin + (offsets.size() / 2);
+    const auto versions = context_.store.find_newer_versions(group_, attempt.target.inode,
+                                                             {offsets.begin, middle + 1},
+                                                             {version.epoch, version.index - 1});
+    if (!versions) return false;
+    if (std::ranges::count(*versions, version) > 0) {
+      attempt.append_offset = offsets.end = middle;
+    } else {
+      offsets.begin = middle + 1;
+    }
+  }
+  return true;
 }
 
 }  // namespace ldfs

@@ -4,10 +4,12 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from textwrap import dedent
 
 import pytest
 
 from harness.build import LIBRARY_DIRECTORY
+from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT
 
 LINE_COUNT = 300
@@ -91,3 +93,40 @@ def test_follower_of_a_sequential_writer_reads_no_zeros(cluster, mounts, interfa
         writer = executor.submit(write_lines, cluster, interface, mounts[0] / "log", 0, lines)
         log = follow_log(mounts[1] / "log", [writer])
     assert (len(log), log.count(0)) == (sum(map(len, lines)), 0)
+
+
+def run_python(prefix, source, *arguments):
+    command = [*prefix, sys.executable, "-c", f"import errno, os, sys\n{dedent(source)}", *arguments]
+    subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT)
+
+
+def test_file_offset_under_ldfs_run_is_the_end_of_the_appended_record(mounts):
+    source = """
+        flags = os.O_RDWR | os.O_CREAT
+        local, remote = (os.open(f"{mount}/log", flags | os.O_APPEND) for mount in sys.argv[1:])
+        positional = os.open(f"{sys.argv[1]}/log", flags)
+        for index, descriptor in enumerate([local, remote] * 2):
+            os.write(descriptor, b"0123456789")
+            assert os.lseek(descriptor, 0, os.SEEK_CUR) == 10 * (index + 1)
+        os.pwrite(local, b"x", 0)
+        assert os.lseek(local, 0, os.SEEK_CUR) == 30
+        os.pwritev(positional, [b"y"], -1, os.RWF_APPEND)
+        assert os.lseek(positional, 0, os.SEEK_CUR) == 42
+        os.write(remote, bytes(9 << 20))
+        assert os.lseek(remote, 0, os.SEEK_CUR) == 42 + (9 << 20)
+    """
+    run_python(LDFS_RUN, source, *mounts)
+
+
+@pytest.mark.parametrize("prefix", [[], LDFS_RUN], ids=["mount", "preload"])
+def test_append_with_invalid_flags_is_refused(mounts, prefix):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+        for flag in (1 << 30, 0x20):  # The second is RWF_NOAPPEND.
+            try:
+                os.pwritev(descriptor, [b"x"], 0, os.RWF_APPEND | flag)
+            except OSError as error:
+                assert error.errno in (errno.EOPNOTSUPP, errno.EINVAL)
+    """
+    run_python(prefix, source, mounts[0] / "log")
+    assert (mounts[1] / "log").read_bytes() == b""

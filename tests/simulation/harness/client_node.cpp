@@ -134,11 +134,12 @@ Task<Status> ClientNode::append_record(ClientFile file, uint32_t length, Duratio
       .kind = kAppend, .range = {0, length}, .tag = recorder_.allocate_tag(), .timeout = timeout};
   recorder_.add_log(file.get_layout().inode);
   std::string record = check::make_log_record(operation.tag, length);
-  const Status status =
-      co_await run_recorded(file.get_layout().inode, add_description(file, operation),
-                            client_->append(file.handle, record, {timeout}));
+  RecordedCall call = record_call(file.get_layout().inode, add_description(file, operation));
+  const StatusOr<uint64_t> end_offset = co_await client_->append(file.handle, record, {timeout});
+  call.finish(end_offset.status());
+  last_append_end_ = end_offset.value_or(0);
   check::fill_content(kUnusedTag, 0, record);
-  co_return status;
+  co_return end_offset.status();
 }
 
 Task<Status> ClientNode::set_lock(ClientFile file, LockRequest request, Duration timeout) {

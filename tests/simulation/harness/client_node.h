@@ -66,6 +66,7 @@ class ClientNode final : public Node {
   Task<StatusOr<uint64_t>> get_size(ClientFile file, Duration timeout);
   // From then on, reads of the file from offset 0 are recorded as reads of a log.
   Task<Status> append_record(ClientFile file, uint32_t length, Duration timeout);
+  uint64_t get_last_append_end() const { return last_append_end_; }
   Task<Status> set_lock(ClientFile file, LockRequest request, Duration timeout);
 
   // For tests that record something other than what they call.
@@ -87,6 +88,7 @@ class ClientNode final : public Node {
   ClientOptions options_;
   std::function<void()> application_;
   uint32_t loop_count_;
+  uint64_t last_append_end_ = 0;
   std::optional<SimulatedLoopGroup> loops_;
   std::optional<IoLoops> io_loops_;
   std::optional<Client> client_;

@@ -100,6 +100,22 @@ TEST_P(AppendTest, ResendAfterALostReplyAppendsOnce) {
   EXPECT_EQ(read_log(), kFirstSize + kRecordSize);
 }
 
+TEST_P(AppendTest, ResendAfterALostReplyReturnsTheEndOfItsOwnRecord) {
+  HeldMessages& attempts = proxy_->hold_messages(match_attempts(writer_));
+  const HeldMessages& replies = proxy_->hold_messages(match_write_replies(writer_));
+  const Mutation append = start_append(writer_);
+  wait_until_held(attempts);
+  append_record(other_, 777);
+  attempts.release();
+  wait_until_held(replies);
+  append_record(other_, 555);
+  find_member(0).kill();
+  EXPECT_EQ(wait_for_result(append), 0);
+  EXPECT_EQ(get_probe_count("server.duplicate_write"), 1);
+  EXPECT_EQ(writer_.client->get_last_append_end(), 777 + kRecordSize);
+  EXPECT_EQ(other_.client->get_last_append_end(), 777 + kRecordSize + 555);
+}
+
 TEST_P(AppendTest, AttemptThatArrivesAfterItsIdIsForgottenAppendsNothing) {
   HeldMessages& attempts = proxy_->hold_messages(match_attempts(writer_));
   const Mutation append = start_append(writer_);
