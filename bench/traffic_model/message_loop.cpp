@@ -57,9 +57,10 @@ void MessageLoop::listen_on(const std::string& address) {
 
 Connection& MessageLoop::connect_to(const std::string& address) {
   const sockaddr_in resolved = resolve_address(address);
-  const int descriptor = socket(AF_INET, SOCK_STREAM, 0);
+  const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
   check_call(
-      connect(descriptor, reinterpret_cast<const sockaddr*>(&resolved), sizeof(resolved)) == 0,
+      connect(descriptor, reinterpret_cast<const sockaddr*>(&resolved), sizeof(resolved)) == 0 ||
+          errno == EINPROGRESS,
       "cannot connect to " + address);
   return add_connection(descriptor);
 }
@@ -94,7 +95,10 @@ void MessageLoop::run_iteration(int timeout_ms) {
       }
       continue;
     }
-    if ((event.events & EPOLLRDHUP) != 0) close(std::exchange(connection.descriptor, -1));
+    if ((event.events & EPOLLRDHUP) != 0) {
+      close(std::exchange(connection.descriptor, -1));
+      handle_disconnect();
+    }
     if ((event.events & EPOLLIN) != 0) receive_messages(connection);
     if (!connection.is_dirty) send_messages(connection);
   }

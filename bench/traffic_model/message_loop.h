@@ -1,5 +1,5 @@
 // The cheapest transport that can carry the checkpoint's messages. It shares no code with that of
-// ldfs, whose cost it is the reference for. Any failure aborts.
+// ldfs, whose cost it is the reference for. Any local failure aborts.
 #pragma once
 
 #include <cstdint>
@@ -38,10 +38,12 @@ class MessageLoop {
 
  protected:
   virtual void handle_message(Connection& connection, Message message) = 0;
+  virtual void handle_disconnect() {}
   virtual char* allocate_payload() { return nullptr; }
   virtual void release_payload(char* /*payload*/) {}
 
   void listen_on(const std::string& address);
+  // Does not wait for the connection, so an unreachable host delays only its own messages.
   Connection& connect_to(const std::string& address);
   void queue_message(Connection& connection, Message message);
   void run_iteration(int timeout_ms);

@@ -1,5 +1,5 @@
 // The checkpoint's traffic with no file system behind it: an upper bound for ldfs on a given
-// network or CPU. Synchronous writers send a record to a primary, which forwards it to a backup and
+// network or CPU. Writers send each record to a primary, which forwards it to a backup and
 // replies after the backup's acknowledgement. There is no ordering, index, sync or authentication.
 
 #include <fcntl.h>
@@ -32,10 +32,14 @@ struct Options {
   int writer_count = 64;
   int first_writer = 0;
   int partner_count = 16;
+  uint32_t list_length = 1;
+  uint32_t refill_count = UINT32_MAX;
   uint32_t record_size = 47008;
   double start_time = 0;
+  double warm_up_time = 1;
   double duration = 5;
   double hedge_delay = 0;
+  bool shares_connections = false;
   bool pins_writers = false;
   bool picks_least_loaded = false;
   bool has_two_choices = false;
@@ -161,22 +165,22 @@ class ClientLoop : public MessageLoop {
     for (char& byte : record_) byte = static_cast<char>(random_());
   }
 
-  // Returns the number of records acknowledged after one second of warm-up.
+  // Returns the number of records acknowledged after the warm-up.
   uint64_t run_writers(int thread_index) {
     for (int index = thread_index; index < options_.writer_count; index += options_.thread_count) {
       Writer& writer =
           writers_.emplace_back((options_.first_writer + index) % options_.servers.size());
       for (size_t server = 0; server < options_.servers.size(); ++server) {
         const bool is_used = !options_.pins_writers || server == writer.pinned_server;
-        writer.connections.push_back(is_used ? &connect_to(options_.servers[server]) : nullptr);
+        writer.connections.push_back(is_used ? get_connection(server) : nullptr);
       }
     }
     if (get_time() > options_.start_time) fmt::print(stderr, "connected after the start time\n");
-    std::this_thread::sleep_for(std::chrono::duration<double>(options_.start_time - get_time()));
-    for (uint64_t index = 0; index < writers_.size(); ++index) send_record(index);
-    while (get_time() < options_.start_time + 1) run_iteration(100);
+    run_until(options_.start_time);
+    for (uint64_t index = 0; index < writers_.size(); ++index) fill_window(index);
+    run_until(options_.start_time + options_.warm_up_time);
     record_count_ = 0;
-    while (get_time() < options_.start_time + 1 + options_.duration) run_iteration(100);
+    run_until(options_.start_time + options_.warm_up_time + options_.duration);
     return record_count_;
   }
 
@@ -184,11 +188,35 @@ class ClientLoop : public MessageLoop {
   struct Writer {
     size_t pinned_server = 0;
     std::vector<Connection*> connections;
+    uint32_t in_flight_count = 0;
   };
+
+  Connection* get_connection(size_t server) {
+    Connection*& connection = last_connections_[server];
+    if (!connection || !options_.shares_connections)
+      connection = &connect_to(options_.servers[server]);
+    return connection;
+  }
+
+  void run_until(double end_time) {
+    while (get_time() < end_time) run_iteration(10);
+  }
+
+  void handle_disconnect() override { fmt::print(stderr, "lost the connection to a server\n"); }
 
   void handle_message(Connection& /*connection*/, Message message) override {
     ++record_count_;
-    send_record(message.header.id);
+    const uint32_t free_count =
+        options_.list_length - --writers_[message.header.id].in_flight_count;
+    if (free_count >= std::min(options_.refill_count, options_.list_length))
+      fill_window(message.header.id);
+  }
+
+  // The loop sends the records for one connection in one batch.
+  void fill_window(uint64_t index) {
+    for (uint32_t& count = writers_[index].in_flight_count; count < options_.list_length; ++count) {
+      send_record(index);
+    }
   }
 
   int32_t choose_backup(size_t primary) {
@@ -210,6 +238,7 @@ class ClientLoop : public MessageLoop {
   const Options& options_;
   std::string record_;
   std::vector<Writer> writers_;
+  std::vector<Connection*> last_connections_{options_.servers.size()};  // By server.
   std::mt19937 random_{std::random_device{}()};
   uint64_t record_count_ = 0;
 };
@@ -251,6 +280,13 @@ int main(int argc, char** argv) {
                  "Server: append payloads to files with this prefix");
   app.add_option("--writers", options.writer_count, "On this host");
   app.add_option("--first-writer", options.first_writer, "Rank of this host's first writer");
+  app.add_option("--list-length", options.list_length, "Records in flight for each writer")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--refill", options.refill_count,
+                 "A writer sends again after this many replies; by default after the whole list");
+  app.add_flag("--share-connections", options.shares_connections,
+               "The writers of one thread share one connection to each server, as on a mount");
+  app.add_option("--warm-up", options.warm_up_time, "Seconds before the measurement");
   app.add_option("--partners", options.partner_count, "Backups of each primary; 0 gives one copy");
   app.add_option("--start-at", options.start_time, "Unix time");
   app.add_option("--duration", options.duration, "Seconds");

@@ -9,7 +9,6 @@
 #include "bench/process_group.h"
 #include "bench/rank_file.h"
 #include "bench/recorder.h"
-#include "common/buffer.h"
 #include "runtime/event_loop.h"
 #include "runtime/future.h"
 
@@ -19,16 +18,30 @@ namespace {
 // A client has a connection to each server. This suffices for 256 of them.
 constexpr uint32_t kDescriptorsPerClient = 300;
 
+StatusOr<std::unique_ptr<RankFile>> create_rank_file(Runtime runtime, const Job& job) {
+  if (!job.mount_points.empty()) {
+    return job.list_length > 0 ? create_posix_list_file() : create_posix_file();
+  }
+  return job.list_length > 0 ? create_c_api_file(job.library_path, job.config_path)
+                             : create_client_file(runtime, job.config);
+}
+
 class Rank {
  public:
-  Rank(Runtime runtime, const Job& job, const Recorder& recorder, uint32_t rank)
-      : clock_(runtime.clock),
+  Rank(Clock& clock, const Job& job, const Recorder& recorder, uint32_t rank,
+       std::unique_ptr<RankFile> file)
+      : clock_(clock),
         job_(job),
         recorder_(recorder),
         rank_(rank),
         records_(job.workload, rank),
-        file_(job.mount_points.empty() ? create_client_file(runtime, job.config)
-                                       : create_posix_file()) {}
+        file_(std::move(file)) {}
+
+  // As in an application, the buffer is in memory before the first open.
+  void allocate_buffer() {
+    RecordSequence records = records_;
+    take_next_call(records);
+  }
 
   Task<Status> presize_file() {
     uint64_t size = has_own_file() ? 0 : job_.workload.get_content_size();
@@ -64,39 +77,60 @@ class Rank {
     return mounts.empty() ? path : mounts[rank_ % mounts.size()] + "/" + path;
   }
 
-  Task<Status> access_records() {
-    const TimePoint deadline =
-        job_.workload.pattern == Pattern::kZipf ? clock_.now() + job_.duration : TimePoint::max();
-    while (const auto record = records_.take_next_record()) {
-      LDFS_CO_RETURN_IF_ERROR(
-          co_await (is_writer() ? write_record(*record) : read_record(*record)));
-      if (clock_.now() >= deadline) break;
+  // Sets `ranges_` to the file ranges of the next call, and returns the buffer for their bytes.
+  std::span<char> take_next_call(RecordSequence& records) {
+    ranges_.clear();
+    size_t size = 0;
+    while (ranges_.size() < std::max(job_.list_length, 1U)) {
+      const auto record = records.take_next_record();
+      if (!record) break;
+      const uint64_t origin = records.get_file_origin();
+      ranges_.push_back({record->begin - origin, record->end - origin});
+      size += record->size();
     }
+    if (size > buffer_.size()) buffer_.resize(size);
+    return std::span(buffer_).first(size);
+  }
+
+  Task<Status> access_records() {
+    const TimePoint deadline = job_.time_limit ? clock_.now() + *job_.time_limit : TimePoint::max();
+    do {
+      const std::span<char> buffer = take_next_call(records_);
+      if (buffer.empty()) break;
+      LDFS_CO_RETURN_IF_ERROR(co_await (is_writer() ? write_ranges(buffer) : read_ranges(buffer)));
+    } while (clock_.now() < deadline);
     co_return OkStatus();
   }
 
-  Task<Status> write_record(ByteRange record) {
-    Buffer data = Buffer::allocate(record.size());
-    fill_content(job_.workload.seed, record.begin, data.span());
-    const uint64_t offset = record.begin - records_.get_file_origin();
+  Task<Status> write_ranges(std::span<char> buffer) {
+    for (size_t position = 0; const ByteRange& range : ranges_) {
+      fill_content(job_.workload.seed, records_.get_file_origin() + range.begin,
+                   buffer.subspan(position, range.size()));
+      position += range.size();
+    }
     const TimePoint start_time = clock_.now();
-    LDFS_CO_RETURN_IF_ERROR(co_await file_->write(offset, data.view()));
-    recorder_.add_record(rank_, record.size(), clock_.now() - start_time);
+    LDFS_CO_RETURN_IF_ERROR(co_await file_->write(ranges_, buffer));
+    recorder_.add_call(rank_, ranges_.size(), buffer.size(), clock_.now() - start_time);
     co_return OkStatus();
   }
 
-  Task<Status> read_record(ByteRange record) {
-    Buffer data = Buffer::allocate(record.size());
-    const uint64_t offset = record.begin - records_.get_file_origin();
+  Task<Status> read_ranges(std::span<char> buffer) {
     const TimePoint start_time = clock_.now();
-    const StatusOr<size_t> size = co_await file_->read(offset, data.span());
+    const StatusOr<size_t> size = co_await file_->read(ranges_, buffer);
     if (!size.ok()) co_return size.status();
-    if (!is_concurrent_reader()) recorder_.add_record(rank_, *size, clock_.now() - start_time);
-    // A concurrent reader may reach a record before any writer does.
-    const uint64_t missing_count = is_concurrent_reader() ? 0 : record.size() - *size;
-    const uint64_t wrong_count = count_wrong_bytes(job_.workload.seed, record.begin,
-                                                   {data.data(), *size}, is_concurrent_reader());
-    recorder_.add_comparison(missing_count + wrong_count, {offset, offset + record.size()});
+    if (!is_concurrent_reader()) {
+      recorder_.add_call(rank_, ranges_.size(), *size, clock_.now() - start_time);
+    }
+    for (std::string_view rest(buffer.data(), *size); const ByteRange& range : ranges_) {
+      const std::string_view bytes = rest.substr(0, range.size());
+      rest.remove_prefix(bytes.size());
+      // A concurrent reader may reach a record before any writer does.
+      const uint64_t missing_count = is_concurrent_reader() ? 0 : range.size() - bytes.size();
+      const uint64_t wrong_count =
+          count_wrong_bytes(job_.workload.seed, records_.get_file_origin() + range.begin, bytes,
+                            is_concurrent_reader());
+      recorder_.add_comparison(missing_count + wrong_count, range);
+    }
     co_return OkStatus();
   }
 
@@ -106,6 +140,8 @@ class Rank {
   uint32_t rank_;
   RecordSequence records_;
   std::unique_ptr<RankFile> file_;
+  std::vector<ByteRange> ranges_;
+  std::vector<char> buffer_;
 };
 
 using RankMethod = Task<Status> (Rank::*)();
@@ -122,7 +158,14 @@ void run_ranks(const Job& job, const Recorder& recorder, Interval<uint32_t> numb
   std::list<Rank> ranks;
   std::vector<Task<Status>> tasks;
   for (uint32_t number = numbers.begin; number < numbers.end; ++number) {
-    tasks.push_back((ranks.emplace_back(runtime, job, recorder, number).*method)());
+    auto file = create_rank_file(runtime, job);
+    if (!file.ok()) {
+      recorder.add_error(file.status());
+      return;
+    }
+    Rank& rank = ranks.emplace_back(runtime.clock, job, recorder, number, *std::move(file));
+    if (method == &Rank::run_measurement) rank.allocate_buffer();
+    tasks.push_back((rank.*method)());
   }
   if (method == &Rank::run_measurement) std::this_thread::sleep_until(job.start_time);
   for (const Status& status : (*loop)->run_task(wait_for_all(runtime.clock, std::move(tasks)))) {
@@ -131,7 +174,7 @@ void run_ranks(const Job& job, const Recorder& recorder, Interval<uint32_t> numb
 }
 
 uint32_t choose_process_count(const Job& job, uint32_t rank_count) {
-  if (!job.mount_points.empty()) return rank_count;
+  if (!job.mount_points.empty() || job.list_length > 0) return rank_count;
   if (job.process_count != 0) return std::min(job.process_count, rank_count);
   const auto ranks_per_process = std::max<uint32_t>(1, getdtablesize() / kDescriptorsPerClient);
   // The other half of the cores is left to the kernel's network processing and to local servers.
@@ -145,8 +188,7 @@ void run_phase(const Job& job, const Recorder& recorder, Interval<uint32_t> rank
   const auto get_first_rank = [&](uint64_t process_index) {
     return static_cast<uint32_t>(ranks.begin + process_index * ranks.size() / process_count);
   };
-  const bool is_total_known =
-      job.workload.pattern != Pattern::kZipf && ranks.size() == job.workload.rank_count;
+  const bool is_total_known = !job.time_limit && ranks.size() == job.workload.rank_count;
   const Status status = run_process_group(
       process_count,
       [&](uint32_t index) {
@@ -161,11 +203,12 @@ void run_phase(const Job& job, const Recorder& recorder, Interval<uint32_t> rank
 
 std::string describe_job(const Job& job) {
   const Workload& workload = job.workload;
-  return fmt::format("{} of {:?}: {} {}, {} records of {} bytes, pattern {}, seed {}",
+  return fmt::format("{} of {:?}: {} {}, {} records of {} bytes, pattern {}, seed {}{}",
                      job.is_checkpoint ? "checkpoint" : "restore", job.path, workload.rank_count,
                      job.is_checkpoint ? "writers" : "readers", workload.get_record_count(),
                      workload.record_size, kPatternNames.at(static_cast<size_t>(workload.pattern)),
-                     workload.seed);
+                     workload.seed,
+                     job.list_length > 0 ? fmt::format(", lists of {}", job.list_length) : "");
 }
 
 }  // namespace

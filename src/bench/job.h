@@ -14,12 +14,18 @@ struct Job {
   Workload workload;
   // Ranks after the workload's, which read during a checkpoint with Pattern::kZipf.
   uint32_t concurrent_reader_count = 0;
-  Duration duration = 10s;  // Of Pattern::kZipf.
+  // No rank starts a call after this time. Pattern::kZipf has no other end.
+  std::optional<Duration> time_limit;
+  // Records in one list call, which blocks a process for each rank. 0 makes plain calls.
+  uint32_t list_length = 0;
   // Whether each file gets its final size before the measurement.
   bool presizes = false;
   // If not empty, ranks use system calls on `path` under these directories in turn, not `config`.
   std::vector<std::string> mount_points;
   ClientConfig config;
+  // For lists without `mount_points`.
+  std::string config_path;
+  std::string library_path;
 
   Interval<uint32_t> local_ranks;  // Those that this host runs.
   uint32_t process_count = 0;      // 0 derives it from the cores and the open-file limit.

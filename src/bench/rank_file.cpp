@@ -1,14 +1,14 @@
 #include "bench/rank_file.h"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 
 #include "client/client.h"
 #include "common/file_descriptor.h"
+#include "preload/list_transfer.h"
 
 namespace ldfs::bench {
 namespace {
-
-constexpr mode_t kFileMode = 0644;
 
 class LibraryFile final : public RankFile {
  public:
@@ -22,12 +22,13 @@ class LibraryFile final : public RankFile {
     co_return file.status();
   }
 
-  Task<Status> write(uint64_t offset, std::string_view data) override {
-    return client_.write(file_, data, offset, {timeout_});
+  Task<Status> write(std::span<const ByteRange> ranges, std::span<char> data) override {
+    return client_.write(file_, {data.data(), data.size()}, ranges.front().begin, {timeout_});
   }
 
-  Task<StatusOr<size_t>> read(uint64_t offset, std::span<char> destination) override {
-    return client_.read(file_, destination, offset, {timeout_});
+  Task<StatusOr<size_t>> read(std::span<const ByteRange> ranges,
+                              std::span<char> destination) override {
+    return client_.read(file_, destination, ranges.front().begin, {timeout_});
   }
 
   Task<Status> truncate(uint64_t size) override {
@@ -49,7 +50,7 @@ class LibraryFile final : public RankFile {
   FileHandle file_;
 };
 
-class PosixFile final : public RankFile {
+class PosixFile : public RankFile {
  public:
   Task<Status> open(std::string path, int flags) override {
     path_ = std::move(path);
@@ -57,7 +58,8 @@ class PosixFile final : public RankFile {
     co_return check_call("open", file_.get());
   }
 
-  Task<Status> write(uint64_t offset, std::string_view data) override {
+  Task<Status> write(std::span<const ByteRange> ranges, std::span<char> data) override {
+    const uint64_t offset = ranges.front().begin;
     for (size_t size = 0; size < data.size();) {
       const ssize_t count = pwrite(file_.get(), &data[size], data.size() - size, offset + size);
       LDFS_CO_RETURN_IF_ERROR(check_call("write", count));
@@ -66,8 +68,10 @@ class PosixFile final : public RankFile {
     co_return OkStatus();
   }
 
-  Task<StatusOr<size_t>> read(uint64_t offset, std::span<char> destination) override {
-    const ssize_t count = pread(file_.get(), destination.data(), destination.size(), offset);
+  Task<StatusOr<size_t>> read(std::span<const ByteRange> ranges,
+                              std::span<char> destination) override {
+    const ssize_t count =
+        pread(file_.get(), destination.data(), destination.size(), ranges.front().begin);
     LDFS_CO_RETURN_IF_ERROR(check_call("read", count));
     co_return count;
   }
@@ -82,13 +86,46 @@ class PosixFile final : public RankFile {
     co_return check_call("close", ::close(file_.release()));
   }
 
- private:
+ protected:
+  int get_descriptor() const { return file_.get(); }
+
   Status check_call(std::string_view operation, ssize_t result) const {
     return result >= 0 ? OkStatus() : make_system_error(fmt::format("{} {:?}", operation, path_));
   }
 
+ private:
   std::string path_;
   FileDescriptor file_;
+};
+
+class PosixListFile final : public PosixFile {
+ public:
+  using TransferFunction = decltype(&ldfs_preload_transfer_list);
+
+  explicit PosixListFile(TransferFunction function) : function_(function) {}
+
+  Task<Status> write(std::span<const ByteRange> ranges, std::span<char> data) override {
+    co_return check_call("write", transfer_list(preload::Operation::kWrite, ranges, data));
+  }
+
+  Task<StatusOr<size_t>> read(std::span<const ByteRange> ranges,
+                              std::span<char> destination) override {
+    const ssize_t count = transfer_list(preload::Operation::kRead, ranges, destination);
+    LDFS_CO_RETURN_IF_ERROR(check_call("read", count));
+    co_return count;
+  }
+
+ private:
+  ssize_t transfer_list(preload::Operation operation, std::span<const ByteRange> ranges,
+                        std::span<char> buffer) {
+    list_.clear();
+    for (const ByteRange& range : ranges) list_.push_back({range.begin, range.size()});
+    const iovec vector{buffer.data(), buffer.size()};
+    return function_(get_descriptor(), operation, list_.data(), list_.size(), &vector, 1);
+  }
+
+  TransferFunction function_;
+  std::vector<preload::ListRange> list_;
 };
 
 }  // namespace
@@ -98,5 +135,12 @@ std::unique_ptr<RankFile> create_client_file(Runtime runtime, const ClientConfig
 }
 
 std::unique_ptr<RankFile> create_posix_file() { return std::make_unique<PosixFile>(); }
+
+StatusOr<std::unique_ptr<RankFile>> create_posix_list_file() {
+  void* function = dlsym(RTLD_DEFAULT, "ldfs_preload_transfer_list");
+  if (!function) return make_error(ENOSYS, "--list-length with --posix requires `ldfs run`");
+  return std::make_unique<PosixListFile>(
+      reinterpret_cast<PosixListFile::TransferFunction>(function));
+}
 
 }  // namespace ldfs::bench

@@ -23,6 +23,8 @@ uint64_t get_bucket_upper_bound(size_t index) {
   return ((index % (1 << kLeadingBits) + 1) << (index >> kLeadingBits)) - 1;
 }
 
+uint64_t get_unix_ns() { return std::chrono::system_clock::now().time_since_epoch() / 1ns; }
+
 void raise_counter(Counter& counter, uint64_t value) {
   uint64_t current = counter;
   while (current < value && !counter.compare_exchange_weak(current, value)) {
@@ -42,6 +44,7 @@ struct Recorder::Counters {
   std::atomic_flag has_message;
   std::array<char, 1024> first_message{};
   std::array<Counter, 64 << kLeadingBits> latency_histogram;
+  std::array<Counter, kMaxSeriesLength> bytes_by_second;  // From the second of `start_unix_ns`.
 
   // One for each rank follows this struct in the mapping.
   uint64_t* get_record_counts() { return reinterpret_cast<uint64_t*>(this + 1); }
@@ -55,17 +58,36 @@ StatusOr<Recorder> Recorder::create(Interval<uint32_t> ranks) {
 }
 
 void Recorder::mark_time() const {
-  const uint64_t now = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  const uint64_t now = get_unix_ns();
   uint64_t unset = UINT64_MAX;
   counters_->start_unix_ns.compare_exchange_strong(unset, now);
   raise_counter(counters_->end_unix_ns, now);
 }
 
-void Recorder::add_record(uint32_t rank, uint64_t size, Duration latency) const {
-  ++counters_->get_record_counts()[rank - ranks_.begin];
+void Recorder::add_call(uint32_t rank, uint64_t record_count, uint64_t size,
+                        Duration latency) const {
+  counters_->get_record_counts()[rank - ranks_.begin] += record_count;
+  add_to_series(size, latency);
   ++counters_->latency_histogram[get_bucket_index(latency.count())];
   counters_->bytes += size;
   raise_counter(counters_->max_latency_ns, latency.count());
+}
+
+// A list can take seconds, so its bytes are spread evenly over its duration.
+void Recorder::add_to_series(uint64_t size, Duration latency) const {
+  const uint64_t origin_ns = counters_->start_unix_ns / kSecondNs * kSecondNs;
+  const uint64_t end_ns = std::max(get_unix_ns(), origin_ns) - origin_ns;
+  uint64_t time_ns = end_ns - std::min<uint64_t>(latency.count(), end_ns);
+  while (size > 0) {
+    const uint64_t second = time_ns / kSecondNs;
+    const uint64_t next_ns = (second + 1) * kSecondNs;
+    const uint64_t part_size = next_ns >= end_ns ? size
+                                                 : static_cast<__uint128_t>(size) *
+                                                       (next_ns - time_ns) / (end_ns - time_ns);
+    counters_->bytes_by_second[std::min(second, kMaxSeriesLength - 1)] += part_size;
+    size -= part_size;
+    time_ns = next_ns;
+  }
 }
 
 void Recorder::add_comparison(uint64_t wrong_byte_count, ByteRange file_range) const {
@@ -95,6 +117,10 @@ Result Recorder::get_result() const {
   for (size_t index = 0; index < counters_->latency_histogram.size(); ++index) {
     const uint64_t count = counters_->latency_histogram[index];
     if (count > 0) result.latency_histogram_ns[get_bucket_upper_bound(index)] = count;
+  }
+  for (uint64_t second = 0; second < kMaxSeriesLength; ++second) {
+    const uint64_t size = counters_->bytes_by_second[second];
+    if (size > 0) result.bytes_by_unix_second[result.start_unix_ns / kSecondNs + second] = size;
   }
   for (uint32_t rank = ranks_.begin; rank < ranks_.end; ++rank) {
     result.records_by_rank[rank] = counters_->get_record_counts()[rank - ranks_.begin];

@@ -8,6 +8,10 @@
 
 namespace ldfs::bench {
 
+inline constexpr uint64_t kSecondNs = 1'000'000'000;
+// In seconds. A longer run adds the rest of its bytes to the last one.
+inline constexpr uint64_t kMaxSeriesLength = 86'400;
+
 // The measurements of some ranks of one job. Bytes and latencies are those of successful calls, and
 // leave out the concurrent readers of a checkpoint.
 struct Result {
@@ -24,6 +28,8 @@ struct Result {
   // From the inclusive upper bound of a bucket to its number of calls.
   std::map<uint64_t, uint64_t> latency_histogram_ns;
   std::map<uint32_t, uint64_t> records_by_rank;
+  // Each call's bytes are spread evenly over its duration. Seconds without bytes are left out.
+  std::map<uint64_t, uint64_t> bytes_by_unix_second;
 };
 
 // Adds `part` to `total`. Fails if they are of different jobs or have a rank in common.

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "cli/commands.h"
+#include "cli/installation.h"
 #include "common/local_file.h"
 #include "preload/mpi_backend.h"
 
@@ -67,16 +68,14 @@ StatusOr<std::string> make_preload_list(const std::string& library_path) {
 }
 
 Status execute_command(std::vector<std::string> command) {
-  std::error_code error;
-  const auto prefix =
-      std::filesystem::canonical("/proc/self/exe", error).parent_path().parent_path();
-  if (error) return make_error(error.value(), "/proc/self/exe: {}", error.message());
-  const StatusOr<std::string> preload_list = make_preload_list(prefix / "lib/libldfs_preload.so");
+  const auto prefix = get_installation_prefix();
+  LDFS_RETURN_IF_ERROR(prefix.status());
+  const StatusOr<std::string> preload_list = make_preload_list(*prefix / "lib/libldfs_preload.so");
   LDFS_RETURN_IF_ERROR(preload_list.status());
   LDFS_RETURN_IF_ERROR(set_variable("LD_PRELOAD", *preload_list, /*overwrites=*/true));
 
   // These protect code that the preload library cannot reach; see docs/preload.md.
-  const std::string hints_path = prefix / preload::kFallbackHintsPath;
+  const std::string hints_path = *prefix / preload::kFallbackHintsPath;
   LDFS_RETURN_IF_ERROR(open_local_file(hints_path, O_RDONLY).status());
   LDFS_RETURN_IF_ERROR(set_variable("ROMIO_HINTS", hints_path, /*overwrites=*/false));
   if (is_static_program(find_program(command.front()))) {

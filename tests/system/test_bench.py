@@ -6,6 +6,7 @@ import zlib
 
 import pytest
 
+from harness.build import LDFS_PROGRAM
 from harness.process import run_ldfs
 
 MIB = 1024 * 1024
@@ -55,6 +56,41 @@ def test_each_pattern_overwrites_the_whole_file(cluster):
         assert restore_checkpoint(cluster, "/state", *options)["wrong_bytes"] == 0
 
 
+@pytest.mark.parametrize("interface", ["c-api", "mount"])
+def test_lists_write_and_compare_the_same_bytes_as_plain_calls(cluster, start_mount, interface):
+    prefix, list_options = [], ["--list-length=7"]
+    if interface == "mount":
+        prefix = ["run", "--", LDFS_PROGRAM]
+        list_options += ["--posix", start_mount(cluster.config_path).path]
+
+    def run_lists(*arguments, expected_status=0):
+        command = [*prefix, "bench", *arguments, "/state", *options, *list_options, "--json"]
+        return json.loads(cluster.run(*command, expected_status=expected_status).stdout)
+
+    options = ["--size=4700800", "--pattern=mixed"]
+    result = run_lists("checkpoint", "--writers=4")
+    assert result["records"] == 100
+    assert sum(count for _, count in result["latency_histogram_ns"]) == 16
+    assert sum(size for _, size in result["bytes_by_unix_second"]) == 4700800
+    assert restore_checkpoint(cluster, "/state", *options)["wrong_bytes"] == 0
+    assert run_lists("restore", "--readers=3")["compared_records"] == 100
+    with cluster.connect().open("/state") as file:
+        file.pwrite(bytes([file.pread(1, 500_000)[0] ^ 1]), 500_000)
+        file.truncate(4700800 - 300_000)
+    assert run_lists("restore", "--readers=3", expected_status=1)["wrong_bytes"] == 300_001
+
+
+def test_lists_on_a_directory_require_the_preload_library(tmp_path):
+    options = ["--writers=1", "--size=1MB", "--list-length=2", "--posix", tmp_path]
+    assert "ldfs run" in run_ldfs("bench", "checkpoint", "/f", *options, expected_status=1).stderr
+
+
+def test_time_limit_ends_a_checkpoint_early(cluster):
+    result = write_checkpoint(cluster, "/state", "--size=1TB", "--time-limit=100ms", writers=2)
+    size = result["min_rank_records"] * 2 * 47008
+    assert restore_checkpoint(cluster, "/state", "--size", size)["wrong_bytes"] == 0
+
+
 def test_file_per_writer(cluster):
     options = ["--size=10MB", "--pattern=file-per-writer"]
     write_checkpoint(cluster, "/state", *options, "--presize", writers=3)
@@ -99,7 +135,14 @@ def test_rank_ranges_merge_into_one_result(tmp_path):
 
 @pytest.mark.parametrize(
     "option",
-    ["--record-size=0", "--record-size=2MB", "--ranks=2-4", "--readers=1", "--duration=1s"],
+    [
+        "--record-size=0",
+        "--record-size=2MB",
+        "--ranks=2-4",
+        "--readers=1",
+        "--duration=1s",
+        "--list-length=50000",
+    ],
 )
 def test_invalid_option_is_a_usage_error(option):
     run_ldfs("bench", "checkpoint", "/f", "--writers=4", "--size=1MB", option, expected_status=2)

@@ -75,7 +75,8 @@ TEST(BenchWorkloadTest, ZipfIsSkewedAndStaysInRange) {
 Result record_rank(uint32_t rank) {
   const Recorder recorder = Recorder::create({rank, rank + 1}).value();
   const auto record_latencies = [&](uint32_t) {
-    for (int step = 1; step <= 50; ++step) recorder.add_record(rank, 10, (50 * rank + step) * 1ms);
+    recorder.mark_time();
+    for (int step = 1; step <= 50; ++step) recorder.add_call(rank, 3, 10, (50 * rank + step) * 1ms);
   };
   EXPECT_EQ(run_process_group(1, record_latencies, [] {}), OkStatus());
   return parse_result_json(format_result_json(recorder.get_result())).value();
@@ -86,10 +87,25 @@ TEST(BenchResultTest, MergesPercentilesAndRejectsRepeatedRanks) {
   ASSERT_EQ(merge_result(total, record_rank(1)), OkStatus());
   const auto object = nlohmann::json::parse(format_result_json(total));
   EXPECT_EQ(object["bytes"], 1000);
+  EXPECT_EQ(object["records"], 300);
+  uint64_t series_size = 0;
+  for (const auto& [second, size] : total.bytes_by_unix_second) series_size += size;
+  EXPECT_EQ(series_size, 1000);
   EXPECT_NEAR(object["p50_ms"], 50, 0.8);
   EXPECT_NEAR(object["p99_ms"], 99, 0.9);
   EXPECT_EQ(object["max_ms"], 100);
   EXPECT_EQ(get_errno(merge_result(total, record_rank(1))), EINVAL);
+}
+
+TEST(BenchResultTest, MidRunRateLeavesOutTheStartAndTheTail) {
+  const Result result{
+      .start_unix_ns = 100 * kSecondNs + kSecondNs / 2,
+      .end_unix_ns = 105 * kSecondNs,
+      .bytes = 100 * kMiB,
+      .bytes_by_unix_second{{100, 5 * kMiB}, {101, 40 * kMiB}, {102, 40 * kMiB}, {104, 15 * kMiB}}};
+  const auto object = nlohmann::json::parse(format_result_json(result));
+  EXPECT_NEAR(object["mid_run_mib_per_second"], 40, 1e-6);
+  EXPECT_EQ(object["mib_per_second_series"], nlohmann::json({10, 40, 40, 0, 15}));
 }
 
 TEST(BenchProcessGroupTest, ReportsKilledProcess) {
