@@ -47,7 +47,7 @@ Task<StatusOr<uint64_t>> Appender::append_record(Call& call, PayloadView record)
       }
       co_return offset->value_or(size) + record.data.size();
     }
-    if (get_errno(offset.status()) != EEXIST) co_return offset.status();
+    if (find_refusal(offset.status()) != Refusal::kConditionFailed) co_return offset.status();
     hit_probe<"client.append_repeated">();
     const Duration max_delay = backoff.record_attempt(router_.get_clock().now());
     co_await wait_for(call, Duration(random_.generate_uint64() % max_delay.count()));
@@ -104,9 +104,9 @@ Task<Status> Appender::move_overhang(Call& call, uint64_t offset, Snapshot snaps
                                       .is_truncate = true,
                                       .size_condition = {{range.end, overhang->newest_tombstone}}}))
               .status();
-      co_return get_errno(status) == EEXIST ? OkStatus() : status;
+      co_return find_refusal(status) == Refusal::kConditionFailed ? OkStatus() : status;
     }
-    if (get_errno(status) != EEXIST) co_return status;
+    if (find_refusal(status) != Refusal::kConditionFailed) co_return status;
     hit_probe<"client.overhang_copy_conflicted">();
     const auto next_snapshot = co_await sizes_.query_size(call.capability, call.deadline);
     LDFS_CO_RETURN_IF_ERROR(next_snapshot.status());

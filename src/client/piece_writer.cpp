@@ -100,7 +100,8 @@ Status PieceWriter::handle_conflict(const Conflict& conflict, Duration elapsed_a
   ++request_.conflict_count;
   ticket_.reset();
   conflict_connection_ = route_.get_connection();
-  if (request_.is_conditional) return make_error(EEXIST, "the range has been written");
+  if (request_.is_conditional)
+    return make_refusal(Refusal::kConditionFailed, "the range has been written");
 
   // The primary measured the age at some time between the attempt and its reply.
   const std::optional<Duration> age = get_limiting_age(conflict);
@@ -122,16 +123,25 @@ Status PieceWriter::handle_conflict(const Conflict& conflict, Duration elapsed_a
 }
 
 std::optional<Duration> PieceWriter::get_limiting_age(const Conflict& conflict) const {
-  const bool is_late = is_resent_ || route_.has_seen_disconnect();
-  if (!is_late) return std::nullopt;
+  const auto select_younger = [](std::optional<Duration> left, std::optional<Duration> right) {
+    return left && right ? std::min(left, right) : std::max(left, right);
+  };
   // A first transmission may replace recovered records, so that an overwrite survives an outage.
-  if (!is_resent_ || !conflict.recovered_age) return conflict.age;
-  return std::min(conflict.age.value_or(Duration::max()), *conflict.recovered_age);
+  std::optional<Duration> age =
+      is_resent_ ? select_younger(conflict.age, conflict.recovered_age) : conflict.age;
+  if (!has_lost_attempt_ && !route_.has_seen_disconnect()) {
+    // The piece is not late if the last failover preceded its call.
+    age = age && conflict.failover_age ? std::max(age, conflict.failover_age) : std::nullopt;
+  }
+  return select_younger(age, conflict.expired_age);
 }
 
 Task<Status> PieceWriter::handle_failure(Status error) {
   is_resent_ = true;
-  if (!route_.is_answered() || get_errno(error) == EREMOTE) request_.has_unanswered_attempt = true;
+  const std::optional<Refusal> refusal = find_refusal(error);
+  if (!route_.is_answered() || refusal == Refusal::kInterrupted)
+    request_.has_unanswered_attempt = true;
+  if (!route_.is_answered() && refusal != Refusal::kServerStopped) has_lost_attempt_ = true;
   const std::optional<HeldTicket> ticket = std::exchange(ticket_, std::nullopt);
   const TimePoint now = clock_.now();
   if (ticket && !route_.is_answered() && now < ticket->expiry_time) {

@@ -18,12 +18,16 @@ struct WriteCall {
 };
 
 // Takes one piece through its attempts: the client's half of the write ordering rules.
+//
+// A piece is late if it has lost an attempt or its connection to the primary, or if its group has
+// failed over during the call. A late piece replaces only calls that provably started before its
+// own. Refusals and handovers do not make it late. tests/models/handover.pml checks these rules.
 class PieceWriter {
  public:
   // `request` has the piece's target, request number, fence and payload, which never change.
   PieceWriter(Router& router, const WriteCall& call, WriteRequestView request);
 
-  // A conflict fails a conditional request with EEXIST.
+  // A conflict fails a conditional request with Refusal::kConditionFailed.
   Task<Status> write_piece();
   // See WriteReply::append_offset.
   std::optional<uint64_t> get_append_offset() const { return append_offset_; }
@@ -50,6 +54,7 @@ class PieceWriter {
   std::optional<HeldTicket> ticket_;
   std::shared_ptr<Connection> conflict_connection_;  // On which the last conflict arrived.
   bool is_resent_ = false;                           // Other than in answer to a conflict.
+  bool has_lost_attempt_ = false;
   uint32_t open_comparison_count_ = 0;
   std::optional<uint64_t> append_offset_;
 };

@@ -13,8 +13,8 @@ Status validate_fragments(const ReadReply& reply, const RangeList& piece) {
   for (const auto& [offset, payload] : reply.fragments) {
     const ByteRange range{offset, offset + payload.data.size()};
     if (range.empty() || !remainder.contains(range) || !payload.has_valid_checksum()) {
-      return make_error(EBADMSG, "the reply's fragment [{}, {}) is corrupt", range.begin,
-                        range.end);
+      return make_refusal(Refusal::kCorruptPayload, "the reply's fragment [{}, {}) is corrupt",
+                          range.begin, range.end);
     }
     remainder.begin = range.end;
   }

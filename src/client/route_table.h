@@ -21,6 +21,8 @@ class RouteTable {
   // Whether the primary has sent the group's fence on the current connection.
   bool is_active(GroupId group) const { return get_entry(group).is_active; }
   Version get_fence(GroupId group) const { return get_entry(group).fence; }
+  // See GroupEntry::failover_epoch.
+  Epoch get_failover_epoch(GroupId group) const { return get_entry(group).failover_epoch; }
 
   // Takes the newer entries of `delta`, and returns the servers that became a group's primary.
   std::vector<ServerId> apply_delta(const RouteDelta& delta);
@@ -32,6 +34,7 @@ class RouteTable {
   struct Entry {
     Version fence;
     Revision revision = 0;
+    Epoch failover_epoch = 0;
     std::array<ServerId, kMaxReplicas + 1> members{};  // A moving group has an extra member.
     uint8_t member_count = 0;
     bool is_lost = false;

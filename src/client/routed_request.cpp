@@ -42,7 +42,7 @@ Task<Status> RoutedRequest::wait_for_primary() {
       co_return make_status(EIO, get_message(status));
     }
     // Waiting for the handshake of a first connection is no sign of a stale route.
-    if (!server || state_.has_seen_disconnect || (has_waited && !pool.has_fence_query(*server))) {
+    if (!server || state_.disconnected_server || (has_waited && !pool.has_fence_query(*server))) {
       request_routes();
     }
     if (server) wake_time = std::min(wake_time, pool.poll_fences(*server));
@@ -55,33 +55,33 @@ bool RoutedRequest::is_primary_ready() {
          router_.pool_.is_connection_fresh(get_server());
 }
 
-void RoutedRequest::finish_attempt(bool is_write) {
+void RoutedRequest::finish_attempt() {
   state_.is_in_flight = false;
-  if (!is_write || is_answered_ || connection_->is_closed()) return;
+  if (!state_.is_write || is_answered_ || connection_->is_closed()) return;
   hit_probe<"client.write_abandoned">();
   router_.pool_.reset_connection(get_server(), make_error(ECONNRESET, "a write got no reply"));
 }
 
 Task<Status> RoutedRequest::prepare_resend(Status error) {
   const TimePoint now = router_.clock_.now();
-  const int error_number = is_answered_ ? get_errno(error) : ECONNRESET;
-  switch (error_number) {
-    case ECONNRESET:
-      break;
-    case EREMOTE:
-      hit_probe<"client.redirected">();
-      router_.get_routes().deactivate_group(state_.groups.front());
+  const GroupId group = state_.groups.front();
+  const std::optional<Refusal> refusal = find_refusal(error);
+  if (!is_answered_) {
+    // The next wait_for_primary() reconnects.
+  } else if (refusal == Refusal::kNotPrimary || refusal == Refusal::kInterrupted) {
+    hit_probe<"client.redirected">();
+    // A former primary may refuse queued requests long after the routes have changed.
+    if (router_.get_routes().find_primary(group) == get_server()) {
+      router_.get_routes().deactivate_group(group);
       request_routes();
-      break;
-    case EAGAIN:
-      co_await sleep_for(router_.clock_, std::min(backoff_.record_attempt(now),
-                                                  std::max(deadline_ - now, Duration::zero())));
-      break;
-    case EBADMSG:
-      if (++checksum_error_count_ < kMaxChecksumErrors) break;
-      co_return describe_error(make_status(EIO, get_message(error)));
-    default:
-      co_return describe_error(error);
+    }
+  } else if (refusal == Refusal::kBusy) {
+    co_await sleep_for(router_.clock_, std::min(backoff_.record_attempt(now),
+                                                std::max(deadline_ - now, Duration::zero())));
+  } else if (refusal != Refusal::kCorruptPayload) {
+    co_return describe_error(error);
+  } else if (++checksum_error_count_ >= kMaxChecksumErrors) {
+    co_return describe_error(make_status(EIO, get_message(error)));
   }
   co_return router_.clock_.now() < deadline_ ? OkStatus() : report_timeout(error);
 }

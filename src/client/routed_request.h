@@ -32,11 +32,11 @@ class RoutedRequest {
     request.timeout = deadline_ - router_.clock_.now();
     const Duration timeout = request.timeout;
     state_.is_in_flight = true;
+    state_.is_write = std::is_same_v<Request, WriteRequestView>;
+    state_.sent_epoch = router_.get_routes().get_fence(state_.groups.front()).epoch;
     state_.misrouted_time.reset();
     is_answered_ = false;
-    const absl::Cleanup cleanup = [this] {
-      finish_attempt(std::is_same_v<Request, WriteRequestView>);
-    };
+    const absl::Cleanup cleanup = [this] { finish_attempt(); };
     auto reply =
         co_await connection_->call(std::move(request), timeout, Destination::make(get_server()));
     is_answered_ =
@@ -52,14 +52,14 @@ class RoutedRequest {
   const std::shared_ptr<Connection>& get_connection() const { return connection_; }
   // Whether the server answered the last attempt.
   bool is_answered() const { return is_answered_; }
-  // Whether a connection that the request used or waited for has failed.
-  bool has_seen_disconnect() const { return state_.has_seen_disconnect; }
+  // Whether a connection to get_server() has failed while the request used it or waited for it.
+  bool has_seen_disconnect() const { return state_.disconnected_server == get_server(); }
   // Adds the group and the server to the message of `error`.
   Status describe_error(const Status& error) const;
 
  private:
   bool is_primary_ready();
-  void finish_attempt(bool is_write);
+  void finish_attempt();
   void request_routes();
   Status report_timeout(const Status& cause);
 

@@ -10,6 +10,9 @@ namespace {
 // A session contacts all primaries if there are this few, or once it has used this many.
 constexpr size_t kSmallClusterSize = 8;
 constexpr size_t kMinServersOfLargeWriter = 3;
+// No failover follows if a server fails after its handover, or never gets the new map.
+constexpr Duration kMaxHandoverSilence = 1s;
+constexpr Duration kMaxHandoverWait = 5s;
 
 }  // namespace
 
@@ -126,12 +129,30 @@ void Router::check_requests() {
 
 void Router::handle_disconnect(ServerId server) {
   for (PendingRequest& request : requests_) {
-    if (request.server == server) request.has_seen_disconnect = true;
+    if (request.server == server) request.disconnected_server = server;
   }
 }
 
-// A live former primary gets time to answer, because a reset also makes the connection's other
-// pieces late.
+// A reset makes all pieces on the connection late, so a live former primary gets time to answer.
+// After a handover it is known to be alive, and its queue may be long.
+bool Router::should_abandon(const PendingRequest& request, Duration misrouted_duration) {
+  const bool is_silent = pool_.is_silent(*request.server);
+  if (get_routes().get_failover_epoch(request.groups.front()) > request.sent_epoch) {
+    return is_silent || misrouted_duration >= options_.stall_threshold;
+  }
+  if (misrouted_duration >= kMaxHandoverWait) return true;
+  if (!is_silent) return false;
+  const std::shared_ptr<Connection>& connection = pool_.get_connection(*request.server);
+  const auto is_write_on_connection = [&](const PendingRequest& other) {
+    return other.is_in_flight && other.is_write &&
+           pool_.get_connection(*other.server) == connection;
+  };
+  // A read may also wait for a backup that has failed, which causes no failover of the primary.
+  return connection->get_idle_time() >= kMaxHandoverSilence ||
+         (!request.is_write && connection->get_idle_time() >= options_.stall_threshold &&
+          std::ranges::none_of(requests_, is_write_on_connection));
+}
+
 void Router::abandon_misrouted_attempts() {
   const TimePoint now = clock_.now();
   for (PendingRequest& request : requests_) {
@@ -142,8 +163,7 @@ void Router::abandon_misrouted_attempts() {
     };
     if (!request.is_in_flight || std::ranges::none_of(request.groups, has_moved)) continue;
     if (!request.misrouted_time) request.misrouted_time = now;
-    if (pool_.is_silent(*request.server) ||
-        now - *request.misrouted_time >= options_.stall_threshold) {
+    if (should_abandon(request, now - *request.misrouted_time)) {
       hit_probe<"client.former_primary_abandoned">();
       pool_.reset_connection(*request.server, make_error(ECONNRESET, "no longer the primary"));
     }

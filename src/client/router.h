@@ -47,7 +47,10 @@ class Router {
     bool is_in_flight = false;
     bool may_use_backup = false;
     bool needs_routes = false;
-    bool has_seen_disconnect = false;
+    bool is_write = false;
+    // The last server whose connection failed while the request used it or waited for it.
+    std::optional<ServerId> disconnected_server;
+    Epoch sent_epoch = 0;  // Of the first group, when the last attempt was sent.
     // When it was first found in flight to a former primary.
     std::optional<TimePoint> misrouted_time;
   };
@@ -62,6 +65,7 @@ class Router {
   void check_requests();
   void handle_disconnect(ServerId server);
   void abandon_misrouted_attempts();
+  bool should_abandon(const PendingRequest& request, Duration misrouted_duration);
 
   Clock& clock_;
   const ClientOptions& options_;

@@ -34,7 +34,7 @@ Task<Status> Writer::extend(const Capability& capability, uint64_t size, IoOptio
                                 .payload = make_payload_view(BufferView::borrow({&kZero, 1}))},
                                options))
                               .status();
-    if (get_errno(status) != EEXIST) co_return status;
+    if (find_refusal(status) != Refusal::kConditionFailed) co_return status;
     const TimePoint now = clock.now();
     co_await sleep_for(clock, std::clamp(deadline - now, 0ns, backoff.record_attempt(now)));
   }
@@ -43,16 +43,13 @@ Task<Status> Writer::extend(const Capability& capability, uint64_t size, IoOptio
 Task<StatusOr<std::optional<uint64_t>>> Writer::write_conditionally(WriteRequestView request,
                                                                     IoOptions options) {
   const WriteCall call{router_.get_clock().now(), std::move(options), low_water_mark_};
-  const bool has_size_condition = request.size_condition.has_value();
   const uint64_t request_number = request.request_number = reserve_numbers(1);
   const absl::Cleanup finish_call = [&] { release_numbers(request_number); };
   request.is_conditional = true;
   PieceWriter writer(router_, call, std::move(request));
   const Status status = co_await writer.write_piece();
   if (status.ok()) co_return writer.get_append_offset();
-  // At a fixed offset, only a conflict gives ESTALE.
-  const bool is_conflict = get_errno(status) == ESTALE && !has_size_condition;
-  co_return is_conflict ? make_status(EEXIST, get_message(status)) : status;
+  co_return status;
 }
 
 uint64_t Writer::reserve_numbers(size_t count) {

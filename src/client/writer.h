@@ -19,8 +19,8 @@ class Writer {
                      IoOptions options, bool is_ordered = false);
   Task<Status> truncate(const Capability& capability, uint64_t size, IoOptions options);
   Task<Status> extend(const Capability& capability, uint64_t size, IoOptions options);
-  // Sends one piece or one group's truncate, which fails with EEXIST on a conflict. Returns
-  // WriteReply::append_offset.
+  // Sends one piece or one group's truncate, for which a conflict is Refusal::kConditionFailed.
+  // Returns WriteReply::append_offset.
   Task<StatusOr<std::optional<uint64_t>>> write_conditionally(WriteRequestView request,
                                                               IoOptions options);
 

@@ -29,7 +29,9 @@ std::string get_message(const Status& status) { return std::string(status.messag
 
 Status add_context(const Status& status, const std::string& context) {
   if (status.ok()) return status;
-  return make_error(get_errno(status), "{}: {}", context, get_message(status));
+  Status result = make_error(get_errno(status), "{}: {}", context, get_message(status));
+  status.ForEachPayload([&](auto key, const absl::Cord& value) { result.SetPayload(key, value); });
+  return result;
 }
 
 Status make_system_error(const std::string& context) {

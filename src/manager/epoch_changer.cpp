@@ -1,5 +1,6 @@
 #include "manager/epoch_changer.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/cleanup/cleanup.h>
 
 #include "common/log.h"
@@ -47,6 +48,7 @@ Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, 
           add_context(status, context.view[member.server].name), {member.server}, false};
   }
   Change change{context, std::move(plan)};
+  co_await seal_primary(change);
   Status status = co_await seal_epoch(change);
   if (status.ok()) {
     status = co_await (change.plan.members.empty() ? start_read_only_epoch(change)
@@ -69,17 +71,48 @@ Task<Status> EpochChanger::probe_member(const PlanningContext& context, ServerId
   co_return reply.status();
 }
 
+Future<EpochChanger::Answer<SealResult>> EpochChanger::request_seal(const Change& change,
+                                                                    ServerId server) {
+  auto& batch = seal_batches_[server];
+  if (batch.answers.empty()) batch.request.needs_sync = false;
+  if (change.plan.members.empty()) batch.request.needs_sync = true;
+  batch.request.groups.push_back(change.context.group);
+  send_call_.schedule();
+  return batch.answers.emplace_back(clock_);
+}
+
+// A plan leaves out a primary whose tail would be slow to copy. Its seal still makes the change a
+// handover, and stops it from ordering records that would be discarded. The other members are
+// sealed afterwards, so that the group keeps working while this request waits in a queue.
+Task<> EpochChanger::seal_primary(Change& change) {
+  const GroupEntry& group = change.context.group;
+  if (group.members.empty()) co_return;
+  const Member& primary = group.members.front();
+  const ServerView& view = change.context.view[primary.server];
+  if (!view.is_running(primary) || view.is_stalled ||
+      absl::c_linear_search(change.plan.servers_to_seal, primary)) {
+    co_return;
+  }
+  const Answer<SealResult> answer = co_await request_seal(change, primary.server);
+  change.is_handover = answer && answer->first == primary;
+}
+
+Task<Status> EpochChanger::commit_successor(const Change& change, GroupEntry successor) {
+  if (change.is_handover) {
+    hit_probe<"manager.handover">();
+  } else {
+    successor.failover_epoch = successor.epoch;
+  }
+  return store_.commit({.group = std::move(successor)});
+}
+
 Task<Status> EpochChanger::seal_epoch(Change& change) {
   const GroupEntry& group = change.context.group;
   std::vector<Future<Answer<SealResult>>> answers;
+  answers.reserve(change.plan.servers_to_seal.size());
   for (const Member& member : change.plan.servers_to_seal) {
-    auto& batch = seal_batches_[member.server];
-    if (batch.answers.empty()) batch.request.needs_sync = false;
-    if (change.plan.members.empty()) batch.request.needs_sync = true;
-    batch.request.groups.push_back(group);
-    answers.push_back(batch.answers.emplace_back(clock_));
+    answers.push_back(request_seal(change, member.server));
   }
-  send_call_.schedule();
   for (size_t index = 0; index < answers.size(); ++index) {
     const Answer<SealResult> answer = co_await answers[index];
     // Another process than the planned one has not received the deleted inodes.
@@ -91,6 +124,7 @@ Task<Status> EpochChanger::seal_epoch(Change& change) {
       co_return make_error(ESTALE, "epoch {} already has a successor", group.epoch);
     } else {
       change.seals.push_back({answer->first, answer->second});
+      change.is_handover |= !group.members.empty() && answer->first == group.members.front();
     }
   }
   if (is_epoch_sealed(group, list_senders(change.seals), change.context.view)) co_return OkStatus();
@@ -106,7 +140,7 @@ Task<Status> EpochChanger::start_read_only_epoch(Change& change) {
                          group.write_epoch);
   }
   hit_probe<"manager.read_only_epoch">();
-  co_return co_await store_.commit({.group = make_read_only_successor(group, *member)});
+  co_return co_await commit_successor(change, make_read_only_successor(group, *member));
 }
 
 Task<Status> EpochChanger::start_writable_epoch(Change& change) {
@@ -126,7 +160,7 @@ Task<Status> EpochChanger::start_writable_epoch(Change& change) {
     successor->first_epoch = successor->epoch;
     successor->first_inode = *boundary;
   }
-  co_return co_await store_.commit({.group = *std::move(successor)});
+  co_return co_await commit_successor(change, *std::move(successor));
 }
 
 Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {

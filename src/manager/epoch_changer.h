@@ -42,10 +42,14 @@ class EpochChanger {
     EpochPlan plan;
     std::vector<SealAnswer> seals;
     std::vector<ServerId> failed_servers;
+    bool is_handover = false;  // The primary has sealed the epoch.
   };
 
   Task<Status> probe_member(const PlanningContext& context, ServerId server);
+  Future<Answer<SealResult>> request_seal(const Change& change, ServerId server);
+  Task<> seal_primary(Change& change);
   Task<Status> seal_epoch(Change& change);
+  Task<Status> commit_successor(const Change& change, GroupEntry successor);
   Task<Status> start_read_only_epoch(Change& change);
   Task<Status> start_writable_epoch(Change& change);
   Task<StatusOr<GroupEntry>> prepare_members(Change& change);

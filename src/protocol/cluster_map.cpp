@@ -56,6 +56,7 @@ RouteDelta ClusterMap::get_routes(Revision base_revision) const {
     if (group.revision <= base_revision) continue;
     GroupRoute route{group.id, group.revision, group.write_epoch, group.is_lost};
     for (const Member& member : group.members) route.servers.push_back(member.server);
+    route.failover_epoch = group.failover_epoch;
     delta.groups.push_back(std::move(route));
   }
   return delta;

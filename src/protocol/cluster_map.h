@@ -59,6 +59,9 @@ struct GroupEntry {
   // `first_epoch`, and I/O on inodes below `first_inode` fails with EIO.
   Epoch first_epoch = 1;
   InodeId first_inode = 0;
+  // No later epoch began without a seal from the previous primary; those were handovers. It is not
+  // stored, so a loaded entry has its `epoch` here.
+  Epoch failover_epoch = 0;
 
   bool operator==(const GroupEntry&) const = default;
   bool is_writable() const { return epoch != 0 && epoch == write_epoch; }
@@ -82,6 +85,7 @@ struct GroupRoute {
   Epoch write_epoch = 0;
   bool is_lost = false;
   std::vector<ServerId> servers;  // The primary first.
+  Epoch failover_epoch = 0;
 };
 
 // As MapDelta, for clients.

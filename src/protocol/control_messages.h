@@ -21,7 +21,7 @@ struct RegisterServerReply {
 };
 
 // A starting server sends this to each manager in turn until one succeeds, and answers all requests
-// with EAGAIN until then (clients' with EREMOTE). EPERM is final; other errors are retried.
+// with EAGAIN until then (clients' with a Refusal). EPERM is final; other errors are retried.
 struct RegisterServerRequest {
   static constexpr MessageType kType = MessageType::kRegisterServer;
   using Reply = RegisterServerReply;
@@ -105,6 +105,12 @@ struct UpdateMapRequest {
   MapDelta delta;
 };
 
+// A group's records below version `end` were ordered at least `age` ago.
+struct AgeBound {
+  Version end;
+  Duration age{};
+};
+
 struct SealResult {
   // The server knows a later epoch, and the other fields are not set.
   bool is_superseded = false;
@@ -113,6 +119,7 @@ struct SealResult {
   uint64_t commit_index = 0;
   uint64_t last_index = 0;
   bool is_complete = false;  // As in GroupReport.
+  std::vector<AgeBound> age_bounds;
 };
 
 struct SealReply {
@@ -140,6 +147,7 @@ struct TailCopy {
   uint64_t commit_index = 0;
   uint64_t end_index = 0;
   ServerId source = 0;
+  std::vector<AgeBound> age_bounds;  // Of all sealed servers, for the records of every epoch.
 };
 
 struct PrepareResult {

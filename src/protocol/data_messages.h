@@ -2,14 +2,10 @@
 //
 // A primary holds a request while its group changes epoch, is read-only (for a write) or lacks
 // credit, for as long as the connection stays open and the request's `timeout` has not passed.
-// An error reply means that this attempt appended nothing that can commit, except as noted:
-//   EREMOTE    The server is not the group's primary. Refresh the routes and resend. The attempt
-//              counts as unanswered: a record that it appended may have been committed.
-//   EAGAIN     The group is unavailable and the server needs the memory. Resend after a delay.
-//   EBADMSG    The payload does not match its checksum.
-//   ESTALE     The piece conflicts, and its write id may have expired from the applied table.
+// An error reply is a Refusal, or else the result of the call; the attempt then appended nothing:
+//   ESTALE     The write id of an append may have expired from the applied table.
 //   ETIMEDOUT  The request's `timeout` passed before it was ordered.
-//   EACCES, EINVAL, ENOENT (deleted file), ENOSPC, EIO (no valid copy): final.
+//   EACCES, EINVAL, ENOENT (deleted file), ENOSPC, EIO (no valid copy).
 #pragma once
 
 #include <optional>
@@ -20,6 +16,7 @@
 #include "protocol/credential.h"
 #include "protocol/message_type.h"
 #include "protocol/overhang.h"
+#include "protocol/refusal.h"
 
 namespace ldfs {
 
@@ -61,6 +58,11 @@ struct Conflict {
   std::optional<Duration> age;
   // Over the records that this process recovered or backfilled. Empty if none.
   std::optional<Duration> recovered_age;
+  // Since the group's last failover. Empty if the request's fence is more recent.
+  std::optional<Duration> failover_age;
+  // Since the last record whose write id has expired was ordered. Empty unless the request has an
+  // unanswered attempt, which may have appended such a record.
+  std::optional<Duration> expired_age;
 };
 
 struct WriteReply {

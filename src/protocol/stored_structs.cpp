@@ -56,7 +56,9 @@ StoredServer convert_to_stored(const ServerEntry& server) {
 StoredGroup convert_to_stored(const GroupEntry& group) { return convert_group<StoredGroup>(group); }
 
 GroupEntry convert_from_stored(const StoredGroup& group) {
-  return convert_group<GroupEntry>(group);
+  auto entry = convert_group<GroupEntry>(group);
+  entry.failover_epoch = entry.epoch;
+  return entry;
 }
 
 }  // namespace ldfs

@@ -8,6 +8,9 @@ namespace {
 constexpr size_t kMaxExactEntries = 1024;
 constexpr size_t kMaxCoarseEntries = 1024;
 constexpr Duration kCoarseResolution = 100ms;
+constexpr Duration kMinBoundResolution = 1ms;
+
+Version get_next_version(Version version) { return {version.epoch, version.index + 1}; }
 
 }  // namespace
 
@@ -38,6 +41,54 @@ void WriteAges::add_coarse_entry(const ExactEntry& entry) {
   }
 }
 
+std::vector<WriteAges::TimeBound> WriteAges::reduce_bounds(std::vector<TimeBound> bounds,
+                                                           TimePoint now) {
+  std::ranges::sort(bounds, [](const TimeBound& left, const TimeBound& right) {
+    return left.time != right.time ? left.time < right.time : left.end > right.end;
+  });
+  std::vector<TimeBound> reduced;
+  for (const TimeBound& bound : bounds) {
+    if (!reduced.empty() && bound.end <= reduced.back().end) continue;
+    // A bound is dropped only between close neighbors, so repeated reductions add no error.
+    if (reduced.size() >= 2 && bound.time - reduced[reduced.size() - 2].time <=
+                                   std::max((now - bound.time) / 4, kMinBoundResolution)) {
+      reduced.pop_back();
+    }
+    reduced.push_back(bound);
+  }
+  return reduced;
+}
+
+void WriteAges::add_bounds(const std::vector<AgeBound>& bounds, TimePoint now) {
+  for (const auto& [end, age] : bounds) bounds_.push_back({end, now - age});
+  bounds_ = reduce_bounds(std::move(bounds_), now);
+}
+
+std::vector<AgeBound> WriteAges::list_bounds(TimePoint now) const {
+  std::vector<TimeBound> bounds = bounds_;
+  for (const CoarseEntry& entry : coarse_entries_) {
+    bounds.push_back({get_next_version(entry.last), entry.last_receive_time});
+  }
+  for (const ExactEntry& entry : exact_entries_) {
+    bounds.push_back({get_next_version(entry.version), entry.receive_time});
+  }
+  std::vector<AgeBound> ages;
+  for (const auto& [end, time] : reduce_bounds(std::move(bounds), now))
+    ages.push_back({end, now - time});
+  return ages;
+}
+
+Duration WriteAges::get_order_age(Version version, TimePoint now) const {
+  TimePoint time = now;
+  const auto bound = std::ranges::upper_bound(bounds_, version, {}, &TimeBound::end);
+  if (bound != bounds_.end()) time = std::min(time, bound->time);
+  const auto coarse = std::ranges::lower_bound(coarse_entries_, version, {}, &CoarseEntry::last);
+  if (coarse != coarse_entries_.end()) time = std::min(time, coarse->last_receive_time);
+  const auto exact = std::ranges::lower_bound(exact_entries_, version, {}, &ExactEntry::version);
+  if (exact != exact_entries_.end()) time = std::min(time, exact->receive_time);
+  return now - time;
+}
+
 void WriteAges::merge_into(Conflict& conflict, Version version, const WriteId& caller,
                            TimePoint now) const {
   const auto exact = std::ranges::lower_bound(exact_entries_, version, {}, &ExactEntry::version);
@@ -51,7 +102,7 @@ void WriteAges::merge_into(Conflict& conflict, Version version, const WriteId& c
   if (coarse != coarse_entries_.end() && coarse->first <= version) {
     merge_age(conflict.age, now - coarse->last_receive_time);
   } else {
-    merge_age(conflict.recovered_age, now - recovery_time_);
+    merge_age(conflict.recovered_age, get_order_age(version, now));
   }
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
+#include "protocol/control_messages.h"
 #include "protocol/data_messages.h"
 
 namespace ldfs {
@@ -15,8 +17,13 @@ class WriteAges {
  public:
   // Notes a record that this process received as a member. Versions must increase.
   void add_record(Version version, const WriteId& write_id, TimePoint start_time, TimePoint now);
-  // Notes that records arrived by recovery, tail copy or backfill.
-  void set_recovery_time(TimePoint now) { recovery_time_ = now; }
+  // Notes the ages of records that this process gets by recovery, tail copy or backfill.
+  void add_bounds(const std::vector<AgeBound>& bounds, TimePoint now);
+  // Returns all that this process knows, for the members of the next epoch. It understates an age
+  // by at most a fifth, so its size is logarithmic in the age of the oldest record.
+  std::vector<AgeBound> list_bounds(TimePoint now) const;
+  // Returns a lower bound on the time since the records up to `version` were ordered.
+  Duration get_order_age(Version version, TimePoint now) const;
 
   // Merges the age of the record at `version` into `conflict`, unless that record is known to come
   // from an earlier call of `caller`'s session.
@@ -35,12 +42,18 @@ class WriteAges {
     TimePoint first_receive_time;
     TimePoint last_receive_time;
   };
+  // The records below `end` were ordered before `time`.
+  struct TimeBound {
+    Version end;
+    TimePoint time;
+  };
 
+  static std::vector<TimeBound> reduce_bounds(std::vector<TimeBound> bounds, TimePoint now);
   void add_coarse_entry(const ExactEntry& entry);
 
   std::deque<ExactEntry> exact_entries_;
   std::deque<CoarseEntry> coarse_entries_;
-  TimePoint recovery_time_;
+  std::vector<TimeBound> bounds_;  // Both fields increase.
 };
 
 }  // namespace ldfs

@@ -129,7 +129,6 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
     GroupState& state = groups_.get_state(group);
     state.is_backfill_blocked = false;
     state.is_unrecoverable = false;
-    state.ages.set_recovery_time(context_.now());
     co_await context_.recovery.delete_inodes(page->deleted_inodes);
     LDFS_CO_RETURN_IF_ERROR(
         co_await store.install(group, std::move(page->extents), compute_retained_bytes(group)));

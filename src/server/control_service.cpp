@@ -135,13 +135,16 @@ SealResult ControlService::describe_log(const GroupEntry& entry) const {
   }
   return {.commit_index = commit_index,
           .last_index = last_index,
-          .is_complete = groups_.is_complete(entry.id)};
+          .is_complete = groups_.is_complete(entry.id),
+          .age_bounds = groups_.get_state(entry.id).ages.list_bounds(context_.now())};
 }
 
 Task<StatusOr<PrepareReply>> ControlService::handle(PrepareRequest request) {
   std::vector<Task<Status>> copies;
-  for (const TailCopy& tail : request.tails) {
+  for (TailCopy& tail : request.tails) {
     seal_entry(tail.group);
+    tail.age_bounds.push_back({{tail.group.write_epoch, tail.end_index + 1}});
+    groups_.get_state(tail.group.id).ages.add_bounds(tail.age_bounds, context_.now());
     copies.push_back(copy_tail(tail));
   }
   const std::vector<Status> statuses =
@@ -176,7 +179,6 @@ Task<Status> ControlService::copy_tail(TailCopy tail) {
     // Another manager may have fixed a lower end index meanwhile.
     if (!is_current(tail.group))
       co_return make_error(ESTALE, "epoch {} has ended", tail.group.epoch);
-    groups_.get_state(group).ages.set_recovery_time(context_.now());
     for (Record& record : reply->records) {
       if (has_record(group, record.extent.version)) continue;
       if (!record.extent.has_valid_payload()) {

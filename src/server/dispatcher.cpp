@@ -49,7 +49,8 @@ template <typename Request, typename Handler>
 Status Dispatcher::start_request(const std::shared_ptr<Session>& session, Frame frame,
                                  Handler handler) {
   if (session->request_count >= kMaxRequestsPerSession) {
-    return make_error(EAGAIN, "the connection has {} requests in progress", session->request_count);
+    return make_refusal(Refusal::kBusy, "the connection has {} requests in progress",
+                        session->request_count);
   }
   requests_.spawn(count_request(
       session, serve_request<Request>(session->connection, std::move(frame), handler)));
@@ -73,7 +74,7 @@ Status Dispatcher::pass_to_backups(Session& session, const Frame& frame) {
 Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame) {
   switch (frame.type) {
     case MessageType::kWrite: {
-      StatusOr<WriteRequest> request = decode<WriteRequest>(frame.body);
+      StatusOr<WriteRequest> request = decode_request<WriteRequest>(frame);
       if (!request.ok()) return request.status();
       return writes_.handle_write(session, std::move(frame), *std::move(request));
     }

@@ -97,6 +97,15 @@ void Frontend::close_connection(uint64_t connection_id) {
   }
 }
 
+void Frontend::close_client_connections(const Status& reason) {
+  for (auto position = peers_.begin(); position != peers_.end();) {
+    const std::shared_ptr<SharedConnection> shared = position++->second.shared;
+    if (!is_client(*shared->connection)) continue;
+    shared->connection->close_with_error(reason);
+    close_connection(shared->id);
+  }
+}
+
 void Frontend::handle_frame(Peer& peer, Frame frame) {
   Connection& connection = *peer.shared->connection;
   const Role role = connection.get_peer_identity().role;
@@ -117,7 +126,8 @@ void Frontend::handle_frame(Peer& peer, Frame frame) {
 Status Frontend::forward_frame(Peer& peer, LocalServer& server, Frame frame) {
   if (frame.type == SyncRevocationsRequest::kType) return sync_revocations(peer, frame);
   StatusOr<ShardRoute> route = route_frame(frame, server.shards.size());
-  if (!route.ok()) return route.status();
+  if (!route.ok())
+    return make_refusal_status(Refusal::kCorruptPayload, get_message(route.status()));
   LDFS_RETURN_IF_ERROR(limit_held_bytes(server, frame));
   const bool is_split = route->parts.size() > 1 && frame.request_id != 0;
   if (is_split) {
@@ -151,7 +161,8 @@ Status Frontend::limit_held_bytes(LocalServer& server, Frame& frame) const {
   if (!max_held_bytes_ || !frame.reservation || frame.request_id == 0) return OkStatus();
   if (*server.held_bytes >= *max_held_bytes_) {
     hit_probe<"server.disk_memory_limit">();
-    return make_error(EAGAIN, "the disk has {} bytes of requests in progress", *server.held_bytes);
+    return make_refusal(Refusal::kBusy, "the disk has {} bytes of requests in progress",
+                        *server.held_bytes);
   }
   *server.held_bytes += frame.body.size();
   frame.reservation = {

@@ -9,14 +9,27 @@
 #include "replication/epoch_history.h"
 
 namespace ldfs {
+namespace {
+
+// Returns a version above those of all complete records of `group` in `store`.
+Version find_stored_end(const Store& store, GroupId group) {
+  const VersionSet& coverage = store.get_coverage(group);
+  Version end = coverage.empty() ? Version{} : coverage.intervals.back().end;
+  for (const Record* record : store.list_pending(group)) {
+    end = std::max(end, get_record_coverage(record->extent.version).end);
+  }
+  return end;
+}
+
+}  // namespace
 
 GroupTable::GroupTable(ServerContext& context, ChangeHandler on_change)
-    : context_(context),
-      on_change_(std::move(on_change)),
-      map_changed_(context.runtime.clock),
-      recovery_time_(context.now()) {
+    : context_(context), on_change_(std::move(on_change)), map_changed_(context.runtime.clock) {
   // The first map is whole, so it decides about each of these.
-  for (const GroupId group : context.store.list_groups()) held_groups_.insert(group);
+  for (const GroupId group : context.store.list_groups()) {
+    held_groups_.insert(group);
+    get_state(group).ages.add_bounds({{find_stored_end(context.store, group)}}, context.now());
+  }
 }
 
 const GroupEntry& GroupTable::get_entry(GroupId group) const {
@@ -25,9 +38,7 @@ const GroupEntry& GroupTable::get_entry(GroupId group) const {
 }
 
 GroupState& GroupTable::get_state(GroupId group) {
-  const auto [position, is_new] = states_.try_emplace(group, context_.runtime.clock);
-  if (is_new) position->second.ages.set_recovery_time(recovery_time_);
-  return position->second;
+  return states_.try_emplace(group, context_.runtime.clock).first->second;
 }
 
 void GroupTable::apply_delta(const MapDelta& delta) {
@@ -35,6 +46,8 @@ void GroupTable::apply_delta(const MapDelta& delta) {
   context_.recovery.record_servers(delta.servers);
   for (const GroupId group : map_.apply_delta(delta)) {
     if (!is_in_shard(group)) continue;
+    failover_clocks_.resize(map_.get_groups().size());
+    failover_clocks_[group].record_entry(get_entry(group), context_.now());
     context_.recovery.record_group(get_entry(group));
     update_store(get_entry(group));
     if (const auto state = states_.find(group); state != states_.end()) {
@@ -133,7 +146,8 @@ bool GroupTable::can_read_as_backup(GroupId group, InodeId inode) const {
 
 StatusOr<bool> GroupTable::can_serve(GroupId group, InodeId inode) {
   if (context_.store.is_deleted(inode)) return make_error(ENOENT, "inode {} is deleted", inode);
-  if (!is_primary(group)) return make_error(EREMOTE, "not the primary of group {}", group);
+  if (!is_primary(group))
+    return make_refusal(Refusal::kNotPrimary, "not the primary of group {}", group);
   const bool has_all_versions = is_complete(group);
   if (inode < get_entry(group).first_inode ||
       (!has_all_versions && get_state(group).is_unrecoverable)) {

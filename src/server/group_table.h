@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include "replication/failover_clock.h"
 #include "replication/write_ages.h"
 #include "runtime/future.h"
 #include "server/server_context.h"
@@ -43,6 +44,10 @@ class GroupTable {
   const GroupEntry& get_entry(GroupId group) const;
   // The address is stable.
   GroupState& get_state(GroupId group);
+  // See Conflict::failover_age.
+  std::optional<Duration> find_failover_age(GroupId group, Version fence) const {
+    return failover_clocks_.at(group).find_failover_age(fence, context_.now());
+  }
 
   void apply_delta(const MapDelta& delta);
   void apply_entry(const GroupEntry& entry);
@@ -77,7 +82,7 @@ class GroupTable {
   ChangeHandler on_change_;
   ClusterMap map_;
   Condition map_changed_;
-  TimePoint recovery_time_;
+  std::vector<FailoverClock> failover_clocks_;  // By group, since any server may become a primary.
   absl::node_hash_map<GroupId, GroupState> states_;
   absl::btree_set<GroupId> held_groups_;
 };

@@ -78,7 +78,7 @@ Task<StatusOr<ReadReply>> ReadAssembler::read_in_slices(GroupId group, InodeId i
     }
     // In another epoch, records may also arrive by backfill, which the observer does not see.
     if (groups_.get_entry(group).epoch != epoch) {
-      co_return make_error(EAGAIN, "the epoch changed during the read");
+      co_return make_refusal(Refusal::kBusy, "the epoch changed during the read");
     }
     buffer.add_stored_extents(contents->extents);
     if (!contents->next_offset) co_return buffer.make_reply(contents->file_size);

@@ -12,8 +12,8 @@ class ReadAssembler {
  public:
   ReadAssembler(ServerContext& context, GroupTable& groups, Repairer& repairer);
 
-  // Sets `fragments` and `file_size` as they were at one instant during the call. EAGAIN means
-  // that the call should be repeated.
+  // Sets `fragments` and `file_size` as they were at one instant during the call. Refusal::kBusy
+  // means that the call should be repeated.
   Task<StatusOr<ReadReply>> read_ranges(GroupId group, InodeId inode, const RangeList& ranges);
 
  private:

@@ -47,7 +47,7 @@ Task<StatusOr<Result>> ReadService::run_confirmed(Session& session, GroupId grou
     if (*can_serve) {
       std::optional<StatusOr<Result>> result = co_await try_confirmed<Result>(group, inode, query);
       if (context_.store.is_deleted(inode)) continue;
-      if (result && get_errno(result->status()) != EAGAIN) co_return *std::move(result);
+      if (result && find_refusal(result->status()) != Refusal::kBusy) co_return *std::move(result);
       if (result) cause = ": " + get_message(result->status());
     }
     if (groups_.get_entry(group).epoch == epoch) {
@@ -98,7 +98,8 @@ Task<StatusOr<ReadService::ReservedReply>> ReadService::read_on_backup(Session& 
     }
   }
   hit_probe<"server.read_on_backup_refused">();
-  co_return make_error(EREMOTE, "only the primary of group {} can serve this read", group);
+  co_return make_refusal(Refusal::kNotPrimary, "only the primary of group {} can serve this read",
+                         group);
 }
 
 Task<StatusOr<ReadOverhangReply>> ReadService::read_overhang(Session& session,
@@ -178,8 +179,9 @@ Status ReadService::check_undecided_records(GroupId group, const FileRange& targ
   for (const Record* record : context_.store.list_pending(group)) {
     if (target.overlaps({record->extent.inode, record->extent.range, record->extent.range_table})) {
       hit_probe<"server.read_of_undecided_record">();
-      return make_error(EAGAIN, "the write at offset {} is undecided until the group is writable",
-                        record->extent.range.begin);
+      return make_refusal(Refusal::kBusy,
+                          "the write at offset {} is undecided until the group is writable",
+                          record->extent.range.begin);
     }
   }
   return OkStatus();

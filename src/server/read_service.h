@@ -28,7 +28,7 @@ class ReadService {
     std::unique_ptr<ReadMemory::Reservation> reservation;
   };
 
-  // Repeats `query`, which reads the store, until its result is confirmed. A result of EAGAIN means
+  // Repeats `query`, which reads the store, until its result is confirmed. Refusal::kBusy means
   // that the query should be repeated.
   template <typename Result, typename Query>
   Task<StatusOr<Result>> run_confirmed(Session& session, GroupId group, InodeId inode,

@@ -68,10 +68,12 @@ Task<RepairResult> Repairer::repair_extents(GroupId group, std::span<const Exten
   if (missing.empty()) co_return RepairResult{std::move(parts)};
   // An overwrite or truncate during the repair also removes the version from the other servers.
   const uint64_t damaged_bytes = co_await count_damaged_bytes(group, missing);
+  const std::string message = fmt::format("no reachable server has a valid copy of [{}, {})",
+                                          missing.front().range.begin, missing.front().range.end);
   co_return RepairResult{std::move(parts), damaged_bytes,
-                         make_error(have_all_answered && damaged_bytes > 0 ? EIO : EAGAIN,
-                                    "no reachable server has a valid copy of [{}, {})",
-                                    missing.front().range.begin, missing.front().range.end)};
+                         have_all_answered && damaged_bytes > 0
+                             ? make_status(EIO, message)
+                             : make_refusal_status(Refusal::kBusy, message)};
 }
 
 Task<uint64_t> Repairer::count_damaged_bytes(GroupId group, std::span<const Extent> damaged) {

@@ -11,7 +11,8 @@ namespace ldfs {
 struct RepairResult {
   std::vector<Extent> parts;  // What other servers had, sorted.
   uint64_t still_damaged_bytes = 0;
-  // EIO if some bytes have no valid copy, and EAGAIN if the caller should read them again later.
+  // EIO if some bytes have no valid copy, and Refusal::kBusy if the caller should read them again
+  // later.
   Status status;
 };
 

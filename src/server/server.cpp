@@ -61,7 +61,13 @@ class Server::Implementation final : private DiskServer::Host {
     for (DiskServer& disk : disks_) tasks.push_back(run_disk(disk));
     const std::vector<Status> results =
         co_await wait_for_all(loops_.get_runtime(0).clock, std::move(tasks));
-    co_return std::ranges::any_of(results, &Status::ok) ? OkStatus() : results.front();
+    if (std::ranges::none_of(results, &Status::ok)) co_return results.front();
+    // Otherwise the clients would take the end of their connections for a failure.
+    const Status reason = make_refusal(Refusal::kServerStopped, "the server has stopped");
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      loops_.run_and_wait(index, [&] { frontends_[index].close_client_connections(reason); });
+    }
+    co_return OkStatus();
   }
 
   void request_stop() {

@@ -6,8 +6,8 @@ namespace ldfs {
 
 Status make_unavailable_error(MessageType type) {
   const bool is_client_request = type < MessageType::kOpenReplication;
-  return make_error(is_client_request ? EREMOTE : EAGAIN,
-                    "the server is waiting for a manager, or its disk is out of service");
+  return make_refusal(is_client_request ? Refusal::kNotPrimary : Refusal::kBusy,
+                      "the server is waiting for a manager, or its disk is out of service");
 }
 
 Shard::Shard(LoopGroup& loops, size_t loop_index, uint32_t shard_index, Disk& disk,
@@ -63,7 +63,8 @@ void Shard::shut_down() {
     if (role == Role::kServer) {
       session->connection->close();
     } else {
-      session->connection->fail_requests(make_unavailable_error(MessageType::kWrite));
+      session->connection->fail_requests(
+          make_refusal(Refusal::kInterrupted, "the disk is out of service"));
     }
   }
 }

@@ -7,15 +7,8 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kPollInterval = 20ms;
-// A deletion may be on its way from the managers, so ENOSPC is reported only after this delay.
-constexpr Duration kNoSpaceDelay = 500ms;
-// Longer than a silent primary can keep its credit.
-constexpr Duration kMinReclamationTime = 6s;
 // Longer than an epoch change takes.
 constexpr Duration kMinMemoryHoldTime = 500ms;
-// Two calls count as concurrent if the other started at most this long before the attempt's call.
-constexpr Duration kConcurrencyMargin = 500ms;
-constexpr Duration kConflictRetentionTime = 5s;
 constexpr Duration kMinPriorityTime = 2ms;
 constexpr Duration kMaxPriorityTime = kTicketLifetime * 4 / 5;
 
@@ -98,11 +91,15 @@ void WriteOrderer::handle_group_change() {
 void WriteOrderer::finish_epoch() {
   const std::unique_ptr<ReplicatedLog> log = std::move(log_);
   tickets_.clear();
-  const uint64_t end_index =
-      find_end_index(groups_.get_entry(group_), log->get_epoch()).value_or(0);
+  const std::optional<uint64_t> end_index =
+      find_end_index(groups_.get_entry(group_), log->get_epoch());
   const auto first_waiting = waiting_.begin();
   for (UncommittedWrite& write : log->get_uncommitted()) {
-    if (write.record.extent.version.index <= end_index) {
+    if (!end_index) {
+      write.attempt.send_error(make_refusal(Refusal::kInterrupted,
+                                            "epoch {} of group {} has no known end index",
+                                            log->get_epoch(), group_));
+    } else if (write.record.extent.version.index <= *end_index) {
       hit_probe<"server.tail_acknowledged">();
       owner_.send_reply(write.attempt, std::nullopt);
     } else {
@@ -118,7 +115,7 @@ void WriteOrderer::release_memory() {
   waiting_.remove_if([&](const WriteAttempt& attempt) {
     if (now - attempt.arrival_time < kMinMemoryHoldTime) return false;
     hit_probe<"server.waiting_write_released">();
-    attempt.send_error(make_error(EAGAIN, "group {} is not writable", group_));
+    attempt.send_error(make_refusal(Refusal::kBusy, "group {} is not writable", group_));
     return true;
   });
 }
@@ -176,20 +173,20 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
 }
 
 bool WriteOrderer::answer_resend(const WriteAttempt& attempt) {
-  if (context_.store.find_applied(group_, attempt.write_id)) {
-    hit_probe<"server.duplicate_write">();
-    ++context_.metrics.duplicate_write_count;
-    owner_.send_reply(attempt, std::nullopt);
-    return true;
+  if (!context_.store.find_applied(group_, attempt.write_id)) return false;
+  hit_probe<"server.duplicate_write">();
+  ++context_.metrics.duplicate_write_count;
+  owner_.send_reply(attempt, std::nullopt);
+  return true;
+}
+
+bool WriteOrderer::may_have_expired(const WriteRequest& request) const {
+  if (!request.has_unanswered_attempt ||
+      request.fence >= context_.store.get_expired_version(group_)) {
+    return false;
   }
-  if (attempt.request.has_unanswered_attempt &&
-      attempt.request.fence < context_.store.get_expired_version(group_)) {
-    hit_probe<"server.write_id_expired">();
-    ++context_.metrics.refused_stale_write_count;
-    attempt.send_error(make_error(ESTALE, "the outcome of an earlier attempt is no longer known"));
-    return true;
-  }
-  return false;
+  hit_probe<"server.write_id_expired">();
+  return true;
 }
 
 std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_newer_records(
@@ -243,11 +240,9 @@ WriteOrderer::Outcome WriteOrderer::try_append_conditionally(WriteAttempt& attem
 
 WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Ticket* ticket) {
   const Admission admission = log_->request_admission(attempt);
-  if (admission == Admission::kFull) return handle_full_member(attempt);
-  full_since_.reset();
-  if (admission == Admission::kWaiting) return Outcome::kBlocked;
-  if (admission == Admission::kReclaiming) return handle_reclaiming_member(attempt);
-  reclaiming_since_.reset();
+  if (no_space_policy_.record_admission(admission, attempt, context_.now()))
+    return send_no_space_error(attempt);
+  if (admission != Admission::kAdmitted) return Outcome::kBlocked;
 
   LDFS_CHECK(groups_.is_primary(group_) && groups_.is_active(group_, log_->get_epoch()),
              "group {} orders a record outside its active epoch", group_);
@@ -258,26 +253,6 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
   groups_.get_state(group_).ages.add_record(log_->get_last_version(), write_id, start_time,
                                             context_.now());
   return Outcome::kDone;
-}
-
-WriteOrderer::Outcome WriteOrderer::handle_full_member(const WriteAttempt& attempt) {
-  const TimePoint now = context_.now();
-  if (!full_since_) full_since_ = now;
-  if (now - std::max(*full_since_, attempt.arrival_time) < kNoSpaceDelay) return Outcome::kBlocked;
-  return send_no_space_error(attempt);
-}
-
-// ENOSPC names the cause, which the timeout that is about to follow would not.
-WriteOrderer::Outcome WriteOrderer::handle_reclaiming_member(const WriteAttempt& attempt) {
-  const TimePoint now = context_.now();
-  if (!reclaiming_since_) reclaiming_since_ = now;
-  const TimePoint deadline = attempt.arrival_time + clamp_duration(attempt.request.timeout);
-  if (now - std::max(*reclaiming_since_, attempt.arrival_time) < kMinReclamationTime ||
-      deadline - now > kNoSpaceDelay) {
-    return Outcome::kBlocked;
-  }
-  hit_probe<"server.reclamation_too_slow">();
-  return send_no_space_error(attempt);
 }
 
 WriteOrderer::Outcome WriteOrderer::send_no_space_error(const WriteAttempt& attempt) {
@@ -301,8 +276,9 @@ void WriteOrderer::send_conflict(const WriteAttempt& attempt,
   tickets_.merge_into(conflict, attempt.target, attempt.write_id, now);
 
   const WriteRequest& request = attempt.request;
-  if (conflict.age && *conflict.age < now - attempt.get_start_time() + kConcurrencyMargin) {
-    groups_.get_state(group_).conflict_expiry_time = now + kConflictRetentionTime;
+  conflict.failover_age = groups_.find_failover_age(group_, request.fence);
+  if (!newer_versions.empty() && may_have_expired(request)) {
+    conflict.expired_age = ages.get_order_age(context_.store.get_expired_version(group_), now);
   }
   const bool has_payload = request.payload_source != PayloadSource::kTicket;
   conflict.is_payload_retained = tickets_.issue({

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "replication/ticket_table.h"
+#include "server/no_space_policy.h"
 #include "server/replicated_log.h"
 
 namespace ldfs {
@@ -33,7 +34,7 @@ class WriteOrderer {
   // Answers the attempts whose records have become durable everywhere, and retries the waiting
   // ones.
   void advance(uint64_t durable_sequence);
-  // Fails the attempts that have waited long for an unavailable group with EAGAIN.
+  // Fails the attempts that have waited long for an unavailable group with Refusal::kBusy.
   void release_memory();
 
   // Null unless this process is the primary of an unsealed, writable epoch.
@@ -66,12 +67,12 @@ class WriteOrderer {
   bool locate_appended_record(WriteAttempt& attempt, Version version);
   // Returns false if the attempt is new, as far as the applied table shows.
   bool answer_resend(const WriteAttempt& attempt);
+  // Whether an earlier attempt may have appended a record whose write id has expired since.
+  bool may_have_expired(const WriteRequest& request) const;
   std::optional<NewerRecords> find_newer_records(const WriteAttempt& attempt);
   Outcome resolve_tickets(WriteAttempt& attempt, const std::vector<Version>& newer_versions);
   Outcome try_append_conditionally(WriteAttempt& attempt);
   Outcome try_append(WriteAttempt& attempt, const Ticket* ticket);
-  Outcome handle_full_member(const WriteAttempt& attempt);
-  Outcome handle_reclaiming_member(const WriteAttempt& attempt);
   Outcome send_no_space_error(const WriteAttempt& attempt);
   void send_conflict(const WriteAttempt& attempt, const std::vector<Version>& newer_versions);
   Task<> load_index(WriteAttempt attempt);
@@ -85,9 +86,7 @@ class WriteOrderer {
   std::unique_ptr<ReplicatedLog> log_;
   bool is_active_ = false;
   std::list<WriteAttempt> waiting_;
-  // Since when a member has had neither space nor reclamation under way.
-  std::optional<TimePoint> full_since_;
-  std::optional<TimePoint> reclaiming_since_;
+  NoSpacePolicy no_space_policy_;
 
   TicketTable tickets_;
   uint64_t last_ticket_number_ = 0;

@@ -34,6 +34,12 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
       return Outcome::kDone;
     }
     if (answer_resend(attempt)) return Outcome::kDone;
+    if (may_have_expired(request)) {
+      ++context_.metrics.refused_stale_write_count;
+      attempt.send_error(
+          make_error(ESTALE, "the outcome of an earlier attempt is no longer known"));
+      return Outcome::kDone;
+    }
     // Unlike a write, an append does not conflict with its own record once its id is forgotten.
     is_refused = is_refused || request.fence < store.get_expired_version(group_) ||
                  store.has_later_applied(group_, attempt.write_id);

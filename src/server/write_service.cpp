@@ -6,6 +6,9 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kFenceInterval = 250ms;
+// Two calls count as concurrent if the other started at most this long before the attempt's call.
+constexpr Duration kConcurrencyMargin = 500ms;
+constexpr Duration kConflictRetentionTime = 5s;
 
 Status check_append(const WriteRequest& request, uint64_t max_size) {
   const FileLayout& layout = request.capability.layout;
@@ -74,7 +77,7 @@ Status WriteService::validate_request(Session& session, const WriteRequest& requ
                       ranges.count_bytes());
   }
   if (!request.payload.has_valid_checksum()) {
-    return make_error(EBADMSG, "the payload does not match its checksum");
+    return make_refusal(Refusal::kCorruptPayload, "the payload does not match its checksum");
   }
   return OkStatus();
 }
@@ -121,6 +124,10 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
   }
   context_.recovery.get_files().send_reply(attempt.request.capability.layout.inode,
                                            session.connection, attempt.request_id, reply);
+  if (conflict && conflict->age &&
+      *conflict->age < now - attempt.get_start_time() + kConcurrencyMargin) {
+    groups_.get_state(attempt.request.group).conflict_expiry_time = now + kConflictRetentionTime;
+  }
   if (!conflict) {
     context_.count_request(session, attempt.request.capability, Access::kWrite,
                            attempt.request.payload.data.size(), {attempt.arrival_time, now});

@@ -19,7 +19,7 @@ constexpr size_t kMaxUnsentReplyBytes = kMiB;
 
 Status decode_error(const Buffer& body) {
   const auto reply = decode<ErrorReply>(body);
-  return reply.ok() ? make_status(reply->error_number, reply->message) : reply.status();
+  return reply.ok() ? reply->get_status() : reply.status();
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "common/status.h"
 #include "common/types.h"
 #include "protocol/message_type.h"
+#include "protocol/refusal.h"
 
 namespace ldfs {
 
@@ -69,11 +70,18 @@ struct Frame {
 
 // The body of MessageType::kError. With request id 0 it says why the sender closes the connection.
 struct ErrorReply {
-  int32_t error_number = 0;
+  int32_t code = 0;  // An errno, or a negated Refusal.
   std::string message;
 
-  static ErrorReply make(const Status& error) { return {get_errno(error), get_message(error)}; }
-  bool is_valid() const { return error_number > 0; }
+  static ErrorReply make(const Status& error) {
+    const std::optional<Refusal> refusal = find_refusal(error);
+    return {refusal ? -static_cast<int32_t>(*refusal) : get_errno(error), get_message(error)};
+  }
+  Status get_status() const {
+    return code > 0 ? make_status(code, message)
+                    : make_refusal_status(static_cast<Refusal>(-code), message);
+  }
+  bool is_valid() const { return code != 0 && code >= -UINT8_MAX; }
 };
 
 }  // namespace ldfs

@@ -27,7 +27,8 @@ Status FileRecorder::record_file(const Capability& capability, GroupId group) {
   }
   if (is_frozen_ && !state.files.contains(inode)) {
     hit_probe<"server.write_delayed_by_recovery">();
-    return make_error(EAGAIN, "the managers have not started since `ldfs manager recover` began");
+    return make_refusal(Refusal::kBusy,
+                        "the managers have not started since `ldfs manager recover` began");
   }
   if (recent_files_.size() >= kMaxRecentFiles) recent_files_.clear();
   recent_files_[inode] = capability.owner;

@@ -18,7 +18,7 @@ class FileRecorder {
         credential_(credential),
         server_name_(std::move(server_name)) {}
 
-  // Call it for each write. Fails with EAGAIN for a file that is new while is_frozen is set.
+  // Call it for each write. Gives Refusal::kBusy for a file that is new while is_frozen is set.
   Status record_file(const Capability& capability, GroupId group);
   void set_frozen(bool is_frozen) { is_frozen_ = is_frozen; }
   // Call it when the journal has a new entry of `group`.

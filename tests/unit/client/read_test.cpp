@@ -85,7 +85,7 @@ TEST_F(ReadTest, SizeQueryIsSplitWhenOneOfItsGroupsMoves) {
   const auto query = primary.wait_for_request<GetSizeRequest>();
   EXPECT_EQ(query.groups, (std::vector<GroupId>{0, 1}));
   fail_over();
-  query.send_error(EREMOTE);
+  query.send_refusal(Refusal::kNotPrimary);
   answer_size({7, {1, 1}, 7});
   backup.wait_for_request<GetSizeRequest>().send_reply({{{9, {1, 1}, 9}}});
   EXPECT_EQ(wait_for_result(result).value(), 9);

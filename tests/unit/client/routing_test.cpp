@@ -59,14 +59,42 @@ TEST_F(RoutingTest, CallsWithShortTimeoutsFindTheNewPrimary) {
   EXPECT_GT(backup.get_queued_count(MessageType::kWrite), 0);
 }
 
-TEST_F(RoutingTest, RedirectedAttemptCountsAsUnansweredAndKeepsItsConnection) {
+TEST_F(RoutingTest, InterruptedAttemptCountsAsUnansweredAndKeepsItsConnection) {
   manager.process.pause();
   fail_over();
   start_write();
   const auto attempt = primary.wait_for_write();
-  attempt.send_error(EREMOTE);
+  attempt.send_refusal(Refusal::kInterrupted);
   EXPECT_TRUE(backup.wait_for_write().has_unanswered_attempt);
   EXPECT_FALSE(attempt.connection->is_closed());
+}
+
+TEST_F(RoutingTest, FormerPrimaryGetsTimeToAnswerAfterAHandover) {
+  start_write();
+  const auto attempt = primary.wait_for_write();
+  hand_over();
+  simulator.run_for(2s);
+  primary.process.pause();
+  simulator.run_for(800ms);
+  primary.process.resume();
+  attempt.send_refusal(Refusal::kNotPrimary);
+  EXPECT_FALSE(backup.wait_for_write().has_unanswered_attempt);
+  EXPECT_FALSE(attempt.connection->is_closed());
+}
+
+TEST_F(RoutingTest, FormerPrimaryThatFailsAfterAHandoverIsAbandoned) {
+  start_write();
+  primary.wait_for_write();
+  primary.process.pause();
+  hand_over();
+  EXPECT_LT(backup.wait_for_write().elapsed, 1100ms);
+}
+
+TEST_F(RoutingTest, FormerPrimaryThatAnswersOnlyKeepalivesIsAbandoned) {
+  start_write();
+  primary.wait_for_write();
+  hand_over();
+  EXPECT_LT(backup.wait_for_write().elapsed, 6s);
 }
 
 TEST_F(RoutingTest, ManagersAreAskedWhenNoKnownServerAnswers) {

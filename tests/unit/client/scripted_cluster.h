@@ -23,6 +23,9 @@ struct ReceivedRequest : Request {
   void send_error(int error_number) const {
     connection->send_error(request_id, make_status(error_number, "scripted error"));
   }
+  void send_refusal(Refusal refusal) const {
+    connection->send_error(request_id, make_refusal(refusal, "scripted refusal"));
+  }
 };
 
 // Answers requests for routes and fences from `routes`, and queues all other frames.
@@ -108,8 +111,10 @@ class ScriptedClusterTest : public testing::Test {
   }
 
   // Makes `backup` the primary of group 0.
-  void fail_over() {
-    routes.groups[0] = {0, ++routes.revision, 2, false, {1, 0}};
+  void fail_over() { change_primary(/*failover_epoch=*/2); }
+  void hand_over() { change_primary(/*failover_epoch=*/1); }
+  void change_primary(Epoch failover_epoch) {
+    routes.groups[0] = {0, ++routes.revision, 2, false, {1, 0}, failover_epoch};
     backup.routes_changed.notify_all();
   }
 

@@ -62,6 +62,40 @@ TEST_F(WriteTest, LatePieceOverwritesOnlyOlderCalls) {
   EXPECT_EQ(wait_for_errno(result), ESTALE);
 }
 
+TEST_F(WriteTest, RefusedPieceIsLateOnlyIfAFailoverMayHaveFollowedItsStart) {
+  const auto result = start_write();
+  for (const Refusal refusal : {Refusal::kBusy, Refusal::kNotPrimary, Refusal::kInterrupted}) {
+    primary.wait_for_write().send_refusal(refusal);
+  }
+  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  primary.wait_for_write().send_reply(
+      {.conflict = Conflict{.ticket = 8, .age = 0s, .failover_age = 10s}});
+  const auto ticketed = primary.wait_for_write();
+  EXPECT_EQ(ticketed.ticket, 8);
+  ticketed.send_reply({.conflict = Conflict{.ticket = 9, .age = 0s, .failover_age = 0s}});
+  EXPECT_EQ(wait_for_errno(result), ESTALE);
+}
+
+TEST_F(WriteTest, OrderlyStopDoesNotMakeAPieceLate) {
+  start_write();
+  const auto attempt = primary.wait_for_write();
+  attempt.connection->close_with_error(make_refusal(Refusal::kServerStopped, "stopped"));
+  hand_over();
+  backup.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  EXPECT_EQ(backup.wait_for_write().ticket, 7);
+}
+
+TEST_F(WriteTest, PieceFailsIfItsOwnWriteIdMayHaveExpired) {
+  const auto result = start_write();
+  primary.wait_for_write().send_refusal(Refusal::kInterrupted);
+  primary.wait_for_write().send_reply(
+      {.conflict = Conflict{.ticket = 7, .age = 1h, .expired_age = 1h}});
+  const auto ticketed = primary.wait_for_write();
+  EXPECT_EQ(ticketed.ticket, 7);
+  ticketed.send_reply({.conflict = Conflict{.ticket = 8, .age = 1h, .expired_age = 0s}});
+  EXPECT_EQ(wait_for_errno(result), ESTALE);
+}
+
 TEST_F(WriteTest, LatePieceAsksAgainAfterASlowReply) {
   start_write();
   const auto resent = force_resend();
@@ -137,8 +171,9 @@ TEST_F(WriteTest, CancelledWriteResetsItsConnection) {
 
 TEST_F(WriteTest, RepeatedChecksumErrorsGiveEio) {
   const auto result = start_write();
-  for (const int error_number : {EBADMSG, EAGAIN, EBADMSG, EBADMSG}) {
-    primary.wait_for_write().send_error(error_number);
+  for (const Refusal refusal : {Refusal::kCorruptPayload, Refusal::kBusy, Refusal::kCorruptPayload,
+                                Refusal::kCorruptPayload}) {
+    primary.wait_for_write().send_refusal(refusal);
   }
   EXPECT_EQ(wait_for_errno(result), EIO);
 }

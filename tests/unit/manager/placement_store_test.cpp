@@ -56,7 +56,9 @@ TEST_F(PlacementStoreTest, HeldTransactionCannotReplaceALaterOne) {
   create_groups(1);
   inject_fault(TransactionFault::kHold);
   EXPECT_EQ(run_task(first.commit({.group = GroupEntry{.epoch = 1, .holders = {1}}})), ETIMEDOUT);
-  EXPECT_EQ(run_task(first.commit({.group = GroupEntry{.epoch = 1, .holders = {2}}})), 0);
+  EXPECT_EQ(run_task(first.commit(
+                {.group = GroupEntry{.epoch = 1, .holders = {2}, .failover_epoch = 1}})),
+            0);
   key_value_store.release_transactions();
   simulator.run_for(1s);
   ASSERT_EQ(run_task(second.refresh()), 0);

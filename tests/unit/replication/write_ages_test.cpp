@@ -12,7 +12,7 @@ constexpr WriteId kOtherWriter{{2, 2}, 1};
 
 TEST(WriteAgesTest, SeparatesReceivedRecoveredAndOwnRecords) {
   WriteAges ages;
-  ages.set_recovery_time(TimePoint(1s));
+  ages.add_bounds({{{2, 0}}}, TimePoint(1s));
   ages.add_record({2, 1}, kOtherWriter, TimePoint(2s), TimePoint(3s));
   ages.add_record({2, 2}, {kCaller.session, 9}, TimePoint(4s), TimePoint(4s));
   Conflict conflict;
@@ -40,6 +40,36 @@ TEST(WriteAgesTest, NeverOverstatesAnAgeAfterEviction) {
     ASSERT_LE(conflict.age, true_age) << index;
     ASSERT_GE(conflict.age, std::min<Duration>(true_age - 1s, 100s)) << index;
   }
+}
+
+TEST(WriteAgesTest, BoundsKeepFourFifthsOfEachAgeThroughManyEpochChanges) {
+  std::mt19937_64 random(1);
+  WriteAges ages;
+  std::vector<std::pair<Version, TimePoint>> records;
+  TimePoint now(1h);
+  for (Epoch epoch = 1; epoch <= 200; ++epoch) {
+    for (uint64_t index = 1; index <= 50; ++index) {
+      now += 1ms * static_cast<int64_t>(random() % 40);
+      records.emplace_back(Version{epoch, index}, now);
+      ages.add_record(records.back().first, kOtherWriter, now, now);
+    }
+    const std::vector<AgeBound> bounds = std::exchange(ages, {}).list_bounds(now);
+    ASSERT_LE(bounds.size(), 100);
+    ages.add_bounds(bounds, now);
+  }
+  for (const auto& [version, order_time] : records) {
+    Conflict conflict;
+    ages.merge_into(conflict, version, kCaller, now);
+    ASSERT_LE(conflict.recovered_age, now - order_time);
+    ASSERT_GE(conflict.recovered_age, (now - order_time) * 4 / 5 - 1ms);
+  }
+}
+
+TEST(WriteAgesTest, RecordWithoutABoundHasAgeZero) {
+  WriteAges ages;
+  ages.add_bounds({{{1, 5}, 1s}}, TimePoint(2s));
+  EXPECT_EQ(ages.get_order_age({1, 4}, TimePoint(3s)), 2s);
+  EXPECT_EQ(ages.get_order_age({1, 5}, TimePoint(3s)), 0s);
 }
 
 }  // namespace
