@@ -42,3 +42,34 @@ The alternatives were rejected by reasoning, without being built.
 - A recent backup that started before the servers could allocate a number before any server was asked, and no server knows
   an open file that is still empty. Delaying creation until all servers have answered would let one dead server stop it.
   Each start now skips numbers, stores the skipped intervals, and asks each late server about them.
+
+## Four faults of release 0.2.0
+
+**A million files.** The command decoded each holder's whole copy in one step. A server closes a connection that is silent
+for 2 s, so the next read failed, the server offered its data again, and the cycle repeated. A worker thread would have
+taken the command out of the simulator. It now decodes page by page, and its last request waits for the servers to
+reconnect, so the rebuild may block. The holders' files of one copy have the same bytes, so the second file is read only
+from where the first ended. That also repairs a copy whose files are all damaged at different frames.
+
+**A published name disappeared.** The copy was 15 s old, but deletions reached the servers at once. So the copy named a
+file whose data was gone, and the file that had replaced it was in `/lost+found`.
+
+| Option | Verdict |
+|---|---|
+| Update the copy every second | Narrows the window, and keeps the fault. |
+| Send the replacing entry with the deletion | A second source of names, without the directories that it needs. |
+| Delay deletions until the next periodic update | Correct, but space returns up to 15 s late. |
+| Update the copy on demand, before the deletion record is committed | Chosen. The lease scenarios still see the deletion within 50 ms. |
+
+The first draft held back the distribution of deletion records. A restarted server needs all of them before it serves, so a
+slow copy would have delayed failovers. Directories and links have no data, so the command ignores their later deletion
+instead. If no server can store a new copy because of `ENOSPC`, the deletion proceeds: nothing else frees space.
+
+**Locks were lost.** The recovered store knew no lease. Accepting every lease during the grace period would return a lock
+to a paused client after another had held it. Copying the lease keys fails too, because the copy is older than an expiry.
+The expiry marker is on the servers, and changes before any lock of a silent client passes on. So the leader adopts a lease
+whose client presents the marker's current value. A client loses its locks only if the marker changed, for another
+client's expiry, after its last renewal.
+
+**Nothing named the command.** A manager did not listen until etcd was ready, so `ldfs status` showed only "Connection
+refused". It now answers meanwhile, with the launcher's reason.

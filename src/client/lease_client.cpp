@@ -229,6 +229,7 @@ UpdateLeaseRequest LeaseClient::make_request() {
   // A lease whose first reply is lost stays until it expires, so it must not get a lock.
   if (lease_ != 0) request.locks = locks_.take_updates(kMaxLeaseUpdateCount - request.files.size());
   request.has_more = has_unsent_updates();
+  if (expiry_marker_) request.expiry_marker_size = expiry_marker_->size;
   return request;
 }
 

@@ -26,19 +26,19 @@ Buffer encode_block_frame(std::string_view body, uint64_t offset) {
   return frame;
 }
 
-std::vector<BlockFrame> find_block_frames(const Buffer& contents) {
+std::vector<BlockFrame> find_block_frames(const Buffer& contents, uint64_t file_offset) {
   std::vector<BlockFrame> frames;
   for (uint64_t offset = 0; offset < contents.size();) {
     Decoder decoder(contents.slice(offset, contents.size() - offset));
     StoredFrame<Buffer> frame;
-    if (!decoder.read(frame) || frame.magic != kMagic || frame.offset != offset ||
+    if (!decoder.read(frame) || frame.magic != kMagic || frame.offset != file_offset + offset ||
         frame.checksum != compute_crc32c(frame.body.view())) {
       offset += kBlockSize;
       continue;
     }
     offset = contents.size() - decoder.get_remaining_size();
     offset += get_block_padding(offset).size();
-    frames.push_back({{frame.offset, offset}, frame.body});
+    frames.push_back({{frame.offset, file_offset + offset}, frame.body});
   }
   return frames;
 }

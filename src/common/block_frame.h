@@ -16,7 +16,8 @@ struct BlockFrame {
 
 // The result is aligned for direct I/O, and is valid only at `offset`.
 Buffer encode_block_frame(std::string_view body, uint64_t offset);
-// Returns the intact frames of a file, in order.
-std::vector<BlockFrame> find_block_frames(const Buffer& contents);
+// Returns the intact frames, in order, of the part of a file that starts at the block boundary
+// `file_offset`.
+std::vector<BlockFrame> find_block_frames(const Buffer& contents, uint64_t file_offset = 0);
 
 }  // namespace ldfs

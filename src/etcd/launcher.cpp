@@ -64,15 +64,15 @@ Task<Status> Launcher::run() {
       runtime_, {options_.listen.launcher_address, options_.cluster_key},
       [this](const std::shared_ptr<Connection>& connection) { accept_connection(connection); });
   if (!acceptor.ok()) co_return acceptor.status();
-  for (Status logged_status;; co_await sleep_for(runtime_.clock, kRetryInterval)) {
+  for (;; co_await sleep_for(runtime_.clock, kRetryInterval)) {
     Status status = co_await start_member();
     if (status.ok()) {
-      logged_status = OkStatus();
+      wait_reason_ = make_error(EAGAIN, "the member needs a second voter, or is being verified");
       status = co_await supervise_member();
     }
     if (get_errno(status) != EAGAIN) co_return status;
-    if (status != logged_status) log_warning("waiting for etcd: {}", get_message(status));
-    logged_status = status;
+    if (status != wait_reason_) log_warning("waiting for etcd: {}", get_message(status));
+    wait_reason_ = status;
     stop_member();
   }
 }

@@ -30,6 +30,8 @@ class Launcher {
   // Lets the member transfer its leadership and exit. Cancel the task of run() first.
   Task<> shut_down();
   KeyValueStore& get_store() { return member_.get_store(); }
+  // Why the member is not ready.
+  const Status& get_wait_reason() const { return wait_reason_; }
 
  private:
   using Reports = std::vector<LauncherReport>;
@@ -74,6 +76,7 @@ class Launcher {
   LogSummary log_;
   bool is_damaged_ = false;
   bool is_ready_ = false;
+  Status wait_reason_ = make_error(EAGAIN, "the member is starting");
   std::list<std::shared_ptr<Connection>> connections_;
 };
 

@@ -61,7 +61,8 @@ StatusOr<std::string> choose_recovery_source(std::span<const LauncherReport> rep
       !absl::c_all_of(reports, std::mem_fn(&LauncherReport::may_bootstrap))) {
     return make_error(ENODATA,
                       "this cluster has run before, but no manager has any data; "
-                      "mount or restore a manager's data directory, and restart that manager");
+                      "mount a manager's data directory and restart that manager or, if all are "
+                      "lost, stop all managers and run `ldfs manager recover`");
   }
   return source.name;
 }

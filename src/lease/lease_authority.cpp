@@ -19,6 +19,7 @@ constexpr Duration kRetryDelay = 100ms;
 // Finds the files whose manager died between the unlink and its report.
 constexpr Duration kUnlinkedScanInterval = 10s;
 constexpr size_t kMaxDeletionsPerTransaction = 128;
+constexpr size_t kMaxDeletionsPerFlush = 16384;
 // Between the background transactions, each of which delays those of opens and unlinks.
 constexpr Duration kBatchInterval = 50ms;
 
@@ -42,10 +43,10 @@ std::vector<std::string> list_addresses(const LeaseOptions& options) {
 }  // namespace
 
 LeaseAuthority::LeaseAuthority(Runtime runtime, KeyValueStore& store, const LeaseOptions& options,
-                               DeletionAnnouncer announce_deletions)
+                               DeletionHooks hooks)
     : runtime_(runtime),
       lease_duration_(options.lease_duration),
-      announce_deletions_(std::move(announce_deletions)),
+      hooks_(std::move(hooks)),
       store_(runtime.clock, store, runtime.random.generate_uint64() | 1U),
       open_files_(runtime.clock.now()),
       locks_([this](LeaseId id) { report_lock_event(leases_.at(id)); }),
@@ -100,6 +101,8 @@ Task<> LeaseAuthority::expire_leases() {
 
 Task<> LeaseAuthority::maintain_marker() {
   co_await marker_.read_value();
+  initial_marker_value_ = marker_.get_value();
+  is_marker_read_ = true;
   while (true) {
     co_await marker_change_due_.wait();
     const Duration start_time = serving_time_;
@@ -127,15 +130,20 @@ Task<> LeaseAuthority::delete_unused_files() {
     while (!open_files_.has_deletable_files() || !can_delete_files()) {
       co_await deletion_due_.wait();
     }
-    std::vector<InodeId> inodes = open_files_.start_deletion(kMaxDeletionsPerTransaction);
-    StatusOr<InodeSet> deleted_inodes = co_await store_.delete_unlinked_files(inodes);
-    while (!deleted_inodes.ok()) {
-      co_await sleep_for(runtime_.clock, kRetryDelay);
-      deleted_inodes = co_await store_.delete_unlinked_files(inodes);
+    std::vector<InodeId> inodes = open_files_.start_deletion(kMaxDeletionsPerFlush);
+    co_await hooks_.flush_namespace_copy();
+    for (std::span remainder(inodes); !remainder.empty();) {
+      const auto batch = remainder.first(std::min(remainder.size(), kMaxDeletionsPerTransaction));
+      auto deleted = co_await store_.delete_unlinked_files({batch.begin(), batch.end()});
+      if (!deleted.ok()) {
+        co_await sleep_for(runtime_.clock, kRetryDelay);
+        continue;
+      }
+      remainder = remainder.subspan(batch.size());
+      if (!deleted->empty()) tasks_.spawn(hooks_.announce_deletions(*std::move(deleted)));
     }
-    const bool is_batch_full = inodes.size() == kMaxDeletionsPerTransaction;
+    const bool is_batch_full = inodes.size() == kMaxDeletionsPerFlush;
     open_files_.finish_deletion(std::move(inodes), runtime_.clock.now());
-    if (!deleted_inodes->empty()) tasks_.spawn(announce_deletions_(*std::move(deleted_inodes)));
     if (!is_batch_full) co_await sleep_for(runtime_.clock, kBatchInterval);
   }
 }
@@ -157,7 +165,9 @@ bool LeaseAuthority::needs_marker_change(LeaseId id, const Lease& lease) const {
 
 LeaseAuthority::Lease* LeaseAuthority::find_lease(LeaseId id) {
   const auto found = leases_.find(id);
-  return id == 0 || found == leases_.end() || found->second.is_ending ? nullptr : &found->second;
+  return id == kPlaceholderLease || found == leases_.end() || found->second.is_ending
+             ? nullptr
+             : &found->second;
 }
 
 Task<StatusOr<LeaseId>> LeaseAuthority::create_lease() {
@@ -172,6 +182,27 @@ Task<StatusOr<LeaseId>> LeaseAuthority::create_lease() {
   }
   leases_.emplace(id, Lease{lease_duration_, serving_time_, Condition(runtime_.clock)});
   co_return id;
+}
+
+// The lost leader changed the marker before it passed any lock of a silent client to another, and
+// no lock has been granted since, because the placeholder has prolonged the grace period.
+Task<Status> LeaseAuthority::adopt_lease(const UpdateLeaseRequest& request) {
+  const LeaseId id = request.lease;
+  if (!leases_.contains(id) && request.expiry_marker_size &&
+      unreclaimed_leases_.contains(kPlaceholderLease)) {
+    if (!is_marker_read_) co_return make_error(EAGAIN, "the expiry marker has not been read yet");
+    if (request.expiry_marker_size != initial_marker_value_) co_return OkStatus();
+    hit_probe<"lease.adopted">();
+    leases_.emplace(id, Lease{lease_duration_, serving_time_, Condition(runtime_.clock)})
+        .first->second.is_stored = false;
+    unreclaimed_leases_.insert(id);
+  }
+  if (const Lease* lease = find_lease(id); lease == nullptr || lease->is_stored) {
+    co_return OkStatus();
+  }
+  LDFS_CO_RETURN_IF_ERROR(co_await store_.add_lease(id, lease_duration_));
+  if (Lease* lease = find_lease(id)) lease->is_stored = true;
+  co_return OkStatus();
 }
 
 // Deletion does not wait for the marker, whose group may be waiting for space.
@@ -227,6 +258,7 @@ Task<StatusOr<UpdateLeaseReply>> LeaseAuthority::handle_request(const UpdateLeas
     LDFS_CO_RETURN_IF_ERROR(id.status());
     co_return apply_update(*id, request);
   }
+  LDFS_CO_RETURN_IF_ERROR(co_await adopt_lease(request));
   const Lease* lease = find_lease(request.lease);
   if (lease == nullptr || request.term != store_.get_term()) {
     // A former leader must neither end a newer lease nor take a client back to its own term.

@@ -18,8 +18,13 @@ struct LeaseOptions {
   Duration leader_timeout{};
 };
 
-// Tells the servers about inodes whose deletion records are committed.
-using DeletionAnnouncer = std::function<Task<>(InodeSet)>;
+struct DeletionHooks {
+  // Waits until the servers' copy of the namespace has the earlier unlinks. Otherwise `ldfs manager
+  // recover` would lose a name that was moved from a deleted file to a new one.
+  std::function<Task<>()> flush_namespace_copy;
+  // Tells the servers about inodes whose deletion records are committed.
+  std::function<Task<>(InodeSet)> announce_deletions;
+};
 
 // Keeps all leases for one term, and deletes the unlinked files that none of them has open.
 //
@@ -29,7 +34,7 @@ using DeletionAnnouncer = std::function<Task<>(InodeSet)>;
 class LeaseAuthority {
  public:
   LeaseAuthority(Runtime runtime, KeyValueStore& store, const LeaseOptions& options,
-                 DeletionAnnouncer announce_deletions);
+                 DeletionHooks hooks);
 
   bool is_superseded() const { return store_.is_superseded(); }
   // Ends the background work, and answers the WatchLocksRequests.
@@ -53,6 +58,7 @@ class LeaseAuthority {
     std::set<InodeId> open_inodes;
     std::set<LockKey> lock_keys;
     bool is_ending = false;
+    bool is_stored = true;  // False during an adoption.
   };
 
   Task<> run_term();
@@ -69,6 +75,8 @@ class LeaseAuthority {
   // Returns null if the lease has ended or is ending.
   Lease* find_lease(LeaseId id);
   Task<StatusOr<LeaseId>> create_lease();
+  // Takes over a lease of a store that was lost, if its client proves that it kept its locks.
+  Task<Status> adopt_lease(const UpdateLeaseRequest& request);
   Task<> expire_lease(LeaseId id, Lease& lease);
   Task<> end_lease(LeaseId id);
   void release_files(Lease& lease);
@@ -83,7 +91,7 @@ class LeaseAuthority {
 
   Runtime runtime_;
   Duration lease_duration_;
-  DeletionAnnouncer announce_deletions_;
+  DeletionHooks hooks_;
   LeaseStore store_;
   bool is_serving_ = false;
   // Advances only while this process runs and reaches the store, so an outage expires no lease.
@@ -97,6 +105,8 @@ class LeaseAuthority {
   // The `serving_time_` at the start of the last change whose old value no client relies on.
   Duration marker_change_time_{};
   Condition marker_change_due_;
+  bool is_marker_read_ = false;
+  std::optional<uint64_t> initial_marker_value_;
   TaskGroup tasks_;
 };
 

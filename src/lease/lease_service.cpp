@@ -26,16 +26,13 @@ void verify_capabilities(const ClusterKey& cluster_key, const Identity& client,
 }  // namespace
 
 LeaseService::LeaseService(Runtime runtime, KeyValueStore& store, LeaseOptions options,
-                           DeletionAnnouncer announce_deletions)
-    : runtime_(runtime),
-      store_(store),
-      options_(std::move(options)),
-      announce_deletions_(std::move(announce_deletions)) {}
+                           DeletionHooks hooks)
+    : runtime_(runtime), store_(store), options_(std::move(options)), hooks_(std::move(hooks)) {}
 
 void LeaseService::take_lead() {
   if (authority_ && !authority_->is_superseded()) return;
   follow_leader("");
-  authority_ = std::make_shared<LeaseAuthority>(runtime_, store_, options_, announce_deletions_);
+  authority_ = std::make_shared<LeaseAuthority>(runtime_, store_, options_, hooks_);
 }
 
 void LeaseService::follow_leader(const std::string& name) {

@@ -9,8 +9,7 @@ namespace ldfs {
 // and otherwise by forwarding, so that a client needs a connection to only one manager.
 class LeaseService {
  public:
-  LeaseService(Runtime runtime, KeyValueStore& store, LeaseOptions options,
-               DeletionAnnouncer announce_deletions);
+  LeaseService(Runtime runtime, KeyValueStore& store, LeaseOptions options, DeletionHooks hooks);
 
   // Call one of these after each round of the election. `name` is empty if no leader is known.
   void take_lead();
@@ -36,7 +35,7 @@ class LeaseService {
   Runtime runtime_;
   KeyValueStore& store_;
   LeaseOptions options_;
-  DeletionAnnouncer announce_deletions_;
+  DeletionHooks hooks_;
   std::shared_ptr<LeaseAuthority> authority_;  // Shared with the requests that it is serving.
   std::optional<Channel> leader_channel_;
   TaskGroup tasks_;

@@ -44,7 +44,7 @@ Status write_lease(StoreView& view, LeaseId lease, std::optional<Duration> durat
 }  // namespace
 
 Transaction::Put make_placeholder_lease() {
-  return {make_block_key(0), encode_stored_value(LeaseBlock(1))};
+  return {make_block_key(kPlaceholderLease), encode_stored_value(LeaseBlock{{kPlaceholderLease}})};
 }
 
 LeaseStore::LeaseStore(Clock& clock, KeyValueStore& store, TermId term)

@@ -11,6 +11,7 @@ namespace ldfs {
 
 // Stands for the leases of a store that was lost. It has duration 0, and no client reclaims it, so
 // the next term starts with a whole grace period.
+inline constexpr LeaseId kPlaceholderLease = 0;
 Transaction::Put make_placeholder_lease();
 
 // One term's access to the stored leases and unlinked files; see docs/etcd-format.md. A call fails

@@ -38,10 +38,7 @@ class Manager::Implementation {
         lease_service_(runtime, store,
                        {options_.cluster_key, options_.manager_addresses, options_.lease_duration,
                         2 * options_.leader_timeout},
-                       [this](InodeSet inodes) {
-                         return announce_deletions(runtime_.clock, monitor_, std::move(inodes),
-                                                   options_.failure_timeout / 2);
-                       }),
+                       make_deletion_hooks()),
         namespace_service_(runtime, store, options_.cluster_key, make_namespace_hooks(),
                            options_.namespace_service) {}
 
@@ -73,6 +70,16 @@ class Manager::Implementation {
     return {.get_group_count = [this] { return store_.get_state().get_started_group_count(); },
             .on_files_unlinked =
                 std::bind_front(&LeaseService::report_unlinked_files, &lease_service_)};
+  }
+
+  // Only the leader calls them.
+  DeletionHooks make_deletion_hooks() {
+    return {.flush_namespace_copy = [this] { return copier_.value().flush_changes(); },
+            .announce_deletions =
+                [this](InodeSet inodes) {
+                  return announce_deletions(runtime_.clock, monitor_, std::move(inodes),
+                                            options_.failure_timeout / 2);
+                }};
   }
 
   // Nothing is served until the known servers have had the chance to show a newer map (P8).

@@ -5,6 +5,7 @@
 #include "manager/manager.h"
 #include "node/metric_families.h"
 #include "node/server_process.h"
+#include "node/standby_listener.h"
 #include "runtime/signal_watch.h"
 
 namespace ldfs {
@@ -21,6 +22,7 @@ class ManagerNode {
                   [this](bool is_ready) { set_serving(is_ready); }) {}
 
   Task<Status> run() {
+    set_serving(false);
     TaskGroup launcher_task;
     launcher_task.spawn(forward_result(launcher_.run(), result_));
     Status status = co_await result_;
@@ -43,7 +45,14 @@ class ManagerNode {
   void set_serving(bool is_serving) {
     manager_task_.cancel_all();
     manager_.reset();
-    if (!is_serving) return;
+    standby_.reset();
+    if (!is_serving) {
+      standby_.emplace(
+          loop_.get_runtime(),
+          AcceptorOptions{config_.manager.listen_address, config_.manager.cluster_key},
+          [this] { return "waiting for etcd: " + get_message(launcher_.get_wait_reason()); });
+      return;
+    }
     manager_.emplace(loop_.get_runtime(), launcher_.get_store(), config_.manager);
     manager_task_.spawn(forward_result(manager_->run(), result_));
   }
@@ -52,6 +61,7 @@ class ManagerNode {
   const ManagerConfig& config_;
   Future<Status> result_;
   etcd::Launcher launcher_;
+  std::optional<StandbyListener> standby_;
   std::optional<Manager> manager_;
   TaskGroup manager_task_;
 };

@@ -106,6 +106,8 @@ struct UpdateLeaseRequest {
   std::vector<FileUpdate> files;
   std::vector<LockUpdate> locks;
   bool has_more = false;  // A reclaim ends with the first request in which this is false.
+  // From the last reply. After `ldfs manager recover` it proves that the lease has kept its locks.
+  std::optional<uint64_t> expiry_marker_size;
 
   bool is_valid() const { return files.size() + locks.size() <= kMaxLeaseUpdateCount; }
 };

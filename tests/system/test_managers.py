@@ -155,6 +155,9 @@ def test_three_empty_disks_do_not_become_a_new_cluster(cluster):
     cluster.start(*MANAGERS)
     wait_until(lambda: "no manager has any data" in cluster.read_log("manager-0"), "it refuses")
     check_no_manager_answers(cluster, "/file")
+    assert "ldfs manager recover" in cluster.read_log("manager-0")
+    descriptions = [problem["description"] for problem in cluster.get_status()["problems"]]
+    assert any("no manager has any data" in text and "recover" in text for text in descriptions)
 
     cluster.kill(*snapshots)
     for name, snapshot in snapshots.items():
@@ -169,6 +172,7 @@ def test_a_sole_manager_refuses_an_empty_disk(start_cluster):
     cluster.wipe_disk("manager-0")
     result = cluster.run("cluster", "up", cluster.directory, expected_status=1)
     assert "no manager has any data" in result.stderr
+    assert "ldfs manager recover" in str(cluster.get_status()["problems"])
 
 
 def test_an_untested_etcd_version_is_refused(start_cluster, tmp_path):

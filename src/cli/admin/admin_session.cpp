@@ -63,7 +63,8 @@ void choose_status(ClusterReport& report) {
   if (!report.error.ok()) {
     report.status.problems.push_back(
         {"no manager answers, so only open files work and no group can fail over",
-         "check the client configuration, or start the managers"});
+         "check the client configuration, or start the managers; if the data of all managers is "
+         "lost, stop them and run `ldfs manager recover`"});
   }
   for (ManagerAnswer& manager : report.managers) {
     if (manager.status.ok()) continue;

@@ -6,10 +6,12 @@ namespace ldfs {
 
 Task<StatusOr<RecoveredState>> recover_manager_state(Runtime runtime, RecoveryOptions options) {
   RecoveryCollector collector(runtime, options);
-  const StatusOr<CollectedState> collected = co_await collector.collect_state();
+  StatusOr<CollectedState> collected = co_await collector.collect_state();
   LDFS_CO_RETURN_IF_ERROR(collected.status());
+  std::optional<CopiedValues> values;
+  if (collected->image) values = std::move(collected->image->values);
   StatusOr<RebuiltNamespace> names = rebuild_namespace(
-      collected->image, collected->journals, runtime.clock.get_wall_time().time_since_epoch());
+      std::move(values), collected->journals, runtime.clock.get_wall_time().time_since_epoch());
   LDFS_CO_RETURN_IF_ERROR(names.status());
   const InodeId boundary = names->boundary_inode;
   const StatusOr<PlacementState> placement = rebuild_placement(*collected, boundary);

@@ -40,21 +40,45 @@ std::optional<Problem> NamespaceCopier::find_problem() const {
                  "start the servers, or free space on their file systems"};
 }
 
+Task<> NamespaceCopier::flush_changes() {
+  const uint64_t required_update = requested_update_ = started_update_ + 1;
+  update_requested_.notify_all();
+  while (flushed_update_ < required_update) co_await update_flushed_.wait();
+}
+
 // The first delay leaves etcd to a failover, which often accompanies a change of the leader.
 Task<> NamespaceCopier::run() {
-  for (Duration delay = kRetryDelay;;) {
-    co_await sleep_for(clock_, std::min(delay, options_.namespace_copy_interval));
-    const TimePoint start_time = clock_.now();
-    const Status previous_status = std::exchange(status_, co_await update_copy());
-    if (status_.ok()) {
-      update_time_ = start_time;
-      delay = options_.namespace_copy_interval;
-    } else if (previous_status.ok()) {
-      log_warning("cannot update the copy of the namespace: {}", get_message(status_));
-      delay = kRetryDelay;
-    } else {
-      delay = std::min(2 * delay, options_.namespace_copy_interval);
+  const Duration interval = options_.namespace_copy_interval;
+  Duration retry_delay = std::min(kRetryDelay, interval);
+  for (TimePoint due_time = clock_.now() + retry_delay;;) {
+    while (clock_.now() < due_time && requested_update_ <= started_update_) {
+      co_await update_requested_.wait_for(due_time - clock_.now());
     }
+    const TimePoint start_time = clock_.now();
+    ++started_update_;
+    is_out_of_space_ = false;
+    Status status = co_await update_copy();
+    if (status.ok() || (is_out_of_space_ && holders_.empty())) {
+      flushed_update_ = started_update_;
+      update_flushed_.notify_all();
+    }
+    // The servers then refuse managers that start from an older backup of etcd.
+    if (status.ok() && start_time >= due_time && is_map_revision_due_) {
+      status = co_await placement_.commit({});
+      is_map_revision_due_ = !status.ok();
+    }
+    if (status.ok()) {
+      update_time_ = start_time;
+      retry_delay = std::min(kRetryDelay, interval);
+      if (start_time >= due_time) due_time = clock_.now() + interval;
+    } else {
+      if (status_.ok()) {
+        log_warning("cannot update the copy of the namespace: {}", get_message(status));
+      }
+      due_time = clock_.now() + retry_delay;
+      if (requested_update_ <= flushed_update_) retry_delay = std::min(2 * retry_delay, interval);
+    }
+    status_ = std::move(status);
   }
 }
 
@@ -69,11 +93,12 @@ Task<Status> NamespaceCopier::update_copy() {
   if (is_new) LDFS_CO_RETURN_IF_ERROR(co_await write_new_copy(std::move(candidates)));
   // Without holders this only empties the change log, which the next copy does not need.
   LDFS_CO_RETURN_IF_ERROR(co_await move_change_log());
+  if (holders_.empty() && !is_new) {
+    initial_size_ = 0;
+    co_return co_await update_copy();  // Other servers may take a new copy.
+  }
   if (holders_.empty()) co_return make_error(EHOSTDOWN, "no server can store it");
   if (is_new) co_await remove_older_copies();
-  // The servers then refuse managers that start from an older backup of etcd.
-  if (is_map_revision_due_) LDFS_CO_RETURN_IF_ERROR(co_await placement_.commit({}));
-  is_map_revision_due_ = false;
   co_return OkStatus();
 }
 
@@ -182,6 +207,7 @@ Task<> NamespaceCopier::append_frame(CopyFrame frame) {
       log_warning("server {:?} did not store the copy of the namespace: {}",
                   monitor_.get_view()[holder.server].name, get_message(status));
       failure_times_[holder.server] = clock_.now();
+      is_out_of_space_ |= get_errno(status) == ENOSPC || get_errno(status) == EDQUOT;
     }
   }
 }

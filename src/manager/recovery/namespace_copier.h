@@ -8,7 +8,7 @@
 namespace ldfs {
 
 // Keeps a copy of the namespace on a few servers, for as long as its manager leads. It writes a
-// whole copy, and then appends the change log to it once in each interval.
+// whole copy, and then appends the change log to it once in each interval, and on request.
 class NamespaceCopier {
  public:
   NamespaceCopier(Clock& clock, const ManagerOptions& options, KeyValueStore& store,
@@ -16,6 +16,9 @@ class NamespaceCopier {
 
   // Set if the copy is more than a minute old.
   std::optional<Problem> find_problem() const;
+  // Waits until the copy has every change that was committed before the call, or until an update
+  // has failed because the servers' file systems are full, which only deletions can mend.
+  Task<> flush_changes();
 
  private:
   Task<> run();
@@ -42,6 +45,13 @@ class NamespaceCopier {
   TimePoint start_time_;
   std::string committed_servers_;  // Encoded.
   bool is_map_revision_due_ = false;
+  bool is_out_of_space_ = false;  // A holder has refused a frame of this update with ENOSPC.
+  // Updates are numbered from 1.
+  uint64_t started_update_ = 0;
+  uint64_t requested_update_ = 0;
+  uint64_t flushed_update_ = 0;
+  Condition update_requested_{clock_};
+  Condition update_flushed_{clock_};
   std::map<ServerId, TimePoint> failure_times_;
   TimePoint update_time_;
   Status status_;

@@ -4,28 +4,33 @@
 
 namespace ldfs {
 
-std::optional<NamespaceImage> decode_namespace_copy(const Buffer& contents) {
-  std::vector<CopiedChange> changes;
-  std::optional<NamespaceImage> image;
-  uint64_t offset = 0;
-  for (const BlockFrame& block_frame : find_block_frames(contents)) {
+bool NamespaceCopyDecoder::add_page(std::string_view page) {
+  undecoded_bytes_ += page;
+  for (const BlockFrame& block_frame :
+       find_block_frames(Buffer::copy_from(undecoded_bytes_), decoded_size_)) {
     StatusOr<CopyFrame> frame = decode<CopyFrame>(block_frame.body);
-    if (block_frame.range.begin != offset || !frame.ok()) break;
-    offset = block_frame.range.end;
-    std::ranges::move(frame->changes, std::back_inserter(changes));
-    if (frame->commit) image = {*frame->commit};
+    if (block_frame.range.begin != decoded_size_ || !frame.ok()) return false;
+    // Only the end of a truncated file lacks the padding.
+    if (block_frame.range.end > get_offset()) break;
+    undecoded_bytes_.erase(0, block_frame.range.size());
+    decoded_size_ = block_frame.range.end;
+    add_frame(*std::move(frame));
   }
-  if (!image) return std::nullopt;
-  std::ranges::sort(changes, {}, &CopiedChange::revision);
-  for (auto& [revision, change] : changes) {
-    if (revision > image->commit.revision) break;
-    if (change.value) {
-      image->values[change.key] = *std::move(change.value);
-    } else {
-      image->values.erase(change.key);
-    }
+  return true;
+}
+
+// Change log keys are not in revision order, so the highest revision of each key wins.
+void NamespaceCopyDecoder::add_frame(CopyFrame frame) {
+  std::ranges::move(frame.changes, std::back_inserter(uncommitted_changes_));
+  // Before the first commit there is no image to preserve.
+  if (has_image_ && !frame.commit) return;
+  for (auto& [revision, change] : std::exchange(uncommitted_changes_, {})) {
+    CopiedValue& value = image_.values[std::move(change.key)];
+    if (revision >= value.revision) value = {revision, std::move(change.value)};
   }
-  return image;
+  if (!frame.commit) return;
+  image_.commit = *std::move(frame.commit);
+  has_image_ = true;
 }
 
 }  // namespace ldfs

@@ -2,7 +2,7 @@
 // hold a scan of the copied keys, and then the change log from the start of that scan.
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
 
 #include "namespace/change_log.h"
 #include "protocol/stored_structs.h"
@@ -26,13 +26,43 @@ struct CopyFrame {
   std::optional<CopyCommit> commit;
 };
 
+struct CopiedValue {
+  Revision revision = 0;
+  std::optional<std::string> value;  // Empty for a removed key.
+};
+using CopiedValues = absl::btree_map<std::string, CopiedValue>;
+
 // The copied keys at one revision.
 struct NamespaceImage {
   CopyCommit commit;
-  std::map<std::string, std::string> values;
+  CopiedValues values;
 };
 
-// Returns the image at the last commit before the first damaged frame, if there is one.
-std::optional<NamespaceImage> decode_namespace_copy(const Buffer& contents);
+// Decodes one copy in pages, so that no step takes long. All files of a copy have the same frames
+// at the same offsets, so one file can continue where another ends or is damaged.
+class NamespaceCopyDecoder {
+ public:
+  // Discards an incomplete frame. Call it before the first page of each file.
+  void start_file() { undecoded_bytes_.clear(); }
+  uint64_t get_decoded_size() const { return decoded_size_; }
+  // The file offset of the next page.
+  uint64_t get_offset() const { return decoded_size_ + undecoded_bytes_.size(); }
+  // Returns false if a frame is damaged.
+  bool add_page(std::string_view page);
+  bool has_incomplete_frame() const { return !undecoded_bytes_.empty(); }
+
+  // Whether a commit has been decoded. The image is that of the last one.
+  bool has_image() const { return has_image_; }
+  NamespaceImage& get_image() { return image_; }
+
+ private:
+  void add_frame(CopyFrame frame);
+
+  uint64_t decoded_size_ = 0;
+  std::string undecoded_bytes_;
+  std::vector<CopiedChange> uncommitted_changes_;
+  bool has_image_ = false;
+  NamespaceImage image_;
+};
 
 }  // namespace ldfs

@@ -33,22 +33,13 @@ class NamespaceRebuilder {
         deleted_inodes_(journals.deleted_inodes),
         revoked_credential_ids_(journals.revoked_credential_ids) {}
 
-  Status load_image(const NamespaceImage& image) {
-    image_ = &image;
-    for (const auto& [key, value] : image.values) {
-      if (key == kInodeCounterKey) {
-        const StatusOr<InodeId> counter = decode_stored_value<InodeId>(key, value);
-        LDFS_RETURN_IF_ERROR(counter.status());
-        next_inode_ = *counter;
-      } else if (key.starts_with(kEntryKeyPrefix)) {
-        const auto attributes = decode_stored_value<StoredAttributes>(key, value);
-        LDFS_RETURN_IF_ERROR(attributes.status());
-        add_copied_entry({parse_entry_key(key), *attributes});
-      } else if (key == kRevokedCredentialsKey) {
-        const auto ids = decode_stored_value<std::vector<uint64_t>>(key, value);
-        LDFS_RETURN_IF_ERROR(ids.status());
-        revoked_credential_ids_.insert(ids->begin(), ids->end());
-      }
+  // Frees each value as it is converted, which halves the peak memory.
+  Status load_copy(CopiedValues values) {
+    has_copy_ = true;
+    while (!values.empty()) {
+      const auto node = values.extract(values.begin());
+      if (const auto& value = node.mapped().value)
+        LDFS_RETURN_IF_ERROR(load_key(node.key(), *value));
     }
     return OkStatus();
   }
@@ -75,11 +66,26 @@ class NamespaceRebuilder {
   }
 
  private:
-  void add_copied_entry(Entry entry) {
-    const InodeId inode = entry.attributes.layout.inode;
-    if (deleted_inodes_.contains_value(inode)) return;
-    inodes_by_key_[make_entry_key(entry.name)] = inode;
-    entries_[inode] = std::move(entry);
+  Status load_key(const std::string& key, const std::string& value) {
+    if (key == kInodeCounterKey) {
+      const StatusOr<InodeId> counter = decode_stored_value<InodeId>(key, value);
+      LDFS_RETURN_IF_ERROR(counter.status());
+      next_inode_ = *counter;
+    } else if (key.starts_with(kEntryKeyPrefix)) {
+      const auto attributes = decode_stored_value<StoredAttributes>(key, value);
+      LDFS_RETURN_IF_ERROR(attributes.status());
+      // A directory or link has no data, so it returns even if it was deleted after the copy.
+      if (!S_ISREG(attributes->mode) || !deleted_inodes_.contains_value(attributes->layout.inode)) {
+        entries_[attributes->layout.inode] = {parse_entry_key(key), *attributes};
+      }
+    } else if (key == kRevokedCredentialsKey) {
+      const auto ids = decode_stored_value<std::vector<uint64_t>>(key, value);
+      LDFS_RETURN_IF_ERROR(ids.status());
+      revoked_credential_ids_.insert(ids->begin(), ids->end());
+    } else if (key.starts_with(kTimesKeyPrefix)) {
+      result_.contents.push_back({key, value});
+    }
+    return OkStatus();
   }
 
   // A client may still hold a capability for such an inode, and must not write to a file without a
@@ -87,7 +93,7 @@ class NamespaceRebuilder {
   void delete_unknown_inodes() {
     InodeSet live_inodes;
     for (const auto& [inode, entry] : entries_) live_inodes.insert({inode, inode + 1});
-    const InodeId first_inode = image_ == nullptr ? result_.boundary_inode : kRootInode + 1;
+    const InodeId first_inode = has_copy_ ? kRootInode + 1 : result_.boundary_inode;
     deleted_inodes_.insert_all(InodeSet{{{first_inode, next_inode_}}}.subtract(live_inodes));
   }
 
@@ -105,21 +111,21 @@ class NamespaceRebuilder {
     if (orphans.empty()) return;
     result_.found_count = orphans.size();
     const InodeId directory = prepare_found_directory();
+    const std::map<std::string, InodeId> children = list_children(directory);
     for (const InodeId inode : orphans) {
-      auto& [name, attributes] = entries_.at(inode);
+      EntryName& name = entries_.at(inode).name;
       name = {directory, fmt::format("{}", inode)};
-      while (!inodes_by_key_.try_emplace(make_entry_key(name), inode).second) name.name += '_';
-      // Its former directories may have kept other users out.
-      if (!S_ISLNK(attributes.mode)) attributes.mode &= ~(S_IRWXG | S_IRWXO);
+      while (children.contains(name.name)) name.name += '_';
     }
   }
 
   // The owner of the directory could remove all of its entries, so only one of uid 0 is reused.
   InodeId prepare_found_directory() {
+    std::map<std::string, InodeId> children = list_children(kRootInode);
     for (int suffix = 0;; ++suffix) {
       const EntryName name{kRootInode,
                            suffix == 0 ? "lost+found" : fmt::format("lost+found.{}", suffix)};
-      const auto [position, is_new] = inodes_by_key_.try_emplace(make_entry_key(name), next_inode_);
+      const auto [position, is_new] = children.try_emplace(name.name, next_inode_);
       Entry& entry = entries_[position->second];
       if (is_new) entry = {name, {{next_inode_++}, kInitialRootMode, 0, 0, now_, now_, now_}};
       result_.found_directory = "/" + name.name;
@@ -127,43 +133,45 @@ class NamespaceRebuilder {
     }
   }
 
+  std::map<std::string, InodeId> list_children(InodeId directory) const {
+    std::map<std::string, InodeId> children;
+    for (const auto& [inode, entry] : entries_) {
+      if (entry.name.parent == directory) children[entry.name.name] = inode;
+    }
+    return children;
+  }
+
   void write_keys() {
     std::vector<Transaction::Put>& contents = result_.contents;
-    for (const auto& [inode, entry] : entries_) {
-      contents.push_back({make_entry_key(entry.name), encode_stored_value(entry.attributes)});
-      if (inode == kRootInode) continue;
-      contents.push_back({make_name_key(inode), encode_stored_value(entry.name)});
-      if (S_ISDIR(entry.attributes.mode)) copy_key(make_times_key(inode));
+    while (!entries_.empty()) {
+      const auto node = entries_.extract(entries_.begin());
+      const auto& [name, attributes] = node.mapped();
+      contents.push_back({make_entry_key(name), encode_stored_value(attributes)});
+      if (node.key() == kRootInode) continue;
+      contents.push_back({make_name_key(node.key()), encode_stored_value(name)});
     }
-    copy_key(make_times_key(kRootInode));
     contents.push_back({std::string(kInodeCounterKey), encode_stored_value(next_inode_)});
     std::ranges::move(encode_deleted_inodes(deleted_inodes_), std::back_inserter(contents));
     const std::vector ids(revoked_credential_ids_.begin(), revoked_credential_ids_.end());
     contents.push_back({std::string(kRevokedCredentialsKey), encode_stored_value(ids)});
   }
 
-  void copy_key(const std::string& key) {
-    if (image_ == nullptr || !image_->values.contains(key)) return;
-    result_.contents.push_back({key, image_->values.at(key)});
-  }
-
   const RecoveryState& journals_;
-  const NamespaceImage* image_ = nullptr;
+  bool has_copy_ = false;
   Duration now_;
   InodeSet deleted_inodes_;
   std::set<uint64_t> revoked_credential_ids_;
   absl::btree_map<InodeId, Entry> entries_;
-  absl::flat_hash_map<std::string, InodeId> inodes_by_key_;
   InodeId next_inode_ = kRootInode + 1;
   RebuiltNamespace result_;
 };
 
 }  // namespace
 
-StatusOr<RebuiltNamespace> rebuild_namespace(const std::optional<NamespaceImage>& image,
+StatusOr<RebuiltNamespace> rebuild_namespace(std::optional<CopiedValues> values,
                                              const RecoveryState& journals, Duration now) {
   NamespaceRebuilder rebuilder(journals, now);
-  if (image) LDFS_RETURN_IF_ERROR(rebuilder.load_image(*image));
+  if (values) LDFS_RETURN_IF_ERROR(rebuilder.load_copy(*std::move(values)));
   return std::move(rebuilder).build_contents();
 }
 

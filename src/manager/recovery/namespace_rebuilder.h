@@ -15,9 +15,9 @@ struct RebuiltNamespace {
   std::string found_directory;
 };
 
-// Starts from `image`, removes what `journals` shows to be deleted, and puts the files that only
-// `journals` has, and the entries of deleted directories, into /lost+found.
-StatusOr<RebuiltNamespace> rebuild_namespace(const std::optional<NamespaceImage>& image,
+// Starts from the `values` of a copy, removes the files that `journals` shows to be deleted, and
+// puts those that only `journals` has into /lost+found.
+StatusOr<RebuiltNamespace> rebuild_namespace(std::optional<CopiedValues> values,
                                              const RecoveryState& journals, Duration now);
 
 }  // namespace ldfs

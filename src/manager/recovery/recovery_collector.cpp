@@ -12,6 +12,8 @@ constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRequestTimeout = 10s;
 // The first servers to answer may not know of all others. Within this time, all have made an offer.
 constexpr Duration kMinQuietTime = 2s;
+// Between two polls of the event loop. A server closes a connection that is silent for 2 s.
+constexpr size_t kMaxMergedFileCount = 16384;
 
 }  // namespace
 
@@ -23,16 +25,16 @@ Task<StatusOr<CollectedState>> RecoveryCollector::collect_state() {
   acceptor_ = *std::move(acceptor);
 
   Clock& clock = runtime_.clock;
-  for (TimePoint progress_time = clock.now();; co_await sleep_for(clock, kPollInterval)) {
+  for (progress_time_ = clock.now();; co_await sleep_for(clock, kPollInterval)) {
     Status status;
     for (Source& source : sources_) {
       if (!source.offer || source.is_read || source.connection->is_closed()) continue;
       const Status result = add_context(co_await read_report(source), source.offer->server_name);
       if (get_errno(result) == EEXIST) co_return result;
-      if (result.ok()) progress_time = clock.now();
+      if (result.ok()) progress_time_ = clock.now();
       status.Update(result);
     }
-    const Duration quiet_time = clock.now() - progress_time;
+    const Duration quiet_time = clock.now() - progress_time_;
     if (quiet_time < kMinQuietTime) continue;
     status.Update(co_await read_newest_copy());
     status.Update(check_servers());
@@ -40,21 +42,40 @@ Task<StatusOr<CollectedState>> RecoveryCollector::collect_state() {
     if (state_.journals.servers.empty()) {
       status.Update(make_error(ENODATA, "only servers with empty disks have answered"));
     }
-    if (status.ok()) co_return std::move(state_);
-    if (quiet_time >= options_.timeout) co_return status;
+    if (status.ok()) break;
+    if (clock.now() - progress_time_ >= options_.timeout) co_return status;
   }
+  if (NamespaceImage* image = find_image()) state_.image = std::move(*image);
+  copies_.clear();
+  co_return std::move(state_);
 }
 
 Task<Status> RecoveryCollector::store_record(RecoveryRecord record) {
-  std::vector<Task<StatusOr<EmptyReply>>> calls;
-  for (const Source& source : sources_) {
-    if (!source.is_read) continue;
-    calls.push_back(source.connection->call(AddRecoveryRecordRequest{record}, kRequestTimeout));
+  Clock& clock = runtime_.clock;
+  std::set<DiskId> pending_stores;
+  for (const auto& [shard, store_id] : store_ids_) pending_stores.insert(store_id);
+  Status status = make_error(ETIMEDOUT, "no server has reconnected");
+  for (const TimePoint deadline = clock.now() + options_.timeout;;) {
+    std::vector<const Source*> recipients;
+    std::vector<Task<StatusOr<EmptyReply>>> calls;
+    for (const Source& source : sources_) {
+      if (!source.offer || !pending_stores.contains(source.offer->store_id)) continue;
+      if (source.connection->is_closed()) continue;
+      recipients.push_back(&source);
+      calls.push_back(source.connection->call(AddRecoveryRecordRequest{record}, kRequestTimeout));
+    }
+    const auto replies = co_await wait_for_all(clock, std::move(calls));
+    for (size_t index = 0; index < replies.size(); ++index) {
+      // One success suffices, because a full disk must not prevent the recovery.
+      if (!status.ok()) status = replies[index].status();
+      if (replies[index].ok() || !recipients[index]->connection->is_closed()) {
+        pending_stores.erase(recipients[index]->offer.value().store_id);
+      }
+    }
+    if (pending_stores.empty() || clock.now() >= deadline) break;
+    co_await sleep_for(clock, kPollInterval);
   }
-  const auto replies = co_await wait_for_all(runtime_.clock, std::move(calls));
-  // A full disk must not prevent the recovery.
-  if (std::ranges::any_of(replies, &StatusOr<EmptyReply>::ok)) co_return OkStatus();
-  co_return add_context(replies.at(0).status(), "no server recorded the recovery");
+  co_return add_context(status, "no server recorded the recovery");
 }
 
 void RecoveryCollector::accept_connection(std::shared_ptr<Connection> connection) {
@@ -74,9 +95,14 @@ void RecoveryCollector::accept_connection(std::shared_ptr<Connection> connection
 }
 
 Task<Status> RecoveryCollector::read_report(Source& source) {
-  const StatusOr<std::string> bytes = co_await read_data(source, std::nullopt);
-  LDFS_CO_RETURN_IF_ERROR(bytes.status());
-  StatusOr<RecoveryReport> report = decode<RecoveryReport>(*bytes);
+  std::string bytes;
+  while (true) {
+    const StatusOr<Buffer> page = co_await read_page(source, {std::nullopt, bytes.size()});
+    LDFS_CO_RETURN_IF_ERROR(page.status());
+    if (page->empty()) break;
+    bytes += page->view();
+  }
+  StatusOr<RecoveryReport> report = decode<RecoveryReport>(bytes);
   LDFS_CO_RETURN_IF_ERROR(report.status());
 
   const auto& [name, shard_index, shard_count, store_id] = source.offer.value();
@@ -87,7 +113,14 @@ Task<Status> RecoveryCollector::read_report(Source& source) {
   disk.shard_count = shard_count;
   if (disk.reported_shards.insert(shard_index).second) disk.disk_id ^= store_id;
   std::ranges::move(report->groups, std::back_inserter(disk.groups));
+  const std::vector<StoredFile> files = std::exchange(report->journal.files, {});
   state_.journals.merge_record(std::move(report->journal));
+  for (std::span remainder(files); !remainder.empty();) {
+    const auto batch = remainder.first(std::min(remainder.size(), kMaxMergedFileCount));
+    state_.journals.merge_record({.files = {batch.begin(), batch.end()}});
+    remainder = remainder.subspan(batch.size());
+    co_await sleep_for(runtime_.clock, 0s);
+  }
   state_.map_revision = std::max(state_.map_revision, report->map_revision);
   // The shard has reconnected or restarted, and the new report replaces its list of copies.
   for (Source& other : sources_) {
@@ -104,40 +137,60 @@ Task<Status> RecoveryCollector::read_newest_copy() {
   for (Source& source : sources_) {
     for (const NamespaceCopyId id : source.copies) candidates.emplace(id, &source);
   }
-  for (const auto& [id, source] : candidates) {
-    if (id < image_id_) break;
-    const std::string& name = source->offer.value().server_name;
-    const StatusOr<std::string> bytes = co_await read_data(*source, id);
-    if (get_errno(bytes.status()) != EIO)
-      LDFS_CO_RETURN_IF_ERROR(add_context(bytes.status(), name));
-    std::erase(source->copies, id);
-    auto image = bytes.ok() ? decode_namespace_copy(Buffer::copy_from(*bytes)) : std::nullopt;
-    if (!image) {
-      log_warning("the copy of the namespace on server {:?} is damaged", name);
-    } else if (!state_.image || id > image_id_ ||
-               image->commit.revision > state_.image->commit.revision) {
-      image_id_ = id;
-      state_.image = std::move(image);
+  // A damaged file is read again once another has supplied the damaged frame.
+  for (bool has_advanced = true; std::exchange(has_advanced, false);) {
+    for (const auto& [id, source] : std::exchange(candidates, {})) {
+      if (find_image() != nullptr && id < copies_.rbegin()->first) break;
+      const std::string& name = source->offer.value().server_name;
+      const uint64_t decoded_size = copies_[id].get_decoded_size();
+      const Status status = co_await read_copy(*source, id);
+      has_advanced |= copies_[id].get_decoded_size() > decoded_size;
+      if (get_errno(status) == EIO) {
+        log_warning("the copy of the namespace on server {:?} is damaged: {}", name,
+                    get_message(status));
+        candidates.emplace(id, source);
+      } else {
+        LDFS_CO_RETURN_IF_ERROR(add_context(status, name));
+      }
+      std::erase(source->copies, id);
     }
   }
   co_return OkStatus();
 }
 
-Task<StatusOr<std::string>> RecoveryCollector::read_data(Source& source,
-                                                         std::optional<NamespaceCopyId> copy) {
-  for (std::string bytes;;) {
-    const StatusOr<Payload> page = co_await source.connection->call(
-        ReadRecoveryDataRequest{copy, bytes.size()}, kRequestTimeout);
+Task<Status> RecoveryCollector::read_copy(Source& source, NamespaceCopyId id) {
+  NamespaceCopyDecoder& decoder = copies_[id];
+  for (decoder.start_file();;) {
+    const StatusOr<Buffer> page = co_await read_page(source, {id, decoder.get_offset()});
     LDFS_CO_RETURN_IF_ERROR(page.status());
-    if (page->data.empty()) co_return bytes;
-    if (!page->has_valid_checksum()) {
-      co_return make_error(EBADMSG, "the page at offset {} fails its checksum", bytes.size());
+    if (page->empty() && decoder.has_image() && !decoder.has_incomplete_frame()) {
+      co_return OkStatus();
     }
-    bytes += page->data.view();
+    if (page->empty() || !decoder.add_page(page->view())) {
+      co_return make_error(EIO, "the frame at offset {} is not intact", decoder.get_decoded_size());
+    }
+    progress_time_ = runtime_.clock.now();
   }
 }
 
-Status RecoveryCollector::check_servers() const {
+Task<StatusOr<Buffer>> RecoveryCollector::read_page(Source& source,
+                                                    ReadRecoveryDataRequest request) {
+  const StatusOr<Payload> page = co_await source.connection->call(request, kRequestTimeout);
+  LDFS_CO_RETURN_IF_ERROR(page.status());
+  if (page->data.empty() || page->has_valid_checksum()) co_return page->data;
+  co_return make_error(EBADMSG, "the page at offset {} fails its checksum", request.offset);
+}
+
+// Drops the copies that are older than the result.
+NamespaceImage* RecoveryCollector::find_image() {
+  const auto newest =
+      std::ranges::find_if(copies_, [](const auto& copy) { return copy.second.has_image(); });
+  if (newest == copies_.end()) return nullptr;
+  copies_.erase(std::next(newest), copies_.end());
+  return &newest->second.get_image();
+}
+
+Status RecoveryCollector::check_servers() {
   if (state_.disks.empty()) {
     return make_error(ETIMEDOUT,
                       "no server has connected to {}; stop all managers, and start the servers",
@@ -151,8 +204,8 @@ Status RecoveryCollector::check_servers() const {
   for (const auto& [name, disk] : state_.disks) {
     if (disk.is_complete()) missing_names.erase(name);
   }
-  for (const StoredServer& server :
-       state_.image ? state_.image->commit.servers : std::vector<StoredServer>{}) {
+  const NamespaceImage* image = find_image();
+  for (const StoredServer& server : image ? image->commit.servers : std::vector<StoredServer>{}) {
     if (static_cast<ServerMode>(server.mode) == ServerMode::kRemoved) {
       missing_names.erase(server.name);
     }

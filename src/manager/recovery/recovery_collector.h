@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <set>
 
 #include "manager/recovery/namespace_copy.h"
@@ -43,7 +44,8 @@ class RecoveryCollector {
       : runtime_(runtime), options_(std::move(options)) {}
 
   Task<StatusOr<CollectedState>> collect_state();
-  // Adds `record` to the journals of the shards that collect_state() has read.
+  // Adds `record` to the journals of the shards that collect_state() has read. They may have
+  // reconnected since, so the caller may block the event loop between the two calls.
   Task<Status> store_record(RecoveryRecord record);
 
  private:
@@ -57,15 +59,20 @@ class RecoveryCollector {
   void accept_connection(std::shared_ptr<Connection> connection);
   Task<Status> read_report(Source& source);
   Task<Status> read_newest_copy();
-  Task<StatusOr<std::string>> read_data(Source& source, std::optional<NamespaceCopyId> copy);
-  Status check_servers() const;
+  Task<Status> read_copy(Source& source, NamespaceCopyId id);
+  // The result is empty at the end.
+  static Task<StatusOr<Buffer>> read_page(Source& source, ReadRecoveryDataRequest request);
+  // Returns the newest so far, or null.
+  NamespaceImage* find_image();
+  Status check_servers();
 
   Runtime runtime_;
   RecoveryOptions options_;
   std::list<Source> sources_;
   std::map<std::pair<std::string, uint32_t>, DiskId> store_ids_;  // By server name and shard index.
   CollectedState state_;
-  NamespaceCopyId image_id_;
+  std::map<NamespaceCopyId, NamespaceCopyDecoder, std::greater<>> copies_;
+  TimePoint progress_time_;
   std::unique_ptr<Acceptor> acceptor_;
 };
 

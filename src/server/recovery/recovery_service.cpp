@@ -1,6 +1,7 @@
 #include "server/recovery/recovery_service.h"
 
 #include "storage/store.h"
+#include "transport/serve_request.h"
 
 namespace ldfs {
 namespace {
@@ -11,15 +12,6 @@ constexpr uint32_t kSilentIntervalsBeforeOffer = 3;
 constexpr Duration kRequestTimeout = 2s;
 constexpr size_t kPageBytes = kMiB;
 constexpr Duration kSyncRetryDelay = 100ms;
-
-template <typename Peer, typename Reply>
-Task<> send_result(std::shared_ptr<Peer> peer, uint64_t request_id, Task<StatusOr<Reply>> task) {
-  if (const StatusOr<Reply> reply = co_await task; reply.ok()) {
-    peer->send_reply(request_id, *reply);
-  } else {
-    peer->send_error(request_id, reply.status());
-  }
-}
 
 }  // namespace
 
@@ -50,11 +42,9 @@ Task<Status> RecoveryService::start() {
 template <typename Request>
 bool RecoveryService::start_request(auto& service, const auto& connection, const Frame& frame) {
   if (frame.type != Request::kType) return false;
-  if (StatusOr<Request> request = decode<Request>(frame.body); request.ok()) {
-    tasks_.spawn(send_result(connection, frame.request_id, service.handle(*std::move(request))));
-  } else {
-    connection->send_error(frame.request_id, request.status());
-  }
+  tasks_.spawn(serve_request<Request>(connection, frame, [&service](Request request) {
+    return service.handle(std::move(request));
+  }));
   return true;
 }
 

@@ -1,5 +1,6 @@
 // Unlinked open files and locks while clients and managers die, pause and are cut off.
 
+#include "simulation/harness/manager_loss.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ldfs {
@@ -109,6 +110,34 @@ TEST_F(LeaseTest, LockedUnlinkedFileWorksThroughAnOutageOfAllManagers) {
   write_range(holder_);
   EXPECT_EQ(try_lock(holder_, kUnlocked), 0);
   EXPECT_EQ(get_probe_count("client.lease_lost"), 0);
+}
+
+TEST_F(LeaseTest, LockSurvivesTheRecoveryOfTheManagers) {
+  run_for(1min);
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  lose_manager_data(*cluster_);
+  run_for(2 * kLease);
+  require_ok(recover_managers(*cluster_).status());
+  run_for(kLease / 2);
+  find_leader().kill();
+  EXPECT_EQ(try_lock(other_, kExclusive), EAGAIN);
+  run_for(2 * kLease);
+  write_range(holder_);
+  EXPECT_EQ(try_lock(holder_, kUnlocked), 0);
+  EXPECT_EQ(try_lock(other_, kExclusive), 0);
+}
+
+TEST_F(LeaseTest, RecoveryOfTheManagersRestoresNoExpiredLock) {
+  run_for(1min);
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  holder_.client->pause();
+  ASSERT_EQ(wait_for_lock(other_), 0);
+  write_range(other_);
+  ASSERT_EQ(try_lock(other_, kUnlocked), 0);
+  lose_manager_data(*cluster_);
+  require_ok(recover_managers(*cluster_).status());
+  holder_.client->resume();
+  EXPECT_EQ(wait_for_result(start_write(holder_)), ENOLCK);
 }
 
 TEST_F(LeaseTest, PauseOfAllManagersExpiresNoLease) {

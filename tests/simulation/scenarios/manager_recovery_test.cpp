@@ -120,6 +120,7 @@ TEST_P(RecoveryWithServerFaultTest, RestoresNamesAndNewerFilesButNoDeletedFile) 
   const InodeId deleted = write_file("/run/deleted");
   run_for(1min);
   unlink_file("/run/deleted", deleted);
+  run_for(50ms);  // Until the servers have deleted its data.
   const InodeId newer = write_file("/run/newer");
   const InodeId unwritten = create_file("/run/unwritten").get_layout().inode;
 
@@ -145,18 +146,72 @@ TEST_P(RecoveryWithServerFaultTest, RestoresNamesAndNewerFilesButNoDeletedFile) 
   EXPECT_TRUE(are_replicas_equal());
 }
 
-TEST_F(ManagerRecoveryTest, EntriesOfDeletedDirectoryArePrivateInLostAndFound) {
+TEST_F(ManagerRecoveryTest, DirectoryAndLinkThatWereDeletedAfterTheCopyReturn) {
   NamespaceClient& names = owner_->get_namespace();
   await_value(names.make_directory({}, {"/old"}, 0700));
+  await_value(names.make_symbolic_link({}, {"/latest"}, "old/file"));
   const InodeId inode = write_file("/old/file");
   run_for(1min);
+  await_value(names.make_symbolic_link({}, {"/latest.tmp"}, "moved"));
   require_ok(get_simulator().run_task(names.rename_entry({}, {"/old/file"}, {"/moved"})));
+  require_ok(get_simulator().run_task(names.rename_entry({}, {"/latest.tmp"}, {"/latest"})));
   require_ok(get_simulator().run_task(names.remove_directory({}, {"/old"})));
-  run_for(1s);  // Until the servers know of the deletion.
+  run_for(1s);  // Until the servers know of the deletions.
   lose_manager_data(*cluster_);
   run_recovery();
-  expect_found_file(inode);
-  EXPECT_EQ(look_up({.base = inode})->attributes.mode, S_IFREG | 0600);
+  expect_file("/latest", inode);
+  EXPECT_EQ(look_up({"/old"})->attributes.mode, S_IFDIR | 0700);
+}
+
+// The parameter is the time between the rename and the loss.
+class PublicationRecoveryTest : public ManagerRecoveryTest,
+                                public testing::WithParamInterface<Duration> {};
+INSTANTIATE_TEST_SUITE_P(, PublicationRecoveryTest, testing::Values(0s, 2ms, 5ms, 20ms, 3s));
+
+TEST_P(PublicationRecoveryTest, ReplacedNameHasTheOldOrTheNewFile) {
+  check_options_.reset();  // The recovery may undo the replacement.
+  const InodeId old_inode = write_file("/restart");
+  run_for(1min);
+  const InodeId new_inode = write_file("/restart.tmp");
+  require_ok(get_simulator().run_task(
+      owner_->get_namespace().rename_entry({}, {"/restart.tmp"}, {"/restart"})));
+  run_for(GetParam());
+  lose_manager_data(*cluster_);
+  run_recovery();
+  const bool is_undone =
+      GetParam() < 1s && look_up({fmt::format("/lost+found/{}", new_inode)}).ok();
+  expect_file("/restart", is_undone ? old_inode : new_inode);
+}
+
+TEST_F(ManagerRecoveryTest, CopyContinuesOnAnotherServerAfterEachDamagedFrame) {
+  std::map<std::string, InodeId> inodes;
+  for (const char* path : {"/first", "/second", "/third"}) {
+    inodes[path] = write_file(path);
+    run_for(20s);
+  }
+  lose_manager_data(*cluster_);
+  uint64_t block_number = 0;
+  for (const ServerNode& server : cluster_->get_servers()) {
+    for (const std::string& name : find_files(server, "namespace-")) {
+      server.get_disk().get_files().at(name)->flip_bit((++block_number * kBlockSize) + 24, 0);
+    }
+  }
+  ASSERT_EQ(block_number, 3);
+  cycle_server_power();
+  run_recovery();
+  for (const auto& [path, inode] : inodes) expect_file(path, inode);
+}
+
+// The servers close their connections while the command rebuilds a large namespace.
+TEST_F(ManagerRecoveryTest, RecoveryOutlastsItsConnections) {
+  const InodeId inode = write_file("/named");
+  run_for(1min);
+  lose_manager_data(*cluster_);
+  const HeldMessages& records =
+      proxy_->hold_messages({MessageType::kAddRecoveryRecord}, options_.server_count);
+  run_recovery();
+  EXPECT_EQ(records.messages.size(), options_.server_count);
+  expect_file("/named", inode);
 }
 
 TEST_F(ManagerRecoveryTest, NoAcknowledgedWriteGoesToFileWithoutName) {
