@@ -87,3 +87,21 @@ With a 500 ms election timeout, the longest file creation in each of 12 trials t
   refuses the second transmission, and also tells "not sent" from "outcome unknown".
 - etcd treats a transaction with comparisons and no operations as serializable. It gets a dummy read.
 - JSON nearly doubled etcd's CPU time under namespace load, so transactions now use gRPC; see namespace.md.
+
+## Defragmentation
+
+In 3.4.23 a defragmentation and the application of a received snapshot both rename a file over the database, without a
+common lock (etcd pull request 20659, issue 20271). Each manager defragmented its member at twice `metadata_limit`, and a
+member that is blocked for that long is the one that falls behind and is sent a snapshot.
+
+| Option | Verdict |
+|---|---|
+| Defragment only the leader | It can lose the leadership meanwhile. Narrower, but no proof. |
+| Defragment a learner, whose files are disposable | A learner serves only status and range requests. |
+| Rejoin instead | The snapshot is the leader's file, with its free pages. |
+| `etcdctl defrag --data-dir` on a stopped learner | Another package, and a second start of etcd in each join. |
+| Compact only, and defragment a member that is alone | Chosen. |
+
+etcd reuses the pages that a compaction frees, so the file stays near twice the limit, as it did before. Only etcd's quota,
+which counts free pages, needed it to shrink; the quota is now off, and `metadata_limit` is the only limit. The member that
+starts the cluster has no leader but itself, so it defragments before the others copy its file.

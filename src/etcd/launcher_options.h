@@ -31,9 +31,6 @@ struct LauncherOptions {
   std::vector<ManagerEndpoints> peers;
   Duration election_timeout = 500ms;
   uint64_t metadata_limit_bytes = 4 * kGiB;  // See StoreHealth::limit_bytes.
-
-  // etcd's limit on its database, which also holds old revisions and free space.
-  uint64_t get_quota_bytes() const { return 4 * metadata_limit_bytes; }
 };
 
 }  // namespace ldfs::etcd

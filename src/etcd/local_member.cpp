@@ -77,7 +77,7 @@ Task<Status> LocalMember::verify_first_member(fs::path member_directory, Revisio
   Status status = co_await run_with_timeout(
       runtime_.clock, wait_until_applying(), timeout,
       make_error(kDamageErrno, "etcd applied no log entry within {} s of its start", timeout / 1s));
-  if (status.ok()) status = co_await reclaimer_.reclaim_if_needed();
+  if (status.ok()) status = co_await reclaimer_.defragment_sole_member();
   if (status.ok()) status = co_await contents_.migrate_format();
   if (status.ok()) {
     const StatusOr<Revision> revision = co_await auditor_.verify_database(member_directory);

@@ -41,7 +41,9 @@ std::vector<std::string> make_arguments(const LauncherOptions& options,
       // EtcdStore reads every compared and written key, and adds keys of its own.
       fmt::format("--max-txn-ops={}", 3 * kMaxTransactionOperations),
       fmt::format("--max-request-bytes={}", 2 * kMaxTransactionBytes),
-      fmt::format("--quota-backend-bytes={}", options.get_quota_bytes()),
+      // A quota applies to the file's size, which only a sole member can reduce; see
+      // SpaceReclaimer.
+      "--quota-backend-bytes=-1",
       // A verification reads all records at one revision.
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=3m",

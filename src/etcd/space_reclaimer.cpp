@@ -9,35 +9,30 @@ namespace {
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kReclaimTimeout = 10min;
-// A member serves nothing while it is defragmented, which takes one part in this many of the time.
-constexpr int kReclaimIntervalFactor = 4;
+constexpr uint64_t kMinUnusedBytes = 64 * kMiB;
 
 }  // namespace
 
 SpaceReclaimer::SpaceReclaimer(EventLoop& loop, const LauncherOptions& options, StoreHealth& health)
     : clock_(loop.get_runtime().clock),
       url_(options.local.get_client_url()),
-      max_database_bytes_(options.get_quota_bytes() / 2),
+      limit_bytes_(options.metadata_limit_bytes),
       health_(health),
       gateway_(loop, options.tls_files, 1) {}
 
 Task<> SpaceReclaimer::run() {
   while (true) {
-    const TimePoint start_time = clock_.now();
-    const bool has_succeeded = (co_await reclaim_if_needed()).ok();
-    const Duration duration = has_succeeded ? clock_.now() - start_time : 0s;
-    co_await sleep_for(clock_, kPollInterval + kReclaimIntervalFactor * duration);
+    (co_await compact_if_needed()).IgnoreError();
+    co_await sleep_for(clock_, kPollInterval);
   }
 }
 
-Task<Status> SpaceReclaimer::reclaim_if_needed() {
+Task<Status> SpaceReclaimer::defragment_sole_member() {
   const StatusOr<Json> status = co_await read_status();
   if (!status.ok()) co_return status.status();
-  if (const uint64_t size = health_.database_bytes; size > max_database_bytes_) {
-    const Json compaction{{"revision", get_field(get_field(*status, "header"), "revision")},
-                          {"physical", true}};
-    // It fails if another manager has compacted to the same revision.
-    std::ignore = co_await gateway_.call(url_, "kv/compaction", compaction, kReclaimTimeout);
+  if (const uint64_t size = health_.database_bytes;
+      size > std::min(2 * limit_bytes_, (2 * used_bytes_) + kMinUnusedBytes)) {
+    co_await compact_revisions(*status);
     LDFS_CO_RETURN_IF_ERROR(
         (co_await gateway_.call(url_, "maintenance/defragment", Json::object(), kReclaimTimeout))
             .status());
@@ -48,18 +43,39 @@ Task<Status> SpaceReclaimer::reclaim_if_needed() {
   co_return health_.refuses_writes ? co_await clear_alarms() : OkStatus();
 }
 
+// A compaction fails the verifications in progress, so half-empty pages must not repeat it.
+Task<Status> SpaceReclaimer::compact_if_needed() {
+  const StatusOr<Json> status = co_await read_status();
+  if (!status.ok()) co_return status.status();
+  if (used_bytes_ > limit_bytes_ + std::max(limit_bytes_, compacted_bytes_)) {
+    log_info("compacting the etcd database, which uses {}", format_size(used_bytes_));
+    compacted_bytes_ = used_bytes_;
+    co_await compact_revisions(*status);
+  }
+  co_return health_.refuses_writes ? co_await clear_alarms() : OkStatus();
+}
+
+Task<> SpaceReclaimer::compact_revisions(const Json& status) {
+  const Json compaction{{"revision", get_field(get_field(status, "header"), "revision")},
+                        {"physical", true}};
+  // It fails if another manager has compacted to the same revision.
+  std::ignore = co_await gateway_.call(url_, "kv/compaction", compaction, kReclaimTimeout);
+}
+
 Task<StatusOr<Json>> SpaceReclaimer::read_status() {
   StatusOr<Json> status =
       co_await gateway_.call(url_, "maintenance/status", Json::object(), kRequestTimeout);
   if (status.ok()) {
     health_.database_bytes = get_uint64(*status, "dbSize");
+    used_bytes_ = get_uint64(*status, "dbSizeInUse");
+    compacted_bytes_ = std::min(compacted_bytes_, used_bytes_);
     health_.refuses_writes =
         get_field(*status, "errors").dump().find("NOSPACE") != std::string::npos;
   }
   co_return status;
 }
 
-// An alarm outlives its member. A member that is still above its quota raises it again.
+// The members have no quota, but an alarm of an earlier release outlives its member.
 Task<Status> SpaceReclaimer::clear_alarms() {
   const Json query{{"action", "GET"}, {"alarm", "NOSPACE"}};
   const auto alarms = co_await gateway_.call(url_, "maintenance/alarm", query, kRequestTimeout);

@@ -20,8 +20,7 @@ void add_store_health(const StoreHealth& store, ClusterStatus& status) {
     status.problems.push_back(
         {fmt::format("etcd refuses changes with a NOSPACE alarm; its database has {}",
                      format_size(store.database_bytes)),
-         "wait until the managers have defragmented it; if the alarm returns, raise "
-         "metadata_limit on every manager"});
+         "wait until the managers have cleared the alarm"});
   }
 }
 

@@ -1,5 +1,6 @@
-"""The managers keep etcd below its quota, and recover from its NOSPACE alarm."""
+"""The managers bound the size of etcd's database, and recover from its NOSPACE alarm."""
 
+import base64
 import errno
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -7,8 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.cluster import set_config_value
-from harness.etcd import MANAGERS, call_etcd, check_files, create_file
+from harness.etcd import MANAGERS, call_etcd, check_files, create_file, kill_managers
 from harness.metrics import scrape_metrics
+from harness.process import wait_until
 
 LIMIT_BYTES = 2**20
 FILE_COUNT = 1500  # With long names they exceed LIMIT_BYTES.
@@ -16,6 +18,10 @@ FILE_COUNT = 1500  # With long names they exceed LIMIT_BYTES.
 
 def make_long_path(index):
     return f"/{index:0250}"
+
+
+def count_log_lines(cluster, text):
+    return sum(cluster.read_log(name).count(text) for name in MANAGERS)
 
 
 @pytest.mark.parametrize("manager_count", [1, 3])
@@ -50,10 +56,10 @@ def test_full_metadata_refuses_only_new_files(start_cluster):
     assert "no file can be created" in str(status["problems"])
     assert status["metadata_bytes"] >= status["metadata_limit_bytes"] == LIMIT_BYTES
 
-    # Each open for writing adds a revision. Together they exceed etcd's quota of 4 * LIMIT_BYTES.
+    # Each open for writing adds a revision. Together they exceed 4 * LIMIT_BYTES.
     for _ in range(8):
         call_concurrently(lambda path: client.open(path, os.O_RDWR).close())
-    assert "defragmented" in cluster.read_log(MANAGERS[0])
+    assert "compacting the etcd database" in cluster.read_log(MANAGERS[0])
     metrics = scrape_metrics(directory)
     assert metrics["ldfs_manager_metadata_bytes"] >= LIMIT_BYTES
     assert metrics["ldfs_manager_database_bytes"] >= LIMIT_BYTES
@@ -61,3 +67,37 @@ def test_full_metadata_refuses_only_new_files(start_cluster):
     call_concurrently(client.unlink)
     cluster.wait_until_health()
     create_file(cluster, "/new")
+
+
+def test_members_with_peers_reuse_space_without_defragmentation(start_cluster):
+    """etcd 3.4.23 corrupts a database that is replaced by a snapshot during a defragmentation."""
+
+    def read_sizes():
+        status = call_etcd(directory, "maintenance/status")
+        return int(status["dbSize"]), int(status["dbSizeInUse"])
+
+    def add_old_revisions():
+        value = base64.b64encode(bytes(LIMIT_BYTES)).decode()
+        for contents in (value, value, value, ""):
+            assert "header" in call_etcd(directory, "kv/put", key="dGVzdA==", value=contents)
+
+    cluster = start_cluster(servers=2, managers=3, capacity="64MiB")
+    directory = cluster.directory / MANAGERS[0]
+    for name in MANAGERS:
+        path = cluster.directory / name / "manager.toml"
+        set_config_value(path, "metadata_limit", str(LIMIT_BYTES))
+    kill_managers(cluster, *MANAGERS)
+    cluster.up()
+    create_file(cluster, "/file")
+    round_count = 6
+    for _ in range(round_count):
+        add_old_revisions()
+        wait_until(lambda: read_sizes()[1] < 5 * LIMIT_BYTES // 2, "the old revisions are gone")
+    assert read_sizes()[0] < round_count * 2 * LIMIT_BYTES
+    assert count_log_lines(cluster, "defragmented") == 0
+
+    kill_managers(cluster, *MANAGERS)
+    cluster.up()
+    assert count_log_lines(cluster, "defragmented") == 1
+    assert read_sizes()[0] < LIMIT_BYTES
+    check_files(cluster, "/file")
