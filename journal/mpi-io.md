@@ -79,3 +79,17 @@ I suspected that the waiting ranks take the cores. That explains a fifth at most
 The C API was faster by as much in those two runs, so neither is a proven gain. The next guess is the lockstep: each call covers 1.5 MB,
 so two or three groups serve all ranks, and the call ends with the slowest. Not tried: exchanging such records into whole stripes, and
 smaller stripes.
+
+## Differences from the MPI libraries
+
+| Fault | Cause | Chosen | Rejected, and why |
+|---|---|---|---|
+| Lost records of `MPI_File_write_shared` | Each node kept the pointer's log beside its own symbolic link. | The directory of the kernel's path for the descriptor. A rank that opened a grant takes rank 0's path below the mount point. | `realpath` at the first shared call costs lookups, and fails after a rename. |
+| Corrupt `H5Dread` past the end of the file | HDF5 zeroes `buffer + count` onwards, whatever the memory type. ROMIO hides that by reporting the whole length. | Zero-fill and report the whole length, if HDF5 is on the stack. The marker is a file name in its error messages, so a stripped static HDF5 counts. | Doing so for all callers gives other programs a wrong count. |
+| A darray differed from Open MPI's | In Fortran order it gives every process all of an undistributed dimension. | The same rule, and every decoded type's size and true bounds are compared with the library's. That also turns Open MPI's stride of -1 byte into an error. | |
+| Two communicators for each file | The handle takes one, and our messages another. | Files of congruent communicators share a duplicate, with their own tags. The scan and the all-to-all became point-to-point, since threads may use two such files at once. | An attribute on the caller's communicator misses HDF5, which duplicates it for each file. |
+| A linked profiler saw nothing | The preload library came first and called the MPI library directly. | Call the next definition if it imports the PMPI name, or has Darshan's `__real_` pointer, which is then set to our function. Any other profiler gets the calls on other file systems only. | Interposing `dlsym` affects every process. Calling an unknown profiler for a file on a mount would run ROMIO there. |
+| A silent hang with only some ranks under `ldfs run` | The other ranks never enter our barrier. | A warning from a timer thread. A slow rank cannot be told from a missing one. | With `MPI_Ibarrier`, Open MPI matched the messages of its own open, and aborted with "message truncated". |
+
+The first HDF5 detection skipped only the innermost frames of this library. `std::call_once` put libc between them, so the
+library found the marker in itself; the property test caught the wrong counts.

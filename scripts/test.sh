@@ -62,7 +62,19 @@ lint_sources() {
   run_stage lint nice -n 15 scripts/lint.sh
 }
 
+# Debian 12 has only Open MPI 4, which lacks the sessions model.
+install_openmpi5() {
+  export OPENMPI5_PREFIX=${OPENMPI5_PREFIX:-$PWD/build/openmpi5}
+  [[ ! -x $OPENMPI5_PREFIX/bin/mpiexec ]] || return 0
+  if command -v micromamba >/dev/null; then
+    micromamba create --quiet --yes --prefix "$OPENMPI5_PREFIX" --channel conda-forge openmpi=5
+  else
+    echo "Skipping the tests with Open MPI 5: install micromamba, or set OPENMPI5_PREFIX" >&2
+  fi
+}
+
 install_package_lists scripts/packages/*.txt
+install_openmpi5
 rm -rf "$results"
 mkdir -p "$results"
 touch "$results/failed-stages"

@@ -41,25 +41,29 @@ void wait_with_backoff(MPI_Request& request) {
   }
 }
 
-Communicator::Communicator(MPI_Comm original) {
-  check_result(PMPI_Comm_dup(original, &handle_));
-  PMPI_Comm_set_errhandler(handle_, MPI_ERRORS_ARE_FATAL);
-  PMPI_Comm_rank(handle_, &rank_);
-  PMPI_Comm_size(handle_, &rank_count_);
+Communicator::Communicator(CommunicatorShare share) : share_(std::move(share)) {
+  PMPI_Comm_rank(get(), &rank_);
+  PMPI_Comm_size(get(), &rank_count_);
 }
 
-Communicator::~Communicator() { PMPI_Comm_free(&handle_); }
+void Communicator::shift_bytes(std::span<std::byte> bytes, int64_t distance) const {
+  const int tag = get_tag(Message::kControl);
+  PMPI_Sendrecv_replace(bytes.data(), bytes.size(), MPI_BYTE, (rank_ + distance) % rank_count_, tag,
+                        (rank_ - distance + rank_count_) % rank_count_, tag, get(),
+                        MPI_STATUS_IGNORE);
+}
 
 void Communicator::combine_values(Reduction& values) const {
+  const int tag = get_tag(Message::kControl);
   const auto receive_values = [&](int64_t rank) {
     Reduction received;
     MPI_Request request = MPI_REQUEST_NULL;
-    PMPI_Irecv(&received, sizeof(received), MPI_BYTE, rank, kReductionTag, handle_, &request);
+    PMPI_Irecv(&received, sizeof(received), MPI_BYTE, rank, tag, get(), &request);
     wait_with_backoff(request);
     return received;
   };
   const auto send_values = [&](int64_t rank) {
-    PMPI_Send(&values, sizeof(values), MPI_BYTE, rank, kReductionTag, handle_);
+    PMPI_Send(&values, sizeof(values), MPI_BYTE, rank, tag, get());
   };
   const int64_t first_child = int64_t{rank_} * kMaxChildCount + 1;
   const int64_t child_end = std::min<int64_t>(first_child + kMaxChildCount, rank_count_);
@@ -75,8 +79,12 @@ void Communicator::combine_values(Reduction& values) const {
 }
 
 int64_t Communicator::compute_prefix_sum(int64_t value) const {
-  int64_t inclusive_sum = 0;
-  PMPI_Scan(&value, &inclusive_sum, 1, MPI_INT64_T, MPI_SUM, handle_);
+  int64_t inclusive_sum = value;
+  for (int64_t distance = 1; distance < rank_count_; distance *= 2) {
+    int64_t lower_sum = inclusive_sum;
+    shift_bytes(std::as_writable_bytes(std::span(&lower_sum, 1)), distance);
+    if (rank_ >= distance) inclusive_sum += lower_sum;
+  }
   return inclusive_sum - value;
 }
 

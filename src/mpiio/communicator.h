@@ -1,17 +1,18 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
 
+#include "mpiio/communicator_pool.h"
 #include "mpiio/error.h"
 
 namespace ldfs::mpiio {
 
-inline constexpr int kReductionTag = 0;
-inline constexpr int kRangeTag = 1;
-inline constexpr int kDataTag = 2;
+enum class Message : uint8_t { kControl, kRanges, kData };
+static_assert(static_cast<int>(Message::kData) < kTagsPerFile);
 
 // Values that the ranks combine in one reduction, together with their errors.
 struct Reduction {
@@ -41,15 +42,14 @@ class RequestSet {
 // that delays the mount process.
 void wait_with_backoff(MPI_Request& request);
 
-// A file's private duplicate of a communicator. A communication error on it ends the job.
+// The communication of one file. It uses no collective call of MPI, because other threads may be
+// using the same communicator for other files.
 class Communicator {
  public:
-  explicit Communicator(MPI_Comm original);
-  Communicator(const Communicator&) = delete;
-  Communicator& operator=(const Communicator&) = delete;
-  ~Communicator();
+  explicit Communicator(CommunicatorShare share);
 
-  MPI_Comm get() const { return handle_; }
+  MPI_Comm get() const { return *share_.duplicate; }
+  int get_tag(Message message) const { return share_.first_tag + static_cast<int>(message); }
   int get_rank() const { return rank_; }
   int get_rank_count() const { return rank_count_; }
 
@@ -67,13 +67,39 @@ class Communicator {
   }
   // Collective. Returns the sum of `value` over the lower ranks.
   int64_t compute_prefix_sum(int64_t value) const;
+  // Collective, as MPI_Alltoall with one element for each rank.
+  template <typename Element>
+  std::vector<Element> exchange_with_all(std::vector<Element> elements) const;
 
  private:
+  // Sends `bytes` to the rank `distance` above, and replaces them with those from as far below.
+  void shift_bytes(std::span<std::byte> bytes, int64_t distance) const;
   void combine_values(Reduction& values) const;
 
-  MPI_Comm handle_ = MPI_COMM_NULL;
+  CommunicatorShare share_;
   int rank_ = 0;
   int rank_count_ = 0;
 };
+
+// Bruck's algorithm: an element travels by each power of two in its distance.
+template <typename Element>
+std::vector<Element> Communicator::exchange_with_all(std::vector<Element> elements) const {
+  std::ranges::rotate(elements, elements.begin() + rank_);
+  std::vector<Element> message;
+  for (size_t distance = 1; distance < elements.size(); distance *= 2) {
+    message.clear();
+    for (size_t index = distance; index < elements.size(); index = (index + 1) | distance) {
+      message.push_back(elements[index]);
+    }
+    shift_bytes(std::as_writable_bytes(std::span(message)), static_cast<int64_t>(distance));
+    for (size_t index = distance; const Element& element : message) {
+      elements[index] = element;
+      index = (index + 1) | distance;
+    }
+  }
+  std::ranges::reverse(elements);
+  std::ranges::rotate(elements, elements.end() - rank_ - 1);
+  return elements;
+}
 
 }  // namespace ldfs::mpiio

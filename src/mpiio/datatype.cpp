@@ -204,14 +204,17 @@ Pattern decode_darray(ConstructorArguments& arguments, TypeLayout slice) {
   for (int64_t level = 0; level < dimension_count; ++level) {
     const int64_t dimension = get_dimension(level, dimension_count, order);
     const int64_t size = sizes[dimension];
-    const int64_t grid_size = grid_sizes[dimension];
+    // In Fortran order, the libraries give every process all of an undistributed dimension.
+    const bool is_whole =
+        distributions[dimension] == MPI_DISTRIBUTE_NONE && order == MPI_ORDER_FORTRAN;
+    const int64_t grid_size = is_whole ? 1 : grid_sizes[dimension];
+    const int64_t coordinate = is_whole ? 0 : coordinates[dimension];
     int64_t length = block_lengths[dimension];
     if (length == MPI_DISTRIBUTE_DFLT_DARG || distributions[dimension] == MPI_DISTRIBUTE_NONE) {
       const bool is_cyclic = distributions[dimension] == MPI_DISTRIBUTE_CYCLIC;
       length = is_cyclic ? 1 : (size + grid_size - 1) / grid_size;
     }
-    slice = {select_cyclic_blocks(slice, size, length, coordinates[dimension] * length,
-                                  grid_size * length),
+    slice = {select_cyclic_blocks(slice, size, length, coordinate * length, grid_size * length),
              size * slice.extent};
   }
   return slice.pattern;
@@ -247,6 +250,28 @@ Pattern decode_pattern(MPI_Datatype handle) {
   }
 }
 
+// A library may count empty blocks in the true extent, so that only has to contain the pattern.
+void check_against_library(MPI_Datatype handle, const Pattern& pattern) {
+  MPI_Count size = 0;
+  MPI_Count lower_bound = 0;
+  MPI_Count extent = 0;
+  PMPI_Type_size_x(handle, &size);
+  PMPI_Type_get_true_extent_x(handle, &lower_bound, &extent);
+  const bool is_inside = pattern.get_lowest_offset() >= lower_bound &&
+                         pattern.get_end_offset() <= lower_bound + extent;
+  if (size == pattern.get_size() && (size == 0 || is_inside)) return;
+  const auto describe_bytes = [](int64_t count, int64_t begin, int64_t end) {
+    return std::to_string(count) + " bytes in [" + std::to_string(begin) + ", " +
+           std::to_string(end) + ")";
+  };
+  throw_with_message(MPI_ERR_TYPE,
+                     "a datatype's constructor describes " +
+                         describe_bytes(pattern.get_size(), pattern.get_lowest_offset(),
+                                        pattern.get_end_offset()) +
+                         ", but the MPI library has " +
+                         describe_bytes(size, lower_bound, lower_bound + extent));
+}
+
 }  // namespace
 
 Datatype::~Datatype() {
@@ -264,7 +289,9 @@ TypeLayout decode_datatype(MPI_Datatype handle) {
   MPI_Count extent = 0;
   check_condition(PMPI_Type_get_extent_x(handle, &lower_bound, &extent) == MPI_SUCCESS,
                   MPI_ERR_TYPE);
-  return {decode_pattern(handle), extent};
+  Pattern pattern = decode_pattern(handle);
+  check_against_library(handle, pattern);
+  return {std::move(pattern), extent};
 }
 
 }  // namespace ldfs::mpiio

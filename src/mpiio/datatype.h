@@ -35,7 +35,8 @@ struct TypeLayout {
   Pattern repeat(int64_t count) const { return pattern.repeat(count, extent); }
 };
 
-// Throws MPI_ERR_TYPE for a null handle or an unknown combiner.
+// Throws MPI_ERR_TYPE for a null handle, an unknown combiner, or a result whose size or bounds
+// differ from the MPI library's.
 TypeLayout decode_datatype(MPI_Datatype handle);
 
 }  // namespace ldfs::mpiio

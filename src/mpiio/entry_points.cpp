@@ -1,7 +1,9 @@
 // Adapts the signatures of the MPI_File_* functions to File.
 #include <map>
 
+#include "mpiio/error_handlers.h"
 #include "mpiio/file_table.h"
+#include "mpiio/library_function.h"
 #include "preload/mpi_backend.h"
 
 namespace ldfs::mpiio {
@@ -119,7 +121,8 @@ void* adapt_method(void (File::* /*method*/)(Arguments...) const) {
 
 FunctionMap make_function_map() {
   FunctionMap functions{{"open", reinterpret_cast<void*>(open_file)},
-                        {"close", reinterpret_cast<void*>(close_file)}};
+                        {"close", reinterpret_cast<void*>(close_file)},
+                        {"create_errhandler", reinterpret_cast<void*>(create_error_handler)}};
 #define LDFS_ADD_METHOD(name) functions[#name] = adapt_method<&File::name>(&File::name);
   LDFS_FOR_EACH_MPI_CONTROL_CALL(LDFS_ADD_METHOD)
 #undef LDFS_ADD_METHOD
@@ -138,7 +141,7 @@ void* find_function(const char* name) {
 }  // namespace ldfs::mpiio
 
 void ldfs_mpiio_initialize(void* mpi_library, ldfs::preload::MpiBackend* backend) {
-  ldfs::mpiio::initialize_file_table(mpi_library);
+  ldfs::mpiio::mpi_library = mpi_library;
   backend->find_function = ldfs::mpiio::find_function;
   backend->find_file = [](void* handle) -> void* {
     return ldfs::mpiio::find_file(static_cast<MPI_File>(handle));

@@ -5,6 +5,8 @@
 #include <cstdio>
 #include <cstring>
 
+#include "mpiio/error_handlers.h"
+
 #ifdef MPICH
 // MPICH exports this for ROMIO. Its MPI_Add_error_code loses the text of a predefined class.
 extern "C" [[gnu::weak]] int MPIR_Err_create_code(  // NOLINT(readability-identifier-naming)
@@ -74,8 +76,7 @@ int report_result(MPI_File handle, const std::string& path, int error_class) {
     std::fprintf(stderr, "ldfs: MPI-IO on %s\n", message.c_str());
     error_code = make_error_code(error_class, message);
   }
-  PMPI_File_call_errhandler(handle, error_code);
-  return error_code;
+  return call_error_handler(handle, error_code);
 }
 
 }  // namespace ldfs::mpiio

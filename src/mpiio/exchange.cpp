@@ -36,7 +36,11 @@ void copy_packed_data(const Access& access, int64_t position, int64_t length, ch
 }  // namespace
 
 Exchange::Exchange(const Communicator& communicator, const MountFile& file)
-    : communicator_(communicator), file_(file), buffers_(spare_buffers.exchange(nullptr)) {
+    : communicator_(communicator),
+      range_tag_(communicator.get_tag(Message::kRanges)),
+      data_tag_(communicator.get_tag(Message::kData)),
+      file_(file),
+      buffers_(spare_buffers.exchange(nullptr)) {
   if (!buffers_) buffers_ = std::make_unique<ExchangeBuffers>();
 }
 
@@ -78,18 +82,15 @@ Exchange::Result Exchange::run_round(const Window& window, const Access& access,
                                      int64_t length) noexcept {
   const MPI_Comm handle = communicator_.get();
   divide_ranges(window, access, position, length);
-  incoming_shares_.resize(outgoing_shares_.size());
-  RequestSet sends;
-  PMPI_Ialltoall(outgoing_shares_.data(), sizeof(Share), MPI_BYTE, incoming_shares_.data(),
-                 sizeof(Share), MPI_BYTE, handle, sends.add_request());
   const bool is_write = access.operation == Operation::kWrite;
   const bool is_packed = !access.memory.is_contiguous();
   char* const data = is_packed ? buffers_->packed_data.reserve(length)
                                : convert_to_pointer(access.memory.get_lowest_offset() + position);
   if (is_packed && is_write) copy_packed_data(access, position, length, data);
-  sends.wait_for_all();
+  incoming_shares_ = communicator_.exchange_with_all(outgoing_shares_);
 
   // Every rank starts all its transfers before it serves, so aggregators never wait in a cycle.
+  RequestSet sends;
   RequestSet receives;
   std::vector<MPI_Status> statuses;
   const DomainRange* share_ranges = buffers_->outgoing_ranges.data();
@@ -102,13 +103,13 @@ Exchange::Result Exchange::run_round(const Window& window, const Access& access,
     }
     const Share& share = outgoing_shares_[rank];
     if (share.range_count == 0) continue;
-    PMPI_Isend(share_ranges, share.range_count * sizeof(DomainRange), MPI_BYTE, rank, kRangeTag,
+    PMPI_Isend(share_ranges, share.range_count * sizeof(DomainRange), MPI_BYTE, rank, range_tag_,
                handle, sends.add_request());
     if (is_write) {
-      PMPI_Isend(share_data, share.byte_count, MPI_BYTE, rank, kDataTag, handle,
+      PMPI_Isend(share_data, share.byte_count, MPI_BYTE, rank, data_tag_, handle,
                  sends.add_request());
     } else {
-      PMPI_Irecv(share_data, share.byte_count, MPI_BYTE, rank, kDataTag, handle,
+      PMPI_Irecv(share_data, share.byte_count, MPI_BYTE, rank, data_tag_, handle,
                  receives.add_request());
       statuses.emplace_back();
     }
@@ -156,7 +157,7 @@ int Exchange::serve_domain(Operation operation, int64_t file_offset) {
         buffers_->domain.store_ranges(ranges, data.data());
       } else {
         PMPI_Isend(data.data(), buffers_->domain.load_ranges(ranges, data.data()), MPI_BYTE, rank,
-                   kDataTag, communicator_.get(), replies.add_request());
+                   data_tag_, communicator_.get(), replies.add_request());
       }
     }
     replies.wait_for_all();
@@ -185,10 +186,10 @@ std::vector<Exchange::StagedShare> Exchange::receive_shares(Operation operation,
     const Share& share = incoming_shares_[rank];
     if (share.range_count == 0) continue;
     shares.push_back({rank, {ranges, share.range_count}, {data, share.byte_count}});
-    PMPI_Irecv(ranges, share.range_count * sizeof(DomainRange), MPI_BYTE, rank, kRangeTag,
+    PMPI_Irecv(ranges, share.range_count * sizeof(DomainRange), MPI_BYTE, rank, range_tag_,
                communicator_.get(), requests.add_request());
     if (operation == Operation::kWrite) {
-      PMPI_Irecv(data, share.byte_count, MPI_BYTE, rank, kDataTag, communicator_.get(),
+      PMPI_Irecv(data, share.byte_count, MPI_BYTE, rank, data_tag_, communicator_.get(),
                  requests.add_request());
     }
     ranges += share.range_count;

@@ -56,6 +56,8 @@ class Exchange {
   std::vector<StagedShare> receive_shares(Operation operation, int& next_rank);
 
   const Communicator& communicator_;
+  int range_tag_;
+  int data_tag_;
   const MountFile& file_;
   std::vector<Share> outgoing_shares_;  // By aggregator rank.
   std::vector<Share> incoming_shares_;  // By source rank.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "mpiio/collective.h"
+#include "mpiio/hdf5_reads.h"
 
 namespace ldfs::mpiio {
 namespace {
@@ -56,21 +57,36 @@ Access File::make_access(const DataCall& call) {
   return view_.make_access(call.operation, std::move(memory), position);
 }
 
+int64_t File::finish_transfer(const DataCall& call, const Pattern& memory, int64_t byte_count) {
+  const bool is_plain_buffer =
+      memory.is_contiguous() && convert_to_pointer(memory.get_lowest_offset()) == call.buffer;
+  if (byte_count == memory.get_size() || is_plain_buffer) return byte_count;
+  std::call_once(hdf5_detection_flag_, [&] { is_used_by_hdf5_ = is_called_by_hdf5(); });
+  if (!is_used_by_hdf5_) return byte_count;
+  fill_with_zeros(memory, byte_count);
+  return memory.get_size();
+}
+
 int64_t File::transfer(const DataCall& call) {
-  return transfer_independently(file_, make_access(call));
+  const Access access = make_access(call);
+  return finish_transfer(call, access.memory, transfer_independently(file_, access));
 }
 
 int64_t File::transfer_collectively(const DataCall& call) {
-  if (call.positioning != Positioning::kShared) {
-    return run_collective_transfer(*communicator_, file_, [&] { return make_access(call); });
+  Access access;
+  int64_t position = 0;
+  const bool is_ordered = call.positioning == Positioning::kShared;
+  if (is_ordered) {
+    position = shared_pointer_.advance_in_rank_order([&] {
+      access.memory = decode_memory(call);
+      return access.get_length();
+    });
   }
-  Pattern memory;
-  const int64_t position = shared_pointer_.advance_in_rank_order([&] {
-    memory = decode_memory(call);
-    return memory.get_size();
+  const int64_t byte_count = run_collective_transfer(*communicator_, file_, [&] {
+    return access = is_ordered ? view_.make_access(call.operation, access.memory, position)
+                               : make_access(call);
   });
-  return run_collective_transfer(
-      *communicator_, file_, [&] { return view_.make_access(call.operation, memory, position); });
+  return finish_transfer(call, access.memory, byte_count);
 }
 
 void File::begin_split_transfer(const DataCall& call) {

@@ -64,6 +64,8 @@ class File {
   Pattern decode_memory(const DataCall& call) const;
   // Advances the file pointer that `call` uses, without the other ranks.
   Access make_access(const DataCall& call);
+  // Returns the count for the status of a call that has transferred `byte_count` bytes.
+  int64_t finish_transfer(const DataCall& call, const Pattern& memory, int64_t byte_count);
   // Calls resize(descriptor, size) on one rank, after all have finished their earlier calls.
   void change_size(MPI_Offset size, int (*resize)(int, off_t), const char* call_name);
   // The result is relative to the current position for MPI_SEEK_CUR.
@@ -78,6 +80,8 @@ class File {
   int view_error_class_ = MPI_SUCCESS;
   std::atomic<int64_t> position_;
   SharedPointer shared_pointer_;
+  std::once_flag hdf5_detection_flag_;
+  bool is_used_by_hdf5_ = false;
   std::optional<Exchange::Result> split_result_;
 };
 

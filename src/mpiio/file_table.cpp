@@ -1,17 +1,16 @@
 #include "mpiio/file_table.h"
 
-#include <dlfcn.h>
 #include <sys/mman.h>
 
 #include <unordered_map>
+
+#include "mpiio/library_function.h"
+#include "preload/mpi_backend.h"
 
 namespace ldfs::mpiio {
 namespace {
 
 struct FileTable {
-  // The preload library hides these two.
-  decltype(&PMPI_File_open) open_in_library = nullptr;
-  decltype(&PMPI_File_close) close_in_library = nullptr;
   std::mutex mutex;
   std::unordered_map<MPI_File, std::unique_ptr<File>> files;
 };
@@ -33,16 +32,34 @@ bool can_open_alone_with(MPI_Info info) {
 #endif
 }
 
-// The handle inherits the error handler of MPI_FILE_NULL.
-int create_handle(MPI_File* handle, MPI_Info info = MPI_INFO_NULL) {
+// Returns a communicator of this rank alone. The sessions model has no MPI_COMM_SELF.
+MPI_Comm make_self_communicator(MPI_Comm parent) {
+  int is_world_model = 0;
+  PMPI_Initialized(&is_world_model);
+  int is_finalized = 0;
+  PMPI_Finalized(&is_finalized);
+  if (is_world_model != 0 && is_finalized == 0) return MPI_COMM_SELF;
+  int rank = 0;
+  PMPI_Comm_rank(parent, &rank);
+  MPI_Comm communicator = MPI_COMM_NULL;
+  PMPI_Comm_split(parent, rank, 0, &communicator);
+  return communicator;
+}
+
+void close_handle(MPI_File* handle) { LDFS_LIBRARY_FUNCTION(PMPI_File_close)(handle); }
+
+// Collective. The handle inherits the error handler of MPI_FILE_NULL.
+int create_handle(MPI_Comm communicator, MPI_File* handle, MPI_Info info = MPI_INFO_NULL) {
   // MPICH 4.0 releases a reference to that handler at close, without having taken one.
   MPI_Errhandler retained_handler = MPI_ERRHANDLER_NULL;
   PMPI_File_get_errhandler(MPI_FILE_NULL, &retained_handler);
   const FileDescriptor memory(memfd_create("ldfs-mpi-file", MFD_CLOEXEC));
   const std::string path = "/proc/self/fd/" + std::to_string(memory.get());
   const bool passes_info = can_open_alone_with(info);
-  const int result = table.open_in_library(MPI_COMM_SELF, path.c_str(), MPI_MODE_RDONLY,
-                                           passes_info ? info : MPI_INFO_NULL, handle);
+  MPI_Comm self = make_self_communicator(communicator);
+  const int result = LDFS_LIBRARY_FUNCTION(PMPI_File_open)(
+      self, path.c_str(), MPI_MODE_RDONLY, passes_info ? info : MPI_INFO_NULL, handle);
+  if (self != MPI_COMM_SELF) PMPI_Comm_free(&self);
   if (result == MPI_SUCCESS && !passes_info) PMPI_File_set_info(*handle, info);
   return result;
 }
@@ -54,13 +71,6 @@ bool is_intracommunicator(MPI_Comm communicator) {
 }
 
 }  // namespace
-
-void initialize_file_table(void* mpi_library) {
-  table.open_in_library =
-      reinterpret_cast<decltype(&PMPI_File_open)>(dlsym(mpi_library, "PMPI_File_open"));
-  table.close_in_library =
-      reinterpret_cast<decltype(&PMPI_File_close)>(dlsym(mpi_library, "PMPI_File_close"));
-}
 
 File* find_file(MPI_File handle) {
   const std::scoped_lock lock(table.mutex);
@@ -76,19 +86,21 @@ int open_file(MPI_Comm communicator, const char* name, int access_mode, MPI_Info
     if (!name || !handle || !is_intracommunicator(communicator)) return;
     opened = open_collectively(communicator, name, access_mode);
     if (!opened) return;
-    opened->communicator->run_collectively(
-        [&] { check_condition(create_handle(&new_handle, info) == MPI_SUCCESS, MPI_ERR_IO); });
+    opened->communicator->run_collectively([&] {
+      check_condition(create_handle(communicator, &new_handle, info) == MPI_SUCCESS, MPI_ERR_IO);
+    });
   });
   if (result != MPI_SUCCESS) {
     // Open MPI aborts if a program calls the handler of MPI_FILE_NULL itself.
-    if (new_handle != MPI_FILE_NULL || create_handle(&new_handle) == MPI_SUCCESS) {
+    if (!opened) create_handle(communicator, &new_handle);
+    if (new_handle != MPI_FILE_NULL) {
       result = report_result(new_handle, name, result);
-      table.close_in_library(&new_handle);
+      close_handle(&new_handle);
     }
     *handle = MPI_FILE_NULL;
     return result;
   }
-  if (!opened) return table.open_in_library(communicator, name, access_mode, info, handle);
+  if (!opened) return preload::kNotOnMount;
 
   const std::scoped_lock lock(table.mutex);
   table.files[new_handle] = std::make_unique<File>(new_handle, std::move(*opened));
@@ -97,13 +109,12 @@ int open_file(MPI_Comm communicator, const char* name, int access_mode, MPI_Info
 }
 
 int close_file(MPI_File* handle) {
-  File* const file = handle ? find_file(*handle) : nullptr;
-  if (!file) return table.close_in_library(handle);
+  File* const file = find_file(*handle);
   const int result = file->run_call([&] { file->close(); });
   std::unique_lock lock(table.mutex);
   const auto entry = table.files.extract(*handle);
   lock.unlock();
-  table.close_in_library(handle);
+  close_handle(handle);
   return result;
 }
 

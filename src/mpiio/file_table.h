@@ -6,15 +6,13 @@
 
 namespace ldfs::mpiio {
 
-// `mpi_library` is a handle of dlopen().
-void initialize_file_table(void* mpi_library);
-
 // Returns null for a file of another file system.
 File* find_file(MPI_File handle);
 
-// MPI_File_open and MPI_File_close, for all file systems.
+// MPI_File_open. Returns preload::kNotOnMount for a file of another file system.
 int open_file(MPI_Comm communicator, const char* name, int access_mode, MPI_Info info,
               MPI_File* handle);
+// MPI_File_close, for a file on a mount.
 int close_file(MPI_File* handle);
 
 }  // namespace ldfs::mpiio

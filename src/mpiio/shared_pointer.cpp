@@ -3,12 +3,29 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "preload/mount_lookup.h"
+
 namespace ldfs::mpiio {
 namespace {
 
 constexpr int kLogFlags = O_RDWR | O_APPEND | O_CLOEXEC | O_NOFOLLOW;
 
 }  // namespace
+
+bool SharedPointer::open_log(bool creates) {
+  if (log_.descriptor.is_open()) return true;
+  // The file itself may be a bind mount, in a directory that other nodes do not share.
+  if (!preload::find_mount_path(log_.path.c_str())) {
+    if (!creates) return false;
+    throw_with_message(MPI_ERR_UNSUPPORTED_OPERATION,
+                       "the shared file pointer needs the file's directory to be on an ldfs mount");
+  }
+  const int descriptor = open(log_.path.c_str(), kLogFlags | (creates ? O_CREAT : 0), 0600);
+  if (descriptor < 0 && errno == ENOENT && !creates) return false;
+  check_system_call(descriptor >= 0, "open of the shared pointer's file");
+  log_.descriptor = FileDescriptor(descriptor);
+  return true;
+}
 
 bool SharedPointer::read_new_entries() {
   std::vector<Entry> entries(4096);
@@ -30,13 +47,7 @@ int64_t SharedPointer::get_position() {
   const std::scoped_lock lock(mutex_);
   check_condition(!is_uncertain_, MPI_ERR_IO);
   if (communicator_.get_rank_count() == 1) return agreed_.position;
-  if (!log_.descriptor.is_open()) {
-    const int descriptor = open(log_.path.c_str(), kLogFlags);
-    if (descriptor < 0 && errno == ENOENT) return known_.position;
-    check_system_call(descriptor >= 0, "open of the shared pointer's file");
-    log_.descriptor = FileDescriptor(descriptor);
-  }
-  read_new_entries();
+  if (open_log(/*creates=*/false)) read_new_entries();
   return known_.position;
 }
 
@@ -46,11 +57,7 @@ int64_t SharedPointer::advance(int64_t length) {
   if (communicator_.get_rank_count() == 1 || length == 0) {
     return std::exchange(agreed_.position, add_checked(agreed_.position, length));
   }
-  if (!log_.descriptor.is_open()) {
-    const int descriptor = open(log_.path.c_str(), kLogFlags | O_CREAT, 0600);
-    check_system_call(descriptor >= 0, "open of the shared pointer's file");
-    log_.descriptor = FileDescriptor(descriptor);
-  }
+  open_log(/*creates=*/true);
   is_uncertain_ = true;
   const Entry entry{communicator_.get_rank(), length};
   check_system_call(write(log_.descriptor.get(), &entry, sizeof(entry)) == sizeof(entry),

@@ -45,6 +45,8 @@ class SharedPointer {
     int64_t position = 0;
   };
 
+  // Returns false if the log does not exist.
+  bool open_log(bool creates);
   // Reads the entries after `known_`, up to this rank's or the end. Returns whether it met this
   // rank's.
   bool read_new_entries();

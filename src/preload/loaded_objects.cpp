@@ -63,9 +63,31 @@ void* open_hidden_library(const char* symbol, const void* caller) {
   return dlopen(get_object_name(address), RTLD_LAZY | RTLD_NOLOAD);
 }
 
-bool defines_symbol(const void* address, const char* symbol) {
+void* find_symbol_beside(const void* address, const char* symbol) {
   const char* const name = get_object_name(address);
-  return name != nullptr && get_object_name(find_symbol(name, symbol)) == name;
+  void* const symbol_address = find_symbol(name, symbol);
+  return get_object_name(symbol_address) == name ? symbol_address : nullptr;
+}
+
+bool defines_symbol(const void* address, const char* symbol) {
+  return find_symbol_beside(address, symbol) != nullptr;
+}
+
+bool imports_symbol(const void* address, const char* symbol) {
+  Dl_info object{};
+  link_map* map = nullptr;
+  if (dladdr1(address, &object, reinterpret_cast<void**>(&map), RTLD_DL_LINKMAP) == 0) return false;
+  ElfW(Addr) names_address = 0;
+  size_t names_size = 0;
+  for (const ElfW(Dyn)* entry = map->l_ld; entry->d_tag != DT_NULL; ++entry) {
+    if (entry->d_tag == DT_STRTAB) names_address = entry->d_un.d_ptr;
+    if (entry->d_tag == DT_STRSZ) names_size = entry->d_un.d_val;
+  }
+  // The loader does not relocate a read-only dynamic section.
+  if (names_address < map->l_addr) names_address += map->l_addr;
+  return memmem(reinterpret_cast<void*>(names_address), names_size, symbol,
+                std::strlen(symbol) + 1) != nullptr &&
+         !defines_symbol(address, symbol);
 }
 
 bool has_constant(const void* address, std::string_view text) {

@@ -12,7 +12,13 @@ void* open_hidden_library(const char* symbol, const void* caller);
 // Whether the library that holds `address` exports `symbol`.
 bool defines_symbol(const void* address, const char* symbol);
 
+// Whether the library that holds `address` refers to `symbol` without defining it.
+bool imports_symbol(const void* address, const char* symbol);
+
+// Returns the address of `symbol` in the library that holds `address`, or null.
+void* find_symbol_beside(const void* address, const char* symbol);
+
 // Whether the program or library that holds `address` has `text` among its constants.
-bool has_constant(const void* address, std::string_view text);
+[[gnu::visibility("default")]] bool has_constant(const void* address, std::string_view text);
 
 }  // namespace ldfs::preload

@@ -29,11 +29,14 @@ namespace ldfs::preload {
 // Relative to the installation prefix.
 inline constexpr const char* kFallbackHintsPath = "share/ldfs/romio-hints";
 
+// The result of a backend's "open" for a file that the MPI library must open.
+inline constexpr int kNotOnMount = -1;
+
 struct MpiBackend {
   // Returns the backend's object for an MPI_File, or null for a file of another file system.
   void* (*find_file)(void* handle);
-  // Returns the implementation of MPI_File_NAME. Except for "open" and "close", which serve all
-  // file systems, it takes the result of `find_file` in place of the MPI_File.
+  // Returns the implementation of MPI_File_NAME. If its first parameter is an MPI_File, it
+  // takes the result of `find_file` instead.
   void* (*find_function)(const char* name);
 };
 

@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include <atomic>
+#include <tuple>
 
 #include "preload/fatal_error.h"
 #include "preload/loaded_objects.h"
@@ -15,10 +16,22 @@ namespace {
 
 using MpiFunction = int (*)(void*, void*, void*, void*, void*, void*);
 
+// One of the names of a function.
+struct MpiSymbol {
+  const char* name;
+  // Serves the same call without a profiler. Null for that function's own symbol.
+  MpiFunction direct_function = nullptr;
+  std::atomic<bool> is_resolved = false;
+  std::atomic<MpiFunction> profiler_function = nullptr;  // Passes every call back to this library.
+  std::atomic<MpiFunction> next_function = nullptr;      // For calls that do not concern ldfs.
+  std::atomic<MpiFunction> backend_function = nullptr;
+};
+
 struct MpiCall {
-  const char* symbol;  // PMPI_File_NAME
-  std::atomic<void*> library_function = nullptr;
-  std::atomic<void*> backend_function = nullptr;
+  MpiSymbol& symbol;
+  std::array<void*, 6> arguments;
+
+  int run(MpiFunction function) const { return std::apply(function, arguments); }
 };
 
 pthread_once_t load_flag = PTHREAD_ONCE_INIT;
@@ -76,52 +89,113 @@ bool has_backend() {
   return backend.find_file != nullptr;
 }
 
-MpiFunction get_function(MpiCall& call, bool is_for_backend) {
-  std::atomic<void*>& function = is_for_backend ? call.backend_function : call.library_function;
-  if (!function) {
-    function = is_for_backend ? backend.find_function(call.symbol + std::strlen("PMPI_File_"))
-                              : dlsym(mpi_library, call.symbol);
-    if (!function) function = dlsym(mpi_library, call.symbol + std::strlen("P"));
-    if (!function) exit_with_error("the MPI library does not define %s", call.symbol);
+// Whether `function` is a wrapper in a linked profiler, whose own call arrives in this library.
+bool connect_profiler(const MpiSymbol& symbol, const void* function) {
+  std::array<char, 64> buffer;
+  constexpr std::string_view kDarshanPrefix = "__real_";
+  std::snprintf(buffer.data(), buffer.size(), "%sP%s", kDarshanPrefix.data(),
+                std::strchr(symbol.name, 'M'));
+  // Darshan defines both names, and finds the MPI library with dlsym() unless this variable is set.
+  if (void* const variable = find_symbol_beside(function, buffer.data())) {
+    *static_cast<MpiFunction*>(variable) = symbol.direct_function;
+    return true;
   }
-  return reinterpret_cast<MpiFunction>(function.load());
+  return imports_symbol(function, &buffer[kDarshanPrefix.size()]);
 }
 
-// Each of these selects the function for a call from its first two arguments.
+void* find_next_function(const char* name) {
+  void* const library = open_hidden_library(name, nullptr);
+  return library ? dlsym(library, name) : nullptr;
+}
 
-MpiFunction route_open(MpiCall& call, void* /*communicator*/, void* name) {
-  const auto* const path = static_cast<const char*>(name);
+void resolve_symbol(MpiSymbol& symbol) {
+  void* function = nullptr;
+  if (symbol.direct_function) {
+    function = find_next_function(symbol.name);
+    // Stub libraries lack the PMPI names.
+    if (!function) function = find_next_function(std::strchr(symbol.name, 'M'));
+    if (function && connect_profiler(symbol, function)) {
+      symbol.profiler_function = reinterpret_cast<MpiFunction>(function);
+    }
+  } else {
+    has_backend();
+    function = dlsym(mpi_library, symbol.name);
+  }
+  symbol.next_function = reinterpret_cast<MpiFunction>(function);
+  symbol.is_resolved = true;
+}
+
+int run_in_library(const MpiCall& call) {
+  const MpiFunction function = call.symbol.next_function;
+  if (!function) exit_with_error("the MPI library does not define %s", call.symbol.name);
+  return call.run(function);
+}
+
+int run_in_backend(const MpiCall& call) {
+  std::atomic<MpiFunction>& function = call.symbol.backend_function;
+  if (!function) {
+    const char* const name = std::strchr(call.symbol.name, '_') + std::strlen("_File_");
+    function = reinterpret_cast<MpiFunction>(backend.find_function(name));
+  }
+  return call.run(function);
+}
+
+// Each of these runs a call in the backend or in the MPI library.
+
+int route_open(MpiCall& call) {
+  if (has_backend()) {
+    const int result = run_in_backend(call);
+    return result == kNotOnMount ? run_in_library(call) : result;
+  }
+  const auto* const path = static_cast<const char*>(call.arguments[1]);
   // Without the ABI, there is no way to return an error class or a null handle.
-  if (!has_backend() && path != nullptr && find_mount_path(remove_driver_prefix(path))) {
+  if (path != nullptr && find_mount_path(remove_driver_prefix(path))) {
     exit_with_error("MPI_File_open of %s is not supported: %s", path, load_error.data());
   }
-  return get_function(call, has_backend());
+  return run_in_library(call);
 }
 
-MpiFunction route_close(MpiCall& call, void* /*handle*/, void* /*unused*/) {
-  return get_function(call, has_backend());
+int route_close(MpiCall& call) {
+  auto* const handle = static_cast<void**>(call.arguments[0]);
+  const bool is_on_mount =
+      has_backend() && handle != nullptr && backend.find_file(*handle) != nullptr;
+  return is_on_mount ? run_in_backend(call) : run_in_library(call);
 }
 
-MpiFunction route_by_handle(MpiCall& call, void*& handle, void* /*argument*/) {
-  void* const file = has_backend() ? backend.find_file(handle) : nullptr;
-  if (file) handle = file;
-  return get_function(call, file != nullptr);
+int route_to_backend(MpiCall& call) {
+  return has_backend() ? run_in_backend(call) : run_in_library(call);
+}
+
+int route_by_handle(MpiCall& call) {
+  void* const file = has_backend() ? backend.find_file(call.arguments[0]) : nullptr;
+  if (!file) return run_in_library(call);
+  call.arguments[0] = file;
+  return run_in_backend(call);
+}
+
+int run_call(MpiCall call, int (*route)(MpiCall&)) {
+  if (!call.symbol.is_resolved) resolve_symbol(call.symbol);
+  const MpiFunction profiler_function = call.symbol.profiler_function;
+  return profiler_function ? call.run(profiler_function) : route(call);
 }
 
 }  // namespace
 }  // namespace ldfs::preload
 
-// Fortran bindings and profilers call the PMPI names.
-#define LDFS_DEFINE_ROUTED_CALL(name, route)                                              \
-  int PMPI_File_##name(void* first, void* second, void* third, void* fourth, void* fifth, \
-                       void* sixth) {                                                     \
-    static constinit ldfs::preload::MpiCall call{"PMPI_File_" #name};                     \
-    const auto function = ldfs::preload::route(call, first, second);                      \
-    return function(first, second, third, fourth, fifth, sixth);                          \
-  }                                                                                       \
-  [[gnu::alias("PMPI_File_" #name)]] decltype(PMPI_File_##name) MPI_File_##name;
+#define LDFS_DEFINE_FUNCTION(function, route, ...)                                               \
+  int function(void* first, void* second, void* third, void* fourth, void* fifth, void* sixth) { \
+    using namespace ldfs::preload;                                                               \
+    static constinit MpiSymbol symbol{__VA_ARGS__};                                              \
+    return run_call({symbol, {first, second, third, fourth, fifth, sixth}}, route);              \
+  }
 
-#define LDFS_DEFINE_CALL(name) LDFS_DEFINE_ROUTED_CALL(name, route_by_handle)
+// Fortran bindings and profilers call the PMPI names.
+#define LDFS_DEFINE_NAMES(name, route)                                           \
+  static LDFS_DEFINE_FUNCTION(run_direct_##name, route, "PMPI_" #name)           \
+      LDFS_DEFINE_FUNCTION(PMPI_##name, route, "PMPI_" #name, run_direct_##name) \
+          LDFS_DEFINE_FUNCTION(MPI_##name, route, "MPI_" #name, run_direct_##name)
+
+#define LDFS_DEFINE_CALL(name) LDFS_DEFINE_NAMES(File_##name, route_by_handle)
 
 #define LDFS_DEFINE_COUNTED_CALL(name) LDFS_DEFINE_CALL(name) LDFS_DEFINE_CALL(name##_c)
 
@@ -145,8 +219,9 @@ MpiFunction route_by_handle(MpiCall& call, void*& handle, void* /*argument*/) {
 
 #pragma GCC visibility push(default)
 extern "C" {
-LDFS_DEFINE_ROUTED_CALL(open, route_open)
-LDFS_DEFINE_ROUTED_CALL(close, route_close)
+LDFS_DEFINE_NAMES(File_open, route_open)
+LDFS_DEFINE_NAMES(File_close, route_close)
+LDFS_DEFINE_NAMES(File_create_errhandler, route_to_backend)
 LDFS_FOR_EACH_MPI_CONTROL_CALL(LDFS_DEFINE_CALL)
 LDFS_DEFINE_DATA_CALLS(read)
 LDFS_DEFINE_DATA_CALLS(write)

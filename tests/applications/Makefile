@@ -1,9 +1,17 @@
-# Usage: make MPI=mpich|openmpi [BUILD_DIRECTORY=...]
+# Usage: make MPI=mpich|openmpi|openmpi5 [OPENMPI5_PREFIX=...] [BUILD_DIRECTORY=...]
 # Programs that know nothing of ldfs. The system tests build them and run them on mounts.
 MPI ?= mpich
 BUILD_DIRECTORY ?= build/$(MPI)
 CFLAGS ?= -O2 -Wall -Wextra
 FFLAGS ?= -O2 -Wall
+
+ifeq ($(MPI),openmpi5)
+MPICC := OMPI_CC=gcc $(OPENMPI5_PREFIX)/bin/mpicc
+MPIF90 := OMPI_FC=gfortran $(OPENMPI5_PREFIX)/bin/mpif90
+else
+MPICC := mpicc.$(MPI)
+MPIF90 := mpif90.$(MPI)
+endif
 
 CASES := mpiio hdf5 netcdf stdio fortran
 # Debian builds PnetCDF against Open MPI only.
@@ -19,20 +27,30 @@ pnetcdf_FLAGS = -lpnetcdf
 all: $(CASES:%=$(BUILD_DIRECTORY)/%_checkpoint) $(BUILD_DIRECTORY)/asynchronous_io
 
 $(BUILD_DIRECTORY)/%_checkpoint: %_checkpoint.c checkpoint.h checkpoint_mpi.h | $(BUILD_DIRECTORY)
-	mpicc.$(MPI) $(CFLAGS) -o $@ $< $($*_FLAGS)
+	$(MPICC) $(CFLAGS) -o $@ $< $($*_FLAGS)
 
 $(BUILD_DIRECTORY)/fortran_checkpoint: fortran_checkpoint.f90 | $(BUILD_DIRECTORY)
-	mpif90.$(MPI) $(FFLAGS) -o $@ $<
+	$(MPIF90) $(FFLAGS) -o $@ $<
 
-$(BUILD_DIRECTORY)/mpiio_property: random_datatype.h
-$(BUILD_DIRECTORY)/mpiio_property $(BUILD_DIRECTORY)/mpiio_semantics: \
-    $(BUILD_DIRECTORY)/%: %.c | $(BUILD_DIRECTORY)
-	mpicc.$(MPI) $(CFLAGS) -o $@ $<
+$(BUILD_DIRECTORY)/mpiio_%: mpiio_%.c mpiio_cases.h random_datatype.h | $(BUILD_DIRECTORY)
+	$(MPICC) $(CFLAGS) -o $@ $<
+
+profiler_darshan_FLAGS = -DLIKE_DARSHAN
+profiler_opaque_FLAGS = -DOPAQUE
+$(BUILD_DIRECTORY)/profiler_%: mpiio_semantics.c mpiio_cases.h mpiio_profiler.c | $(BUILD_DIRECTORY)
+	$(MPICC) $(CFLAGS) $($(@F)_FLAGS) -shared -fPIC -o $@.so mpiio_profiler.c
+	$(MPICC) $(CFLAGS) -o $@ $< $(abspath $@.so)
+
+hdf5_partial_read_shared_FLAGS = $(hdf5_FLAGS)
+hdf5_partial_read_static_FLAGS = $(patsubst -lhdf5,-l:libhdf5.a,$(hdf5_FLAGS)) \
+    -lcurl -lcrypto -lsz -lz -lm -s
+$(BUILD_DIRECTORY)/hdf5_partial_read_%: hdf5_partial_read.c | $(BUILD_DIRECTORY)
+	$(MPICC) $(CFLAGS) -o $@ $< $($(@F)_FLAGS)
 
 fortran_mpiio_f08_FLAGS = -DUSE_MPI_F08
 $(BUILD_DIRECTORY)/fortran_mpiio $(BUILD_DIRECTORY)/fortran_mpiio_f08: fortran_mpiio.F90 \
     | $(BUILD_DIRECTORY)
-	mpif90.$(MPI) $(FFLAGS) $($(@F)_FLAGS) -o $@ $<
+	$(MPIF90) $(FFLAGS) $($(@F)_FLAGS) -o $@ $<
 
 static_runtime_FLAGS = -static-libgfortran -s
 static_FLAGS = -static

@@ -1,77 +1,9 @@
 // Usage: mpiio_semantics CASE PATH...
-// Checks what MPI-IO calls return on four or more ranks, of which rank r uses PATH r modulo their
-// count. main() lists the cases.
-#include <fcntl.h>
-#include <mpi.h>
-#include <stdbool.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
+// Checks what MPI-IO calls return. main() lists the cases.
+#include <pthread.h>
 #include <sys/resource.h>
-#include <unistd.h>
 
-#define EXPECT(condition) check_condition(condition, #condition, __LINE__)
-#define EXPECT_CLASS(call, expected_class) EXPECT(get_error_class(call) == (expected_class))
-#define CHECK(call) EXPECT_CLASS(call, MPI_SUCCESS)
-
-static int rank, rank_count;
-static const char* path;
-
-static void check_condition(bool condition, const char* text, int line) {
-  if (condition) return;
-  fprintf(stderr, "rank %d, line %d: %s failed\n", rank, line, text);
-  MPI_Abort(MPI_COMM_WORLD, 1);
-}
-
-static int get_error_class(int error_code) {
-  int error_class;
-  MPI_Error_class(error_code, &error_class);
-  return error_class;
-}
-
-static int try_open(int access_mode, MPI_File* file) {
-  return MPI_File_open(MPI_COMM_WORLD, path, access_mode, MPI_INFO_NULL, file);
-}
-
-static MPI_File create_file(int access_mode) {
-  MPI_File file;
-  CHECK(try_open(access_mode | MPI_MODE_CREATE | MPI_MODE_DELETE_ON_CLOSE, &file));
-  return file;
-}
-
-static MPI_Offset get_size(MPI_File file) {
-  MPI_Offset size;
-  CHECK(MPI_File_get_size(file, &size));
-  return size;
-}
-
-static void set_interleaved_view(MPI_File file, MPI_Offset displacement, MPI_Datatype element) {
-  int size;
-  MPI_Type_size(element, &size);
-  MPI_Datatype type;
-  MPI_Type_create_resized(element, 0, rank_count * size, &type);
-  MPI_Type_commit(&type);
-  CHECK(
-      MPI_File_set_view(file, displacement + rank * size, element, type, "native", MPI_INFO_NULL));
-  MPI_Type_free(&type);
-}
-
-// Returns the descriptor whose path contains `text`, or -1.
-static int find_descriptor(const char* text) {
-  for (int descriptor = 0; descriptor < 1000; descriptor++) {
-    char link_path[32], target[4096] = "";
-    sprintf(link_path, "/proc/self/fd/%d", descriptor);
-    if (readlink(link_path, target, sizeof(target) - 1) > 0 && strstr(target, text))
-      return descriptor;
-  }
-  return -1;
-}
-
-static int handler_call_count;
-
-static void count_handler_call(MPI_File* file, int* error_code, ...) {
-  handler_call_count += file && *error_code != MPI_SUCCESS;
-}
+#include "mpiio_cases.h"
 
 static void check_open(void) {
   MPI_Errhandler handler;
@@ -213,25 +145,141 @@ static void check_memory_limit(void) {
   CHECK(MPI_File_close(&file));
 }
 
-int main(int argc, char** argv) {
-  const struct {
-    const char* name;
-    void (*check)(void);
-  } cases[] = {{"open", check_open},
-               {"failure_of_one_rank", check_failure_of_one_rank},
-               {"outage", check_outage},
-               {"refusals", check_refusals},
-               {"pass_through", check_pass_through},
-               {"shared_pointer", check_shared_pointer},
-               {"memory_limit", check_memory_limit}};
-  for (size_t index = 0; argc > 2 && index < sizeof(cases) / sizeof(cases[0]); index++) {
-    if (strcmp(argv[1], cases[index].name) != 0) continue;
-    MPI_Init(NULL, NULL);
-    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
-    path = argv[2 + rank % (argc - 2)];
-    cases[index].check();
-    return MPI_Finalize();
+// The directory of `path` is local to the node, and `path` is a link to a file on a mount.
+static void check_shared_pointer_through_link(void) {
+  MPI_File file;
+  CHECK(try_open(MPI_MODE_CREATE | MPI_MODE_RDWR, &file));
+  for (int index = 0; index < 20; index++) {
+    CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
   }
-  return 64;
+  MPI_Barrier(MPI_COMM_WORLD);
+  EXPECT(get_size(file) == rank_count * 20 * 4);
+  CHECK(MPI_File_close(&file));
+}
+
+// A write of one `type` from the middle of an array stores the bytes of MPI_Pack, or fails.
+static int compare_with_pack(MPI_File file, MPI_Datatype type) {
+  unsigned char bytes[200], expected[100], actual[100];
+  for (int index = 0; index < 200; index++) bytes[index] = index;
+  MPI_Type_commit(&type);
+  int size = 0, count;
+  MPI_Pack(bytes + 100, 1, type, expected, sizeof(expected), &size, MPI_COMM_SELF);
+  MPI_Status status;
+  const int result = MPI_File_write_at(file, rank * 100, bytes + 100, 1, type, &status);
+  MPI_Type_free(&type);
+  if (result != MPI_SUCCESS) return result;
+  MPI_Get_count(&status, MPI_BYTE, &count);
+  CHECK(MPI_File_read_at(file, rank * 100, actual, size, MPI_BYTE, &status));
+  EXPECT(count == size && memcmp(actual, expected, size) == 0);
+  return MPI_SUCCESS;
+}
+
+static void check_library_datatypes(void) {
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  MPI_Datatype type;
+  // MPICH refuses an undistributed dimension on several processes.
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+  for (int index = 0; index < 4; index++) {
+    int distributions[] = {MPI_DISTRIBUTE_BLOCK, MPI_DISTRIBUTE_BLOCK};
+    distributions[index % 2] = MPI_DISTRIBUTE_NONE;
+    const int lengths[] = {MPI_DISTRIBUTE_DFLT_DARG, MPI_DISTRIBUTE_DFLT_DARG};
+    if (MPI_Type_create_darray(4, rank % 4, 2, (int[]){6, 4}, distributions, lengths, (int[]){2, 2},
+                               index < 2 ? MPI_ORDER_C : MPI_ORDER_FORTRAN, MPI_INT,
+                               &type) == MPI_SUCCESS) {
+      CHECK(compare_with_pack(file, type));
+    }
+  }
+  // Open MPI takes a stride of -1 byte for the default one.
+  MPI_Type_create_hvector(5, 1, -1, MPI_BYTE, &type);
+  const int error_class = get_error_class(compare_with_pack(file, type));
+  EXPECT(error_class == MPI_SUCCESS || error_class == MPI_ERR_TYPE);
+  CHECK(MPI_File_close(&file));
+}
+
+static void clear_error(MPI_File* file, int* error_code, ...) {
+  if (file) *error_code = MPI_SUCCESS;
+}
+
+static void check_handler_result(void) {
+  MPI_Errhandler handler;
+  MPI_File_create_errhandler(clear_error, &handler);
+  MPI_File_set_errhandler(MPI_FILE_NULL, handler);
+  MPI_File file;
+  CHECK(try_open(MPI_MODE_RDONLY, &file));
+  file = create_file(MPI_MODE_WRONLY);
+  CHECK(MPI_File_read(file, &handler_call_count, 1, MPI_INT, MPI_STATUS_IGNORE));
+  CHECK(MPI_File_close(&file));
+}
+
+// MPICH has 2,048 communicators. HDF5 opens each file on a duplicate of its own.
+static void check_many_files(void) {
+  enum { FILE_COUNT = 700 };
+  static MPI_File files[FILE_COUNT];
+  static MPI_Comm communicators[FILE_COUNT];
+  for (int index = 0; index < FILE_COUNT; index++) {
+    MPI_Comm_dup(MPI_COMM_SELF, &communicators[index]);
+    CHECK(MPI_File_open(communicators[index], path, MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL,
+                        &files[index]));
+  }
+  for (int index = 0; index < FILE_COUNT; index++) {
+    CHECK(MPI_File_close(&files[index]));
+    MPI_Comm_free(&communicators[index]);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  EXPECT(rank > 0 || unlink(path) == 0);
+}
+
+static void* use_own_files(void* communicator) {
+  enum { COUNT = 100 };
+  const int number = MPI_Comm_c2f(*(MPI_Comm*)communicator);
+  char name[4096];
+  MPI_Comm_get_name(*(MPI_Comm*)communicator, name + sprintf(name, "%s", path), &(int){0});
+  for (int round = 0; round < 3; round++) {
+    MPI_File file;
+    CHECK(MPI_File_open(*(MPI_Comm*)communicator, name,
+                        MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL,
+                        &file));
+    int values[COUNT], read_values[COUNT];
+    for (int index = 0; index < COUNT; index++) values[index] = number + index * rank_count + rank;
+    CHECK(MPI_File_write_ordered(file, values, rank + 1, MPI_INT, MPI_STATUS_IGNORE));
+    EXPECT(get_size(file) >= rank_count * (rank_count + 1) * 2);
+    set_interleaved_view(file, 0, MPI_INT);
+    CHECK(MPI_File_write_at_all(file, 0, values, COUNT, MPI_INT, MPI_STATUS_IGNORE));
+    CHECK(MPI_File_read_at_all(file, 0, read_values, COUNT, MPI_INT, MPI_STATUS_IGNORE));
+    EXPECT(memcmp(values, read_values, sizeof(values)) == 0);
+    CHECK(MPI_File_close(&file));
+  }
+  return NULL;
+}
+
+// The files of congruent communicators share one duplicate.
+static void check_threads(void) {
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  MPI_Comm communicators[2];
+  pthread_t threads[2];
+  for (int index = 0; index < 2; index++) {
+    MPI_Comm_dup(MPI_COMM_WORLD, &communicators[index]);
+    MPI_Comm_set_name(communicators[index], index ? "-1" : "-0");
+    pthread_create(&threads[index], NULL, use_own_files, &communicators[index]);
+  }
+  CHECK(MPI_File_close(&file));
+  for (int index = 0; index < 2; index++) pthread_join(threads[index], NULL);
+}
+
+int main(int argc, char** argv) {
+  const Case cases[] = {{"open", check_open, MPI_THREAD_SINGLE},
+                        {"failure_of_one_rank", check_failure_of_one_rank, MPI_THREAD_SINGLE},
+                        {"outage", check_outage, MPI_THREAD_SINGLE},
+                        {"refusals", check_refusals, MPI_THREAD_SINGLE},
+                        {"pass_through", check_pass_through, MPI_THREAD_SINGLE},
+                        {"shared_pointer", check_shared_pointer, MPI_THREAD_SINGLE},
+                        {"link", check_shared_pointer_through_link, MPI_THREAD_SINGLE},
+                        {"memory_limit", check_memory_limit, MPI_THREAD_SINGLE},
+                        {"library_datatypes", check_library_datatypes, MPI_THREAD_SINGLE},
+                        {"handler_result", check_handler_result, MPI_THREAD_SINGLE},
+                        {"many_files", check_many_files, MPI_THREAD_SINGLE},
+                        {"threads", check_threads, MPI_THREAD_MULTIPLE},
+                        {0}};
+  return run_case(cases, argc, argv);
 }

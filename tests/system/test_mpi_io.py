@@ -4,16 +4,21 @@ import array
 import fcntl
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from harness.mount import APPLICATION_DIRECTORY, build_application
-from harness.mpi import LAUNCHERS, LDFS_RUN, make_launcher
+from harness.mpi import LAUNCHERS, LDFS_RUN, OPENMPI5_PREFIX, make_launcher
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
 GET_OPEN_GRANT = 0x8200D76E  # kGetOpenGrant of src/preload/protocol.h
 
-for_each_mpi = pytest.mark.parametrize("mpi", LAUNCHERS)
+needs_openmpi5 = pytest.mark.skipif(
+    not Path(OPENMPI5_PREFIX, "bin/mpiexec").exists(), reason="OPENMPI5_PREFIX has no Open MPI"
+)
+OPENMPI5 = pytest.param("openmpi5", marks=needs_openmpi5)
+for_each_mpi = pytest.mark.parametrize("mpi", [*LAUNCHERS, OPENMPI5])
 
 
 def run_ranks(mpi, *command, **variables):
@@ -31,12 +36,12 @@ def run_ranks(mpi, *command, **variables):
     return result.stderr
 
 
-def check_semantics(mpi, case, directories, **variables):
+def check_semantics(mpi, case, directories, program="mpiio_semantics", **variables):
     paths = [f"{directory}/file" for directory in directories]
-    return run_ranks(mpi, build_application("mpiio_semantics", mpi), case, *paths, **variables)
+    return run_ranks(mpi, build_application(program, mpi), case, *paths, **variables)
 
 
-@pytest.mark.parametrize(("mpi", "first_seed"), [("mpich", 0), ("openmpi", 1000)])
+@pytest.mark.parametrize(("mpi", "first_seed"), [("mpich", 0), ("openmpi", 1000), pytest.param("openmpi5", 2000, marks=needs_openmpi5)])
 def test_random_calls_match_a_model(mounts, mpi, first_seed):
     paths = [mount / "file" for mount in mounts]
     run_ranks(mpi, build_application("mpiio_property", mpi), str(first_seed), "25", *paths)
@@ -52,6 +57,67 @@ def test_results_and_errors(mounts, mpi):
     assert "atomic mode is not supported" in messages
     assert '"external32" is not supported' in messages
     assert not list(mounts[0].iterdir())
+
+
+@for_each_mpi
+@pytest.mark.parametrize("case", ["library_datatypes", "handler_result", "threads"])
+def test_calls_behave_as_in_the_library(mounts, mpi, case):
+    check_semantics(mpi, case, mounts)
+
+
+def test_a_file_takes_one_communicator(mounts):
+    check_semantics("mpich", "many_files", mounts)
+
+
+@needs_openmpi5
+def test_sessions_model(mounts):
+    run_ranks("openmpi5", build_application("mpiio_session", "openmpi5"), mounts[0] / "file")
+    assert array.array("i", (mounts[1] / "file").read_bytes()).tolist() == [0, 1, 2, 3]
+
+
+def test_shared_pointer_through_links(mounts, tmp_path):
+    (mounts[0] / "directory").mkdir()
+    (mounts[0] / "link").symlink_to("directory/file")
+    targets = [mounts[0] / "link", mounts[1] / "link", mounts[1] / "directory/file"]
+    directories = [tmp_path / f"node-{index}" for index in range(len(targets))]
+    for directory, target in zip(directories, targets, strict=True):
+        directory.mkdir()
+        (directory / "file").symlink_to(target)
+    check_semantics("mpich", "link", directories)
+    assert os.listdir(mounts[0] / "directory") == ["file"]
+
+
+@pytest.mark.parametrize("mpi", LAUNCHERS)
+@pytest.mark.parametrize("linkage", ["shared", "static"])
+def test_hdf5_read_past_the_end_of_the_file(mounts, mpi, linkage):
+    run_ranks(mpi, build_application(f"hdf5_partial_read_{linkage}", mpi), mounts[0] / "file")
+
+
+@pytest.mark.parametrize(("kind", "mount_call_count"), [("pmpi", 4), ("darshan", 4), ("opaque", 0)])
+def test_linked_profiler_receives_calls(mounts, tmp_path, kind, mount_call_count):
+    program = f"profiler_{kind}"
+    messages = check_semantics("mpich", "pass_through", [tmp_path], program)
+    assert messages.count("profiled MPI_File_close") == 4
+    messages = check_semantics("mpich", "refusals", mounts, program)
+    assert messages.count("profiled MPI_File_close") == mount_call_count
+    assert not list(mounts[0].iterdir())  # Only the close of ldfs deletes the file.
+
+
+@for_each_mpi
+def test_job_with_only_some_ranks_under_ldfs_run_names_the_cause(tmp_path, mpi):
+    command = [build_application("mpiio_semantics", mpi), "pass_through", tmp_path / "file"]
+    log_path = tmp_path / "log"
+    with log_path.open("w") as log:
+        job = subprocess.Popen(
+            [*make_launcher(mpi, 1), *command, ":", "-n", "1", *LDFS_RUN, *command],
+            stdin=subprocess.DEVNULL,
+            stderr=log,
+        )
+    try:
+        wait_until(lambda: "under `ldfs run`" in log_path.read_text(), "a rank has warned")
+    finally:
+        job.terminate()
+        job.wait()
 
 
 @for_each_mpi

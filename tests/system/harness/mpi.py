@@ -1,8 +1,12 @@
 """Commands that start MPI programs on this host."""
 
-from harness.build import LDFS_PROGRAM
+import os
+
+from harness.build import LDFS_PROGRAM, REPOSITORY_ROOT
 
 LDFS_RUN = [str(LDFS_PROGRAM), "run", "--"]
+# scripts/test.sh installs it. The Makefile of tests/applications reads the variable too.
+OPENMPI5_PREFIX = os.environ.setdefault("OPENMPI5_PREFIX", str(REPOSITORY_ROOT / "build/openmpi5"))
 # The ranks communicate through shared memory and loopback only.
 LAUNCHERS = {
     "mpich": "mpiexec.mpich -hosts 127.0.0.1 -iface lo -genv UCX_TLS self,sm",
@@ -10,6 +14,13 @@ LAUNCHERS = {
     " --mca pml ob1 --mca btl self,vader --mca oob_tcp_if_include lo",
 }
 
+# Without HDF5, netCDF or mpi4py.
+ALL_LAUNCHERS = {
+    **LAUNCHERS,
+    "openmpi5": f"{OPENMPI5_PREFIX}/bin/mpiexec --oversubscribe --allow-run-as-root --bind-to none"
+    " --mca pml ob1 --mca btl self,sm",
+}
+
 
 def make_launcher(mpi: str, rank_count: int = 4) -> list[str]:
-    return [*LAUNCHERS[mpi].split(), "-n", str(rank_count)]
+    return [*ALL_LAUNCHERS[mpi].split(), "-n", str(rank_count)]
