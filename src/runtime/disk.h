@@ -28,8 +28,9 @@ class File {
   // The result is short only at the end of the file.
   virtual Task<StatusOr<Buffer>> read(uint64_t offset, size_t length) = 0;
   virtual Task<Status> write(uint64_t offset, Buffer data, Durability durability) = 0;
-  // Writes the concatenation of `parts`, of which only the total size must be aligned.
-  virtual Task<Status> write_gathered(uint64_t offset, std::vector<Buffer> parts,
+  // Writes the concatenation of `parts`, of which only the total size must be aligned. The
+  // caller keeps `parts` until the task ends.
+  virtual Task<Status> write_gathered(uint64_t offset, const std::vector<Buffer>& parts,
                                       Durability durability) {
     Buffer data = Buffer::allocate_aligned(get_total_size(parts));
     concatenate_buffers(parts, data.data());
@@ -38,6 +39,8 @@ class File {
   virtual Task<Status> sync() = 0;
   // Reserves space and extends the file to at least `size` bytes (fallocate).
   virtual Task<Status> allocate(uint64_t size) = 0;
+  // Sets the size of the file. A power loss may undo it.
+  virtual Task<Status> truncate(uint64_t size) = 0;
 };
 
 struct FileEntry {

@@ -39,6 +39,10 @@ struct OpenFile {
         size == 0 || TEMP_FAILURE_RETRY(fallocate(descriptor.get(), 0, 0, size)) == 0;
     return is_allocated ? OkStatus() : make_path_error("allocate space for", path);
   }
+
+  Status truncate(uint64_t size) const {
+    return ftruncate(descriptor.get(), size) == 0 ? OkStatus() : make_path_error("truncate", path);
+  }
 };
 
 int get_write_flags(Durability durability) {
@@ -126,12 +130,13 @@ Task<Status> write_all(std::shared_ptr<DiskState> disk, std::shared_ptr<const Op
 }
 
 // For a file that needs no alignment.
-Status write_parts(const OpenFile& file, uint64_t offset, std::span<Buffer> parts,
+Status write_parts(const OpenFile& file, uint64_t offset, std::span<const Buffer> parts,
                    Durability durability) {
   std::vector<iovec> vectors;
   vectors.reserve(parts.size());
-  for (Buffer& part : parts) {
-    if (!part.empty()) vectors.push_back({part.data(), part.size()});
+  for (const Buffer& part : parts) {
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): pwritev2() only reads the bytes.
+    if (!part.empty()) vectors.push_back({const_cast<char*>(part.data()), part.size()});
   }
   for (std::span rest(vectors); !rest.empty();) {
     const ssize_t count = TEMP_FAILURE_RETRY(pwritev2(file.descriptor.get(), rest.data(),
@@ -169,12 +174,11 @@ class PosixFile final : public File {
     return write_all(disk_, file_, offset, std::move(data), durability);
   }
 
-  Task<Status> write_gathered(uint64_t offset, std::vector<Buffer> parts,
+  Task<Status> write_gathered(uint64_t offset, const std::vector<Buffer>& parts,
                               Durability durability) override {
-    if (!disk_->is_in_memory) return File::write_gathered(offset, std::move(parts), durability);
-    return disk_->run_on_loop([=, file = file_, parts = std::move(parts)]() mutable {
-      return write_parts(*file, offset, parts, durability);
-    });
+    if (!disk_->is_in_memory) return File::write_gathered(offset, parts, durability);
+    return disk_->run_on_loop(
+        [=, &parts, file = file_] { return write_parts(*file, offset, parts, durability); });
   }
 
   Task<Status> sync() override {
@@ -183,6 +187,10 @@ class PosixFile final : public File {
 
   Task<Status> allocate(uint64_t size) override {
     return disk_->metadata_workers.run([size, file = file_] { return file->allocate(size); });
+  }
+
+  Task<Status> truncate(uint64_t size) override {
+    return disk_->metadata_workers.run([size, file = file_] { return file->truncate(size); });
   }
 
  private:

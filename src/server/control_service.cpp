@@ -22,6 +22,7 @@ ControlService::ControlService(ServerContext& context, GroupTable& groups)
       sync_finished_(context.runtime.clock) {}
 
 Task<StatusOr<HeartbeatReply>> ControlService::handle(HeartbeatRequest /*request*/) {
+  if (context_.store.is_disk_stalled()) co_return make_error(EIO, "the disk does not answer");
   const TimePoint deadline = context_.now() + kHeartbeatSyncTimeout;
   while (true) {
     auto [reply, unsynced_states] = describe_server();

@@ -62,25 +62,26 @@ class LogStore final : public Store {
  public:
   LogStore(Clock& clock, Disk& disk, StoreOptions options, const SpaceLimits& limits,
            const StoreSnapshot& snapshot, RootFiles root_files, Handlers handlers)
-      : disk_(disk),
-        handlers_(std::move(handlers)),
+      : handlers_(std::move(handlers)),
         root_files_(std::move(root_files)),
         context_(clock, disk, std::move(options), limits, snapshot,
                  {.on_failure = [this] { handle_failure(); },
                   .on_space_change = [this] { handle_space_change(); }}) {}
 
   Task<Status> recover(StoreSnapshot snapshot, std::vector<FileEntry> listing) {
-    LDFS_CO_RETURN_IF_ERROR(co_await root_files_.repair_files(context_.health, snapshot,
-                                                              context_.limits.snapshot_file_bytes));
+    LDFS_CO_RETURN_IF_ERROR(co_await root_files_.repair_files(
+        context_.disk, context_.health, snapshot, context_.limits.snapshot_file_bytes));
     const StatusOr<uint64_t> last_sequence =
         co_await recover_state(context_, groups_, std::move(snapshot), std::move(listing));
     LDFS_CO_RETURN_IF_ERROR(last_sequence.status());
     co_await context_.files.refresh_free_bytes();
+    LDFS_CO_RETURN_IF_ERROR(context_.health.get_status());
     log_ = std::make_unique<LogWriter>(context_, *last_sequence, [this] { handle_durable(); });
     compactor_ = std::make_unique<Compactor>(context_, groups_);
     tasks_.spawn(run_snapshots(context_, groups_, *log_, root_files_));
     tasks_.spawn(maintain_files());
-    tasks_.spawn(monitor_segment_files(context_, disk_, *compactor_));
+    tasks_.spawn(monitor_segment_files(context_, *compactor_));
+    tasks_.spawn(context_.disk.monitor_device());
     tasks_.spawn(expire_applied_entries(context_, groups_));
     tasks_.spawn(limit_applied_table_space(context_, groups_));
     context_.segments.report_change();
@@ -88,6 +89,9 @@ class LogStore final : public Store {
   }
 
   DiskId get_disk_id() const override { return context_.identity.disk_id; }
+
+  Disk& get_disk() override { return context_.disk; }
+  bool is_disk_stalled() const override { return context_.disk.is_stalled(); }
 
   StoreSpace get_space() const override {
     const SegmentTable& segments = context_.segments;
@@ -339,7 +343,6 @@ class LogStore final : public Store {
     }
   }
 
-  Disk& disk_;
   Handlers handlers_;
   RootFiles root_files_;
   StoreContext context_;

@@ -91,7 +91,7 @@ class Store {
   struct Handlers {
     // All records up to this result of append() are durable.
     absl::AnyInvocable<void(uint64_t sequence)> on_durable;
-    // A write or sync failed. Nothing becomes durable afterwards.
+    // A write or sync failed, or the disk is dead or emptied. Nothing becomes durable afterwards.
     absl::AnyInvocable<void(Status)> on_failure;
   };
 
@@ -104,6 +104,10 @@ class Store {
   virtual ~Store() = default;
 
   virtual DiskId get_disk_id() const = 0;
+  // The data directory, for other files than the store's, with the error handling of CheckedDisk.
+  virtual Disk& get_disk() = 0;
+  // Whether the disk has not answered a read for 15 s. This ends with its answer.
+  virtual bool is_disk_stalled() const = 0;
   // Takes constant time.
   virtual StoreSpace get_space() const = 0;
   // The highest cluster map revision that this server has seen.

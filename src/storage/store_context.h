@@ -2,6 +2,7 @@
 
 #include "storage/index/page_cache.h"
 #include "storage/segments/blob_store.h"
+#include "storage/segments/checked_disk.h"
 #include "storage/segments/chunk_cache.h"
 #include "storage/snapshot/snapshot_format.h"
 #include "storage/snapshot/snapshot_schedule.h"
@@ -15,15 +16,16 @@ struct StoreContext {
     Callback on_space_change;
   };
 
-  StoreContext(Clock& event_clock, Disk& disk, StoreOptions store_options,
+  StoreContext(Clock& event_clock, Disk& raw_disk, StoreOptions store_options,
                const SpaceLimits& space_limits, const StoreSnapshot& snapshot, Handlers handlers)
       : clock(event_clock),
         options(std::move(store_options)),
         limits(space_limits),
         identity(snapshot.identity),
-        is_read_ahead_enabled(!disk.is_in_memory()),
+        is_read_ahead_enabled(!raw_disk.is_in_memory()),
         map_revision(snapshot.map_revision),
         health(clock, std::move(handlers.on_failure)),
+        disk(clock, raw_disk, health),
         schedule(clock, options.snapshot_interval, snapshot.generation),
         files(clock, disk, health, options, limits.segment_bytes),
         segments(clock, files, limits, options.capacity_bytes, std::move(handlers.on_space_change)),
@@ -51,6 +53,7 @@ struct StoreContext {
   size_t buffered_entry_count = 0;
 
   DiskHealth health;
+  CheckedDisk disk;
   SnapshotSchedule schedule;
   SegmentFiles files;
   SegmentTable segments;

@@ -46,6 +46,7 @@ void FileImage::write(uint64_t offset, std::string_view data, Durability durabil
       undo_log_.push_back({write_count_, position, get_block(position)});
     }
     set_block(position, copy.slice(position - offset, kBlockSize));
+    bad_blocks_.erase(position);
   }
   extend(end);
   if (durability == Durability::kSynced) {
@@ -90,6 +91,11 @@ void FileImage::truncate(uint64_t size) {
     std::ranges::fill(block.span().subspan(tail_size), '\0');
     set_block(size - tail_size, std::move(block));
   }
+}
+
+bool FileImage::has_bad_block(ByteRange range) const {
+  const auto found = bad_blocks_.lower_bound(range.begin);
+  return found != bad_blocks_.end() && *found < range.end;
 }
 
 Buffer FileImage::get_block(uint64_t offset) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <vector>
 
@@ -34,6 +35,9 @@ class FileImage {
   // Durable damage.
   void flip_bit(uint64_t offset, uint32_t bit_index = 0);
   void truncate(uint64_t size);
+  // Reads of the block that contains `offset` fail until it is written again.
+  void add_bad_block(uint64_t offset) { bad_blocks_.insert(offset - (offset % kBlockSize)); }
+  bool has_bad_block(ByteRange range) const;
 
  private:
   struct UndoEntry {
@@ -49,6 +53,7 @@ class FileImage {
   uint64_t durable_size_ = 0;
   uint64_t write_count_ = 0;
   absl::btree_map<uint64_t, Buffer> blocks_;  // By offset. An absent block is all zeros.
+  absl::btree_set<uint64_t> bad_blocks_;      // Their offsets.
   std::vector<UndoEntry> undo_log_;
 };
 

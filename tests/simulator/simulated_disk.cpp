@@ -65,11 +65,21 @@ class SimulatedDisk::OpenFile final : public File, public std::enable_shared_fro
     });
   }
 
+  Task<Status> truncate(uint64_t size) override {
+    return disk_.submit_operation<Status>(0, [size, self = shared_from_this()] {
+      self->image_->truncate(size);
+      return OkStatus();
+    });
+  }
+
  private:
   StatusOr<Buffer> apply_read(uint64_t offset, size_t length) {
     ++disk_.statistics_.read_count;
     disk_.statistics_.read_bytes += length;
-    LDFS_RETURN_IF_ERROR(disk_.inject_error(disk_.options_.read_error_probability, "read"));
+    const double error_probability = image_->has_bad_block({offset, offset + length})
+                                         ? 1
+                                         : disk_.options_.read_error_probability;
+    LDFS_RETURN_IF_ERROR(disk_.inject_error(error_probability, "read"));
     return image_->read(offset, length);
   }
 
@@ -219,7 +229,8 @@ Duration SimulatedDisk::draw_latency(size_t byte_count) {
 Status SimulatedDisk::inject_error(double probability, std::string_view operation_name) {
   if (!random_.draw_bool(probability)) return OkStatus();
   ++statistics_.injected_error_count;
-  return make_error(EIO, "{}: {}", operation_name, kInjectedErrorText);
+  return make_error(options_.error_number.value_or(random_.draw_element(kBlockLayerErrors)),
+                    "{}: {}", operation_name, kInjectedErrorText);
 }
 
 Status SimulatedDisk::check_space(const FileImage& image, uint64_t new_size) const {

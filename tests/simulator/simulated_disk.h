@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 
@@ -9,16 +10,23 @@
 
 namespace ldfs {
 
+// What blk_status_to_errno() of Linux returns (block/blk-core.c).
+inline constexpr std::array kBlockLayerErrors = {
+    EOPNOTSUPP, ETIMEDOUT, ENOSPC, ENOLINK, EREMOTEIO,    EBADE,     ENODATA, EILSEQ, ENOMEM,
+    EBUSY,      EAGAIN,    ENODEV, EREMCHG, ETOOMANYREFS, EOVERFLOW, ETIME,   EINVAL, EIO};
+
 // They may change at any time.
 struct SimulatedDiskOptions {
   uint64_t capacity = 1024 * kGiB;  // Of the sum of the file sizes; ENOSPC beyond it.
   Duration min_latency = 50us;
   Duration max_latency = 500us;
   uint64_t bytes_per_second = 2 * kGiB;
-  // Probabilities of EIO. A failed write may take effect; a failed sync loses unsynced data.
+  // Probabilities of errors. A failed write may take effect; a failed sync loses unsynced data.
   double read_error_probability = 0;
   double write_error_probability = 0;
   double sync_error_probability = 0;  // Also applies to a write with Durability::kSynced.
+  // The errno of those errors and of bad blocks. If unset, each draws one of kBlockLayerErrors.
+  std::optional<int> error_number;
   // Of each unsynced block and directory change at a power loss. If unset, each loss draws one.
   std::optional<double> keep_probability;
 };
@@ -32,7 +40,7 @@ struct DiskStatistics {
   uint64_t injected_error_count = 0;
 };
 
-// Whether `status` stems from the capacity or an error probability of SimulatedDiskOptions.
+// Whether `status` stems from a bad block, or from SimulatedDiskOptions.
 bool is_injected_error(const Status& status);
 
 using DiskSnapshot = std::map<std::string, FileImage>;

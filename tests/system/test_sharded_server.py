@@ -62,6 +62,14 @@ def test_disk_fails_under_load_without_a_failed_write(start_cluster):
     cluster.terminate("server-0")
 
 
+def test_idle_server_notices_an_emptied_disk(start_cluster):
+    cluster = start_cluster(servers=3, capacity="1GiB")
+    cluster.run("bench", "checkpoint", "/state", "--writers=4", "--size=16MiB")
+    shutil.rmtree(cluster.get_data_directory("server-0"))
+    wait_until(lambda: not cluster.is_running("server-0"), "server-0 exits", timeout=30)
+    cluster.run("bench", "restore", "/state", "--readers=4", "--size=16MiB")
+
+
 def test_directory_keeps_its_shard_count(start_cluster):
     cluster = start_cluster(servers=1, replicas=1, capacity="1GiB")
     cluster.run("bench", "checkpoint", "/state", "--writers=4", "--size=32MiB")

@@ -8,8 +8,6 @@ import json
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from faults.network import ISOLATION_COMMAND
 from harness.build import LDFS_PROGRAM
 from harness.process import DEFAULT_TIMEOUT

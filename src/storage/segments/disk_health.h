@@ -12,12 +12,8 @@ inline constexpr Duration kResourceRetryDelay = 200ms;
 // Whether `status` reports a shortage of space, descriptors or memory, which may end.
 bool is_resource_shortage(const Status& status);
 
-// Reads exactly `length` bytes. Blocks that are past the end of the file or that repeatedly fail
-// with EIO read as zeros, so that checksums confine the damage.
-Task<StatusOr<Buffer>> read_or_zero_fill(std::shared_ptr<File> file, uint64_t offset,
-                                         size_t length);
-
-// Latches the first write error, after which the disk's contents are unknown and all writes fail.
+// Latches the first failure of a disk, after which the disk's contents are unknown and all writes
+// fail.
 class DiskHealth {
  public:
   // `on_failure` runs once, from the event loop.
@@ -25,8 +21,9 @@ class DiskHealth {
       : clock_(clock), report_failure_(clock, std::move(on_failure)) {}
 
   const Status& get_status() const { return status_; }
+  // The latched status has errno EIO, so that no caller takes it for a resource shortage.
   void set_failed(const Status& status);
-  // Waits out a resource shortage. Any other error is latched.
+  // Waits out a resource shortage. `file` belongs to a CheckedDisk, which latches any other error.
   Task<Status> write_durably(std::shared_ptr<File> file, uint64_t offset,
                              std::vector<Buffer> parts);
   bool has_blocked_write() const { return blocked_write_count_ > 0; }

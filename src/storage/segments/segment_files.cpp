@@ -52,11 +52,7 @@ void SegmentFiles::recycle_segment(SegmentId id, uint64_t file_bytes) {
 
 Task<Status> SegmentFiles::write(SegmentId id, uint64_t offset, std::vector<Buffer> parts) {
   while (!is_ready(id)) co_await prepared_.wait();
-  auto file = co_await open_file(id, OpenMode::kExisting);
-  while (is_resource_shortage(file.status())) {
-    co_await sleep_for(clock_, kResourceRetryDelay);
-    file = co_await open_file(id, OpenMode::kExisting);
-  }
+  const auto file = co_await open_existing_file(id);
   if (!file.ok()) {
     health_.set_failed(file.status());
     co_return file.status();
@@ -65,14 +61,21 @@ Task<Status> SegmentFiles::write(SegmentId id, uint64_t offset, std::vector<Buff
 }
 
 Task<StatusOr<Buffer>> SegmentFiles::read(SegmentId id, uint64_t offset, size_t length) {
-  const auto file = co_await open_file(id, OpenMode::kExisting);
-  if (file.ok()) co_return co_await read_or_zero_fill(*file, offset, length);
-  if (get_errno(file.status()) != ENOENT) co_return file.status();
-  co_return Buffer::copy_from(std::string(length, '\0'));
+  const auto file = co_await open_existing_file(id);
+  StatusOr<Buffer> bytes = Buffer();
+  if (file.ok()) {
+    bytes = co_await (*file)->read(offset, length);
+  } else if (get_errno(file.status()) != ENOENT) {
+    co_return make_status(EAGAIN, get_message(file.status()));
+  }
+  if (!bytes.ok() || bytes->size() == length) co_return bytes;
+  std::string padded_bytes(bytes->view());
+  padded_bytes.resize(length);
+  co_return Buffer::copy_from(padded_bytes);
 }
 
 Task<Status> SegmentFiles::sync(SegmentId id) {
-  const auto file = co_await open_file(id, OpenMode::kExisting);
+  const auto file = co_await open_existing_file(id);
   if (!file.ok()) co_return file.status();
   co_return co_await (*file)->sync();
 }
@@ -174,6 +177,17 @@ Task<> SegmentFiles::remove_file(SegmentId id, uint64_t file_bytes) {
   if (!status.ok() && get_errno(status) != ENOENT) {
     log_warning("cannot remove {}: {}", format_segment_name(id), get_message(status));
   }
+}
+
+Task<StatusOr<std::shared_ptr<File>>> SegmentFiles::open_existing_file(SegmentId id) {
+  if (const auto found = open_files_.find(id); found != open_files_.end()) co_return found->second;
+  auto file = co_await open_file(id, OpenMode::kExisting);
+  while (is_resource_shortage(file.status())) {
+    co_await sleep_for(clock_, kResourceRetryDelay);
+    file = co_await open_file(id, OpenMode::kExisting);
+  }
+  if (!file.ok() && get_errno(file.status()) != ENOENT) health_.set_failed(file.status());
+  co_return file;
 }
 
 Task<StatusOr<std::shared_ptr<File>>> SegmentFiles::open_file(SegmentId id, OpenMode mode) {

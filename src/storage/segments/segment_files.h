@@ -38,7 +38,8 @@ class SegmentFiles {
 
   // Waits until the file is ready. The data is durable on success.
   Task<Status> write(SegmentId id, uint64_t offset, std::vector<Buffer> parts);
-  // As read_or_zero_fill(); a missing file also reads as zeros.
+  // Returns exactly `length` bytes. Those that are unreadable, past the end of the file or in a
+  // missing file are zeros.
   Task<StatusOr<Buffer>> read(SegmentId id, uint64_t offset, size_t length);
   Task<Status> sync(SegmentId id);
 
@@ -69,6 +70,8 @@ class SegmentFiles {
   Task<Status> allocate_file(SegmentId id);
   Task<> remove_oldest_free_file();
   Task<> remove_file(SegmentId id, uint64_t file_bytes);
+  // Waits out a resource shortage. Any other error but ENOENT fails the disk.
+  Task<StatusOr<std::shared_ptr<File>>> open_existing_file(SegmentId id);
   Task<StatusOr<std::shared_ptr<File>>> open_file(SegmentId id, OpenMode mode);
 
   Clock& clock_;

@@ -4,8 +4,8 @@
 
 namespace ldfs::storage {
 
-Task<> monitor_segment_files(StoreContext& context, Disk& disk, Compactor& compactor) {
-  constexpr Duration kListingInterval = 30s;
+Task<> monitor_segment_files(StoreContext& context, Compactor& compactor) {
+  constexpr Duration kListingInterval = 20s;
   while (true) {
     co_await sleep_for(context.clock, kListingInterval);
     // Only a file that is ready before the listing starts is certain to be in it.
@@ -13,7 +13,7 @@ Task<> monitor_segment_files(StoreContext& context, Disk& disk, Compactor& compa
     for (const auto& [id, segment] : context.segments.get_segments()) {
       if (context.files.is_ready(id)) expected_sizes.emplace(id, segment.size);
     }
-    const StatusOr<std::vector<FileEntry>> listing = co_await disk.list_files();
+    const StatusOr<std::vector<FileEntry>> listing = co_await context.disk.list_files();
     if (!listing.ok()) continue;
     for (const FileEntry& file : *listing) {
       const auto expected = expected_sizes.find(parse_segment_name(file.name).value_or(0));

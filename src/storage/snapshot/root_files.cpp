@@ -50,21 +50,29 @@ Buffer encode_envelope(std::string_view body, uint32_t format_version) {
   return buffer;
 }
 
+bool starts_with_envelope(std::string_view bytes) {
+  return bytes.starts_with(std::string_view(kMagic.data(), kMagic.size()));
+}
+
+RootFiles::RootFiles(Clock& clock, Disk& disk) : clock_(clock), disk_(disk) {
+  for (size_t index = 0; index < copies_.size(); ++index) {
+    copies_.at(index).name = kSnapshotFileNames.at(index);
+  }
+}
+
 Task<StatusOr<std::optional<StoreSnapshot>>> RootFiles::read_snapshot(
     std::vector<FileEntry> listing, StoreOptions options) {
   std::vector<Task<Status>> reads;
   reads.push_back(read_file(identity_, listing));
   for (RootFile& copy : copies_) reads.push_back(read_file(copy, listing));
-  Status read_error;
-  for (const Status& status : co_await wait_for_all(clock_, std::move(reads))) {
-    if (!status.ok() && get_errno(status) != EIO) co_return status;
-    read_error.Update(status);
-  }
+  LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(reads)));
 
   const StatusOr<DiskIdentity> identity = decode<DiskIdentity>(identity_.body);
   if (identity.ok()) LDFS_CO_RETURN_IF_ERROR(check_identity(*identity, options));
   std::optional<StoreSnapshot> newest;
+  Status read_error = identity_.read_error;
   for (const RootFile& copy : copies_) {
+    read_error.Update(copy.read_error);
     if (copy.body.empty()) continue;
     StatusOr<StoreSnapshot> snapshot = decode<StoreSnapshot>(copy.body);
     // With a valid checksum this is a program error, which must not cause the disk to be formatted.
@@ -80,15 +88,17 @@ Task<StatusOr<std::optional<StoreSnapshot>>> RootFiles::read_snapshot(
   co_return newest;
 }
 
-Task<Status> RootFiles::repair_files(DiskHealth& health, const StoreSnapshot& snapshot,
-                                     uint64_t snapshot_file_bytes) {
+Task<Status> RootFiles::repair_files(Disk& checked_disk, DiskHealth& health,
+                                     const StoreSnapshot& snapshot, uint64_t snapshot_file_bytes) {
+  checked_disk_ = &checked_disk;
+  min_copy_bytes_ = snapshot_file_bytes;
   const std::string snapshot_body = encode(snapshot);
   const std::string identity_body = encode(snapshot.identity);
   std::vector<Task<Status>> syncs;
   std::vector<Task<Status>> rewrites;
   const auto plan_repair = [&](RootFile& root, std::string_view body, uint64_t file_bytes) {
     if (std::exchange(root.body, {}).view() == body) {
-      syncs.push_back(root.file->sync());
+      syncs.push_back(sync_file(root));
     } else {
       rewrites.push_back(rewrite_file(health, root, body, file_bytes));
     }
@@ -100,7 +110,7 @@ Task<Status> RootFiles::repair_files(DiskHealth& health, const StoreSnapshot& sn
   // The valid copies become durable before any other is overwritten.
   LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(syncs)));
   LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(rewrites)));
-  LDFS_CO_RETURN_IF_ERROR(co_await disk_.sync_directory());
+  LDFS_CO_RETURN_IF_ERROR(co_await checked_disk.sync_directory());
 
   // From here on an older program refuses the directory, before it has anything of the new format.
   if (std::ranges::min(copies_, {}, &RootFile::format_version).format_version < kFormatVersion) {
@@ -117,20 +127,26 @@ Task<Status> RootFiles::write_snapshot(DiskHealth& health, Buffer envelope) {
     writes.push_back(health.write_durably(copies_.at(first + 1).file, 0, {envelope}));
     LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(writes)));
   }
+  const uint64_t needed_bytes = std::max(envelope.size(), min_copy_bytes_);
+  max_file_bytes_ = std::max(max_file_bytes_, needed_bytes);
+  if (max_file_bytes_ <= 4 * needed_bytes) co_return OkStatus();
+  max_file_bytes_ = 2 * needed_bytes;
+  // A failure only keeps unused space.
+  for (RootFile& copy : copies_) (co_await copy.file->truncate(max_file_bytes_)).IgnoreError();
   co_return OkStatus();
 }
 
 Task<Status> RootFiles::read_file(RootFile& root, const std::vector<FileEntry>& listing) {
   const auto entry = std::ranges::find(listing, root.name, &FileEntry::name);
   if (entry == listing.end() || entry->size == 0) co_return OkStatus();
+  max_file_bytes_ = std::max(max_file_bytes_, entry->size);
   auto file = co_await disk_.open_file(root.name, OpenMode::kExisting);
   if (!file.ok()) co_return file.status();
-  root.file = *std::move(file);
   const StatusOr<Buffer> bytes =
-      co_await root.file->read(0, round_up_to_block(std::min(entry->size, kGiB)));
-  if (!bytes.ok()) co_return bytes.status();
+      co_await (*file)->read(0, round_up_to_block(std::min(entry->size, kGiB)));
+  root.read_error = bytes.status();
   Envelope envelope;
-  if (!Decoder(*bytes).read(envelope)) co_return OkStatus();
+  if (!bytes.ok() || !Decoder(*bytes).read(envelope)) co_return OkStatus();
   if (envelope.format_version < kMinFormatVersion || envelope.format_version > kFormatVersion) {
     co_return make_error(ENOTSUP,
                          "{} has disk format version {}; this program supports versions {} to {}",
@@ -141,11 +157,20 @@ Task<Status> RootFiles::read_file(RootFile& root, const std::vector<FileEntry>& 
   co_return OkStatus();
 }
 
+Task<Status> RootFiles::open_file(RootFile& root) {
+  auto file = co_await checked_disk_->open_file(root.name, OpenMode::kCreateIfMissing);
+  if (file.ok()) root.file = *file;
+  co_return file.status();
+}
+
+Task<Status> RootFiles::sync_file(RootFile& root) {
+  LDFS_CO_RETURN_IF_ERROR(co_await open_file(root));
+  co_return co_await root.file->sync();
+}
+
 Task<Status> RootFiles::rewrite_file(DiskHealth& health, RootFile& root, std::string_view body,
                                      uint64_t file_bytes) {
-  auto file = co_await disk_.open_file(root.name, OpenMode::kCreateIfMissing);
-  if (!file.ok()) co_return file.status();
-  root.file = *std::move(file);
+  LDFS_CO_RETURN_IF_ERROR(co_await open_file(root));
   LDFS_CO_RETURN_IF_ERROR(co_await root.file->allocate(file_bytes));
   co_return co_await health.write_durably(root.file, 0, {encode_envelope(body)});
 }

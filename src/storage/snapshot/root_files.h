@@ -10,44 +10,54 @@
 
 namespace ldfs::storage {
 
+inline constexpr std::array kSnapshotFileNames = {"checkpoint-0", "checkpoint-1", "checkpoint-2",
+                                                  "checkpoint-3"};
+
 // Adds a header with a checksum to `body`, and pads the result to a multiple of kBlockSize.
 Buffer encode_envelope(std::string_view body, uint32_t format_version = kFormatVersion);
+// Checks only the magic number, which a concurrent overwrite keeps.
+bool starts_with_envelope(std::string_view bytes);
 
 // Every snapshot overwrites all four copies, two at a time. So an interrupted write together with
 // one damaged file leaves a valid copy, and no copy is older than the last completed snapshot.
 class RootFiles {
  public:
-  RootFiles(Clock& clock, Disk& disk) : clock_(clock), disk_(disk) {}
+  RootFiles(Clock& clock, Disk& disk);
 
   // Returns the newest valid snapshot, if any. Fails if the disk belongs to another server than
   // that of `options`, or has an unknown format version. Writes nothing.
   Task<StatusOr<std::optional<StoreSnapshot>>> read_snapshot(std::vector<FileEntry> listing,
                                                              StoreOptions options);
   // Makes every file durably hold `snapshot`, which is the recovered one or that of a new store,
-  // in the current format version.
-  Task<Status> repair_files(DiskHealth& health, const StoreSnapshot& snapshot,
+  // in the current format version. From here on all I/O goes through `checked_disk`.
+  Task<Status> repair_files(Disk& checked_disk, DiskHealth& health, const StoreSnapshot& snapshot,
                             uint64_t snapshot_file_bytes);
-  // `envelope` is an encoded snapshot.
+  // `envelope` is an encoded snapshot. Shrinks the files if they are over four times its size.
   Task<Status> write_snapshot(DiskHealth& health, Buffer envelope);
 
  private:
   struct RootFile {
     std::string name;
-    std::shared_ptr<File> file;
+    std::shared_ptr<File> file;  // Set by repair_files().
+    Status read_error;
     // The valid body that read_snapshot() found; cleared by repair_files().
     Buffer body;
     uint32_t format_version = kFormatVersion;
   };
 
   Task<Status> read_file(RootFile& root, const std::vector<FileEntry>& listing);
+  Task<Status> open_file(RootFile& root);
+  Task<Status> sync_file(RootFile& root);
   Task<Status> rewrite_file(DiskHealth& health, RootFile& root, std::string_view body,
                             uint64_t file_bytes);
 
   Clock& clock_;
   Disk& disk_;
+  Disk* checked_disk_ = nullptr;
+  uint64_t min_copy_bytes_ = 0;
+  uint64_t max_file_bytes_ = 0;
   RootFile identity_{"identity"};
-  std::array<RootFile, 4> copies_{
-      {{"checkpoint-0"}, {"checkpoint-1"}, {"checkpoint-2"}, {"checkpoint-3"}}};
+  std::array<RootFile, kSnapshotFileNames.size()> copies_;
 };
 
 }  // namespace ldfs::storage

@@ -22,6 +22,7 @@ class SyncSkippingFile final : public File {
   }
   Task<Status> sync() override { co_return skips_syncs_ ? OkStatus() : co_await file_->sync(); }
   Task<Status> allocate(uint64_t size) override { return file_->allocate(size); }
+  Task<Status> truncate(uint64_t size) override { return file_->truncate(size); }
 
  private:
   std::shared_ptr<File> file_;

@@ -3,7 +3,7 @@
 namespace ldfs {
 namespace {
 
-enum class Damage : uint8_t { kDeleted, kTruncated, kFlippedBit };
+enum class Damage : uint8_t { kDeleted, kTruncated, kFlippedBit, kBadBlock };
 
 struct SegmentDamage : NamedVariant {
   Damage damage{};
@@ -15,7 +15,7 @@ std::vector<SegmentDamage> list_segment_damages() {
   std::vector<SegmentDamage> variants;
   for (const auto& [damage, name] :
        {std::pair(Damage::kDeleted, "Deleted"), std::pair(Damage::kTruncated, "Truncated"),
-        std::pair(Damage::kFlippedBit, "FlippedBit")}) {
+        std::pair(Damage::kFlippedBit, "FlippedBit"), std::pair(Damage::kBadBlock, "BadBlock")}) {
     for (const size_t member_index : {0, 1}) {
       const std::string prefix = std::string(name) + (member_index == 0 ? "OnPrimary" : "OnBackup");
       variants.push_back({{prefix}, damage, member_index, false});
@@ -39,6 +39,9 @@ bool damage_payload(SimulatedDisk& disk, std::string_view payload, Damage damage
         break;
       case Damage::kFlippedBit:
         image->flip_bit(offset + payload.size() / 2);
+        break;
+      case Damage::kBadBlock:
+        image->add_bad_block(offset + payload.size() / 2);
         break;
     }
     return true;

@@ -27,6 +27,15 @@ void DiskFaults::flip_bits(const ServerNode& server) {
     // Headers are at the start of a block.
     const uint64_t offset_in_block = random_.draw_below(random_.draw_choice({128UL, kBlockSize}));
     const uint64_t offset = (random_.draw_element(blocks) + offset_in_block) % image->get_size();
+    // A store that can read none of its root files refuses to start, until its disk is replaced.
+    const bool is_root_file =
+        name.ends_with("identity") || name.find("checkpoint-") != std::string::npos;
+    if (!is_root_file && random_.draw_bool(0.25)) {
+      hit_probe<"fault.bad_block">();
+      log_info("making offset {} of {} on {} unreadable", offset, name, server.get_name());
+      image->add_bad_block(offset);
+      continue;
+    }
     hit_probe<"fault.flipped_bit">();
     log_info("flipping a bit at offset {} of {} on {}", offset, name, server.get_name());
     image->flip_bit(offset, random_.draw_below(8));

@@ -50,11 +50,12 @@ TEST_P(PosixDiskTest, GathersUnalignedPartsOfGrowingSize) {
 TEST_P(PosixDiskTest, CompletesMoreTransfersThanTheQueueHolds) {
   constexpr size_t kBlockCount = 1000;
   std::string expected;
+  std::vector<std::vector<Buffer>> parts(kBlockCount);
   std::vector<Task<Status>> writes;
   for (size_t index = 0; index < kBlockCount; ++index) {
     const std::string block(kBlockSize, static_cast<char>(index));
-    writes.push_back(
-        file_->write_gathered(expected.size(), {Buffer::copy_from(block)}, Durability::kUnsynced));
+    parts[index] = {Buffer::copy_from(block)};
+    writes.push_back(file_->write_gathered(expected.size(), parts[index], Durability::kUnsynced));
     expected += block;
   }
   EXPECT_EQ(loop_->run_task(wait_for_all(loop_->get_runtime().clock, std::move(writes))),
@@ -63,7 +64,8 @@ TEST_P(PosixDiskTest, CompletesMoreTransfersThanTheQueueHolds) {
 }
 
 TEST_P(PosixDiskTest, AllocatesRenamesListsAndRemoves) {
-  ASSERT_EQ(loop_->run_task(file_->allocate(kMiB)), OkStatus());
+  ASSERT_EQ(loop_->run_task(file_->allocate(2 * kMiB)), OkStatus());
+  ASSERT_EQ(loop_->run_task(file_->truncate(kMiB)), OkStatus());
   ASSERT_EQ(loop_->run_task(disk_->rename_file("first", "second")), OkStatus());
   ASSERT_EQ(loop_->run_task(disk_->sync_directory()), OkStatus());
   std::filesystem::create_directory(path_ + "lost+found");

@@ -205,16 +205,18 @@ TEST_F(RecoveryTest, LossOfBothPageCopiesFailsTheReadAndShrinksCoverage) {
 
 TEST_F(RecoveryTest, TransientReadErrorsLoseNothing) {
   write_small_records(1);
-  disk.get_options().read_error_probability = 1;
+  FileImage& log = get_first_file(".log");
+  log.add_bad_block(0);
   EXPECT_EQ(count_intact_bytes(kInode, {0, 100}), 0);
   EXPECT_TRUE(store->has_damage(kGroup));
-  disk.get_options().read_error_probability = 0;
+  log.write(0, log.read(0, kBlockSize).view(), Durability::kSynced);
   EXPECT_EQ(count_intact_bytes(kInode, {0, 100}), 100);
   EXPECT_FALSE(store->has_damage(kGroup));
 }
 
 TEST_F(RecoveryTest, NothingBecomesDurableAfterFailedSync) {
   write_small_records(1);
+  disk.get_options().error_number = EIO;
   disk.get_options().sync_error_probability = 1;
   const uint64_t sequence = append_data(kInode, {0, 100});
   ASSERT_TRUE(simulator.run_until([&] { return !failure.ok(); }));
