@@ -21,6 +21,8 @@ void add_workload_options(Command command, check::WorkloadOptions& workload) {
   command.add_option("--workload", &workload.name, "The calls to make").set_choices(names);
   command.add_size_option("--size", &workload.checkpoint_size, "Size of the checkpoint");
   command.add_size_option("--record-size", &workload.record_size, "Size of a checkpoint record");
+  command.add_option("--list-length", &workload.list_length,
+                     "Checkpoint records in one ldfs_run_list(); 0 makes plain calls");
   command.add_option("--rounds", &workload.round_count,
                      "Times that the checkpoint is written; 0 for as many as --duration allows");
   command.add_option("--first-round", &workload.first_round,
@@ -61,6 +63,9 @@ void add_record_command(Command group) {
     }
     if (options.workload.record_size == 0 || options.workload.record_size > kGiB) {
       return make_usage_error("--record-size must be from 1 byte to 1GiB");
+    }
+    if (options.workload.list_length * options.workload.record_size > check::kMaxListSize) {
+      return make_usage_error("--list-length times --record-size must be at most 16MiB");
     }
     if (options.call_timeout < 1ms || options.call_timeout > 24h) {
       return make_usage_error("--timeout must be from 1ms to 24h");

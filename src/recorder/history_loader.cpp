@@ -83,6 +83,7 @@ class LogConverter {
       } else if (const auto* plan = std::get_if<Plan>(&entry)) {
         inode_ = plan->inode;
         planned_calls_ = plan->calls;
+        is_list_ = plan->is_list;
       } else if (const auto* result = std::get_if<CallResult>(&entry)) {
         LDFS_RETURN_IF_ERROR(add_result(*result));
       }
@@ -136,14 +137,15 @@ class LogConverter {
     operation.content = result.content;
     operation.error = result.error;
     operation.elapsed = result.running_ms * 1ms;
-    last_local_time_ = result.end;
+    if (!is_list_) last_local_time_ = result.end;
     return add_operation(std::move(operation), result.start, result.end);
   }
 
   Status add_calls_without_result() {
     while (!planned_calls_.empty()) {
       LDFS_RETURN_IF_ERROR(add_operation(take_planned_call(), last_local_time_, kNever));
-      if (log_.is_complete) break;  // A call starts only after the previous result is logged.
+      // Outside a list, a call starts only after the previous result is logged.
+      if (log_.is_complete && !is_list_) break;
     }
     return OkStatus();
   }
@@ -153,6 +155,7 @@ class LogConverter {
   std::map<InodeId, Description> descriptions_;  // Of the last open of each file.
   InodeId inode_ = 0;
   std::span<const PlannedCall> planned_calls_;
+  bool is_list_ = false;
   uint64_t call_count_ = 0;
   Duration last_local_time_{};
 };

@@ -16,7 +16,7 @@ namespace ldfs::check {
 
 using LogId = uint64_t;  // Random. The log's call number n writes the tag `id + n`.
 
-inline constexpr uint32_t kLogFormatVersion = 1;
+inline constexpr uint32_t kLogFormatVersion = 2;
 
 struct LogHeader {
   uint32_t format_version = kLogFormatVersion;
@@ -52,11 +52,12 @@ struct PlannedCall {
   bool is_valid() const { return kind <= OperationKind::kUnlock && offset <= kMaxFileSize; }
 };
 
-// The calls that the process makes next, one at a time. A plan is saved before its first call, so a
+// The calls that the process makes next. A plan is saved before its first call, so a
 // log that loses its end still names every call that may have run. It cancels the previous plan.
 struct Plan {
   InodeId inode = 0;
   std::vector<PlannedCall> calls;
+  bool is_list = false;  // The calls run together in one list. Otherwise they run one at a time.
 };
 
 // Of the plan's next call.

@@ -130,8 +130,10 @@ class RecordingClient {
     std::erase_if(batch.calls, [&](const PlannedCall& call) {
       return call.kind == OperationKind::kAppend && file.attributes.size >= kMaxLogSize;
     });
-    LDFS_RETURN_IF_ERROR(log_.append_entry(Plan{file.attributes.inode, batch.calls}));
+    LDFS_RETURN_IF_ERROR(
+        log_.append_entry(Plan{file.attributes.inode, batch.calls, batch.is_list}));
     LDFS_RETURN_IF_ERROR(log_.synchronize_log());
+    if (batch.is_list) return run_list(file.handle.get(), batch.calls);
     for (const PlannedCall& call : batch.calls) {
       LDFS_RETURN_IF_ERROR(check_not_stopped());
       const CallResult result = run_call(batch, file.handle.get(), call);
@@ -141,38 +143,74 @@ class RecordingClient {
     return OkStatus();
   }
 
+  Status run_list(ldfs_file* file, const std::vector<PlannedCall>& calls) {
+    LDFS_RETURN_IF_ERROR(check_not_stopped());
+    std::vector<ldfs_io> list;
+    buffers_.resize(std::max(buffers_.size(), calls.size()));
+    for (const PlannedCall& call : calls) {
+      std::string& buffer = buffers_[list.size()];
+      prepare_buffer(call, buffer);
+      list.push_back({file, call.kind == OperationKind::kWrite ? LDFS_WRITE : LDFS_READ,
+                      buffer.data(), call.length, call.offset});
+    }
+    const CallResult times =
+        measure_call([&](CallResult&) { ldfs_run_list(client_.get(), list.data(), list.size()); });
+    for (size_t index = 0; index < calls.size(); ++index) {
+      LDFS_RETURN_IF_ERROR(log_.append_entry(
+          complete_result(times, calls[index], buffers_[index], list[index].result)));
+    }
+    return OkStatus();
+  }
+
   CallResult run_call(const Batch& batch, ldfs_file* file, const PlannedCall& call) {
+    std::string& buffer = buffers_.front();
+    prepare_buffer(call, buffer);
+    ssize_t count = 0;
+    const CallResult times = measure_call([&](CallResult& result) {
+      count = invoke_library(batch, file, call, buffer, result.size);
+    });
+    return complete_result(times, call, buffer, count);
+  }
+
+  void prepare_buffer(const PlannedCall& call, std::string& buffer) {
     const uint64_t tag = log_.get_id() + call_count_++;
     // No write stores this byte, so it exposes a read that skips bytes, and a library that still
     // uses the buffer of the previous write.
-    buffer_.assign(call.length, '\x01');
-    if (call.kind == OperationKind::kWrite) fill_content(tag, call.offset, buffer_);
-    if (call.kind == OperationKind::kAppend) buffer_ = make_log_record(tag, call.length);
+    buffer.assign(call.length, '\x01');
+    if (call.kind == OperationKind::kWrite) fill_content(tag, call.offset, buffer);
+    if (call.kind == OperationKind::kAppend) buffer = make_log_record(tag, call.length);
+  }
 
+  CallResult measure_call(const auto& make_call) {
     const uint32_t start_ms = running_time_.get_time_ms();
     CallResult result{.start = read_monotonic_clock()};
-    const ssize_t count = invoke_library(batch, file, call, result.size);
+    make_call(result);
     result.end = read_monotonic_clock();
     result.running_ms = running_time_.get_time_ms() - start_ms;
+    return result;
+  }
+
+  CallResult complete_result(CallResult result, const PlannedCall& call, std::string_view buffer,
+                             ssize_t count) {
     last_call_status_ = convert_result(count);
     result.error = get_errno(last_call_status_);
     if (call.kind == OperationKind::kRead && count > 0) {
-      result.content = summarize_content(call.offset, std::string_view(buffer_).substr(0, count));
+      result.content = summarize_content(call.offset, buffer.substr(0, count));
     } else if (call.kind == OperationKind::kReadLog && count > 0) {
-      result.content = summarize_log(std::string_view(buffer_).substr(0, count));
+      result.content = summarize_log(buffer.substr(0, count));
     }
     return result;
   }
 
   ssize_t invoke_library(const Batch& batch, ldfs_file* file, const PlannedCall& call,
-                         std::optional<uint64_t>& size) {
+                         std::string& buffer, std::optional<uint64_t>& size) {
     switch (call.kind) {
       case OperationKind::kWrite:
       case OperationKind::kAppend:
-        return ldfs_pwrite(file, buffer_.data(), call.length, call.offset);
+        return ldfs_pwrite(file, buffer.data(), call.length, call.offset);
       case OperationKind::kRead:
       case OperationKind::kReadLog:
-        return ldfs_pread(file, buffer_.data(), call.length, call.offset);
+        return ldfs_pread(file, buffer.data(), call.length, call.offset);
       case OperationKind::kTruncate:
         return ldfs_ftruncate(file, call.offset);
       case OperationKind::kGetSize:
@@ -238,7 +276,7 @@ class RecordingClient {
   RunningTimeClock running_time_;
   Handle<ldfs_client, ldfs_disconnect> client_;
   std::map<std::string, OpenFile> files_;
-  std::string buffer_;
+  std::vector<std::string> buffers_{1};  // One for each call of a list.
   uint64_t call_count_ = 0;
   Status last_call_status_;
 };

@@ -17,10 +17,15 @@ Workload::Workload(WorkloadOptions options, uint32_t rank, LogId log_id)
 
 const std::map<std::string, Workload::Generator>& Workload::get_generators() {
   static const std::map<std::string, Generator> generators{
-      {"append", &Workload::generate_appends},      {"checkpoint", &Workload::generate_checkpoint},
-      {"locks", &Workload::generate_locks},         {"neighbours", &Workload::generate_neighbours},
-      {"publish", &Workload::generate_publication}, {"readers", &Workload::generate_readers},
-      {"truncate", &Workload::generate_truncates},  {"zipf", &Workload::generate_zipf},
+      {"append", &Workload::generate_appends},
+      {"checkpoint", &Workload::generate_checkpoint},
+      {"lists", &Workload::generate_lists},
+      {"locks", &Workload::generate_locks},
+      {"neighbours", &Workload::generate_neighbours},
+      {"publish", &Workload::generate_publication},
+      {"readers", &Workload::generate_readers},
+      {"truncate", &Workload::generate_truncates},
+      {"zipf", &Workload::generate_zipf},
   };
   return generators;
 }
@@ -97,9 +102,12 @@ std::vector<Batch> Workload::generate_checkpoint() {
   // A shift by a third of the ranks moves each record to a writer on another host.
   const uint64_t first_record = (rank_ + round * (rank_count / 3 + 1)) % rank_count;
   const auto length = static_cast<uint32_t>(options_.record_size);
+  const bool is_list = options_.list_length > 0;
 
-  Batch batch{kCheckpointFileName, kDefaultStripeSize};
-  while (batch.calls.size() < kBatchSize) {
+  Batch writes{
+      .file_name = kCheckpointFileName, .stripe_size = kDefaultStripeSize, .is_list = is_list};
+  Batch reads = writes;
+  while (writes.calls.size() < (is_list ? options_.list_length : kBatchSize)) {
     const uint64_t offset = (first_record + rank_count * round_record_count_++) * length;
     if (offset + length > options_.checkpoint_size) {
       ++finished_round_count_;
@@ -107,10 +115,25 @@ std::vector<Batch> Workload::generate_checkpoint() {
       break;
     }
     // Without this read, the write would hide a stale retry that undid the previous round.
-    if (round >= 2) batch.calls.push_back({OperationKind::kRead, offset, length});
-    batch.calls.push_back({OperationKind::kWrite, offset, length});
+    if (round >= 2)
+      (is_list ? reads : writes).calls.push_back({OperationKind::kRead, offset, length});
+    writes.calls.push_back({OperationKind::kWrite, offset, length});
   }
-  return {batch};
+  if (reads.calls.empty()) return {writes};
+  return {reads, writes};
+}
+
+std::vector<Batch> Workload::generate_lists() {
+  constexpr size_t kMaxListLength = 256;
+  constexpr uint32_t kMaxLength = 48 * kKiB;
+  static_assert(kMaxListLength * kMaxLength <= kMaxListSize);
+  const auto length = absl::LogUniform<size_t>(random_, 2, kMaxListLength);
+  const int write_weight = static_cast<int>(draw_below(3));
+  return {
+      {.file_name = get_shared_file_name("lists"),
+       .stripe_size = 128 * kKiB,
+       .calls = draw_calls(length, {write_weight, 2 - write_weight, 0, 0}, 3 * kMiB, kMaxLength),
+       .is_list = true}};
 }
 
 std::vector<Batch> Workload::generate_appends() {

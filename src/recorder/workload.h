@@ -10,6 +10,8 @@ namespace ldfs::check {
 // The only file that is larger than a few MiB.
 inline constexpr const char* kCheckpointFileName = "checkpoint";
 inline constexpr uint32_t kMaxLogSize = 256 * kKiB;
+// A list of this size fits in the client's window, so all of its calls share one timeout.
+inline constexpr uint64_t kMaxListSize = 16 * kMiB;
 
 struct WorkloadOptions {
   std::string name = "mixed";
@@ -17,6 +19,7 @@ struct WorkloadOptions {
   // The remaining options apply to the checkpoint workload.
   uint64_t checkpoint_size = 32 * kMiB;
   uint64_t record_size = 47'008;
+  uint32_t list_length = 0;  // 0 makes plain calls.
   uint32_t first_round = 0;
   uint32_t round_count = 0;  // 0 means no limit.
 };
@@ -29,7 +32,8 @@ struct Batch {
   bool keeps_file_open = true;
   // If it is set, an unlink renames this file over the batch's file.
   std::string rename_source;
-  bool is_log = false;  // Opened with O_APPEND. Appends are left out from kMaxLogSize on.
+  bool is_log = false;   // Opened with O_APPEND. Appends are left out from kMaxLogSize on.
+  bool is_list = false;  // The calls are reads and writes, and run in one ldfs_run_list().
 };
 
 class Workload {
@@ -57,6 +61,7 @@ class Workload {
   std::vector<Batch> generate_checkpoint();
   std::vector<Batch> generate_appends();
   std::vector<Batch> generate_locks();
+  std::vector<Batch> generate_lists();
 
   uint64_t draw_below(uint64_t limit);
   std::vector<PlannedCall> draw_calls(size_t count, CallWeights weights, uint64_t offset_limit,

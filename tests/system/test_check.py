@@ -57,11 +57,13 @@ def test_mixed_workload_passes_on_a_healthy_cluster(cluster, tmp_path):
     assert "were not read" not in output
 
 
-def test_verify_reports_a_record_that_reverted_to_its_old_bytes(cluster, tmp_path):
-    record_history(cluster, tmp_path / "logs", *CHECKPOINT_OPTIONS)
+@pytest.mark.parametrize("list_length", [0, 20])
+def test_verify_reports_a_record_that_reverted_to_its_old_bytes(cluster, tmp_path, list_length):
+    options = [*CHECKPOINT_OPTIONS, f"--list-length={list_length}"]
+    record_history(cluster, tmp_path / "logs", *options)
     file = cluster.connect().open("/check/checkpoint")
     old_record = file.pread(RECORD_SIZE, RECORD_SIZE)
-    record_history(cluster, tmp_path / "logs", *CHECKPOINT_OPTIONS, "--first-round=2")
+    record_history(cluster, tmp_path / "logs", *options, "--first-round=2")
     file.pwrite(old_record, RECORD_SIZE)
     report = cluster.run_json("check", "verify", tmp_path / "logs")
     assert report["unread_bytes"] == RECORD_COUNT * RECORD_SIZE

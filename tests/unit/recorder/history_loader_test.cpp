@@ -21,11 +21,11 @@ ClockSample make_sample(Duration local_time) {
 }
 
 // A client that planned three writes and logged the result of the first.
-std::string make_client_log() {
+std::string make_client_log(bool is_list = false) {
   const PlannedCall write{OperationKind::kWrite, 0, 10};
   return encode_log({LogHeader{.id = kClientId}, make_sample(1s),
-                     OpenResult{"/file", 7, kMinStripeSize, 1s, 2s}, Plan{7, {write, write, write}},
-                     make_sample(3s), CallResult{3s, 4s}});
+                     OpenResult{"/file", 7, kMinStripeSize, 1s, 2s},
+                     Plan{7, {write, write, write}, is_list}, make_sample(3s), CallResult{3s, 4s}});
 }
 
 StatusOr<History> merge_with_supervisor(const std::string& client_log,
@@ -45,6 +45,17 @@ TEST(HistoryLoaderTest, KilledClientHasOneCallWithoutResultThatEndsAtItsExit) {
   EXPECT_EQ(describe_operation(history.operations[2]),
             "client 0, inode 7: write [0, 10) with tag 0x65 from 103.999000 s to 105.000000 s: no "
             "result");
+}
+
+TEST(HistoryLoaderTest, EveryCallOfAKilledClientsListMayHaveRunFromTheStartOfTheList) {
+  const std::string log = make_client_log(/*is_list=*/true);
+  const History history =
+      merge_with_supervisor(log, {ProcessExit{kClientId, log.size()}, make_sample(9s)}).value();
+  ASSERT_EQ(history.operations.size(), 4);
+  for (const Operation& write : std::span(history.operations).subspan(2)) {
+    EXPECT_EQ(write.start, history.operations[1].start);
+    EXPECT_EQ(write.error, kNoResult);
+  }
 }
 
 TEST(HistoryLoaderTest, AfterAPowerLossEveryPlannedCallMayHaveRunUntilTheRestart) {
