@@ -1,157 +1,139 @@
 #!/usr/bin/env python3
 """Writes, restores and overwrites a checkpoint on a new cluster of many hosts.
 
-Run `init` once, and copy the site directory to all hosts. Then run each further stage on all hosts
-at about the same time. Every phase of a stage ends with a barrier and has a timeout.
+Run the same command on all hosts, with each host's --index and --role. The first host is a manager
+and the coordinator, and prints the results. It sends the new cluster's keys to the others in the
+clear, so use a private network. The cluster stays up for later commands, until `stop`.
 
-  start       starts the nodes and waits until the cluster is healthy
-  model       runs the traffic model, which bounds the checkpoint on this network
+  check       measures every host's speed and links, and leaves out the worst
+  start       replaces the cluster with an empty one, and mounts it on the clients
   checkpoint  writes the file
-  restore     reads and compares it with another rank count
-  overwrite   deletes it, and starts recorded overwrites in the background; inject faults meanwhile
-  verify      waits for the overwrites, reads their file, and checks the history
-  restart     on one host: starts its node again after a fault
+  restart     kills every server and manager, and starts them again
+  restore     reads the file with another rank count, and compares it
+  model       runs the traffic model, which bounds the checkpoint on this network
+  overwrite   overwrites a file with shifted ranks, and checks the history; inject faults meanwhile
+  stop        ends all processes, and deletes the data
+  recover     alone and on one host: starts its processes again after a power loss
+
+STAGE:OPTION=VALUE,... overrides options for one stage, as in checkpoint:kill-at=20,probe.
 """
 
 import argparse
+import copy
 import resource
 import sys
-import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
-from cluster_job.barrier import Barrier, PhaseError
-from cluster_job.host import CHECKPOINT_PATH, Host
+from cluster_job import benchmark_stages, cluster_stages, overwrite_stage
+from cluster_job.host import STAGE_PROCESSES, Host
+from cluster_job.session import Session
 
-BARRIER_PORT = 7392
-# In seconds. A command times out before its barrier, so that the error names its host.
-BARRIER_MARGIN = 10
-
-
-class Job:
-    def __init__(self, host: Host) -> None:
-        self._host = host
-        self._options = host.options
-        address = (host.coordinator, BARRIER_PORT)
-        self._barrier = Barrier(host.name, address, len(host.hosts), self._options.setup_timeout)
-
-    def start_cluster(self) -> None:
-        self._run_phase("start", self._host.start_node)
-        self._run_phase("health", self._host.wait_until_healthy)
-        self._run_phase("connectivity", self._host.connect_to_servers)
-
-    def run_model(self) -> None:
-        try:
-            self._run_phase("model start", self._host.start_model_server)
-            rates = self._run_phase(
-                "model", lambda: self._host.run_model_client(self._barrier.start_time)
-            )
-        finally:
-            self._host.stop_model_server()
-        self._run_phase("model end", lambda: None)
-        if self._host.is_coordinator:
-            print(f"traffic model: {sum(map(float, rates)):.0f} MiB/s", flush=True)
-
-    def run_benchmark(self, command: str) -> None:
-        results = self._run_phase(
-            command, lambda: self._host.run_benchmark(command, self._barrier.start_time)
-        )
-        paths = [self._options.output / f"{command}-{index}.json" for index in range(len(results))]
-        for path, result in zip(paths, results, strict=True):
-            path.write_text(result)
-        self._run_on_coordinator("bench", "merge", *paths)
-        for path in paths:
-            path.unlink()
-
-    def start_overwrite(self) -> None:
-        self._run_on_coordinator("rm", CHECKPOINT_PATH)
-        self._run_phase("overwrite start", self._host.start_overwrite)
-
-    def verify_history(self) -> None:
-        self._run_phase("overwrite", self._host.wait_for_overwrite)
-        self._run_phase("final read", self._host.read_overwritten_file)
-        self._run_on_coordinator("check", "verify", self._options.history)
-
-    def _run_on_coordinator(self, *arguments: object) -> None:
-        def run_command() -> None:
-            if self._host.is_coordinator:
-                self._host.run_ldfs(*arguments, stdout=None)
-
-        self._run_phase(f"ldfs {arguments[0]}", run_command)
-
-    def _run_phase(self, name: str, action: Callable[[], str | None]) -> list[str]:
-        start_time = time.monotonic()
-        results = self._barrier.run_phase(name, action, self._options.timeout + BARRIER_MARGIN)
-        if self._host.is_coordinator:
-            print(f"phase {name}: {time.monotonic() - start_time:.1f} s", flush=True)
-        return results
-
-
-LOCAL_STAGES = {"init": Host.write_site, "restart": Host.start_node}
-STAGES: dict[str, Callable[[Job], None]] = {
-    "start": Job.start_cluster,
-    "model": Job.run_model,
-    "checkpoint": lambda job: job.run_benchmark("checkpoint"),
-    "restore": lambda job: job.run_benchmark("restore"),
-    "overwrite": Job.start_overwrite,
-    "verify": Job.verify_history,
+STAGES: dict[str, Callable[[Session, argparse.Namespace], None]] = {
+    "check": cluster_stages.check_hosts,
+    "start": cluster_stages.start_cluster,
+    "checkpoint": benchmark_stages.run_checkpoint,
+    "restart": cluster_stages.restart_cluster,
+    "restore": benchmark_stages.run_restore,
+    "model": benchmark_stages.run_model,
+    "overwrite": overwrite_stage.run_overwrite,
+    "stop": cluster_stages.stop_cluster,
 }
 
 
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
-    add_option = parser.add_argument
-    add_option("stages", nargs="+", choices=[*LOCAL_STAGES, *STAGES])
-    add_option(
-        "--hosts-file",
-        type=Path,
-        required=True,
-        help="the coordinator, 3 managers, the servers, then the clients",
-    )
-    add_option("--host", required=True, help="this host's name in that file")
-    add_option("--servers", type=int, required=True)
-    add_option("--site", type=Path, required=True, help="the directory of `ldfs cluster init`")
-    add_option("--output", type=Path, required=True, help="this host's directory for logs")
-    add_option("--history", type=Path, default="/var/tmp/ldfs-history")
-    add_option("--server-data", type=Path, default="/var/tmp/ldfs-data")
-    add_option("--manager-data", type=Path, default="/var/tmp/ldfs-data")
-    add_option("--ldfs", default="ldfs")
-    add_option("--model", default="traffic_model")
-    add_option("--model-setup-time", type=float, default=5, help="seconds for its connections")
+def create_stage_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
+    add_option = parser.add_argument_group("check").add_argument
+    add_option("--link-timeout", type=float, default=11, help="seconds for all echoes")
+    add_option("--min-speed", type=float, default=60, help="percent of the median client's")
+    add_option("--max-excluded", type=float, default=2, help="percent of each role, rounded up")
+
+    add_option = parser.add_argument_group("start and restart").add_argument
+    add_option("--build", type=Path, help="the cluster's bin/ and lib/; default: --tools")
+    add_option("--data", type=Path, help="where the nodes keep their data; default: --state")
+    add_option("--servers", type=int, help="use only this many")
+    add_option("--clients", type=int, help="use only this many")
+    add_option("--serve-timeout", type=float, default=60, help="seconds until the cluster serves")
+    add_option("--ok-timeout", type=float, default=10, help="further seconds to wait for health ok")
+
+    add_option = parser.add_argument_group("checkpoint, restore and model").add_argument
+    add_option("--interface", choices=["mount", "c-api"], default="mount")
     add_option("--writers", type=int, default=4000)
     add_option("--readers", type=int, default=3000)
     add_option("--size", default="2TB")
-    add_option("--overwrite-size", default="20GB")
-    add_option("--overwrite-duration", default="60s")
-    add_option(
-        "--setup-timeout",
-        type=float,
-        default=90,
-        help="seconds until all hosts and nodes must be up",
+    add_option("--record-size", type=int, default=47008, help="bytes")
+    add_option("--list-length", type=int, default=178, help="records in one call")
+    add_option("--time-limit", type=int, default=150, help="seconds after which no call starts")
+    add_option("--kill-at", type=float, default=0, help="second at which one server is killed")
+    add_option("--probe", action="store_true", help="time another job's 4 KiB writes meanwhile")
+    add_option("--print-interval", type=float, default=5, help="seconds between progress lines")
+    add_option("--model-duration", type=float, default=5, help="seconds")
+    add_option("--model-setup-time", type=float, default=3, help="seconds for its connections")
+    add_option("--model-options", default="", help="further options of traffic_model")
+
+    add_option = parser.add_argument_group("overwrite").add_argument
+    add_option("--overwrite-ranks", type=int, default=256)
+    add_option("--overwrite-size", default="8GB")
+    add_option("--overwrite-duration", type=float, default=45, help="seconds")
+    return parser
+
+
+def parse_options() -> tuple[argparse.Namespace, list[tuple[str, argparse.Namespace]]]:
+    """Return the common options, and each stage with its own."""
+    stage_parser = create_stage_parser()
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+        parents=[stage_parser],
     )
-    add_option("--timeout", type=float, default=300, help="seconds for each phase")
-    return parser.parse_args()
+    add_option = parser.add_argument
+    add_option("stages", nargs="+", metavar="STAGE")
+    add_option("--hosts-file", type=Path, required=True, help="the names of all hosts")
+    add_option("--index", type=int, required=True, help="of this host in that file, from 0")
+    add_option("--role", choices=cluster_stages.ROLES, required=True)
+    add_option("--output", type=Path, required=True, help="this host's directory for logs")
+    add_option("--state", type=Path, default="/var/tmp/ldfs-job", help="for keys and mounts")
+    add_option(
+        "--tools",
+        type=Path,
+        default=Path(__file__).parents[1] / "build/release",
+        help="the directory whose bin/ has the benchmark (ldfs) and traffic_model",
+    )
+    add_option("--join-timeout", type=float, default=90, help="seconds to wait for all hosts")
+    add_option("--join-grace", type=float, default=8, help="seconds to wait for the last 2%%")
+    add_option("--silence-timeout", type=float, default=20, help="seconds until a host is dropped")
+    options = parser.parse_intermixed_args()
+    options.build = options.build or options.tools
+    stages = []
+    for text in options.stages if options.stages != ["recover"] else []:
+        name, _, overrides = text.partition(":")
+        if name not in STAGES:
+            parser.error(f"unknown stage {name!r}; the stages are {', '.join(STAGES)}")
+        arguments = [f"--{override}" for override in overrides.split(",") if override]
+        stages.append((text, stage_parser.parse_args(arguments, copy.copy(options))))
+    return options, stages
 
 
-def main() -> None:
-    options = parse_options()
-    options.output.mkdir(parents=True, exist_ok=True)
+def main() -> int:
+    options, stages = parse_options()
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     host = Host(options)
-    job = None
-    try:
-        for stage in options.stages:
-            if stage in LOCAL_STAGES:
-                LOCAL_STAGES[stage](host)
-            else:
-                job = job or Job(host)
-                STAGES[stage](job)
-    except PhaseError as error:
-        sys.exit(str(error) if host.is_coordinator else 1)
+    host.start_echo_server()
+    if options.stages == ["recover"]:
+        overwrite_stage.start_recorder(host)
+        host.start_node()
+        return 0
+    # A new command ends the previous one.
+    host.processes.replace_process("job")
+    host.processes.kill_processes(*STAGE_PROCESSES)
+    session = Session(host, " ".join(options.stages))
+    for text, stage_options in stages:
+        session.run_stage(text, partial(STAGES[text.partition(":")[0]], session, stage_options))
+    session.finish()
+    return int(session.has_failed)
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

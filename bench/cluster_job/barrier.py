@@ -1,91 +1,132 @@
-"""A barrier over TCP that also gathers one text from each host."""
+"""Barriers over TCP. A release carries one argument for each host, and a report one result.
 
+Every host runs the same steps in the same order, from its own command line. The messages are JSON
+lines without authentication or encryption.
+"""
+
+import asyncio
 import contextlib
 import json
 import socket
+import threading
 import time
-from collections.abc import Callable
+from dataclasses import dataclass, field
 from typing import Any
 
-# In seconds: from the release of a barrier to the common start time.
-START_DELAY = 2.0
+# In seconds.
+HEARTBEAT_INTERVAL = 3
+PROGRESS_INTERVAL = 1
+CONNECT_TIMEOUT = 5
+# The longest time between two releases, after which a host gives up on the coordinator.
+RELEASE_TIMEOUT = 1800
+MAX_MESSAGE_SIZE = 64 << 20
 
 
-class PhaseError(Exception):
-    """Some host failed or timed out."""
+def encode_message(message: dict[str, Any]) -> bytes:
+    return json.dumps(message, separators=(",", ":")).encode() + b"\n"
 
 
-class Barrier:
-    """Each of `host_count` hosts creates one. The host that `address` names is the coordinator."""
+@dataclass
+class Peer:
+    """The coordinator's view of one connected host."""
 
-    def __init__(
-        self, host: str, address: tuple[str, int], host_count: int, timeout: float
-    ) -> None:
-        self.start_time = 0.0
-        self._host = host
-        self._is_coordinator = host == address[0]
-        self._deadline = time.monotonic() + timeout
-        connections = (
-            self._accept_hosts(address, host_count - 1)
-            if self._is_coordinator
-            else [self._connect_to_coordinator(address)]
+    role: str
+    writer: asyncio.StreamWriter
+    message_time: float = field(default_factory=time.monotonic)
+    is_connected: bool = True
+    progress_bytes: int = 0
+    report: dict[str, Any] = field(default_factory=dict)  # The latest one.
+
+
+class BarrierServer:
+    """Runs on the coordinator. No call blocks on a host."""
+
+    def __init__(self, address: tuple[str, int], job_id: str) -> None:
+        self.peers: dict[int, Peer] = {}
+        self.accepts_hosts = True
+        self._job_id = job_id
+        self._loop = asyncio.new_event_loop()
+        self._server = self._loop.run_until_complete(
+            asyncio.start_server(
+                self._serve_host, *address, backlog=socket.SOMAXCONN, limit=MAX_MESSAGE_SIZE
+            )
         )
-        self._streams = {connection: connection.makefile() for connection in connections}
+        threading.Thread(target=self._loop.run_forever, daemon=True).start()
 
-    def run_phase(self, name: str, action: Callable[[], str | None], timeout: float) -> list[str]:
-        """Run `action`, and wait until all hosts have. Return their results on the coordinator.
+    def send_release(self, index: int, release: dict[str, Any]) -> None:
+        peer = self.peers[index]
+        peer.progress_bytes = 0
+        self._loop.call_soon_threadsafe(peer.writer.write, encode_message(release))
 
-        Raise PhaseError on all hosts if one fails, or is not done after `timeout` seconds.
-        """
-        self._deadline = time.monotonic() + timeout
-        try:
-            report = {"result": action()}
-        except Exception as error:
-            report = {"error": f"{self._host}: {error!r}"}
-        reports = []
-        if self._is_coordinator:
-            reports = [report, *map(self._receive_message, self._streams)]
-            errors = [str(report["error"]) for report in reports if "error" in report]
-            release: dict[str, Any] = {"start_time": time.time() + START_DELAY}
-            if errors:
-                release = {"error": f"{len(errors)} hosts failed: {'; '.join(errors[:3])}"}
-            self._send_to_all(release)
-        else:
-            self._send_to_all(report)
-            (release,) = map(self._receive_message, self._streams)
-        if "error" in release:
-            raise PhaseError(f"phase {name}: {release['error']}")
-        self.start_time = release["start_time"]
-        return [report["result"] for report in reports if report["result"]]
+    def drop_host(self, index: int) -> None:
+        self._loop.call_soon_threadsafe(self.peers.pop(index).writer.close)
 
-    def _get_remaining_time(self) -> float:
-        return max(self._deadline - time.monotonic(), 0.001)
+    def flush_releases(self) -> None:
+        asyncio.run_coroutine_threadsafe(asyncio.sleep(0.1), self._loop).result()
 
-    def _accept_hosts(self, address: tuple[str, int], count: int) -> list[socket.socket]:
-        connections = []
-        with socket.create_server(address, backlog=count) as listener:
-            for _ in range(count):
-                listener.settimeout(self._get_remaining_time())
-                connections.append(listener.accept()[0])
-        return connections
+    async def _serve_host(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        peer = None
+        with contextlib.suppress(OSError, ValueError, KeyError, TypeError):
+            greeting = json.loads(await reader.readline())
+            if greeting["job_id"] == self._job_id and self.accepts_hosts:
+                peer = self.peers[greeting["index"]] = Peer(greeting["role"], writer)
+                writer.write(encode_message({}))
+            while peer:
+                message = json.loads(await reader.readline())
+                peer.message_time = time.monotonic()
+                peer.progress_bytes = message.get("progress_bytes", peer.progress_bytes)
+                peer.report = message.get("report", peer.report)
+        if peer:
+            peer.is_connected = False
+        writer.close()
 
-    def _connect_to_coordinator(self, address: tuple[str, int]) -> socket.socket:
+
+class BarrierClient:
+    """Runs on every host, the coordinator included. Raises OSError once the host is dropped."""
+
+    def __init__(self, address: tuple[str, int], greeting: dict[str, Any], timeout: float) -> None:
+        # While it is not None, heartbeats carry it and are more frequent.
+        self.progress_bytes: int | None = None
+        self._send_lock = threading.Lock()
+        deadline = time.monotonic() + timeout
         while True:
             try:
-                return socket.create_connection(address, self._get_remaining_time())
+                self._socket = socket.create_connection(address, CONNECT_TIMEOUT)
+                self._socket.settimeout(RELEASE_TIMEOUT)
+                self._stream = self._socket.makefile()
+                self._send_message(greeting)
+                self.receive_release()
+                break
             except OSError:
-                if time.monotonic() > self._deadline:
+                if time.monotonic() > deadline:
                     raise
-                time.sleep(0.2)
+                time.sleep(0.5)
+        threading.Thread(target=self._send_heartbeats, daemon=True).start()
 
-    def _send_to_all(self, message: dict[str, Any]) -> None:
-        for connection in self._streams:
-            with contextlib.suppress(OSError):  # The next receive reports it.
-                connection.sendall(json.dumps(message).encode() + b"\n")
+    def receive_release(self) -> Any:
+        line = self._stream.readline()
+        if not line.endswith("\n"):
+            raise ConnectionError("the coordinator has exited, or has dropped this host")
+        return json.loads(line)
 
-    def _receive_message(self, connection: socket.socket) -> Any:
-        connection.settimeout(self._get_remaining_time())
-        try:
-            return json.loads(self._streams[connection].readline())
-        except (OSError, ValueError) as error:
-            return {"error": f"no message on {connection}: {error!r}"}
+    def send_report(self, report: dict[str, Any]) -> None:
+        self._send_message({"report": report})
+
+    def report_final_progress(self, byte_count: int) -> None:
+        self.progress_bytes = None
+        self._send_message({"progress_bytes": byte_count})
+
+    def _send_message(self, message: dict[str, Any]) -> None:
+        with self._send_lock:
+            self._socket.sendall(encode_message(message))
+
+    def _send_heartbeats(self) -> None:
+        send_time = 0.0
+        with contextlib.suppress(OSError):
+            while True:
+                time.sleep(PROGRESS_INTERVAL)
+                if (progress_bytes := self.progress_bytes) is not None:
+                    self._send_message({"progress_bytes": progress_bytes})
+                elif time.monotonic() > send_time:
+                    send_time = time.monotonic() + HEARTBEAT_INTERVAL - PROGRESS_INTERVAL / 2
+                    self._send_message({})

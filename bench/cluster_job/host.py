@@ -1,203 +1,150 @@
-"""One host's part of each phase."""
+"""One host's directories, saved state and ldfs process: its server, manager or mount."""
 
 import argparse
-import fcntl
+import contextlib
 import json
-import os
+import shutil
 import socket
 import subprocess
+import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
-MANAGER_COUNT = 3
-SERVER_PORT = 7410
-COLLECTOR_PORT = 7390
-MODEL_PORT = 7391
-CHECKPOINT_PATH = "/checkpoint"
-CHECK_DIRECTORY = "/check"
+from cluster_job.processes import ProcessTable
+
+METRICS_PORTS = {"server": 7411, "manager": 7404}
+# The processes of single stages.
+STAGE_PROCESSES = ("benchmark", "probe", "model", "recorder", "collector")
+# In seconds.
+NODE_START_TIMEOUT = 20
+COMMAND_TIMEOUT = 20
+
+
+@dataclass
+class State:
+    """What the next run of the script needs. Hosts are indexes into the hosts file."""
+
+    build_directory: str = ""  # Of the running cluster.
+    data_directory: str = ""
+    has_node: bool = False
+    recorder_arguments: list[str] = field(default_factory=list)
+    recorder_end_time: float = 0
+    # Only the coordinator has the fields below. Clients are in the order of their speed.
+    usable_hosts: dict[str, list[int]] = field(default_factory=dict)  # By role.
+    managers: list[int] = field(default_factory=list)
+    servers: list[int] = field(default_factory=list)
+    clients: list[int] = field(default_factory=list)
+    checkpoint_seed: int = 0
+    checkpoint_size: int = 0
 
 
 class Host:
-    """The host list has the coordinator, three managers, the servers and the clients, in order."""
-
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
-        self.name: str = options.host
-        self.output_directory: Path = options.output
-        self.hosts: list[str] = options.hosts_file.read_text().split()
-        self.coordinator = self.hosts[0]
-        self.managers = self.hosts[1:][:MANAGER_COUNT]
-        self.servers = self.hosts[1 + MANAGER_COUNT :][: options.servers]
-        self.clients = self.hosts[1 + MANAGER_COUNT + options.servers :]
-        self.is_coordinator = self.name == self.coordinator
-        self._ldfs = [options.ldfs, "--config", options.site / "client.toml"]
-        self._model = [
-            options.model,
-            "--servers",
-            ",".join(f"{name}:{MODEL_PORT}" for name in self.servers),
-            "--partners",
-            min(16, len(self.servers) - 1),
-        ]
-        self._model_server: subprocess.Popen[bytes] | None = None
+        self.names: list[str] = options.hosts_file.read_text().split()
+        self.index: int = options.index
+        self.name = self.names[self.index]
+        # Several hosts of a test share one machine, each with a loopback address.
+        self.listen_address = self.name if self.name.startswith("127.") else "0.0.0.0"
+        self.directory: Path = options.state.absolute() / self.name
+        self.output_directory: Path = options.output.absolute()
+        self.site_directory = self.directory / "site"
+        self.config_path = self.site_directory / "client.toml"
+        self.mount_point = self.directory / "mount"
+        self.peers_path = self.directory / "peers"
+        for directory in (self.directory, self.output_directory):
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.peers_path.touch()
+        self.processes = ProcessTable(self.directory, self.output_directory)
+        self._state_path = self.directory / "state.json"
+        has_state = self._state_path.exists()
+        self.state = State(**json.loads(self._state_path.read_text())) if has_state else State()
+
+    def save_state(self) -> None:
+        temporary_path = self._state_path.with_suffix(".new")
+        temporary_path.write_text(json.dumps(asdict(self.state)))
+        temporary_path.replace(self._state_path)
+
+    def get_ldfs_command(self, build_directory: Path | None = None) -> list[object]:
+        """By default, return the program of the running cluster."""
+        program = Path(build_directory or self.state.build_directory, "bin/ldfs")
+        return [program, "--config", self.config_path]
 
     def run_ldfs(self, *arguments: object, **options: Any) -> str:
-        return self._run_command(*self._ldfs, *arguments, **options)
+        return run_command(*self.get_ldfs_command(), *arguments, **options)
 
-    def write_site(self) -> None:
-        self._run_command(
-            self.options.ldfs,
-            "cluster",
-            "init",
-            self.options.site,
-            *(
-                f"--manager={name},data={self.options.manager_data / name}"
-                for name in self.managers
-            ),
-            *(f"--server={name},data={self.options.server_data / name}" for name in self.servers),
-        )
+    def start_script(
+        self, name: str, *arguments: object, prefix: tuple[object, ...] = (), **options: Any
+    ) -> subprocess.Popen[str]:
+        """Start the module `name` of this package."""
+        command = [*prefix, sys.executable, "-B", "-m", f"cluster_job.{name}", *arguments]
+        environment = {
+            "PYTHONPATH": str(Path(__file__).resolve().parents[1]),
+            "LDFS_CONFIG": str(self.config_path),
+        }
+        return self.processes.start_process(name, command, environment=environment, **options)
 
-    def start_node(self) -> None:
-        if self.is_coordinator:
-            listen_option = f"--listen={self.name}:{COLLECTOR_PORT}"
-            self._start_command(
-                "collector",
-                *self._ldfs,
-                "check",
-                "collect",
-                listen_option,
-                "--output",
-                self.options.history,
-            )
-        for role, names in (("manager", self.managers), ("server", self.servers)):
-            if self.name in names:
-                config_path = self.options.site / f"{role}-{names.index(self.name)}/{role}.toml"
-                self._start_command(role, self.options.ldfs, role, "run", "--config", config_path)
+    def start_echo_server(self) -> None:
+        if not self.processes.get_pid("links"):
+            self.start_script("links", self.listen_address, self.peers_path)
 
-    def wait_until_healthy(self) -> None:
-        deadline = time.monotonic() + self.options.setup_timeout
-        while self.is_coordinator:
-            status = json.loads(self.run_ldfs("status", "--json", check=False) or "{}")
-            if status.get("health") == "ok":
-                return
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"the cluster is not healthy: {status.get('problems')}")
-            time.sleep(0.5)
+    def start_node(self, _argument: None = None) -> None:
+        """Start this host's server, manager or mount unless it runs, and wait until it answers."""
+        if not self.state.has_node or self.processes.get_pid("node"):
+            return
+        role = self.options.role
+        if role == "client":
+            self._detach_mount()
+            self.mount_point.mkdir(exist_ok=True)
+            command = [*self.get_ldfs_command(), "mount", "--foreground", self.mount_point]
+        else:
+            config_path = self.site_directory / f"{role}.toml"
+            command = [self.get_ldfs_command()[0], role, "run", "--config", config_path]
+        process = self.processes.start_process("node", command)
+        deadline = time.monotonic() + NODE_START_TIMEOUT
+        while not self._is_node_ready():
+            if process.poll() is not None or time.monotonic() > deadline:
+                self.kill_node()
+                raise RuntimeError(self.processes.read_last_log_line("node") or "no answer")
+            time.sleep(0.1)
 
-    def connect_to_servers(self) -> None:
-        """Fail early if a server is unreachable. This also sets up the network's routes."""
+    def kill_node(self, _argument: None = None) -> None:
+        self.processes.kill_processes("node")
 
-        def connect(server: str) -> None:
-            socket.create_connection((server, SERVER_PORT), self.options.setup_timeout).close()
+    def remove_node(self, _argument: None = None) -> None:
+        """End this host's part of the cluster, and delete its data."""
+        self.processes.kill_processes(*STAGE_PROCESSES, "node")
+        self._detach_mount()
+        shutil.rmtree(self.site_directory, ignore_errors=True)
+        if self.state.data_directory:
+            shutil.rmtree(self.state.data_directory, ignore_errors=True)
+        self.state.has_node, self.state.data_directory = False, ""
+        self.state.recorder_arguments = []
+        self.save_state()
 
-        with ThreadPoolExecutor(len(self.servers)) as pool:
-            list(pool.map(connect, self.servers))
+    def _is_mounted(self) -> bool:
+        path = str(self.mount_point.parent.resolve() / self.mount_point.name).replace(" ", r"\040")
+        return f" {path} " in Path("/proc/self/mounts").read_text()
 
-    def start_model_server(self) -> None:
-        if self.name in self.servers:
-            index = self.servers.index(self.name)
-            self._model_server = self._start_command(
-                "model", *self._model, f"--serve={index}", f"--threads={os.cpu_count()}"
-            )
+    def _detach_mount(self) -> None:
+        if self._is_mounted():
+            run_command("fusermount3", "-uz", self.mount_point)
 
-    def stop_model_server(self) -> None:
-        if self._model_server:
-            self._model_server.kill()
-            self._model_server.wait()
+    def _is_node_ready(self) -> bool:
+        if self.options.role == "client":
+            return self._is_mounted()
+        with contextlib.suppress(OSError):
+            socket.create_connection((self.name, METRICS_PORTS[self.options.role]), 1).close()
+            return True
+        return False
 
-    def run_model_client(self, start_time: float) -> str | None:
-        """Return this host's rate in MiB/s."""
-        if not (ranks := self._get_ranks(self.options.writers)):
-            return None
-        return self._run_command(
-            *self._model,
-            f"--writers={len(ranks)}",
-            f"--threads={len(ranks)}",
-            f"--first-writer={ranks[0]}",
-            f"--start-at={start_time + self.options.model_setup_time}",
-        ).split()[2]
 
-    def run_benchmark(self, command: str, start_time: float) -> str | None:
-        """Return the JSON result of `ldfs bench` `command`, also if it counts errors."""
-        rank_option = "writers" if command == "checkpoint" else "readers"
-        rank_count = getattr(self.options, rank_option)
-        if not (ranks := self._get_ranks(rank_count)):
-            return None
-        result = self.run_ldfs(
-            "bench",
-            command,
-            CHECKPOINT_PATH,
-            f"--{rank_option}={rank_count}",
-            f"--size={self.options.size}",
-            f"--ranks={ranks[0]}-{ranks[-1]}",
-            f"--processes={len(ranks)}",
-            f"--start-at={round(start_time)}",
-            "--json",
-            check=False,
-        )
-        if not result:
-            raise RuntimeError(f"ldfs bench {command} printed no result")
-        return result
-
-    def start_overwrite(self) -> None:
-        if self._get_ranks(self.options.writers):
-            self._start_command(
-                "overwrite",
-                "flock",
-                self.output_directory,
-                *self._get_record_command(),
-                "--workload=checkpoint",
-                f"--size={self.options.overwrite_size}",
-                f"--duration={self.options.overwrite_duration}",
-            )
-
-    def wait_for_overwrite(self) -> None:
-        descriptor = os.open(self.output_directory, os.O_RDONLY)
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        os.close(descriptor)
-
-    def read_overwritten_file(self) -> None:
-        if self._get_ranks(self.options.writers):
-            self._run_command(*self._get_record_command(), "--workload=final-read")
-
-    def _get_record_command(self) -> list[object]:
-        ranks = self._get_ranks(self.options.writers)
-        return [
-            *self._ldfs,
-            "check",
-            "record",
-            CHECK_DIRECTORY,
-            f"--output={self.options.history}",
-            f"--collector={self.coordinator}:{COLLECTOR_PORT}",
-            f"--clients={len(ranks)}",
-            f"--first-rank={ranks[0]}",
-            f"--ranks={self.options.writers}",
-        ]
-
-    def _get_ranks(self, rank_count: int) -> range:
-        if self.name not in self.clients:
-            return range(0)
-        index, host_count = self.clients.index(self.name), len(self.clients)
-        return range(index * rank_count // host_count, (index + 1) * rank_count // host_count)
-
-    def _run_command(
-        self, *arguments: object, check: bool = True, stdout: int | None = subprocess.PIPE
-    ) -> str:
-        return subprocess.run(
-            list(map(str, arguments)),
-            stdout=stdout,
-            text=True,
-            check=check,
-            timeout=self.options.timeout,
-        ).stdout
-
-    def _start_command(self, log_name: str, *arguments: object) -> subprocess.Popen[bytes]:
-        with (self.output_directory / f"{log_name}.log").open("a") as log:
-            return subprocess.Popen(
-                list(map(str, arguments)),
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-                start_new_session=True,
-            )
+def run_command(*arguments: object, check: bool = True, timeout: float = COMMAND_TIMEOUT) -> str:
+    """Return the standard output. With `check`, a failure raises its standard error."""
+    command = list(map(str, arguments))
+    result = subprocess.run(command, capture_output=True, text=True, check=False, timeout=timeout)
+    if result.returncode != 0 and (check or not result.stdout):
+        raise RuntimeError(f"{command[0]} exited with {result.returncode}: {result.stderr[-400:]}")
+    return result.stdout
