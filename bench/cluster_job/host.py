@@ -106,7 +106,6 @@ class Host:
         deadline = time.monotonic() + NODE_START_TIMEOUT
         while not self._is_node_ready():
             if process.poll() is not None or time.monotonic() > deadline:
-                self.kill_node()
                 raise RuntimeError(self.processes.read_last_log_line("node") or "no answer")
             time.sleep(0.1)
 
