@@ -38,11 +38,8 @@ ListBatches::ListBatches(std::span<const ldfs_io> list, std::span<const size_t> 
   indexes_.insert(indexes_.end(), batched.begin(), batched.end());
   while (end < indexes_.size()) {
     const size_t max_end = std::min(indexes_.size(), end + kMaxListRanges);
-    size_t byte_count = list[indexes_[end++]].length;
-    for (; end < max_end && can_follow(list[indexes_[end - 1]], list[indexes_[end]]); ++end) {
-      byte_count += list[indexes_[end]].length;
-    }
-    max_copied_bytes_ = std::max(max_copied_bytes_, byte_count);
+    ++end;
+    while (end < max_end && can_follow(list[indexes_[end - 1]], list[indexes_[end]])) ++end;
     ends_.push_back(end);
   }
 }
@@ -50,11 +47,6 @@ ListBatches::ListBatches(std::span<const ldfs_io> list, std::span<const size_t> 
 std::span<const size_t> ListBatches::get_indexes(size_t batch_index) const {
   const size_t begin = batch_index == 0 ? 0 : ends_[batch_index - 1];
   return std::span(indexes_).subspan(begin, ends_[batch_index] - begin);
-}
-
-size_t ListBatches::get_window_size() const {
-  return std::clamp<size_t>(ClientOptions().call_window_bytes / max_copied_bytes_, 1,
-                            kMaxWindowSize);
 }
 
 }  // namespace ldfs::capi

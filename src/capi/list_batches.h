@@ -18,13 +18,10 @@ class ListBatches {
   size_t size() const { return ends_.size(); }
   // Returns the indexes in the list of the batch's operations.
   std::span<const size_t> get_indexes(size_t batch_index) const;
-  // Returns how many batches may run at once, since each copies its bytes.
-  size_t get_window_size() const;
 
  private:
   std::vector<size_t> indexes_;
   std::vector<size_t> ends_;  // Of each batch in `indexes_`.
-  size_t max_copied_bytes_ = 1;
 };
 
 }  // namespace ldfs::capi

@@ -18,7 +18,6 @@ class ListRunner {
   Clock& get_clock() const { return state_.event_loop->get_runtime().clock; }
 
   Task<> run_list() {
-    const TimePoint deadline = get_clock().now() + timeout_;
     std::vector<size_t> valid_indexes;
     for (size_t index = 0; index < list_.size(); ++index) {
       if (const Status status = validate_operation(list_[index]); status.ok()) {
@@ -28,19 +27,25 @@ class ListRunner {
       }
     }
     const ListBatches batches(list_, valid_indexes);
-    (co_await run_in_window(get_clock(), batches.size(), batches.get_window_size(),
-                            [&](size_t index) {
-                              return run_batch(batches.get_indexes(index),
-                                               deadline - get_clock().now());
-                            }))
+    is_bulk_ = batches.size() > kMaxLonePieces;
+    const auto count_bytes = [&](size_t batch_index) {
+      uint64_t byte_count = 0;
+      for (const size_t index : batches.get_indexes(batch_index)) byte_count += list_[index].length;
+      return byte_count;
+    };
+    (co_await run_in_window(get_clock(), ClientOptions().call_window_bytes,
+                            {batches.size(), count_bytes,
+                             [&](size_t index) { return run_batch(batches.get_indexes(index)); }}))
         .IgnoreError();
   }
 
   // Always succeeds, so that the remaining batches run.
-  Task<Status> run_batch(std::span<const size_t> indexes, Duration timeout) {
+  Task<Status> run_batch(std::span<const size_t> indexes) {
     const ldfs_io& first = list_[indexes.front()];
+    // Otherwise an outage would cost one timeout for each window of the list.
+    const IoOptions options{.timeout = has_timed_out_ ? 0s : timeout_, .is_bulk = is_bulk_};
     if (indexes.size() == 1) {
-      record_result(indexes.front(), co_await run_operation(first, timeout));
+      record_result(indexes.front(), co_await run_operation(first, options));
       co_return OkStatus();
     }
     std::vector<IoRange> ranges;
@@ -49,7 +54,7 @@ class ListRunner {
       const ldfs_io& io = list_[index];
       ranges.push_back({io.offset, {static_cast<char*>(io.buffer), io.length}});
     }
-    const StatusOr<uint64_t> end_offset = co_await run_ranges(first, ranges, timeout);
+    const StatusOr<uint64_t> end_offset = co_await run_ranges(first, ranges, options);
     auto range = ranges.begin();
     for (const size_t index : indexes) {
       record_result(index, end_offset.ok()
@@ -61,6 +66,7 @@ class ListRunner {
 
   void record_result(size_t index, const StatusOr<size_t>& size) {
     list_[index].result = size.ok() ? static_cast<ssize_t>(*size) : -get_errno(size.status());
+    has_timed_out_ = has_timed_out_ || list_[index].result == -ETIMEDOUT;
     if (!size.ok() && index < first_error_index_) {
       first_error_index_ = index;
       first_error_ = add_context(size.status(), fmt::format("list[{}]", index));
@@ -79,31 +85,33 @@ class ListRunner {
     return make_error(EINVAL, "operation is {}, expected LDFS_READ or LDFS_WRITE", io.operation);
   }
 
-  Task<StatusOr<size_t>> run_operation(const ldfs_io& io, Duration timeout) {
+  Task<StatusOr<size_t>> run_operation(const ldfs_io& io, const IoOptions& options) {
     char* const data = static_cast<char*>(io.buffer);
     if (io.operation == LDFS_READ) {
-      co_return co_await state_.client.read(io.file->file, {data, io.length}, io.offset, {timeout});
+      co_return co_await state_.client.read(io.file->file, {data, io.length}, io.offset, options);
     }
     io.file->is_modified = true;
     LDFS_CO_RETURN_IF_ERROR(
-        co_await state_.client.write(io.file->file, {data, io.length}, io.offset, {timeout}));
+        co_await state_.client.write(io.file->file, {data, io.length}, io.offset, options));
     co_return io.length;
   }
 
   // Applies the file and operation of `io` to `ranges`, with the result of Client::read_list().
   Task<StatusOr<uint64_t>> run_ranges(const ldfs_io& io, std::span<const IoRange> ranges,
-                                      Duration timeout) {
+                                      const IoOptions& options) {
     if (io.operation == LDFS_READ) {
-      co_return co_await state_.client.read_list(io.file->file, ranges, {timeout});
+      co_return co_await state_.client.read_list(io.file->file, ranges, options);
     }
     io.file->is_modified = true;
-    LDFS_CO_RETURN_IF_ERROR(co_await state_.client.write_list(io.file->file, ranges, {timeout}));
+    LDFS_CO_RETURN_IF_ERROR(co_await state_.client.write_list(io.file->file, ranges, options));
     co_return kMaxFileSize;
   }
 
   ClientState& state_;
   std::span<ldfs_io> list_;
   Duration timeout_;
+  bool is_bulk_ = false;
+  bool has_timed_out_ = false;
   Status first_error_;
   size_t first_error_index_ = SIZE_MAX;
   SharedLoop::Job job_;

@@ -222,7 +222,7 @@ Task<StatusOr<size_t>> Client::read(const FileHandle& file, std::span<char> dest
     if (destination.empty()) co_return 0;
     const IoRange range{offset, destination};
     RangeReader reader(components_->router, components_->sizes, file.capability, {&range, 1},
-                       components_->clock.now() + options.timeout);
+                       options);
     const StatusOr<uint64_t> end_offset = co_await reader.read_ranges();
     if (end_offset.ok() && *end_offset < range.get_range().end) {
       get_leases().record_size(file.capability.layout.inode, *end_offset);
@@ -239,10 +239,10 @@ Task<Status> Client::write_list(const FileHandle& file, std::span<const IoRange>
     co_return co_await run_under_locks(&Client::write_list, file, std::move(options), ranges);
   }
   LDFS_CO_RETURN_IF_ERROR(check_list(check_modification, "write", file, ranges));
-  const TimePoint deadline = components_->clock.now() + options.timeout;
-  for (RangeRuns runs(ranges); !runs.empty();
-       options.timeout = deadline - components_->clock.now()) {
+  RunDeadline deadline(components_->clock, options.timeout, components_->options.call_window_bytes);
+  for (RangeRuns runs(ranges); !runs.empty();) {
     const std::span<const IoRange> run = runs.take_run();
+    options.timeout = deadline.start_run(run);
     const Status status = co_await components_->writer.write(file.capability, run, options);
     if (!status.ok()) co_return describe_list_error(status, "write", file, run);
   }
@@ -255,11 +255,12 @@ Task<StatusOr<uint64_t>> Client::read_list(const FileHandle& file, std::span<con
     co_return co_await run_under_locks(&Client::read_list, file, std::move(options), ranges);
   }
   LDFS_CO_RETURN_IF_ERROR(check_list(check_read, "read", file, ranges));
-  const TimePoint deadline = components_->clock.now() + options.timeout;
   uint64_t min_end_offset = kMaxFileSize;
+  RunDeadline deadline(components_->clock, options.timeout, components_->options.call_window_bytes);
   for (RangeRuns runs(ranges); !runs.empty();) {
     const std::span<const IoRange> run = runs.take_run();
-    RangeReader reader(components_->router, components_->sizes, file.capability, run, deadline);
+    options.timeout = deadline.start_run(run);
+    RangeReader reader(components_->router, components_->sizes, file.capability, run, options);
     const StatusOr<uint64_t> end_offset = co_await reader.read_ranges();
     if (!end_offset.ok()) co_return describe_list_error(end_offset.status(), "read", file, run);
     min_end_offset = std::min(min_end_offset, *end_offset);

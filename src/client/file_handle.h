@@ -35,12 +35,15 @@ inline IoRange make_write_range(std::string_view data, uint64_t offset) {
 }
 
 struct IoOptions {
+  // Of each piece, from when it enters the call's window.
   Duration timeout = 60s;
   // For a caller in another process. If it returns false, a write or truncate stops with ECANCELED.
   // It is called before each attempt, so after the fences are fixed and after each ticket, which
   // gives P5.
   std::function<bool()> is_caller_alive;
   bool are_locks_checked = false;  // For Client's own nested calls.
+  // The call is one of many that its caller runs at once, so even a single piece is a bulk piece.
+  bool is_bulk = false;
 };
 
 }  // namespace ldfs

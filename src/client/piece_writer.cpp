@@ -23,16 +23,21 @@ Status WriteCall::check_caller() const {
   return make_error(ECANCELED, "the calling process has exited");
 }
 
-PieceWriter::PieceWriter(Router& router, const WriteCall& call, WriteRequestView request)
+PieceWriter::PieceWriter(Router& router, const WriteCall& call, WriteRequestView request,
+                         TimePoint deadline)
     : router_(router),
       clock_(router.get_clock()),
       call_(call),
       request_(std::move(request)),
-      route_(router, {&request_.group, 1}, call.get_deadline()) {}
+      deadline_(deadline),
+      route_(router, {&request_.group, 1}, deadline) {}
 
 Task<Status> PieceWriter::write_piece() {
   while (true) {
     LDFS_CO_RETURN_IF_ERROR(co_await route_.wait_for_primary());
+    // A ticket would expire in the queue.
+    const bool needs_grant = request_.is_bulk && request_.conflict_count == 0;
+    if (needs_grant && !co_await route_.wait_for_grant(request_.payload.data.size())) continue;
     LDFS_CO_RETURN_IF_ERROR(call_.check_caller());
     WriteRequestView attempt = prepare_attempt();
     const Duration elapsed_at_send = attempt.elapsed;
@@ -115,7 +120,7 @@ Status PieceWriter::handle_conflict(const Conflict& conflict, Duration elapsed_a
   }
 
   const TimePoint expiry_time = now + kTicketWait;
-  if (expiry_time > call_.get_deadline() && call_.options.timeout >= kMinStrictTimeout) {
+  if (expiry_time > deadline_ && call_.options.timeout >= kMinStrictTimeout) {
     return make_error(ETIMEDOUT, "timed out after {} conflicts", request_.conflict_count);
   }
   ticket_ = HeldTicket{conflict.ticket, conflict.is_payload_retained, expiry_time};

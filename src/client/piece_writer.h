@@ -12,7 +12,6 @@ struct WriteCall {
   // The session's low-water mark, which advances while the call runs.
   const uint64_t& low_water_mark;
 
-  TimePoint get_deadline() const { return start_time + options.timeout; }
   // Fails with ECANCELED if the caller has died.
   Status check_caller() const;
 };
@@ -25,7 +24,7 @@ struct WriteCall {
 class PieceWriter {
  public:
   // `request` has the piece's target, request number, fence and payload, which never change.
-  PieceWriter(Router& router, const WriteCall& call, WriteRequestView request);
+  PieceWriter(Router& router, const WriteCall& call, WriteRequestView request, TimePoint deadline);
 
   // A conflict fails a conditional request with Refusal::kConditionFailed.
   Task<Status> write_piece();
@@ -50,6 +49,7 @@ class PieceWriter {
   Clock& clock_;
   const WriteCall& call_;
   WriteRequestView request_;
+  TimePoint deadline_;
   RoutedRequest route_;
   std::optional<HeldTicket> ticket_;
   std::shared_ptr<Connection> conflict_connection_;  // On which the last conflict arrived.

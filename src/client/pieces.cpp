@@ -4,19 +4,16 @@ namespace ldfs {
 namespace {
 
 struct Window {
-  IndexedOperation operation;
-  size_t count = 0;
-  size_t worker_count = 0;
-  Future<Status> result;
-  size_t next_index = 0;
+  Future<bool> progress;  // Set when an operation ends.
+  uint64_t used_bytes = 0;
   Status first_error;
 };
 
-Task<> run_worker(Window& window) {
-  while (window.next_index < window.count && window.first_error.ok()) {
-    window.first_error.Update(co_await window.operation(window.next_index++));
-  }
-  if (--window.worker_count == 0) window.result.set_value(window.first_error);
+Task<> run_counted(Window& window, uint64_t byte_count, Task<Status> operation) {
+  window.used_bytes += byte_count;
+  window.first_error.Update(co_await operation);
+  window.used_bytes -= byte_count;
+  window.progress.set_value(true);
 }
 
 }  // namespace
@@ -59,19 +56,20 @@ BufferView PieceList::gather_bytes(size_t index) const {
   return BufferView(std::move(bytes));
 }
 
-size_t PieceList::get_window_size(uint64_t window_bytes) const {
-  return std::clamp<size_t>(window_bytes / layout_.stripe_size, 1, kMaxWindowSize);
-}
-
-Task<Status> run_in_window(Clock& clock, size_t count, size_t window_size,
-                           IndexedOperation operation) {
-  if (count == 0) co_return OkStatus();
-  if (count == 1) co_return co_await operation(0);
-  const size_t worker_count = std::min(count, window_size);
-  Window window{std::move(operation), count, worker_count, Future<Status>(clock)};
-  TaskGroup workers;
-  for (size_t index = 0; index < worker_count; ++index) workers.spawn(run_worker(window));
-  co_return co_await window.result;
+Task<Status> run_in_window(Clock& clock, uint64_t window_bytes, WindowedOperations operations) {
+  if (operations.count == 1) co_return co_await operations.run_operation(0);
+  Window window{Future<bool>(clock)};
+  TaskGroup running;
+  for (size_t index = 0;;) {
+    for (; index < operations.count && window.first_error.ok(); ++index) {
+      const uint64_t byte_count = std::max(operations.count_bytes(index), kMinOperationBytes);
+      if (!running.empty() && window.used_bytes + byte_count > window_bytes) break;
+      running.spawn(run_counted(window, byte_count, operations.run_operation(index)));
+    }
+    if (running.empty()) co_return window.first_error;
+    window.progress = Future<bool>(clock);
+    co_await window.progress;
+  }
 }
 
 }  // namespace ldfs

@@ -34,8 +34,7 @@ class PieceList {
   }
   // Returns the bytes of the piece, which are borrowed if they are contiguous in memory.
   BufferView gather_bytes(size_t index) const;
-  // Returns how many pieces may be in flight at once.
-  size_t get_window_size(uint64_t window_bytes) const;
+  uint64_t count_bytes(size_t index) const { return get_ranges(index).count_bytes(); }
 
  private:
   struct Piece {
@@ -48,13 +47,23 @@ class PieceList {
   absl::InlinedVector<Piece, 2> pieces_;
 };
 
-inline constexpr size_t kMaxWindowSize = 256;
+// A record that crosses the end of a stripe has this many pieces. Those of a longer call are bulk
+// pieces, which favour throughput over latency.
+inline constexpr size_t kMaxLonePieces = 2;
 
-using IndexedOperation = absl::AnyInvocable<Task<Status>(size_t)>;
+// Limits the number of small operations in a window.
+inline constexpr uint64_t kMinOperationBytes = 32 * kKiB;
 
-// Runs `operation` for the indexes in [0, count), `window_size` at a time. After an error it starts
-// no more of them, waits for the running ones, and returns that error.
-Task<Status> run_in_window(Clock& clock, size_t count, size_t window_size,
-                           IndexedOperation operation);
+// Operations with the indexes in [0, count).
+struct WindowedOperations {
+  size_t count = 0;
+  absl::AnyInvocable<uint64_t(size_t)> count_bytes;
+  absl::AnyInvocable<Task<Status>(size_t)> run_operation;
+};
+
+// Starts each operation, in order, once it is alone or the running ones leave room for it in
+// `window_bytes`. After an error it starts no more, waits for the running ones, and returns that
+// error.
+Task<Status> run_in_window(Clock& clock, uint64_t window_bytes, WindowedOperations operations);
 
 }  // namespace ldfs

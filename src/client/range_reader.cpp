@@ -53,13 +53,14 @@ class FragmentStream {
 }  // namespace
 
 RangeReader::RangeReader(Router& router, SizeQuerier& sizes, const Capability& capability,
-                         std::span<const IoRange> ranges, TimePoint deadline)
+                         std::span<const IoRange> ranges, const IoOptions& options)
     : router_(router),
       sizes_(sizes),
       capability_(capability),
       end_offset_(ranges.back().get_range().end),
-      deadline_(deadline),
-      pieces_(capability.layout, ranges) {}
+      timeout_(options.timeout),
+      pieces_(capability.layout, ranges),
+      is_bulk_(options.is_bulk || pieces_.size() > kMaxLonePieces) {}
 
 Task<StatusOr<uint64_t>> RangeReader::read_ranges() {
   while (true) {
@@ -74,7 +75,6 @@ Task<StatusOr<uint64_t>> RangeReader::read_ranges() {
 }
 
 Task<Status> RangeReader::read_until_consistent() {
-  const size_t window_size = pieces_.get_window_size(router_.get_options().call_window_bytes);
   for (bool is_first_pass = true; !is_truncated_; is_first_pass = false) {
     absl::InlinedVector<size_t, 2> indexes;
     for (size_t index = 0; index < states_.size(); ++index) {
@@ -82,9 +82,10 @@ Task<Status> RangeReader::read_until_consistent() {
     }
     if (indexes.empty()) break;
     if (!is_first_pass) hit_probe<"client.hole_read_again">();
-    LDFS_CO_RETURN_IF_ERROR(
-        co_await run_in_window(router_.get_clock(), indexes.size(), window_size,
-                               [&](size_t position) { return read_piece(indexes[position]); }));
+    LDFS_CO_RETURN_IF_ERROR(co_await run_in_window(
+        router_.get_clock(), router_.get_options().call_window_bytes,
+        {indexes.size(), [&](size_t position) { return pieces_.count_bytes(indexes[position]); },
+         [&](size_t position) { return read_piece(indexes[position]); }}));
     if (is_first_pass && known_size_ < end_offset_) {
       LDFS_CO_RETURN_IF_ERROR(co_await query_size());
     }
@@ -93,7 +94,9 @@ Task<Status> RangeReader::read_until_consistent() {
 }
 
 Task<Status> RangeReader::query_size() {
-  const auto snapshot = co_await sizes_.query_size(capability_, deadline_);
+  const TimePoint deadline =
+      deadlines_.empty() ? router_.get_clock().now() + timeout_ : deadlines_.back();
+  const auto snapshot = co_await sizes_.query_size(capability_, deadline);
   LDFS_CO_RETURN_IF_ERROR(snapshot.status());
   known_size_ = (*snapshot)->size;
   for (size_t index = 0; index < states_.size(); ++index) {
@@ -111,14 +114,16 @@ bool RangeReader::needs_read(size_t index) const {
 Task<Status> RangeReader::read_piece(size_t index) {
   const GroupId group = pieces_.get_group(index);
   const IoLoops::Call io_call(router_.get_options().io_loops);
-  RoutedRequest route(router_, {&group, 1}, deadline_);
-  ReplicaSelector& selector = router_.get_replica_selector();
   const Clock& clock = router_.get_clock();
+  if (index == deadlines_.size()) deadlines_.push_back(clock.now() + timeout_);
+  RoutedRequest route(router_, {&group, 1}, deadlines_[index]);
+  ReplicaSelector& selector = router_.get_replica_selector();
   for (bool uses_backup = route.select_backup();; uses_backup = false) {
     if (!uses_backup) {
       LDFS_CO_RETURN_IF_ERROR(co_await route.wait_for_primary());
     }
     const TimePoint send_time = clock.now();
+    if (is_bulk_ && !co_await route.wait_for_grant(pieces_.count_bytes(index))) continue;
     const uint64_t size_before_read = known_size_;
     const StatusOr<ReadReply> reply = co_await route.send_attempt(
         ReadRequest{.capability = capability_,

@@ -14,7 +14,7 @@ class RangeReader {
  public:
   // `ranges` are ascending and not empty.
   RangeReader(Router& router, SizeQuerier& sizes, const Capability& capability,
-              std::span<const IoRange> ranges, TimePoint deadline);
+              std::span<const IoRange> ranges, const IoOptions& options);
 
   // Returns the size of the file if that ends the read early, or else kMaxFileSize.
   Task<StatusOr<uint64_t>> read_ranges();
@@ -40,8 +40,10 @@ class RangeReader {
   SizeQuerier& sizes_;
   const Capability& capability_;
   uint64_t end_offset_;
-  TimePoint deadline_;
+  Duration timeout_;
   PieceList pieces_;
+  bool is_bulk_;
+  absl::InlinedVector<TimePoint, 2> deadlines_;  // Of the pieces that have entered the window.
   absl::InlinedVector<PieceState, 2> states_;
   absl::flat_hash_map<GroupId, Version> tombstones_;  // From the first reply about each group.
   uint64_t known_size_ = 0;                           // The highest size that any reply has shown.

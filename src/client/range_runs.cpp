@@ -28,4 +28,15 @@ std::span<const IoRange> RangeRuns::take_run() {
   return run;
 }
 
+Duration RunDeadline::start_run(std::span<const IoRange> run) {
+  uint64_t byte_count = kMinOperationBytes;
+  for (const IoRange& range : run) byte_count += range.bytes.size();
+  if (used_bytes_ + byte_count > window_bytes_) {
+    used_bytes_ = 0;
+    deadline_ = clock_.now() + timeout_;
+  }
+  used_bytes_ += byte_count;
+  return deadline_ - clock_.now();
+}
+
 }  // namespace ldfs

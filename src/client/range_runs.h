@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "client/file_handle.h"
+#include "client/pieces.h"
 
 namespace ldfs {
 
@@ -22,6 +22,24 @@ class RangeRuns {
  private:
   std::vector<IoRange> copy_;
   std::span<const IoRange> remaining_;
+};
+
+// Gives the runs of a list their timeouts. Those that fit in one window enter it together, although
+// each waits for its predecessor.
+class RunDeadline {
+ public:
+  RunDeadline(const Clock& clock, Duration timeout, uint64_t window_bytes)
+      : clock_(clock), timeout_(timeout), window_bytes_(window_bytes), used_bytes_(window_bytes) {}
+
+  // Returns the timeout of `run`, which starts now.
+  Duration start_run(std::span<const IoRange> run);
+
+ private:
+  const Clock& clock_;
+  Duration timeout_;
+  uint64_t window_bytes_;
+  uint64_t used_bytes_;
+  TimePoint deadline_;
 };
 
 }  // namespace ldfs

@@ -25,8 +25,13 @@ class RoutedRequest {
     return state_.server.has_value();
   }
 
-  // Call it directly after wait_for_primary(). If a write gets no answer, its connection is reset
-  // before the task ends or is destroyed, so that no more of its payload is read.
+  // For a bulk piece, after either of the above. Waits until the server has room for it. Returns
+  // false if the route or connection has changed, or the deadline has passed.
+  Task<bool> wait_for_grant(uint64_t byte_count);
+
+  // Call it directly after wait_for_primary() or wait_for_grant(). If a write gets no answer, its
+  // connection is reset before the task ends or is destroyed, so that no more of its payload is
+  // read.
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> send_attempt(Request request) {
     request.timeout = deadline_ - router_.clock_.now();
@@ -67,6 +72,7 @@ class RoutedRequest {
   TimePoint deadline_;
   Router::PendingRequest state_;
   std::shared_ptr<Connection> connection_;
+  GrantQueue::Permit permit_;
   Backoff backoff_;
   uint32_t checksum_error_count_ = 0;
   bool is_answered_ = false;

@@ -105,6 +105,13 @@ std::optional<ServerId> Router::select_backup(GroupId group) {
   return backup;
 }
 
+GrantQueue& Router::get_grant_queue(ServerId server) {
+  while (grant_queues_.size() <= server) {
+    grant_queues_.emplace_back(clock_, pool_, grant_queues_.size());
+  }
+  return grant_queues_[server];
+}
+
 void Router::add_request(PendingRequest& request) {
   requests_.push_back(request);
   if (!check_timer_.is_pending()) schedule_check();
@@ -117,7 +124,14 @@ void Router::schedule_check() {
 void Router::check_requests() {
   if (requests_.empty()) return;
   const TimePoint now = clock_.now();
+  for (ServerId server = 0; server < grant_queues_.size(); ++server) {
+    if (!grant_queues_[server].is_grant_overdue(2 * options_.stall_threshold)) continue;
+    // A server that answers the keepalive is only busy.
+    if (pool_.is_silent(server)) poller_.request_polling(0s);
+    pool_.check_liveness(server);
+  }
   for (const PendingRequest& request : requests_) {
+    if (request.grant) continue;
     const Duration wait_time = now - request.start_time;
     if (wait_time < options_.stall_threshold && !request.needs_routes) continue;
     if (request.server) pool_.check_liveness(*request.server);
@@ -128,6 +142,7 @@ void Router::check_requests() {
 }
 
 void Router::handle_disconnect(ServerId server) {
+  get_grant_queue(server).handle_disconnect();
   for (PendingRequest& request : requests_) {
     if (request.server == server) request.disconnected_server = server;
   }
@@ -153,15 +168,19 @@ bool Router::should_abandon(const PendingRequest& request, Duration misrouted_du
           std::ranges::none_of(requests_, is_write_on_connection));
 }
 
+bool Router::has_moved(const PendingRequest& request) {
+  return std::ranges::any_of(request.groups, [&](GroupId group) {
+    return get_routes().find_primary(group) != request.server &&
+           (!request.may_use_backup ||
+            !absl::c_linear_search(get_routes().get_backups(group), request.server));
+  });
+}
+
 void Router::abandon_misrouted_attempts() {
   const TimePoint now = clock_.now();
   for (PendingRequest& request : requests_) {
-    const auto has_moved = [&](GroupId group) {
-      return get_routes().find_primary(group) != request.server &&
-             (!request.may_use_backup ||
-              !absl::c_linear_search(get_routes().get_backups(group), request.server));
-    };
-    if (!request.is_in_flight || std::ranges::none_of(request.groups, has_moved)) continue;
+    if (request.grant && has_moved(request)) request.grant->set_value(false);
+    if (!request.is_in_flight || !has_moved(request)) continue;
     if (!request.misrouted_time) request.misrouted_time = now;
     if (should_abandon(request, now - *request.misrouted_time)) {
       hit_probe<"client.former_primary_abandoned">();

@@ -4,7 +4,9 @@
 #include <absl/container/btree_set.h>
 
 #include <boost/intrusive/list.hpp>
+#include <deque>
 
+#include "client/grant_queue.h"
 #include "client/replica_selector.h"
 #include "client/route_poller.h"
 #include "client/server_pool.h"
@@ -45,6 +47,7 @@ class Router {
     TimePoint start_time;
     std::optional<ServerId> server;  // That it waits for, or was last sent to.
     bool is_in_flight = false;
+    std::optional<Future<bool>> grant;  // Set while it waits in the GrantQueue of `server`.
     bool may_use_backup = false;
     bool needs_routes = false;
     bool is_write = false;
@@ -60,6 +63,8 @@ class Router {
   Task<> wait_for_fences(absl::btree_set<ServerId> servers, TimePoint deadline);
   // Returns a backup of `group` that should serve the next read, and has a working connection.
   std::optional<ServerId> select_backup(GroupId group);
+  GrantQueue& get_grant_queue(ServerId server);
+  bool has_moved(const PendingRequest& request);
   void add_request(PendingRequest& request);
   void schedule_check();
   void check_requests();
@@ -71,6 +76,7 @@ class Router {
   const ClientOptions& options_;
   boost::intrusive::list<PendingRequest, boost::intrusive::constant_time_size<false>> requests_;
   ServerPool pool_;
+  std::deque<GrantQueue> grant_queues_;  // By server.
   RoutePoller poller_;
   ReplicaSelector replica_selector_;
   Timer check_timer_;

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kMaxIdleTime = 60s;
 // A connection that has left a query unanswered for this long may be in TCP's backoff.
 constexpr Duration kMaxQueryTime = 1s;
+// A slow server always has some keepalive unanswered, and a replacement of its connection would
+// resend all requests into the same queue. So a silence must be this many round trips long.
+constexpr int kMinSilentRoundTrips = 4;
 
 }  // namespace
 
@@ -199,16 +202,27 @@ bool ServerPool::poll_routes(ServerId server, Duration max_wait) {
 void ServerPool::check_liveness(ServerId server) {
   Link& link = links_[server];
   const TimePoint now = runtime_.clock.now();
-  if (link.connection &&
-      link.silence.check_connection(*link.connection, now, get_check_interval()) >
-          options_.keepalive_timeout) {
+  if (now < link.check_time + get_check_interval()) return;
+  if (now > std::exchange(link.check_time, now) + kMaxQueryTime) {
+    link.prober.reset();
+    link.round_trip = {};
+  }
+  const Duration silent_time =
+      link.connection ? link.silence.check_connection(*link.connection, now, get_check_interval())
+                      : 0s;
+  const Duration previous_silent_time = std::exchange(link.silent_time, silent_time);
+  if (silent_time > options_.keepalive_timeout) {
     hit_probe<"client.dead_connection">();
     reset_connection(server, make_error(ETIMEDOUT, "no answer to keepalives"));
+  } else if (link.connection && link.connection->is_established() &&
+             silent_time <= previous_silent_time) {
+    link.round_trip = std::max(previous_silent_time, link.round_trip * 15 / 16);
+    link.prober.reset();
   }
-  if (now < link.check_time + get_check_interval()) return;
-  const bool is_new_stall = now > std::exchange(link.check_time, now) + kMaxQueryTime;
-  if (is_new_stall || !is_unreachable(server)) link.prober.reset();
-  if (!is_unreachable(server)) return;
+  if (!is_unreachable(server)) {
+    link.prober.reset();
+    return;
+  }
   if (!link.prober) {
     link.prober = std::make_unique<ConnectionProber>(ConnectionProber::Handlers{
         std::bind_front(&ServerPool::open_probe, this, server),
@@ -220,7 +234,8 @@ void ServerPool::check_liveness(ServerId server) {
 bool ServerPool::is_unreachable(ServerId server) const {
   const Link& link = links_[server];
   const bool is_connected = link.connection && link.connection->is_established();
-  return is_silent(server) || (!is_connected && !link.last_failure.ok());
+  if (!is_connected) return is_silent(server) || !link.last_failure.ok();
+  return is_silent(server) && link.silent_time >= kMinSilentRoundTrips * link.round_trip;
 }
 
 bool ServerPool::is_silent(ServerId server) const {
@@ -239,6 +254,7 @@ void ServerPool::reset_connection(ServerId server, const Status& reason) {
     link.connection.reset();
     link.last_failure = reason;
     link.silence = {};
+    link.silent_time = {};
     link.is_relayed = false;
     link.has_fence_query = false;
     link.has_route_query = false;

@@ -82,6 +82,8 @@ class ServerPool {
     SilenceDetector silence;
     std::unique_ptr<ConnectionProber> prober;  // While the server fails its liveness checks.
     TimePoint check_time = TimePoint::min();
+    Duration silent_time{};  // At `check_time`.
+    Duration round_trip{};   // The longest recent silence that ended with an answer.
     bool is_relayed = false;
     bool has_fence_query = false;
     bool has_route_query = false;

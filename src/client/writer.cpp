@@ -46,7 +46,7 @@ Task<StatusOr<std::optional<uint64_t>>> Writer::write_conditionally(WriteRequest
   const uint64_t request_number = request.request_number = reserve_numbers(1);
   const absl::Cleanup finish_call = [&] { release_numbers(request_number); };
   request.is_conditional = true;
-  PieceWriter writer(router_, call, std::move(request));
+  PieceWriter writer(router_, call, std::move(request), call.start_time + call.options.timeout);
   const Status status = co_await writer.write_piece();
   if (status.ok()) co_return writer.get_append_offset();
   co_return status;
@@ -89,26 +89,34 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
   const uint64_t first_number = reserve_numbers(piece_count);
   const absl::Cleanup finish_call = [&] { release_numbers(first_number); };
 
-  const size_t window_size = is_truncate
-                                 ? kMaxWindowSize
-                                 : pieces.get_window_size(router_.get_options().call_window_bytes);
-  co_return co_await run_in_window(
-      router_.get_clock(), piece_count, modification.is_ordered ? 1 : window_size,
-      [&](size_t index) {
-        WriteRequestView request{.capability = modification.capability,
-                                 .group = get_group(index),
-                                 .range = is_truncate
-                                              ? ByteRange{modification.truncated_size, kMaxFileSize}
-                                              : pieces.get_bounds(index),
-                                 .is_truncate = is_truncate,
-                                 .request_number = first_number + index,
-                                 .fence = fences[index]};
-        return write_piece(call, std::move(request), pieces, index);
-      });
+  Clock& clock = router_.get_clock();
+  const Duration timeout = call.options.timeout - (clock.now() - call.start_time);
+  const bool is_bulk = !is_truncate && (call.options.is_bulk || piece_count > kMaxLonePieces);
+  const auto count_bytes = [&](size_t index) {
+    return is_truncate ? 0 : pieces.count_bytes(index);
+  };
+  const auto start_piece = [&](size_t index) {
+    WriteRequestView request{.capability = modification.capability,
+                             .group = get_group(index),
+                             .range = is_truncate
+                                          ? ByteRange{modification.truncated_size, kMaxFileSize}
+                                          : pieces.get_bounds(index),
+                             .is_truncate = is_truncate,
+                             .request_number = first_number + index,
+                             .fence = fences[index],
+                             .is_bulk = is_bulk};
+    // The two pieces of an ordered write share one timeout.
+    const TimePoint deadline =
+        modification.is_ordered ? call.start_time + call.options.timeout : clock.now() + timeout;
+    return write_piece(call, std::move(request), pieces, index, deadline);
+  };
+  const uint64_t window_bytes =
+      modification.is_ordered ? 0 : router_.get_options().call_window_bytes;
+  co_return co_await run_in_window(clock, window_bytes, {piece_count, count_bytes, start_piece});
 }
 
 Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request,
-                                 const PieceList& pieces, size_t index) {
+                                 const PieceList& pieces, size_t index, TimePoint deadline) {
   const IoLoops::Call io_call(request.is_truncate ? nullptr : router_.get_options().io_loops);
   if (!request.is_truncate) {
     request.range_table = pieces.get_ranges(index).get_table();
@@ -116,7 +124,7 @@ Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request
       request.payload = make_payload_view(pieces.gather_bytes(index));
     });
   }
-  PieceWriter writer(router_, call, std::move(request));
+  PieceWriter writer(router_, call, std::move(request), deadline);
   co_return co_await writer.write_piece();
 }
 

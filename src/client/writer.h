@@ -39,7 +39,7 @@ class Writer {
   void release_numbers(uint64_t first_number);
   Task<Status> apply_modification(Modification modification, IoOptions options);
   Task<Status> write_piece(const WriteCall& call, WriteRequestView request, const PieceList& pieces,
-                           size_t index);
+                           size_t index, TimePoint deadline);
 
   Router& router_;
   SizeQuerier& sizes_;

@@ -110,6 +110,8 @@ struct BasicWriteRequest {
   PayloadSource payload_source = PayloadSource::kRequest;
   // The request is not repeated after a conflict, so it gets no ticket.
   bool is_conditional = false;
+  // The piece is one of many, so its record may wait briefly for a batch.
+  bool is_bulk = false;
   // Replaces the comparison with `fence`. A piece is then an append: the primary moves `range` up
   // to the end of the group's data, and it may end in the next stripe.
   std::optional<SizeCondition> size_condition;

@@ -5,7 +5,7 @@
 
 namespace ldfs {
 
-inline constexpr uint16_t kWireFormatVersion = 2;
+inline constexpr uint16_t kWireFormatVersion = 3;
 
 enum class MessageType : uint16_t {
   // Values below 100 belong to the transport.
@@ -25,6 +25,9 @@ enum class MessageType : uint16_t {
   kRead = 104,
   kGetSize = 105,
   kReadOverhang = 120,
+
+  // Client to server: grant_messages.h.
+  kRequestGrant = 110,
 
   // Client to server: relay_messages.h.
   kOpenRelay = 130,

@@ -13,6 +13,7 @@ constexpr Duration kFullKeepaliveInterval = 100ms;
 // Short, because a silent connection is in TCP's retransmission backoff when the link returns. For
 // the same reason, a connection must be established within one keepalive interval.
 constexpr Duration kIdleTimeout = 2s;
+constexpr Duration kMaxBulkDelay = 20ms;
 
 }  // namespace
 
@@ -51,6 +52,7 @@ void BackupLink::disconnect() {
   connection_.reset();
   silence_ = {};
   credit_ = {};
+  is_awaiting_acknowledge_ = false;
   announced_epochs_.clear();
   timer_.start(kReconnectDelay, [this] { connect(); });
 }
@@ -74,15 +76,22 @@ Status BackupLink::handle_frame(const Frame& frame) {
   const auto message = decode<Acknowledge>(frame.body);
   if (!message.ok()) return message.status();
   if (const auto request = credit_.apply_grant(message->credit)) connection_->send(*request);
-  if (!message->versions.empty()) progress_time_ = context_.now();
   handlers_.on_acknowledge(*this, message->versions);
+  if (message->versions.empty()) return OkStatus();
+  progress_time_ = context_.now();
+  // After the handler, so that the commit notices that it schedules join the waiting records.
+  is_awaiting_acknowledge_ = connection_->has_delayed_frames();
+  connection_->set_flush_delay(0s);
   return OkStatus();
 }
 
 Admission BackupLink::request_admission(uint64_t cost) {
   const Admission admission = credit_.check_admission(cost);
   if (admission == Admission::kWaiting) {
-    if (const auto request = credit_.request_credit(cost)) connection_->send(*request);
+    if (const auto request = credit_.request_credit(cost)) {
+      connection_->set_flush_delay(0s);
+      connection_->send(*request);
+    }
   } else if (admission == Admission::kFull && context_.now() >= next_full_keepalive_time_) {
     // The grant may be from a process whose host has since restarted, which sends no reset.
     next_full_keepalive_time_ = context_.now() + kFullKeepaliveInterval;
@@ -91,8 +100,10 @@ Admission BackupLink::request_admission(uint64_t cost) {
   return admission;
 }
 
-void BackupLink::send_record(const Record& record, Duration age, bool is_staged) {
+void BackupLink::send_record(const Record& record, Duration age, bool is_staged, bool is_bulk) {
   if (!connection_) return;
+  const bool is_busy = std::exchange(is_awaiting_acknowledge_, true);
+  connection_->set_flush_delay(is_bulk && is_busy ? kMaxBulkDelay : 0s);
   const Epoch epoch = record.extent.version.epoch;
   if (std::exchange(announced_epochs_[record.group], epoch) != epoch) {
     connection_->send(AnnounceEpoch{groups_.get_entry(record.group)});

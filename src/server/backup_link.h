@@ -32,8 +32,9 @@ class BackupLink {
 
   // Asks the backup for credit if a record of this cost is not admitted.
   Admission request_admission(uint64_t cost);
-  // With `is_staged`, leaves out the payload's data.
-  void send_record(const Record& record, Duration age, bool is_staged);
+  // With `is_staged`, leaves out the payload's data. Records with `is_bulk` gather until the backup
+  // has acknowledged earlier ones, so that the batches grow with the load.
+  void send_record(const Record& record, Duration age, bool is_staged, bool is_bulk);
   void send_commit(GroupId group, Version version);
 
  private:
@@ -54,6 +55,7 @@ class BackupLink {
   CreditBalance credit_;
   absl::flat_hash_map<GroupId, Epoch> announced_epochs_;
   TimePoint progress_time_;
+  bool is_awaiting_acknowledge_ = false;
   TimePoint next_full_keepalive_time_;
   Timer timer_;
 };

@@ -42,6 +42,7 @@ DiskServer::DiskServer(LoopGroup& loops, Host& host, const DiskDirectories& dire
   const uint32_t shard_count = directories->size();
   ServerOptions shard_options = divide_options(options_, shard_count);
   const std::vector<SpaceShare> shares = SpaceShare::divide_disk(shard_count);
+  const auto grant_scheduler = std::make_shared<GrantScheduler>();
   for (const auto& [loop_index, disk] : *directories) {
     shard_options.store.space_share = shares[shards_.size()];
     // A directory that was renamed to that of another shard is then refused.
@@ -55,7 +56,7 @@ DiskServer::DiskServer(LoopGroup& loops, Host& host, const DiskDirectories& dire
       });
     };
     shards_.push_back(&owned_shards_.emplace_back(loops, loop_index, shards_.size(), *disk,
-                                                  shard_options, on_failure));
+                                                  shard_options, grant_scheduler, on_failure));
   }
 }
 

@@ -47,8 +47,16 @@ void Frontend::add_stream(std::unique_ptr<Stream> stream, const FrameHeader& fir
 }
 
 void Frontend::add_server(ServerId server, std::vector<Shard*> shards) {
-  servers_[server] = {std::move(shards)};
+  auto grants =
+      std::make_shared<GrantService>(loops_, loop_index_, shards.front()->get_grant_scheduler());
+  servers_[server] = {std::move(shards), std::move(grants)};
   poll_memory();
+}
+
+void Frontend::remove_server(ServerId server) {
+  if (const auto removed = servers_.extract(server)) {
+    removed.mapped().grants->fail_requests(make_unavailable_error(MessageType::kRequestGrant));
+  }
 }
 
 void Frontend::poll_memory() {
@@ -91,6 +99,7 @@ void Frontend::close_connection(uint64_t connection_id) {
     --client_count_;
     --own_client_count_;
   }
+  for (const auto& [id, server] : servers_) server.grants->handle_close(connection_id);
   for (Shard* shard : peer.mapped().shards) {
     loops_.send(loop_index_, shard->get_loop_index(),
                 [shard, connection_id] { shard->close_session(connection_id); });
@@ -125,10 +134,14 @@ void Frontend::handle_frame(Peer& peer, Frame frame) {
 
 Status Frontend::forward_frame(Peer& peer, LocalServer& server, Frame frame) {
   if (frame.type == SyncRevocationsRequest::kType) return sync_revocations(peer, frame);
+  if (frame.type == RequestGrant::kType) return server.grants->handle_request(*peer.shared, frame);
   StatusOr<ShardRoute> route = route_frame(frame, server.shards.size());
   if (!route.ok())
     return make_refusal_status(Refusal::kCorruptPayload, get_message(route.status()));
   LDFS_RETURN_IF_ERROR(limit_held_bytes(server, frame));
+  if (frame.type == MessageType::kWrite || frame.type == MessageType::kRead) {
+    server.grants->handle_piece(peer.shared->id, frame);
+  }
   const bool is_split = route->parts.size() > 1 && frame.request_id != 0;
   if (is_split) {
     peer.split_requests[next_part_id_] = {frame.request_id, std::move(route->merge_replies),

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "server/grants/grant_service.h"
 #include "server/shard.h"
 #include "server/shard_routing.h"
 #include "transport/acceptor.h"
@@ -25,7 +26,7 @@ class Frontend final : private SharedConnection::Owner {
   // Takes a stream of a StreamDistributor.
   void add_stream(std::unique_ptr<Stream> stream, const FrameHeader& first_header);
   void add_server(ServerId server, std::vector<Shard*> shards);
-  void remove_server(ServerId server) { servers_.erase(server); }
+  void remove_server(ServerId server);
   void revoke_credentials(const std::vector<uint64_t>& ids) { acceptor_->revoke_credentials(ids); }
   void close_client_connections(const Status& reason);
   size_t get_connection_count() const { return peers_.size(); }
@@ -35,6 +36,7 @@ class Frontend final : private SharedConnection::Owner {
  private:
   struct LocalServer {
     std::vector<Shard*> shards;
+    std::shared_ptr<GrantService> grants;
     // The size of this loop's client requests that the shards hold.
     std::shared_ptr<uint64_t> held_bytes = std::make_shared<uint64_t>();
   };

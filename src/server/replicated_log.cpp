@@ -69,7 +69,7 @@ void ReplicatedLog::append(WriteAttempt attempt) {
   const TimePoint now = context_.now();
   for (const Backup& backup : backups_) {
     backup.link->send_record(record, now - attempt.get_start_time(),
-                             request.payload_source == PayloadSource::kStaged);
+                             request.payload_source == PayloadSource::kStaged, request.is_bulk);
   }
   uncommitted_range_count_ += attempt.target.get_ranges().size();
   const uint64_t sequence = context_.store.append(record);
@@ -131,7 +131,8 @@ void ReplicatedLog::resend_unacknowledged(BackupLink& link) {
 void ReplicatedLog::resend_record(BackupLink& link, uint64_t index) {
   if (index <= commit_index_ || index > get_last_version().index) return;
   const UncommittedWrite& write = get_write(index);
-  link.send_record(write.record, context_.now() - write.attempt.get_start_time(), false);
+  link.send_record(write.record, context_.now() - write.attempt.get_start_time(),
+                   /*is_staged=*/false, /*is_bulk=*/false);
 }
 
 void ReplicatedLog::report_stalls(std::optional<TimePoint> waiting_since,

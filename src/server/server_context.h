@@ -4,6 +4,7 @@
 #include "protocol/cluster_map.h"
 #include "replication/credit.h"
 #include "runtime/runtime.h"
+#include "server/grants/grant_scheduler.h"
 #include "server/recovery/recovery_service.h"
 #include "server/server_metrics.h"
 #include "server/server_options.h"
@@ -20,6 +21,7 @@ struct ServerContext {
   Store& store;
   RecoveryService& recovery;
   ServerMetrics& metrics;
+  GrantScheduler& grant_scheduler;  // Shared by the disk's shards.
   CreditPool credit_pool;
   uint32_t shard_index = 0;
   // The store forgets its deleted inodes at a restart. Until a manager has sent them again, it

@@ -11,13 +11,15 @@ Status make_unavailable_error(MessageType type) {
 }
 
 Shard::Shard(LoopGroup& loops, size_t loop_index, uint32_t shard_index, Disk& disk,
-             ServerOptions options, absl::AnyInvocable<void(Status)> on_failure)
+             ServerOptions options, std::shared_ptr<GrantScheduler> grant_scheduler,
+             absl::AnyInvocable<void(Status)> on_failure)
     : loops_(loops),
       loop_index_(loop_index),
       shard_index_(shard_index),
       runtime_(loops.get_runtime(loop_index)),
       disk_(disk),
       options_(std::move(options)),
+      grant_scheduler_(std::move(grant_scheduler)),
       credential_(issue_credential(options_.cluster_key, {.role = Role::kServer})),
       on_failure_(std::move(on_failure)) {}
 
@@ -34,8 +36,8 @@ Task<StatusOr<Shard::StoredState>> Shard::open_store(uint32_t shard_count) {
   auto store = co_await Store::open(runtime_, disk_, options_.store, std::move(handlers));
   if (!store.ok()) co_return store.status();
   store_ = *std::move(store);
-  recovery_ = std::make_unique<RecoveryService>(runtime_, disk_, *store_, options_, credential_,
-                                                shard_index_, shard_count);
+  recovery_ = std::make_unique<RecoveryService>(runtime_, store_->get_disk(), *store_, options_,
+                                                credential_, shard_index_, shard_count);
   LDFS_CO_RETURN_IF_ERROR(co_await recovery_->start());
   co_return StoredState{store_->get_disk_id(), recovery_->find_map_revision()};
 }
@@ -43,7 +45,7 @@ Task<StatusOr<Shard::StoredState>> Shard::open_store(uint32_t shard_count) {
 void Shard::start_serving(Member self, const MapDelta& map) {
   dispatcher_ = std::make_unique<Dispatcher>(
       ServerContext{runtime_, options_, credential_, self, *store_, *recovery_, metrics_,
-                    CreditPool{options_.replication_window_bytes}, shard_index_},
+                    *grant_scheduler_, CreditPool{options_.replication_window_bytes}, shard_index_},
       map);
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "protocol/cluster_map.h"
+#include "server/grants/grant_scheduler.h"
 #include "server/server_metrics.h"
 #include "server/server_options.h"
 #include "server/session.h"
@@ -23,11 +24,13 @@ class Shard {
 
   // `on_failure` runs if the disk fails after open_store().
   Shard(LoopGroup& loops, size_t loop_index, uint32_t shard_index, Disk& disk,
-        ServerOptions options, absl::AnyInvocable<void(Status)> on_failure);
+        ServerOptions options, std::shared_ptr<GrantScheduler> grant_scheduler,
+        absl::AnyInvocable<void(Status)> on_failure);
   ~Shard();
 
   // Thread-safe.
   size_t get_loop_index() const { return loop_index_; }
+  const std::shared_ptr<GrantScheduler>& get_grant_scheduler() const { return grant_scheduler_; }
 
   // Call it on the main loop. Returns the result of `make_task(*this)`, which runs on the shard's.
   template <typename MakeTask>
@@ -66,6 +69,7 @@ class Shard {
   Runtime runtime_;
   Disk& disk_;
   ServerOptions options_;
+  const std::shared_ptr<GrantScheduler> grant_scheduler_;  // Of the disk.
   Credential credential_;
   absl::AnyInvocable<void(Status)> on_failure_;
   ServerMetrics metrics_;

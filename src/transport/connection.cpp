@@ -10,12 +10,14 @@ namespace ldfs {
 namespace {
 
 // A connection yields to the others after reading this much in one loop iteration.
-constexpr size_t kClientReadQuantum = 32 * kKiB;
+constexpr size_t kClientReadQuantum = 256 * kKiB;
 constexpr size_t kReplyReadQuantum = kMiB;
 constexpr size_t kServerReadQuantum = 8 * kMiB;
 
 // A client's requests are not read while more than this of its replies is unsent.
 constexpr size_t kMaxUnsentReplyBytes = kMiB;
+// A larger batch saves few further packets and system calls.
+constexpr size_t kMaxDelayedBytes = 256 * kKiB;
 
 Status decode_error(const Buffer& body) {
   const auto reply = decode<ErrorReply>(body);
@@ -37,8 +39,8 @@ struct Connection::HandshakeState {
 Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream)
     : clock_(clock),
       stream_(std::move(stream)),
-      receive_time_(clock.now()),
-      read_quantum_(kClientReadQuantum) {
+      read_quantum_(kClientReadQuantum),
+      receive_time_(clock.now()) {
   watch_stream();
 }
 
@@ -107,7 +109,31 @@ FrameWriter& Connection::get_send_queue() {
 }
 
 void Connection::schedule_flush() {
-  unsent_bytes_.store(get_send_queue().get_size(), std::memory_order_relaxed);
+  const size_t queued_size = get_send_queue().get_size();
+  unsent_bytes_.store(queued_size, std::memory_order_relaxed);
+  if (!flush_delay_ || queued_size >= kMaxDelayedBytes) {
+    post_flush();
+  } else if (!is_flush_pending_ && !has_delayed_frames()) {
+    flush_delay_->timer.start(flush_delay_->duration, [this] { post_flush(); });
+  }
+}
+
+void Connection::set_flush_delay(Duration max_delay) {
+  if (max_delay == 0s) {
+    flush_delayed_frames();
+    flush_delay_.reset();
+  } else if (!is_closed()) {
+    if (!flush_delay_) flush_delay_ = std::make_unique<FlushDelay>(clock_);
+    flush_delay_->duration = max_delay;
+  }
+}
+
+void Connection::flush_delayed_frames() {
+  if (has_delayed_frames()) post_flush();
+}
+
+void Connection::post_flush() {
+  if (flush_delay_) flush_delay_->timer.cancel();
   if (std::exchange(is_flush_pending_, true)) return;
   clock_.post([weak_self = weak_from_this()] {
     if (const auto self = weak_self.lock()) self->flush_frames();
@@ -308,6 +334,7 @@ void Connection::release_resources(const Status& error) {
   stream_.reset();
   if (relay_) std::exchange(relay_, nullptr)->stop();
   handshake_.reset();
+  flush_delay_.reset();
   is_closed_ = true;
   unsent_bytes_ = 0;
   if (throttle_) throttle_->cancel_reservation();

@@ -59,6 +59,13 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   // Sends frames that were encoded elsewhere.
   void send_frames(FrameWriter frames);
 
+  // Until the next call, frames wait for more to join them: for at most `max_delay`, and only while
+  // they are few bytes. With 0, which is the initial value, the waiting frames go out.
+  void set_flush_delay(Duration max_delay);
+  // Sends the waiting frames at the end of the loop iteration, and keeps the delay for later ones.
+  void flush_delayed_frames();
+  bool has_delayed_frames() const { return flush_delay_ && flush_delay_->timer.is_pending(); }
+
   // `on_reply` gets the reply, the peer's error or the connection's error, in which case
   // is_closed() is true. It is dropped without a call on close() and on destruction, and if the
   // connection is closed already.
@@ -106,6 +113,12 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   friend class Acceptor;
   friend class CredentialGuard;
   struct HandshakeState;
+  struct FlushDelay {
+    explicit FlushDelay(Clock& clock) : timer(clock) {}
+
+    Timer timer;
+    Duration duration{};
+  };
 
   Connection(Clock& clock, std::unique_ptr<Stream> stream);
   // `received_bytes` were read from `stream` already, and are less than a frame.
@@ -148,6 +161,7 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   // Returns the queue for new frames.
   FrameWriter& get_send_queue();
   void schedule_flush();
+  void post_flush();
   void flush_frames();
   void watch_stream();
   void start_relay();
@@ -188,8 +202,9 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   CallTable calls_;
   std::optional<RequestThrottle> throttle_;  // Set only if the peer is a client.
   Destination destination_;
+  uint32_t read_quantum_;
   TimePoint receive_time_;
-  size_t read_quantum_;
+  std::unique_ptr<FlushDelay> flush_delay_;  // Null while the delay is 0.
 
   std::atomic<size_t> unsent_bytes_ = 0;
   std::atomic<bool> is_closed_ = false;

@@ -5,6 +5,7 @@
 
 #include "client/client.h"
 #include "protocol/data_messages.h"
+#include "protocol/grant_messages.h"
 #include "simulator/simulator.h"
 #include "transport/acceptor.h"
 
@@ -57,6 +58,7 @@ class ScriptedServer {
   SimulatedProcess& process;
   Condition routes_changed{process.get_clock()};
   bool is_active = true;
+  bool grants_all = true;  // Otherwise it queues each RequestGrant.
   Version fence{1, 0};
   size_t frame_count = 0;
 
@@ -82,6 +84,9 @@ class ScriptedServer {
         if (is_active && route.servers.front() == id_) reply.fences.push_back({route.id, fence});
       }
       connection->send_reply(frame.request_id, reply);
+    } else if (frame.type == RequestGrant::kType && grants_all) {
+      connection->send_reply(frame.request_id,
+                             Grant{decode<RequestGrant>(frame.body)->piece_count});
     } else {
       queues_[frame.type].emplace_back(connection, frame);
     }

@@ -1,0 +1,74 @@
+#include "client/grant_queue.h"
+
+namespace ldfs {
+namespace {
+
+// More than one grant covers.
+constexpr uint32_t kMaxAnnouncedPieces = 1024;
+constexpr Duration kMaxExpectedSilence = 3s;
+
+}  // namespace
+
+GrantQueue::GrantQueue(Clock& clock, ServerPool& pool, ServerId server)
+    : clock_(clock),
+      pool_(pool),
+      server_(server),
+      requesting_(clock, [this] { request_grant(); }) {}
+
+GrantQueue::Permit GrantQueue::try_acquire_permit() {
+  return permit_.use_count() == 1 && waiters_.empty() ? permit_ : nullptr;
+}
+
+Task<GrantQueue::Permit> GrantQueue::wait_for_permit(uint64_t byte_count, Future<bool> is_granted) {
+  Permit permit = permit_;
+  Waiter waiter{.byte_count = byte_count, .is_granted = is_granted};
+  waiters_.push_back(waiter);
+  if (!request_time_) requesting_.schedule();
+  co_return co_await is_granted ? std::move(permit) : nullptr;
+}
+
+void GrantQueue::request_grant() {
+  if (request_time_ || waiters_.empty()) return;
+  RequestGrant request;
+  for (const Waiter& waiter : waiters_) {
+    request.byte_count += waiter.byte_count;
+    if (++request.piece_count == kMaxAnnouncedPieces) break;
+  }
+  request_time_ = clock_.now();
+  pool_.get_connection(server_)->start_call(
+      request, [this](const StatusOr<Grant>& grant) { handle_reply(grant); },
+      Destination::make(server_));
+}
+
+void GrantQueue::handle_reply(const StatusOr<Grant>& grant) {
+  if (pool_.get_connection(server_)->is_closed()) return;  // handle_disconnect() follows.
+  last_wait_time_ = clock_.now() - std::exchange(request_time_, {}).value_or(clock_.now());
+  // A server that is out of service tells each piece where to go.
+  release_waiters(grant.ok() ? grant->piece_count : SIZE_MAX, /*is_granted=*/true);
+  // It runs after the released pieces, so the next request follows them in the same socket write.
+  requesting_.schedule();
+}
+
+void GrantQueue::handle_disconnect() {
+  request_time_.reset();
+  release_waiters(SIZE_MAX, /*is_granted=*/false);
+}
+
+void GrantQueue::release_waiters(size_t count, bool is_granted) {
+  for (; count > 0 && !waiters_.empty(); waiters_.pop_front()) {
+    if (!waiters_.front().is_granted.is_ready()) --count;
+    waiters_.front().is_granted.set_value(is_granted);
+  }
+}
+
+bool GrantQueue::is_grant_overdue(Duration min_silence) const {
+  if (!request_time_) return false;
+  const Duration wait_time = clock_.now() - *request_time_;
+  const Duration silence = std::min(wait_time, pool_.get_connection(server_)->get_idle_time());
+  // A keepalive's answer ends the silence, so the checks of a long first wait back off.
+  const Duration expected_silence = std::max(2 * last_wait_time_, wait_time - silence);
+  return silence >
+         std::clamp(expected_silence, min_silence, std::max(min_silence, kMaxExpectedSilence));
+}
+
+}  // namespace ldfs

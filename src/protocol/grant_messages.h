@@ -1,0 +1,28 @@
+// Flow control of the pieces of long calls. A client keeps them until their server grants a batch.
+// Grants affect only speed: a server also serves a piece that has none.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/message_type.h"
+
+namespace ldfs {
+
+struct Grant {
+  // Covers the connection's next read and write requests to that server. At least 1.
+  uint32_t piece_count = 0;
+};
+
+// Ends the connection's previous grant from that server. At most one may be unanswered.
+struct RequestGrant {
+  static constexpr MessageType kType = MessageType::kRequestGrant;
+  using Reply = Grant;
+
+  // Of all waiting pieces.
+  uint32_t piece_count = 0;
+  uint64_t byte_count = 0;
+
+  bool is_valid() const { return piece_count > 0; }
+};
+
+}  // namespace ldfs

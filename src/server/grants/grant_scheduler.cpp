@@ -1,0 +1,118 @@
+#include "server/grants/grant_scheduler.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kMinWindowTime = 50ms;
+constexpr uint64_t kMinWindowBytes = kMiB;
+constexpr uint64_t kMaxWindowBytes = 96 * kMiB;
+// A request for few bytes costs as much as this many more.
+constexpr uint64_t kPieceOverheadBytes = 4 * kKiB;
+// A batch takes at most this part of the window while other clients wait.
+constexpr uint64_t kMinBatchesPerWindow = 4;
+// A piece whose group is stalled stops counting after this many window times.
+constexpr int kMaxWindowTimesInProgress = 5;
+
+}  // namespace
+
+void GrantScheduler::add_request(const RequestGrant& request, GrantHandler on_grant,
+                                 TimePoint now) {
+  const uint64_t piece_cost =
+      std::min<uint64_t>(request.byte_count / request.piece_count, kMaxStripeSize) +
+      kPieceOverheadBytes;
+  const std::lock_guard lock(mutex_);
+  advance_time(now);
+  requests_.push_back({request.piece_count, piece_cost, std::move(on_grant)});
+  backlog_.waiting_bytes += request.piece_count * piece_cost;
+}
+
+void GrantScheduler::issue_grants(size_t loop_index, TimePoint now) {
+  std::vector<std::pair<GrantHandler, Batch>> grants;
+  std::unique_lock lock(mutex_);
+  advance_time(now);
+  // A late client gives up its part of the window early, so that it does not idle the server. If
+  // the cause is a queue in this server's network, the pieces in progress are slow too.
+  bytes_in_transit_.expire_amounts(now - get_window_time() / 2);
+  bytes_in_progress_.expire_amounts(now - kMaxWindowTimesInProgress * get_window_time());
+  const uint64_t window_bytes = get_window_bytes();
+  while (!requests_.empty()) {
+    const uint64_t used_bytes = bytes_in_transit_.get_total() + bytes_in_progress_.get_total();
+    if (used_bytes >= window_bytes) break;
+    Request& request = requests_.front();
+    const uint64_t max_bytes = std::max(window_bytes / kMinBatchesPerWindow,
+                                        (window_bytes - used_bytes) / (requests_.size() + 1));
+    const auto piece_count = static_cast<uint32_t>(
+        std::min<uint64_t>(max_bytes / request.piece_cost + 1, request.piece_count));
+    bytes_in_transit_.add_amount(now, piece_count * request.piece_cost);
+    backlog_.waiting_bytes -= request.piece_count * request.piece_cost;
+    grants.emplace_back(std::move(request.on_grant), Batch{piece_count, request.piece_cost, now});
+    requests_.pop_front();
+  }
+  lock.unlock();
+  for (auto& [on_grant, batch] : grants) on_grant(loop_index, batch);
+}
+
+GrantScheduler::Piece GrantScheduler::start_piece(Batch& batch, TimePoint now) {
+  --batch.piece_count;
+  const std::lock_guard lock(mutex_);
+  const Piece piece{batch.piece_cost, now, bytes_in_progress_.get_total() >= kMinWindowBytes / 2};
+  bytes_in_transit_.remove_amount(batch.grant_time, piece.cost);
+  bytes_in_progress_.add_amount(now, piece.cost);
+  return piece;
+}
+
+void GrantScheduler::cancel_pieces(Batch& batch) {
+  const std::lock_guard lock(mutex_);
+  bytes_in_transit_.remove_amount(batch.grant_time,
+                                  std::exchange(batch.piece_count, 0) * batch.piece_cost);
+}
+
+void GrantScheduler::finish_piece(const Piece& piece, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  bytes_in_progress_.remove_amount(piece.arrival_time, piece.cost);
+  sample_bytes_ += piece.cost;
+  if (piece.has_found_queue) return;
+  // The limit keeps one failover from widening the window.
+  base_latency_ += (std::min(now - piece.arrival_time, get_window_time()) - base_latency_) / 16;
+}
+
+Backlog GrantScheduler::get_backlog(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  advance_time(now);
+  return backlog_;
+}
+
+// A slow disk or a distant backup needs a longer window to stay busy.
+Duration GrantScheduler::get_window_time() const {
+  return std::clamp<Duration>(3 * base_latency_, kMinWindowTime, 3s);
+}
+
+uint64_t GrantScheduler::get_window_bytes() const {
+  const std::chrono::duration<double> window_time = get_window_time();
+  return std::clamp(static_cast<uint64_t>(bytes_per_second_ * window_time.count()), kMinWindowBytes,
+                    kMaxWindowBytes);
+}
+
+void GrantScheduler::advance_time(TimePoint now) {
+  if (now <= time_) return;  // Another loop has read the clock later.
+  const Duration step = now - std::exchange(time_, now);
+  if (!requests_.empty()) {
+    backlog_.total_time += step;
+    backlog_.byte_microseconds += backlog_.waiting_bytes * (step / 1us);
+  }
+  const Duration sample_time = now - sample_start_time_;
+  if (sample_time < get_window_time()) return;
+  const double rate = static_cast<double>(std::exchange(sample_bytes_, 0)) /
+                      std::chrono::duration<double>(sample_time).count();
+  // Without a backlog, the server could have been faster.
+  const bool is_limit = 2 * (backlog_.total_time - sample_start_backlog_time_) > sample_time;
+  if (rate > bytes_per_second_) {
+    bytes_per_second_ += (rate - bytes_per_second_) / 2;
+  } else if (is_limit) {
+    bytes_per_second_ += (rate - bytes_per_second_) / 4;
+  }
+  sample_start_time_ = now;
+  sample_start_backlog_time_ = backlog_.total_time;
+}
+
+}  // namespace ldfs

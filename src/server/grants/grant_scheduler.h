@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <vector>
+
+#include "protocol/grant_messages.h"
+#include "runtime/clock.h"
+#include "server/grants/expiring_sum.h"
+
+namespace ldfs {
+
+// What a server's clients have kept waiting. The counters run from the start of the process.
+struct Backlog {
+  uint64_t waiting_bytes = 0;
+  // The time in which some client waited for a grant.
+  Duration total_time{};
+  // The integral of `waiting_bytes` over time. It wraps around.
+  uint64_t byte_microseconds = 0;
+};
+
+// Decides when each client may send a batch to one disk. Clients take turns, and the pieces in
+// transit and in progress stay within a window of about 50 ms of work. All loops of the process
+// share it, so it is thread-safe. journal/pipeline.md has the reasons for its rules.
+class GrantScheduler {
+ public:
+  struct Batch {
+    uint32_t piece_count = 0;
+    uint64_t piece_cost = 0;  // The mean, in bytes.
+    TimePoint grant_time;
+  };
+  // A granted piece that has arrived.
+  struct Piece {
+    uint64_t cost = 0;
+    TimePoint arrival_time;
+    bool has_found_queue = false;
+  };
+  // Runs inside issue_grants(), whose `loop_index` it gets. It may call this object.
+  using GrantHandler = absl::AnyInvocable<void(size_t loop_index, const Batch&)>;
+
+  void add_request(const RequestGrant& request, GrantHandler on_grant, TimePoint now);
+  // Call it after any change, and every few milliseconds while a request waits.
+  void issue_grants(size_t loop_index, TimePoint now);
+
+  // Each takes pieces out of `batch`.
+  Piece start_piece(Batch& batch, TimePoint now);
+  void cancel_pieces(Batch& batch);
+
+  void finish_piece(const Piece& piece, TimePoint now);
+
+  Backlog get_backlog(TimePoint now);
+
+ private:
+  struct Request {
+    uint32_t piece_count = 0;
+    uint64_t piece_cost = 0;
+    GrantHandler on_grant;
+  };
+
+  Duration get_window_time() const;
+  uint64_t get_window_bytes() const;
+  void advance_time(TimePoint now);
+
+  std::mutex mutex_;  // Guards all other members.
+  std::deque<Request> requests_;
+  ExpiringSum bytes_in_transit_;
+  ExpiringSum bytes_in_progress_;
+  Backlog backlog_;
+  TimePoint time_;
+
+  double bytes_per_second_ = 200e6;
+  // From the arrival of a piece that finds no queue to its reply.
+  Duration base_latency_{};
+  // The present measurement of `bytes_per_second_`.
+  TimePoint sample_start_time_;
+  Duration sample_start_backlog_time_{};
+  uint64_t sample_bytes_ = 0;
+};
+
+}  // namespace ldfs

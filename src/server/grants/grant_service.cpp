@@ -1,0 +1,127 @@
+#include "server/grants/grant_service.h"
+
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kExpiryCheckInterval = 5ms;
+// While more pieces of a batch are in progress, its replies wait for this long or for this many.
+constexpr Duration kMaxReplyDelay = 20ms;
+constexpr size_t kMaxDelayedReplies = 32;
+
+}  // namespace
+
+class GrantService::RunningPiece {
+ public:
+  RunningPiece(std::weak_ptr<GrantService> service, uint64_t connection_id,
+               GrantScheduler::Piece piece, std::shared_ptr<void> reservation)
+      : service_(std::move(service)),
+        connection_id_(connection_id),
+        piece_(piece),
+        reservation_(std::move(reservation)) {}
+  RunningPiece(const RunningPiece&) = delete;
+  RunningPiece& operator=(const RunningPiece&) = delete;
+  ~RunningPiece() {
+    if (const auto service = service_.lock()) service->finish_piece(connection_id_, piece_);
+  }
+
+ private:
+  std::weak_ptr<GrantService> service_;
+  uint64_t connection_id_;
+  GrantScheduler::Piece piece_;
+  std::shared_ptr<void> reservation_;
+};
+
+GrantService::GrantService(LoopGroup& loops, size_t loop_index,
+                           std::shared_ptr<GrantScheduler> scheduler)
+    : loops_(loops),
+      loop_index_(loop_index),
+      clock_(loops.get_runtime(loop_index).clock),
+      scheduler_(std::move(scheduler)),
+      issuing_(clock_, [this] { issue_grants(); }),
+      timer_(clock_) {}
+
+Status GrantService::handle_request(const SharedConnection& connection, const Frame& frame) {
+  const StatusOr<RequestGrant> request = decode<RequestGrant>(frame.body);
+  if (!request.ok()) return request.status();
+  Account& account = accounts_[connection.id];
+  if (account.request_id) return make_error(EINVAL, "an earlier RequestGrant is unanswered");
+  account.connection = connection.connection;
+  account.request_id = frame.request_id;
+  scheduler_->cancel_pieces(account.batch);
+  auto on_grant = [&loops = loops_, own_loop = loop_index_, weak_self = weak_from_this(),
+                   id = connection.id](size_t loop_index, const GrantScheduler::Batch& batch) {
+    loops.send(loop_index, own_loop, [weak_self, id, batch] {
+      if (const auto self = weak_self.lock()) self->send_grant(id, batch);
+    });
+  };
+  scheduler_->add_request(*request, std::move(on_grant), clock_.now());
+  ++waiting_count_;
+  issuing_.schedule();
+  return OkStatus();
+}
+
+void GrantService::issue_grants() {
+  scheduler_->issue_grants(loop_index_, clock_.now());
+  if (waiting_count_ == 0 || timer_.is_pending()) return;
+  timer_.start(kExpiryCheckInterval, [this] { issue_grants(); });
+}
+
+void GrantService::send_grant(uint64_t connection_id, GrantScheduler::Batch batch) {
+  if (--waiting_count_ == 0) timer_.cancel();
+  const auto found = accounts_.find(connection_id);
+  if (found == accounts_.end()) {
+    scheduler_->cancel_pieces(batch);
+    issuing_.schedule();
+    return;
+  }
+  hit_probe<"server.batch_granted">();
+  Account& account = found->second;
+  account.batch = batch;
+  account.connection->set_flush_delay(0s);
+  account.connection->send_reply(std::exchange(account.request_id, {}).value_or(0),
+                                 Grant{batch.piece_count});
+}
+
+void GrantService::handle_piece(uint64_t connection_id, Frame& frame) {
+  const auto found = accounts_.find(connection_id);
+  if (found == accounts_.end()) return;
+  Account& account = found->second;
+  const bool is_granted = account.batch.piece_count > 0;
+  account.connection->set_flush_delay(is_granted ? kMaxReplyDelay : 0s);
+  if (!is_granted) return;
+  ++account.running_count;
+  frame.reservation = std::make_shared<RunningPiece>(
+      weak_from_this(), connection_id, scheduler_->start_piece(account.batch, frame.arrival_time),
+      std::move(frame.reservation));
+}
+
+void GrantService::finish_piece(uint64_t connection_id, const GrantScheduler::Piece& piece) {
+  scheduler_->finish_piece(piece, clock_.now());
+  issuing_.schedule();
+  const auto found = accounts_.find(connection_id);
+  if (found == accounts_.end()) return;
+  Account& account = found->second;
+  if (--account.running_count == 0) {
+    account.finished_count = 0;
+    account.connection->set_flush_delay(0s);
+  } else if (++account.finished_count % kMaxDelayedReplies == 0) {
+    account.connection->flush_delayed_frames();
+  }
+}
+
+void GrantService::fail_requests(const Status& error) {
+  for (const auto& [id, account] : std::map(accounts_.begin(), accounts_.end())) {
+    account.connection->set_flush_delay(0s);
+    account.connection->send_error(account.request_id.value_or(0), error);
+  }
+}
+
+void GrantService::handle_close(uint64_t connection_id) {
+  if (auto account = accounts_.extract(connection_id)) {
+    scheduler_->cancel_pieces(account.mapped().batch);
+  }
+}
+
+}  // namespace ldfs

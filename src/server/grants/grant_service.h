@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "server/grants/grant_scheduler.h"
+#include "server/session_connection.h"
+
+namespace ldfs {
+
+// One loop's side of a disk's flow control. Answers the RequestGrant of its connections, follows
+// the granted pieces until they are answered, and sends their replies together.
+class GrantService : public std::enable_shared_from_this<GrantService> {
+ public:
+  GrantService(LoopGroup& loops, size_t loop_index, std::shared_ptr<GrantScheduler> scheduler);
+
+  // After an error the caller answers with it.
+  Status handle_request(const SharedConnection& connection, const Frame& frame);
+  // Call it for each read and write request. A granted one ends with its `frame.reservation`.
+  void handle_piece(uint64_t connection_id, Frame& frame);
+  void handle_close(uint64_t connection_id);
+  // Answers the waiting requests with `error`. Call it only directly before the destruction.
+  void fail_requests(const Status& error);
+
+ private:
+  struct Account {
+    std::shared_ptr<Connection> connection;
+    std::optional<uint64_t> request_id;  // Of the unanswered RequestGrant.
+    GrantScheduler::Batch batch;         // The pieces that have not arrived.
+    size_t running_count = 0;
+    size_t finished_count = 0;
+  };
+  class RunningPiece;
+
+  void send_grant(uint64_t connection_id, GrantScheduler::Batch batch);
+  void finish_piece(uint64_t connection_id, const GrantScheduler::Piece& piece);
+  void issue_grants();
+
+  LoopGroup& loops_;
+  size_t loop_index_;
+  Clock& clock_;
+  std::shared_ptr<GrantScheduler> scheduler_;
+  absl::flat_hash_map<uint64_t, Account> accounts_;  // By connection id.
+  size_t waiting_count_ = 0;
+  DeferredCall issuing_;
+  Timer timer_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,103 @@
+#include "protocol/grant_messages.h"
+#include "unit/client/scripted_cluster.h"
+
+namespace ldfs {
+namespace {
+
+class GrantTest : public ScriptedClusterTest {
+ public:
+  GrantTest() { primary.grants_all = false; }
+
+  Future<Status> start_bulk_write(IoOptions options = {}) {
+    return start_task(client->write(file, data, 0, std::move(options)));
+  }
+  size_t count_queued_writes() {
+    simulator.run_for(10ms);
+    return primary.get_queued_count(MessageType::kWrite);
+  }
+
+  const std::string data = std::string(5 * kMiB, 'x');
+};
+
+TEST_F(GrantTest, OnlyTheFirstPieceGoesWithoutAGrant) {
+  const auto result = start_bulk_write();
+  const auto request = primary.wait_for_request<RequestGrant>();
+  EXPECT_EQ(request.piece_count, 4);
+  EXPECT_EQ(request.byte_count, 4 * kMiB);
+  EXPECT_EQ(count_queued_writes(), 1);
+  request.send_reply({3});
+  const auto next_request = primary.wait_for_request<RequestGrant>();
+  EXPECT_EQ(next_request.piece_count, 1);
+  EXPECT_EQ(count_queued_writes(), 4);
+  next_request.send_reply({1});
+  for (uint64_t number = 1; number <= 5; ++number) {
+    const auto piece = primary.wait_for_write();
+    EXPECT_EQ(piece.request_number, number);
+    piece.send_reply();
+  }
+  EXPECT_EQ(wait_for_errno(result), 0);
+}
+
+TEST_F(GrantTest, LoneWritePassesTheWaitingPieces) {
+  start_bulk_write();
+  primary.wait_for_write();
+  start_write();
+  EXPECT_EQ(primary.wait_for_write().payload.data.view(), "data");
+}
+
+TEST_F(GrantTest, TicketedAttemptNeedsNoGrant) {
+  start_bulk_write();
+  primary.wait_for_write().send_reply({.conflict = Conflict{7, true, 0s}});
+  EXPECT_EQ(primary.wait_for_write().ticket, 7);
+}
+
+TEST_F(GrantTest, CallerIsCheckedAfterTheGrant) {
+  bool is_alive = true;
+  const auto result = start_bulk_write({.is_caller_alive = [&] { return is_alive; }});
+  primary.wait_for_write().send_reply();
+  is_alive = false;
+  primary.wait_for_request<RequestGrant>().send_reply({4});
+  EXPECT_EQ(wait_for_errno(result), ECANCELED);
+  EXPECT_EQ(count_queued_writes(), 0);
+}
+
+TEST_F(GrantTest, WaitEndsAtTheDeadlineAndStartsNoRoutePolls) {
+  const auto start_time = simulator.now();
+  const auto result = start_bulk_write({.timeout = 5s});
+  primary.wait_for_write().send_reply();
+  const auto request = primary.wait_for_request<RequestGrant>();
+  const size_t frame_count = primary.frame_count + backup.frame_count;
+  simulator.run_for(4900ms);
+  EXPECT_EQ(primary.frame_count + backup.frame_count, frame_count);
+  EXPECT_EQ(wait_for_errno(result), ETIMEDOUT);
+  EXPECT_LT(simulator.now() - start_time, 5010ms);
+  request.send_reply({4});
+  EXPECT_EQ(count_queued_writes(), 0);
+}
+
+TEST_F(GrantTest, WaitingPiecesFollowTheFailoverOfASilentServer) {
+  start_bulk_write();
+  primary.wait_for_write().send_reply();
+  primary.wait_for_request<RequestGrant>();
+  simulator.run_for(10ms);
+  primary.process.pause();
+  fail_over();
+  simulator.run_for(500ms);
+  EXPECT_EQ(backup.get_queued_count(MessageType::kWrite), 4);
+}
+
+TEST_F(GrantTest, TimeoutOfAPieceStartsWhenItEntersTheWindow) {
+  primary.grants_all = true;
+  const std::string large_data(33 * kMiB, 'x');
+  const auto result = start_task(client->write(file, large_data, 0, {.timeout = 5s}));
+  simulator.run_for(4s);
+  for (int count = 0; count < 32; ++count) primary.wait_for_write().send_reply();
+  const auto last_piece = primary.wait_for_write();
+  EXPECT_GT(last_piece.elapsed, 4s);
+  simulator.run_for(4s);
+  last_piece.send_reply();
+  EXPECT_EQ(wait_for_errno(result), 0);
+}
+
+}  // namespace
+}  // namespace ldfs

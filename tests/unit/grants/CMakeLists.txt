@@ -1,0 +1,1 @@
+ldfs_add_test(grants_test ldfs_server)
