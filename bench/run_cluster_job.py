@@ -9,6 +9,7 @@ clear, so use a private network. The cluster stays up for later commands, until 
   start       replaces the cluster with an empty one, and mounts it on the clients
   checkpoint  writes the file
   restart     kills every server and manager, and starts them again
+  upgrade     restarts them and the mounts with --build and --env, and keeps the data
   restore     reads the file with another rank count, and compares it
   model       runs the traffic model, which bounds the checkpoint on this network
   overwrite   overwrites a file with shifted ranks, and checks the history; inject faults meanwhile
@@ -35,6 +36,7 @@ STAGES: dict[str, Callable[[Session, argparse.Namespace], None]] = {
     "start": cluster_stages.start_cluster,
     "checkpoint": benchmark_stages.run_checkpoint,
     "restart": cluster_stages.restart_cluster,
+    "upgrade": cluster_stages.upgrade_cluster,
     "restore": benchmark_stages.run_restore,
     "model": benchmark_stages.run_model,
     "overwrite": overwrite_stage.run_overwrite,
@@ -49,8 +51,9 @@ def create_stage_parser() -> argparse.ArgumentParser:
     add_option("--min-speed", type=float, default=60, help="percent of the median client's")
     add_option("--max-excluded", type=float, default=2, help="percent of each role, rounded up")
 
-    add_option = parser.add_argument_group("start and restart").add_argument
+    add_option = parser.add_argument_group("start, restart and upgrade").add_argument
     add_option("--build", type=Path, help="the cluster's bin/ and lib/; default: --tools")
+    add_option("--env", action="append", default=[], help="NAME=VALUE for its nodes and clients")
     add_option("--data", type=Path, help="where the nodes keep their data; default: --state")
     add_option("--servers", type=int, help="use only this many")
     add_option("--clients", type=int, help="use only this many")

@@ -136,11 +136,10 @@ def start_cluster(session: Session, options: argparse.Namespace) -> None:
             path = host.site_directory / Path(name).name
             path.touch(0o600)
             path.write_text(text)
-        state.build_directory = str(options.build.absolute())
         state.data_directory = str(get_data_directory(options, host.name))
         shutil.rmtree(state.data_directory, ignore_errors=True)
         state.has_node = True
-        host.save_state()
+        host.select_build(options)
         if options.role != "client":
             host.start_node()
 
@@ -156,21 +155,26 @@ def start_cluster(session: Session, options: argparse.Namespace) -> None:
             is_started = {*state.managers, *state.servers} <= results.keys()
             for indexes in state.usable_hosts.values():
                 indexes[:] = [index for index in indexes if index in results]
+    clients = state.clients
     if session.is_coordinator:
-        clients, state.clients = state.clients, []
+        state.clients = []
         host.save_state()
         if not is_started:
             raise StageError(f"nodes failed in {START_ATTEMPT_COUNT} attempts")
         wait_for_health(session, options)
-        arguments = {index: None for index in clients if index in state.usable_hosts["client"]}
-    results = session.run_step(host.start_node, arguments)
+    start_mounts(session, [index for index in clients if index in state.usable_hosts["client"]])
+
+
+def start_mounts(session: Session, clients: list[int]) -> None:
+    host, state = session.host, session.host.state
+    results = session.run_step(host.start_node, dict.fromkeys(clients))
     if session.is_coordinator:
-        state.clients = [index for index in arguments if index in results]
+        state.clients = [index for index in clients if index in results]
         host.save_state()
         session.print_line(
             f"started {len(state.managers)} managers, {len(state.servers)} servers and "
-            f"{len(state.clients)} mounts of {options.build}, with data under "
-            f"{options.data or options.state}; the leader is {find_leader(host)}"
+            f"{len(state.clients)} mounts of {state.build_directory} {state.environment or ''}; "
+            f"data under {Path(state.data_directory).parent}; the leader is {find_leader(host)}"
         )
 
 
@@ -239,6 +243,18 @@ def restart_cluster(session: Session, options: argparse.Namespace) -> None:
             f"managers in {time.monotonic() - start_time:.1f} s"
         )
         wait_for_health(session, options)
+
+
+def upgrade_cluster(session: Session, options: argparse.Namespace) -> None:
+    host, state = session.host, session.host.state
+
+    def change_build(_argument: None) -> None:
+        host.kill_node()
+        host.select_build(options)
+
+    session.run_step(change_build, dict.fromkeys([*state.managers, *state.servers, *state.clients]))
+    restart_cluster(session, options)
+    start_mounts(session, state.clients)
 
 
 def stop_cluster(session: Session, _options: argparse.Namespace) -> None:

@@ -27,6 +27,7 @@ class State:
     """What the next run of the script needs. Hosts are indexes into the hosts file."""
 
     build_directory: str = ""  # Of the running cluster.
+    environment: dict[str, str] = field(default_factory=dict)  # Of its nodes and clients.
     data_directory: str = ""
     has_node: bool = False
     recorder_arguments: list[str] = field(default_factory=list)
@@ -61,11 +62,19 @@ class Host:
         self._state_path = self.directory / "state.json"
         has_state = self._state_path.exists()
         self.state = State(**json.loads(self._state_path.read_text())) if has_state else State()
+        self.processes.environment = self.state.environment
 
     def save_state(self) -> None:
         temporary_path = self._state_path.with_suffix(".new")
         temporary_path.write_text(json.dumps(asdict(self.state)))
         temporary_path.replace(self._state_path)
+
+    def select_build(self, options: argparse.Namespace) -> None:
+        """Set the programs and the environment of the processes that start from now on."""
+        self.state.build_directory = str(options.build.absolute())
+        self.state.environment = dict(entry.split("=", 1) for entry in options.env)
+        self.processes.environment = self.state.environment
+        self.save_state()
 
     def get_ldfs_command(self, build_directory: Path | None = None) -> list[object]:
         """By default, return the program of the running cluster."""

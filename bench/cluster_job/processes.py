@@ -18,6 +18,7 @@ class ProcessTable:
     """A process holds a lock on its pid file, so a stale file never names another process."""
 
     def __init__(self, pid_directory: Path, log_directory: Path) -> None:
+        self.environment: dict[str, str] = {}  # Added to that of each new process.
         self._pid_directory = pid_directory
         self._log_directory = log_directory
         self._own_pid_file: IO[str] | None = None
@@ -60,7 +61,7 @@ class ProcessTable:
                 stdout=output,
                 stderr=output,
                 text=True,
-                env={**os.environ, **(environment or {})},
+                env={**os.environ, **self.environment, **(environment or {})},
                 pass_fds=[pid_file.fileno()],
                 start_new_session=True,
             )

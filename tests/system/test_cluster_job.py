@@ -122,12 +122,15 @@ def test_failed_stage_and_wrong_byte_fail_the_job(tmp_path):
     script = """
         ! run_job check start restore checkpoint
         dd if=/dev/zero of=state/127.0.1.3/mount/checkpoint bs=1000 count=1 conv=notrunc
-        run_job restore
+        run_job upgrade:env=MARKER=1 restore || status=$?
+        grep -qz MARKER=1 "/proc/$(cat state/127.0.1.3/node.pid)/environ" && echo "has marker"
+        exit $status
     """
     status, output = run_script(tmp_path, script)
     assert status == 1
     assert "FAILED: restore: there is no checkpoint" in output
     assert re.search(r"; (9\d\d|1000) wrong bytes in 100 records compared", output)
+    assert "has marker" in output
     assert output.count("JOB FAILED") == 2
 
 
