@@ -15,6 +15,8 @@ constexpr Duration kRequestTimeout = 30s;
 // Long enough for a change of the leading manager.
 constexpr Duration kMaxFlushTime = 3s;
 constexpr Duration kEndTimeout = 1s;
+// Longer than the kernel takes from the reply to a close until it releases the description.
+constexpr Duration kClosingDuration = 250ms;
 
 }  // namespace
 
@@ -136,6 +138,24 @@ Task<Status> LeaseClient::set_lock(FileDescription& description, LockRequest req
   locks_.release_lock(key);
   co_await flush_changes(deadline - clock_.now());
   co_return status;
+}
+
+Task<> LeaseClient::prepare_close(const FileDescription& description, uint64_t fcntl_owner,
+                                  Duration timeout) {
+  const InodeId inode = description.file->capability.layout.inode;
+  const LockKey fcntl_key{inode, LockKind::kFcntl, fcntl_owner};
+  const LockKey flock_key{inode, LockKind::kFlock, description.number};
+  if (!locks_.has_lock(fcntl_key) && !locks_.has_lock(flock_key)) co_return;
+  locks_.release_lock(fcntl_key);
+  locks_.start_closing(flock_key, TimePoint::max());
+  co_await flush_changes(timeout);
+  locks_.start_closing(flock_key, clock_.now() + kClosingDuration);
+  if (!tasks_.empty()) tasks_.spawn(end_closing(flock_key));
+}
+
+Task<> LeaseClient::end_closing(LockKey key) {
+  co_await sleep_for(clock_, kClosingDuration);
+  locks_.end_closing(key);
 }
 
 Task<StatusOr<LockMode>> LeaseClient::test_lock(LockKey key, Duration timeout) {

@@ -58,6 +58,10 @@ class LeaseClient {
   // As LockClient::acquire_lock(). An unlock always takes effect, and fails unless the lock was
   // held until then.
   Task<Status> set_lock(FileDescription& description, LockRequest request, Duration timeout);
+  // For a close() of a descriptor on a mount, before it returns. Releases the lock of
+  // `fcntl_owner`. The kernel tells only afterwards whether that close has ended `description`, so
+  // for a while its flock lock makes conflicting nonblocking requests wait instead of fail.
+  Task<> prepare_close(const FileDescription& description, uint64_t fcntl_owner, Duration timeout);
   // Returns the strongest lock of the owners other than that of `key`.
   Task<StatusOr<LockMode>> test_lock(LockKey key, Duration timeout);
   // For an event loop that runs only during calls. Waits for a renewal that is due, and returns
@@ -75,6 +79,7 @@ class LeaseClient {
   bool is_request_due() const { return has_unsent_updates() || clock_.now() >= renewal_time_; }
   TimePoint get_flush_deadline(Duration timeout) const;
 
+  Task<> end_closing(LockKey key);
   Task<> send_requests();
   Task<> watch_locks();
   // Keeps the locks valid while no manager answers.

@@ -9,9 +9,11 @@ namespace {
 
 using enum LockMode;
 
-// The kernel reports a close to the mount only after close() has returned, so a conflicting lock
-// may be one whose release is still on its way.
+// The kernel reports the last munmap() of a file to the mount only after it has returned, so a
+// conflicting lock may be one whose release is still on its way.
 constexpr Duration kConflictDelay = 50ms;
+// A nonblocking request waits this long for the outcome of a holder's close().
+constexpr Duration kMaxClosingDelay = 5s;
 
 Status make_lost_error() { return make_error(ENOLCK, "the lock was lost when the lease expired"); }
 
@@ -42,7 +44,7 @@ Task<Status> LockClient::acquire_lock(LockKeySet& description, LockKey key, Lock
     lock.result = LockResult::kUndecided;
     mark_unsent(key);
   }
-  LDFS_CO_RETURN_IF_ERROR(co_await wait_for_grant(lock, mode, waits, deadline));
+  LDFS_CO_RETURN_IF_ERROR(co_await wait_for_grant(key, mode, waits, deadline));
   is_granted = true;
   if (previous_mode > mode) {
     lock.held = mode;
@@ -53,9 +55,10 @@ Task<Status> LockClient::acquire_lock(LockKeySet& description, LockKey key, Lock
   co_return OkStatus();
 }
 
-Task<Status> LockClient::wait_for_grant(const Lock& lock, LockMode mode, bool waits,
+Task<Status> LockClient::wait_for_grant(LockKey key, LockMode mode, bool waits,
                                         TimePoint deadline) {
-  while (!lock.is_lost) {
+  const Lock& lock = locks_.at(key);
+  for (TimePoint resend_time = clock_.now() + kConflictDelay; !lock.is_lost;) {
     const TimePoint now = clock_.now();
     if (lock.held >= mode && now < validity_end_) co_return OkStatus();
     if (lock.result == LockResult::kRefused) {
@@ -65,13 +68,26 @@ Task<Status> LockClient::wait_for_grant(const Lock& lock, LockMode mode, bool wa
       co_return make_error(waits ? EDEADLK : EAGAIN, "another holder waits to upgrade its lock");
     }
     LDFS_CO_RETURN_IF_ERROR(credential_status_);
-    const bool has_conflict = lock.result == LockResult::kQueued;
-    if (has_conflict && !waits) deadline = std::min(deadline, now + kConflictDelay);
+    const bool is_closing = lock.result == LockResult::kClosing;
+    const bool has_conflict = is_closing || lock.result == LockResult::kQueued;
+    if (has_conflict && !waits) {
+      deadline = std::min(deadline, now + (is_closing ? kMaxClosingDelay : kConflictDelay));
+    }
     if (now >= deadline) {
       if (!has_conflict) co_return make_timeout_error();
       co_return make_error(waits ? ETIMEDOUT : EAGAIN, "another owner has a conflicting lock");
     }
-    co_await changed_.wait_for(deadline - now);
+    if (waits || !is_closing) {
+      co_await changed_.wait_for(deadline - now);
+      continue;
+    }
+    // The managers report a grant, but not that a holder has kept its lock.
+    hit_probe<"client.lock_close_awaited">();
+    if (now >= resend_time && waiting_keys_.contains(key)) {
+      resend_time = now + kConflictDelay;
+      mark_unsent(key);
+    }
+    co_await changed_.wait_for(std::min(deadline - now, kConflictDelay));
   }
   co_return make_lost_error();
 }
@@ -83,6 +99,22 @@ void LockClient::release_lock(LockKey key) {
   mark_unsent(key);
   erase_if_unused(key);
   changed_.notify_all();
+}
+
+void LockClient::start_closing(const LockKey& key, TimePoint end_time) {
+  const auto found = locks_.find(key);
+  if (found != locks_.end() && !std::exchange(found->second.closing_end_time, end_time)) {
+    mark_unsent(key);
+  }
+}
+
+void LockClient::end_closing(const LockKey& key) {
+  const auto found = locks_.find(key);
+  if (found == locks_.end()) return;
+  std::optional<TimePoint>& end_time = found->second.closing_end_time;
+  if (!end_time || clock_.now() < *end_time) return;
+  end_time.reset();
+  mark_unsent(key);
 }
 
 bool LockClient::are_locks_valid(const LockKeySet& keys) const {
@@ -107,6 +139,7 @@ std::vector<LockUpdate> LockClient::take_updates(size_t max_count) {
     if (const auto found = locks_.find(update.key); found != locks_.end()) {
       const Lock& lock = found->second;
       update.held = update.requested = lock.held;
+      update.is_closing = lock.closing_end_time.has_value();
       if (!lock.requested_modes.empty()) {
         update.requested = std::max(lock.held, *lock.requested_modes.rbegin());
       }
@@ -124,7 +157,8 @@ void LockClient::finish_update(const LockUpdate& update, std::optional<LockResul
   lock.result = *result;
   if (result == LockResult::kGranted) lock.held = update.requested;
   if (result == LockResult::kRefused) mark_lost(lock);
-  if (result == LockResult::kQueued || result == LockResult::kUndecided) {
+  if (result == LockResult::kQueued || result == LockResult::kClosing ||
+      result == LockResult::kUndecided) {
     waiting_keys_.insert(update.key);
   }
   changed_.notify_all();

@@ -24,6 +24,9 @@ class LockClient {
   Task<Status> acquire_lock(LockKeySet& description, LockKey key, LockMode mode, bool waits,
                             TimePoint deadline);
   void release_lock(LockKey key);
+  // Reports the lock as LockUpdate::is_closing, until a call of end_closing() after `end_time`.
+  void start_closing(const LockKey& key, TimePoint end_time);
+  void end_closing(const LockKey& key);
   bool has_lock(const LockKey& key) const { return locks_.contains(key); }
 
   // Whether no other client can have a conflicting lock now.
@@ -50,10 +53,11 @@ class LockClient {
     std::multiset<LockMode> requested_modes;       // Of the running calls.
     LockResult result = LockResult::kUndecided;
     std::vector<LockKeySet*> descriptions;
+    std::optional<TimePoint> closing_end_time;
     bool is_lost = false;
   };
 
-  Task<Status> wait_for_grant(const Lock& lock, LockMode mode, bool waits, TimePoint deadline);
+  Task<Status> wait_for_grant(LockKey key, LockMode mode, bool waits, TimePoint deadline);
   void mark_unsent(const LockKey& key);
   void erase_if_unused(const LockKey& key);
   bool has_lost_lock(const LockKeySet& keys) const;
@@ -64,7 +68,7 @@ class LockClient {
   Callback on_change_;
   std::map<LockKey, Lock> locks_;
   std::set<LockKey> unsent_keys_;
-  std::set<LockKey> waiting_keys_;  // Whose last result was kQueued or kUndecided.
+  std::set<LockKey> waiting_keys_;  // Whose last result was kQueued, kClosing or kUndecided.
   TimePoint validity_end_ = TimePoint::min();
   Status credential_status_;
   Condition changed_;

@@ -62,10 +62,9 @@ Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_fil
 }
 
 Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file) {
-  const LockKey key{file_system.get_file(file.fh)->get_capability().layout.inode, LockKind::kFcntl,
-                    file.lock_owner};
   const Status status = co_await serve_flush(file_system, request, file.fh);
-  file_system.get_leases().get_locks().release_lock(key);
+  co_await file_system.get_leases().prepare_close(file_system.get_file(file.fh)->get_description(),
+                                                  file.lock_owner, file_system.get_timeout());
   co_return status;
 }
 

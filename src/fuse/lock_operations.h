@@ -12,7 +12,7 @@ Task<Status> serve_setlk(FileSystem& file_system, FuseRequest& request, fuse_fil
                          struct flock lock, bool waits);
 Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_file_info file,
                          struct flock lock);
-// As serve_flush(), and releases the fcntl lock of the closing process.
+// As serve_flush(), and makes the release of the locks visible to other nodes.
 Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file);
 
 }  // namespace ldfs

@@ -53,6 +53,12 @@ LockResult LockTable::update_lock(LeaseId lease, const LockUpdate& update) {
   } else {
     apply_request(file, owner, kUnlocked, kUnlocked);
   }
+  file.closing_owners.erase(owner);
+  const size_t other_holder_count = file.holders.size() - file.holders.count(owner);
+  if (result == LockResult::kQueued && file.closing_owners.size() == other_holder_count) {
+    result = LockResult::kClosing;
+  }
+  if (update.is_closing && file.holders.contains(owner)) file.closing_owners.insert(owner);
   // With two holders left, all waiters are exclusive and still conflict.
   if (file.get_mode(owner) < previous_mode && file.holders.size() < 2) grant_waiters(file);
   if (file.holders.empty()) files_.erase(position);

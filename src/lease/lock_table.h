@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "protocol/lease_messages.h"
 
@@ -34,6 +35,7 @@ class LockTable {
   // The locks of one kind on one file.
   struct FileLocks {
     std::map<Owner, LockMode> holders;  // One exclusive holder, or any number of shared ones.
+    std::set<Owner> closing_owners;     // Those with LockUpdate::is_closing. All are holders.
     std::map<uint64_t, Waiter> waiters;
     std::map<Owner, uint64_t> waiter_numbers;
     std::optional<Owner> upgrading_owner;  // The waiter that is also a holder.

@@ -53,6 +53,7 @@ struct LockUpdate {
   LockKey key;
   LockMode held = LockMode::kUnlocked;  // What the owner relies on.
   LockMode requested = LockMode::kUnlocked;
+  bool is_closing = false;  // A close() that releases the lock may already have returned.
 
   bool is_valid() const { return held <= requested && requested <= LockMode::kExclusive; }
 };
@@ -63,6 +64,7 @@ enum class LockResult : uint8_t {
   kUndecided,  // Other clients have yet to reclaim their locks.
   kDeadlock,   // Another holder of the shared lock waits for the exclusive one.
   kRefused,    // The lease does not have the `held` lock or its file, or has too many locks.
+  kClosing,    // As kQueued, but each conflicting lock `is_closing`.
 };
 
 enum class LeaseState : uint8_t {

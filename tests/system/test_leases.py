@@ -4,10 +4,12 @@ import contextlib
 import errno
 import fcntl
 import os
+import re
 import signal
 import struct
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -208,8 +210,36 @@ def test_fcntl_lock_is_reported_and_ends_with_any_close(mounts, descriptors):
     assert get_conflicting_type() == fcntl.F_RDLCK
     assert try_lock(mounts[1] / "file", "flock") == 0
     (mounts[0] / "file").read_bytes()
+    assert get_conflicting_type() == fcntl.F_UNLCK
     assert try_lock(mounts[1] / "file", "lockf") == 0
-    wait_until(lambda: get_conflicting_type() == fcntl.F_UNLCK, "F_GETLK reports no lock")
+
+
+@LOCK_FUNCTIONS
+def test_lock_is_free_after_close_although_the_holders_manager_is_paused(
+    start_cluster, start_mount, function_name
+):
+    cluster = start_cluster(managers=3)
+    managers = {node["state"]: node for node in cluster.get_status()["managers"]}
+    paths = []
+    for state in ("up", "leader"):
+        config_path = cluster.directory / f"{state}.toml"
+        managers_line = f'managers = ["{managers[state]["address"]}"]'
+        config_path.write_text(
+            re.sub("(?m)^managers = .*", managers_line, cluster.config_path.read_text())
+        )
+        paths.append(start_mount(config_path).path / "file")
+    paths[0].touch()
+    set_lock = getattr(fcntl, function_name)
+    with paths[0].open("rb") as reader, paths[1].open("r+b") as writer:
+        set_lock(reader, fcntl.LOCK_SH)
+        cluster.pause(managers["up"]["name"])
+        timer = threading.Timer(0.3, cluster.resume, [managers["up"]["name"]])
+        timer.start()
+        try:
+            reader.close()
+            set_lock(writer, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        finally:
+            timer.join()
 
 
 @pytest.mark.parametrize(("length", "start"), [(10, 0), (0, 10)])

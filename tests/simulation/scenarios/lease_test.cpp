@@ -34,6 +34,11 @@ class LeaseTest : public Scenario {
     return wait_for_errno(start_lock(file, {kExclusive, true}));
   }
 
+  void prepare_close(const ClientFile& file) {
+    get_simulator().run_task(file.client->get_unrecorded_client().get_leases().prepare_close(
+        *file.handle.description, /*fcntl_owner=*/0, kTimeout));
+  }
+
   // Leaves `other_` with only a capability, with which it observes the deletion.
   void unlink_file() {
     other_ = {other_.client, {other_.get_capability()}};
@@ -56,6 +61,29 @@ class LeaseTest : public Scenario {
   ClientFile holder_;
   ClientFile other_;
 };
+
+TEST_F(LeaseTest, NonblockingRequestWaitsForTheDelayedReleaseAfterAClose) {
+  check_options_.reset();  // The history has no closes.
+  ASSERT_EQ(try_lock(holder_, kShared), 0);
+  prepare_close(holder_);
+  ClientNode& holder = *holder_.client;
+  holder.pause();
+  holder_ = {};
+  const PendingResult<Status> result = start_lock(other_, {kExclusive});
+  run_for(2s);
+  holder.resume();
+  EXPECT_EQ(wait_for_errno(result), 0);
+}
+
+TEST_F(LeaseTest, NonblockingRequestFailsSoonAfterACloseThatKeepsTheLock) {
+  ASSERT_EQ(try_lock(holder_, kShared), 0);
+  prepare_close(holder_);
+  const PendingResult<Status> result = start_lock(other_, {kExclusive});
+  run_for(500ms);
+  ASSERT_TRUE(result->has_value());
+  EXPECT_EQ(wait_for_errno(result), EAGAIN);
+  EXPECT_GT(get_probe_count("client.lock_close_awaited"), 0);
+}
 
 TEST_F(LeaseTest, UnlinkedFileIsDeletedAtItsLastClose) {
   unlink_file();
