@@ -52,10 +52,12 @@ $(BUILD_DIRECTORY)/fortran_mpiio $(BUILD_DIRECTORY)/fortran_mpiio_f08: fortran_m
     | $(BUILD_DIRECTORY)
 	$(MPIF90) $(FFLAGS) $($(@F)_FLAGS) -o $@ $<
 
-static_runtime_FLAGS = -static-libgfortran -s
-static_FLAGS = -static
+shared_FORTRAN = gfortran $(FFLAGS)
+static_runtime_FORTRAN = $(shared_FORTRAN) -static-libgfortran -s
+static_FORTRAN = $(shared_FORTRAN) -static
+flang_FORTRAN = flang-new-19 -O2 -L/usr/lib/llvm-19/lib
 $(BUILD_DIRECTORY)/fortran_failed_write_%: fortran_failed_write.f90 | $(BUILD_DIRECTORY)
-	gfortran $(FFLAGS) $($*_FLAGS) -o $@ $<
+	$($*_FORTRAN) -o $@ $<
 
 $(BUILD_DIRECTORY)/asynchronous_io: asynchronous_io.c checkpoint.h | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -D_GNU_SOURCE -o $@ $< -laio

@@ -1,11 +1,15 @@
-"""libgfortran and serial netCDF under `ldfs run`."""
+"""The Fortran runtimes and serial netCDF under `ldfs run`."""
 
+import filecmp
 import re
 import subprocess
 
-from harness.mount import build_application
+from harness.metrics import scrape_metrics
+from harness.mount import APPLICATION_DIRECTORY, build_application
 from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT
+
+NETCDF_PROGRAM = APPLICATION_DIRECTORY / "netcdf_operations.py"
 
 
 def start_fortran_writer(mount, linkage, form):
@@ -22,10 +26,9 @@ def test_failed_fortran_write_ends_the_program_and_changes_no_other_record(clust
     mount = start_mount(cluster.config_path, "--timeout=3s").path
     # A fully static program ignores the preload library, and only runs without its buffer.
     writers = [start_fortran_writer(mount, "static", "unformatted")]
-    for linkage in ("shared", "static_runtime"):
-        writers += [
-            start_fortran_writer(mount, linkage, form) for form in ("unformatted", "formatted")
-        ]
+    for linkage in ("shared", "static_runtime", "flang"):
+        forms = ("unflushed", "unformatted", "formatted")
+        writers += [start_fortran_writer(mount, linkage, form) for form in forms]
 
     cluster.pause(*cluster.get_node_names("server"))
     for _, process in writers:
@@ -43,17 +46,78 @@ def test_failed_fortran_write_ends_the_program_and_changes_no_other_record(clust
         assert records == ["replaced"] + ["original"] * 6
 
 
-def test_netcdf_uses_a_large_buffer_only_on_a_mount(mounts, tmp_path):
-    definition = b"netcdf history { dimensions: x = 2000000; variables: float field(x); }"
-    subprocess.run(["ncgen", "-o", tmp_path / "original.nc"], input=definition, check=True)
+def count_transferred_bytes(cluster):
+    return sum(
+        value
+        for name in cluster.get_node_names("server")
+        for key, value in scrape_metrics(cluster.directory / name).items()
+        if re.match("ldfs_server_(read|written)_bytes_total", key)
+    )
 
-    def count_reads_of_copy(source, target):
-        tracer = ["strace", "-e", "trace=read", "-P", source]
-        command = [*tracer, *LDFS_RUN, "nccopy", source, target]
-        trace = subprocess.run(command, capture_output=True, text=True, check=True).stderr
-        return len(re.findall(r"^read\(", trace, re.MULTILINE))
 
-    assert count_reads_of_copy(tmp_path / "original.nc", mounts[0] / "first.nc") > 50
-    assert 0 < count_reads_of_copy(mounts[1] / "first.nc", mounts[1] / "second.nc") < 20
-    assert (mounts[0] / "second.nc").read_bytes() == (tmp_path / "original.nc").read_bytes()
-    assert (mounts[0] / "second.nc").stat().st_blksize == 4096
+def start_netcdf_operations(mode, path):
+    """Return the process once it waits for its first line."""
+    command = [*LDFS_RUN, NETCDF_PROGRAM, mode, path]
+    process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    assert process.stdout.readline() == b"\n"
+    return process
+
+
+def test_netcdf_gives_the_same_values_and_file_as_on_a_local_file_system(mounts, tmp_path):
+    local_checksum, checksum = (
+        subprocess.check_output([*LDFS_RUN, NETCDF_PROGRAM, "random", directory / "file.nc"])
+        for directory in (tmp_path, mounts[0])
+    )
+    assert checksum == local_checksum
+    assert filecmp.cmp(mounts[1] / "file.nc", tmp_path / "file.nc", shallow=False)
+
+
+def test_netcdf_makes_few_calls_for_many_small_variables_only_on_a_mount(mounts, tmp_path):
+    variables = "".join(f"float v{index}(time, x);" for index in range(100))
+    definition = f"""netcdf history {{
+        dimensions: time = UNLIMITED; x = 1000;
+        variables: int time(time); {variables}
+        data: time = {",".join(map(str, range(20)))};
+    }}"""
+    original, first, second = tmp_path / "original.nc", mounts[0] / "1.nc", mounts[1] / "2.nc"
+    subprocess.run(["ncgen", "-o", original], input=definition, text=True, check=True)
+
+    def count_calls(path, *command):
+        tracer = ["strace", "-e", "trace=read,write,ioctl", "-P", path]
+        result = subprocess.run([*tracer, *LDFS_RUN, *command], capture_output=True, check=True)
+        return len(result.stderr.splitlines())
+
+    assert count_calls(original, "nccopy", original, first) > 900
+    assert 0 < count_calls(second, "ncks", "-h", mounts[1] / first.name, second) < 300
+    assert 0 < count_calls(first, "nccopy", first, mounts[0] / "3.nc") < 100
+    assert filecmp.cmp(mounts[1] / "3.nc", original, shallow=False)
+    # The longer header moves each variable of each record.
+    assert 0 < count_calls(first, "ncatted", "-a", "title,global,c,c,a new attribute", first) < 100
+    assert first.stat().st_blksize == 4096
+
+
+def test_netcdf_time_series_transfers_few_bytes(cluster, mounts):
+    process = start_netcdf_operations("series", mounts[0] / "file.nc")
+    initial_count = count_transferred_bytes(cluster)
+    process.communicate(b"\n", DEFAULT_TIMEOUT)
+    assert process.returncode == 0
+    assert 0 < count_transferred_bytes(cluster) - initial_count < 1 << 20
+
+
+def test_netcdf_repeats_a_failed_read_and_reports_its_last_write(cluster, start_mount):
+    path = start_mount(cluster.config_path, "--timeout=3s").path / "file.nc"
+    start_netcdf_operations("series", path).communicate(b"\n", DEFAULT_TIMEOUT)
+    process = start_netcdf_operations("outage", path)
+    servers = cluster.get_node_names("server")
+    try:
+        for action in (cluster.pause, cluster.resume):
+            action(*servers)
+            if action == cluster.resume:
+                cluster.wait_until_health()
+            process.stdin.write(b"\n")
+            assert process.stdout.readline() == b"\n"
+        cluster.pause(*servers)
+        process.communicate(b"\n", DEFAULT_TIMEOUT)
+    finally:
+        cluster.resume(*servers)
+    assert process.returncode == 0
