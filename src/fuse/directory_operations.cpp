@@ -43,7 +43,7 @@ Task<Status> serve_rename(FileSystem& file_system, FuseRequest& request, Locatio
 Task<Status> serve_opendir(FileSystem& file_system, FuseRequest& request, InodeId inode) {
   LDFS_CO_RETURN_IF_ERROR(co_await serve_access(file_system, request, inode, R_OK));
   const uint64_t handle = file_system.add_directory(file_system.make_context(request), inode);
-  if (!request.reply_open(handle, /*is_directory=*/true)) file_system.remove_directory(handle);
+  if (!request.reply_open(handle, /*has_direct_io=*/false)) file_system.remove_directory(handle);
   co_return OkStatus();
 }
 

@@ -6,6 +6,7 @@
 #include "fuse/lock_operations.h"
 #include "fuse/page_operations.h"
 #include "fuse/preload_operations.h"
+#include "preload/mapping_protocol.h"
 
 namespace ldfs {
 namespace {
@@ -132,12 +133,8 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
                         off_t offset, fuse_file_info* file) {
     const FilePosition position{file->fh, offset};
     const Buffer& bytes = get_session_state(request).request;
-    Buffer buffer = bytes.slice(data - bytes.data(), length);
-    if (file->writepage) {
-      start_operation<serve_page_write>(request, position, std::move(buffer));
-    } else {
-      start_operation<serve_write>(request, position, std::move(buffer), file->flags);
-    }
+    start_operation<serve_write>(request, position, bytes.slice(data - bytes.data(), length),
+                                 file->flags);
   };
   operations.fallocate = [](fuse_req_t request, fuse_ino_t, int mode, off_t offset, off_t length,
                             fuse_file_info* file) {
@@ -153,11 +150,15 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.ioctl = [](fuse_req_t request, fuse_ino_t, unsigned command, void*,
                         fuse_file_info* file, unsigned, const void* input, size_t input_size,
                         size_t) {
+    if (command == preload::kAnnounceMapping) {
+      start_operation<serve_mapping_announcement>(request, file->fh);
+      return;
+    }
     start_operation<serve_ioctl>(request, file->fh, command,
                                  std::string(static_cast<const char*>(input), input_size));
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
-    if (file->fh == SpliceGuard::kOwnHandle) {
+    if (file->fh == SpliceGuard::kOwnHandle || FileSystem::is_mapping_handle(file->fh)) {
       fuse_reply_err(request, 0);
     } else {
       start_operation<serve_close>(request, *file);

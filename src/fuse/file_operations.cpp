@@ -4,6 +4,7 @@
 
 #include "fuse/attribute_operations.h"
 #include "fuse/caller.h"
+#include "fuse/page_operations.h"
 
 namespace ldfs {
 namespace {
@@ -48,6 +49,7 @@ Task<StatusOr<OpenResult>> open_guessed_file(FileSystem& file_system, FuseReques
 }  // namespace
 
 Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags) {
+  if (try_open_for_mapping(file_system, request, inode, flags)) co_return OkStatus();
   // The kernel only checks that somebody may execute the file.
   if ((flags & kExecuteFlag) != 0) {
     LDFS_CO_RETURN_IF_ERROR(co_await serve_access(file_system, request, inode, X_OK));
@@ -61,7 +63,7 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
   if ((flags & O_APPEND) != 0)
     file_system.get_file(opened->handle)->get_inode().has_appender = true;
-  if (!request.reply_open(opened->handle, /*is_directory=*/false))
+  if (!request.reply_open(opened->handle, /*has_direct_io=*/true))
     file_system.remove_file(opened->handle);
   co_return OkStatus();
 }

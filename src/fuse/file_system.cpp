@@ -21,7 +21,6 @@ FileSystem::FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& c
       timeout_(config.timeout),
       kernel_cache_(loop, device),
       splice_guard_(loop, std::move(mount_point)),
-      disk_worker_(loop, /*max_thread_count=*/1),
       client_(loop.get_runtime(), {config, &io_loops}),
       sizes_(clock_, client_, kernel_cache_, timeout_),
       space_cache_(clock_, get_namespace().get_channel()),
@@ -62,15 +61,20 @@ Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint star
   ++inode->handle_count;
   if (opened.capability.can_read) kernel_cache_.record_reader(opened.attributes.layout.inode);
   inode->is_created = opened.is_created;
-  if (opened.capability.can_read && opened.capability.can_write && !inode->page_originals) {
-    inode->page_originals.emplace();
-  }
   files_.emplace(next_handle_, std::make_shared<OpenFile>(client_, *file, timeout_, inode));
   co_return OpenResult{std::move(opened), next_handle_++};
 }
 
+uint64_t FileSystem::add_mapping_handle(uint64_t handle) {
+  const std::shared_ptr<OpenFile> file = get_file(handle);
+  ++file->get_inode().handle_count;
+  return files_.emplace(kMappingHandleBase + next_handle_++, file).first->first;
+}
+
 void FileSystem::remove_file(uint64_t handle) {
   OpenInode& inode = get_file(handle)->get_inode();
+  std::erase_if(inode.announced_mappings,
+                [&](const auto& entry) { return entry.second == handle; });
   if (--inode.handle_count == 0) {
     kernel_cache_.record_last_release(inode.attributes.layout.inode);
     splice_guard_.remove_inode(inode.attributes.layout.inode);

@@ -31,7 +31,6 @@ class FileSystem {
   Clock& get_clock() { return clock_; }
   IoLoops& get_io_loops() { return io_loops_; }
   KernelCache& get_kernel_cache() { return kernel_cache_; }
-  WorkerPool& get_disk_worker() { return disk_worker_; }
   SizeReporter& get_sizes() { return sizes_; }
   OpenGrants& get_open_grants() { return open_grants_; }
   RecentLookups& get_recent_lookups() { return recent_lookups_; }
@@ -47,6 +46,9 @@ class FileSystem {
   // The kernel passes only handles that it has not released.
   std::shared_ptr<OpenFile> get_file(uint64_t handle) const { return files_.at(handle); }
   void remove_file(uint64_t handle);
+  // Returns another handle of the same file, which serves only page reads.
+  uint64_t add_mapping_handle(uint64_t handle);
+  static bool is_mapping_handle(uint64_t handle) { return handle >= kMappingHandleBase; }
   // Returns null unless `inode` is open on this mount.
   std::shared_ptr<OpenInode> find_open_inode(InodeId inode) const;
 
@@ -62,6 +64,8 @@ class FileSystem {
   Status refuse_request(const FuseRequest& request, int error_number, const std::string& reason);
 
  private:
+  static constexpr uint64_t kMappingHandleBase = uint64_t{1} << 63U;
+
   // `start_time` precedes the request that `opened` answers.
   Task<StatusOr<OpenResult>> add_file(OpenReply opened, TimePoint start_time);
   Duration get_optional_call_timeout() const;
@@ -73,7 +77,6 @@ class FileSystem {
   Duration timeout_;
   KernelCache kernel_cache_;
   SpliceGuard splice_guard_;
-  WorkerPool disk_worker_;
   Client client_;
   SizeReporter sizes_;
   SpaceCache space_cache_;

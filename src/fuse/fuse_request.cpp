@@ -117,8 +117,8 @@ void FuseRequest::reply_attributes(const Attributes& attributes, uint64_t size) 
   send_struct(take_request(), fuse_attr_out{.attr = convert_attributes(attributes, size)});
 }
 
-bool FuseRequest::reply_open(uint64_t handle, bool is_directory) {
-  return send_struct(take_request(), fuse_open_out{handle, is_directory ? 0 : kFileOpenFlags});
+bool FuseRequest::reply_open(uint64_t handle, bool has_direct_io) {
+  return send_struct(take_request(), fuse_open_out{handle, has_direct_io ? kFileOpenFlags : 0});
 }
 
 bool FuseRequest::reply_create(const Attributes& attributes, uint64_t size, uint64_t handle) {

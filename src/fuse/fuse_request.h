@@ -42,7 +42,7 @@ class FuseRequest {
   void reply_entry(const Attributes& attributes, uint64_t size);
   void reply_attributes(const Attributes& attributes, uint64_t size);
   // These two return false if the kernel did not take `handle`, and so will never release it.
-  [[nodiscard]] bool reply_open(uint64_t handle, bool is_directory);
+  [[nodiscard]] bool reply_open(uint64_t handle, bool has_direct_io);
   [[nodiscard]] bool reply_create(const Attributes& attributes, uint64_t size, uint64_t handle);
   void reply_data(Buffer data);
   void reply_written(size_t byte_count);

@@ -8,23 +8,22 @@
 namespace ldfs {
 namespace {
 
-// The headers of Linux 4.18 lack these flags, and the last fields of the two structs.
+// The headers of Linux 4.18 lack this flag, and the last fields of the reply.
 constexpr uint32_t kMaxPagesFlag = 1U << 22U;
-constexpr uint32_t kExtendedFlag = 1U << 30U;
-constexpr uint32_t kAllowMmapExtendedFlag = 1U << 4U;  // Linux 6.6.
 
 // Among the flags left out, ASYNC_DIO would let the kernel cut asynchronous reads at its cached
-// size, ASYNC_READ would hide which call reads a page, and WRITEBACK_CACHE would rewrite pages.
+// size, ASYNC_READ would hide which call reads a page, WRITEBACK_CACHE would rewrite pages,
+// and DIRECT_IO_ALLOW_MMAP would admit writable shared mappings.
 constexpr uint32_t kFlags = FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS | FUSE_PARALLEL_DIROPS |
                             FUSE_HANDLE_KILLPRIV | FUSE_BIG_WRITES | FUSE_AUTO_INVAL_DATA |
-                            kMaxPagesFlag | kExtendedFlag;
+                            kMaxPagesFlag;
 constexpr uint32_t kMinorVersion = 31;
 // What libfuse allows for.
 constexpr uint16_t kMaxRequestPages = 256;
 
 struct InitRequest {
   fuse_in_header header;
-  uint32_t major, minor, max_readahead, flags, extended_flags;
+  uint32_t major, minor, max_readahead, flags;
 };
 
 struct InitReply {
@@ -33,8 +32,7 @@ struct InitReply {
   uint16_t max_background, congestion_threshold;
   uint32_t max_write, time_granularity;
   uint16_t max_pages, map_alignment;
-  uint32_t extended_flags;
-  std::array<uint32_t, 7> unused;
+  std::array<uint32_t, 8> unused;
 };
 
 }  // namespace
@@ -48,8 +46,7 @@ Status answer_init_request(int device, std::string_view request) {
                         .max_readahead = offer.max_readahead,
                         .flags = offer.flags & kFlags,
                         .max_write = kMaxFuseWriteSize,
-                        .max_pages = kMaxRequestPages,
-                        .extended_flags = offer.extended_flags & kAllowMmapExtendedFlag};
+                        .max_pages = kMaxRequestPages};
   return write(device, &reply, sizeof(reply)) < 0 ? make_system_error("write /dev/fuse")
                                                   : OkStatus();
 }

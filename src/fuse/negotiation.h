@@ -9,8 +9,8 @@ namespace ldfs {
 
 inline constexpr size_t kMaxFuseWriteSize = kMiB;
 
-// Answers the kernel's INIT `request` on the descriptor `device`. libfuse before 3.16 cannot allow
-// shared mappings, so call this before libfuse processes `request`; the kernel ignores its reply.
+// Answers the kernel's INIT `request` on the descriptor `device`. libfuse 3.14 drops some of the
+// flags, so call this before libfuse processes `request`; the kernel ignores its reply.
 Status answer_init_request(int device, std::string_view request);
 
 }  // namespace ldfs

@@ -2,8 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "client/client.h"
-#include "fuse/page_originals.h"
 #include "fuse/truncate_guard.h"
 #include "preload/protocol.h"
 
@@ -22,7 +23,8 @@ struct OpenInode {
   bool is_created = false;  // By its last open.
   bool has_unprivileged_writer = false;
   TruncateGuard truncate_guard;
-  std::optional<PageOriginals> page_originals;  // Set once a handle allows a writable mapping.
+  // The handles that a user's thread is about to map. Threads of other pid namespaces share id 0.
+  std::multimap<std::pair<uid_t, pid_t>, uint64_t> announced_mappings;
 };
 
 // An open file description. Errors are those that the application gets.

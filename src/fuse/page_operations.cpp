@@ -2,8 +2,8 @@
 
 #include <sys/syscall.h>
 
-#include "common/log.h"
 #include "fuse/caller.h"
+#include "preload/mapping_protocol.h"
 
 namespace ldfs {
 
@@ -21,34 +21,32 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
   Buffer buffer = Buffer::allocate(length);
   const StatusOr<size_t> count = co_await file->read(buffer.span(), position.offset);
   LDFS_CO_RETURN_IF_ERROR(count.status());
-  if (auto& originals = file->get_inode().page_originals) {
-    std::ranges::fill(buffer.span().subspan(*count), 0);
-    const Status status =
-        co_await originals->save_pages(file_system.get_disk_worker(), buffer, position.offset);
-    if (!status.ok()) log_error("{}", get_message(status));
-    LDFS_CO_RETURN_IF_ERROR(status);
-  }
   file_system.get_kernel_cache().record_page_read(file->get_capability().layout.inode);
   request.reply_data(buffer.slice(0, *count));
   co_return OkStatus();
 }
 
-Task<Status> serve_page_write(FileSystem& file_system, FuseRequest& request, FilePosition position,
-                              Buffer data) {
-  const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
-  PageOriginals& originals = file->get_inode().page_originals.value();
-  WorkerPool& worker = file_system.get_disk_worker();
-  const auto changes = co_await originals.find_changes(worker, data, position.offset);
-  LDFS_CO_RETURN_IF_ERROR(changes.status());
-  std::vector<IoRange> ranges;
-  for (const ByteRange& range : *changes) {
-    ranges.push_back(
-        {range.begin, data.span().subspan(range.begin - position.offset, range.size())});
-  }
-  LDFS_CO_RETURN_IF_ERROR(co_await file->write_list(ranges, /*is_caller_alive=*/{}));
-  LDFS_CO_RETURN_IF_ERROR(co_await originals.save_pages(worker, data, position.offset));
-  request.reply_written(data.size());
+Task<Status> serve_mapping_announcement(FileSystem& file_system, FuseRequest& request,
+                                        uint64_t handle) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+  if (!file->get_capability().can_read) co_return make_error(EACCES, "the descriptor cannot read");
+  file->get_inode().announced_mappings.emplace(
+      std::pair(request.get_uid(), request.get_thread_id()), handle);
+  request.reply_ioctl(0);
   co_return OkStatus();
+}
+
+bool try_open_for_mapping(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags) {
+  const std::shared_ptr<OpenInode> open_inode = file_system.find_open_inode(inode);
+  if (!open_inode ||
+      (flags & (O_ACCMODE | preload::kMappingOpenFlags)) != preload::kMappingOpenFlags)
+    return false;
+  const auto announcement =
+      open_inode->announced_mappings.extract({request.get_uid(), request.get_thread_id()});
+  if (!announcement) return false;
+  const uint64_t handle = file_system.add_mapping_handle(announcement.mapped());
+  if (!request.reply_open(handle, /*has_direct_io=*/false)) file_system.remove_file(handle);
+  return true;
 }
 
 }  // namespace ldfs

@@ -1,5 +1,5 @@
-// FUSE operations of the page cache, which only mappings use. The kernel drops a file's pages on
-// each open and mmap.
+// FUSE operations of the page cache, which only mappings use, and none writes. The kernel drops a
+// file's pages on each open and mmap.
 #pragma once
 
 #include "fuse/file_operations.h"
@@ -8,8 +8,10 @@ namespace ldfs {
 
 Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
                              size_t length);
-// Writes only the bytes of `data` that have changed since the kernel read or last wrote them.
-Task<Status> serve_page_write(FileSystem& file_system, FuseRequest& request, FilePosition position,
-                              Buffer data);
+
+// The two steps of preload/mapping_protocol.h. The second returns false for any other open.
+Task<Status> serve_mapping_announcement(FileSystem& file_system, FuseRequest& request,
+                                        uint64_t handle);
+bool try_open_for_mapping(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags);
 
 }  // namespace ldfs

@@ -8,8 +8,12 @@
 
 #include <atomic>
 #include <bit>
+#include <cstdio>
 
+#include "common/file_descriptor.h"
 #include "preload/fortran_guard.h"
+#include "preload/mapping_protocol.h"
+#include "preload/mount_lookup.h"
 #include "preload/transfer.h"
 
 namespace ldfs::preload {
@@ -58,6 +62,13 @@ bool refresh_cached_pages(int descriptor) {
   if (!is_on_mount(Operation::kRead, descriptor)) return true;
   void* address = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor, 0);
   return address != MAP_FAILED && munmap(address, 1) == 0;
+}
+
+FileDescriptor reopen_for_mapping(int descriptor) {
+  if (!has_anonymous_device(descriptor) || ioctl(descriptor, kAnnounceMapping) != 0) return {};
+  std::array<char, 48> path{};
+  std::snprintf(path.data(), path.size(), "/proc/thread-self/fd/%d", descriptor);
+  return FileDescriptor(open(path.data(), kMappingOpenFlags | O_CLOEXEC));
 }
 
 }  // namespace
@@ -190,14 +201,15 @@ void* mmap(void* address, size_t length, int protection, int flags, int descript
   if (!next)
     return std::bit_cast<void*>(
         syscall(SYS_mmap, address, length, protection, flags, descriptor, offset));
-  const bool maps_mount_file =
-      (flags & MAP_ANONYMOUS) == 0 && is_on_mount(Operation::kRead, descriptor);
-  if (maps_mount_file && !refresh_cached_size(descriptor)) return MAP_FAILED;
+  if ((flags & MAP_ANONYMOUS) != 0)
+    return next(address, length, protection, flags, descriptor, offset);
+  if (!refresh_cached_size(descriptor)) return MAP_FAILED;
   void* result = next(address, length, protection, flags, descriptor, offset);
-  if (!maps_mount_file || result != MAP_FAILED || errno != ENODEV || (protection & PROT_WRITE) != 0)
-    return result;
-  // Linux before 6.6 has no shared mappings on a mount. A read-only private one is equivalent.
-  return next(address, length, protection, (flags & ~MAP_TYPE) | MAP_PRIVATE, descriptor, offset);
+  if (result != MAP_FAILED || errno != ENODEV || (protection & PROT_WRITE) != 0) return result;
+  const ldfs::FileDescriptor file = ldfs::preload::reopen_for_mapping(descriptor);
+  if (file.is_open()) return next(address, length, protection, flags, file.get(), offset);
+  errno = ENODEV;
+  return MAP_FAILED;
 }
 
 [[gnu::alias("mmap")]] decltype(mmap) mmap64;

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from harness.build import REPOSITORY_ROOT
-from harness.mount import APPLICATION_DIRECTORY, HAS_SHARED_MAPPINGS, build_application
+from harness.mount import APPLICATION_DIRECTORY, build_application
 from harness.mpi import LDFS_RUN, make_launcher
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
@@ -85,8 +85,8 @@ def test_python(mounts, prefix):
     for mode in ("pwrite", "tofile", "update", "update-unbuffered"):
         check_case(command, mode, mounts)
     exit_status, output = run_case(command, "memmap", mounts)
-    assert exit_status == (0 if HAS_SHARED_MAPPINGS else 2), output
-    assert ("wrong_bytes=0 " if HAS_SHARED_MAPPINGS else "No such device") in output
+    assert exit_status == 2, output
+    assert "No such device" in output
 
 
 @pytest.mark.parametrize("prefix", [[], LDFS_RUN], ids=["mount", "preload"])

@@ -1,6 +1,5 @@
 """mmap and executing files on a mount, and the calls that could see their pages."""
 
-import contextlib
 import errno
 import mmap
 import os
@@ -8,20 +7,33 @@ import random
 import shutil
 import subprocess
 import sys
+import textwrap
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.mount import HAS_SHARED_MAPPINGS
+from harness.build import LIBRARY_DIRECTORY
+from harness.mpi import LDFS_RUN
+from harness.process import DEFAULT_TIMEOUT
 
 DATA = random.Random(1).randbytes(300_000)
+# Unlike the mmap module, map_file() calls no fstat.
+MAPPING_PRELUDE = """
+import contextlib, ctypes, errno, fcntl, mmap, os, sys
+local, remote = (os.open(f"{mount}/file", os.O_RDWR | os.O_CREAT) for mount in sys.argv[1:])
+os.pwrite(remote, b"old", 0)
+libc = ctypes.CDLL(None, use_errno=True)
+libc.mmap.restype = ctypes.c_long
+
+def map_file(descriptor, protection=mmap.PROT_READ, flags=mmap.MAP_SHARED):
+    return libc.mmap(None, ctypes.c_size_t(3), protection, flags, descriptor, ctypes.c_long(0))
+
+"""
 
 
-def expect_refusal_if_unsupported(access):
-    """Return a context that expects ENODEV if the kernel has no mappings with `access`."""
-    if HAS_SHARED_MAPPINGS or access == mmap.ACCESS_COPY:
-        return contextlib.nullcontext()
-    return pytest.raises(OSError, match=os.strerror(errno.ENODEV))
+def run_mapping_script(prefix, source, *mounts):
+    command = [*prefix, sys.executable, "-c", MAPPING_PRELUDE + textwrap.dedent(source), *mounts]
+    subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT)
 
 
 def read_through_pipe(descriptor, call_name):
@@ -42,22 +54,21 @@ def read_through_pipe(descriptor, call_name):
         os.close(write_end)
 
 
-@pytest.mark.parametrize("access", [mmap.ACCESS_READ, mmap.ACCESS_COPY], ids=["shared", "private"])
-def test_new_mapping_and_other_calls_return_current_data(mounts, descriptors, access):
+def test_new_mapping_and_other_calls_return_current_data(mounts, descriptors):
     local, remote = descriptors
     for contents in (b"one", b"two", b"end"):
         os.pwrite(remote, contents + DATA, 0)
         os.lseek(local, 0, os.SEEK_END)
         for call_name in ("sendfile", "splice"):
             assert read_through_pipe(local, call_name) in {contents, None}
-        with expect_refusal_if_unsupported(access), mmap.mmap(local, 0, access=access) as mapping:
+        with mmap.mmap(local, 0, access=mmap.ACCESS_COPY) as mapping:
             assert mapping[:] == contents + DATA
             os.pwrite(remote, b"new", 0)
             assert os.pread(local, 3, 0) == b"new"
             with (mounts[0] / "copy").open("w+b") as copy:
                 os.copy_file_range(local, copy.fileno(), 3, 0, 0)
                 assert copy.read() == b"new"
-            with mmap.mmap(local, 0, access=access) as second_mapping:
+            with mmap.mmap(local, 0, access=mmap.ACCESS_COPY) as second_mapping:
                 assert second_mapping[:3] == b"new"
 
 
@@ -74,8 +85,6 @@ def test_call_leaves_no_pages(descriptors, call_name):
 @pytest.mark.skipif(os.geteuid() != 0, reason="fanotify permission events need root")
 @pytest.mark.parametrize("call_name", ["sendfile", "splice"])
 def test_call_never_returns_pages_of_a_live_mapping(mounts, call_name):
-    access = mmap.ACCESS_READ if HAS_SHARED_MAPPINGS else mmap.ACCESS_COPY
-
     def overwrite_and_check(index):
         # Each open follows a last close, after which the mount stops watching the file.
         for _ in range(10):
@@ -85,7 +94,7 @@ def test_call_never_returns_pages_of_a_live_mapping(mounts, call_name):
             ):
                 os.pwrite(remote.fileno(), b"old", 0)
                 assert os.pread(local.fileno(), 3, 0) == b"old"
-                with mmap.mmap(local.fileno(), 0, access=access) as mapping:
+                with mmap.mmap(local.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:
                     for contents in (b"one", b"two", b"end"):
                         assert mapping[:3] != contents
                         os.pwrite(remote.fileno(), contents, 0)
@@ -108,23 +117,46 @@ def test_private_changes_survive_other_calls_and_stay_private(cluster, mounts, d
         assert mapping[:] == b"own" + DATA[3:]
 
 
-def test_shared_mappings_of_two_nodes_write_only_their_changes(descriptors):
-    os.write(descriptors[0], DATA)
-    expected = bytearray(DATA)
-    with (
-        expect_refusal_if_unsupported(mmap.ACCESS_WRITE),
-        mmap.mmap(descriptors[0], 0) as first,
-        mmap.mmap(descriptors[1], 0) as second,
-    ):
-        for index, offset in enumerate(range(0, len(DATA), 1000)):
-            record = bytes([index % 256]) * 900
-            (first, second)[index % 2][offset : offset + 900] = record
-            expected[offset : offset + 900] = record
-        first.flush()
-        os.pwrite(descriptors[1], b"later", 0)
-        expected[:5] = b"later"
-        first[10:20] = expected[10:20] = DATA[10:20]
-    assert os.pread(descriptors[0], len(DATA) + 1, 0) == expected
+@pytest.mark.parametrize("prefix", [[], LDFS_RUN], ids=["mount", "preload"])
+def test_writable_shared_mapping_is_refused(mounts, prefix):
+    source = """
+        for flags in (mmap.MAP_SHARED, 3):  # The second is MAP_SHARED_VALIDATE.
+            for protection in (mmap.PROT_WRITE, mmap.PROT_READ | mmap.PROT_WRITE):
+                assert map_file(local, protection, flags) == -1
+                assert ctypes.get_errno() == errno.ENODEV
+    """
+    run_mapping_script(prefix, source, *mounts)
+
+
+def test_shared_mapping_without_ldfs_run_is_refused_because_it_could_become_writable(mounts):
+    source = "assert map_file(local) == -1 and ctypes.get_errno() == errno.ENODEV"
+    run_mapping_script([], source, *mounts)
+
+
+@pytest.mark.sanitizer
+def test_read_only_shared_mapping_under_ldfs_run_is_current_and_stays_read_only(mounts):
+    source = """
+        fcntl.lockf(local, fcntl.LOCK_EX)
+        os.unlink(f"{sys.argv[1]}/file")
+        descriptor_count = len(os.listdir("/proc/self/fd"))
+        for contents in (b"one", b"two"):
+            os.pwrite(remote, contents, 0)
+            address = map_file(local)
+            assert ctypes.string_at(address, 3) == contents
+            protection = mmap.PROT_READ | mmap.PROT_WRITE
+            assert libc.mprotect(ctypes.c_long(address), ctypes.c_size_t(3), protection) == -1
+            assert ctypes.get_errno() == errno.EACCES
+        os.pwrite(remote, b"new", 0)
+        assert os.pread(local, 3, 0) == os.read(local, 3) == b"new"
+        assert len(os.listdir("/proc/self/fd")) == descriptor_count
+        with contextlib.suppress(BlockingIOError):
+            fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            sys.exit("the mapping has released the lock")
+        address = map_file(local)
+        os.close(local)
+        assert ctypes.string_at(address, 3) == b"new"
+    """
+    run_mapping_script([LIBRARY_DIRECTORY.parent / "bin/ldfs", "run", "--"], source, *mounts)
 
 
 def test_program_runs_from_mount(mounts):
@@ -145,25 +177,14 @@ def test_program_needs_execute_permission_of_its_caller(cluster, start_mount, tm
         subprocess.call([path])
 
 
-def test_preload_library_has_read_only_shared_mappings_on_every_kernel(cluster, descriptors):
-    local, remote = descriptors
-    os.write(remote, b"data")
-    source = f"import mmap, os; os.write(1, mmap.mmap({local}, 0, access=mmap.ACCESS_READ)[:])"
-    assert cluster.run("run", "--", sys.executable, "-c", source, pass_fds=[local]).stdout == "data"
-
-
-def test_preload_library_refreshes_size_and_pages(cluster, mounts):
-    source = """if True:
-        import contextlib, ctypes, mmap, os, sys
-        local, remote = (os.open(f"{mount}/file", os.O_RDWR | os.O_CREAT) for mount in sys.argv[1:])
-        os.pwrite(remote, b"old", 0)
-        # Unlike the mmap module, this calls no fstat.
-        map_file = ctypes.CDLL(None).mmap
-        map_file.restype = ctypes.c_char_p
-        data = map_file(None, 3, mmap.PROT_READ, mmap.MAP_PRIVATE, local, ctypes.c_long(0))
-        assert data == b"old"
+def test_preload_library_refreshes_size_and_pages(mounts):
+    source = """
+        assert ctypes.string_at(map_file(local, flags=mmap.MAP_PRIVATE), 3) == b"old"
         os.pwrite(remote, b"new", 0)
+        read_end, write_end = os.pipe()
         with contextlib.suppress(OSError):
-            os.sendfile(1, local, 0, 3)
+            os.sendfile(write_end, local, 0, 3)
+        os.close(write_end)
+        assert os.read(read_end, 3) in (b"", b"new")
     """
-    assert cluster.run("run", "--", sys.executable, "-c", source, *mounts).stdout in {"", "new"}
+    run_mapping_script(LDFS_RUN, source, *mounts)

@@ -10,7 +10,6 @@ from harness.process import DEFAULT_TIMEOUT, wait_until
 
 APPLICATION_DIRECTORY = REPOSITORY_ROOT / "tests/applications"
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
-HAS_SHARED_MAPPINGS = KERNEL_VERSION >= (6, 6)
 
 
 def is_mounted(path: Path) -> bool:
