@@ -1,7 +1,7 @@
 // The safety rules of an epoch change. They hold however many managers apply them at once.
 #pragma once
 
-#include "manager/cluster_view.h"
+#include "control/cluster_view.h"
 
 namespace ldfs {
 

@@ -93,6 +93,7 @@ class MemberSelector {
     add_incoming_target();
     std::ranges::sort(selected_, {}, [&](ServerId server) {
       return std::tuple(!is_complete(server), !is_trusted(context_, server),
+                        ~estimate_copy_progress(server),
                         server != context_.assignment.primary.value_or(context_.target.front()),
                         !is_primary(server), loads_[server].primary_count, server);
     });
@@ -118,9 +119,10 @@ class MemberSelector {
   }
 
   bool add_spare() {
-    std::optional<std::tuple<Rank, int, uint64_t, ServerId>> best;
+    std::optional<std::tuple<Rank, double, uint64_t, ServerId>> best;
     for (ServerId server = 0; server < view_.size(); ++server) {
-      const std::tuple key(get_rank(server), loads_[server].member_count,
+      const std::tuple key(get_rank(server),
+                           (loads_[server].member_count + 1) / view_[server].relative_capacity,
                            ~view_[server].heartbeat.available_bytes, server);
       if (std::get<Rank>(key) == Rank::kIneligible || !has_new_domain(server)) continue;
       if (!best || key < *best) best = key;
@@ -175,6 +177,13 @@ class MemberSelector {
   bool is_complete(ServerId server) const {
     return server == complete_server_ ||
            (is_member(server) && view_[server].is_complete(context_.group));
+  }
+
+  // The clients of an incomplete primary wait for its backfill, so the largest part is the best.
+  uint64_t estimate_copy_progress(ServerId server) const {
+    if (is_complete(server) || is_primary(server)) return UINT64_MAX;
+    const GroupReport* report = view_[server].find_report(context_.group);
+    return report == nullptr ? 0 : report->live_bytes;
   }
 
   bool is_primary(ServerId server) const {
@@ -314,6 +323,26 @@ bool can_members_defer(const PlanningContext& context, const std::vector<Member>
 
 }  // namespace
 
+bool is_group_settled(const PlanningContext& context) {
+  const GroupEntry& group = context.group;
+  const auto is_settled = [&](const Member& member) {
+    const ServerView& server = context.view[member.server];
+    const auto shares_domain = [&](const Member& other) {
+      return other != member && context.view[other.server].failure_domain == server.failure_domain;
+    };
+    const GroupReport* report = server.find_report(group);
+    return absl::c_linear_search(context.target, member.server) && server.is_running(member) &&
+           is_trusted(context, member.server) && !server.is_avoided_for_space &&
+           report != nullptr && report->is_complete && !report->is_sealed &&
+           std::ranges::none_of(group.members, shares_domain);
+  };
+  return group.is_writable() && !group.is_lost && !group.is_backfill_deferred &&
+         group.holders.empty() && group.epoch_ends.size() <= kRetainedEpochEndCount &&
+         group.members.size() == context.replicas && context.target.size() == context.replicas &&
+         group.members[0].server == context.assignment.primary.value_or(context.target[0]) &&
+         std::ranges::all_of(group.members, is_settled);
+}
+
 std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
                                     std::span<const ServerLoad> loads) {
   if (is_awaiting_heartbeat(context)) return std::nullopt;
@@ -342,7 +371,8 @@ std::optional<GroupEntry> plan_entry_update(const PlanningContext& context) {
   const GroupEntry& group = context.group;
   if (is_awaiting_heartbeat(context)) return std::nullopt;
   const bool is_lost = are_all_disks_lost(group, context.view);
-  const bool is_deferred = group.is_backfill_deferred && can_members_defer(context, group.members);
+  const bool is_deferred = (group.is_backfill_deferred || context.assignment.defers_backfill) &&
+                           can_members_defer(context, group.members);
   const size_t retained_count = std::min<size_t>(group.epoch_ends.size(), kRetainedEpochEndCount);
   const bool drops_history = (!group.holders.empty() || retained_count < group.epoch_ends.size()) &&
                              !are_holders_needed(group, context.view);

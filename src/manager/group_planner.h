@@ -4,8 +4,8 @@
 
 #include <span>
 
-#include "manager/cluster_view.h"
-#include "manager/role_assignment.h"
+#include "control/cluster_view.h"
+#include "control/role_assignment.h"
 
 namespace ldfs {
 
@@ -42,6 +42,9 @@ struct EpochPlan {
   bool discards_data = false;
 };
 
+// Whether the group is as assigned, complete and healthy, so that neither plan_epoch() nor
+// plan_entry_update() has anything to do. It is much faster than they are.
+bool is_group_settled(const PlanningContext& context);
 // Returns nothing if the current epoch is right, or if no other is possible yet. `loads` is indexed
 // by ServerId and includes the changes in progress.
 std::optional<EpochPlan> plan_epoch(const PlanningContext& context,

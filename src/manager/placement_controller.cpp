@@ -10,8 +10,6 @@ namespace {
 constexpr uint32_t kMaxBackoffFactor = 10;
 // After this many, the group is read-only between the attempts at a writable epoch.
 constexpr uint32_t kRetryCountBeforeReadOnly = 2;
-// Limits the leader to 2,000 heartbeats a second beyond the regular ones, or a fifth of a core.
-constexpr Duration kMinPollIntervalPerServer = 500us;
 
 void add_load(std::vector<ServerLoad>& loads, const std::vector<Member>& members, int difference) {
   for (const Member& member : members) loads[member.server].member_count += difference;
@@ -29,21 +27,24 @@ PlacementController::PlacementController(const Dependencies& dependencies)
       monitor_(dependencies.monitor),
       election_(dependencies.election),
       counters_(dependencies.counters),
-      meter_(clock_.now()),
-      stall_detector_(options_, meter_),
-      balancer_(options_.balancer, meter_, state_, view_),
+      stall_detector_(options_.control, options_.replicas, options_.failure_timeout),
+      balancer_(options_.control, monitor_.get_meter(), monitor_.get_estimator(), view_),
       planning_call_(clock_, [this] { plan_groups(); }),
       deletions_(clock_, dependencies.key_value_store, dependencies.monitor,
                  options_.failure_timeout / 2, [this] { schedule_planning(); }),
       epoch_changer_(clock_, store_, dependencies.monitor, dependencies.namespace_service,
                      options_),
-      tick_timer_(clock_) {
-  handle_tick(0s);
+      planning_timer_(clock_) {
+  balancer_.adopt_placement(get_placement(), clock_.now());
+  monitor_.set_round_handler([this] { handle_round(); });
+  schedule_planning();
 }
 
 PlacementController::~PlacementController() {
+  monitor_.set_round_handler(nullptr);
   for (ServerView& server : view_) {
     server.is_stalled = server.is_slow = false;
+    server.relative_capacity = 1;
     server.unreachable_partners.clear();
     server.boot_id_with_deletions.reset();
   }
@@ -56,32 +57,20 @@ void PlacementController::accept_data_loss(GroupId group, TimePoint deadline) {
   schedule_planning();
 }
 
-void PlacementController::handle_tick(Duration poll_interval) {
+void PlacementController::handle_round() {
   const TimePoint now = clock_.now();
-  if (const std::optional<LoadWindow> window = meter_.add_reports(view_, now)) {
-    const int count = balancer_.update_assignments(*window, now);
-    counters_.moved_role_count += count;
-    if (count != 0) schedule_planning();
-  }
-  if (const size_t count = stall_detector_.update_suspicions(view_, now, poll_interval)) {
+  if (const size_t count =
+          stall_detector_.update_suspicions(view_, monitor_.get_meter().get_samples(), now)) {
     counters_.eviction_count += count;
     epoch_changer_.abandon_stalled_servers();
-    schedule_planning();
   }
-  if (now >= next_planning_time_) schedule_planning();
-
-  const Duration active_interval = std::max<Duration>(
-      options_.active_heartbeat_interval, std::ssize(view_) * kMinPollIntervalPerServer);
-  const bool is_active = now < meter_.get_activity_time() + options_.failure_timeout &&
-                         active_interval < options_.heartbeat_interval;
-  const Duration interval = is_active ? active_interval : options_.heartbeat_interval;
-  if (is_active) monitor_.request_heartbeats();
-  // Otherwise the monitor sends the next heartbeat at some time within the interval.
-  tick_timer_.start(interval, [=, this] { handle_tick(is_active ? interval : interval / 2); });
+  counters_.moved_role_count += balancer_.update_assignments(get_placement(), now);
+  schedule_planning();
 }
 
 void PlacementController::plan_groups() {
-  next_planning_time_ = clock_.now() + options_.heartbeat_interval * 9 / 10;
+  // In case the next round does not finish.
+  planning_timer_.start(options_.heartbeat_interval * 3 / 2, [this] { schedule_planning(); });
   deletions_.check_servers();
   mark_full_servers(view_);
   // A server with a newer map shows that the state is outdated, or even rolled back.
@@ -117,13 +106,16 @@ void PlacementController::plan_group(const GroupEntry& group, std::vector<Server
   context.accepts_data_loss =
       progress.discardable_epoch == group.epoch && now < progress.discard_deadline;
 
-  if (std::optional<EpochPlan> plan = plan_epoch(context, loads)) {
+  const bool is_settled = is_group_settled(context);
+  if (std::optional<EpochPlan> plan = is_settled ? std::nullopt : plan_epoch(context, loads)) {
     add_load(loads, group.members, -1);
     add_load(loads, plan->members, 1);
     tasks_.spawn(change_epoch(group, state_.targets.groups[group.id], *std::move(plan)));
     return;
   }
   if (progress.avoided_servers.empty()) progress.failure_count = 0;
+  balancer_.mark_applied(group.id);
+  if (is_settled) return;
   if (std::optional<GroupEntry> updated = plan_entry_update(context)) {
     tasks_.spawn(update_entry(*std::move(updated)));
   }
@@ -136,7 +128,7 @@ PlanningContext PlacementController::make_context(const GroupEntry& group,
           .target = target,
           .replicas = options_.replicas,
           .grace_period_start = clock_.now() - options_.backfill_grace_period,
-          .assignment = balancer_.get_assignment(group)};
+          .assignment = balancer_.get_assignment(get_placement(), group.id)};
 }
 
 Task<> PlacementController::change_epoch(GroupEntry group, std::vector<ServerId> target,

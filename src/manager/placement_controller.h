@@ -1,12 +1,12 @@
 // The work of the leader. It exists only while its manager leads, and may be destroyed at any time.
 #pragma once
 
+#include "control/role_balancer.h"
+#include "control/stall_detector.h"
 #include "manager/deletion_distributor.h"
 #include "manager/epoch_changer.h"
 #include "manager/leader_election.h"
 #include "manager/manager_metrics.h"
-#include "manager/role_balancer.h"
-#include "manager/stall_detector.h"
 
 namespace ldfs {
 
@@ -54,7 +54,8 @@ class PlacementController {
     uint32_t success_count = 0;
   };
 
-  void handle_tick(Duration poll_interval);
+  GroupPlacement get_placement() const { return {state_.map.get_groups(), state_.targets.groups}; }
+  void handle_round();
   void plan_groups();
   void plan_group(const GroupEntry& group, std::vector<ServerLoad>& loads);
   PlanningContext make_context(const GroupEntry& group, std::span<const ServerId> target);
@@ -77,18 +78,16 @@ class PlacementController {
 
   std::vector<GroupProgress> progress_;  // Indexed by GroupId.
   ChangeBatch batch_;
-  TimePoint next_planning_time_;
   TargetParameters pending_parameters_;
   TimePoint parameter_change_time_;
   bool is_storing_targets_ = false;
   bool has_stored_targets_ = false;
-  LoadMeter meter_;
   StallDetector stall_detector_;
   RoleBalancer balancer_;
   DeferredCall planning_call_;
   DeletionDistributor deletions_;
   EpochChanger epoch_changer_;
-  Timer tick_timer_;
+  Timer planning_timer_;
   TaskGroup tasks_;
 };
 

@@ -30,14 +30,12 @@ void ServerLink::handle_tick(uint32_t timeout_ticks) {
   if (!is_heartbeat_outstanding()) send_heartbeat();
 }
 
-void ServerLink::send_map_update(const ClusterMap& map, Revision server_revision) {
-  if (map_update_ticks_ || server_revision >= map.get_revision()) return;
+void ServerLink::send_map_update(const UpdateMapRequest& request) {
   map_update_ticks_ = 0;
-  connection_->start_call(UpdateMapRequest{map.get_delta(server_revision)},
-                          [this](const StatusOr<UpdateMapReply>& reply) {
-                            map_update_ticks_.reset();
-                            if (reply.ok()) request_heartbeat();
-                          });
+  connection_->start_call(request, [this](const StatusOr<UpdateMapReply>& reply) {
+    map_update_ticks_.reset();
+    if (reply.ok()) request_heartbeat();
+  });
 }
 
 void ServerLink::close_connection() {

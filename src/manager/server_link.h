@@ -37,8 +37,9 @@ class ServerLink {
   void handle_tick(uint32_t timeout_ticks);
   uint32_t get_silent_ticks() const { return silent_ticks_; }
 
-  // Does nothing while another update is outstanding. A heartbeat follows the reply.
-  void send_map_update(const ClusterMap& map, Revision server_revision);
+  bool is_map_update_outstanding() const { return map_update_ticks_.has_value(); }
+  // No other update may be outstanding. A heartbeat follows the reply.
+  void send_map_update(const UpdateMapRequest& request);
   // How many ticks the outstanding map update has taken.
   uint32_t get_map_update_ticks() const { return map_update_ticks_.value_or(0); }
 

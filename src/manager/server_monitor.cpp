@@ -20,12 +20,16 @@ ServerMonitor::ServerMonitor(Runtime runtime, const ManagerOptions& options,
       state_(state),
       on_change_(std::move(on_change)),
       credential_(issue_credential(options.cluster_key, {.role = Role::kServer})),
+      meter_(options.replicas),
+      estimator_(options.control),
       tick_timer_(runtime.clock),
+      round_timer_(runtime.clock),
       heartbeat_finished_(runtime.clock) {
   handle_tick();
 }
 
 void ServerMonitor::handle_state_change() {
+  map_updates_.clear();
   for (const auto& [entry, mode, disk_id] : state_.servers) {
     if (entry.id == servers_.size()) {
       servers_.emplace_back(*this, entry.id);
@@ -42,12 +46,6 @@ void ServerMonitor::handle_state_change() {
   }
   announced_revision_ = state_.map.get_revision();
   for (ServerId server = 0; server < servers_.size(); ++server) update_map(server);
-}
-
-void ServerMonitor::request_heartbeats() {
-  for (ServerId id = 0; id < servers_.size(); ++id) {
-    if (view_[id].is_answering()) servers_[id].link.request_heartbeat();
-  }
 }
 
 Task<> ServerMonitor::poll_all_servers() {
@@ -75,6 +73,7 @@ void ServerMonitor::handle_heartbeat(ServerId server, HeartbeatReply heartbeat) 
   std::ranges::sort(heartbeat.groups, {}, &GroupReport::group);
   view.heartbeat = std::move(heartbeat);
   view.heartbeat_time = runtime_.clock.now();
+  view.missed_heartbeat_count = 0;
   view.has_answered = true;
   view.liveness = ServerState::kUp;
   monitored.was_retried = false;
@@ -107,8 +106,24 @@ void ServerMonitor::handle_tick() {
     if (is_down && view.mode == ServerMode::kRemoved && !polls_removed_servers) continue;
     link.handle_tick(is_down ? 2 * count_ticks(options_.failure_timeout) : timeout_ticks);
     view.is_map_overdue = link.get_map_update_ticks() >= count_ticks(options_.request_timeout);
+    view.missed_heartbeat_count = link.get_silent_ticks();
     if (view.is_healthy()) view.last_healthy_time = now;
   }
+  round_timer_.start(options_.heartbeat_interval / 5, [=, this] { try_finish_round(now); });
+}
+
+void ServerMonitor::try_finish_round(TimePoint start_time) {
+  const size_t late_count = std::ranges::count_if(view_, [&](const ServerView& view) {
+    return view.is_healthy() && view.heartbeat_time < start_time;
+  });
+  if (late_count > get_minority_size(view_)) {
+    round_timer_.start(options_.heartbeat_interval / 5,
+                       [=, this] { try_finish_round(start_time); });
+    return;
+  }
+  meter_.add_reports(view_);
+  estimator_.add_samples(meter_.get_samples(), runtime_.clock.now());
+  if (on_round_) on_round_();
 }
 
 uint32_t ServerMonitor::count_ticks(Duration duration) const {
@@ -141,8 +156,15 @@ void ServerMonitor::retry_silent_servers() {
 }
 
 void ServerMonitor::update_map(ServerId server) {
-  if (!view_[server].is_answering() || state_.is_rolled_back) return;
-  servers_[server].link.send_map_update(state_.map, view_[server].heartbeat.map_revision);
+  const Revision revision = view_[server].heartbeat.map_revision;
+  ServerLink& link = servers_[server].link;
+  if (!view_[server].is_answering() || state_.is_rolled_back ||
+      revision >= state_.map.get_revision() || link.is_map_update_outstanding()) {
+    return;
+  }
+  const auto [update, is_new] = map_updates_.try_emplace(revision);
+  if (is_new) update->second.delta = state_.map.get_delta(revision);
+  link.send_map_update(update->second);
 }
 
 }  // namespace ldfs

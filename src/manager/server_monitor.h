@@ -3,8 +3,9 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
-#include "manager/cluster_view.h"
+#include "control/capacity_estimator.h"
 #include "manager/manager_options.h"
 #include "manager/placement_store.h"
 #include "manager/server_link.h"
@@ -19,13 +20,16 @@ class ServerMonitor : private ServerLink::Observer {
 
   ClusterView& get_view() { return view_; }
   const ClusterView& get_view() const { return view_; }
+  const LoadMeter& get_meter() const { return meter_; }
+  CapacityEstimator& get_estimator() { return estimator_; }
+  // `on_round` runs once in each heartbeat interval, when most servers have answered, and after the
+  // meter and the estimator have taken the reports. It may be null.
+  void set_round_handler(Callback on_round) { on_round_ = std::move(on_round); }
   // The highest map revision that any server has reported.
   Revision get_highest_revision() const { return highest_revision_; }
 
   // Call it after each change of the placement state.
   void handle_state_change();
-  // Sends a heartbeat ahead of the interval to each server that answers.
-  void request_heartbeats();
   // Returns once each server has answered a heartbeat sent after this call, or is down.
   Task<> poll_all_servers();
 
@@ -47,6 +51,7 @@ class ServerMonitor : private ServerLink::Observer {
   void handle_heartbeat(ServerId server, HeartbeatReply heartbeat) override;
   void handle_failure(ServerId server, const Status& error) override;
   void handle_tick();
+  void try_finish_round(TimePoint start_time);
   uint32_t count_ticks(Duration duration) const;
   uint32_t get_timeout_ticks() const;
   void retry_silent_servers();
@@ -56,9 +61,14 @@ class ServerMonitor : private ServerLink::Observer {
   const ManagerOptions& options_;
   const PlacementState& state_;
   Callback on_change_;
+  Callback on_round_;
   Credential credential_;
   ClusterView view_;
   std::deque<MonitoredServer> servers_;  // Indexed by ServerId.
+  LoadMeter meter_;
+  CapacityEstimator estimator_;
+  // Of the current map, by base revision. Most servers need the same one.
+  std::map<Revision, UpdateMapRequest> map_updates_;
   Revision highest_revision_ = 0;
   Revision announced_revision_ = 0;
   uint64_t tick_count_ = 0;
@@ -66,6 +76,7 @@ class ServerMonitor : private ServerLink::Observer {
   uint32_t late_answer_ticks_ = 0;
   TimePoint late_answer_expiry_;
   Timer tick_timer_;
+  Timer round_timer_;
   Condition heartbeat_finished_;
 };
 

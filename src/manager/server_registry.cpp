@@ -39,10 +39,7 @@ ServerRecord update_record(ServerRecord record, const RegisterServerRequest& req
 
 bool may_hold_only_copy(const GroupEntry& group, const ClusterView& view, ServerId server) {
   return absl::c_linear_search(list_copy_servers(group), server) &&
-         std::ranges::none_of(group.write_members, [&](const Member& member) {
-           return member.server != server && view[member.server].has_disk(member) &&
-                  view[member.server].has_full_copy(group);
-         });
+         !has_copy_without(group, view, server);
 }
 
 Status check_drain(const PlacementState& state, const ClusterView& view, ServerId server) {

@@ -1,7 +1,7 @@
 // How the servers' capacities and free space affect placement.
 #pragma once
 
-#include "manager/cluster_view.h"
+#include "control/cluster_view.h"
 #include "manager/target_table.h"
 
 namespace ldfs {

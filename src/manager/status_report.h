@@ -1,7 +1,7 @@
 // Turns the placement state and the heartbeats into what `ldfs status` shows.
 #pragma once
 
-#include "manager/cluster_view.h"
+#include "control/cluster_view.h"
 #include "manager/manager_options.h"
 #include "manager/placement_store.h"
 

@@ -65,6 +65,7 @@ struct PeerReport {
   uint64_t record_count = 0;
   uint64_t byte_count = 0;
   Duration total_latency{};
+  uint64_t confirmation_count = 0;  // Answered ConfirmEpochsRequests.
   // How long the primary has been waiting for the peer without any answer; 0 if it is not waiting.
   Duration stall_time{};
 };
@@ -81,6 +82,8 @@ struct HeartbeatReply {
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
   uint64_t read_bytes = 0;  // Since the server started.
+  // The integral over time of the bytes that wait in clients for a grant. It wraps around.
+  uint64_t backlog_byte_microseconds = 0;
   // Clients that wait for new routes, because one of their requests has stalled.
   uint32_t waiting_client_count = 0;
   std::vector<GroupReport> groups;

@@ -33,9 +33,12 @@ Backfiller::Backfiller(ServerContext& context, GroupTable& groups, PeerChannels&
       starting_(context.runtime.clock, [this] { start_backfills(); }),
       timer_(context.runtime.clock) {}
 
+bool Backfiller::is_deferred(GroupId group) const {
+  return groups_.get_entry(group).is_backfill_deferred && !groups_.is_primary(group);
+}
+
 bool Backfiller::needs_backfill(GroupId group) const {
-  return groups_.is_member(group) && !groups_.is_complete(group) &&
-         (!groups_.get_entry(group).is_backfill_deferred || groups_.is_primary(group));
+  return groups_.is_member(group) && !groups_.is_complete(group) && !is_deferred(group);
 }
 
 void Backfiller::start_backfills() {
@@ -82,16 +85,18 @@ Task<> Backfiller::backfill_group(GroupId group) {
   running_groups_.erase(group);
 }
 
-// A new copy leaves room for the next writes. A copy that only catches up needs little space, and
-// the clients of a primary wait for it.
-uint64_t Backfiller::compute_retained_bytes(GroupId group) const {
+bool Backfiller::is_catching_up(GroupId group) const {
   const VersionSet missing = groups_.get_missing_versions(group);
   const VersionSet stored =
       context_.store.get_coverage(group).subtract(get_empty_versions(groups_.get_entry(group)));
-  const bool is_catching_up =
-      missing.empty() ||
-      (!stored.empty() && stored.intervals.front().begin < missing.intervals.front().begin);
-  if (is_catching_up || groups_.is_primary(group)) return context_.credit_pool.granted_bytes;
+  return missing.empty() ||
+         (!stored.empty() && stored.intervals.front().begin < missing.intervals.front().begin);
+}
+
+// A new copy leaves room for the next writes. A copy that only catches up needs little space, and
+// the clients of a primary wait for it.
+uint64_t Backfiller::compute_retained_bytes(GroupId group) const {
+  if (is_catching_up(group) || groups_.is_primary(group)) return context_.credit_pool.granted_bytes;
   return std::max(context_.credit_pool.granted_bytes,
                   context_.store.get_space().capacity_bytes / 16);
 }
@@ -110,7 +115,12 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
   const uint64_t loss_count = store.get_loss_count(group);
   ScanRequest request{groups_.get_entry(group), groups_.get_missing_versions(group)};
   while (true) {
+    // The leader defers a running backfill when a checkpoint or a restore starts.
+    while (groups_.is_member(group) && is_deferred(group)) {
+      co_await groups_.get_state(group).changed.wait();
+    }
     const Semaphore::Permit permit = co_await page_slots_.acquire(1);
+    if (groups_.is_member(group) && is_deferred(group)) continue;
     Pacer pacer(context_);
     const TimePoint start_time = context_.now();
     request.page_bytes = groups_.is_primary(group) ? context_.options.copy_page_bytes : page_bytes_;
@@ -144,8 +154,9 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
     }
     request.versions = std::move(page->versions);
     request.cursor = *page->next_cursor;
-    // An incomplete primary blocks its clients, so it does not yield to them.
-    if (!groups_.is_primary(group)) co_await pacer.finish_step();
+    // An incomplete primary blocks its clients, so it does not yield to them. The leader defers
+    // catching up unless it is short or urgent, as when a substitute runs out of space.
+    if (!groups_.is_primary(group) && !is_catching_up(group)) co_await pacer.finish_step();
   }
 }
 

@@ -16,6 +16,8 @@ class Backfiller {
   void handle_group_change() { starting_.schedule(); }
 
  private:
+  bool is_deferred(GroupId group) const;
+  bool is_catching_up(GroupId group) const;
   bool needs_backfill(GroupId group) const;
   void start_backfills();
   Task<> backfill_group(GroupId group);

@@ -53,6 +53,11 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
                        .available_bytes = space.available_bytes};
   reply.has_earlier_deletions = context_.has_earlier_deletions;
   reply.read_bytes = context_.metrics.read_bytes;
+  // The shards of a disk share one backlog.
+  if (context_.shard_index == 0) {
+    reply.backlog_byte_microseconds =
+        context_.grant_scheduler.get_backlog(context_.now()).byte_microseconds;
+  }
   SyncedStates unsynced_states;
   for (const GroupId group : groups_.get_held_groups()) {
     const GroupReport report{.group = group,

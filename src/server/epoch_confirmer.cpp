@@ -57,6 +57,7 @@ Task<> EpochConfirmer::send_batch(ServerId server, std::shared_ptr<Batch> batch)
   if (batch->reply->ok()) {
     peer.silent_since = context_.now();
     peer.failure_time.reset();
+    ++peer.answer_count;
   } else {
     peer.failure_time = context_.now();
   }
@@ -86,6 +87,7 @@ Task<bool> EpochConfirmer::wait_for_confirmation(Confirmation confirmation) {
 void EpochConfirmer::report_stalls(PeerReports& reports) const {
   const TimePoint now = context_.now();
   for (const auto& [server, peer] : peers_) {
+    reports[server].confirmation_count = peer.answer_count;
     if (!peer.is_awaited(now)) continue;
     Duration& stall_time = reports[server].stall_time;
     stall_time = std::max(stall_time, now - peer.silent_since);

@@ -39,6 +39,7 @@ class EpochConfirmer {
   struct Peer {
     std::shared_ptr<Batch> next_batch;
     size_t call_count = 0;
+    uint64_t answer_count = 0;
     TimePoint silent_since;
     std::optional<TimePoint> failure_time;  // Of the last call, if it failed.
 

@@ -56,6 +56,7 @@ void merge_peer_report(std::vector<PeerReport>& reports, const PeerReport& part)
   total->record_count += part.record_count;
   total->byte_count += part.byte_count;
   total->total_latency += part.total_latency;
+  total->confirmation_count += part.confirmation_count;
   total->stall_time = std::max(total->stall_time, part.stall_time);
 }
 
@@ -67,6 +68,7 @@ void merge_reply(HeartbeatReply& total, const HeartbeatReply& part) {
   total.capacity_bytes += part.capacity_bytes;
   total.used_bytes += part.used_bytes;
   total.read_bytes += part.read_bytes;
+  total.backlog_byte_microseconds += part.backlog_byte_microseconds;
   total.waiting_client_count += part.waiting_client_count;
   // A full shard stops the writes to the disk, whatever remains in the open segments of the others.
   total.available_bytes = total.is_full ? std::min(total.available_bytes, part.available_bytes)

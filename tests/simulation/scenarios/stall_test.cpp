@@ -127,7 +127,7 @@ TEST_P(HungDiskTest, ServerIsEvicted) {
             0);
 }
 
-TEST_F(StallTest, RepeatedShortPausesCauseOneFailover) {
+TEST_F(StallTest, RepeatedShortPausesCauseOneFailoverForEachServer) {
   start_load();
   for (size_t round = 0; round < 40; ++round) {
     ServerNode& server = get_server(round % options_.server_count);
@@ -137,9 +137,26 @@ TEST_F(StallTest, RepeatedShortPausesCauseOneFailover) {
     run_for(400ms);
   }
   finish_load();
-  EXPECT_EQ(get_counters().eviction_count, 1);
+  EXPECT_LE(get_counters().eviction_count, options_.server_count);
   EXPECT_LE(longest_write_ms_, 300);
   require_ok(cluster_->wait_until_healthy());
+}
+
+TEST_F(StallTest, ShortPausesOfOtherServersDelayNoFailover) {
+  start_load();
+  for (size_t round = 0; round < 60; ++round) {
+    ServerNode& server = get_server(1 + (round % 3));
+    server.pause();
+    run_for(450ms);
+    server.resume();
+    run_for(550ms);
+  }
+  EXPECT_LE(get_counters().eviction_count, 3);
+  longest_write_ms_ = 0;
+  get_server(0).pause();
+  run_for(2s);
+  finish_load();
+  EXPECT_LE(longest_write_ms_, 300);
 }
 
 TEST_F(StallTest, PausesBelowTheFailureTimeoutFailNoOverlappingWrite) {

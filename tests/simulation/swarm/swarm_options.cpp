@@ -62,10 +62,8 @@ ClusterOptions draw_cluster_options(SeededRandom& random, const WorkloadOptions&
   };
   options.manager.lease_duration = random.draw_choice<Duration>({1s, 2s, kDefaultLeaseDuration});
   if (random.draw_bool(0.3)) {  // The few calls of a run then suffice to move roles.
-    options.manager.balancer = {.latency_margin = 100us,
-                                .primary_latency_ratio = 1.5,
-                                .membership_latency_ratio = 2,
-                                .min_total_latency = 0s};
+    options.manager.control = {
+        .delay_margin = 10us, .min_queue_length = 0, .busy_bytes_per_second = kKiB};
   }
   options.manager.namespace_service.max_cached_keys = random.draw_choice({2U, 65'536U});
   options.client.config.payload_route = random.draw_element(kPayloadRoutes);

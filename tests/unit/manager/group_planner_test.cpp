@@ -10,12 +10,6 @@ namespace {
 
 using Servers = std::vector<ServerId>;
 
-Servers list_servers(const std::vector<Member>& members) {
-  Servers servers;
-  for (const Member& member : members) servers.push_back(member.server);
-  return servers;
-}
-
 // One group on servers 0 and 1, both complete, in a cluster of four.
 struct GroupPlannerTest : testing::Test {
   GroupPlannerTest() { complete_backfill(); }

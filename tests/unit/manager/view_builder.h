@@ -1,7 +1,7 @@
 // Builds the inputs of the manager's pure functions.
 #pragma once
 
-#include "manager/cluster_view.h"
+#include "control/cluster_view.h"
 
 namespace ldfs {
 

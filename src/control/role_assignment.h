@@ -6,8 +6,8 @@
 
 namespace ldfs {
 
-// How a group deviates from its target while some server is overloaded. It exists only in the
-// leader's memory, so a new leader starts from the target table.
+// How a group deviates from its target while the cluster is busy. It exists only in the leader's
+// memory.
 struct RoleAssignment {
   struct Substitution {
     ServerId relieved_server = 0;  // A target, which is only a holder meanwhile.
@@ -18,6 +18,7 @@ struct RoleAssignment {
   std::optional<Substitution> substitution;
   // Whether a substitute, or a relieved server that has returned, waits with its backfill.
   bool defers_backfill = false;
+  bool is_pending = false;  // The planner has not carried it out yet.
 
   bool is_relieved(ServerId server) const {
     return substitution && substitution->relieved_server == server;

@@ -1,4 +1,4 @@
-#include "manager/cluster_view.h"
+#include "control/cluster_view.h"
 
 #include <absl/algorithm/container.h>
 
@@ -56,8 +56,14 @@ uint64_t ServerView::get_live_bytes() const {
   return bytes;
 }
 
-bool is_primary_pinned(const ClusterView& view, const GroupEntry& group) {
-  return !group.members.empty() && view[group.members.front().server].has_recent_conflict();
+size_t get_minority_size(const ClusterView& view) {
+  return std::max<size_t>(1, std::ranges::count_if(view, &ServerView::is_answering) / 4);
+}
+
+std::vector<ServerId> list_servers(const std::vector<Member>& members) {
+  std::vector<ServerId> servers(members.size());
+  std::ranges::transform(members, servers.begin(), &Member::server);
+  return servers;
 }
 
 bool contains_server(const std::vector<Member>& members, ServerId server) {
@@ -100,6 +106,25 @@ size_t count_copies(const GroupEntry& group, const ClusterView& view, bool needs
     levels.front().insert_all(coverage);
   }
   return std::ranges::count(levels, required);
+}
+
+bool has_copy_without(const GroupEntry& group, const ClusterView& view, ServerId excluded_server) {
+  VersionSet earlier_versions;
+  earlier_versions.insert({{group.first_epoch, 0}, {group.write_epoch, 0}});
+  VersionSet uncovered = earlier_versions;
+  bool has_current_epoch = false;
+  for (const ServerId id : list_copy_servers(group)) {
+    const GroupReport* report = view[id].find_report(group);
+    if (id == excluded_server || report == nullptr || report->has_damage || report->is_unsynced) {
+      continue;
+    }
+    uncovered = uncovered.intersect(report->missing_versions);
+    // Only the members have the records of the last writable epoch.
+    const auto member = std::ranges::find(group.write_members, id, &Member::server);
+    has_current_epoch |= member != group.write_members.end() && view[id].has_disk(*member) &&
+                         report->missing_versions.subtract(earlier_versions).empty();
+  }
+  return has_current_epoch && uncovered.empty();
 }
 
 uint64_t estimate_group_bytes(const GroupEntry& group, const ClusterView& view) {

@@ -16,7 +16,10 @@ struct ServerView {
   ServerMode mode = ServerMode::kActive;
 
   ServerState liveness = ServerState::kUnknown;  // kUnknown, kUp or kDown.
-  // These three are set only on the leader.
+  // The heartbeat intervals that have ended since the unanswered heartbeat was sent.
+  uint32_t missed_heartbeat_count = 0;
+  // These four are set only on the leader.
+  double relative_capacity = 1;  // Below 1 if it is known to be slower than the average server.
   bool is_stalled = false;
   bool is_slow = false;
   // It leaves the groups of these servers, because its link to them has stalled.
@@ -47,22 +50,25 @@ struct ServerView {
   // Complete, durable and undamaged.
   bool has_full_copy(const GroupEntry& group) const;
   uint64_t get_live_bytes() const;
-  // Such a server keeps all its primaries until it fails: its groups share the clients'
-  // connections.
+  // Whether a failover of this server could fail overlapping writes with ESTALE.
   bool has_recent_conflict() const;
 };
 
 // Indexed by ServerId.
 using ClusterView = std::vector<ServerView>;
 
-// Whether the balancer must leave `group` as it is.
-bool is_primary_pinned(const ClusterView& view, const GroupEntry& group);
+// Returns a quarter of the servers that answer, and at least 1. If more are late at once, the cause
+// is an overload of the whole cluster, or lies with this manager.
+size_t get_minority_size(const ClusterView& view);
+std::vector<ServerId> list_servers(const std::vector<Member>& members);
 bool contains_server(const std::vector<Member>& members, ServerId server);
 bool is_link_broken(const ClusterView& view, ServerId first, ServerId second);
 // Returns how many failure domains have each record of the earlier epochs of `group`, at least, on
 // healthy members and holders. Unless `needs_proof`, reports that are still due count as complete,
 // and unsynced ones as durable.
 size_t count_copies(const GroupEntry& group, const ClusterView& view, bool needs_proof);
+// Whether the other servers durably have all records of `group`, even if only between them.
+bool has_copy_without(const GroupEntry& group, const ClusterView& view, ServerId excluded_server);
 // Returns the size of the largest reported copy of `group`.
 uint64_t estimate_group_bytes(const GroupEntry& group, const ClusterView& view);
 

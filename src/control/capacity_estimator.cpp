@@ -1,0 +1,101 @@
+#include "control/capacity_estimator.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ldfs {
+namespace {
+
+// A server is saturated if its delay is this many times the median, in this many consecutive
+// rounds.
+constexpr int kSaturationDelayRatio = 2;
+constexpr int kSaturationRoundCount = 3;
+// The headroom that a server is assumed to have, for each time that its delay fits into that of
+// the saturated servers.
+constexpr double kHeadroomPerDelayRatio = 0.02;
+constexpr double kMaxHeadroom = 0.5;
+// The headroom above a measured capacity grows with the square of its age, and is 1 at this age.
+constexpr Duration kMeasurementLifetime = 30s;
+
+}  // namespace
+
+void CapacityEstimator::add_samples(std::span<const LoadSample> samples, TimePoint now) {
+  const Duration elapsed = now - std::exchange(now_, now);
+  histories_.resize(samples.size());
+  estimates_.resize(samples.size());
+  std::vector<Duration> delays;
+  for (ServerId server = 0; server < samples.size(); ++server) {
+    histories_[server].delay =
+        samples[server].delay + samples[server].backlog_delay + options_.delay_margin;
+    histories_[server].link_delay = samples[server].delay;
+    if (samples[server].delay > 0s) delays.push_back(histories_[server].delay);
+  }
+  if (delays.empty()) delays.push_back(options_.delay_margin);
+  const auto median = delays.begin() + ((std::ssize(delays) - 1) / 2);
+  std::ranges::nth_element(delays, median);
+  for (ServerId server = 0; server < samples.size(); ++server) {
+    update_estimate(server, samples[server],
+                    histories_[server].delay >= kSaturationDelayRatio * *median &&
+                        samples[server].queue_length >= options_.min_queue_length);
+  }
+  update_optimistic_rates(elapsed);
+}
+
+void CapacityEstimator::suspend_measurement(ServerId server) {
+  History& history = histories_[server];
+  history.queued_sample_count = 0;
+  history.resume_time = now_ + history.link_delay;
+}
+
+void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sample,
+                                        bool has_long_queue) {
+  History& history = histories_[server];
+  CapacityEstimate& estimate = estimates_[server];
+  // A slow disk acknowledges in bursts, which can be several rounds apart.
+  const int round_count = ++history.pending_round_count;
+  if (sample.delay == 0s && sample.is_awaited && !sample.is_silent) return;
+  history.pending_round_count = 0;
+  const bool is_queued = has_long_queue && !sample.is_silent && now_ >= history.resume_time;
+  const int count = is_queued ? history.queued_sample_count + 1 : 0;
+  history.queued_sample_count = count;
+  // The first sample with a queue is left out: the server was idle or paused for a part of it.
+  history.mean_weight = count == 2 ? 0 : history.mean_weight * (count < 2 ? 0.7 : 0.9);
+  history.mean_weight += round_count;
+  history.mean_rate += (sample.rate - (history.mean_rate * round_count)) / history.mean_weight;
+  estimate.is_saturated = count >= kSaturationRoundCount;
+  estimate.was_saturated |= estimate.is_saturated;
+  if (estimate.is_saturated) {
+    estimate.proven_rate = history.mean_rate;
+    history.unsaturated_time = {};
+  } else if (count != 2) {
+    estimate.proven_rate = std::max(estimate.proven_rate, history.mean_rate);
+  }
+}
+
+void CapacityEstimator::update_optimistic_rates(Duration elapsed) {
+  Duration total_delay{};
+  int saturated_count = 0;
+  for (ServerId server = 0; server < estimates_.size(); ++server) {
+    if (!estimates_[server].is_saturated) continue;
+    total_delay += histories_[server].delay;
+    ++saturated_count;
+  }
+  for (ServerId server = 0; server < estimates_.size(); ++server) {
+    History& history = histories_[server];
+    CapacityEstimate& estimate = estimates_[server];
+    estimate.optimistic_rate = estimate.proven_rate;
+    if (saturated_count == 0 || estimate.is_saturated) continue;
+    history.unsaturated_time += elapsed;
+    const double ratio =
+        convert_to_seconds(total_delay / saturated_count) / convert_to_seconds(history.delay);
+    double rate = history.mean_rate * (1 + std::min(kHeadroomPerDelayRatio * ratio, kMaxHeadroom));
+    if (estimate.was_saturated) {
+      const double age =
+          convert_to_seconds(history.unsaturated_time) / convert_to_seconds(kMeasurementLifetime);
+      rate = std::min(rate, estimate.proven_rate * (1 + (age * age)));
+    }
+    estimate.optimistic_rate = std::max(estimate.proven_rate, rate);
+  }
+}
+
+}  // namespace ldfs

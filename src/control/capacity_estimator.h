@@ -1,0 +1,58 @@
+// Estimates the rate that each server can sustain. A server with a queue works at that rate. Of one
+// without, only a lower bound is known. Every manager runs an estimator, so the estimates outlast a
+// change of leader, as well as an idle period.
+#pragma once
+
+#include <optional>
+
+#include "control/control_options.h"
+#include "control/load_meter.h"
+
+namespace ldfs {
+
+// Rates are those of LoadSample.
+struct CapacityEstimate {
+  // Its rate when it was last saturated, or the highest one since.
+  double proven_rate = 0;
+  // At least `proven_rate`: what its short queue suggests.
+  double optimistic_rate = 0;
+  bool was_saturated = false;  // Ever, so that `proven_rate` is more than a lower bound.
+  bool is_saturated = false;
+};
+
+class CapacityEstimator {
+ public:
+  explicit CapacityEstimator(const ControlOptions& options) : options_(options) {}
+
+  // Call it once in each heartbeat round. `samples` is indexed by ServerId.
+  void add_samples(std::span<const LoadSample> samples, TimePoint now);
+  // Ignores `server` until its queue has drained of the roles that it is about to lose. It does not
+  // acknowledge those records, so its rate would look too low.
+  void suspend_measurement(ServerId server);
+
+  // Indexed by ServerId.
+  std::span<const CapacityEstimate> get_estimates() const { return estimates_; }
+
+ private:
+  struct History {
+    double mean_rate = 0;
+    double mean_weight = 0;  // The rounds that `mean_rate` covers.
+    Duration link_delay{};
+    Duration delay{};             // With the backlog and the margin.
+    int pending_round_count = 0;  // Since the last sample.
+    int queued_sample_count = 0;  // Consecutive ones with a long queue.
+    TimePoint resume_time;
+    // Since it was last saturated, counting only the time in which another server was.
+    Duration unsaturated_time{};
+  };
+
+  void update_estimate(ServerId server, const LoadSample& sample, bool has_long_queue);
+  void update_optimistic_rates(Duration elapsed);
+
+  const ControlOptions& options_;
+  TimePoint now_;
+  std::vector<History> histories_;  // Indexed by ServerId.
+  std::vector<CapacityEstimate> estimates_;
+};
+
+}  // namespace ldfs

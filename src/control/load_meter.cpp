@@ -1,0 +1,113 @@
+#include "control/load_meter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ldfs {
+namespace {
+
+// A server's own queue delays all of its links, and a partner's only one of them.
+Duration compute_lower_quartile(std::vector<Duration>& values) {
+  if (values.empty()) return {};
+  const auto quartile = values.begin() + ((std::ssize(values) - 1) / 4);
+  std::ranges::nth_element(values, quartile);
+  return *quartile;
+}
+
+}  // namespace
+
+void LoadMeter::add_reports(const ClusterView& view) {
+  reporters_.resize(view.size());
+  samples_.assign(view.size(), {});
+  client_rate_ = 0;
+  for (ServerId primary = 0; primary < view.size(); ++primary) {
+    Reporter& reporter = reporters_[primary];
+    add_report(reporter, view[primary]);
+    samples_[primary].is_silent = view[primary].missed_heartbeat_count != 0;
+    client_rate_ += reporter.read_rate;
+    for (const Link& link : reporter.links) {
+      samples_[primary].rate += link.bytes_per_second * ((1 / backup_count_) + kForwardingCost);
+      samples_[link.backup].rate += link.bytes_per_second;
+      client_rate_ += link.bytes_per_second * (1 + (1 / backup_count_));
+    }
+  }
+  client_rate_ /= static_cast<double>(std::max<size_t>(view.size(), 1));
+  attribute_delays();
+}
+
+void LoadMeter::add_report(Reporter& reporter, const ServerView& server) {
+  const HeartbeatReply& heartbeat = server.heartbeat;
+  if (!server.is_answering()) {
+    reporter = {};
+    return;
+  }
+  if (server.heartbeat_time == reporter.report_time) return;
+  const Reporter last = std::exchange(
+      reporter, {heartbeat.sender.boot_id, server.heartbeat_time, heartbeat.read_bytes,
+                 heartbeat.backlog_byte_microseconds, heartbeat.peers});
+  std::ranges::sort(reporter.peers, {}, &PeerReport::server);
+  if (last.boot_id != reporter.boot_id) return;
+  const double seconds = convert_to_seconds(reporter.report_time - last.report_time);
+  reporter.read_rate = static_cast<double>(reporter.read_bytes - last.read_bytes) / seconds;
+  reporter.backlog_bytes =
+      static_cast<double>(reporter.backlog_byte_microseconds - last.backlog_byte_microseconds) /
+      (seconds * std::micro::den);
+  for (const PeerReport& peer : reporter.peers) {
+    if (peer.server >= samples_.size()) continue;
+    const auto found = std::ranges::lower_bound(last.peers, peer.server, {}, &PeerReport::server);
+    const PeerReport base =
+        found != last.peers.end() && found->server == peer.server ? *found : PeerReport{};
+    samples_[peer.server].has_progress |=
+        peer.record_count > base.record_count || peer.confirmation_count > base.confirmation_count;
+    samples_[peer.server].is_awaited |= peer.stall_time > 0s;
+    if (peer.record_count <= base.record_count) continue;
+    const uint64_t record_count = peer.record_count - base.record_count;
+    reporter.links.push_back({peer.server,
+                              static_cast<double>(peer.byte_count - base.byte_count) / seconds,
+                              static_cast<double>(record_count) / seconds,
+                              (peer.total_latency - base.total_latency) / record_count});
+  }
+}
+
+// A link's latency is the backup's delay in receiving and storing, plus the primary's in sending.
+void LoadMeter::attribute_delays() {
+  std::vector<std::vector<Duration>> latencies_by_backup(samples_.size());
+  std::vector<double> record_rates(samples_.size());
+  for (ServerId primary = 0; primary < samples_.size(); ++primary) {
+    for (const Link& link : reporters_[primary].links) {
+      latencies_by_backup[link.backup].push_back(link.latency);
+      for (const ServerId server : {primary, link.backup}) {
+        record_rates[server] += link.records_per_second;
+      }
+    }
+  }
+  std::vector<Duration> backup_delays(samples_.size());
+  std::ranges::transform(latencies_by_backup, backup_delays.begin(), compute_lower_quartile);
+  std::vector<Duration> remainders;
+  for (ServerId server = 0; server < samples_.size(); ++server) {
+    remainders.clear();
+    for (const Link& link : reporters_[server].links) {
+      remainders.push_back(link.latency - backup_delays[link.backup]);
+    }
+    LoadSample& sample = samples_[server];
+    sample.delay = std::max(backup_delays[server], compute_lower_quartile(remainders));
+    sample.backlog_delay = compute_backlog_delay(reporters_[server], sample.delay);
+    sample.queue_length =
+        record_rates[server] * convert_to_seconds(sample.delay + sample.backlog_delay);
+  }
+}
+
+// If the partners cause most of the latency, it is their records that fill the primary's window.
+Duration LoadMeter::compute_backlog_delay(const Reporter& reporter, Duration own_delay) const {
+  double bytes_per_second = 0;
+  double unacknowledged_bytes = 0;
+  for (const Link& link : reporter.links) {
+    bytes_per_second += link.bytes_per_second;
+    unacknowledged_bytes += link.bytes_per_second * convert_to_seconds(link.latency);
+  }
+  if (unacknowledged_bytes >= 2 * bytes_per_second * convert_to_seconds(own_delay)) return {};
+  return convert_to_duration(reporter.backlog_bytes /
+                             (reporter.read_rate + (bytes_per_second / backup_count_)));
+}
+
+}  // namespace ldfs

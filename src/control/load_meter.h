@@ -1,0 +1,78 @@
+// Derives each server's rate and replication delay from the primaries' reports on their backups.
+#pragma once
+
+#include <span>
+
+#include "control/cluster_view.h"
+
+namespace ldfs {
+
+// What a primary's forwarding of a byte to one backup costs it, if receiving the byte costs 1.
+// It is 0 for a server that its disk limits, and 0.35 to 1 for one that its CPU limits.
+inline constexpr double kForwardingCost = 0.5;
+
+struct LoadSample {
+  // Replicated bytes a second, in all of the server's roles and with kForwardingCost.
+  double rate = 0;
+  // The part of its links' latency that is due to this server. 0 if it had no records.
+  Duration delay{};
+  // How long its clients wait for a grant, unless one of its backups causes that.
+  Duration backlog_delay{};
+  double queue_length = 0;  // The mean number of records within both delays.
+  // Whether it has answered another server since the previous round.
+  bool has_progress = false;
+  bool is_awaited = false;  // By another server.
+  bool is_silent = false;   // It has missed a heartbeat.
+};
+
+class LoadMeter {
+ public:
+  explicit LoadMeter(uint32_t replicas) : backup_count_(std::max(replicas, 2U) - 1) {}
+
+  // Call it once in each heartbeat round.
+  void add_reports(const ClusterView& view);
+
+  // Indexed by ServerId.
+  std::span<const LoadSample> get_samples() const { return samples_; }
+  // What clients write and read, in bytes a second for the average server.
+  double get_client_rate() const { return client_rate_; }
+
+ private:
+  // Between a primary's last two reports.
+  struct Link {
+    ServerId backup = 0;
+    double bytes_per_second = 0;
+    double records_per_second = 0;
+    Duration latency{};
+  };
+
+  struct Reporter {
+    BootId boot_id = 0;
+    TimePoint report_time;
+    uint64_t read_bytes = 0;
+    uint64_t backlog_byte_microseconds = 0;
+    std::vector<PeerReport> peers;
+    std::vector<Link> links;
+    double read_rate = 0;
+    double backlog_bytes = 0;
+  };
+
+  void add_report(Reporter& reporter, const ServerView& server);
+  void attribute_delays();
+  Duration compute_backlog_delay(const Reporter& reporter, Duration own_delay) const;
+
+  double backup_count_;
+  std::vector<Reporter> reporters_;  // Indexed by ServerId.
+  std::vector<LoadSample> samples_;
+  double client_rate_ = 0;
+};
+
+inline Duration convert_to_duration(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+inline double convert_to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+}  // namespace ldfs

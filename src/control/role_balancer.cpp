@@ -1,0 +1,124 @@
+#include "control/role_balancer.h"
+
+#include <absl/algorithm/container.h>
+
+#include <map>
+
+#include "common/log.h"
+#include "common/probe.h"
+
+namespace ldfs {
+
+void RoleBalancer::adopt_placement(GroupPlacement placement, TimePoint now) {
+  assignments_.resize(placement.groups.size());
+  if (!update_busy_period(placement, now)) return;
+  for (const GroupEntry& group : placement.groups) {
+    const std::vector<ServerId>& target = placement.targets[group.id];
+    if (group.members.size() != target.size()) continue;
+    assignments_[group.id].primary = group.members.front().server;
+    if (!group.is_backfill_deferred) continue;
+    assignments_[group.id].substitution = find_substitution(target, list_servers(group.members));
+  }
+}
+
+size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now) {
+  assignments_.resize(placement.groups.size());
+  const std::span<const CapacityEstimate> estimates = estimator_.get_estimates();
+  std::vector<ServerId> sources;
+  if (update_busy_period(placement, now) && !placement.targets.empty()) {
+    return_borrowed_space(placement);
+    // Without a spare, a link's latency does not tell which of its ends is slow.
+    if (std::ranges::any_of(estimates, &CapacityEstimate::is_saturated) &&
+        std::ranges::count_if(view_, &ServerView::is_healthy) > std::ssize(placement.targets[0])) {
+      sources = RoleMover(placement, view_, estimates, assignments_).move_roles();
+    }
+  }
+  std::map<ServerId, int> counts;
+  for (const ServerId server : sources) ++counts[server];
+  for (const auto [server, count] : counts) {
+    log_info("moving {} roles off server {:?}: capacity {:.1f} MiB/s, delay {} ms", count,
+             view_[server].name, estimates[server].proven_rate / kMiB,
+             meter_.get_samples()[server].delay / 1ms);
+    estimator_.suspend_measurement(server);
+  }
+  describe_servers(placement);
+  return sources.size();
+}
+
+bool RoleBalancer::update_busy_period(GroupPlacement placement, TimePoint now) {
+  const bool was_busy = now < busy_period_end_;
+  if (meter_.get_client_rate() >= options_.busy_bytes_per_second) {
+    busy_period_end_ = now + options_.idle_time;
+  } else if (!was_busy) {
+    std::ranges::fill(assignments_, RoleAssignment{});
+    return false;
+  }
+  const bool is_deferral_over = was_busy && now >= deferral_end_;
+  if (!was_busy || is_deferral_over) deferral_end_ = now + options_.max_deferral;
+  const auto is_down = [&](ServerId server) { return !view_[server].is_answering(); };
+  for (const GroupEntry& group : placement.groups) {
+    RoleAssignment& assignment = assignments_[group.id];
+    if (is_deferral_over) assignment.defers_backfill = assignment.substitution.has_value();
+    // What an eviction leaves to copy is little, and is not deferred.
+    assignment.defers_backfill |= (!was_busy && !group.holders.empty()) ||
+                                  std::ranges::any_of(placement.targets[group.id], is_down);
+  }
+  return true;
+}
+
+// The relieved server returns and copies at once, after which its substitute deletes that data.
+void RoleBalancer::return_borrowed_space(GroupPlacement placement) {
+  for (ServerId server = 0; server < view_.size(); ++server) {
+    if (compute_borrowed_fraction(placement, view_, server) < 1) continue;
+    for (const GroupReport& report : view_[server].heartbeat.groups) {
+      if (report.group >= assignments_.size() ||
+          absl::c_linear_search(placement.targets[report.group], server)) {
+        continue;
+      }
+      if (assignments_[report.group].substitution) hit_probe<"manager.borrowed_space_returned">();
+      assignments_[report.group] = {};
+    }
+  }
+}
+
+// A server is slow if it has given up a quarter of its memberships.
+void RoleBalancer::describe_servers(GroupPlacement placement) {
+  std::vector<int> excess_counts(view_.size());
+  for (GroupId group = 0; group < assignments_.size(); ++group) {
+    for (const ServerId server : placement.targets[group]) {
+      excess_counts[server] += assignments_[group].is_relieved(server) ? 3 : -1;
+    }
+  }
+  const std::span<const CapacityEstimate> estimates = estimator_.get_estimates();
+  double total_rate = 1;
+  for (const CapacityEstimate& estimate : estimates) total_rate += estimate.proven_rate;
+  const double mean_rate = total_rate / static_cast<double>(view_.size());
+  for (ServerId server = 0; server < view_.size(); ++server) {
+    view_[server].is_slow = excess_counts[server] > 0;
+    view_[server].relative_capacity =
+        estimates[server].was_saturated
+            ? std::min((estimates[server].proven_rate + 1) / mean_rate, 1.0)
+            : 1;
+  }
+}
+
+const RoleAssignment& RoleBalancer::get_assignment(GroupPlacement placement, GroupId group) {
+  assignments_.resize(placement.groups.size());
+  RoleAssignment& assignment = assignments_[group];
+  const auto is_target = [&](ServerId server) {
+    return absl::c_linear_search(placement.targets[group], server);
+  };
+  if (assignment.primary && !is_target(*assignment.primary)) assignment.primary.reset();
+  if (!assignment.substitution) return assignment;
+  const auto [relieved_server, substitute] = *assignment.substitution;
+  const Member& primary = placement.groups[group].members.front();
+  // If the primary fails, the relieved server and its substitute have one copy between them.
+  if (!is_target(relieved_server) || is_target(substitute) ||
+      view_[substitute].mode != ServerMode::kActive || !view_[primary.server].is_healthy() ||
+      !view_[primary.server].is_running(primary)) {
+    assignment = {};
+  }
+  return assignment;
+}
+
+}  // namespace ldfs

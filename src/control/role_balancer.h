@@ -1,0 +1,42 @@
+// Writers all queue at the server that has the most roles for its capacity. While the cluster is
+// busy, the balancer moves roles off such servers and defers the copying that this causes.
+// Afterwards it restores the target table.
+#pragma once
+
+#include "control/role_mover.h"
+
+namespace ldfs {
+
+class RoleBalancer {
+ public:
+  RoleBalancer(const ControlOptions& options, const LoadMeter& meter, CapacityEstimator& estimator,
+               ClusterView& view)
+      : options_(options), meter_(meter), estimator_(estimator), view_(view) {}
+
+  // For a new leader: if the cluster is busy, keeps the roles where its predecessor has put them.
+  void adopt_placement(GroupPlacement placement, TimePoint now);
+  // Call it once in each heartbeat round. Updates the assignments, ServerView::is_slow and
+  // ServerView::relative_capacity, and returns the number of roles that it took from overloaded
+  // servers.
+  size_t update_assignments(GroupPlacement placement, TimePoint now);
+  // Also drops an assignment that a failure or a new target table has made harmful.
+  const RoleAssignment& get_assignment(GroupPlacement placement, GroupId group);
+  // Call it when the planner has found that `group` needs no change.
+  void mark_applied(GroupId group) { assignments_[group].is_pending = false; }
+
+ private:
+  // Returns whether the cluster is busy.
+  bool update_busy_period(GroupPlacement placement, TimePoint now);
+  void return_borrowed_space(GroupPlacement placement);
+  void describe_servers(GroupPlacement placement);
+
+  const ControlOptions& options_;
+  const LoadMeter& meter_;
+  CapacityEstimator& estimator_;
+  ClusterView& view_;
+  std::vector<RoleAssignment> assignments_;  // Indexed by GroupId.
+  TimePoint busy_period_end_ = TimePoint::min();
+  TimePoint deferral_end_;
+};
+
+}  // namespace ldfs

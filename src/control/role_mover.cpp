@@ -1,0 +1,241 @@
+#include "control/role_mover.h"
+
+#include <absl/algorithm/container.h>
+
+#include <queue>
+
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+// A server that is not saturated keeps its roles up to this much above its share.
+constexpr double kTolerance = 0.1;
+// Bounds the size of the map updates, and the time for which a sealed group waits for the leader.
+constexpr size_t kMaxPendingMoveCount = 512;
+// The limit on what a server stores for others, as a fraction of its available space.
+constexpr double kMaxBorrowedSpace = 1.0 / 3;
+
+double compute_primary_cost(size_t member_count) {
+  return kForwardingCost * static_cast<double>(member_count - 1);
+}
+
+std::vector<ServerId> list_assigned_members(const GroupEntry& group,
+                                            std::span<const ServerId> target,
+                                            const RoleAssignment& assignment) {
+  std::vector<ServerId> members = list_servers(group.members);
+  if (members.size() != target.size() || !assignment.is_pending) return members;
+  members.assign(target.begin(), target.end());
+  if (const auto& substitution = assignment.substitution) {
+    std::ranges::replace(members, substitution->relieved_server, substitution->substitute);
+  }
+  const auto primary = std::ranges::find(members, assignment.primary);
+  if (primary != members.end()) std::iter_swap(members.begin(), primary);
+  return members;
+}
+
+}  // namespace
+
+std::optional<RoleAssignment::Substitution> find_substitution(std::span<const ServerId> target,
+                                                              std::span<const ServerId> members) {
+  const auto find_missing = [](std::span<const ServerId> servers,
+                               std::span<const ServerId> others) {
+    return std::ranges::find_if(servers,
+                                [&](ServerId id) { return !absl::c_linear_search(others, id); });
+  };
+  const auto relieved = find_missing(target, members);
+  if (relieved == target.end()) return std::nullopt;
+  return {{*relieved, *find_missing(members, target)}};
+}
+
+double compute_borrowed_fraction(GroupPlacement placement, const ClusterView& view,
+                                 ServerId server) {
+  const HeartbeatReply& heartbeat = view[server].heartbeat;
+  uint64_t borrowed_bytes = 0;
+  for (const GroupReport& report : heartbeat.groups) {
+    if (report.group < placement.targets.size() &&
+        !absl::c_linear_search(placement.targets[report.group], server)) {
+      borrowed_bytes += report.live_bytes;
+    }
+  }
+  return static_cast<double>(borrowed_bytes + 1) /
+         ((kMaxBorrowedSpace * static_cast<double>(heartbeat.available_bytes)) + 1);
+}
+
+RoleMover::RoleMover(GroupPlacement placement, const ClusterView& view,
+                     std::span<const CapacityEstimate> estimates,
+                     std::span<RoleAssignment> assignments)
+    : placement_(placement),
+      view_(view),
+      estimates_(estimates),
+      assignments_(assignments),
+      servers_(view.size()),
+      members_(placement.groups.size()) {
+  for (const GroupEntry& group : placement.groups) add_group(group);
+  for (ServerId id = 0; id < view.size(); ++id) {
+    // Half of the limit, so that a new substitution lasts for a while.
+    servers_[id].can_substitute = view[id].is_healthy() && view[id].mode == ServerMode::kActive &&
+                                  !view[id].heartbeat.is_full && estimates[id].proven_rate > 0 &&
+                                  2 * compute_borrowed_fraction(placement, view, id) < 1;
+  }
+}
+
+// A group is movable if it is as assigned and on healthy servers, at most one of them no target. A
+// target that is catching up stays.
+void RoleMover::add_group(const GroupEntry& group) {
+  const std::vector<ServerId>& target = placement_.targets[group.id];
+  const RoleAssignment& assignment = assignments_[group.id];
+  std::vector<ServerId> members = list_assigned_members(group, target, assignment);
+  if (members.empty()) return;
+  add_load(members, 1);
+  const auto is_target = [&](ServerId id) { return absl::c_linear_search(target, id); };
+  const auto is_steady = [&](const Member& member) {
+    const ServerView& server = view_[member.server];
+    return server.is_healthy() && server.is_running(member) &&
+           (group.is_backfill_deferred || server.is_complete(group));
+  };
+  if (assignment.is_pending || members.size() != target.size() ||
+      !std::ranges::all_of(group.members, is_steady) ||
+      std::ranges::count_if(members, is_target) + 1 < std::ssize(members) ||
+      !is_target(members.front()) || !view_[members.front()].is_complete(group)) {
+    return;
+  }
+  for (const ServerId member : members) servers_[member].movable_groups.push_back(group.id);
+  members_[group.id] = std::move(members);
+}
+
+void RoleMover::add_load(std::span<const ServerId> members, int sign) {
+  for (const ServerId member : members) servers_[member].load += sign;
+  for (const ServerId backup : members.subspan(1)) servers_[backup].backup_count += sign;
+  servers_[members.front()].load += sign * compute_primary_cost(members.size());
+}
+
+double RoleMover::get_load_ratio(ServerId server, double extra_load) const {
+  return (servers_[server].load + extra_load) / std::max(estimates_[server].optimistic_rate, 1.0);
+}
+
+double RoleMover::compute_mean_ratio(double CapacityEstimate::* rate) const {
+  double total_load = 0;
+  double total_rate = 1;
+  for (ServerId server = 0; server < view_.size(); ++server) {
+    if (!view_[server].is_healthy()) continue;
+    total_load += servers_[server].load;
+    total_rate += estimates_[server].*rate;
+  }
+  return total_load / total_rate;
+}
+
+// The highest ratio limits the whole cluster, so it goes first. Only a saturated server sheds roles
+// on the assumption that the others have more capacity than they have shown.
+std::vector<ServerId> RoleMover::move_roles() {
+  const double optimistic_ratio = compute_mean_ratio(&CapacityEstimate::optimistic_rate);
+  const double proven_ratio = compute_mean_ratio(&CapacityEstimate::proven_rate) * (1 + kTolerance);
+  std::priority_queue<std::pair<double, ServerId>> queue;
+  for (ServerId server = 0; server < view_.size(); ++server) {
+    if (estimates_[server].was_saturated) queue.emplace(get_load_ratio(server), server);
+  }
+  const size_t pending_count = std::ranges::count_if(assignments_, &RoleAssignment::is_pending);
+  std::vector<ServerId> sources;
+  while (!queue.empty() && pending_count + sources.size() < kMaxPendingMoveCount) {
+    const ServerId server = queue.top().second;
+    queue.pop();
+    const double ratio = get_load_ratio(server);
+    const double share =
+        estimates_[server].is_saturated ? optimistic_ratio * (1 + kTolerance) : proven_ratio;
+    if (ratio <= share) continue;
+    // A primary moves without any copying.
+    if (move_primary(server, share) || move_membership(server, share) ||
+        move_primary(server, ratio)) {
+      sources.push_back(server);
+      queue.emplace(get_load_ratio(server), server);
+    }
+  }
+  return sources;
+}
+
+// Each server stays a backup somewhere, since only its primaries measure it.
+bool RoleMover::move_primary(ServerId server, double max_ratio) {
+  std::optional<std::pair<GroupId, size_t>> best;
+  for (const GroupId group : servers_[server].movable_groups) {
+    const std::vector<ServerId>& members = members_[group];
+    if (members.front() != server) continue;
+    for (size_t index = 1; index < members.size(); ++index) {
+      const ServerId backup = members[index];
+      const double ratio = get_load_ratio(backup, compute_primary_cost(members.size()));
+      if (ratio < max_ratio && servers_[backup].backup_count > 2 &&
+          contains_server(placement_.groups[group].members, backup) &&
+          absl::c_linear_search(placement_.targets[group], backup) &&
+          view_[backup].is_complete(placement_.groups[group])) {
+        best = {group, index};
+        max_ratio = ratio;
+      }
+    }
+  }
+  if (!best) return false;
+  hit_probe<"manager.primary_moved">();
+  std::vector<ServerId> members = members_[best->first];
+  std::swap(members.front(), members[best->second]);
+  set_members(best->first, std::move(members));
+  return true;
+}
+
+bool RoleMover::move_membership(ServerId server, double max_ratio) {
+  if (servers_[server].backup_count <= 1) return false;
+  std::vector<GroupId> groups = servers_[server].movable_groups;
+  std::erase_if(groups, [&](GroupId group) {
+    const std::vector<ServerId>& members = members_[group];
+    return !absl::c_linear_search(std::span(members).subspan(1), server) ||
+           std::ranges::any_of(members, [&](ServerId other) {
+             return other != server && !absl::c_linear_search(placement_.targets[group], other);
+           });
+  });
+  // First the groups that lose no complete member. The primary can then no longer hand over, so
+  // next those whose primary has the most headroom.
+  std::ranges::sort(groups, {}, [&](GroupId group) {
+    return std::tuple(view_[server].is_complete(placement_.groups[group]),
+                      get_load_ratio(members_[group].front()), group);
+  });
+  for (const GroupId group : groups) {
+    const std::optional<ServerId> substitute = find_substitute(group, server, max_ratio);
+    if (!substitute) continue;
+    hit_probe<"manager.membership_moved">();
+    std::vector<ServerId> members = members_[group];
+    std::ranges::replace(members, server, *substitute);
+    set_members(group, std::move(members));
+    assignments_[group].defers_backfill = true;
+    return true;
+  }
+  return false;
+}
+
+std::optional<ServerId> RoleMover::find_substitute(GroupId group, ServerId server,
+                                                   double max_ratio) const {
+  const uint64_t group_bytes = estimate_group_bytes(placement_.groups[group], view_);
+  std::optional<ServerId> best;
+  for (ServerId id = 0; id < view_.size(); ++id) {
+    const double ratio = get_load_ratio(id, 1);
+    const auto conflicts = [&](ServerId member) {
+      return member != server && (view_[member].failure_domain == view_[id].failure_domain ||
+                                  is_link_broken(view_, member, id));
+    };
+    if (ratio < max_ratio && servers_[id].can_substitute &&
+        view_[id].heartbeat.available_bytes >= group_bytes &&
+        std::ranges::none_of(members_[group], conflicts)) {
+      best = id;
+      max_ratio = ratio;
+    }
+  }
+  return best;
+}
+
+void RoleMover::set_members(GroupId group, std::vector<ServerId> members) {
+  add_load(members_[group], -1);
+  add_load(members, 1);
+  RoleAssignment& assignment = assignments_[group];
+  assignment.is_pending = true;
+  assignment.primary = members.front();
+  assignment.substitution = find_substitution(placement_.targets[group], members);
+  members_[group] = std::move(members);
+}
+
+}  // namespace ldfs

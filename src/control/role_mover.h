@@ -1,0 +1,62 @@
+// One round of the balancer: moves roles off the servers that have more than their capacity's
+// share.
+#pragma once
+
+#include "control/capacity_estimator.h"
+#include "control/role_assignment.h"
+
+namespace ldfs {
+
+// Both are indexed by GroupId.
+struct GroupPlacement {
+  std::span<const GroupEntry> groups;
+  std::span<const std::vector<ServerId>> targets;
+};
+
+// A backup's role costs 1, and a primary's kForwardingCost more for each backup.
+class RoleMover {
+ public:
+  // `estimates` is indexed by ServerId, and `assignments` by GroupId.
+  RoleMover(GroupPlacement placement, const ClusterView& view,
+            std::span<const CapacityEstimate> estimates, std::span<RoleAssignment> assignments);
+
+  // Updates the assignments, and returns the server that each moved role was taken from.
+  std::vector<ServerId> move_roles();
+
+ private:
+  struct ServerRoles {
+    double load = 0;
+    int backup_count = 0;
+    std::vector<GroupId> movable_groups;
+    bool can_substitute = false;
+  };
+
+  void add_group(const GroupEntry& group);
+  void add_load(std::span<const ServerId> members, int sign);
+  // Returns the ratio of load to capacity, after adding `extra_load`.
+  double get_load_ratio(ServerId server, double extra_load = 0) const;
+  double compute_mean_ratio(double CapacityEstimate::* rate) const;
+
+  // Each moves one role of `server` to another whose ratio stays below `max_ratio`, if it can.
+  bool move_primary(ServerId server, double max_ratio);
+  bool move_membership(ServerId server, double max_ratio);
+  std::optional<ServerId> find_substitute(GroupId group, ServerId server, double max_ratio) const;
+  void set_members(GroupId group, std::vector<ServerId> members);
+
+  GroupPlacement placement_;
+  const ClusterView& view_;
+  std::span<const CapacityEstimate> estimates_;
+  std::span<RoleAssignment> assignments_;
+  std::vector<ServerRoles> servers_;            // Indexed by ServerId.
+  std::vector<std::vector<ServerId>> members_;  // As assigned, of the movable groups.
+};
+
+// Returns how `members` differs from `target`, which has the same size.
+std::optional<RoleAssignment::Substitution> find_substitution(std::span<const ServerId> target,
+                                                              std::span<const ServerId> members);
+// What `server` stores of groups whose target it is not must leave room for its own groups. Returns
+// those bytes as a fraction of the limit.
+double compute_borrowed_fraction(GroupPlacement placement, const ClusterView& view,
+                                 ServerId server);
+
+}  // namespace ldfs

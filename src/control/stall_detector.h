@@ -1,0 +1,61 @@
+// Suspects servers and links that hold up requests, long before a server counts as down. Each
+// timeout depends only on the history of the server or link in question.
+#pragma once
+
+#include <map>
+
+#include "control/control_options.h"
+#include "control/load_meter.h"
+
+namespace ldfs {
+
+class StallDetector {
+ public:
+  StallDetector(const ControlOptions& options, uint32_t replicas, Duration failure_timeout)
+      : options_(options), replicas_(replicas), failure_timeout_(failure_timeout) {}
+
+  // Call it once in each heartbeat round that most servers have answered. Updates
+  // ServerView::is_stalled and ServerView::unreachable_partners, and returns the number of new
+  // suspicions. `samples` is indexed by ServerId.
+  size_t update_suspicions(ClusterView& view, std::span<const LoadSample> samples, TimePoint now);
+
+ private:
+  // Only a retry shows whether a link or a disk works again, so the duration doubles each time.
+  struct Exclusion {
+    Duration duration{};
+    TimePoint end_time = TimePoint::min();
+  };
+
+  struct History {
+    BootId boot_id = 0;
+    uint32_t missed_heartbeat_count = 0;  // In the last round.
+    // The most that it has missed in a row, lately, and then answered.
+    uint32_t usual_missed_count = 0;
+    TimePoint usual_missed_expiry;
+    bool is_suspected_for_silence = false;
+    Duration recent_delay{};  // A decaying maximum of LoadSample::delay.
+    // A stall counts only from here: before, the server was silent, or its groups were moving.
+    TimePoint stall_base_time;
+    Exclusion exclusion;
+    std::map<ServerId, Exclusion> link_exclusions;  // By partner.
+  };
+
+  // For each server, the other ends of its stalled links, and itself if its disk has stalled.
+  using StalledPartners = std::map<ServerId, std::vector<ServerId>>;
+
+  void refresh_history(ServerView& server, History& history, const LoadSample& sample);
+  bool is_silent(const ClusterView& view, ServerId id, const LoadSample& sample) const;
+  bool is_link_stalled(const ClusterView& view, ServerId primary, const PeerReport& peer) const;
+  StalledPartners find_stalled_links(const ClusterView& view) const;
+  void exclude_server_or_links(ClusterView& view, ServerId id, std::span<const ServerId> partners);
+  void start_exclusion(Exclusion& exclusion) const;
+  bool can_suspect_another(const ClusterView& view) const;
+
+  const ControlOptions& options_;
+  uint32_t replicas_;
+  Duration failure_timeout_;
+  TimePoint now_;
+  std::vector<History> histories_;  // Indexed by ServerId.
+};
+
+}  // namespace ldfs

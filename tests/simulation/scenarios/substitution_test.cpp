@@ -1,0 +1,71 @@
+// What the substitutes of a slow server mean for space, removals, restarts and restores.
+
+#include "simulation/scenarios/load_scenario.h"
+
+namespace ldfs {
+namespace {
+
+class SubstitutionTest : public LoadScenario {
+ protected:
+  static constexpr uint64_t kFullSpeed = 4 * kMiB;
+
+  // Server 3 has a quarter of the others' speed.
+  void start_load_with_slow_server(uint32_t server_count, uint64_t capacity_bytes = kGiB) {
+    options_.server_count = server_count;
+    options_.server.store.snapshot_interval = 1000s;
+    options_.server.store.capacity_bytes = capacity_bytes;
+    options_.server.store.segment_bytes = 128 * kKiB;
+    options_.server.store.memory_budget_bytes = 256 * kMiB;
+    start_load(128, 0s, kFullSpeed);
+    get_server(3).get_disk().get_options().bytes_per_second = kFullSpeed / 4;
+  }
+
+  uint64_t sum_metric(uint64_t ServerMetrics::* field) {
+    uint64_t sum = 0;
+    for (const ServerNode& server : cluster_->get_servers()) {
+      if (server.is_running()) sum += server.get_metrics().*field;
+    }
+    return sum;
+  }
+};
+
+TEST_F(SubstitutionTest, CheckpointThatFitsGetsNoEnospcBesideASlowServer) {
+  options_.topology.shard_count = 1;  // Each has a reserve, which is large for such small disks.
+  start_load_with_slow_server(5, 32 * kMiB);
+  const uint64_t checkpoint_bytes =
+      (sum_metric(&ServerMetrics::written_bytes) + get_status().writable_bytes) * 82 / 100;
+  while (sum_metric(&ServerMetrics::written_bytes) < checkpoint_bytes) {
+    ASSERT_EQ(sum_metric(&ServerMetrics::no_space_count), 0);
+    run_for(20ms);
+  }
+  finish_load();
+  EXPECT_GT(get_probe_count("manager.membership_moved"), 0);
+  require_ok(cluster_->wait_until_healthy());
+}
+
+TEST_F(SubstitutionTest, HostThatAPowerCutDestroyedCanBeRemoved) {
+  start_load_with_slow_server(5);
+  run_for(3s);
+  // The primary of a group with a substitute has its only complete copy.
+  const ClusterMap map = cluster_->load_map();
+  const auto group = std::ranges::find_if(map.get_groups(), &GroupEntry::is_backfill_deferred);
+  ASSERT_NE(group, map.get_groups().end());
+  ServerNode& lost_server = cluster_->find_server(map.get_servers()[group->members[0].server].name);
+  for (ServerNode& server : cluster_->get_servers()) server.lose_power();
+  run_for(3s);
+  for (ServerNode& server : cluster_->get_servers()) {
+    if (&server != &lost_server) server.start();
+  }
+  require_ok(cluster_->wait_for_status([](const ClusterStatus& status) {
+    return std::ranges::count(status.servers, ServerState::kDown, &ServerStatus::state) == 1;
+  }));
+  run_for(3s);
+  ASSERT_GT(get_status().groups.unavailable, 0);
+  ASSERT_EQ(set_mode(lost_server, ServerMode::kRemoved), 0);
+  finish_load();
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_TRUE(are_replicas_equal());
+}
+
+}  // namespace
+}  // namespace ldfs

@@ -1,0 +1,224 @@
+#include "unit/control/queueing_model.h"
+
+#include <absl/algorithm/container.h>
+
+#include "manager/target_table.h"
+#include "unit/manager/view_builder.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kRoundInterval = 100ms;
+constexpr Duration kRoundTrip = 1600us;
+constexpr Duration kEpochChangeTime = 60ms;
+constexpr uint64_t kRecordSize = 47'008;
+
+}  // namespace
+
+QueueingModel::QueueingModel(QueueingModelOptions options)
+    : options_(std::move(options)),
+      random_(options_.seed),
+      view_(make_view(options_.speeds.size())) {
+  TargetParameters parameters{.replicas = 2, .groups_per_server = 16};
+  for (ServerId id = 0; id < view_.size(); ++id) {
+    parameters.servers.push_back({id, view_[id].failure_domain});
+    servers_.push_back({.speed = options_.speeds[id]});
+  }
+  targets_ = balance_targets({}, parameters).groups;
+  for (const std::vector<ServerId>& target : targets_) {
+    entries_.push_back(make_group(target));
+    entries_.back().id = groups_.size();
+    groups_.push_back({.complete_servers = target});
+  }
+  change_leader();
+}
+
+void QueueingModel::change_leader() {
+  balancer_.emplace(control_options_, meter_, estimator_, view_);
+  balancer_->adopt_placement(get_placement(), now_);
+}
+
+void QueueingModel::set_speed(ServerId server, double speed) {
+  servers_[server].speed = options_.speeds[server] = speed;
+}
+
+double QueueingModel::run_load(Duration duration) {
+  has_load_ = true;
+  for (; active_writer_count_ < options_.writer_count; ++active_writer_count_) start_record(now_);
+  const uint64_t initial_count = record_count_;
+  ideal_record_count_ = 0;
+  run_until(now_ + duration);
+  return static_cast<double>(record_count_ - initial_count) / ideal_record_count_;
+}
+
+void QueueingModel::run_idle(Duration duration) {
+  has_load_ = false;
+  run_until(now_ + duration);
+}
+
+double QueueingModel::get_substituted_fraction() const {
+  return static_cast<double>(substituted_count_) / static_cast<double>(record_count_);
+}
+
+size_t QueueingModel::count_memberships(ServerId server) const {
+  return std::ranges::count_if(
+      entries_, [&](const GroupEntry& entry) { return contains_server(entry.members, server); });
+}
+
+double QueueingModel::compute_ideal_rate() const {
+  double total_speed = 0;
+  for (const Server& server : servers_) total_speed += server.speed;
+  return total_speed / (2 + options_.forwarding_cost);
+}
+
+void QueueingModel::run_until(TimePoint end_time) {
+  while (now_ < end_time) {
+    const TimePoint round_time = now_ + kRoundInterval;
+    while (!events_.empty() && events_.top().time < round_time) {
+      const Event event = events_.top();
+      events_.pop();
+      now_ = event.time;
+      handle_event(event);
+    }
+    now_ = round_time;
+    ideal_record_count_ += compute_ideal_rate() * convert_to_seconds(kRoundInterval);
+    run_round();
+  }
+}
+
+void QueueingModel::handle_event(Event event) {
+  switch (event.step) {
+    case Step::kSubmit:
+      submit_record(event.group);
+      break;
+    case Step::kOrder:
+      event.order_time = now_;
+      queue_work(event, Step::kSend, event.primary, options_.forwarding_cost);
+      break;
+    case Step::kSend:
+      queue_work(event, Step::kAcknowledge, event.backup, 1);
+      break;
+    case Step::kAcknowledge: {
+      std::vector<PeerReport>& peers = view_[event.primary].heartbeat.peers;
+      auto peer = std::ranges::find(peers, event.backup, &PeerReport::server);
+      if (peer == peers.end()) peer = peers.insert(peer, {.server = event.backup});
+      ++peer->record_count;
+      peer->byte_count += kRecordSize;
+      peer->total_latency += now_ - event.order_time + kRoundTrip;
+      ++record_count_;
+      if (!absl::c_linear_search(targets_[event.group], event.backup)) ++substituted_count_;
+      --servers_[event.primary].admitted_count;
+      admit_records(event.primary);
+      start_record(now_ + 2 * kRoundTrip);
+      break;
+    }
+    case Step::kFinishEpochChange:
+      finish_epoch_change(event.group);
+      break;
+  }
+}
+
+void QueueingModel::start_record(TimePoint time) {
+  if (!has_load_) {
+    --active_writer_count_;
+    return;
+  }
+  events_.push({time, Step::kSubmit, static_cast<GroupId>(random_.draw_below(groups_.size()))});
+}
+
+void QueueingModel::submit_record(GroupId group) {
+  if (!groups_[group].next_members.empty()) {
+    ++groups_[group].blocked_record_count;
+    return;
+  }
+  const ServerId primary = entries_[group].members[0].server;
+  servers_[primary].waiting_records.push_back(group);
+  admit_records(primary);
+}
+
+void QueueingModel::admit_records(ServerId primary) {
+  Server& server = servers_[primary];
+  const double limit = server.speed * convert_to_seconds(options_.admission_time);
+  while (!server.waiting_records.empty() && server.admitted_count < limit) {
+    const GroupId group = server.waiting_records.front();
+    server.waiting_records.pop_front();
+    ++server.admitted_count;
+    queue_work({.group = group, .primary = primary, .backup = entries_[group].members[1].server},
+               Step::kOrder, primary, 1);
+  }
+}
+
+void QueueingModel::queue_work(Event event, Step next_step, ServerId server, double cost) {
+  TimePoint& busy_until = servers_[server].busy_until;
+  const bool is_free = cost == 0;
+  if (!is_free) {
+    busy_until = std::max(busy_until, now_) + convert_to_duration(cost / servers_[server].speed);
+  }
+  event.time = is_free ? now_ : busy_until;
+  event.step = next_step;
+  events_.push(event);
+}
+
+void QueueingModel::run_round() {
+  for (ServerId id = 0; id < servers_.size(); ++id) {
+    view_[id].heartbeat_time = now_;
+    view_[id].heartbeat.backlog_byte_microseconds +=
+        servers_[id].waiting_records.size() * kRecordSize * (kRoundInterval / 1us);
+    if (now_.time_since_epoch() % 1s != 0s) continue;
+    const double step = (static_cast<double>(random_.draw_below(2001)) / 1000) - 1;
+    const double initial_speed = options_.speeds[id];
+    servers_[id].speed = std::clamp(servers_[id].speed + (step * options_.drift * initial_speed),
+                                    initial_speed * 0.75, initial_speed * 1.25);
+  }
+  report_groups();
+  meter_.add_reports(view_);
+  estimator_.add_samples(meter_.get_samples(), now_);
+  balancer_->update_assignments(get_placement(), now_);
+  for (GroupEntry& entry : entries_) {
+    Group& group = groups_[entry.id];
+    const RoleAssignment& assignment = balancer_->get_assignment(get_placement(), entry.id);
+    std::vector<ServerId> members = targets_[entry.id];
+    if (const auto& substitution = assignment.substitution) {
+      std::ranges::replace(members, substitution->relieved_server, substitution->substitute);
+    }
+    if (!assignment.defers_backfill) group.complete_servers = list_servers(entry.members);
+    entry.is_backfill_deferred = assignment.defers_backfill;
+    if (assignment.primary == members[1] ||
+        !absl::c_linear_search(group.complete_servers, members[0])) {
+      std::swap(members[0], members[1]);
+    }
+    if (members == list_servers(entry.members)) {
+      balancer_->mark_applied(entry.id);
+      continue;
+    }
+    group.next_members = members;
+    group.blocked_record_count +=
+        std::erase(servers_[entry.members[0].server].waiting_records, entry.id);
+    events_.push({now_ + kEpochChangeTime, Step::kFinishEpochChange, entry.id});
+  }
+}
+
+void QueueingModel::report_groups() {
+  for (ServerView& server : view_) server.heartbeat.groups.clear();
+  for (const GroupEntry& entry : entries_) {
+    for (const Member& member : entry.members) {
+      view_[member.server].heartbeat.groups.push_back(
+          {.group = entry.id,
+           .epoch = entry.epoch,
+           .is_complete =
+               absl::c_linear_search(groups_[entry.id].complete_servers, member.server)});
+    }
+  }
+}
+
+void QueueingModel::finish_epoch_change(GroupId id) {
+  Group& group = groups_[id];
+  const std::vector<ServerId> members = std::exchange(group.next_members, {});
+  entries_[id].members = {make_member(members[0]), make_member(members[1])};
+  std::erase_if(group.complete_servers,
+                [&](ServerId server) { return !absl::c_linear_search(members, server); });
+  ++epoch_change_count_;
+  for (; group.blocked_record_count > 0; --group.blocked_record_count) submit_record(id);
+}
+
+}  // namespace ldfs

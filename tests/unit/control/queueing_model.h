@@ -1,0 +1,102 @@
+// A closed queueing network of writers and servers under the production meter, estimator and
+// balancer. Unlike the simulator, it is fast enough for hundreds of servers at realistic rates.
+#pragma once
+
+#include <deque>
+#include <queue>
+
+#include "control/role_balancer.h"
+#include "simulator/seeded_random.h"
+
+namespace ldfs {
+
+struct QueueingModelOptions {
+  uint64_t seed = 1;
+  // In records a second that each server can receive.
+  std::vector<double> speeds;
+  double forwarding_cost = 0.5;  // The real one, which the balancer does not know.
+  uint32_t writer_count = 0;     // Each has one record in flight.
+  // In each second, each speed changes by up to this fraction of its initial value.
+  double drift = 0;
+  // A primary admits at most this much of its own work; the other records wait in the clients.
+  Duration admission_time = 50ms;
+};
+
+class QueueingModel {
+ public:
+  explicit QueueingModel(QueueingModelOptions options);
+
+  // Returns the rate of records, as a fraction of the ideal for the servers' speeds.
+  double run_load(Duration duration);
+  // Ends the load, and lets the servers copy what they have missed.
+  void run_idle(Duration duration);
+  void set_speed(ServerId server, double speed);
+  void change_leader();
+
+  uint64_t get_epoch_change_count() const { return epoch_change_count_; }
+  // The fraction of the records that went to a substitute, and so will be copied.
+  double get_substituted_fraction() const;
+  size_t count_memberships(ServerId server) const;
+
+ private:
+  enum class Step : uint8_t { kSubmit, kOrder, kSend, kAcknowledge, kFinishEpochChange };
+
+  struct Event {
+    TimePoint time;
+    Step step = Step::kSubmit;
+    GroupId group = 0;
+    ServerId primary = 0;
+    ServerId backup = 0;
+    TimePoint order_time;
+
+    bool operator<(const Event& other) const { return time > other.time; }
+  };
+
+  struct Server {
+    double speed = 0;
+    TimePoint busy_until;
+    uint32_t admitted_count = 0;
+    std::deque<GroupId> waiting_records;
+  };
+
+  struct Group {
+    std::vector<ServerId> next_members;  // Of the epoch change in progress.
+    uint32_t blocked_record_count = 0;
+    std::vector<ServerId> complete_servers;
+  };
+
+  GroupPlacement get_placement() const { return {entries_, targets_}; }
+  void run_until(TimePoint end_time);
+  void handle_event(Event event);
+  void start_record(TimePoint time);
+  void submit_record(GroupId group);
+  void admit_records(ServerId primary);
+  // Queues `event` at `server`, for the time that `cost` records take.
+  void queue_work(Event event, Step next_step, ServerId server, double cost);
+  void run_round();
+  void report_groups();
+  void finish_epoch_change(GroupId id);
+  double compute_ideal_rate() const;
+
+  QueueingModelOptions options_;
+  SeededRandom random_;
+  ControlOptions control_options_;
+  ClusterView view_;
+  LoadMeter meter_{2};
+  CapacityEstimator estimator_{control_options_};
+  std::optional<RoleBalancer> balancer_;
+  std::vector<std::vector<ServerId>> targets_;
+  std::vector<GroupEntry> entries_;
+  std::vector<Group> groups_;
+  std::vector<Server> servers_;
+  std::priority_queue<Event> events_;
+  TimePoint now_;
+  bool has_load_ = false;
+  uint32_t active_writer_count_ = 0;
+  uint64_t record_count_ = 0;
+  uint64_t substituted_count_ = 0;
+  double ideal_record_count_ = 0;
+  uint64_t epoch_change_count_ = 0;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,141 @@
+#include "control/stall_detector.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "unit/manager/view_builder.h"
+
+namespace ldfs {
+namespace {
+
+struct StallDetectorTest : testing::Test {
+  static constexpr Duration kRound = 100ms;
+
+  StallDetectorTest() {
+    view.back().heartbeat.waiting_client_count = 1;
+    for (ServerView& server : view) server.heartbeat.groups.resize(32);
+    run_for(kRound);
+  }
+
+  // Every server but the silent ones answers each round. A peer with neither count stalls. Returns
+  // the number of new suspicions.
+  size_t run_for(Duration duration) {
+    size_t count = 0;
+    for (const TimePoint end = now + duration; now < end;) {
+      now += kRound;
+      for (ServerId id = 0; id < view.size(); ++id) {
+        if (silent_servers.contains(id)) {
+          ++view[id].missed_heartbeat_count;
+          continue;
+        }
+        view[id].missed_heartbeat_count = 0;
+        view[id].heartbeat_time = now;
+        for (PeerReport& peer : view[id].heartbeat.peers) advance_report(peer);
+      }
+      meter.add_reports(view);
+      count += detector.update_suspicions(view, meter.get_samples(), now);
+    }
+    return count;
+  }
+
+  void advance_report(PeerReport& peer) const {
+    if (peer.record_count != 0) {
+      ++peer.record_count;
+      peer.total_latency += record_latency;
+    } else if (peer.confirmation_count != 0) {
+      ++peer.confirmation_count;
+    } else {
+      peer.stall_time += kRound;
+    }
+  }
+
+  size_t pause_server(ServerId server, Duration duration) {
+    silent_servers = {server};
+    const size_t count = run_for(duration);
+    silent_servers.clear();
+    run_for(kRound);
+    EXPECT_FALSE(view[server].is_stalled);
+    return count;
+  }
+
+  ControlOptions options;
+  ClusterView view = make_view(256);
+  std::set<ServerId> silent_servers;
+  Duration record_latency = 1ms;
+  TimePoint now;
+  LoadMeter meter{2};
+  StallDetector detector{options, 2, 1s};
+};
+
+TEST_F(StallDetectorTest, SilentServerIsSuspectedOnlyIfARequestWaits) {
+  view.back().heartbeat.waiting_client_count = 0;
+  silent_servers = {3};
+  EXPECT_EQ(run_for(500ms), 0);
+  view[0].heartbeat.peers = {{.server = 3}};
+  EXPECT_EQ(run_for(kRound), 1);
+  EXPECT_TRUE(view[3].is_stalled);
+}
+
+TEST_F(StallDetectorTest, SilentServerThatAnswersOtherServersIsNotSuspected) {
+  view[0].heartbeat.peers = {{.server = 3, .record_count = 1},
+                             {.server = 4, .confirmation_count = 1}};
+  silent_servers = {3, 4};
+  EXPECT_EQ(run_for(900ms), 0);
+}
+
+TEST_F(StallDetectorTest, SilentServerWithOverlappingWritersIsNotSuspected) {
+  view[3].heartbeat.groups[0].has_recent_conflict = true;
+  view[0].heartbeat.peers = {{.server = 3}};
+  EXPECT_EQ(pause_server(3, 900ms), 0);
+}
+
+TEST_F(StallDetectorTest, PauseRaisesOnlyThatServersTimeoutAndOnlyForAWhile) {
+  EXPECT_EQ(pause_server(1, 300ms), 1);
+  EXPECT_EQ(pause_server(1, 600ms), 0);
+  EXPECT_EQ(pause_server(2, kRound), 1);
+  run_for(options.history_time);
+  EXPECT_EQ(pause_server(1, kRound), 1);
+}
+
+TEST_F(StallDetectorTest, StalledLinkIsExcludedForTwiceAsLongEachTime) {
+  for (const Duration duration : {2s, 4s, 8s}) {
+    view[0].heartbeat.peers = {{.server = 3}};
+    EXPECT_EQ(run_for(300ms), 0);
+    EXPECT_EQ(run_for(kRound), 1);
+    view[0].heartbeat.peers.clear();
+    run_for(duration - kRound);
+    EXPECT_EQ(view[3].unreachable_partners, std::vector<ServerId>{0});
+    EXPECT_FALSE(view[3].is_stalled);
+    run_for(kRound);
+    EXPECT_FALSE(is_link_broken(view, 0, 3));
+  }
+}
+
+TEST_F(StallDetectorTest, LinkToASlowServerHasALongerTimeout) {
+  record_latency = 500ms;
+  view[1].heartbeat.peers = {{.server = 3, .record_count = 1}};
+  view[0].heartbeat.peers = {{.server = 3}};
+  EXPECT_EQ(run_for(1900ms), 0);
+  EXPECT_EQ(run_for(kRound), 1);
+}
+
+TEST_F(StallDetectorTest, ServerWithManyStalledLinksOrAStalledDiskIsEvicted) {
+  for (ServerId partner = 10; partner < 20; ++partner) {
+    view[3].heartbeat.peers.push_back({.server = partner});
+    view[partner + 10].heartbeat.peers = {{.server = 4}};
+  }
+  view[5].heartbeat.peers = {{.server = 5}};
+  EXPECT_EQ(run_for(500ms), 3);
+  for (const ServerId server : {3, 4, 5}) EXPECT_TRUE(view[server].is_stalled);
+}
+
+TEST_F(StallDetectorTest, StalledLinksOfOverAQuarterOfTheServersCauseNoSuspicion) {
+  for (ServerId server = 0; server < 65; ++server) {
+    view[server].heartbeat.peers = {{.server = 100 + server}};
+  }
+  EXPECT_EQ(run_for(2s), 0);
+}
+
+}  // namespace
+}  // namespace ldfs
