@@ -40,17 +40,23 @@ class Configuration:
         round reads each record before overwriting it, so that no lost write goes unseen.
         """
         hosts = [
-            ("mixed", "300ms"),
-            ("mixed", "20s"),
-            ("checkpoint", "700ms"),
+            ("mixed", "300ms", 0),
+            ("mixed", "20s", 0),
+            ("checkpoint", "700ms", 0),
             *(
-                (self.contended_workload, timeout)
+                (self.contended_workload, timeout, 0)
                 for timeout in ("100ms", "300ms", "1500ms", "20s")
             ),
+            ("checkpoint", "1500ms", 178),
         ]
         return [
-            [f"--workload={name}", f"--timeout={timeout}", "--first-round=2"]
-            for name, timeout in hosts
+            [
+                f"--workload={name}",
+                f"--timeout={timeout}",
+                f"--list-length={list_length}",
+                "--first-round=2",
+            ]
+            for name, timeout, list_length in hosts
         ]
 
 

@@ -63,6 +63,7 @@ class FaultInjector:
             self.split_network: 3,
             self.hold_traffic: 14,
             self.lose_replies: 5,
+            self.cut_batches: 8,
             self.wipe_disk: 6,
             self.roll_back_disk: 12,
             self.corrupt_disk: 4,
@@ -219,6 +220,19 @@ class FaultInjector:
         for action, seconds in 10 * [("hold", 0.05), ("discard", 0.2)]:
             for server, peer in links:
                 self.cluster.send_proxy_command(server, action, "replies", peer)
+            time.sleep(seconds)
+
+    def cut_batches(self) -> None:
+        """Close connections of clients and primaries at arbitrary bytes of their batches."""
+        if not self.cluster.configuration.has_proxies:
+            raise NoTargetError
+        direction = self._random.choice(["requests", "requests", "replies"])
+        peers = self._draw_subset(self.cluster.client_hosts + self.cluster.servers)
+        links = list(itertools.product(self.cluster.servers, peers))
+        LOGGER.info("cut the %s of %s", direction, peers)
+        for action, seconds in (("cut", self._random.uniform(0.5, 2)), ("end-cut", 0)):
+            for server, peer in links:
+                self.cluster.send_proxy_command(server, action, direction, peer)
             time.sleep(seconds)
 
     def wipe_disk(self) -> None:

@@ -1,15 +1,22 @@
 """A TCP proxy that holds bytes and releases them later, even after their sender has gone.
 
 Usage: proxy.py ADDRESS LISTEN_PORT TARGET_PORT. Each line of standard input is a command,
-"hold|release|discard requests|replies PEER_ADDRESS". A release delays a connection's close, so that
-the bytes seem to come from a live peer. A discard closes the connections instead of delivering.
+"ACTION requests|replies PEER_ADDRESS".
+
+  hold     keeps the bytes
+  release  delivers them, and delays a connection's close, so that the peer seems alive
+  discard  closes the connections instead of delivering
+  cut      closes connections at random byte positions of what they carry, until end-cut
 """
 
 import asyncio
+import random
 import sys
 from typing import Any
 
 CLOSE_DELAY_SECONDS = 0.3
+# For each read from a socket. Large reads hold batches, so they are cut more often.
+CUT_PROBABILITY, LARGE_CUT_PROBABILITY, LARGE_READ_SIZE = 0.02, 0.3, 50_000
 Flow = tuple[str, str]  # The direction and the peer's address.
 
 
@@ -18,13 +25,12 @@ class Proxy:
         self.address = address
         self.target_port = target_port
         self.held_flows: set[Flow] = set()
+        self.cut_flows: set[Flow] = set()
         self.endpoints: set[Endpoint] = set()
 
     def apply_command(self, action: str, direction: str, peer_address: str) -> None:
-        if action == "hold":
-            self.held_flows.add((direction, peer_address))
-        else:
-            self.held_flows.discard((direction, peer_address))
+        flows = self.cut_flows if action in ("cut", "end-cut") else self.held_flows
+        (flows.add if action in ("hold", "cut") else flows.discard)((direction, peer_address))
         for endpoint in list(self.endpoints):
             if action == "discard" and endpoint.flow == (direction, peer_address):
                 endpoint.chunks.clear()
@@ -66,6 +72,10 @@ class Endpoint(asyncio.Protocol):
             self.transport.abort()
 
     def data_received(self, data: bytes) -> None:
+        probability = LARGE_CUT_PROBABILITY if len(data) > LARGE_READ_SIZE else CUT_PROBABILITY
+        if self.flow in self.proxy.cut_flows and random.random() < probability:
+            data = data[: random.randrange(len(data))]
+            self.transport.abort()
         self.chunks.append(data)
         self.forward_bytes()
 
