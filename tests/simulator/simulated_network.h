@@ -58,11 +58,14 @@ class NetworkFlow {
   // Unique among the flows of a simulation.
   uint64_t get_id() const;
   size_t get_undelivered_size() const;
+  // The stream offset after the last byte that was written.
+  uint64_t get_sent_offset() const;
 
   // Stops the delivery of bytes and of the source's reset. Held bytes outlive the source.
   void hold() const;
-  // Delivers the bytes held so far. Later bytes and the reset stay held.
-  void release_bytes() const;
+  // Delivers the bytes held so far, up to the stream offset `end_offset`. Later bytes and the reset
+  // stay held.
+  void release_bytes(uint64_t end_offset = UINT64_MAX) const;
   // Ends the hold.
   void release() const;
   // The destination sees a reset now, and loses the undelivered bytes.

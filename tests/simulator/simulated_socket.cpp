@@ -271,10 +271,12 @@ size_t NetworkFlow::get_undelivered_size() const {
   return receiver_->get_sent_offset() - receiver_->delivered_offset_;
 }
 
+uint64_t NetworkFlow::get_sent_offset() const { return receiver_->get_sent_offset(); }
+
 void NetworkFlow::hold() const { receiver_->is_held_ = true; }
 
-void NetworkFlow::release_bytes() const {
-  receiver_->arrived_offset_ = receiver_->get_sent_offset();
+void NetworkFlow::release_bytes(uint64_t end_offset) const {
+  receiver_->arrived_offset_ = std::min(end_offset, get_sent_offset());
   receiver_->deliver_bytes();
   receiver_->schedule_handlers();
 }

@@ -83,24 +83,25 @@ Task<Status> ClientNode::replace_file(std::string source, std::string target, In
 }
 
 Task<Status> ClientNode::write_range(ClientFile file, ByteRange range, uint64_t tag,
-                                     Duration timeout) {
+                                     Duration timeout, bool is_bulk) {
   std::string buffer = make_content(tag, range);
   const Status status = co_await run_recorded(
       file.get_layout().inode,
       add_description(file, {.kind = kWrite, .range = range, .tag = tag, .timeout = timeout}),
-      client_->write(file.handle, buffer, range.begin, {timeout}));
+      client_->write(file.handle, buffer, range.begin, {.timeout = timeout, .is_bulk = is_bulk}));
   // In another translation unit, so that the compiler cannot remove it as a dead store.
   check::fill_content(kUnusedTag, range.begin, buffer);
   co_return status;
 }
 
 Task<StatusOr<std::string>> ClientNode::read_range(ClientFile file, ByteRange range,
-                                                   Duration timeout) {
+                                                   Duration timeout, bool is_bulk) {
   RecordedCall call =
       record_call(file.get_layout().inode,
                   add_description(file, {.kind = kRead, .range = range, .timeout = timeout}));
   std::string buffer(range.size(), kInvalidByte);
-  const StatusOr<size_t> size = co_await client_->read(file.handle, buffer, range.begin, {timeout});
+  const StatusOr<size_t> size = co_await client_->read(file.handle, buffer, range.begin,
+                                                       {.timeout = timeout, .is_bulk = is_bulk});
   buffer.resize(size.value_or(0));
   if (recorder_.is_log(file.get_layout().inode) && range.begin == 0) {
     call.get_operation().kind = kReadLog;

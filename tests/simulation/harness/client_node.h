@@ -60,8 +60,10 @@ class ClientNode final : public Node {
                             Duration timeout);
 
   // On return it overwrites its buffer with bytes that no write stores.
-  Task<Status> write_range(ClientFile file, ByteRange range, uint64_t tag, Duration timeout);
-  Task<StatusOr<std::string>> read_range(ClientFile file, ByteRange range, Duration timeout);
+  Task<Status> write_range(ClientFile file, ByteRange range, uint64_t tag, Duration timeout,
+                           bool is_bulk = false);
+  Task<StatusOr<std::string>> read_range(ClientFile file, ByteRange range, Duration timeout,
+                                         bool is_bulk = false);
   Task<Status> truncate_file(ClientFile file, uint64_t size, Duration timeout);
   Task<StatusOr<uint64_t>> get_size(ClientFile file, Duration timeout);
   // From then on, reads of the file from offset 0 are recorded as reads of a log.

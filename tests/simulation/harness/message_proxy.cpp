@@ -66,6 +66,8 @@ HeldMessages& MessageProxy::hold_messages(MessageFilter filter, size_t max_count
 }
 
 void MessageProxy::handle_bytes(const NetworkFlow& flow, std::span<char> bytes) {
+  const size_t byte_count = bytes.size();
+  size_t frame_count = 0;
   auto partial_frame = partial_frames_.extract(flow.get_id());
   if (partial_frame) bytes = partial_frame.mapped().append(bytes.data(), bytes.size());
   while (bytes.size() >= sizeof(FrameHeader)) {
@@ -73,8 +75,10 @@ void MessageProxy::handle_bytes(const NetworkFlow& flow, std::span<char> bytes) 
     if (frame_size > bytes.size()) break;
     handle_frame(flow, bytes.first(frame_size));
     bytes = bytes.subspan(frame_size);
+    ++frame_count;
   }
   if (!bytes.empty()) partial_frames_[flow.get_id()].assign(bytes.data(), bytes.size());
+  if (write_observer_) write_observer_(flow, byte_count, frame_count + (bytes.empty() ? 0 : 1));
 }
 
 void MessageProxy::handle_frame(const NetworkFlow& flow, std::span<char> frame) {

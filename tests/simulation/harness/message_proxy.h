@@ -52,6 +52,9 @@ class MessageProxy {
  public:
   // Runs inside the sender's write() of the message's last byte.
   using Observer = std::function<void(ObservedMessage&)>;
+  // Runs inside a write() of `byte_count` bytes, which hold parts of `frame_count` messages.
+  using WriteObserver =
+      std::function<void(const NetworkFlow&, size_t byte_count, size_t frame_count)>;
 
   explicit MessageProxy(SimulatedNetwork& network);
   MessageProxy(const MessageProxy&) = delete;
@@ -59,6 +62,7 @@ class MessageProxy {
   ~MessageProxy();
 
   void add_observer(MessageFilter filter, Observer observer);
+  void set_write_observer(WriteObserver observer) { write_observer_ = std::move(observer); }
   // Holds the next `max_count` matching messages, or fewer if they are released earlier.
   HeldMessages& hold_messages(MessageFilter filter, size_t max_count = 1);
 
@@ -68,6 +72,7 @@ class MessageProxy {
 
   SimulatedNetwork& network_;
   std::list<std::pair<MessageFilter, Observer>> observers_;
+  WriteObserver write_observer_;
   std::list<HeldMessages> holds_;
   absl::flat_hash_map<uint64_t, std::string> partial_frames_;  // By flow id.
   // By the id of the reply's flow and the request id.
