@@ -10,6 +10,7 @@ from pathlib import Path
 
 from suites import (
     applications,
+    disk,
     failover,
     leases,
     lists,
@@ -25,6 +26,7 @@ from suites.measurement import Figures
 
 SUITES: dict[str, Callable[[Path], Figures]] = {
     "checkpoint": throughput.measure_checkpoint,
+    "disk-costs": disk.measure_disk_costs,
     "patterns": throughput.measure_patterns,
     "overwrite": throughput.measure_overwrite,
     "routes": throughput.measure_routes,
