@@ -17,10 +17,10 @@ constexpr int kMaxProbeAttempts = 5;
 constexpr Duration kProbeTickInterval = 1s;
 constexpr uint32_t kStallTickCount = 15;
 
-const Status& get_status(const Status& status) { return status; }
+Status get_status(const Status& status) { return status; }
 
 template <typename T>
-const Status& get_status(const StatusOr<T>& result) {
+Status get_status(const StatusOr<T>& result) {
   return result.status();
 }
 
