@@ -11,6 +11,9 @@ namespace {
 // and so on that count, up to a fixed period.
 constexpr uint32_t kFirstProbeCheckCount = 4;
 constexpr uint32_t kMaxChecksPerProbe = 16;
+// Single packets pass a congested link's queue. A request of several waits in it like the data of
+// the present connection, which therefore answers first if it is only slow.
+constexpr size_t kProbePaddingSize = 4 * kKiB;
 
 }  // namespace
 
@@ -25,7 +28,7 @@ void ConnectionProber::handle_failed_check() {
 void ConnectionProber::start_probe(std::shared_ptr<Connection>& probe, Path path) {
   probe = handlers_.open_connection(path);
   if (!probe) return;
-  probe->start_call(GetFencesRequest{},
+  probe->start_call(GetFencesRequest{std::string(kProbePaddingSize, '\0')},
                     [this, &probe, path](const StatusOr<GetFencesReply>& reply) {
                       // The handler destroys this object.
                       if (reply.ok())

@@ -37,6 +37,8 @@ struct GetFencesReply {
 struct GetFencesRequest {
   static constexpr MessageType kType = MessageType::kGetFences;
   using Reply = GetFencesReply;
+
+  std::string padding;  // Ignored.
 };
 
 // Servers answer once their map is newer than `known_revision`, or after `max_wait`. Managers
