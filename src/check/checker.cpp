@@ -10,6 +10,7 @@
 #include "check/log_check.h"
 #include "check/order_check.h"
 #include "check/result_check.h"
+#include "check/retry_check.h"
 #include "check/size_check.h"
 #include "common/status.h"
 
@@ -22,23 +23,26 @@ struct StripeResult {
   std::optional<Violation> order_violation;
 };
 
-StripeResult check_stripe(const StripeHistory& stripe) {
+StripeResult check_stripe(const History& history, const StripeHistory& stripe,
+                          const CheckOptions& options) {
   auto [attributions, mismatch] = attribute_observations(stripe);
   if (mismatch) return {.mismatch = std::move(mismatch)};
-  return {.order_violation = check_order(stripe, attributions)};
+  if (auto violation = check_order(stripe, attributions)) return {.order_violation = violation};
+  return {.order_violation = check_retries(history, stripe, attributions, options)};
 }
 
-std::vector<StripeResult> check_stripes(const std::vector<StripeHistory>& stripes,
-                                        unsigned thread_count) {
+std::vector<StripeResult> check_stripes(const History& history,
+                                        const std::vector<StripeHistory>& stripes,
+                                        const CheckOptions& options) {
   std::vector<StripeResult> results(stripes.size());
   std::atomic<size_t> next_index = 0;
   const auto run_worker = [&] {
     for (size_t index = next_index++; index < stripes.size(); index = next_index++) {
-      results[index] = check_stripe(stripes[index]);
+      results[index] = check_stripe(history, stripes[index], options);
     }
   };
   std::vector<std::thread> threads;
-  while (threads.size() + 1 < thread_count) threads.emplace_back(run_worker);
+  while (threads.size() + 1 < options.thread_count) threads.emplace_back(run_worker);
   run_worker();
   for (std::thread& thread : threads) thread.join();
   return results;
@@ -66,7 +70,7 @@ std::vector<Violation> check_history(const History& history, const CheckOptions&
     std::ranges::move(split_into_stripes(operations, piece_end_calls, stripe_size),
                       std::back_inserter(stripes));
   }
-  for (const auto& [mismatch, order_violation] : check_stripes(stripes, options.thread_count)) {
+  for (const auto& [mismatch, order_violation] : check_stripes(history, stripes, options)) {
     if (violations.size() >= options.max_violations) break;
     if (mismatch) violations.push_back(diagnose_mismatch(history, *mismatch));
     if (order_violation) violations.push_back(*order_violation);
@@ -89,6 +93,10 @@ std::string_view get_violation_name(ViolationKind kind) {
       return "stale read (P3)";
     case ViolationKind::kResurrectedData:
       return "resurrected data (P3)";
+    case ViolationKind::kStaleRetry:
+      return "stale retry (P3)";
+    case ViolationKind::kNeedlessEstale:
+      return "ESTALE without a failure (P4)";
     case ViolationKind::kRejectedWrite:
       return "rejected write applied (P4)";
     case ViolationKind::kTimeoutExceeded:

@@ -66,12 +66,20 @@ struct Operation {
   uint64_t get_content_end() const;
 };
 
+// A piece that was sent before a failover of its group, and again after it.
+struct RetriedPiece {
+  ByteRange range;
+  Duration failover_time{};  // An upper bound.
+};
+
 // Every file starts empty, and `operations` has all of its mutations, in any order.
 struct History {
   std::map<InodeId, uint32_t> stripe_sizes;
   std::vector<Operation> operations;
   // Optional: the files that opens of each path returned. A path that is renamed is not reused.
   std::map<std::string, std::set<InodeId>> inodes_by_path;
+  // Optional, since clients cannot see them. By the pattern of the write.
+  std::multimap<uint64_t, RetriedPiece> retried_pieces;
 };
 
 // The implicit first operation on every file: a truncate to 0 that precedes all others.

@@ -44,6 +44,9 @@ void check_results(const std::vector<const Operation*>& operations, const CheckO
                     fmt::format("a call with a timeout of {} ms ran for {} ms",
                                 operation->timeout / 1ms, operation->elapsed / 1ms));
     }
+    if (operation->is_mutation() && operation->error == ESTALE && !options.has_failures) {
+      add_violation(ViolationKind::kNeedlessEstale, "a write or truncate was refused as a retry");
+    }
     if (operation->is_read() && operation->error == EIO && !options.is_eio_allowed) {
       add_violation(ViolationKind::kUnreadableData, "a read found no valid copy");
     }

@@ -142,12 +142,22 @@ void add_verify_command(Command group) {
       .set_required();
   command.add_flag("--allow-eio", &options.is_eio_allowed,
                    "Accept EIO from reads, because as many disks failed as there are copies");
+  auto& has_no_failures = command.create_arguments<bool>();
+  command.add_flag("--no-failures", &has_no_failures,
+                   "Report ESTALE, because there were only planned changes, such as a drain");
+  auto& max_delay = command.create_arguments<Duration>();
+  const Option max_delay_option = command.add_duration_option(
+      "--max-delay", &max_delay,
+      "Report a retry that replaced a younger write, because nothing but the failure of one server "
+      "at a time delayed a call for longer");
   command.add_duration_option("--timeout-tolerance", &options.timeout_tolerance,
                               "By how much a call may outlast its timeout");
   command.add_duration_option("--lease-duration", &options.lease_duration,
                               "The managers' lease_duration");
   command.enable_json();
-  command.set_action([&](const GlobalOptions& global_options) {
+  command.set_action([&, max_delay_option](const GlobalOptions& global_options) {
+    options.has_failures = !has_no_failures;
+    if (max_delay_option.is_given()) options.max_delay = max_delay;
     const auto logs = check::read_logs(directories);
     LDFS_RETURN_IF_ERROR(logs.status());
     const StatusOr<check::History> history = check::merge_logs(*logs);

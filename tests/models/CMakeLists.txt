@@ -17,6 +17,11 @@ ldfs_add_model_test(backup_read ALL_RULES 0)
 ldfs_add_model_test(backup_read NO_PENDING_CHECK 1)
 ldfs_add_model_test(backup_read NO_CONFIRMATION 1)
 
+ldfs_add_model_test(handover ALL_RULES 0)
+foreach(variant REFUSAL_IS_LATE NO_FAILOVER_CHECK NO_END_INDEX NO_CANCELLATION)
+  ldfs_add_model_test(handover ${variant} 1)
+endforeach()
+
 ldfs_add_model_test(backup_choice ALL_RULES 0)
 foreach(variant COMMIT_OUT_OF_ORDER SEAL_ONE_BACKUP END_AT_LAST_RECORD CONFIRM_WITH_BACKUP
                 NO_CONFIRMATION)

@@ -52,7 +52,7 @@ def test_two_hosts_share_a_checkpoint_through_the_collector(cluster, tmp_path, c
 def test_mixed_workload_passes_on_a_healthy_cluster(cluster, tmp_path):
     record_history(cluster, tmp_path / "logs", "--duration=3s")
     record_history(cluster, tmp_path / "logs", "--workload=final-read")
-    output = cluster.run("check", "verify", tmp_path / "logs").stdout
+    output = cluster.run("check", "verify", tmp_path / "logs", "--max-delay=10s").stdout
     assert output.endswith("No violation.\n")
     assert "were not read" not in output
 

@@ -15,6 +15,9 @@ class HistoryRecorder {
   void add_file(InodeId inode, uint32_t stripe_size) { history_.stripe_sizes[inode] = stripe_size; }
   void add_log(InodeId inode) { log_inodes_.insert(inode); }
   bool is_log(InodeId inode) const { return log_inodes_.contains(inode); }
+  void add_retried_piece(uint64_t pattern, check::RetriedPiece piece) {
+    history_.retried_pieces.emplace(pattern, piece);
+  }
   uint64_t allocate_tag() { return ++last_tag_; }
   // Gives the successful calls of `kind` on `inode` an unknown outcome.
   void mark_as_failed(InodeId inode, check::OperationKind kind) {

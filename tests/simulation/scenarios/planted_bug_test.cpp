@@ -71,11 +71,51 @@ struct PlantedBug : NamedVariant {
 class PlantedBugTest : public VariantScenario<PlantedBug> {
  protected:
   void expect_violation_if_planted(check::ViolationKind kind) {
+    expect_violation_if_planted(kind, cluster_->get_recorder().get_history());
+  }
+  void expect_violation_if_planted(check::ViolationKind kind, const check::History& history) {
     if (!variant_.is_planted) return;
-    check_options_.reset();
-    const auto violations = check::check_history(cluster_->get_recorder().get_history());
+    const auto violations =
+        check::check_history(history, std::exchange(check_options_, std::nullopt).value());
     ASSERT_FALSE(violations.empty());
     EXPECT_EQ(violations.front().kind, kind) << check::describe_violations(violations);
+  }
+
+  void rewrite_conflicts_if_planted(std::function<void(Conflict&)> rewrite) {
+    if (!variant_.is_planted) return;
+    proxy_->add_observer({.type = MessageType::kWrite, .is_reply = true},
+                         [=](ObservedMessage& message) {
+                           auto reply = message.decode_body<WriteReply>();
+                           if (reply.conflict) rewrite(*reply.conflict);
+                           message.body = Buffer::copy_from(encode(reply));
+                         });
+  }
+
+  // A is sent to a paused primary, B to its successor, and the former primary then redirects A. The
+  // planted bug is that a redirection by a live server never makes a piece late.
+  void redirect_write_after_failover() {
+    start_cluster();
+    rewrite_conflicts_if_planted([](Conflict& conflict) {
+      if (conflict.failover_age) conflict.failover_age = 1h;
+    });
+    const ClientFile file_a = open_file();
+    HeldMessages& routes = proxy_->hold_messages(
+        {.type = MessageType::kGetRoutes, .is_reply = true, .destination = file_a.client},
+        SIZE_MAX);
+    proxy_->hold_messages({.type = MessageType::kScan}, SIZE_MAX);  // The role does not return.
+    ServerNode& primary = find_member(0);
+    primary.pause();
+    const Mutation a = start_write(file_a);
+    wait_for_failover(primary);
+    run_for(10ms);
+    const ClientFile file_b = open_file();
+    write_range(file_b);
+    run_for(150ms);
+    primary.resume();
+    wait_until("the redirection", [&] { return get_probe_count("client.redirected") > 0; });
+    routes.release();
+    EXPECT_EQ(wait_for_result(a), variant_.is_planted ? 0 : ESTALE);
+    require_ok(read_range(file_b).status());
   }
 
   bool skips_syncs_ = false;
@@ -121,6 +161,41 @@ TEST_P(PlantedBugTest, IgnoredFence) {
   require_ok(read_range(file_b).status());
 
   expect_violation_if_planted(check::ViolationKind::kLateWrite);
+}
+
+TEST_P(PlantedBugTest, IgnoredFailover) {
+  redirect_write_after_failover();
+  expect_violation_if_planted(check::ViolationKind::kStaleRetry);
+}
+
+TEST_P(PlantedBugTest, IgnoredFailoverAsClientsSeeIt) {
+  redirect_write_after_failover();
+  check::History history = cluster_->get_recorder().get_history();
+  history.retried_pieces.clear();
+  check_options_ = {.max_delay = 100ms};
+  expect_violation_if_planted(check::ViolationKind::kStaleRetry, history);
+}
+
+// The planted bug is that the redirection after a handover makes a piece late.
+TEST_P(PlantedBugTest, HandoverRunsAsAFailover) {
+  start_cluster();
+  check_options_ = {.has_failures = false};
+  if (variant_.is_planted) {
+    proxy_->add_observer({.type = MessageType::kUpdateMap}, [](ObservedMessage& message) {
+      auto request = message.decode_body<UpdateMapRequest>();
+      for (GroupEntry& group : request.delta.groups) group.failover_epoch = group.epoch;
+      message.body = Buffer::copy_from(encode(request));
+    });
+  }
+  const ClientFile file_a = open_file();
+  const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
+  const Mutation a = start_write(file_a);
+  wait_until_held(attempt);
+  write_range(open_file());
+  find_member(0).request_stop();
+  wait_for_result(a);
+
+  expect_violation_if_planted(check::ViolationKind::kNeedlessEstale);
 }
 
 TEST_P(PlantedBugTest, WholePageReadModifyWrite) {

@@ -1,13 +1,20 @@
 #include "simulation/scenarios/scenario.h"
 
+#include <cstdlib>
 #include <stdexcept>
 
 #include "common/probe.h"
 #include "simulation/harness/epoch_log.h"
+#include "simulation/harness/retry_observer.h"
 
 namespace ldfs {
 
 void PrintTo(PayloadRoute route, std::ostream* stream) { *stream << get_route_name(route); }
+
+Scenario::Scenario(PayloadRoute route) {
+  options_.client.config.payload_route = route;
+  if (const char* seed = std::getenv("LDFS_SCENARIO_SEED")) options_.seed = std::stoull(seed);
+}
 
 void Scenario::TearDown() {
   if (!cluster_ || !check_options_) return;
@@ -20,6 +27,7 @@ void Scenario::start_cluster() {
   cluster_.emplace(options_);
   proxy_.emplace(get_network());
   log_epoch_changes(*proxy_);
+  observe_retries(*proxy_, cluster_->get_recorder());
   require_ok(cluster_->wait_until_healthy());
   const auto file =
       get_simulator().run_task(cluster_->add_client().create_file(kPath, kStripeSize, kTimeout));

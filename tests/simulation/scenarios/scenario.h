@@ -26,7 +26,8 @@ class Scenario : public testing::Test {
   static constexpr ByteRange kNeighborRange{1100, 2100};  // In the same page as kRange.
   static constexpr Duration kTimeout = 60s;
 
-  explicit Scenario(PayloadRoute route) { options_.client.config.payload_route = route; }
+  // The environment variable LDFS_SCENARIO_SEED replaces the default seed.
+  explicit Scenario(PayloadRoute route);
   void TearDown() override;
 
   // Starts a cluster with `options_` and creates kPath.

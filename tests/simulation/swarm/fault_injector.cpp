@@ -2,6 +2,7 @@
 
 #include "common/probe.h"
 #include "simulation/harness/epoch_log.h"
+#include "simulation/harness/retry_observer.h"
 
 namespace ldfs {
 namespace {
@@ -56,7 +57,12 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
   if (random_.draw_bool()) {
     enabled_faults_.push_back(random_.draw_choice({&Self::drain_server, &Self::replace_server}));
   }
+  if (options.mode == SwarmMode::kPlannedChanges) {
+    enabled_faults_ = {&Self::add_server, &Self::drain_server, &Self::stop_server_once,
+                       &Self::step_wall_clock};
+  }
   log_epoch_changes(proxy_);
+  observe_retries(proxy_, cluster.get_recorder());
   for (const bool is_reply : {false, true}) {
     proxy_.add_observer({MessageType::kWrite, is_reply}, [this](const ObservedMessage& message) {
       if (random_.draw_bool(write_hold_probability_)) hold_flow(message.flow);
@@ -70,6 +76,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
 
 void FaultInjector::start_round() {
   round_end_ = simulator_.now() + options_.round_duration;
+  has_stopped_server_ = false;
   for (const ServerNode& server : cluster_.get_servers()) disk_faults_.save_snapshot(server);
   const Duration burst_duration = 4 * (options_.network.max_latency + options_.disk.max_latency);
   for (uint32_t index = 0; index < options_.faults_per_round; ++index) {
@@ -110,7 +117,7 @@ void FaultInjector::schedule_message_trigger(Duration delay) {
         if (simulator_.now() < armed.begin || simulator_.now() >= armed.end) return;
         armed = {};
         hit_probe<"fault.message_trigger">();
-        if (random_.draw_bool(0.25)) {
+        if (random_.draw_bool(0.25) && options_.mode != SwarmMode::kPlannedChanges) {
           hold_flow(message.flow);
           return;
         }
@@ -184,6 +191,12 @@ void FaultInjector::stop_server(Node& node) {
   ServerNode& server = select_server(node);
   log_info("stopping {}", server.get_name());
   server.request_stop();
+}
+
+// A second server could have the only complete copy of a group, and its stop would be an outage.
+void FaultInjector::stop_server_once(Node& node) {
+  if (options_.cluster.manager.replicas > 1 && !std::exchange(has_stopped_server_, true))
+    stop_server(node);
 }
 
 void FaultInjector::step_wall_clock(Node& node) {

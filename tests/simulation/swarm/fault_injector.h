@@ -39,6 +39,7 @@ class FaultInjector {
   void cut_all_power(Node& node);
   void pause_node(Node& node);
   void stop_server(Node& node);
+  void stop_server_once(Node& node);
   void step_wall_clock(Node& node);
 
   void isolate_node(Node& node);
@@ -83,6 +84,7 @@ class FaultInjector {
   Duration round_end_{};
   Duration slow_operation_end_{};  // Operations that started on a slow disk outlast that fault.
   double write_hold_probability_ = 0;
+  bool has_stopped_server_ = false;  // In this round.
   uint64_t next_undo_id_ = 0;
   std::map<uint64_t, Callback> pending_undos_;
   Status unexpected_exit_;

@@ -118,13 +118,18 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
   if (options.mode == SwarmMode::kFullCluster)
     options.workload.max_file_size *=
         uint64_t{options.cluster.topology.disk_count} * options.cluster.topology.shard_count;
+  if (options.mode == SwarmMode::kStandard && options.manager_loss == ManagerLoss::kNever &&
+      random.draw_bool(0.15)) {
+    options.mode = SwarmMode::kPlannedChanges;
+    options.workload.short_timeout_probability = 0;
+  }
   return options;
 }
 
 std::string describe_options(const SwarmOptions& options) {
   const ClusterOptions& cluster = options.cluster;
   const StoreOptions& store = cluster.server.store;
-  constexpr std::array kModeNames{"standard", "full_cluster", "data_loss"};
+  constexpr std::array kModeNames{"standard", "full_cluster", "data_loss", "planned_changes"};
   return fmt::format(
       "mode={} replicas={} servers={} managers={} clients={} route={} stripe_size={} "
       "capacity_bytes={} "

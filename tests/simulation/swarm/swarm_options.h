@@ -37,6 +37,7 @@ enum class SwarmMode : uint8_t {
   kStandard,
   kFullCluster,  // The files exceed the capacity, so health may return only after their deletion.
   kDataLoss,  // Any number of disks are wiped. Reads may fail with EIO, but are never wrong (P8).
+  kPlannedChanges,  // Nothing fails until the last round has ended, so no call may get ESTALE.
 };
 
 // When all managers lose their data.

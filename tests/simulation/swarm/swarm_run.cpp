@@ -54,7 +54,8 @@ class SwarmRun {
       workload.set_enabled(true);
       dishonest_client.start();
       ClientNode& mount = cluster_.get_clients().back();
-      mount.spawn_task(run_dying_callers(cluster_, mount, options_));
+      if (options_.mode != SwarmMode::kPlannedChanges)
+        mount.spawn_task(run_dying_callers(cluster_, mount, options_));
       faults_.start_round();
       simulator_.run_for(options_.round_duration);
       workload.set_enabled(false);
@@ -215,8 +216,9 @@ SwarmResult run_swarm_seed(uint64_t seed, bool is_verbose) {
   Simulator& simulator = cluster.get_simulator();
   if (is_verbose) simulator.enable_logging();
   const Status liveness = SwarmRun(cluster, options).run_and_check_liveness();
-  Status status = cluster.check_history(
-      {.is_eio_allowed = options.mode == SwarmMode::kDataLoss, .max_violations = 3});
+  Status status = cluster.check_history({.is_eio_allowed = options.mode == SwarmMode::kDataLoss,
+                                         .has_failures = options.mode != SwarmMode::kPlannedChanges,
+                                         .max_violations = 3});
   status.Update(liveness);
   const std::vector<check::Operation>& calls = cluster.get_recorder().get_history().operations;
   return {

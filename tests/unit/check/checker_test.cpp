@@ -198,6 +198,38 @@ TEST_F(CheckerTest, P5AppliesOnlyIfTheClientIsKnownToBeDead) {
   expect_violation(kLateWrite);
 }
 
+TEST_F(CheckerTest, P3RetryAfterAFailoverReplacesOnlyCallsThatStartedBeforeIt) {
+  history_.retried_pieces.emplace(get_pattern(kA), RetriedPiece{{0, 200}, 4s});
+  add_write({1, 9}, kA, {0, 1200});
+  add_write({2, 3}, kB, {0, 100});
+  add_write({5, 6}, kC, {100, 1200});
+  add_read({10, 11}, {0, 100}, {{kA, 100}});
+  add_read({10, 11}, {1000, 1200}, {{kA, 1200}});
+  add_read({10, 11}, {100, 200}, {{kA, 200}});
+  expect_violation(kStaleRetry);
+}
+
+TEST_F(CheckerTest, P3WriteThatWasPassedByMoreThanTheMaxDelayIsARetry) {
+  options_.max_delay = 2s;
+  add_write({1, 10}, kA, {0, 300}).elapsed = 9s;
+  add_write({2, 5}, kB, {0, 100});
+  add_write({5, 9}, kC, {100, 200});
+  add_write({4, 7}, kC + 1, {200, 300});
+  add_read({11, 12}, {0, 200}, {{kA, 200}});
+  add_read({11, 12}, {200, 300}, {{kA, 300}});
+  history_.operations.front().elapsed = 5s;  // Its client was paused.
+  EXPECT_EQ(get_report(), "");
+  history_.operations.front().elapsed = 9s;
+  expect_violation(kStaleRetry);
+}
+
+TEST_F(CheckerTest, P4EstaleNeedsAFailure) {
+  add_write({1, 2}, kA, {0, 100}, ESTALE);
+  EXPECT_EQ(get_report(), "");
+  options_.has_failures = false;
+  expect_violation(kNeedlessEstale);
+}
+
 TEST_F(CheckerTest, P5LateWriteIsDetectedOutsideTheOverlap) {
   add_truncate({0, 0}, 200);
   add_write({1, 2}, kA, {0, 200}, ESTALE);

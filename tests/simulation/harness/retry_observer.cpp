@@ -1,0 +1,89 @@
+#include "simulation/harness/retry_observer.h"
+
+#include "common/probe.h"
+#include "protocol/control_messages.h"
+#include "protocol/data_messages.h"
+
+namespace ldfs {
+namespace {
+
+// A shorter payload may match the content of another write.
+constexpr size_t kMinPayloadSize = 8;
+
+class RetryObserver {
+ public:
+  explicit RetryObserver(HistoryRecorder& recorder) : recorder_(recorder) {}
+
+  void handle_seal(const ObservedMessage& message) {
+    for (const GroupEntry& entry : message.decode_body<SealRequest>().groups) {
+      if (entry.members.empty()) continue;
+      EpochEnd& end = epoch_ends_.try_emplace({entry.id, entry.epoch}, recorder_.take_timestamp())
+                          .first->second;
+      const ServerId id = entry.members.front().server;
+      const std::string primary = id < map_.get_servers().size() ? map_.get_servers()[id].name : "";
+      end.is_primary_asked |= primary.empty() || primary.substr(0, primary.find('.')) ==
+                                                     message.flow.get_destination().get_name();
+    }
+  }
+
+  void handle_map(const MapDelta& delta) {
+    for (const GroupId group : map_.apply_delta(delta)) {
+      const auto end = epoch_ends_.extract({group, map_.get_groups()[group].epoch - 1});
+      if (end.empty() || end.mapped().is_primary_asked) continue;
+      failovers_[group].push_back({end.mapped().first_seal_time, recorder_.take_timestamp()});
+    }
+  }
+
+  void handle_write(const ObservedMessage& message) {
+    const StatusOr<WriteRequest> request = decode<WriteRequest>(message.body);
+    if (!request.ok() || request->conflict_count != 0 || !request->range_table.empty() ||
+        request->payload.data.size() < kMinPayloadSize) {
+      return;
+    }
+    const Duration now = recorder_.take_timestamp();
+    const std::string_view prefix = request->payload.data.view().substr(0, kMinPayloadSize);
+    const uint64_t pattern = check::summarize_content(request->range.begin, prefix).front().pattern;
+    const auto [first_attempt, is_first] =
+        first_attempt_times_.try_emplace({pattern, request->range.begin}, now);
+    if (is_first) return;
+    for (const auto [start, end] : failovers_[request->group]) {
+      if (start < first_attempt->second) continue;
+      hit_probe<"check.piece_retried_after_failover">();
+      recorder_.add_retried_piece(pattern, {request->range, end});
+      return;
+    }
+  }
+
+ private:
+  struct EpochEnd {
+    Duration first_seal_time{};
+    bool is_primary_asked = false;
+  };
+
+  HistoryRecorder& recorder_;
+  ClusterMap map_;
+  std::map<std::pair<GroupId, Epoch>, EpochEnd> epoch_ends_;
+  // Each failover was committed within its interval.
+  std::map<GroupId, std::vector<Interval<Duration>>> failovers_;
+  // By the pattern and offset of the piece.
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Duration> first_attempt_times_;
+};
+
+}  // namespace
+
+void observe_retries(MessageProxy& proxy, HistoryRecorder& recorder) {
+  const auto observer = std::make_shared<RetryObserver>(recorder);
+  proxy.add_observer({.type = MessageType::kSeal},
+                     std::bind_front(&RetryObserver::handle_seal, observer));
+  proxy.add_observer({.type = MessageType::kWrite},
+                     std::bind_front(&RetryObserver::handle_write, observer));
+  proxy.add_observer({.type = MessageType::kUpdateMap}, [=](const ObservedMessage& message) {
+    observer->handle_map(message.decode_body<UpdateMapRequest>().delta);
+  });
+  proxy.add_observer({.type = MessageType::kRegisterServer, .is_reply = true},
+                     [=](const ObservedMessage& message) {
+                       observer->handle_map(message.decode_body<RegisterServerReply>().map);
+                     });
+}
+
+}  // namespace ldfs

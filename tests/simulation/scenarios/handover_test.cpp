@@ -1,0 +1,168 @@
+// Planned moves under overlapping writers, and failures under writers that overwrite a checkpoint.
+
+#include "simulation/scenarios/load_scenario.h"
+
+namespace ldfs {
+namespace {
+
+// The parameter selects saturated networks, whose queues outlast the clients' stall threshold.
+class HandoverTest : public LoadScenario, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    range_count_ = GetParam() ? 256 : 16;
+    options_.server.store.capacity_bytes = kGiB;
+    options_.server.store.snapshot_interval = 1000s;
+    if (!GetParam()) {
+      start_load(32, 20ms);
+      return;
+    }
+    start_load(128, 0s, 2 * kMiB);
+    for (const ServerNode& server : cluster_->get_servers()) {
+      server.get_disk().get_options().bytes_per_second = kGiB;
+      server.get_host().set_receive_rate(kMiB);
+    }
+    longest_write_ms_ = 0;
+    run_for(500ms);
+  }
+
+  void check_handovers() {
+    finish_load();
+    EXPECT_GT(get_probe_count("server.conflict"), 0);
+    EXPECT_GT(get_probe_count("client.redirected"), 0);
+    EXPECT_EQ(get_probe_count("client.former_primary_abandoned"), 0);
+    EXPECT_EQ(get_probe_count("client.connection_replaced"), 0);
+    EXPECT_EQ(get_probe_count("server.duplicate_write"), 0);
+    EXPECT_LE(longest_write_ms_, GetParam() ? 3000 : 50);  // Saturated queues hold 250 ms or more.
+    require_ok(cluster_->wait_until_healthy());
+    EXPECT_TRUE(are_replicas_equal());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, HandoverTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Saturated" : "Light"; });
+
+TEST_P(HandoverTest, DrainFailsNoOverlappingWrite) {
+  EXPECT_EQ(set_mode(get_server(1), ServerMode::kDraining), 0);
+  run_for(2s);
+  check_handovers();
+}
+
+TEST_P(HandoverTest, AddedServersFailNoOverlappingWrite) {
+  cluster_->add_server();
+  cluster_->add_server();
+  run_for(4s);
+  check_handovers();
+}
+
+TEST_P(HandoverTest, RollingRestartFailsNoOverlappingWrite) {
+  for (size_t index = 0; index < 2; ++index) {
+    ServerNode& server = get_server(index);
+    server.request_stop();
+    wait_until("the exit", [&] { return server.get_exit_status().has_value(); });
+    run_for(200ms);
+    server.start();
+    run_for(1500ms);
+  }
+  check_handovers();
+}
+
+// A is sent to a primary that has moved, and B starts after A and is ordered before it.
+class StaleRouteTest : public LoadScenario {
+ protected:
+  void SetUp() override { start_cluster(); }
+
+  void check_overtaken_write_succeeds(const ClientFile& file_a) {
+    const ClientFile file_b = open_file();
+    MessageFilter filter = match_attempts(file_a);
+    filter.destination = &find_member(0);
+    HeldMessages& attempt = proxy_->hold_messages(filter);
+    const Mutation a = start_write(file_a);
+    wait_until_held(attempt);
+    write_range(file_b);
+    attempt.release();
+    EXPECT_EQ(wait_for_result(a), 0);
+    EXPECT_TRUE(is_stored(a));
+  }
+};
+
+TEST_F(StaleRouteTest, StoppedPrimaryDoesNotMakeAPieceLate) {
+  const ClientFile file_a = open_file();
+  ServerNode& primary = find_member(0);
+  primary.request_stop();
+  wait_until("the exit", [&] { return primary.get_exit_status().has_value(); });
+  check_overtaken_write_succeeds(file_a);
+}
+
+TEST_F(StaleRouteTest, FailoverBeforeTheCallDoesNotMakeAPieceLate) {
+  const ClientFile file_a = open_file();
+  ServerNode& primary = find_member(0);
+  primary.kill();
+  wait_for_failover(primary);
+  run_for(1s);
+  check_overtaken_write_succeeds(file_a);
+}
+
+TEST_F(StaleRouteTest, AttemptThatAStoppingServerNeverReadsIsNotLost) {
+  const ClientFile file_a = open_file();
+  const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
+  const Mutation a = start_write(file_a);
+  wait_until_held(attempt);
+  write_range(open_file());
+  find_member(0).request_stop();
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_TRUE(is_stored(a));
+}
+
+struct Overwrite : NamedVariant {
+  bool restarts_primary = false;  // Otherwise it stays down.
+  Duration checkpoint_interval{};
+};
+
+// The writer's fence is older than the last checkpoint, and a failure loses its first attempt.
+class OverwriteTest : public VariantScenario<Overwrite> {
+ protected:
+  OverwriteTest() {
+    options_.server_count = 4;
+    options_.server.store.applied_entry_lifetime = 5s;
+  }
+
+  void check_interrupted_overwrite(const ClientFile& file) {
+    run_for(variant_.checkpoint_interval);
+    ServerNode& primary = find_member(0);
+    const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file));
+    const Mutation overwrite = start_write(file);
+    wait_until_held(attempt);
+    variant_.restarts_primary ? primary.restart() : primary.kill();
+    EXPECT_EQ(wait_for_result(overwrite), 0);
+    EXPECT_GT(get_probe_count("server.conflict"), 0);
+    EXPECT_TRUE(is_stored(overwrite));
+  }
+};
+LDFS_INSTANTIATE_VARIANTS(OverwriteTest,
+                          testing::Values(Overwrite{{"Kill"}, false, 1s},
+                                          Overwrite{{"Restart"}, true, 1s},
+                                          Overwrite{{"KillAfterExpiry"}, false, 20s}));
+
+TEST_P(OverwriteTest, NewPrimaryKnowsTheAgeOfReceivedRecords) {
+  start_cluster();
+  const ClientFile file = open_file();
+  write_range(open_file());
+  check_interrupted_overwrite(file);
+}
+
+// As after the substitution of a slow server: the next primary copies the checkpoint only after the
+// failure.
+TEST_P(OverwriteTest, NewPrimaryKnowsTheAgeOfBackfilledRecords) {
+  start_cluster();
+  const ClientFile file = open_file();
+  ServerNode& backup = find_member(1);
+  backup.pause();
+  wait_for_failover(backup);
+  write_range(open_file());
+  const ServerNode& primary = find_member(0);
+  proxy_->hold_messages({.type = MessageType::kScan, .destination = &primary});
+  backup.resume();
+  check_interrupted_overwrite(file);
+}
+
+}  // namespace
+}  // namespace ldfs
