@@ -7,65 +7,56 @@ namespace {
 
 static_assert(preload::kSlotSize >= kMaxStripeSize);
 
-// The process can change the slot at any time, so each range is read from it once.
-StatusOr<std::vector<IoRange>> parse_list(char* slot, size_t range_count) {
-  if (range_count > preload::kMaxTransferRanges) return make_error(EINVAL, "invalid range_count");
-  std::vector<IoRange> ranges;
-  ranges.reserve(range_count);
-  size_t position = range_count * sizeof(preload::ListRange);
-  for (size_t index = 0; index < range_count; ++index) {
-    preload::ListRange range;
-    std::memcpy(&range, slot + index * sizeof(range), sizeof(range));
-    if (range.length > preload::kSlotSize - position) {
-      return make_error(EINVAL, "range {} exceeds the slot", index);
-    }
-    ranges.push_back({range.offset, {slot + position, range.length}});
-    position += range.length;
+void reply_struct(FuseRequest& request, const auto& output) {
+  request.reply_ioctl(0,
+                      Buffer::copy_from({reinterpret_cast<const char*>(&output), sizeof(output)}));
+}
+
+StatusOr<std::shared_ptr<PreloadRegion>> find_region(FileSystem& file_system, const auto& message) {
+  std::shared_ptr<PreloadRegion> region =
+      file_system.get_preload_regions().find_region(message.token);
+  if (!region) return make_error(ENXIO, "unknown region token");
+  if (message.slot_index >= preload::kSlotCount || message.operation > preload::Operation::kWrite) {
+    return make_error(EINVAL, "invalid slot_index or operation");
   }
-  return ranges;
+  return region;
+}
+
+Task<Status> serve_window_step(FileSystem& file_system, FuseRequest& request,
+                               std::shared_ptr<OpenFile> file, preload::WindowStep step) {
+  const auto region = find_region(file_system, step);
+  LDFS_CO_RETURN_IF_ERROR(region.status());
+  PreloadWindow& window = (*region)->get_window(step.slot_index);
+  const StatusOr<preload::WindowProgress> progress =
+      co_await window.advance(request, file_system.get_kernel_cache(), std::move(file), step);
+  LDFS_CO_RETURN_IF_ERROR(progress.status());
+  reply_struct(request, preload::WindowMessage{.progress = *progress});
+  co_return OkStatus();
 }
 
 Task<Status> serve_list(FileSystem& file_system, FuseRequest& request, OpenFile& file,
-                        preload::Operation operation, char* table, std::vector<IoRange> ranges) {
-  StatusOr<uint64_t> end_offset = 0;
-  if (operation == preload::Operation::kRead) {
-    end_offset = co_await file.read_list(ranges);
-    LDFS_CO_RETURN_IF_ERROR(end_offset.status());
-  } else {
-    const auto is_caller_alive = [&request] { return request.is_caller_alive(); };
-    LDFS_CO_RETURN_IF_ERROR(co_await file.write_list(ranges, is_caller_alive));
-    for (const IoRange& range : ranges) {
-      if (!range.bytes.empty()) *end_offset = std::max(*end_offset, range.get_range().end);
-    }
-    const InodeId inode = file.get_capability().layout.inode;
-    if (*end_offset > 0) co_await file_system.get_kernel_cache().raise_size(inode, *end_offset);
+                        const preload::Transfer& transfer, char* slot) {
+  const StatusOr<PreloadList> list =
+      parse_preload_list({slot, preload::kSlotSize}, transfer.range_count);
+  LDFS_CO_RETURN_IF_ERROR(list.status());
+  const StatusOr<PreloadListResult> result = co_await run_preload_list(
+      file, transfer.operation, *list, [&request] { return request.is_caller_alive(); });
+  LDFS_CO_RETURN_IF_ERROR(result.status());
+  if (result->written_end_offset > 0) {
+    co_await file_system.get_kernel_cache().raise_size(file.get_capability().layout.inode,
+                                                       result->written_end_offset);
   }
-  size_t total_count = 0;
-  for (const IoRange& range : ranges) {
-    const size_t count = range.count_bytes_below(*end_offset);
-    const preload::ListRange result{range.offset, count};
-    if (count < range.bytes.size()) std::memcpy(table, &result, sizeof(result));
-    table += sizeof(result);
-    total_count += count;
-  }
-  request.reply_ioctl(total_count);
+  request.reply_ioctl(result->byte_count);
   co_return OkStatus();
 }
 
 Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request,
                             std::shared_ptr<OpenFile> file, preload::Transfer transfer) {
   const auto& [token, offset, remaining_length, slot_index, operation, range_count] = transfer;
-  const std::shared_ptr<char> region = file_system.get_preload_regions().find_region(token);
-  if (!region) co_return make_error(ENXIO, "unknown region token");
-  if (slot_index >= preload::kSlotCount || operation > preload::Operation::kWrite) {
-    co_return make_error(EINVAL, "invalid slot_index or operation");
-  }
-  char* const slot = region.get() + slot_index * preload::kSlotSize;
-  if (range_count > 0) {
-    StatusOr<std::vector<IoRange>> ranges = parse_list(slot, range_count);
-    LDFS_CO_RETURN_IF_ERROR(ranges.status());
-    co_return co_await serve_list(file_system, request, *file, operation, slot, *std::move(ranges));
-  }
+  const auto region = find_region(file_system, transfer);
+  LDFS_CO_RETURN_IF_ERROR(region.status());
+  char* const slot = (*region)->get_slot(slot_index);
+  if (range_count > 0) co_return co_await serve_list(file_system, request, *file, transfer, slot);
   const FileLayout& layout = file->get_capability().layout;
   const size_t length =
       remaining_length <= preload::kSlotSize
@@ -90,11 +81,6 @@ Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request,
   const bool is_incomplete = *count == length && length < remaining_length;
   request.reply_ioctl(is_incomplete ? length | preload::kIsIncomplete : *count);
   co_return OkStatus();
-}
-
-void reply_struct(FuseRequest& request, const auto& output) {
-  request.reply_ioctl(0,
-                      Buffer::copy_from({reinterpret_cast<const char*>(&output), sizeof(output)}));
 }
 
 Status reply_open_grant(FileSystem& file_system, FuseRequest& request, const OpenFile& file) {
@@ -123,6 +109,12 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
     preload::Transfer transfer;
     std::memcpy(&transfer, input.data(), sizeof(transfer));
     co_return co_await serve_transfer(file_system, request, file_system.get_file(handle), transfer);
+  }
+  if (command == preload::kAdvanceWindow && input.size() == sizeof(preload::WindowMessage)) {
+    preload::WindowMessage message;
+    std::memcpy(&message, input.data(), sizeof(message));
+    co_return co_await serve_window_step(file_system, request, file_system.get_file(handle),
+                                         message.step);
   }
   if (command == preload::kGetOpenGrant) {
     co_return reply_open_grant(file_system, request, *file_system.get_file(handle));

@@ -17,7 +17,7 @@ constexpr size_t kMaxAttachedProcesses = 4096;
 constexpr Duration kExitCheckInterval = 1s;
 
 // The seals keep the other process from causing SIGBUS in this one.
-StatusOr<std::shared_ptr<char>> map_region(const FileDescriptor& memory) {
+StatusOr<std::shared_ptr<PreloadRegion>> map_region(Clock& clock, const FileDescriptor& memory) {
   if (!memory.is_open() || ftruncate(memory.get(), preload::kRegionSize) != 0 ||
       fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
     return make_system_error("cannot create shared memory");
@@ -25,8 +25,7 @@ StatusOr<std::shared_ptr<char>> map_region(const FileDescriptor& memory) {
   void* region =
       mmap(nullptr, preload::kRegionSize, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
   if (region == MAP_FAILED) return make_system_error("cannot map shared memory");
-  return std::shared_ptr<char>(static_cast<char*>(region),
-                               [](char* address) { munmap(address, preload::kRegionSize); });
+  return std::make_shared<PreloadRegion>(clock, static_cast<char*>(region));
 }
 
 Status send_region(int connection, preload::RegionToken token, int memory) {
@@ -43,6 +42,16 @@ Status send_region(int connection, preload::RegionToken token, int memory) {
 }
 
 }  // namespace
+
+PreloadRegion::~PreloadRegion() {
+  windows_ = {};
+  munmap(memory_, preload::kRegionSize);
+}
+
+PreloadWindow& PreloadRegion::get_window(size_t index) {
+  if (!windows_[index]) windows_[index] = std::make_unique<PreloadWindow>(clock_, get_slot(index));
+  return *windows_[index];
+}
 
 StatusOr<preload::Endpoint> PreloadRegions::open_endpoint() {
   if (listener_watch_) return endpoint_;
@@ -64,7 +73,8 @@ StatusOr<preload::Endpoint> PreloadRegions::open_endpoint() {
   return endpoint_;
 }
 
-std::shared_ptr<char> PreloadRegions::find_region(const preload::RegionToken& token) const {
+std::shared_ptr<PreloadRegion> PreloadRegions::find_region(
+    const preload::RegionToken& token) const {
   const auto found = regions_.find(token);
   return found == regions_.end() ? nullptr : found->second;
 }
@@ -91,7 +101,7 @@ Status PreloadRegions::attach_process(int connection) {
     return make_error(EMFILE, "{} processes are attached already", processes_.size());
   }
   const FileDescriptor memory(memfd_create("ldfs-preload", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  const auto region = map_region(memory);
+  const auto region = map_region(loop_.get_runtime().clock, memory);
   LDFS_RETURN_IF_ERROR(region.status());
   Random& random = loop_.get_runtime().random;
   const preload::RegionToken token{random.generate_uint64(), random.generate_uint64()};

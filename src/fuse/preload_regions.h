@@ -3,10 +3,30 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "common/file_descriptor.h"
+#include "fuse/preload_window.h"
 #include "preload/protocol.h"
 #include "runtime/event_loop.h"
 
 namespace ldfs {
+
+// The shared memory of one process.
+class PreloadRegion {
+ public:
+  // Takes the mapping `memory`.
+  PreloadRegion(Clock& clock, char* memory) : clock_(clock), memory_(memory) {}
+  PreloadRegion(const PreloadRegion&) = delete;
+  PreloadRegion& operator=(const PreloadRegion&) = delete;
+  ~PreloadRegion();
+
+  // `index` is below preload::kSlotCount.
+  char* get_slot(size_t index) const { return memory_ + index * preload::kSlotStride; }
+  PreloadWindow& get_window(size_t index);
+
+ private:
+  Clock& clock_;
+  char* memory_;
+  std::array<std::unique_ptr<PreloadWindow>, preload::kSlotCount> windows_;
+};
 
 // Gives a shared memory region to each process that uses the preload library, and drops it when the
 // process has exited or, after exec(), attaches again.
@@ -18,7 +38,7 @@ class PreloadRegions {
   // Starts listening on first use.
   StatusOr<preload::Endpoint> open_endpoint();
   // Returns null for an unknown token. The region stays mapped while the pointer exists.
-  std::shared_ptr<char> find_region(const preload::RegionToken& token) const;
+  std::shared_ptr<PreloadRegion> find_region(const preload::RegionToken& token) const;
 
  private:
   void accept_connection();
@@ -31,7 +51,7 @@ class PreloadRegions {
   FileDescriptor listener_;
   std::unique_ptr<Watch> listener_watch_;
   absl::flat_hash_map<pid_t, preload::RegionToken> processes_;
-  absl::flat_hash_map<preload::RegionToken, std::shared_ptr<char>> regions_;
+  absl::flat_hash_map<preload::RegionToken, std::shared_ptr<PreloadRegion>> regions_;
   Timer exit_check_timer_;
 };
 

@@ -17,7 +17,7 @@ class Attachment {
   static Attachment* find_or_create(int descriptor, uint32_t device);
 
   const RegionToken& get_token() const { return token_; }
-  char* get_slot(uint32_t index) const { return region_ + index * kSlotSize; }
+  char* get_slot(uint32_t index) const { return region_ + index * kSlotStride; }
   std::optional<uint32_t> acquire_slot();
   void release_slot(uint32_t index);
   // For a device number that now belongs to another mount. The region stays mapped, because other

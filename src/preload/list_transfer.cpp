@@ -60,12 +60,14 @@ extern "C" ssize_t ldfs_preload_transfer_list(int descriptor, Operation operatio
   constexpr size_t kRangesPerAttempt = 16;
   MemoryCursor memory({vectors, vector_count});
   ssize_t total_count = 0;
-  for (bool is_slot_usable = true; !range_list.empty();) {
-    if (Slot slot(operation, descriptor); is_slot_usable && slot.is_acquired()) {
+  // The first refusal may come from a new mount with the device number of an old one.
+  for (int refusal_count = 0; !range_list.empty();) {
+    if (Slot slot(operation, descriptor); refusal_count < 2 && slot.is_acquired()) {
       const ssize_t count = slot.transfer_list(range_list, memory);
       if (count >= 0) return total_count + count;
       if (!slot.should_use_kernel()) return -1;
-      is_slot_usable = false;
+      ++refusal_count;
+      continue;
     }
     const std::span batch = range_list.first(std::min(range_list.size(), kRangesPerAttempt));
     const ssize_t count = transfer_through_kernel(operation, descriptor, batch, memory);

@@ -91,16 +91,15 @@ bool has_backend() {
 
 // Whether `function` is a wrapper in a linked profiler, whose own call arrives in this library.
 bool connect_profiler(const MpiSymbol& symbol, const void* function) {
-  std::array<char, 64> buffer;
-  constexpr std::string_view kDarshanPrefix = "__real_";
-  std::snprintf(buffer.data(), buffer.size(), "%sP%s", kDarshanPrefix.data(),
+  std::array<char, 64> variable_name;
+  std::snprintf(variable_name.data(), variable_name.size(), "__real_P%s",
                 std::strchr(symbol.name, 'M'));
   // Darshan defines both names, and finds the MPI library with dlsym() unless this variable is set.
-  if (void* const variable = find_symbol_beside(function, buffer.data())) {
+  if (void* const variable = find_symbol_beside(function, variable_name.data())) {
     *static_cast<MpiFunction*>(variable) = symbol.direct_function;
     return true;
   }
-  return imports_symbol(function, &buffer[kDarshanPrefix.size()]);
+  return imports_symbol(function, std::strchr(variable_name.data(), 'P'));
 }
 
 void* find_next_function(const char* name) {
@@ -217,6 +216,7 @@ int run_call(MpiCall call, int (*route)(MpiCall&)) {
   LDFS_DEFINE_COLLECTIVE_CALLS(operation##_at_all) \
   LDFS_DEFINE_COLLECTIVE_CALLS(operation##_ordered)
 
+// NOLINTBEGIN(misc-use-anonymous-namespace): a namespace would not hide a function with C linkage.
 #pragma GCC visibility push(default)
 extern "C" {
 LDFS_DEFINE_NAMES(File_open, route_open)
@@ -227,3 +227,4 @@ LDFS_DEFINE_DATA_CALLS(read)
 LDFS_DEFINE_DATA_CALLS(write)
 }
 #pragma GCC visibility pop
+// NOLINTEND(misc-use-anonymous-namespace)

@@ -3,14 +3,17 @@
 // A process attaches once to each mount: it gets the name of a socket with kGetEndpoint, connects,
 // and receives a token and the descriptor of a shared memory region. Each transfer is then one
 // kTransfer ioctl on the application's own descriptor, with the data in the region. So the kernel
-// resolves the descriptor and enforces its access mode, and neither side tracks descriptors.
+// resolves the descriptor and enforces its access mode, and neither side tracks descriptors. A call
+// that exceeds its slot is a series of kAdvanceWindow ioctls.
 #pragma once
 
+#include <pthread.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
 #include <array>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 
@@ -22,7 +25,11 @@ inline constexpr uint64_t kProtocolId = 0x336572707366646c;
 // A region has one slot for each concurrent call. Only the pages that are used take memory.
 inline constexpr size_t kSlotSize = size_t{8} << 20U;
 inline constexpr size_t kSlotCount = 32;
-inline constexpr size_t kRegionSize = kSlotSize * kSlotCount;
+// A window also has room for the tables of transfers that have kSlotSize bytes of data.
+inline constexpr size_t kWindowSize = kSlotSize + size_t{64} * 1024;
+// Each slot ends with its WindowControl.
+inline constexpr size_t kSlotStride = kWindowSize + 4096;
+inline constexpr size_t kRegionSize = kSlotStride * kSlotCount;
 
 // Random and secret, since it gives access to a region.
 using RegionToken = std::array<uint64_t, 2>;
@@ -63,6 +70,49 @@ inline constexpr unsigned kGetEndpoint = _IOR(0xd7, 0x6c, Endpoint);
 // with ENXIO if the token is unknown.
 inline constexpr unsigned kTransfer = _IOW(0xd7, 0x6d, Transfer);
 inline constexpr size_t kIsIncomplete = size_t{1} << 30U;
+
+inline constexpr size_t kMaxWindowTransfers = 128;
+using TransferSet = std::bitset<kMaxWindowTransfers>;
+
+// A list as in Transfer, at `position` in the slot.
+struct WindowTransfer {
+  uint32_t position = 0;
+  uint32_t range_count = 0;
+};
+
+struct WindowControl {
+  // Robust, and held by the calling thread, which can die while its transfers are running.
+  pthread_mutex_t owner_mutex;
+  std::array<WindowTransfer, kMaxWindowTransfers> transfers;
+};
+static_assert(sizeof(WindowControl) <= kSlotStride - kWindowSize);
+
+inline WindowControl& get_window_control(char* slot) {
+  return *reinterpret_cast<WindowControl*>(slot + kWindowSize);
+}
+
+struct WindowStep {
+  RegionToken token{};
+  uint32_t slot_index = 0;
+  Operation operation{};
+  TransferSet started;  // With those that are running, they have at most kMaxTransferRanges ranges.
+  uint64_t min_finished_count = 0;
+};
+
+struct WindowProgress {
+  TransferSet finished;  // Since the last step.
+  uint32_t stripe_size = 0;
+  int32_t error_number = 0;  // If it is not 0, the call has failed, and no transfer is running.
+};
+
+struct WindowMessage {
+  WindowStep step;          // Input.
+  WindowProgress progress;  // Output.
+};
+
+// Starts transfers, and returns once `min_finished_count` or all of the slot's have finished. The
+// others keep running, in any order, each with its own timeout. EINTR has cancelled them all.
+inline constexpr unsigned kAdvanceWindow = _IOWR(0xd7, 0x69, WindowMessage);
 
 // A name under which the caller's other ranks open the same file; see fuse/open_grants.h.
 struct OpenGrant {

@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <cstring>
 
+#include "preload/window.h"
+
 namespace ldfs::preload {
 
 Attachment* find_attachment(Operation operation, int descriptor, int& status_flags) {
@@ -34,7 +36,7 @@ Slot::Slot(Operation operation, int descriptor)
 }
 
 Slot::~Slot() {
-  if (attachment_) attachment_->release_slot(index_);
+  if (attachment_ && !is_abandoned_) attachment_->release_slot(index_);
 }
 
 uint64_t Slot::get_append_end() const {
@@ -43,7 +45,21 @@ uint64_t Slot::get_append_end() const {
   return end_offset;
 }
 
+std::optional<ssize_t> Slot::try_window(std::span<const ListRange> ranges,
+                                        MemoryCursor memory) const {
+  if (!Window::is_suitable(ranges)) return std::nullopt;
+  Window window(descriptor_, {attachment_->get_token(), index_, operation_},
+                attachment_->get_slot(index_), ranges, memory);
+  if (!window.is_usable()) return std::nullopt;
+  const ssize_t result = window.run_call();
+  is_abandoned_ = window.has_running_transfers();
+  return result;
+}
+
 ssize_t Slot::transfer_range(ListRange range, MemoryCursor memory) const {
+  if (range.length > kSlotSize) {
+    if (const std::optional<ssize_t> result = try_window({&range, 1}, memory)) return *result;
+  }
   char* const slot = attachment_->get_slot(index_);
   for (size_t position = 0;;) {
     const size_t remaining_length = range.length - position;
@@ -64,13 +80,16 @@ ssize_t Slot::transfer_range(ListRange range, MemoryCursor memory) const {
 
 ssize_t Slot::transfer_list(std::span<const ListRange> ranges, MemoryCursor memory) const {
   ssize_t total_count = 0;
-  while (!ranges.empty()) {
+  for (bool is_first_batch = true; !ranges.empty(); is_first_batch = false) {
     size_t range_count = 0;
     size_t length = 0;
     while (range_count < std::min(ranges.size(), kMaxTransferRanges) &&
            length + ranges[range_count].length <=
                kSlotSize - (range_count + 1) * sizeof(ListRange)) {
       length += ranges[range_count++].length;
+    }
+    if (is_first_batch && range_count < ranges.size()) {
+      if (const std::optional<ssize_t> result = try_window(ranges, memory)) return *result;
     }
     const ssize_t count = range_count > 0
                               ? transfer_batch(ranges.first(range_count), length, memory)

@@ -31,6 +31,10 @@ class Slot {
   bool should_use_kernel();
 
  private:
+  // Returns nothing if a window cannot run `ranges`. It is not inlined, to keep the window off the
+  // stack of short calls.
+  [[gnu::noinline]] std::optional<ssize_t> try_window(std::span<const ListRange> ranges,
+                                                      MemoryCursor memory) const;
   // `ranges` and their `length` bytes fit into the slot.
   ssize_t transfer_batch(std::span<const ListRange> ranges, size_t length,
                          MemoryCursor& memory) const;
@@ -40,6 +44,7 @@ class Slot {
   int status_flags_ = 0;
   Attachment* attachment_;
   uint32_t index_ = 0;
+  mutable bool is_abandoned_ = false;  // The mount may still access it, so it is never reused.
 };
 
 }  // namespace ldfs::preload

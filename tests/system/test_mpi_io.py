@@ -41,7 +41,10 @@ def check_semantics(mpi, case, directories, program="mpiio_semantics", **variabl
     return run_ranks(mpi, build_application(program, mpi), case, *paths, **variables)
 
 
-@pytest.mark.parametrize(("mpi", "first_seed"), [("mpich", 0), ("openmpi", 1000), pytest.param("openmpi5", 2000, marks=needs_openmpi5)])
+@pytest.mark.parametrize(
+    ("mpi", "first_seed"),
+    [("mpich", 0), ("openmpi", 1000), pytest.param("openmpi5", 2000, marks=needs_openmpi5)],
+)
 def test_random_calls_match_a_model(mounts, mpi, first_seed):
     paths = [mount / "file" for mount in mounts]
     run_ranks(mpi, build_application("mpiio_property", mpi), str(first_seed), "25", *paths)
@@ -84,7 +87,7 @@ def test_shared_pointer_through_links(mounts, tmp_path):
         directory.mkdir()
         (directory / "file").symlink_to(target)
     check_semantics("mpich", "link", directories)
-    assert os.listdir(mounts[0] / "directory") == ["file"]
+    assert [path.name for path in (mounts[0] / "directory").iterdir()] == ["file"]
 
 
 @pytest.mark.parametrize("mpi", LAUNCHERS)
