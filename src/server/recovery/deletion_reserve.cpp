@@ -2,7 +2,6 @@
 
 #include "common/block_frame.h"
 #include "common/codec.h"
-#include "common/log.h"
 
 namespace ldfs {
 namespace {
@@ -22,10 +21,7 @@ Task<Status> DeletionReserve::load_file() {
   if (get_errno(file.status()) == ENOENT) co_return OkStatus();
   LDFS_CO_RETURN_IF_ERROR(file.status());
   const StatusOr<Buffer> contents = co_await (*file)->read(0, kCopyCount * kCopyBytes);
-  if (!contents.ok()) {
-    log_error("cannot read {}: {}", kFileName, get_message(contents.status()));
-    co_return OkStatus();
-  }
+  LDFS_CO_RETURN_IF_ERROR(contents.status());
   for (const BlockFrame& frame : find_block_frames(*contents)) {
     StatusOr<RecoveryRecord> record = decode<RecoveryRecord>(frame.body);
     LDFS_CO_RETURN_IF_ERROR(add_context(record.status(), kFileName));

@@ -27,11 +27,7 @@ Task<Status> RecoveryJournal::load_file() {
   file_ = *file;
   allocated_bytes_ = entry->size / kBlockSize * kBlockSize;
   const StatusOr<Buffer> contents = co_await file_->read(0, allocated_bytes_);
-  if (!contents.ok()) {
-    log_error("cannot read {}: {}", kFileName, get_message(contents.status()));
-    end_offset_ = allocated_bytes_;
-    co_return OkStatus();
-  }
+  LDFS_CO_RETURN_IF_ERROR(contents.status());
   for (const BlockFrame& frame : find_block_frames(*contents)) {
     StatusOr<RecoveryRecord> record = decode<RecoveryRecord>(frame.body);
     LDFS_CO_RETURN_IF_ERROR(add_context(record.status(), kFileName));

@@ -33,6 +33,12 @@ TEST_P(DiskFailureTest, IdleDeadDiskIsNoticed) {
   expect_failover_within_30_seconds();
 }
 
+TEST_P(DiskFailureTest, ReadThatFindsTheDiskDeadUsesTheOtherCopy) {
+  start_idle_cluster().get_options().read_error_probability = 1;
+  EXPECT_TRUE(is_stored(*write_));
+  EXPECT_GT(get_probe_count("storage.device_probe_failed"), 0);
+}
+
 TEST_P(DiskFailureTest, IdleEmptiedDiskIsNoticed) {
   SimulatedDisk& disk = start_idle_cluster();
   while (!disk.get_files().empty()) disk.delete_file(std::string(disk.get_files().begin()->first));
@@ -47,6 +53,18 @@ TEST_P(DiskFailureTest, IdleHungDiskIsNoticedAndReturnsByItself) {
   run_for(45s);
   require_ok(cluster_->wait_until_healthy());
   EXPECT_FALSE(server_->get_exit_status());
+}
+
+TEST_P(DiskFailureTest, ServerStartsWithBadBlockInEachRecoveryFile) {
+  const SimulatedDisk& disk = start_idle_cluster();
+  server_->kill();
+  for (const auto& [name, image] : disk.get_files()) {
+    if (name.find("recovery.") != std::string::npos) image->add_bad_block(0);
+  }
+  server_->start();
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_GT(get_probe_count("storage.unreadable_block"), 0);
+  EXPECT_TRUE(is_stored(*write_));
 }
 
 }  // namespace
