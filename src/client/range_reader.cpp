@@ -128,7 +128,8 @@ Task<Status> RangeReader::read_piece(size_t index) {
     const StatusOr<ReadReply> reply = co_await route.send_attempt(
         ReadRequest{.capability = capability_,
                     .range = pieces_.get_bounds(index),
-                    .range_table = pieces_.get_ranges(index).get_table()});
+                    .range_table = pieces_.get_ranges(index).get_table(),
+                    .is_bulk = is_bulk_});
     StatusOr<uint64_t> valid_end;
     if (reply.ok()) {
       selector.record_latency(route.get_server(), clock.now() - send_time);

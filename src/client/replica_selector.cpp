@@ -16,9 +16,11 @@ constexpr double kMaxBackupShare = 0.9;
 void ReplicaSelector::record_latency(ServerId server, Duration latency) {
   if (server >= latencies_.size()) latencies_.resize(size_t{server} + 1);
   mean_latency_ += (latency - mean_latency_) / (mean_latency_ == 0s ? 1 : 16);
-  // The limit keeps the cache misses of a healthy server from diverting its reads.
+  // The estimate rises slowly and falls fast, so that the cache misses of a healthy server do not
+  // divert its reads.
   const Duration average = get_latency(server);
-  latencies_[server] = (3 * average + std::min(latency, 2 * average + kLatencyMargin)) / 4;
+  const Duration difference = std::min(latency, 2 * average + kLatencyMargin) - average;
+  latencies_[server] = average + (difference / (difference < 0s ? 2 : 8));
 }
 
 void ReplicaSelector::record_refusal(TimePoint now) { refusal_end_time_ = now + kRefusalTime; }

@@ -159,6 +159,8 @@ struct ReadRequest {
   ByteRange range;  // Non-empty and inside one stripe.
   Duration timeout{};
   RangeTable range_table;  // As in WriteRequest.
+  // The piece is one of many, so it starts no read-ahead unless it is a whole stripe.
+  bool is_bulk = false;
 };
 
 struct ReadOverhangReply {

@@ -38,14 +38,14 @@ ReadAssembler::ReadAssembler(ServerContext& context, GroupTable& groups, Repaire
       sliced_read_slots_(context.runtime.clock, kMaxSlicedReads) {}
 
 Task<StatusOr<ReadReply>> ReadAssembler::read_ranges(GroupId group, InodeId inode,
-                                                     const RangeList& ranges) {
+                                                     const RangeList& ranges,
+                                                     bool allows_read_ahead) {
   if (ranges.size() <= kMaxUnslicedRanges) {
     const ReadLimits limits{
         .max_cost = std::min((ranges.count_bytes() * 3 / 2) + kUnslicedExtraCost,
                              4 * context_.options.read_slice_cost),
         .allows_partial_result = false,
-        // A backup gets only some of a stripe's reads.
-        .allows_read_ahead = groups_.is_primary(group)};
+        .allows_read_ahead = allows_read_ahead};
     StatusOr<RangeContents> contents = co_await context_.store.read(group, inode, ranges, limits);
     if (!contents.ok()) co_return contents.status();
     if (std::ranges::any_of(contents->extents, is_damaged)) {

@@ -14,7 +14,8 @@ class ReadAssembler {
 
   // Sets `fragments` and `file_size` as they were at one instant during the call. Refusal::kBusy
   // means that the call should be repeated.
-  Task<StatusOr<ReadReply>> read_ranges(GroupId group, InodeId inode, const RangeList& ranges);
+  Task<StatusOr<ReadReply>> read_ranges(GroupId group, InodeId inode, const RangeList& ranges,
+                                        bool allows_read_ahead);
 
  private:
   Task<StatusOr<ReadReply>> read_in_slices(GroupId group, InodeId inode, const RangeList& ranges);

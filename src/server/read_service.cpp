@@ -47,7 +47,8 @@ Task<StatusOr<Result>> ReadService::run_confirmed(Session& session, GroupId grou
     if (*can_serve) {
       std::optional<StatusOr<Result>> result = co_await try_confirmed<Result>(group, inode, query);
       if (context_.store.is_deleted(inode)) continue;
-      if (result && find_refusal(result->status()) != Refusal::kBusy) co_return *std::move(result);
+      // Refusal::kBusy, or the error of a failed disk, whose groups are about to move.
+      if (result && get_errno(result->status()) != EAGAIN) co_return *std::move(result);
       if (result) cause = ": " + get_message(result->status());
     }
     if (groups_.get_entry(group).epoch == epoch) {
@@ -65,11 +66,13 @@ Task<StatusOr<ReadReply>> ReadService::read(Session& session, ReadRequest reques
   LDFS_CO_RETURN_IF_ERROR(check_piece_ranges(layout, target.get_ranges()));
   const GroupId group = locate_group(layout, request.range.begin);
   const TimePoint start_time = context_.now();
+  // Nothing reads the neighbours of a list's record soon, and the list keeps the disk busy itself.
+  const bool allows_read_ahead = !request.is_bulk || request.range.size() == layout.stripe_size;
+  const auto query = [&] { return read_store(session, group, target, allows_read_ahead); };
   Task<StatusOr<ReservedReply>> task =
       groups_.can_read_as_backup(group, layout.inode)
           ? read_on_backup(session, group, target)
-          : run_confirmed<ReservedReply>(session, group, layout.inode, request.timeout,
-                                         [&] { return read_store(session, group, target); });
+          : run_confirmed<ReservedReply>(session, group, layout.inode, request.timeout, query);
   StatusOr<ReservedReply> result = co_await task;
   if (!result.ok()) co_return result.status();
   uint64_t byte_count = 0;
@@ -90,7 +93,10 @@ Task<StatusOr<ReadService::ReservedReply>> ReadService::read_on_backup(Session& 
       context_.store.list_pending(group),
       [&](const Record* record) { return record->extent.inode == target.inode; });
   if (!has_pending_record) {
-    const auto query = [&] { return read_store(session, group, target); };
+    // A backup gets only some of a stripe's reads.
+    const auto query = [&] {
+      return read_store(session, group, target, /*allows_read_ahead=*/false);
+    };
     auto result = co_await try_confirmed<ReservedReply>(group, target.inode, query);
     if (result && result->ok()) {
       hit_probe<"server.read_on_backup">();
@@ -114,7 +120,8 @@ Task<StatusOr<ReadOverhangReply>> ReadService::read_overhang(Session& session,
     co_return make_error(EINVAL, "group {} can have no overhang at offset {}", group, offset);
   }
   const StatusOr<ReservedReply> result = co_await run_confirmed<ReservedReply>(
-      session, group, layout.inode, timeout, [&] { return read_store(session, group, target); });
+      session, group, layout.inode, timeout,
+      [&] { return read_store(session, group, target, /*allows_read_ahead=*/false); });
   if (!result.ok()) co_return result.status();
   std::string bytes;
   for (const ReadFragment& fragment : result->reply.fragments)
@@ -128,13 +135,15 @@ Task<StatusOr<ReadOverhangReply>> ReadService::read_overhang(Session& session,
 }
 
 Task<StatusOr<ReadService::ReservedReply>> ReadService::read_store(Session& session, GroupId group,
-                                                                   const FileRange& target) {
+                                                                   const FileRange& target,
+                                                                   bool allows_read_ahead) {
   const RangeList ranges = target.get_ranges();
   auto reservation =
       co_await memory_.reserve_bytes(session, ranges.count_bytes() + kReadOverheadBytes);
   if (!reservation) co_return make_error(ECONNRESET, "the connection is closed");
   LDFS_CO_RETURN_IF_ERROR(check_undecided_records(group, target));
-  StatusOr<ReadReply> reply = co_await assembler_.read_ranges(group, target.inode, ranges);
+  StatusOr<ReadReply> reply =
+      co_await assembler_.read_ranges(group, target.inode, ranges, allows_read_ahead);
   if (!reply.ok()) co_return reply.status();
   co_return ReservedReply{*std::move(reply), std::move(reservation)};
 }

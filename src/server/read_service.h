@@ -39,8 +39,8 @@ class ReadService {
   // Leaves every error, and every wait for the group, to the primary.
   Task<StatusOr<ReservedReply>> read_on_backup(Session& session, GroupId group,
                                                const FileRange& target);
-  Task<StatusOr<ReservedReply>> read_store(Session& session, GroupId group,
-                                           const FileRange& target);
+  Task<StatusOr<ReservedReply>> read_store(Session& session, GroupId group, const FileRange& target,
+                                           bool allows_read_ahead);
   Task<StatusOr<FileSize>> get_stored_size(GroupId group, InodeId inode);
   Status check_undecided_records(GroupId group, const FileRange& target) const;
 

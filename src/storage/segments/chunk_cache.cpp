@@ -49,13 +49,13 @@ Task<StatusOr<std::vector<ChunkBytes>>> ChunkCache::read_chunks(std::span<const 
       missed_indexes.push_back(index);
       missed_chunks.push_back(use.chunk);
       // Misses pay for an occasional new attempt.
-      add_credit(PrefetchKind::kSameRun, use.used_bytes / 16);
+      add_credit(PrefetchKind::kSameRun, use.used_bytes / 64);
     } else {
       if (slot.is_prefetching) awaited.emplace_back(index, slot.waiters.emplace_back(clock_));
       results[index] = slot.bytes;
       consume_bytes(slot, use.used_bytes);
     }
-    add_credit(PrefetchKind::kNextRun, use.used_bytes / 64);
+    add_credit(PrefetchKind::kNextRun, use.used_bytes / 128);
   }
   if (!missed_chunks.empty()) {
     auto missed = co_await reader_.read_chunks(std::move(missed_chunks));
@@ -107,8 +107,8 @@ void ChunkCache::add_credit(PrefetchKind kind, uint64_t size) {
 }
 
 void ChunkCache::consume_bytes(Slot& slot, uint64_t size) {
-  // Prefetching continues while 80% of it is used.
-  if (slot.prefetch) add_credit(slot.prefetch->kind, size * 5 / 4);
+  // Prefetching continues while 94% of it is used.
+  if (slot.prefetch) add_credit(slot.prefetch->kind, size * 17 / 16);
   slot.unused_bytes = subtract_saturating(slot.unused_bytes, size);
   if (slot.unused_bytes == 0) set_bytes(slot, {});
 }

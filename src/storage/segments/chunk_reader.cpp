@@ -5,7 +5,8 @@
 namespace ldfs::storage {
 namespace {
 
-constexpr size_t kMaxReadsInFlight = 16;
+constexpr size_t kMaxReadsInFlight = 64;
+constexpr uint64_t kMaxBytesInFlight = 8 * kMiB;
 constexpr uint64_t kMaxReadSize = kMiB;
 // Reading a gap of this size costs about as much as a separate request.
 constexpr uint64_t kMaxGapSize = 16 * kKiB;
@@ -37,7 +38,8 @@ Task<StatusOr<std::vector<ChunkBytes>>> ChunkReader::read_chunks(std::vector<Chu
 }
 
 void ChunkReader::start_reads() {
-  while (!queue_.empty() && in_flight_count_ < kMaxReadsInFlight) {
+  while (!queue_.empty() && in_flight_count_ < kMaxReadsInFlight &&
+         in_flight_bytes_ < kMaxBytesInFlight) {
     tasks_.spawn(run_read(take_next_read()));
   }
 }
@@ -74,9 +76,11 @@ ChunkReader::MergedRead ChunkReader::take_next_read() {
 
 Task<> ChunkReader::run_read(MergedRead read) {
   ++in_flight_count_;
+  in_flight_bytes_ += read.range.size();
   const StatusOr<Buffer> data =
       co_await files_.read(read.segment, read.range.begin, read.range.size());
   --in_flight_count_;
+  in_flight_bytes_ -= read.range.size();
   start_reads_.schedule();
   // Requests for one chunk are neighbours in the queue, so it is verified once.
   Chunk previous_chunk;

@@ -54,6 +54,7 @@ class ChunkReader {
   std::deque<RequestKey> arrival_order_;
   uint64_t request_count_ = 0;
   size_t in_flight_count_ = 0;
+  uint64_t in_flight_bytes_ = 0;
   DeferredCall start_reads_;
   TaskGroup tasks_;
 };

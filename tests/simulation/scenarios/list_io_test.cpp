@@ -59,6 +59,28 @@ class ListIoTest : public RouteScenario {
 };
 LDFS_INSTANTIATE_ROUTES(ListIoTest);
 
+TEST_P(ListIoTest, ListOfRecordsStartsNoReadAhead) {
+  constexpr uint64_t kRecordSize = kStripeSize / 4;
+  start_cluster();
+  const ClientFile file = open_file();
+  std::vector<ByteRange> ranges;
+  for (uint64_t offset = 0; offset < 32 * kStripe.end; offset += kRecordSize) {
+    write_range(file, {offset, offset + kRecordSize});
+    if (offset % kStripeSize == 0) ranges.push_back({offset, offset + kRecordSize});
+  }
+  const auto count_read_bytes = [&] {
+    uint64_t count = 0;
+    for (const ServerNode& server : cluster_->get_servers()) {
+      count += server.get_disk().get_statistics().read_bytes;
+    }
+    return count;
+  };
+  const uint64_t initial_count = count_read_bytes();
+  require_ok(get_simulator().run_task(read_list(file, ranges, kTimeout)));
+  run_for(10ms);
+  EXPECT_LE(count_read_bytes() - initial_count, (ranges.size() + 4) * (kRecordSize + kBlockSize));
+}
+
 TEST_P(ListIoTest, StripeTakesOneRequestAndOneRecord) {
   start_cluster();
   const ClientFile file = open_file();
