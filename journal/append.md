@@ -35,3 +35,21 @@ The second piece of a crossing write could commit first, and a follower then rea
 would add a commit to 4.5% of a checkpoint's records. Ordering those that continue the handle's last write would do the same
 to block-contiguous checkpoints. So a run must also have started at offset 0 or at a size that the client saw, which
 leaves rank 0. Larger calls stay parallel, because ordering them would limit a stream to one stripe for each commit.
+
+## Many appenders
+
+A stripe takes 22 records of 47,008 bytes. All other attempts are refused with their payload, and every appender that saw the
+overhang moved it too. The losers backed off and the winners did not, so the same few kept winning. The backoff also
+started over whenever an attempt took more than 500 ms.
+
+Three servers and all clients on one loaded machine, 6 s; appends per second, then the longest append:
+
+| Change, cumulative | 200 appenders | 1,000 appenders |
+|---|---|---|
+| Release 0.2.0 | 502; 2 calls failed after 3 s | 282; 9.1 s, with one append each |
+| A client delays its next append by the time that the last ones spent retrying | 1,409; 1.5 s | 290; 9.5 s |
+| The retry delay is up to half the call's age, and another writer's overhang is moved only when it is seen twice | 2,119 to 2,442; 1.4 s | 1,040 to 1,338; 9.3 s |
+| The retry delay is at most 1/32 of the remaining time | 2,193; 1.1 s | 710, at a higher load; 9.3 s |
+
+8 appenders went from 1,882 to 2,231. The order is still not that of arrival. That needs a queue at one fixed server, since
+the last stripe's primary changes 100 times a second, and so another round trip for each append. It was not built.

@@ -7,6 +7,8 @@ namespace {
 
 // Longer than a truncate takes to reach all groups of a healthy cluster.
 constexpr Duration kTruncateDelay = 50ms;
+constexpr int kOverhangDelayFactor = 8;
+constexpr int kRemainingTimeDivisor = 32;
 
 }  // namespace
 
@@ -25,7 +27,15 @@ Task<StatusOr<uint64_t>> Appender::append(const Capability& capability, std::str
 
 Task<StatusOr<uint64_t>> Appender::append_record(Call& call, PayloadView record) {
   const FileLayout& layout = call.capability.layout;
-  for (Backoff backoff;;) {
+  Clock& clock = router_.get_clock();
+  if (const Duration delay = pacer_.get_delay(layout.inode, clock.now()); delay > 0s) {
+    hit_probe<"client.append_paced">();
+    co_await wait_randomly(call, std::min(2 * delay, (call.deadline - clock.now()) / 2));
+  }
+  // One refusal is normal at the end of a stripe.
+  std::optional<TimePoint> second_refusal_time;
+  const TimePoint start_time = clock.now();
+  for (bool is_repeated = false;; is_repeated = true) {
     const auto snapshot = co_await find_end(call);
     LDFS_CO_RETURN_IF_ERROR(snapshot.status());
     const uint64_t size = (*snapshot)->size;
@@ -39,6 +49,8 @@ Task<StatusOr<uint64_t>> Appender::append_record(Call& call, PayloadView record)
                .size_condition = {{stripe_end - 1, (*snapshot)->groups[group].newest_tombstone}},
                .payload = record});
     if (offset.ok()) {
+      const TimePoint now = clock.now();
+      pacer_.record_append(layout.inode, now - second_refusal_time.value_or(now), now);
       // The offset is unknown if a resend found the record replaced. Assume an overhang then.
       const uint64_t end = offset->value_or(stripe_end) + record.data.size();
       last_record_end_ = {layout.inode, end};
@@ -49,17 +61,27 @@ Task<StatusOr<uint64_t>> Appender::append_record(Call& call, PayloadView record)
     }
     if (find_refusal(offset.status()) != Refusal::kConditionFailed) co_return offset.status();
     hit_probe<"client.append_repeated">();
-    const Duration max_delay = backoff.record_attempt(router_.get_clock().now());
-    co_await wait_for(call, Duration(random_.generate_uint64() % max_delay.count()));
+    const TimePoint now = clock.now();
+    if (is_repeated && !second_refusal_time) second_refusal_time = now;
+    // The delays grow with the contention, and shrink again as the deadline approaches.
+    co_await wait_randomly(
+        call, std::min((now - start_time) / 2, (call.deadline - now) / kRemainingTimeDivisor));
   }
 }
 
 Task<SizeQuerier::Result> Appender::find_end(Call& call) {
   const FileLayout& layout = call.capability.layout;
+  std::optional<uint64_t> awaited_overhang;
   for (std::pair confirmed_end = last_record_end_;;) {
+    const TimePoint start_time = router_.get_clock().now();
     const auto snapshot = co_await sizes_.query_size(call.capability, call.deadline);
     LDFS_CO_RETURN_IF_ERROR(snapshot.status());
     const auto& [size, groups, overhang_offset] = **snapshot;
+    if (overhang_offset && std::exchange(awaited_overhang, overhang_offset) != overhang_offset) {
+      // Its writer moves it in three round trips, unless it has failed.
+      co_await wait_randomly(call, kOverhangDelayFactor * (router_.get_clock().now() - start_time));
+      continue;
+    }
     if (overhang_offset) {
       hit_probe<"client.other_overhang_found">();
       LDFS_CO_RETURN_IF_ERROR(co_await move_overhang(call, *overhang_offset, *snapshot));
@@ -127,6 +149,10 @@ Task<StatusOr<std::optional<uint64_t>>> Appender::send_write(Call& call, WriteRe
   request.capability = call.capability;
   call.options.timeout = call.deadline - router_.get_clock().now();
   return writer_.write_conditionally(std::move(request), call.options);
+}
+
+Task<> Appender::wait_randomly(const Call& call, Duration max_delay) {
+  return wait_for(call, Duration(random_.generate_uint64() % std::max(max_delay, 1ns).count()));
 }
 
 Task<> Appender::wait_for(const Call& call, Duration delay) {

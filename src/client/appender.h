@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/append_pacer.h"
 #include "client/writer.h"
 
 namespace ldfs {
@@ -31,6 +32,8 @@ class Appender {
   Task<Status> move_overhang(Call& call, uint64_t offset, Snapshot snapshot);
   Task<StatusOr<ReadOverhangReply>> read_overhang(Call& call, ReadOverhangRequest request);
   Task<StatusOr<std::optional<uint64_t>>> send_write(Call& call, WriteRequestView request);
+  // Waits for a random time below `max_delay`.
+  Task<> wait_randomly(const Call& call, Duration max_delay);
   Task<> wait_for(const Call& call, Duration delay);
 
   Router& router_;
@@ -38,6 +41,7 @@ class Appender {
   Writer& writer_;
   Random& random_;
   std::pair<InodeId, uint64_t> last_record_end_;
+  AppendPacer pacer_;
 };
 
 }  // namespace ldfs

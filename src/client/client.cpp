@@ -159,6 +159,7 @@ Task<StatusOr<FileHandle>> Client::finish_open(OpenReply opened, TimePoint start
   const auto description = get_leases().add_description(opened.capability);
   LDFS_CO_RETURN_IF_ERROR(description.status());
   LDFS_CO_RETURN_IF_ERROR(co_await prepare_file(opened.capability, opened.is_created, deadline));
+  get_namespace().add_token(opened.attributes);
   LDFS_CO_RETURN_IF_ERROR(
       co_await get_leases().wait_until_registered(*(*description)->file, start_time, deadline));
   co_return FileHandle{.capability = opened.capability, .description = *description};

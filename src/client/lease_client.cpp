@@ -56,6 +56,9 @@ StatusOr<std::shared_ptr<FileDescription>> LeaseClient::add_description(
     files_[inode] = std::make_shared<HeldFile>(capability);
     if (last_size_.first == inode) record_size(inode, last_size_.second);
     mark_file_unsent(inode);
+  } else if (HeldFile& file = *files_[inode]; std::exchange(file.is_refused, false)) {
+    file.deletion_history_start.reset();
+    mark_file_unsent(inode);
   }
   ++files_[inode]->description_count;
   return std::shared_ptr<FileDescription>(
@@ -104,6 +107,10 @@ Task<Status> LeaseClient::wait_until_registered(const HeldFile& file, TimePoint 
                            last_failure_.ok() ? "" : ": " + get_message(last_failure_));
     }
     co_await reply_applied_.wait_for(deadline - clock_.now());
+    if (get_errno(last_failure_) == EUSERS) co_return last_failure_;
+  }
+  if (file.is_refused) {
+    co_return make_error(ENFILE, "the credential has its share of the cluster's open files");
   }
   const InodeId inode = file.capability.layout.inode;
   if (file.is_deleted) co_return make_error(ENOENT, "inode {} was deleted during the open", inode);
@@ -207,6 +214,7 @@ Task<> LeaseClient::send_requests() {
     restore_updates(request);
     renewal_time_ = send_time;
     if (reply.ok()) start_reclaim(*reply);
+    if (get_errno(last_failure_) == EUSERS) reply_applied_.notify_all();
     co_await sleep_for(clock_, backoff.record_attempt(clock_.now()));
   }
 }
@@ -214,9 +222,14 @@ Task<> LeaseClient::send_requests() {
 Task<> LeaseClient::watch_locks() {
   while (true) {
     while (!locks_.has_waiting_requests()) co_await reply_applied_.wait();
-    (co_await managers_.call(WatchLocksRequest{lease_, lock_event_count_}, kRequestTimeout))
-        .IgnoreError();
-    locks_.resend_waiting_requests();
+    const auto reply = co_await managers_.call(WatchLocksRequest{lease_}, kRequestTimeout);
+    if (reply.ok()) locks_.resend_locks(reply->keys);
+    // The renewal also finds a new term. The next watch would repeat the keys until it is applied.
+    is_renewal_forced_ = true;
+    request_due_.notify_all();
+    for (const uint64_t number = sequence_number_; flushed_sequence_number_ <= number;) {
+      co_await reply_applied_.wait();
+    }
   }
 }
 
@@ -241,6 +254,7 @@ Task<> LeaseClient::watch_expiry_marker() {
 
 UpdateLeaseRequest LeaseClient::make_request() {
   UpdateLeaseRequest request{lease_, term_, ++sequence_number_};
+  is_renewal_forced_ = false;
   while (request.files.size() < kMaxLeaseUpdateCount && !unsent_inodes_.empty()) {
     const InodeId inode = unsent_inodes_.extract(unsent_inodes_.begin()).value();
     const HeldFile* file = find_file(inode);
@@ -257,7 +271,6 @@ void LeaseClient::apply_reply(const UpdateLeaseRequest& request, const UpdateLea
                               TimePoint send_time) {
   lease_ = reply.lease;
   term_ = reply.term;
-  lock_event_count_ = reply.lock_event_count;
   expiry_marker_ = reply.expiry_marker;
   renewal_interval_ = reply.renewal_interval;
   renewal_time_ = send_time + reply.renewal_interval;
@@ -267,7 +280,12 @@ void LeaseClient::apply_reply(const UpdateLeaseRequest& request, const UpdateLea
 
   for (const auto& [capability, is_open] : request.files) {
     HeldFile* file = find_file(capability.layout.inode);
-    if (is_open && file) file->deletion_history_start = clock_.now() - reply.deletion_history;
+    if (!is_open || !file) continue;
+    file->deletion_history_start = clock_.now() - reply.deletion_history;
+    file->is_refused = false;
+  }
+  for (const InodeId inode : reply.refused_inodes) {
+    if (HeldFile* file = find_file(inode)) file->is_refused = true;
   }
   for (const InodeId inode : reply.deleted_inodes) {
     if (HeldFile* file = find_file(inode)) file->is_deleted = true;

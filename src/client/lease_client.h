@@ -16,6 +16,7 @@ struct HeldFile {
   // says so.
   std::optional<TimePoint> deletion_history_start;
   bool is_deleted = false;
+  bool is_refused = false;  // See UpdateLeaseReply::refused_inodes.
   LogTail tail;
 };
 
@@ -48,7 +49,8 @@ class LeaseClient {
   // Starts to register the file. The result may outlive this object. Fails with EMFILE.
   StatusOr<std::shared_ptr<FileDescription>> add_description(const Capability& capability);
   // Waits until the leader knows `file` as open, on a recently renewed lease. Fails with ETIMEDOUT,
-  // or with ENOENT if the file has been deleted since `open_time`.
+  // with ENOENT if the file has been deleted since `open_time`, and with EUSERS or ENFILE if the
+  // credential has its share of the leases or open files.
   Task<Status> wait_until_registered(const HeldFile& file, TimePoint open_time, TimePoint deadline);
   // For the LogTail of `inode`.
   void record_size(InodeId inode, uint64_t size);
@@ -76,7 +78,9 @@ class LeaseClient {
   HeldFile* find_file(InodeId inode);
   void mark_file_unsent(InodeId inode);
   bool has_unsent_updates() const { return !unsent_inodes_.empty() || locks_.has_unsent_updates(); }
-  bool is_request_due() const { return has_unsent_updates() || clock_.now() >= renewal_time_; }
+  bool is_request_due() const {
+    return has_unsent_updates() || is_renewal_forced_ || clock_.now() >= renewal_time_;
+  }
   TimePoint get_flush_deadline(Duration timeout) const;
 
   Task<> end_closing(LockKey key);
@@ -95,7 +99,6 @@ class LeaseClient {
   SizeQuerier& sizes_;
   LeaseId lease_ = 0;
   TermId term_ = 0;
-  uint64_t lock_event_count_ = 0;
   std::optional<MarkerReference> expiry_marker_;
   uint64_t sequence_number_ = 0;
   // Of the last applied request that left no change unsent.
@@ -103,6 +106,7 @@ class LeaseClient {
   Duration renewal_interval_{};
   TimePoint renewal_time_ = TimePoint::max();
   TimePoint overdue_time_;  // A whole renewal interval after that.
+  bool is_renewal_forced_ = false;
   Status last_failure_;
   // When the first request since the last applied one was sent.
   std::optional<TimePoint> unanswered_since_;

@@ -26,7 +26,7 @@ Task<Status> LockClient::acquire_lock(LockKeySet& description, LockKey key, Lock
   if (locks_.size() >= kMaxLocksPerLease && !has_lock(key)) {
     co_return make_error(ENOLCK, "the client has its limit of {} locks", kMaxLocksPerLease);
   }
-  Lock& lock = locks_[key];
+  Lock& lock = locks_.try_emplace(key, Lock{Condition(clock_)}).first->second;
   if (lock.is_lost) co_return make_lost_error();
   // As flock(2) does, so that two upgrades cannot deadlock.
   if (key.kind == LockKind::kFlock && lock.held < mode) clear_lock(key, lock);
@@ -57,12 +57,13 @@ Task<Status> LockClient::acquire_lock(LockKeySet& description, LockKey key, Lock
 
 Task<Status> LockClient::wait_for_grant(LockKey key, LockMode mode, bool waits,
                                         TimePoint deadline) {
-  const Lock& lock = locks_.at(key);
+  Lock& lock = locks_.at(key);
   for (TimePoint resend_time = clock_.now() + kConflictDelay; !lock.is_lost;) {
     const TimePoint now = clock_.now();
     if (lock.held >= mode && now < validity_end_) co_return OkStatus();
     if (lock.result == LockResult::kRefused) {
-      co_return make_error(ENOLCK, "the managers refused the lock");
+      co_return make_error(
+          ENOLCK, "the managers refused the lock; the credential may have its share of all locks");
     }
     if (lock.result == LockResult::kDeadlock) {
       co_return make_error(waits ? EDEADLK : EAGAIN, "another holder waits to upgrade its lock");
@@ -78,7 +79,7 @@ Task<Status> LockClient::wait_for_grant(LockKey key, LockMode mode, bool waits,
       co_return make_error(waits ? ETIMEDOUT : EAGAIN, "another owner has a conflicting lock");
     }
     if (waits || !is_closing) {
-      co_await changed_.wait_for(deadline - now);
+      co_await lock.changed.wait_for(deadline - now);
       continue;
     }
     // The managers report a grant, but not that a holder has kept its lock.
@@ -87,7 +88,7 @@ Task<Status> LockClient::wait_for_grant(LockKey key, LockMode mode, bool waits,
       resend_time = now + kConflictDelay;
       mark_unsent(key);
     }
-    co_await changed_.wait_for(std::min(deadline - now, kConflictDelay));
+    co_await lock.changed.wait_for(std::min(deadline - now, kConflictDelay));
   }
   co_return make_lost_error();
 }
@@ -96,6 +97,7 @@ void LockClient::release_lock(LockKey key) {
   const auto found = locks_.find(key);
   if (found == locks_.end()) return;
   clear_lock(key, found->second);
+  found->second.changed.notify_all();
   mark_unsent(key);
   erase_if_unused(key);
   changed_.notify_all();
@@ -161,11 +163,12 @@ void LockClient::finish_update(const LockUpdate& update, std::optional<LockResul
       result == LockResult::kUndecided) {
     waiting_keys_.insert(update.key);
   }
+  lock.changed.notify_all();
   changed_.notify_all();
 }
 
-void LockClient::resend_waiting_requests() {
-  for (const LockKey& key : std::exchange(waiting_keys_, {})) mark_unsent(key);
+void LockClient::resend_locks(const std::vector<LockKey>& keys) {
+  for (const LockKey& key : keys) mark_unsent(key);
 }
 
 void LockClient::resend_all_locks() {
@@ -173,25 +176,31 @@ void LockClient::resend_all_locks() {
 }
 
 void LockClient::extend_validity(TimePoint end_time) {
+  // No call waits for an extension of locks that are still valid.
+  if (clock_.now() >= validity_end_) notify_all_calls();
   validity_end_ = std::max(validity_end_, end_time);
-  changed_.notify_all();
 }
 
 void LockClient::handle_lease_end() {
   validity_end_ = TimePoint::min();
   for (auto& [key, lock] : locks_) mark_lost(lock);
-  changed_.notify_all();
+  notify_all_calls();
 }
 
 void LockClient::set_credential_status(Status status) {
   credential_status_ = std::move(status);
-  if (!credential_status_.ok()) changed_.notify_all();
+  if (!credential_status_.ok()) notify_all_calls();
 }
 
 void LockClient::mark_unsent(const LockKey& key) {
   unsent_keys_.insert(key);
   waiting_keys_.erase(key);
   on_change_();
+}
+
+void LockClient::notify_all_calls() {
+  changed_.notify_all();
+  for (auto& [key, lock] : locks_) lock.changed.notify_all();
 }
 
 void LockClient::erase_if_unused(const LockKey& key) {

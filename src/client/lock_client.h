@@ -39,7 +39,7 @@ class LockClient {
   // Without a `result`, the update is sent again.
   void finish_update(const LockUpdate& update, std::optional<LockResult> result);
   bool has_waiting_requests() const { return !waiting_keys_.empty(); }
-  void resend_waiting_requests();
+  void resend_locks(const std::vector<LockKey>& keys);
   void resend_all_locks();
   void extend_validity(TimePoint end_time);
   void handle_lease_end();
@@ -48,6 +48,7 @@ class LockClient {
 
  private:
   struct Lock {
+    Condition changed;  // A handover wakes only the calls that wait for this lock.
     LockMode held = LockMode::kUnlocked;
     LockMode reported_mode = LockMode::kUnlocked;  // What the last successful call left.
     std::multiset<LockMode> requested_modes;       // Of the running calls.
@@ -59,6 +60,7 @@ class LockClient {
 
   Task<Status> wait_for_grant(LockKey key, LockMode mode, bool waits, TimePoint deadline);
   void mark_unsent(const LockKey& key);
+  void notify_all_calls();
   void erase_if_unused(const LockKey& key);
   bool has_lost_lock(const LockKeySet& keys) const;
   static void clear_lock(const LockKey& key, Lock& lock);
@@ -71,7 +73,7 @@ class LockClient {
   std::set<LockKey> waiting_keys_;  // Whose last result was kQueued, kClosing or kUndecided.
   TimePoint validity_end_ = TimePoint::min();
   Status credential_status_;
-  Condition changed_;
+  Condition changed_;  // For confirm_locks().
 };
 
 }  // namespace ldfs

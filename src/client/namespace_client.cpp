@@ -22,6 +22,24 @@ NamespaceClient::NamespaceClient(Runtime runtime, ManagerChannelOptions options)
     : clock_(runtime.clock), channel_(runtime, std::move(options)), window_advanced_(clock_) {}
 
 template <typename Request>
+Task<StatusOr<typename Request::Reply>> NamespaceClient::send_request(Request request,
+                                                                      Duration timeout) {
+  if constexpr (requires { request.location; }) tokens_.attach_token(request.location);
+  if constexpr (std::is_same_v<Request, RenameRequest>) {
+    tokens_.attach_token(request.source);
+    tokens_.attach_token(request.target);
+  }
+  StatusOr<typename Request::Reply> reply = co_await channel_.call(std::move(request), timeout);
+  if (!reply.ok()) co_return reply;
+  if constexpr (requires { reply->token; }) tokens_.add_token(*reply);
+  if constexpr (requires { reply->attributes; }) tokens_.add_token(reply->attributes);
+  if constexpr (requires { reply->entries; }) {
+    for (const DirectoryEntry& entry : reply->entries) tokens_.add_token(entry.attributes);
+  }
+  co_return reply;
+}
+
+template <typename Request>
 Task<StatusOr<typename Request::Reply>> NamespaceClient::send_mutation(Request request,
                                                                        Duration timeout) {
   const TimePoint deadline = clock_.now() + timeout;
@@ -36,7 +54,7 @@ Task<StatusOr<typename Request::Reply>> NamespaceClient::send_mutation(Request r
     co_await window_advanced_.wait_for(deadline - clock_.now());
   }
   request.id = {request_number, *pending_request_numbers_.begin()};
-  co_return co_await channel_.call(std::move(request), deadline - clock_.now());
+  co_return co_await send_request(std::move(request), deadline - clock_.now());
 }
 
 template <typename Request>
@@ -47,7 +65,7 @@ Task<StatusOr<typename Request::Reply>> NamespaceClient::send_shared(
                                           if constexpr (requires { request.id; }) {
                                             return send_mutation(request, deadline - clock_.now());
                                           } else {
-                                            return channel_.call(request, deadline - clock_.now());
+                                            return send_request(request, deadline - clock_.now());
                                           }
                                         });
 }
@@ -63,13 +81,13 @@ Task<Status> NamespaceClient::check_access(CallContext context, Location locatio
                                            uint32_t access_mask) {
   const LookupRequest request{
       .user = context.user, .location = location, .access_mask = access_mask};
-  co_return (co_await channel_.call(request, context.timeout)).status();
+  co_return (co_await send_request(request, context.timeout)).status();
 }
 
 Task<StatusOr<ReadDirectoryReply>> NamespaceClient::read_directory(CallContext context,
                                                                    Location location,
                                                                    std::string start_after) {
-  return channel_.call(
+  return send_request(
       ReadDirectoryRequest{std::move(context.user), std::move(location), std::move(start_after)},
       context.timeout);
 }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/call_coalescer.h"
+#include "client/inode_token_cache.h"
 #include "client/manager_channel.h"
 #include "protocol/namespace_messages.h"
 
@@ -31,6 +32,8 @@ class NamespaceClient {
 
   // For other requests to the managers, such as GetRoutesRequest.
   ManagerChannel& get_channel() { return channel_; }
+  // Allows requests by the inode of `attributes`, which another client of this credential received.
+  void add_token(const Attributes& attributes) { tokens_.add_token(attributes); }
 
   // As stat(2), or as lstat(2) without `follows_last_link`.
   Task<StatusOr<LookupReply>> look_up(CallContext context, Location location,
@@ -63,6 +66,8 @@ class NamespaceClient {
 
  private:
   template <typename Request>
+  Task<StatusOr<typename Request::Reply>> send_request(Request request, Duration timeout);
+  template <typename Request>
   Task<StatusOr<typename Request::Reply>> send_mutation(Request request, Duration timeout);
   // The key is the encoded request.
   template <typename Reply>
@@ -77,6 +82,7 @@ class NamespaceClient {
 
   Clock& clock_;
   ManagerChannel channel_;
+  InodeTokenCache tokens_;
   uint64_t next_request_number_ = 1;
   std::set<uint64_t> pending_request_numbers_;
   Condition window_advanced_;

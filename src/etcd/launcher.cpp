@@ -62,7 +62,13 @@ Task<Status> Launcher::run() {
   stop_member();
   const auto acceptor = Acceptor::listen(
       runtime_, {options_.listen.launcher_address, options_.cluster_key},
-      [this](const std::shared_ptr<Connection>& connection) { accept_connection(connection); });
+      [this](const std::shared_ptr<Connection>& connection) {
+        if (connection->get_peer_identity().role == Role::kServer) {
+          connections_.add_connection(connection);
+        } else {
+          connection->close_with_error(make_error(EPERM, "the request needs the cluster key"));
+        }
+      });
   if (!acceptor.ok()) co_return acceptor.status();
   for (;; co_await sleep_for(runtime_.clock, kRetryInterval)) {
     Status status = co_await start_member();
@@ -377,20 +383,12 @@ LauncherReport Launcher::make_report() const {
   return report;
 }
 
-void Launcher::accept_connection(const std::shared_ptr<Connection>& connection) {
-  const auto entry = connections_.insert(connections_.end(), connection);
-  const auto on_message = [this, entry](const Frame& frame) {
-    const Status status = handle_request(**entry, frame);
-    if (!status.ok()) (*entry)->send_error(frame.request_id, status);
-  };
-  connection->set_handlers(
-      {on_message, [this, entry](const Status&) { connections_.erase(entry); }});
+void Launcher::handle_frame(const std::shared_ptr<Connection>& connection, const Frame& frame) {
+  const Status status = handle_request(*connection, frame);
+  if (!status.ok()) connection->send_error(frame.request_id, status);
 }
 
 Status Launcher::handle_request(Connection& connection, const Frame& frame) {
-  if (connection.get_peer_identity().role != Role::kServer) {
-    return make_error(EPERM, "the request needs the cluster key");
-  }
   if (frame.type == GetLauncherReportRequest::kType) {
     connection.send_reply(frame.request_id, make_report());
     return OkStatus();

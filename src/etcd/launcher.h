@@ -12,6 +12,7 @@
 #include "etcd/launcher_client.h"
 #include "etcd/local_member.h"
 #include "transport/acceptor.h"
+#include "transport/connection_list.h"
 
 namespace ldfs::etcd {
 
@@ -60,7 +61,7 @@ class Launcher {
   void set_phase(Phase phase);
   void set_ready(bool is_ready);
   LauncherReport make_report() const;
-  void accept_connection(const std::shared_ptr<Connection>& connection);
+  void handle_frame(const std::shared_ptr<Connection>& connection, const Frame& frame);
   Status handle_request(Connection& connection, const Frame& frame);
 
   Runtime runtime_;
@@ -77,7 +78,8 @@ class Launcher {
   bool is_damaged_ = false;
   bool is_ready_ = false;
   Status wait_reason_ = make_error(EAGAIN, "the member is starting");
-  std::list<std::shared_ptr<Connection>> connections_;
+  ConnectionList connections_{/*max_client_count=*/0,
+                              std::bind_front(&Launcher::handle_frame, this)};
 };
 
 }  // namespace ldfs::etcd

@@ -104,6 +104,7 @@ Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Locatio
     const StatusOr<Attributes> granted =
         file_system.get_open_grants().present_grant(location.path, request.get_thread_id(), user);
     LDFS_CO_RETURN_IF_ERROR(granted.status());
+    file_system.get_namespace().add_token(*granted);
     known = *granted;
   }
   if (known) {

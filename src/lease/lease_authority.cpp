@@ -10,7 +10,6 @@
 namespace ldfs {
 namespace {
 
-constexpr size_t kMaxLeaseCount = 262144;
 constexpr int kExpiryChecksPerLease = 20;
 // A leader that is cut off sends its clients away while they can still reclaim their leases.
 constexpr int kMinConfirmationsPerLease = 8;
@@ -48,8 +47,15 @@ LeaseAuthority::LeaseAuthority(Runtime runtime, KeyValueStore& store, const Leas
       lease_duration_(options.lease_duration),
       hooks_(std::move(hooks)),
       store_(runtime.clock, store, runtime.random.generate_uint64() | 1U),
+      lease_quota_(options.limits.lease_count),
+      file_quota_(options.limits.open_file_count),
+      lock_quota_(options.limits.lock_count),
       open_files_(runtime.clock.now()),
-      locks_([this](LeaseId id) { report_lock_event(leases_.at(id)); }),
+      locks_([this](LeaseId id, const LockKey& key) {
+        Lease& lease = leases_.at(id);
+        lease.changed_keys.insert(key);
+        lease.lock_event.notify_all();
+      }),
       deletion_due_(runtime.clock),
       marker_(runtime, options.cluster_key, list_addresses(options)),
       marker_change_due_(runtime.clock) {
@@ -59,7 +65,7 @@ LeaseAuthority::LeaseAuthority(Runtime runtime, KeyValueStore& store, const Leas
 void LeaseAuthority::stop() {
   is_serving_ = false;
   tasks_.cancel_all();
-  for (auto& [id, lease] : leases_) report_lock_event(lease);
+  for (auto& [id, lease] : leases_) lease.lock_event.notify_all();
 }
 
 Task<> LeaseAuthority::run_term() {
@@ -170,17 +176,21 @@ LeaseAuthority::Lease* LeaseAuthority::find_lease(LeaseId id) {
              : &found->second;
 }
 
-Task<StatusOr<LeaseId>> LeaseAuthority::create_lease() {
-  if (leases_.size() >= kMaxLeaseCount) {
-    co_return make_error(EUSERS, "the cluster has its limit of {} leases", kMaxLeaseCount);
+Task<StatusOr<LeaseId>> LeaseAuthority::create_lease(uint64_t credential_id) {
+  if (!lease_quota_.can_acquire(credential_id)) {
+    co_return make_error(EUSERS, "credential {:016x} has its share of {} leases", credential_id,
+                         lease_quota_.get_count(credential_id));
   }
   const LeaseId id = store_.generate_lease_id(runtime_.random);
+  lease_quota_.acquire(credential_id);
   const Status status = co_await store_.add_lease(id, lease_duration_);
   if (!status.ok()) {
+    lease_quota_.release(credential_id);
     tasks_.spawn(end_lease(id));
     co_return status;
   }
-  leases_.emplace(id, Lease{lease_duration_, serving_time_, Condition(runtime_.clock)});
+  leases_.emplace(id,
+                  Lease{lease_duration_, serving_time_, Condition(runtime_.clock), credential_id});
   co_return id;
 }
 
@@ -192,8 +202,12 @@ Task<Status> LeaseAuthority::adopt_lease(const UpdateLeaseRequest& request) {
       unreclaimed_leases_.contains(kPlaceholderLease)) {
     if (!is_marker_read_) co_return make_error(EAGAIN, "the expiry marker has not been read yet");
     if (request.expiry_marker_size != initial_marker_value_) co_return OkStatus();
+    if (!lease_quota_.can_reclaim(request.credential_id)) co_return OkStatus();
+    lease_quota_.acquire(request.credential_id);
     hit_probe<"lease.adopted">();
-    leases_.emplace(id, Lease{lease_duration_, serving_time_, Condition(runtime_.clock)})
+    leases_
+        .emplace(id, Lease{lease_duration_, serving_time_, Condition(runtime_.clock),
+                           request.credential_id})
         .first->second.is_stored = false;
     unreclaimed_leases_.insert(id);
   }
@@ -226,35 +240,40 @@ Task<> LeaseAuthority::end_lease(LeaseId id) {
   const auto found = leases_.find(id);
   if (found == leases_.end()) co_return;
   release_locks(id, found->second);
+  if (const auto credential_id = found->second.credential_id) lease_quota_.release(*credential_id);
   leases_.erase(found);
 }
 
 void LeaseAuthority::release_files(Lease& lease) {
+  if (lease.credential_id) file_quota_.release(*lease.credential_id, lease.open_inodes.size());
   for (const InodeId inode : std::exchange(lease.open_inodes, {})) open_files_.remove_holder(inode);
   deletion_due_.notify_all();
 }
 
 void LeaseAuthority::release_locks(LeaseId id, Lease& lease) {
+  if (lease.credential_id) lock_quota_.release(*lease.credential_id, lease.lock_keys.size());
   for (const LockKey& key : std::exchange(lease.lock_keys, {})) locks_.update_lock(id, {key});
-  report_lock_event(lease);
+  lease.changed_keys.clear();
+  lease.lock_event.notify_all();
   finish_reclaim(id);
 }
 
 void LeaseAuthority::finish_reclaim(LeaseId id) {
   if (unreclaimed_leases_.erase(id) == 0 || is_in_grace_period()) return;
   hit_probe<"lease.grace_period_ended">();
-  for (auto& [other_id, lease] : leases_) report_lock_event(lease);
+  for (auto& [other_id, lease] : leases_) lease.lock_event.notify_all();
 }
 
-void LeaseAuthority::report_lock_event(Lease& lease) {
-  ++lease.lock_event_count;
-  lease.lock_event.notify_all();
+bool LeaseAuthority::can_acquire(const CredentialQuota& quota, LeaseId id,
+                                 uint64_t credential_id) const {
+  return unreclaimed_leases_.contains(id) ? quota.can_reclaim(credential_id)
+                                          : quota.can_acquire(credential_id);
 }
 
 Task<StatusOr<UpdateLeaseReply>> LeaseAuthority::handle_request(const UpdateLeaseRequest& request) {
   LDFS_CO_RETURN_IF_ERROR(check_serving());
   if (request.lease == 0) {
-    const StatusOr<LeaseId> id = co_await create_lease();
+    const StatusOr<LeaseId> id = co_await create_lease(request.credential_id);
     LDFS_CO_RETURN_IF_ERROR(id.status());
     co_return apply_update(*id, request);
   }
@@ -282,15 +301,14 @@ UpdateLeaseReply LeaseAuthority::apply_update(LeaseId id, const UpdateLeaseReque
   const TimePoint now = runtime_.clock.now();
   Lease& lease = leases_.at(id);
   lease.sequence_number = request.sequence_number;
+  if (!lease.credential_id)
+    lease_quota_.acquire(lease.credential_id.emplace(request.credential_id));
   const Duration history = now - open_files_.get_history_start();
   UpdateLeaseReply reply{.lease = id,
                          .term = store_.get_term(),
                          .renewal_interval = get_renewal_interval(id, lease.duration),
                          .deletion_history = history - history / kClockDriftDivisor};
-  for (const FileUpdate& file : request.files) {
-    if (!update_file(lease, file)) reply.deleted_inodes.push_back(file.capability.layout.inode);
-  }
-  reply.lock_event_count = lease.lock_event_count;
+  for (const FileUpdate& file : request.files) update_file(id, lease, file, reply);
   for (const LockUpdate& lock : request.locks) {
     reply.lock_results.push_back(update_lock(id, lease, lock));
   }
@@ -310,33 +328,48 @@ UpdateLeaseReply LeaseAuthority::apply_update(LeaseId id, const UpdateLeaseReque
 }
 
 // The limits have slack, because a client may send a close after a later open.
-bool LeaseAuthority::update_file(Lease& lease, const FileUpdate& update) {
+void LeaseAuthority::update_file(LeaseId id, Lease& lease, const FileUpdate& update,
+                                 UpdateLeaseReply& reply) {
   const InodeId inode = update.capability.layout.inode;
+  const uint64_t credential_id = lease.credential_id.value();
+  if (update.is_open == lease.open_inodes.contains(inode)) return;
   if (!update.is_open) {
-    if (lease.open_inodes.erase(inode) != 0) open_files_.remove_holder(inode);
-  } else if (!lease.open_inodes.contains(inode) &&
-             lease.open_inodes.size() < 2 * kMaxOpenFilesPerLease) {
-    if (!open_files_.add_holder(inode)) return false;
+    lease.open_inodes.erase(inode);
+    open_files_.remove_holder(inode);
+    file_quota_.release(credential_id);
+  } else if (lease.open_inodes.size() >= 2 * kMaxOpenFilesPerLease ||
+             !can_acquire(file_quota_, id, credential_id)) {
+    reply.refused_inodes.push_back(inode);
+  } else if (open_files_.add_holder(inode)) {
     lease.open_inodes.insert(inode);
+    file_quota_.acquire(credential_id);
+  } else {
+    reply.deleted_inodes.push_back(inode);
   }
-  return true;
 }
 
 LockResult LeaseAuthority::update_lock(LeaseId id, Lease& lease, LockUpdate update) {
   const LockMode requested = update.requested;
+  const uint64_t credential_id = lease.credential_id.value();
+  lease.changed_keys.erase(update.key);
   if (requested == LockMode::kUnlocked) {
-    lease.lock_keys.erase(update.key);
-  } else if (lease.open_inodes.contains(update.key.inode) &&
-             lease.lock_keys.size() <= 2 * kMaxLocksPerLease) {
-    lease.lock_keys.insert(update.key);
-  } else {
+    lock_quota_.release(credential_id, lease.lock_keys.erase(update.key));
+  } else if (!lease.open_inodes.contains(update.key.inode)) {
     return LockResult::kRefused;
+  } else if (!lease.lock_keys.contains(update.key)) {
+    if (lease.lock_keys.size() >= 2 * kMaxLocksPerLease ||
+        !can_acquire(lock_quota_, id, credential_id)) {
+      return LockResult::kRefused;
+    }
+    lease.lock_keys.insert(update.key);
+    lock_quota_.acquire(credential_id);
   }
   if (unreclaimed_leases_.contains(id)) locks_.reclaim_lock(id, update.key, update.held);
   if (is_in_grace_period()) update.requested = update.held;
   const LockResult result = locks_.update_lock(id, update);
-  return result == LockResult::kGranted && update.requested < requested ? LockResult::kUndecided
-                                                                        : result;
+  if (result != LockResult::kGranted || update.requested == requested) return result;
+  lease.changed_keys.insert(update.key);
+  return LockResult::kUndecided;
 }
 
 Task<StatusOr<EmptyReply>> LeaseAuthority::handle_request(EndLeaseRequest request) {
@@ -351,14 +384,20 @@ Task<StatusOr<EmptyReply>> LeaseAuthority::handle_request(EndLeaseRequest reques
   co_return EmptyReply{};
 }
 
-Task<StatusOr<EmptyReply>> LeaseAuthority::handle_request(WatchLocksRequest request) {
+Task<StatusOr<WatchLocksReply>> LeaseAuthority::handle_request(WatchLocksRequest request) {
   LDFS_CO_RETURN_IF_ERROR(check_serving());
   Lease* lease = find_lease(request.lease);
   if (lease != nullptr && !unreclaimed_leases_.contains(request.lease) &&
-      lease->lock_event_count == request.lock_event_count) {
+      (lease->changed_keys.empty() || is_in_grace_period())) {
     co_await lease->lock_event.wait_for(kMaxLockWatchTime);
+    lease = find_lease(request.lease);
   }
-  co_return EmptyReply{};
+  WatchLocksReply reply;
+  if (lease == nullptr || is_in_grace_period()) co_return reply;
+  std::ranges::copy_n(lease->changed_keys.begin(),
+                      std::min<ptrdiff_t>(std::ssize(lease->changed_keys), kMaxLeaseUpdateCount),
+                      std::back_inserter(reply.keys));
+  co_return reply;
 }
 
 Task<StatusOr<TestLockReply>> LeaseAuthority::handle_request(TestLockRequest request) {

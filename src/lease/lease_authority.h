@@ -3,9 +3,11 @@
 #include <functional>
 
 #include "lease/expiry_marker.h"
+#include "lease/lease_limits.h"
 #include "lease/lease_store.h"
 #include "lease/lock_table.h"
 #include "lease/open_file_table.h"
+#include "protocol/credential_quota.h"
 #include "runtime/runtime.h"
 
 namespace ldfs {
@@ -16,6 +18,7 @@ struct LeaseOptions {
   Duration lease_duration{};
   // How long a request waits for a leader before its client is sent to another manager.
   Duration leader_timeout{};
+  LeaseLimits limits;
 };
 
 struct DeletionHooks {
@@ -44,7 +47,7 @@ class LeaseAuthority {
   // it may repeat the request, in this term or the next.
   Task<StatusOr<UpdateLeaseReply>> handle_request(const UpdateLeaseRequest& request);
   Task<StatusOr<EmptyReply>> handle_request(EndLeaseRequest request);
-  Task<StatusOr<EmptyReply>> handle_request(WatchLocksRequest request);
+  Task<StatusOr<WatchLocksReply>> handle_request(WatchLocksRequest request);
   Task<StatusOr<TestLockReply>> handle_request(TestLockRequest request);
   Task<StatusOr<EmptyReply>> handle_request(const ReportUnlinkedRequest& request);
 
@@ -53,10 +56,13 @@ class LeaseAuthority {
     Duration duration{};
     Duration renewal_time{};  // On the scale of `serving_time_`.
     Condition lock_event;
-    uint64_t lock_event_count = 0;
+    // Empty until the first request in this term. The lease has no files or locks then.
+    std::optional<uint64_t> credential_id;
     uint64_t sequence_number = 0;
     std::set<InodeId> open_inodes;
     std::set<LockKey> lock_keys;
+    // Those of `lock_keys` that were granted or left undecided since their last update.
+    std::set<LockKey> changed_keys;
     bool is_ending = false;
     bool is_stored = true;  // False during an adoption.
   };
@@ -74,7 +80,7 @@ class LeaseAuthority {
   bool needs_marker_change(LeaseId id, const Lease& lease) const;
   // Returns null if the lease has ended or is ending.
   Lease* find_lease(LeaseId id);
-  Task<StatusOr<LeaseId>> create_lease();
+  Task<StatusOr<LeaseId>> create_lease(uint64_t credential_id);
   // Takes over a lease of a store that was lost, if its client proves that it kept its locks.
   Task<Status> adopt_lease(const UpdateLeaseRequest& request);
   Task<> expire_lease(LeaseId id, Lease& lease);
@@ -82,11 +88,11 @@ class LeaseAuthority {
   void release_files(Lease& lease);
   void release_locks(LeaseId id, Lease& lease);
   void finish_reclaim(LeaseId id);
-  static void report_lock_event(Lease& lease);
+  // A reclaim may exceed the share that the other credentials now leave.
+  bool can_acquire(const CredentialQuota& quota, LeaseId id, uint64_t credential_id) const;
 
   UpdateLeaseReply apply_update(LeaseId id, const UpdateLeaseRequest& request);
-  // Returns false if the file is deleted.
-  bool update_file(Lease& lease, const FileUpdate& update);
+  void update_file(LeaseId id, Lease& lease, const FileUpdate& update, UpdateLeaseReply& reply);
   LockResult update_lock(LeaseId id, Lease& lease, LockUpdate update);
 
   Runtime runtime_;
@@ -98,6 +104,9 @@ class LeaseAuthority {
   Duration serving_time_{};
   std::map<LeaseId, Lease> leases_;
   std::set<LeaseId> unreclaimed_leases_;
+  CredentialQuota lease_quota_;
+  CredentialQuota file_quota_;
+  CredentialQuota lock_quota_;
   OpenFileTable open_files_;
   LockTable locks_;
   Condition deletion_due_;

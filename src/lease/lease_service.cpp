@@ -81,6 +81,7 @@ Task<StatusOr<typename Request::Reply>> LeaseService::compute_reply(const Identi
     reply = make_error(EPERM, "only a manager may report unlinked files");
   } else if constexpr (std::is_same_v<Request, UpdateLeaseRequest>) {
     verify_capabilities(options_.cluster_key, peer, request);
+    request.credential_id = peer.credential_id;
     reply = co_await call_leader(request);
     if (reply.ok() && reply->expiry_marker) {
       reply->expiry_marker->capability =

@@ -60,7 +60,9 @@ LockResult LockTable::update_lock(LeaseId lease, const LockUpdate& update) {
   }
   if (update.is_closing && file.holders.contains(owner)) file.closing_owners.insert(owner);
   // With two holders left, all waiters are exclusive and still conflict.
-  if (file.get_mode(owner) < previous_mode && file.holders.size() < 2) grant_waiters(file);
+  if (file.get_mode(owner) < previous_mode && file.holders.size() < 2) {
+    grant_waiters(file, update.key.inode, update.key.kind);
+  }
   if (file.holders.empty()) files_.erase(position);
   return result;
 }
@@ -88,14 +90,14 @@ LockResult LockTable::apply_request(FileLocks& file, const Owner& owner, LockMod
   return LockResult::kQueued;
 }
 
-void LockTable::grant_waiters(FileLocks& file) {
+void LockTable::grant_waiters(FileLocks& file, InodeId inode, LockKind kind) {
   for (auto position = file.waiters.begin(); position != file.waiters.end();) {
     const Waiter waiter = (position++)->second;
     if (!file.can_grant(waiter.owner, waiter.mode)) continue;
     hit_probe<"lease.waiter_granted">();
     file.remove_waiter(waiter.owner);
     file.set_mode(waiter.owner, waiter.mode);
-    on_grant_(waiter.owner.first);
+    on_grant_(waiter.owner.first, {inode, kind, waiter.owner.second});
     if (waiter.mode == kExclusive) return;
   }
 }

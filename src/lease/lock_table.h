@@ -14,8 +14,10 @@ namespace ldfs {
 // request that conflicts with no holder passes them.
 class LockTable {
  public:
+  using GrantHandler = absl::AnyInvocable<void(LeaseId, const LockKey&)>;
+
   // `on_grant` runs when a queued request of the lease is granted. It must not call the table.
-  explicit LockTable(absl::AnyInvocable<void(LeaseId)> on_grant) : on_grant_(std::move(on_grant)) {}
+  explicit LockTable(GrantHandler on_grant) : on_grant_(std::move(on_grant)) {}
 
   // Restores a lock of an earlier term, unless it conflicts.
   void reclaim_lock(LeaseId lease, const LockKey& key, LockMode mode);
@@ -48,9 +50,9 @@ class LockTable {
   };
 
   LockResult apply_request(FileLocks& file, const Owner& owner, LockMode held, LockMode requested);
-  void grant_waiters(FileLocks& file);
+  void grant_waiters(FileLocks& file, InodeId inode, LockKind kind);
 
-  absl::AnyInvocable<void(LeaseId)> on_grant_;
+  GrantHandler on_grant_;
   std::map<std::pair<InodeId, LockKind>, FileLocks> files_;
   uint64_t next_waiter_number_ = 0;
 };

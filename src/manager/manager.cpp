@@ -2,8 +2,6 @@
 
 #include <absl/algorithm/container.h>
 
-#include <list>
-
 #include "common/log.h"
 #include "lease/lease_service.h"
 #include "manager/placement_controller.h"
@@ -15,6 +13,7 @@
 #include "manager/store_status.h"
 #include "protocol/data_messages.h"
 #include "transport/acceptor.h"
+#include "transport/connection_list.h"
 #include "transport/serve_request.h"
 
 namespace ldfs {
@@ -37,15 +36,15 @@ class Manager::Implementation {
         election_(runtime.clock, store, options_),
         lease_service_(runtime, store,
                        {options_.cluster_key, options_.manager_addresses, options_.lease_duration,
-                        2 * options_.leader_timeout},
+                        2 * options_.leader_timeout, options_.lease_limits},
                        make_deletion_hooks()),
         namespace_service_(runtime, store, options_.cluster_key, make_namespace_hooks(),
                            options_.namespace_service) {}
 
   Task<Status> run() {
-    auto acceptor = Acceptor::listen(
-        runtime_, {options_.listen_address, options_.cluster_key},
-        [this](std::shared_ptr<Connection> connection) { accept(std::move(connection)); });
+    auto acceptor =
+        Acceptor::listen(runtime_, {options_.listen_address, options_.cluster_key},
+                         std::bind_front(&ConnectionList::add_connection, &connections_));
     if (!acceptor.ok()) co_return acceptor.status();
     acceptor_ = *std::move(acceptor);
     while (true) {
@@ -118,13 +117,6 @@ class Manager::Implementation {
 
   void schedule_planning() {
     if (controller_) controller_->schedule_planning();
-  }
-
-  void accept(std::shared_ptr<Connection> connection) {
-    const auto position = connections_.insert(connections_.end(), std::move(connection));
-    (*position)->set_handlers(
-        {.on_message = [this, position](const Frame& frame) { dispatch(*position, frame); },
-         .on_close = [this, position](const Status& /*error*/) { connections_.erase(position); }});
   }
 
   void dispatch(const std::shared_ptr<Connection>& connection, const Frame& frame) {
@@ -263,7 +255,8 @@ class Manager::Implementation {
   NamespaceService namespace_service_;
   std::optional<PlacementController> controller_;
   std::optional<NamespaceCopier> copier_;
-  std::list<std::shared_ptr<Connection>> connections_;
+  ConnectionList connections_{options_.max_client_connections,
+                              std::bind_front(&Implementation::dispatch, this)};
   std::unique_ptr<Acceptor> acceptor_;
   TaskGroup tasks_;
 };

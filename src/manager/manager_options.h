@@ -4,6 +4,7 @@
 #include <string>
 
 #include "control/control_options.h"
+#include "lease/lease_limits.h"
 #include "namespace/namespace_service.h"
 #include "protocol/credential.h"
 #include "protocol/lease_messages.h"
@@ -35,6 +36,8 @@ struct ManagerOptions {
   // A client that is silent for this long loses its locks and its unlinked files.
   Duration lease_duration = kDefaultLeaseDuration;
   ControlOptions control;
+  LeaseLimits lease_limits;
+  uint64_t max_client_connections = UINT64_MAX;
   NamespaceOptions namespace_service;
   // Between two updates of the servers' copy of the namespace.
   Duration namespace_copy_interval = 15s;

@@ -3,10 +3,11 @@
 #include <absl/strings/str_split.h>
 #include <unistd.h>
 
-#include <ranges>
+#include <cstring>
 
 #include "namespace/permissions.h"
 #include "namespace/unlinked_files.h"
+#include "protocol/cryptography.h"
 
 namespace ldfs {
 namespace {
@@ -40,8 +41,17 @@ Status check_existence(const NamespaceEntry& entry) {
 
 Status check_entry_type(const NamespaceEntry& entry, bool is_directory) {
   if (entry.attributes.is_directory() == is_directory) return OkStatus();
-  if (is_directory) return make_error(ENOTDIR, "{:?} is not a directory", entry.name.name);
-  return make_error(EISDIR, "{:?} is a directory", entry.name.name);
+  if (is_directory) return make_error(ENOTDIR, "{} is not a directory", entry.describe());
+  return make_error(EISDIR, "{} is a directory", entry.describe());
+}
+
+InodeToken compute_inode_token(const ClusterKey& cluster_key, const Identity& holder,
+                               InodeId inode) {
+  if (holder.role != Role::kUser) return 0;
+  const Key signature = sign_values(cluster_key.key, "inode token", holder, inode);
+  InodeToken token = 0;
+  std::memcpy(&token, signature.data(), sizeof(token));
+  return token;
 }
 
 StatusOr<ResolvedPath> PathResolver::resolve_path(const Location& location,
@@ -101,8 +111,8 @@ StatusOr<std::vector<NamespaceEntry>> PathResolver::read_ancestors(const Namespa
 Status PathResolver::check_access(const NamespaceEntry& entry, uint32_t access_mask) const {
   const Attributes& attributes = entry.attributes;
   if (has_access(user_, attributes, access_mask)) return OkStatus();
-  return make_error(EACCES, "permission denied for uid {} on {:?} (mode {:04o}, uid {}, gid {})",
-                    user_.uid, entry.name.name, attributes.mode & ALLPERMS, attributes.uid,
+  return make_error(EACCES, "permission denied for uid {} on {} (mode {:04o}, uid {}, gid {})",
+                    user_.uid, entry.describe(), attributes.mode & ALLPERMS, attributes.uid,
                     attributes.gid);
 }
 
@@ -125,7 +135,10 @@ StatusOr<NamespaceEntry> PathResolver::read_inode(InodeId inode) {
   LDFS_RETURN_IF_ERROR(name.status());
   if (name->exists()) {
     StatusOr<NamespaceEntry> entry = read_entry(name->value);
-    if (entry.ok()) entry->attributes.is_unlinked = is_unlinked_name(name->value);
+    if (entry.ok()) {
+      entry->attributes.is_unlinked = is_unlinked_name(name->value);
+      entry->is_name_hidden = true;
+    }
     // The two keys disagree only in an outdated cache, whose results are never confirmed.
     if (!entry.ok() || entry->get_inode() == inode) return entry;
   }
@@ -134,15 +147,19 @@ StatusOr<NamespaceEntry> PathResolver::read_inode(InodeId inode) {
 
 StatusOr<NamespaceEntry> PathResolver::read_base(const Location& location) {
   StatusOr<NamespaceEntry> base = read_inode(location.base);
-  if (!base.ok() || trusts_base_) return base;
+  if (!base.ok() || identity_.role != Role::kUser) return base;
   if (base->attributes.is_unlinked && base->attributes.uid != user_.uid) {
     return make_error(ENOENT, "inode {} does not exist", location.base);
   }
   const auto ancestors = read_ancestors(*base);
   LDFS_RETURN_IF_ERROR(ancestors.status());
-  // From the root down, so that the error names no entry that the user may not see.
-  for (const NamespaceEntry& ancestor : std::views::reverse(*ancestors)) {
-    LDFS_RETURN_IF_ERROR(check_access(ancestor, X_OK));
+  const bool has_token =
+      location.base_token != 0 &&
+      location.base_token == compute_inode_token(cluster_key_, identity_, location.base);
+  for (const NamespaceEntry& ancestor : *ancestors) {
+    if (has_access(user_, ancestor.attributes, has_token ? X_OK : R_OK | X_OK)) continue;
+    return make_error(EACCES, "permission denied for uid {} on a directory above inode {}",
+                      user_.uid, location.base);
   }
   return base;
 }

@@ -12,7 +12,13 @@ struct NamespaceEntry {
   EntryName name;
   Attributes attributes;
   Revision revision = 0;
+  bool is_name_hidden =
+      false;  // The entry was found by its inode, so the user may not know `name`.
 
+  // For error messages.
+  std::string describe() const {
+    return is_name_hidden ? fmt::format("inode {}", get_inode()) : fmt::format("{:?}", name.name);
+  }
   bool exists() const { return revision != 0; }
   InodeId get_inode() const { return attributes.layout.inode; }
   EntryVersion get_version() const { return {get_inode(), revision}; }
@@ -25,13 +31,18 @@ struct ResolvedPath {
   bool has_trailing_slash = false;
 };
 
+InodeToken compute_inode_token(const ClusterKey& cluster_key, const Identity& holder,
+                               InodeId inode);
+
 // Finds entries for one user, and checks search permission on the way.
 class PathResolver {
  public:
-  // Without `trusts_base`, the user also needs search permission on all ancestors of a location's
-  // base, because inode numbers can be guessed.
-  PathResolver(StoreView& view, const User& user, bool trusts_base)
-      : view_(view), user_(user), trusts_base_(trusts_base) {}
+  // A location's base must be one that the user could reach by a path, unless `identity` may act
+  // for any user. So the user needs search permission on all of its ancestors, and also read
+  // permission unless the location has its token.
+  PathResolver(StoreView& view, const User& user, const ClusterKey& cluster_key,
+               const Identity& identity)
+      : view_(view), user_(user), cluster_key_(cluster_key), identity_(identity) {}
 
   // The last component need not exist.
   StatusOr<ResolvedPath> resolve_path(const Location& location, bool follows_last_link);
@@ -39,16 +50,18 @@ class PathResolver {
   // Returns the directories from the parent of `entry` up to the root.
   StatusOr<std::vector<NamespaceEntry>> read_ancestors(const NamespaceEntry& entry);
   Status check_access(const NamespaceEntry& entry, uint32_t access_mask) const;
+  // Checks no permission.
+  StatusOr<NamespaceEntry> read_inode(InodeId inode);
 
  private:
   StatusOr<NamespaceEntry> read_entry(const EntryName& name);
-  StatusOr<NamespaceEntry> read_inode(InodeId inode);
   StatusOr<NamespaceEntry> read_base(const Location& location);
   StatusOr<NamespaceEntry> read_component(const NamespaceEntry& directory, const std::string& name);
 
   StoreView& view_;
   const User& user_;
-  bool trusts_base_;
+  const ClusterKey& cluster_key_;
+  const Identity& identity_;
 };
 
 // Checks the length of a path or link target, and that it contains no NUL byte.

@@ -4,6 +4,7 @@
 
 #include "common/probe.h"
 #include "namespace/deletion_record.h"
+#include "namespace/directory_heights.h"
 #include "namespace/inode_allocator.h"
 #include "namespace/permissions.h"
 #include "namespace/unlinked_files.h"
@@ -12,7 +13,7 @@ namespace ldfs {
 namespace {
 
 Status make_exists_error(const NamespaceEntry& entry) {
-  return make_error(EEXIST, "{:?} already exists", entry.name.name);
+  return make_error(EEXIST, "{} already exists", entry.describe());
 }
 
 // A first attempt lets the client read the entries again. A resend may be much older than the
@@ -28,7 +29,7 @@ StatusOr<ConditionalReply> refuse_changed_entry(const MutationId& id) {
 RequestExecutor::RequestExecutor(StoreView& view, const RequestEnvironment& environment)
     : view_(view),
       environment_(environment),
-      resolver_(view, environment.user, environment.identity.role != Role::kUser) {}
+      resolver_(view, environment.user, environment.cluster_key, environment.identity) {}
 
 StatusOr<LookupReply> RequestExecutor::execute(const LookupRequest& request) {
   const auto entry = resolver_.find_entry(request.location, request.follows_last_link);
@@ -70,8 +71,9 @@ StatusOr<ReadDirectoryReply> RequestExecutor::execute(const ReadDirectoryRequest
     if (!can_search) {
       *attributes = {.layout = {attributes->layout.inode}, .mode = attributes->mode & S_IFMT};
     }
-    reply.entries.push_back(
-        {stored.key.substr(prefix.size()), convert_attributes<Attributes>(*attributes)});
+    auto entry = convert_attributes<Attributes>(*attributes);
+    if (entry.is_directory()) entry.token = compute_token(entry.layout.inode);
+    reply.entries.push_back({stored.key.substr(prefix.size()), std::move(entry)});
   }
   return reply;
 }
@@ -109,6 +111,7 @@ StatusOr<Attributes> RequestExecutor::execute(const CreateEntryRequest& request)
   if (path->entry.exists()) return make_exists_error(path->entry);
   if (!request.link_target) {
     LDFS_RETURN_IF_ERROR(resolver_.read_ancestors(path->entry).status());  // Checks the depth.
+    LDFS_RETURN_IF_ERROR(update_heights(view_, path->entry.name.parent, std::nullopt, 0));
     return create_entry(*path, {.mode = S_IFDIR | (request.mode & (S_ISVTX | ACCESSPERMS))});
   }
   const std::string& link_target = *request.link_target;
@@ -142,6 +145,10 @@ StatusOr<ConditionalReply> RequestExecutor::execute(const RenameRequest& request
     return ConditionalReply{.is_applied = true};
   }
   LDFS_RETURN_IF_ERROR(check_rename(*source, *target));
+  if (source->entry.attributes.is_directory() &&
+      source->parent.get_inode() != target->parent.get_inode()) {
+    LDFS_RETURN_IF_ERROR(move_directory(source->entry, target->entry));
+  }
   if (target->entry.exists()) LDFS_RETURN_IF_ERROR(delete_inode(target->entry));
 
   Attributes attributes = source->entry.attributes;
@@ -172,8 +179,7 @@ StatusOr<Attributes> RequestExecutor::execute(const MarkModifiedRequest& request
       !verify_capability(environment_.cluster_key, environment_.identity, capability)) {
     return make_error(EACCES, "no valid write capability for inode {}", capability.layout.inode);
   }
-  auto entry = PathResolver(view_, environment_.user, /*trusts_base=*/true)
-                   .find_entry({.base = capability.layout.inode}, /*follows_last_link=*/false);
+  StatusOr<NamespaceEntry> entry = resolver_.read_inode(capability.layout.inode);
   LDFS_RETURN_IF_ERROR(entry.status());
   if (request.clears_set_id ||
       (environment_.identity.role == Role::kUser && environment_.user.uid != 0)) {
@@ -203,6 +209,7 @@ StatusOr<GetPathReply> RequestExecutor::execute(const GetPathRequest& request) {
 
 StatusOr<Attributes> RequestExecutor::read_attributes(const NamespaceEntry& entry) {
   Attributes attributes = entry.attributes;
+  attributes.token = compute_token(entry.get_inode());
   if (!attributes.is_directory()) return attributes;
   const auto times = read_stored_value<DirectoryTimes>(view_, make_times_key(entry.get_inode()));
   LDFS_RETURN_IF_ERROR(times.status());
@@ -211,6 +218,10 @@ StatusOr<Attributes> RequestExecutor::read_attributes(const NamespaceEntry& entr
     attributes.change_time = std::max(attributes.change_time, times->value.change_time);
   }
   return attributes;
+}
+
+InodeToken RequestExecutor::compute_token(InodeId inode) const {
+  return compute_inode_token(environment_.cluster_key, environment_.identity, inode);
 }
 
 StatusOr<Attributes> RequestExecutor::create_file(const ResolvedPath& path,
@@ -231,13 +242,13 @@ StatusOr<Attributes> RequestExecutor::open_existing_file(const NamespaceEntry& e
   LDFS_RETURN_IF_ERROR(check_existence(entry));
   LDFS_RETURN_IF_ERROR(check_entry_type(entry, /*is_directory=*/false));
   if (entry.attributes.is_symbolic_link()) {
-    return make_error(ELOOP, "{:?} is a symbolic link", entry.name.name);
+    return make_error(ELOOP, "{} is a symbolic link", entry.describe());
   }
   LDFS_RETURN_IF_ERROR(resolver_.check_access(
       entry, (parameters.can_read ? R_OK : 0) | (parameters.can_write ? W_OK : 0)));
   // The new revision invalidates every delayed removal or rename of this entry.
   if (parameters.can_write) write_attributes(entry.name, entry.attributes);
-  return entry.attributes;
+  return read_attributes(entry);
 }
 
 StatusOr<Attributes> RequestExecutor::create_entry(const ResolvedPath& path,
@@ -256,6 +267,7 @@ StatusOr<Attributes> RequestExecutor::create_entry(const ResolvedPath& path,
   attributes.layout = prototype.layout;
   attributes.layout.inode = *inode;
   attributes.link_target = prototype.link_target;
+  attributes.token = compute_token(*inode);
   link_entry(path.entry.name, attributes);
   return attributes;
 }
@@ -284,19 +296,26 @@ Status RequestExecutor::check_rename(const ResolvedPath& source, const ResolvedP
   if (target.has_trailing_slash) {
     LDFS_RETURN_IF_ERROR(check_entry_type(source.entry, /*is_directory=*/true));
   }
-  if (!is_directory || source.parent.get_inode() == target.parent.get_inode()) return OkStatus();
-  return check_directory_move(source.entry, target.entry);
+  return OkStatus();
 }
 
 // The commit validates the ancestors, so concurrent moves cannot form a cycle either.
-Status RequestExecutor::check_directory_move(const NamespaceEntry& directory,
-                                             const NamespaceEntry& target) {
+Status RequestExecutor::move_directory(const NamespaceEntry& directory,
+                                       const NamespaceEntry& target) {
   const auto ancestors = resolver_.read_ancestors(target);
   LDFS_RETURN_IF_ERROR(ancestors.status());
   if (std::ranges::count(*ancestors, directory.get_inode(), &NamespaceEntry::get_inode) != 0) {
     return make_error(EINVAL, "cannot move directory {:?} into itself", directory.name.name);
   }
-  return resolver_.check_access(directory, W_OK);
+  LDFS_RETURN_IF_ERROR(resolver_.check_access(directory, W_OK));
+  const StatusOr<size_t> height = read_height(view_, directory.get_inode());
+  LDFS_RETURN_IF_ERROR(height.status());
+  if (const size_t depth = ancestors->size() + *height; depth > kMaxDirectoryDepth) {
+    return make_error(ENAMETOOLONG, "a directory in {:?} would have depth {}; the limit is {}",
+                      directory.name.name, depth, kMaxDirectoryDepth);
+  }
+  LDFS_RETURN_IF_ERROR(update_heights(view_, directory.name.parent, *height, std::nullopt));
+  return update_heights(view_, target.name.parent, std::nullopt, *height);
 }
 
 Status RequestExecutor::delete_inode(const NamespaceEntry& entry) {
@@ -312,6 +331,7 @@ Status RequestExecutor::delete_inode(const NamespaceEntry& entry) {
       return make_error(ENOTEMPTY, "directory {:?} is not empty", entry.name.name);
     }
     view_.remove_key(make_times_key(inode));
+    LDFS_RETURN_IF_ERROR(update_heights(view_, entry.name.parent, 0, std::nullopt));
   }
   view_.remove_key(make_entry_key(entry.name));
   if (entry.attributes.is_regular_file()) {

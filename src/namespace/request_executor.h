@@ -36,6 +36,7 @@ class RequestExecutor {
  private:
   // Returns the attributes of `entry`, with the current times if it is a directory.
   StatusOr<Attributes> read_attributes(const NamespaceEntry& entry);
+  InodeToken compute_token(InodeId inode) const;
   StatusOr<Attributes> create_file(const ResolvedPath& path, const OpenParameters& parameters);
   StatusOr<Attributes> open_existing_file(const NamespaceEntry& entry,
                                           const OpenParameters& parameters);
@@ -43,7 +44,8 @@ class RequestExecutor {
   StatusOr<Attributes> create_entry(const ResolvedPath& path, const Attributes& prototype);
   Status check_removal_permission(const ResolvedPath& path) const;
   Status check_rename(const ResolvedPath& source, const ResolvedPath& target);
-  Status check_directory_move(const NamespaceEntry& directory, const NamespaceEntry& target);
+  // Checks the move, and updates the heights of both parents.
+  Status move_directory(const NamespaceEntry& directory, const NamespaceEntry& target);
   // Deletes all keys of the inode, or makes it an unlinked file. A directory must be empty.
   Status delete_inode(const NamespaceEntry& entry);
   void link_entry(const EntryName& name, const Attributes& attributes);

@@ -6,6 +6,7 @@
 #include "node/metric_families.h"
 #include "node/server_process.h"
 #include "node/standby_listener.h"
+#include "runtime/descriptor_budget.h"
 #include "runtime/signal_watch.h"
 
 namespace ldfs {
@@ -16,10 +17,12 @@ class ManagerNode {
  public:
   ManagerNode(EventLoop& loop, const ManagerConfig& config, etcd::DataDirectory directory)
       : loop_(loop),
-        config_(config),
+        options_(config.manager),
         result_(loop.get_runtime().clock),
         launcher_(loop, config.launcher, std::move(directory),
-                  [this](bool is_ready) { set_serving(is_ready); }) {}
+                  [this](bool is_ready) { set_serving(is_ready); }) {
+    options_.max_client_connections = get_descriptor_budget().client_connection_count;
+  }
 
   Task<Status> run() {
     set_serving(false);
@@ -47,18 +50,17 @@ class ManagerNode {
     manager_.reset();
     standby_.reset();
     if (!is_serving) {
-      standby_.emplace(
-          loop_.get_runtime(),
-          AcceptorOptions{config_.manager.listen_address, config_.manager.cluster_key},
-          [this] { return "waiting for etcd: " + get_message(launcher_.get_wait_reason()); });
+      standby_.emplace(loop_.get_runtime(), options_, [this] {
+        return "waiting for etcd: " + get_message(launcher_.get_wait_reason());
+      });
       return;
     }
-    manager_.emplace(loop_.get_runtime(), launcher_.get_store(), config_.manager);
+    manager_.emplace(loop_.get_runtime(), launcher_.get_store(), options_);
     manager_task_.spawn(forward_result(manager_->run(), result_));
   }
 
   EventLoop& loop_;
-  const ManagerConfig& config_;
+  ManagerOptions options_;
   Future<Status> result_;
   etcd::Launcher launcher_;
   std::optional<StandbyListener> standby_;

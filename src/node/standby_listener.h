@@ -1,8 +1,8 @@
 #pragma once
 
-#include <list>
-
+#include "manager/manager_options.h"
 #include "transport/acceptor.h"
+#include "transport/connection_list.h"
 
 namespace ldfs {
 
@@ -11,14 +11,19 @@ namespace ldfs {
 class StandbyListener {
  public:
   // Does nothing if it cannot listen: the manager reports that when it starts.
-  StandbyListener(Runtime runtime, AcceptorOptions options,
-                  std::function<std::string()> get_reason);
+  StandbyListener(Runtime runtime, const ManagerOptions& options,
+                  std::function<std::string()> get_reason)
+      : connections_(
+            options.max_client_connections,
+            [get_reason = std::move(get_reason)](const auto& connection, const Frame& frame) {
+              connection->send_error(frame.request_id, make_status(EAGAIN, get_reason()));
+            }),
+        acceptor_(
+            Acceptor::listen(runtime, {options.listen_address, options.cluster_key},
+                             std::bind_front(&ConnectionList::add_connection, &connections_))) {}
 
  private:
-  void accept_connection(std::shared_ptr<Connection> connection);
-
-  std::function<std::string()> get_reason_;
-  std::list<std::shared_ptr<Connection>> connections_;
+  ConnectionList connections_;
   StatusOr<std::unique_ptr<Acceptor>> acceptor_;
 };
 

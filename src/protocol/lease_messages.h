@@ -63,7 +63,7 @@ enum class LockResult : uint8_t {
   kQueued,     // Another owner has a conflicting lock.
   kUndecided,  // Other clients have yet to reclaim their locks.
   kDeadlock,   // Another holder of the shared lock waits for the exclusive one.
-  kRefused,    // The lease does not have the `held` lock or its file, or has too many locks.
+  kRefused,    // The lease does not have the `held` lock or its file, or there are too many locks.
   kClosing,    // As kQueued, but each conflicting lock `is_closing`.
 };
 
@@ -92,8 +92,9 @@ struct UpdateLeaseReply {
   // Those of the request's open files that were deleted in the last `deletion_history`.
   std::vector<InodeId> deleted_inodes;
   Duration deletion_history{};
-  std::vector<LockResult> lock_results;  // In the order of the request's `locks`.
-  uint64_t lock_event_count = 0;
+  // Those that are not registered, because the credential has its share of the open files.
+  std::vector<InodeId> refused_inodes;
+  std::vector<LockResult> lock_results;          // In the order of the request's `locks`.
   std::optional<MarkerReference> expiry_marker;  // Only for a lease that has locks.
 };
 
@@ -110,6 +111,7 @@ struct UpdateLeaseRequest {
   bool has_more = false;  // A reclaim ends with the first request in which this is false.
   // From the last reply. After `ldfs manager recover` it proves that the lease has kept its locks.
   std::optional<uint64_t> expiry_marker_size;
+  uint64_t credential_id = 0;  // Set by the manager that the client is connected to.
 
   bool is_valid() const { return files.size() + locks.size() <= kMaxLeaseUpdateCount; }
 };
@@ -122,13 +124,17 @@ struct EndLeaseRequest {
   LeaseId lease = 0;
 };
 
-// Answered when a queued or undecided lock may have a new result, or after kMaxLockWatchTime.
+struct WatchLocksReply {
+  std::vector<LockKey> keys;  // Empty after the timeout, or if the lease needs an update first.
+};
+
+// Returns the queued or undecided locks whose next update has a new result. Waits for one for up to
+// kMaxLockWatchTime.
 struct WatchLocksRequest {
   static constexpr MessageType kType = MessageType::kWatchLocks;
-  using Reply = EmptyReply;
+  using Reply = WatchLocksReply;
 
   LeaseId lease = 0;
-  uint64_t lock_event_count = 0;  // From the last UpdateLeaseReply.
 };
 
 struct TestLockReply {

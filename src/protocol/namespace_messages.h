@@ -36,11 +36,16 @@ struct User {
   bool is_valid() const { return gids.size() <= kMaxUserGids; }
 };
 
+// Proves that the holder of a user credential has reached an inode through its name, because inode
+// numbers can be guessed. 0 for other credentials, which need none.
+using InodeToken = uint64_t;
+
 // `path` is relative to the directory `base` unless it starts with a slash. An empty `path` names
 // `base` itself, which may then be of any type.
 struct Location {
   std::string path;
   InodeId base = kRootInode;
+  InodeToken base_token = 0;  // NamespaceClient sets it.
 
   bool operator==(const Location&) const = default;
 };
@@ -56,6 +61,7 @@ struct Attributes {
   Duration change_time{};
   std::string link_target;
   bool is_unlinked = false;
+  InodeToken token = 0;
 
   bool is_regular_file() const { return S_ISREG(mode); }
   bool is_directory() const { return S_ISDIR(mode); }

@@ -17,14 +17,12 @@ bool is_client(const Connection& connection) {
 }  // namespace
 
 Frontend::Frontend(LoopGroup& loops, size_t loop_index, const ServerOptions& options,
-                   size_t disk_count, std::atomic<uint64_t>& client_count,
-                   RevocationHandler on_revocations)
+                   size_t disk_count, ConnectionQuota& quota, RevocationHandler on_revocations)
     : loops_(loops),
       loop_index_(loop_index),
       runtime_(loops.get_runtime(loop_index)),
-      client_count_(client_count),
+      quota_(quota),
       on_revocations_(std::move(on_revocations)),
-      max_client_count_(options.max_client_connections),
       memory_timer_(runtime_.clock) {
   AcceptorOptions acceptor_options{
       .cluster_key = options.cluster_key,
@@ -70,18 +68,12 @@ void Frontend::poll_memory() {
 }
 
 void Frontend::add_connection(const std::shared_ptr<Connection>& connection) {
-  if (is_client(*connection) && ++client_count_ > max_client_count_) {
-    --client_count_;
-    const Status error = make_error(
-        EMFILE, "the server has its limit of {} client connections; raise its limit on open files",
-        max_client_count_);
-    log_warning("{}", get_message(error));
-    connection->close_with_error(error);
-    return;
-  }
+  std::optional<ConnectionQuota::Permit> permit = quota_.admit_connection(*connection);
+  if (!permit) return;
   if (is_client(*connection)) ++own_client_count_;
   const uint64_t id = (++accepted_count_ * loops_.size()) + loop_index_;
   Peer& peer = peers_[id];
+  peer.permit = *std::move(permit);
   peer.shared =
       std::make_shared<SharedConnection>(id, loop_index_, static_cast<Owner&>(*this), connection);
   connection->set_handlers({
@@ -95,10 +87,7 @@ void Frontend::close_connection(uint64_t connection_id) {
   if (!peer) return;
   Connection& connection = *peer.mapped().shared->connection;
   connection.close();
-  if (is_client(connection)) {
-    --client_count_;
-    --own_client_count_;
-  }
+  if (is_client(connection)) --own_client_count_;
   for (const auto& [id, server] : servers_) server.grants->handle_close(connection_id);
   for (Shard* shard : peer.mapped().shards) {
     loops_.send(loop_index_, shard->get_loop_index(),

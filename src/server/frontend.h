@@ -6,6 +6,7 @@
 #include "server/shard.h"
 #include "server/shard_routing.h"
 #include "transport/acceptor.h"
+#include "transport/connection_quota.h"
 
 namespace ldfs {
 
@@ -18,9 +19,9 @@ class Frontend final : private SharedConnection::Owner {
       absl::AnyInvocable<void(SyncRevocationsRequest request,
                               absl::AnyInvocable<void(const SyncRevocationsReply&)> send_reply)>;
 
-  // All frontends of the process share `client_count`.
+  // All frontends of the process share `quota`.
   Frontend(LoopGroup& loops, size_t loop_index, const ServerOptions& options, size_t disk_count,
-           std::atomic<uint64_t>& client_count, RevocationHandler on_revocations);
+           ConnectionQuota& quota, RevocationHandler on_revocations);
   ~Frontend() override;
 
   // Takes a stream of a StreamDistributor.
@@ -49,6 +50,7 @@ class Frontend final : private SharedConnection::Owner {
   };
   struct Peer {
     std::shared_ptr<SharedConnection> shared;
+    ConnectionQuota::Permit permit;
     std::vector<Shard*> shards;  // Those that have a session for the connection.
     std::map<uint64_t, SplitRequest, std::greater<>> split_requests;  // By first part id.
   };
@@ -66,10 +68,9 @@ class Frontend final : private SharedConnection::Owner {
   LoopGroup& loops_;
   size_t loop_index_;
   Runtime runtime_;
-  std::atomic<uint64_t>& client_count_;
+  ConnectionQuota& quota_;
   std::atomic<size_t> own_client_count_ = 0;
   RevocationHandler on_revocations_;
-  uint64_t max_client_count_;
   std::optional<uint64_t> max_held_bytes_;  // Of one server, if there are several.
   std::optional<Acceptor> acceptor_;
   std::map<ServerId, LocalServer> servers_;

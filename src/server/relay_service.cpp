@@ -7,11 +7,20 @@
 namespace ldfs {
 namespace {
 
-constexpr size_t kMaxTunnelCount = 1024;
+// The share of one credential is enough for 4,096 nodes.
+constexpr uint64_t kMaxTunnelCount = 5464;
+// A tunnel takes a second descriptor, from the part of the DescriptorBudget that is not assigned.
+constexpr uint64_t kConnectionsPerTunnel = 5;
 // Unwritten bytes hold request memory, so a tunnel whose server stops reading ends.
 constexpr Duration kWriteTimeout = 2s;
 
 }  // namespace
+
+RelayService::RelayService(ServerContext& context, const GroupTable& groups)
+    : context_(context),
+      groups_(groups),
+      quota_(std::min(kMaxTunnelCount,
+                      context.options.max_client_connections / kConnectionsPerTunnel)) {}
 
 Status RelayService::handle_frame(const std::shared_ptr<Session>& session, Frame frame) {
   const auto found = tunnels_.find(session->id);
@@ -41,14 +50,22 @@ Status RelayService::handle_frame(const std::shared_ptr<Session>& session, Frame
   return OkStatus();
 }
 
+void RelayService::handle_close(const Session& session) {
+  const uint64_t credential_id = session.connection->get_peer_identity().credential_id;
+  if (tunnels_.erase(session.id) != 0) quota_.release(credential_id);
+}
+
 Status RelayService::open_tunnel(const std::shared_ptr<Session>& session, const Frame& frame) {
   const StatusOr<OpenRelayRequest> request = decode<OpenRelayRequest>(frame.body);
   if (!request.ok()) return request.status();
   const std::string address = find_server_address(groups_.get_map(), request->server);
   if (address.empty()) return make_error(EINVAL, "server {} is not in the map", request->server);
-  if (tunnels_.size() >= kMaxTunnelCount) {
-    return make_error(EAGAIN, "the server relays {} connections", tunnels_.size());
+  const uint64_t credential_id = session->connection->get_peer_identity().credential_id;
+  if (!quota_.can_acquire(credential_id)) {
+    return make_error(EAGAIN, "credential {:016x} has its share of {} tunnels", credential_id,
+                      quota_.get_count(credential_id));
   }
+  quota_.acquire(credential_id);
   hit_probe<"server.tunnel_opened">();
   Tunnel& tunnel = tunnels_.try_emplace(session->id, context_.runtime.clock).first->second;
   tunnel.session = session;
@@ -103,7 +120,7 @@ void RelayService::close_tunnel(Tunnel& tunnel, const Status& error) {
   const std::shared_ptr<Session> session = tunnel.session;
   for (const Frame& frame : tunnel.writes) session->connection->send_error(frame.request_id, error);
   for (const uint64_t id : tunnel.read_request_ids) session->connection->send_error(id, error);
-  tunnels_.erase(session->id);
+  handle_close(*session);
 }
 
 }  // namespace ldfs

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "protocol/credential_quota.h"
 #include "server/group_table.h"
 #include "server/session.h"
 
@@ -11,11 +12,10 @@ namespace ldfs {
 // Carries the tunnels of clients that cannot reach another server; see relay_messages.h.
 class RelayService {
  public:
-  RelayService(ServerContext& context, const GroupTable& groups)
-      : context_(context), groups_(groups) {}
+  RelayService(ServerContext& context, const GroupTable& groups);
 
   Status handle_frame(const std::shared_ptr<Session>& session, Frame frame);
-  void handle_close(const Session& session) { tunnels_.erase(session.id); }
+  void handle_close(const Session& session);
 
  private:
   struct Tunnel {
@@ -36,6 +36,7 @@ class RelayService {
 
   ServerContext& context_;
   const GroupTable& groups_;
+  CredentialQuota quota_;
   std::map<uint64_t, Tunnel> tunnels_;  // By session id.
 };
 

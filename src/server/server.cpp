@@ -36,12 +36,13 @@ class Server::Implementation final : private DiskServer::Host {
                  const ServerOptions& options)
       : loops_(loops),
         listen_address_(options.listen_address),
+        connection_quota_(options.max_client_connections),
         distributor_(loops.get_runtime(0), AcceptorOptions().handshake_timeout,
                      [this](std::unique_ptr<Stream> stream, const FrameHeader& header) {
                        assign_stream(std::move(stream), header);
                      }) {
     for (size_t index = 0; index < loops.size(); ++index)
-      frontends_.emplace_back(loops, index, options, disks.size(), client_count_,
+      frontends_.emplace_back(loops, index, options, disks.size(), connection_quota_,
                               std::bind_front(&Implementation::sync_revocations, this, index));
     for (size_t index = 0; index < loops.size(); ++index)
       shardless_loops_[index] = TimePoint::min();
@@ -164,7 +165,7 @@ class Server::Implementation final : private DiskServer::Host {
 
   LoopGroup& loops_;
   std::string listen_address_;
-  std::atomic<uint64_t> client_count_ = 0;
+  ConnectionQuota connection_quota_;
   std::deque<Frontend> frontends_;               // By loop.
   std::map<size_t, TimePoint> shardless_loops_;  // By index: when it may be preferred again.
   std::deque<DiskServer> disks_;

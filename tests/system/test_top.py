@@ -99,3 +99,10 @@ def test_top_reports_ended_checkpoint_only_to_administrators(cluster):
     config_path = cluster.directory / "user.toml"
     cluster.run("credential", "issue", "--output", config_path, "--uid", 1000, "--gid", 1000)
     assert "admin" in cluster.run("--config", config_path, "top", expected_status=1).stderr
+
+
+def test_top_shows_no_pid_for_writers_on_a_mount(cluster, start_mount):
+    set_config_value(cluster.config_path, "node_name", "node-7")
+    (start_mount(cluster.config_path).path / "state").write_bytes(bytes(2 << 20))
+    report = wait_for_report(cluster, lambda checkpoint: checkpoint["bytes"] == 2 << 20)
+    assert report["checkpoints"][0]["slowest_client"] == "node-7:mount"

@@ -4,6 +4,7 @@
 
 #include "lease/lease_store.h"
 #include "manager/deletion_log.h"
+#include "namespace/directory_heights.h"
 #include "namespace/path_resolver.h"
 #include "namespace/unlinked_files.h"
 
@@ -143,13 +144,16 @@ class NamespaceRebuilder {
 
   void write_keys() {
     std::vector<Transaction::Put>& contents = result_.contents;
+    std::map<InodeId, InodeId> directory_parents;
     while (!entries_.empty()) {
       const auto node = entries_.extract(entries_.begin());
       const auto& [name, attributes] = node.mapped();
       contents.push_back({make_entry_key(name), encode_stored_value(attributes)});
       if (node.key() == kRootInode) continue;
       contents.push_back({make_name_key(node.key()), encode_stored_value(name)});
+      if (S_ISDIR(attributes.mode)) directory_parents[node.key()] = name.parent;
     }
+    std::ranges::move(encode_heights(directory_parents), std::back_inserter(contents));
     contents.push_back({std::string(kInodeCounterKey), encode_stored_value(next_inode_)});
     std::ranges::move(encode_deleted_inodes(deleted_inodes_), std::back_inserter(contents));
     const std::vector ids(revoked_credential_ids_.begin(), revoked_credential_ids_.end());

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/peer_messages.h"
+#include "protocol/relay_messages.h"
 #include "simulation/scenarios/scenario.h"
 #include "transport/channel.h"
 
@@ -110,6 +111,114 @@ TEST_P(AccessControlTest, ClientCredentialsCannotActAsServer) {
   }
   const SetServerModeRequest drain{server.get_name(), ServerMode::kDraining};
   EXPECT_THAT(call_node(manager, other_credential_, drain), is_denied());
+}
+
+class CredentialQuotaTest : public Scenario {
+ protected:
+  CredentialQuotaTest() : Scenario(PayloadRoute::kForward) {
+    options_.server.max_client_connections = 40;
+    options_.manager.max_client_connections = 40;
+    options_.manager.lease_limits = {.lease_count = 8, .open_file_count = 16, .lock_count = 8};
+  }
+
+  // Sends `request` on new connections, which stay open, and returns how many succeed.
+  template <typename Request>
+  size_t count_successes(const Node& node, const Credential& credential, const Request& request,
+                         size_t call_count) {
+    const Runtime runtime = get_simulator().add_process("caller").get_runtime();
+    size_t success_count = 0;
+    while (call_count-- > 0) {
+      Channel& channel =
+          channels_.emplace_back(runtime, get_node_address(node.get_name()), credential);
+      success_count += get_simulator().run_task(channel.call(request, 1s)).ok() ? 1 : 0;
+    }
+    return success_count;
+  }
+
+  StatusOr<ClientFile> open_path(ClientNode& client, const std::string& path = kPath) {
+    return get_simulator().run_task(
+        client.open_file({path}, 5s, {.can_read = true, .creates = true}));
+  }
+
+  int take_lock(const ClientFile& file, uint64_t owner, LockMode mode = LockMode::kShared) {
+    return get_errno(
+        get_simulator().run_task(file.client->set_lock(file, {mode, false, owner}, kTimeout)));
+  }
+
+  std::deque<Channel> channels_;
+};
+
+TEST_F(CredentialQuotaTest, OneCredentialLeavesConnectionsToOthers) {
+  start_cluster();
+  const ClientFile file = open_file();
+  const Credential greedy = cluster_->issue_credential(Role::kAdmin, 0);
+  const ServerNode& server = find_member(0);
+  const ManagerNode& manager = cluster_->get_managers().front();
+  for (int round = 0; round < 2; ++round) {
+    for (const size_t count : {count_successes(server, greedy, GetRoutesRequest{}, 50),
+                               count_successes(manager, greedy, GetRoutesRequest{}, 50)}) {
+      EXPECT_THAT(count, testing::AllOf(testing::Ge(25), testing::Le(30)));
+    }
+    write_range(open_file());
+    channels_.clear();
+    run_for(1s);
+  }
+}
+
+TEST_F(CredentialQuotaTest, OneCredentialLeavesLeasesToOthers) {
+  options_.manager_count = 3;
+  start_cluster();
+  run_for(2 * kDefaultLeaseDuration);
+  const Credential greedy = cluster_->issue_credential(Role::kNode, 0);
+  std::vector<ClientFile> files;
+  StatusOr<ClientFile> file;
+  while ((file = open_path(cluster_->add_client(greedy))).ok() && files.size() < 8) {
+    files.push_back(*file);
+  }
+  EXPECT_EQ(get_errno(file.status()), EUSERS);
+  EXPECT_EQ(files.size(), 5);  // The client that created kPath has a lease too.
+  write_range(open_file());
+}
+
+TEST_F(CredentialQuotaTest, OneCredentialLeavesOpenFilesAndLocksToOthers) {
+  start_cluster();
+  const Credential greedy = cluster_->issue_credential(Role::kNode, 0);
+  const std::array clients{&cluster_->add_client(greedy), &cluster_->add_client(greedy)};
+  std::vector<ClientFile> files;
+  for (size_t index = 0; index < 12; ++index) {
+    files.push_back(open_path(*clients.at(index % 2), fmt::format("/{}", index)).value());
+    EXPECT_EQ(take_lock(files.back(), 1), index < 6 ? 0 : ENOLCK);
+  }
+  EXPECT_EQ(get_errno(open_path(*clients[0]).status()), ENFILE);
+  const ClientFile other_file = open_file();
+  EXPECT_EQ(take_lock(other_file, 1), 0);
+
+  // The locks are reclaimed although they exceed the share that the other credential now leaves.
+  for (ClientNode* client : clients) client->pause();
+  cluster_->get_managers().front().restart();
+  run_for(kDefaultLeaseDuration / 2);
+  for (ClientNode* client : clients) client->resume();
+  run_for(2 * kDefaultLeaseDuration);
+  for (size_t index = 0; index < 6; ++index) {
+    EXPECT_EQ(take_lock(files[index], 1, LockMode::kUnlocked), 0);
+  }
+  EXPECT_EQ(take_lock(files.back(), 1), 0);
+  files.clear();
+  run_for(1s);
+  EXPECT_TRUE(open_path(*clients[0]).ok());
+}
+
+TEST_F(CredentialQuotaTest, OneCredentialLeavesTunnelsToOthers) {
+  start_cluster();
+  const ServerNode& relay = cluster_->get_servers().front();
+  const Credential greedy = cluster_->issue_credential(Role::kUser, 1000);
+  EXPECT_EQ(count_successes(relay, greedy, OpenRelayRequest{1}, 10), 6);
+  EXPECT_EQ(
+      count_successes(relay, cluster_->issue_credential(Role::kNode, 0), OpenRelayRequest{1}, 1),
+      1);
+  channels_.clear();
+  run_for(1s);
+  EXPECT_EQ(count_successes(relay, greedy, OpenRelayRequest{1}, 10), 6);
 }
 
 }  // namespace

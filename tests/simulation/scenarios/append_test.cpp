@@ -52,6 +52,29 @@ TEST_P(AppendTest, ConcurrentRecordsOfUpToAStripeStayWhole) {
   EXPECT_EQ(read_log(), expected_size);
 }
 
+Task<Status> append_until(ClientFile file, Duration duration, Duration timeout) {
+  Clock& clock = file.client->get_process().get_clock();
+  const std::string record(file.get_layout().stripe_size / 3, 'x');
+  for (const TimePoint start_time = clock.now(); clock.now() - start_time < duration;) {
+    const auto end =
+        co_await file.client->get_unrecorded_client().append(file.handle, record, {timeout});
+    LDFS_CO_RETURN_IF_ERROR(end.status());
+  }
+  co_return OkStatus();
+}
+
+// In arrival order, an append would wait for about a tenth of its timeout.
+TEST_P(AppendTest, NoAppenderStarves) {
+  std::vector<ClientFile> files;
+  while (files.size() < 48) files.push_back(open_file());
+  check_options_.reset();  // The appends are not recorded.
+  std::vector<Mutation> results;
+  for (const ClientFile& file : files) {
+    results.push_back({.result = file.client->start_task(append_until(file, 600ms, 500ms))});
+  }
+  for (const Mutation& result : results) EXPECT_EQ(wait_for_result(result), 0);
+}
+
 TEST_P(AppendTest, NextAppendCompletesTheRecordOfADeadWriter) {
   append_record(writer_, kFirstSize);
   const HeldMessages& copies = hold_second_stripe();

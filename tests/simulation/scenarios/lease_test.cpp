@@ -247,6 +247,25 @@ TEST_F(LeaseTest, WaitersGetTheLockInArrivalOrder) {
   EXPECT_EQ(wait_for_errno(second_result), 0);
 }
 
+TEST_F(LeaseTest, HandoverWithinAClientSendsOnlyTheLocksThatChange) {
+  constexpr uint64_t kWaiterCount = 200;
+  ASSERT_EQ(wait_for_errno(start_lock(holder_, {kExclusive, false, 0})), 0);
+  std::vector<PendingResult<Status>> results;
+  for (uint64_t owner = 1; owner <= kWaiterCount; ++owner) {
+    results.push_back(start_lock(holder_, {kExclusive, true, owner}));
+  }
+  run_for(1s);
+  size_t update_count = 0;
+  proxy_->add_observer({MessageType::kUpdateLease}, [&](const ObservedMessage& message) {
+    update_count += message.decode_body<UpdateLeaseRequest>().locks.size();
+  });
+  for (uint64_t owner = 0; owner < kWaiterCount; ++owner) {
+    ASSERT_EQ(wait_for_errno(start_lock(holder_, {kUnlocked, false, owner})), 0);
+    ASSERT_EQ(wait_for_errno(results[owner]), 0);
+  }
+  EXPECT_LE(update_count, 3 * kWaiterCount);
+}
+
 TEST_F(LeaseTest, SecondUpgradeOfAnFcntlLockIsADeadlock) {
   for (const ClientFile& file : {holder_, other_}) {
     ASSERT_EQ(wait_for_errno(start_lock(file, {kShared, false, 1})), 0);

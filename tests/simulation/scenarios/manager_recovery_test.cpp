@@ -163,6 +163,24 @@ TEST_F(ManagerRecoveryTest, DirectoryAndLinkThatWereDeletedAfterTheCopyReturn) {
   EXPECT_EQ(look_up({"/old"})->attributes.mode, S_IFDIR | 0700);
 }
 
+TEST_F(ManagerRecoveryTest, DepthLimitHoldsForRecoveredDirectories) {
+  NamespaceClient& names = owner_->get_namespace();
+  std::string path;
+  for (size_t depth = 1; depth <= kMaxDirectoryDepth; ++depth) {
+    await_value(names.make_directory({}, {path += "/deep"}, 0700));
+  }
+  await_value(names.make_directory({}, {"/other"}, 0700));
+  run_for(1min);
+  lose_manager_data(*cluster_);
+  run_recovery();
+  const auto move_tree = [&] {
+    return get_errno(get_simulator().run_task(names.rename_entry({}, {"/deep"}, {"/other/deep"})));
+  };
+  EXPECT_EQ(move_tree(), ENAMETOOLONG);
+  require_ok(get_simulator().run_task(names.remove_directory({}, {path})));
+  EXPECT_EQ(move_tree(), 0);
+}
+
 // The parameter is the time between the rename and the loss.
 class PublicationRecoveryTest : public ManagerRecoveryTest,
                                 public testing::WithParamInterface<Duration> {};

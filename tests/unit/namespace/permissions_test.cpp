@@ -82,6 +82,54 @@ TEST_F(NamespaceTest, UserCredentialActsOnlyAsItself) {
   EXPECT_EQ(await_errno(other.open_file({}, by_inode, make_parameters(O_RDONLY))), EACCES);
 }
 
+TEST_F(NamespaceTest, GuessedInodeReachesNothingInUnlistableDirectory) {
+  ASSERT_EQ(make_directory("/drop", 0711), 0);
+  ASSERT_EQ(make_directory("/drop/secret"), 0);
+  ASSERT_EQ(create_file("/drop/secret/file"), 0);
+  const InodeId directory = get_inode("/drop/secret");
+  const Location file{.base = get_inode("/drop/secret/file")};
+  NamespaceClient& other = add_client(0, Role::kUser, kOtherId);
+  EXPECT_EQ(await_errno(other.open_file({}, file, make_parameters(O_RDONLY))), EACCES);
+  EXPECT_EQ(await_errno(other.look_up({}, {"file", directory})), EACCES);
+  EXPECT_EQ(await_errno(other.read_directory({}, {.base = directory}, "")), EACCES);
+
+  // Neither another credential's token nor that of another inode is valid.
+  NamespaceClient& informed = add_client(0, Role::kUser, kOtherId + 1);
+  for (Attributes attributes : {await_value(informed.look_up({}, {"/drop/secret"})).attributes,
+                                await_value(other.look_up({}, {"/drop"})).attributes}) {
+    attributes.layout.inode = directory;
+    other.add_token(attributes);
+    EXPECT_EQ(await_errno(other.look_up({}, {.base = directory})), EACCES);
+  }
+
+  EXPECT_EQ(await_errno(informed.look_up({}, {"file", directory})), 0);
+  EXPECT_EQ(await_errno(informed.open_file({}, file, make_parameters(O_RDONLY))), 0);
+  ASSERT_EQ(set_attributes("/drop", {.mode = 0700}), 0);
+  EXPECT_EQ(await_errno(informed.look_up({}, file)), EACCES);
+}
+
+TEST_F(NamespaceTest, ErrorsNameNoEntryThatWasFoundByInode) {
+  ASSERT_EQ(make_directory("/drop", 0711), 0);
+  ASSERT_EQ(make_directory("/drop/directory", 0700), 0);
+  ASSERT_EQ(create_file("/drop/file", 0600), 0);
+  ASSERT_EQ(make_link("/drop/link", "file"), 0);
+  NamespaceClient& other = add_client(0, Role::kUser, kOtherId);
+  for (const std::string name : {"directory", "file", "link"}) {
+    const InodeId inode =
+        await_value(other.look_up({}, {"/drop/" + name}, false)).attributes.layout.inode;
+    ASSERT_EQ(rename_entry("/drop/" + name, "/drop/secret-" + name), 0);
+    for (const int flags : {O_RDONLY, O_RDWR | O_CREAT | O_EXCL}) {
+      for (const char* path : {"", "child"}) {
+        const Status error =
+            simulator_.run_task(other.open_file({}, {path, inode}, make_parameters(flags)))
+                .status();
+        EXPECT_FALSE(error.ok());
+        EXPECT_EQ(get_message(error).find("secret"), std::string::npos) << error;
+      }
+    }
+  }
+}
+
 TEST_F(NamespaceTest, LookupGrantsOnlySizeQueries) {
   const OpenReply file =
       await_value(client_.open_file({}, {"/file"}, make_parameters(O_RDWR | O_CREAT, 0600)));

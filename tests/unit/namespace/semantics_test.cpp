@@ -46,6 +46,28 @@ TEST_F(NamespaceTest, ResolvesDotsAndSymbolicLinks) {
   EXPECT_EQ(look_up("/a/new"), 0);
 }
 
+TEST_F(NamespaceTest, RenameRespectsTheDepthLimit) {
+  const auto make_chain = [this](const std::string& name, size_t length) {
+    std::string path;
+    while (length-- > 0) EXPECT_EQ(make_directory(path += "/" + name), 0);
+    return path;
+  };
+  const std::string target = make_chain("a", kMaxDirectoryDepth - 3) + "/b";
+  make_chain("b", 4);
+  make_chain("c", 2);
+  ASSERT_EQ(make_directory("/b/b/b/sibling"), 0);
+  EXPECT_EQ(rename_entry("/b", target), ENAMETOOLONG);
+  ASSERT_EQ(remove_directory("/b/b/b/b"), 0);
+  EXPECT_EQ(rename_entry("/b", target), ENAMETOOLONG);
+  ASSERT_EQ(rename_entry("/b/b/b/sibling", "/c/c"), 0);
+  ASSERT_EQ(rename_entry("/c", "/b/b/c"), 0);
+  EXPECT_EQ(rename_entry("/b", target), ENAMETOOLONG);
+  ASSERT_EQ(rename_entry("/b/b/c", "/b/c"), 0);
+  EXPECT_EQ(rename_entry("/b", target), 0);
+  ASSERT_EQ(make_directory("/d"), 0);
+  EXPECT_EQ(rename_entry("/a", "/d/a"), ENAMETOOLONG);
+}
+
 TEST_F(NamespaceTest, EnforcesLimits) {
   EXPECT_EQ(create_file(std::string(kMaxNameLength, 'n')), 0);
   EXPECT_EQ(create_file(std::string(kMaxNameLength + 1, 'n')), ENAMETOOLONG);
