@@ -57,8 +57,8 @@ Task<Status> LockClient::acquire_lock(LockKeySet& description, LockKey key, Lock
 
 Task<Status> LockClient::wait_for_grant(LockKey key, LockMode mode, bool waits,
                                         TimePoint deadline) {
-  Lock& lock = locks_.at(key);
-  for (TimePoint resend_time = clock_.now() + kConflictDelay; !lock.is_lost;) {
+  const Lock& lock = locks_.at(key);
+  while (!lock.is_lost) {
     const TimePoint now = clock_.now();
     if (lock.held >= mode && now < validity_end_) co_return OkStatus();
     if (lock.result == LockResult::kRefused) {
@@ -78,19 +78,24 @@ Task<Status> LockClient::wait_for_grant(LockKey key, LockMode mode, bool waits,
       if (!has_conflict) co_return make_timeout_error();
       co_return make_error(waits ? ETIMEDOUT : EAGAIN, "another owner has a conflicting lock");
     }
-    if (waits || !is_closing) {
-      co_await lock.changed.wait_for(deadline - now);
-      continue;
-    }
-    // The managers report a grant, but not that a holder has kept its lock.
-    hit_probe<"client.lock_close_awaited">();
-    if (now >= resend_time && waiting_keys_.contains(key)) {
-      resend_time = now + kConflictDelay;
-      mark_unsent(key);
-    }
-    co_await lock.changed.wait_for(std::min(deadline - now, kConflictDelay));
+    co_await (is_closing && !waits ? poll_closing_lock(key, deadline)
+                                   : wait_for_change(key, deadline));
   }
   co_return make_lost_error();
+}
+
+Task<> LockClient::wait_for_change(LockKey key, TimePoint deadline) {
+  co_await locks_.at(key).changed.wait_for(deadline - clock_.now());
+}
+
+// The managers report a grant, but not that a holder has kept its lock.
+Task<> LockClient::poll_closing_lock(LockKey key, TimePoint deadline) {
+  hit_probe<"client.lock_close_awaited">();
+  const Lock& lock = locks_.at(key);
+  deadline = std::min(deadline, clock_.now() + kConflictDelay);
+  while (lock.result == LockResult::kClosing && clock_.now() < deadline)
+    co_await wait_for_change(key, deadline);
+  if (lock.result == LockResult::kClosing && waiting_keys_.contains(key)) mark_unsent(key);
 }
 
 void LockClient::release_lock(LockKey key) {

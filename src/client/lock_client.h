@@ -59,6 +59,8 @@ class LockClient {
   };
 
   Task<Status> wait_for_grant(LockKey key, LockMode mode, bool waits, TimePoint deadline);
+  Task<> wait_for_change(LockKey key, TimePoint deadline);
+  Task<> poll_closing_lock(LockKey key, TimePoint deadline);
   void mark_unsent(const LockKey& key);
   void notify_all_calls();
   void erase_if_unused(const LockKey& key);
