@@ -157,14 +157,15 @@ bool Router::should_abandon(const PendingRequest& request, Duration misrouted_du
   }
   if (misrouted_duration >= kMaxHandoverWait) return true;
   if (!is_silent) return false;
+  const Duration silent_time = pool_.get_silent_time(*request.server);
   const std::shared_ptr<Connection>& connection = pool_.get_connection(*request.server);
   const auto is_write_on_connection = [&](const PendingRequest& other) {
     return other.is_in_flight && other.is_write &&
            pool_.get_connection(*other.server) == connection;
   };
   // A read may also wait for a backup that has failed, which causes no failover of the primary.
-  return connection->get_idle_time() >= kMaxHandoverSilence ||
-         (!request.is_write && connection->get_idle_time() >= options_.stall_threshold &&
+  return silent_time >= kMaxHandoverSilence ||
+         (!request.is_write && silent_time >= options_.stall_threshold &&
           std::ranges::none_of(requests_, is_write_on_connection));
 }
 

@@ -56,15 +56,28 @@ void ServerPool::apply_routes(const RouteDelta& delta) {
   }
   const std::vector<ServerId> new_primaries = routes_.apply_delta(delta);
   for (const ServerId server : new_primaries) {
-    Link& link = links_[server];
-    link.backoff = {};
-    if ((link.has_fence_query || link.has_route_query || is_silent(server)) &&
-        link.connection->get_idle_time() >= kMaxQueryTime) {
+    links_[server].backoff = {};
+    if (may_be_in_backoff(server)) {
       reset_connection(server, make_error(ETIMEDOUT, "no answer to a query"));
     }
   }
   if (!new_primaries.empty()) handlers_.on_primary_change();
   changed_.notify_all();
+}
+
+bool ServerPool::may_be_in_backoff(ServerId server) const {
+  const Link& link = links_[server];
+  const TimePoint threshold = runtime_.clock.now() - kMaxQueryTime;
+  const bool has_old_query =
+      (link.has_fence_query || link.has_route_query) && link.query_time <= threshold;
+  const bool has_old_keepalive =
+      is_silent(server) && link.check_time - link.silent_time <= threshold;
+  return (has_old_query || has_old_keepalive) && link.connection->get_idle_time() >= kMaxQueryTime;
+}
+
+void ServerPool::record_query(ServerId server) {
+  Link& link = links_[server];
+  if (!link.has_fence_query && !link.has_route_query) link.query_time = runtime_.clock.now();
 }
 
 void ServerPool::record_fences(ServerId sender, Revision map_revision,
@@ -146,6 +159,7 @@ bool ServerPool::is_connection_fresh(ServerId server) {
 
 void ServerPool::query_fences(ServerId server) {
   if (links_[server].address.empty() || has_fence_query(server)) return;
+  record_query(server);
   links_[server].has_fence_query = true;
   connect(server).start_call(
       GetFencesRequest{},
@@ -173,6 +187,7 @@ TimePoint ServerPool::poll_fences(ServerId server) {
 }
 
 void ServerPool::query_routes(ServerId server, Duration max_wait) {
+  record_query(server);
   links_[server].has_route_query = true;
   connect(server).start_call(
       GetRoutesRequest{routes_.get_revision(), max_wait},

@@ -68,6 +68,11 @@ class ServerPool {
   bool is_connection_fresh(ServerId server);
   // Whether a keepalive is unanswered.
   bool is_silent(ServerId server) const;
+  // For how long a keepalive has been unanswered. Unlike the connection's idle time, it excludes
+  // the time in which nothing was asked.
+  Duration get_silent_time(ServerId server) const {
+    return is_silent(server) ? links_[server].silent_time : 0s;
+  }
   // Affects all servers at the address of `server`.
   void reset_connection(ServerId server, const Status& reason);
 
@@ -84,6 +89,7 @@ class ServerPool {
     TimePoint check_time = TimePoint::min();
     Duration silent_time{};  // At `check_time`.
     Duration round_trip{};   // The longest recent silence that ended with an answer.
+    TimePoint query_time;    // Since when a query has been unanswered.
     bool is_relayed = false;
     bool has_fence_query = false;
     bool has_route_query = false;
@@ -95,6 +101,8 @@ class ServerPool {
   std::shared_ptr<Connection> open_probe(ServerId server, ConnectionProber::Path path);
   void handle_probe_answer(ServerId server, std::shared_ptr<Connection> probe,
                            ConnectionProber::Path path);
+  bool may_be_in_backoff(ServerId server) const;
+  void record_query(ServerId server);
   bool is_unreachable(ServerId server) const;
   void query_routes(ServerId server, Duration max_wait);
 

@@ -63,6 +63,7 @@ TailCopy choose_tail(const GroupEntry& group, const std::vector<SealAnswer>& ans
   for (const auto& [sender, result] : answers) {
     tail.age_bounds.insert(tail.age_bounds.end(), result.age_bounds.begin(),
                            result.age_bounds.end());
+    tail.conflict_retention = std::max(tail.conflict_retention, result.conflict_retention);
     if (!contains_disk(group.write_members, sender)) continue;
     tail.commit_index = std::max(tail.commit_index, result.commit_index);
     if (!has_source || get_end_index(result) > tail.end_index) {

@@ -123,6 +123,7 @@ struct SealResult {
   uint64_t last_index = 0;
   bool is_complete = false;  // As in GroupReport.
   std::vector<AgeBound> age_bounds;
+  Duration conflict_retention{};  // For how long GroupReport::has_recent_conflict will stay set.
 };
 
 struct SealReply {
@@ -151,6 +152,7 @@ struct TailCopy {
   uint64_t end_index = 0;
   ServerId source = 0;
   std::vector<AgeBound> age_bounds;  // Of all sealed servers, for the records of every epoch.
+  Duration conflict_retention{};     // The longest among them.
 };
 
 struct PrepareResult {

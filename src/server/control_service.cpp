@@ -139,10 +139,13 @@ SealResult ControlService::describe_log(const GroupEntry& entry) const {
   while (context_.store.find_pending(entry.id, {entry.write_epoch, last_index + 1}) != nullptr) {
     ++last_index;
   }
+  const GroupState& state = groups_.get_state(entry.id);
+  const TimePoint now = context_.now();
   return {.commit_index = commit_index,
           .last_index = last_index,
           .is_complete = groups_.is_complete(entry.id),
-          .age_bounds = groups_.get_state(entry.id).ages.list_bounds(context_.now())};
+          .age_bounds = state.ages.list_bounds(now),
+          .conflict_retention = std::max(state.conflict_expiry_time, now) - now};
 }
 
 Task<StatusOr<PrepareReply>> ControlService::handle(PrepareRequest request) {
@@ -150,7 +153,10 @@ Task<StatusOr<PrepareReply>> ControlService::handle(PrepareRequest request) {
   for (TailCopy& tail : request.tails) {
     seal_entry(tail.group);
     tail.age_bounds.push_back({{tail.group.write_epoch, tail.end_index + 1}});
-    groups_.get_state(tail.group.id).ages.add_bounds(tail.age_bounds, context_.now());
+    GroupState& state = groups_.get_state(tail.group.id);
+    state.ages.add_bounds(tail.age_bounds, context_.now());
+    state.conflict_expiry_time =
+        std::max(state.conflict_expiry_time, context_.now() + tail.conflict_retention);
     copies.push_back(copy_tail(tail));
   }
   const std::vector<Status> statuses =

@@ -86,11 +86,7 @@ TEST_P(BalancingTest, NearlyEqualServersCopyLittle) {
             sum_metric(&ServerMetrics::written_bytes) / 50);
 }
 
-// The network variant still fails: see "Overlapping writers" in docs/failover.md.
-using SlowDiskTest = BalancingTest;
-INSTANTIATE_TEST_SUITE_P(, SlowDiskTest, testing::Values(false));
-
-TEST_P(SlowDiskTest, SlowServerFailsNoOverlappingWrite) {
+TEST_P(BalancingTest, SlowServerFailsNoOverlappingWrite) {
   range_count_ = 256;
   start_saturating_load(25);
   run_for(3s);

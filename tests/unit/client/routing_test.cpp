@@ -82,12 +82,36 @@ TEST_F(RoutingTest, FormerPrimaryGetsTimeToAnswerAfterAHandover) {
   EXPECT_FALSE(attempt.connection->is_closed());
 }
 
+TEST_F(RoutingTest, EarlierIdleTimeDoesNotCountAsSilenceInAHandover) {
+  simulator.run_for(5s);
+  primary.process.pause();
+  start_write();
+  simulator.run_for(200ms);
+  hand_over();
+  simulator.run_for(200ms);
+  primary.process.resume();
+  primary.wait_for_write().send_refusal(Refusal::kNotPrimary);
+  EXPECT_FALSE(backup.wait_for_write().has_unanswered_attempt);
+}
+
+TEST_F(RoutingTest, NewPrimaryKeepsAConnectionThatWasIdleBeforeItsLastRequest) {
+  simulator.run_for(5s);
+  primary.process.pause();
+  start_write();
+  simulator.run_for(200ms);
+  routes.groups[1] = {1, ++routes.revision, 2, false, {0, 1}};
+  backup.routes_changed.notify_all();
+  simulator.run_for(200ms);
+  primary.process.resume();
+  EXPECT_FALSE(primary.wait_for_write().has_unanswered_attempt);
+}
+
 TEST_F(RoutingTest, FormerPrimaryThatFailsAfterAHandoverIsAbandoned) {
   start_write();
   primary.wait_for_write();
   primary.process.pause();
   hand_over();
-  EXPECT_LT(backup.wait_for_write().elapsed, 1100ms);
+  EXPECT_LT(backup.wait_for_write().elapsed, 1200ms);
 }
 
 TEST_F(RoutingTest, FormerPrimaryThatAnswersOnlyKeepalivesIsAbandoned) {
