@@ -30,7 +30,11 @@ std::vector<ServerId> RouteTable::apply_delta(const RouteDelta& delta) {
     const std::optional<ServerId> old_primary = find_primary(route.id);
     entry.revision = route.revision;
     entry.fence = std::max(entry.fence, Version{route.write_epoch, 0});
-    entry.failover_epoch = route.failover_epoch;
+    if (old_primary && route.failover_epoch > entry.epoch) {
+      failover_counts_.resize(std::max(failover_counts_.size(), size_t{*old_primary} + 1));
+      ++failover_counts_[*old_primary];
+    }
+    entry.epoch = std::max(route.write_epoch, route.failover_epoch);
     entry.is_lost = route.is_lost;
     entry.member_count = std::min(route.servers.size(), entry.members.size());
     std::copy_n(route.servers.begin(), entry.member_count, entry.members.begin());

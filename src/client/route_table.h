@@ -21,8 +21,10 @@ class RouteTable {
   // Whether the primary has sent the group's fence on the current connection.
   bool is_active(GroupId group) const { return get_entry(group).is_active; }
   Version get_fence(GroupId group) const { return get_entry(group).fence; }
-  // See GroupEntry::failover_epoch.
-  Epoch get_failover_epoch(GroupId group) const { return get_entry(group).failover_epoch; }
+  // Rises whenever a group of which `server` is the primary fails over.
+  uint32_t get_failover_count(ServerId server) const {
+    return server < failover_counts_.size() ? failover_counts_[server] : 0;
+  }
 
   // Takes the newer entries of `delta`, and returns the servers that became a group's primary.
   std::vector<ServerId> apply_delta(const RouteDelta& delta);
@@ -34,7 +36,7 @@ class RouteTable {
   struct Entry {
     Version fence;
     Revision revision = 0;
-    Epoch failover_epoch = 0;
+    Epoch epoch = 0;                                   // A lower bound, from the routes alone.
     std::array<ServerId, kMaxReplicas + 1> members{};  // A moving group has an extra member.
     uint8_t member_count = 0;
     bool is_lost = false;
@@ -45,6 +47,7 @@ class RouteTable {
 
   Revision revision_ = 0;
   std::vector<Entry> groups_;
+  std::vector<uint32_t> failover_counts_;  // By server.
 };
 
 }  // namespace ldfs

@@ -38,7 +38,7 @@ class RoutedRequest {
     const Duration timeout = request.timeout;
     state_.is_in_flight = true;
     state_.is_write = std::is_same_v<Request, WriteRequestView>;
-    state_.sent_epoch = router_.get_routes().get_fence(state_.groups.front()).epoch;
+    state_.failover_count = router_.get_routes().get_failover_count(get_server());
     state_.misrouted_time.reset();
     is_answered_ = false;
     const absl::Cleanup cleanup = [this] { finish_attempt(); };

@@ -10,8 +10,7 @@ namespace {
 // A session contacts all primaries if there are this few, or once it has used this many.
 constexpr size_t kSmallClusterSize = 8;
 constexpr size_t kMinServersOfLargeWriter = 3;
-// No failover follows if a server fails after its handover, or never gets the new map.
-constexpr Duration kMaxHandoverSilence = 1s;
+// No failover follows if a server fails after its last handover, or never gets the new map.
 constexpr Duration kMaxHandoverWait = 5s;
 
 }  // namespace
@@ -149,23 +148,19 @@ void Router::handle_disconnect(ServerId server) {
 }
 
 // A reset makes all pieces on the connection late, so a live former primary gets time to answer.
-// After a handover it is known to be alive, and its queue may be long.
+// After a handover its silence means only a long queue, until one of its other groups fails over.
 bool Router::should_abandon(const PendingRequest& request, Duration misrouted_duration) {
-  const bool is_silent = pool_.is_silent(*request.server);
-  if (get_routes().get_failover_epoch(request.groups.front()) > request.sent_epoch) {
-    return is_silent || misrouted_duration >= options_.stall_threshold;
+  const ServerId server = *request.server;
+  if (get_routes().get_failover_count(server) != request.failover_count) {
+    return pool_.is_silent(server) || misrouted_duration >= options_.stall_threshold;
   }
-  if (misrouted_duration >= kMaxHandoverWait) return true;
-  if (!is_silent) return false;
-  const Duration silent_time = pool_.get_silent_time(*request.server);
-  const std::shared_ptr<Connection>& connection = pool_.get_connection(*request.server);
   const auto is_write_on_connection = [&](const PendingRequest& other) {
     return other.is_in_flight && other.is_write &&
-           pool_.get_connection(*other.server) == connection;
+           pool_.get_connection(*other.server) == pool_.get_connection(server);
   };
-  // A read may also wait for a backup that has failed, which causes no failover of the primary.
-  return silent_time >= kMaxHandoverSilence ||
-         (!request.is_write && silent_time >= options_.stall_threshold &&
+  // A read may also wait for a backup that has failed and was no primary.
+  return misrouted_duration >= kMaxHandoverWait ||
+         (!request.is_write && pool_.get_silent_time(server) >= options_.stall_threshold &&
           std::ranges::none_of(requests_, is_write_on_connection));
 }
 

@@ -53,7 +53,7 @@ class Router {
     bool is_write = false;
     // The last server whose connection failed while the request used it or waited for it.
     std::optional<ServerId> disconnected_server;
-    Epoch sent_epoch = 0;  // Of the first group, when the last attempt was sent.
+    uint32_t failover_count = 0;  // Of `server`, when the last attempt was sent.
     // When it was first found in flight to a former primary.
     std::optional<TimePoint> misrouted_time;
   };

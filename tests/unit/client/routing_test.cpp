@@ -106,12 +106,17 @@ TEST_F(RoutingTest, NewPrimaryKeepsAConnectionThatWasIdleBeforeItsLastRequest) {
   EXPECT_FALSE(primary.wait_for_write().has_unanswered_attempt);
 }
 
-TEST_F(RoutingTest, FormerPrimaryThatFailsAfterAHandoverIsAbandoned) {
+TEST_F(RoutingTest, FormerPrimaryIsAbandonedOnceAnotherOfItsGroupsFailsOver) {
+  routes.groups[1] = {1, ++routes.revision, 2, false, {0, 1}};
   start_write();
   primary.wait_for_write();
   primary.process.pause();
   hand_over();
-  EXPECT_LT(backup.wait_for_write().elapsed, 1200ms);
+  simulator.run_for(2s);
+  EXPECT_EQ(backup.get_queued_count(MessageType::kWrite), 0);
+  routes.groups[1] = {1, ++routes.revision, 3, false, {1}, /*failover_epoch=*/3};
+  backup.routes_changed.notify_all();
+  EXPECT_LT(backup.wait_for_write().elapsed, 2010ms);
 }
 
 TEST_F(RoutingTest, FormerPrimaryThatAnswersOnlyKeepalivesIsAbandoned) {
@@ -125,7 +130,7 @@ TEST_F(RoutingTest, ManagersAreAskedWhenNoKnownServerAnswers) {
   primary.process.pause();
   backup.process.pause();
   routes.servers.push_back({2, ++routes.revision, "new", "manager:1"});
-  routes.groups[0] = {0, routes.revision, 2, false, {2}};
+  routes.groups[0] = {0, routes.revision, 2, false, {2}, /*failover_epoch=*/2};
   start_write();
   EXPECT_LT(manager.wait_for_write().elapsed, 2s);
 }
