@@ -128,7 +128,8 @@ Status Frontend::forward_frame(Peer& peer, LocalServer& server, Frame frame) {
   if (!route.ok())
     return make_refusal_status(Refusal::kCorruptPayload, get_message(route.status()));
   LDFS_RETURN_IF_ERROR(limit_held_bytes(server, frame));
-  if (frame.type == MessageType::kWrite || frame.type == MessageType::kRead) {
+  if (frame.type == MessageType::kWrite || frame.type == MessageType::kRead ||
+      frame.type == MessageType::kAppend) {
     server.grants->handle_piece(peer.shared->id, frame);
   }
   const bool is_split = route->parts.size() > 1 && frame.request_id != 0;

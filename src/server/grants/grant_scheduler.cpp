@@ -3,15 +3,20 @@
 namespace ldfs {
 namespace {
 
-constexpr Duration kMinWindowTime = 50ms;
-constexpr uint64_t kMinWindowBytes = kMiB;
+constexpr Duration kMinWindowTime = 100ms;
+constexpr Duration kMinIdleTime = 20ms;
+constexpr Duration kMaxClientDelay = 250ms;
+constexpr uint64_t kMinWindowBytes = 4 * kMiB;
 constexpr uint64_t kMaxWindowBytes = 96 * kMiB;
 // A request for few bytes costs as much as this many more.
 constexpr uint64_t kPieceOverheadBytes = 4 * kKiB;
 // A batch takes at most this part of the window while other clients wait.
 constexpr uint64_t kMinBatchesPerWindow = 4;
 // A piece whose group is stalled stops counting after this many window times.
-constexpr int kMaxWindowTimesInProgress = 5;
+constexpr int kMaxWindowTimesInProgress = 3;
+constexpr int kMaxWindowTimesInTransit = 5;
+// The base latency rises after this many measurements with the smallest window.
+constexpr size_t kSlowSampleCount = 4;
 
 }  // namespace
 
@@ -30,9 +35,7 @@ void GrantScheduler::issue_grants(size_t loop_index, TimePoint now) {
   std::vector<std::pair<GrantHandler, Batch>> grants;
   std::unique_lock lock(mutex_);
   advance_time(now);
-  // A late client gives up its part of the window early, so that it does not idle the server. If
-  // the cause is a queue in this server's network, the pieces in progress are slow too.
-  bytes_in_transit_.expire_amounts(now - get_window_time() / 2);
+  bytes_in_transit_.expire_amounts(get_min_grant_time(now));
   bytes_in_progress_.expire_amounts(now - kMaxWindowTimesInProgress * get_window_time());
   const uint64_t window_bytes = get_window_bytes();
   while (!requests_.empty()) {
@@ -55,7 +58,16 @@ void GrantScheduler::issue_grants(size_t loop_index, TimePoint now) {
 GrantScheduler::Piece GrantScheduler::start_piece(Batch& batch, TimePoint now) {
   --batch.piece_count;
   const std::lock_guard lock(mutex_);
-  const Piece piece{batch.piece_cost, now, bytes_in_progress_.get_total() >= kMinWindowBytes / 2};
+  const Piece piece{batch.piece_cost, batch.grant_time, now};
+  // An idle server has no queue in its network, so the transit time is all the client's.
+  const std::chrono::duration<double> receive_time(static_cast<double>(piece.cost) /
+                                                   bytes_per_second_);
+  if (bytes_in_progress_.get_total() == 0 &&
+      now - last_arrival_time_ > kMinIdleTime + 2 * receive_time) {
+    sample_idle_transit_time_ = std::min(now - batch.grant_time, kMaxClientDelay);
+  }
+  last_arrival_time_ = std::max(last_arrival_time_, now);
+  newest_arrived_grant_time_ = std::max(newest_arrived_grant_time_, batch.grant_time);
   bytes_in_transit_.remove_amount(batch.grant_time, piece.cost);
   bytes_in_progress_.add_amount(now, piece.cost);
   return piece;
@@ -71,9 +83,12 @@ void GrantScheduler::finish_piece(const Piece& piece, TimePoint now) {
   const std::lock_guard lock(mutex_);
   bytes_in_progress_.remove_amount(piece.arrival_time, piece.cost);
   sample_bytes_ += piece.cost;
-  if (piece.has_found_queue) return;
-  // The limit keeps one failover from widening the window.
-  base_latency_ += (std::min(now - piece.arrival_time, get_window_time()) - base_latency_) / 16;
+  sample_min_latency_ = std::min(sample_min_latency_, now - piece.grant_time);
+}
+
+void GrantScheduler::record_arrival(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  last_arrival_time_ = std::max(last_arrival_time_, now);
 }
 
 Backlog GrantScheduler::get_backlog(TimePoint now) {
@@ -82,15 +97,41 @@ Backlog GrantScheduler::get_backlog(TimePoint now) {
   return backlog_;
 }
 
+// A late client gives up its part of the window early, so that it does not idle the server. It is
+// late if a later grant's pieces have overtaken its own, or if nothing arrives at all. Otherwise
+// its pieces are in a queue of this server's network, which further grants would only lengthen.
+TimePoint GrantScheduler::get_min_grant_time(TimePoint now) const {
+  const Duration window_time = get_window_time();
+  if (last_arrival_time_ < now - window_time / 2) return now - window_time / 2;
+  return std::max(newest_arrived_grant_time_ - window_time / 4,
+                  now - kMaxWindowTimesInTransit * window_time);
+}
+
 // A slow disk or a distant backup needs a longer window to stay busy.
 Duration GrantScheduler::get_window_time() const {
-  return std::clamp<Duration>(3 * base_latency_, kMinWindowTime, 3s);
+  return std::clamp<Duration>(2 * base_latency_, kMinWindowTime, 3s);
 }
 
 uint64_t GrantScheduler::get_window_bytes() const {
   const std::chrono::duration<double> window_time = get_window_time();
   return std::clamp(static_cast<uint64_t>(bytes_per_second_ * window_time.count()), kMinWindowBytes,
                     kMaxWindowBytes);
+}
+
+// A queue, here or at a backup, must not widen the window that causes it. So the base latency rises
+// only if the server was idle while it waited for its clients, or when the window cannot shrink any
+// further, and then not for a single stall.
+void GrantScheduler::update_base_latency(Duration min_latency) {
+  if (min_latency == Duration::max()) return;
+  const Duration idle_transit_time = std::exchange(sample_idle_transit_time_, {});
+  if (get_window_bytes() > kMinWindowBytes) {
+    base_latency_ = std::min(std::max(base_latency_, idle_transit_time), min_latency);
+    slow_latencies_.clear();
+    return;
+  }
+  slow_latencies_.push_back(min_latency);
+  if (slow_latencies_.size() < kSlowSampleCount) return;
+  base_latency_ = std::ranges::min(std::exchange(slow_latencies_, {}));
 }
 
 void GrantScheduler::advance_time(TimePoint now) {
@@ -111,6 +152,7 @@ void GrantScheduler::advance_time(TimePoint now) {
   } else if (is_limit) {
     bytes_per_second_ += (rate - bytes_per_second_) / 4;
   }
+  update_base_latency(std::exchange(sample_min_latency_, Duration::max()));
   sample_start_time_ = now;
   sample_start_backlog_time_ = backlog_.total_time;
 }

@@ -20,7 +20,7 @@ struct Backlog {
 };
 
 // Decides when each client may send a batch to one disk. Clients take turns, and the pieces in
-// transit and in progress stay within a window of about 50 ms of work. All loops of the process
+// transit and in progress stay within a window of about 100 ms of work. All loops of the process
 // share it, so it is thread-safe. journal/pipeline.md has the reasons for its rules.
 class GrantScheduler {
  public:
@@ -32,8 +32,8 @@ class GrantScheduler {
   // A granted piece that has arrived.
   struct Piece {
     uint64_t cost = 0;
+    TimePoint grant_time;
     TimePoint arrival_time;
-    bool has_found_queue = false;
   };
   // Runs inside issue_grants(), whose `loop_index` it gets. It may call this object.
   using GrantHandler = absl::AnyInvocable<void(size_t loop_index, const Batch&)>;
@@ -47,6 +47,8 @@ class GrantScheduler {
   void cancel_pieces(Batch& batch);
 
   void finish_piece(const Piece& piece, TimePoint now);
+  // Of a request that needs no grant, but shares the network with those that do.
+  void record_arrival(TimePoint now);
 
   Backlog get_backlog(TimePoint now);
 
@@ -57,8 +59,10 @@ class GrantScheduler {
     GrantHandler on_grant;
   };
 
+  TimePoint get_min_grant_time(TimePoint now) const;
   Duration get_window_time() const;
   uint64_t get_window_bytes() const;
+  void update_base_latency(Duration min_latency);
   void advance_time(TimePoint now);
 
   std::mutex mutex_;  // Guards all other members.
@@ -67,14 +71,20 @@ class GrantScheduler {
   ExpiringSum bytes_in_progress_;
   Backlog backlog_;
   TimePoint time_;
+  TimePoint last_arrival_time_;
+  TimePoint newest_arrived_grant_time_;
 
-  double bytes_per_second_ = 200e6;
-  // From the arrival of a piece that finds no queue to its reply.
+  double bytes_per_second_ = 100e6;
+  // The shortest time from the grant of a piece to its reply.
   Duration base_latency_{};
+  // The shortest latency of each recent measurement that had the smallest window.
+  std::vector<Duration> slow_latencies_;
   // The present measurement of `bytes_per_second_`.
   TimePoint sample_start_time_;
   Duration sample_start_backlog_time_{};
   uint64_t sample_bytes_ = 0;
+  Duration sample_idle_transit_time_{};
+  Duration sample_min_latency_ = Duration::max();
 };
 
 }  // namespace ldfs

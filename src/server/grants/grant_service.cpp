@@ -86,11 +86,17 @@ void GrantService::send_grant(uint64_t connection_id, GrantScheduler::Batch batc
 
 void GrantService::handle_piece(uint64_t connection_id, Frame& frame) {
   const auto found = accounts_.find(connection_id);
-  if (found == accounts_.end()) return;
+  if (found == accounts_.end()) {
+    scheduler_->record_arrival(frame.arrival_time);
+    return;
+  }
   Account& account = found->second;
   const bool is_granted = account.batch.piece_count > 0;
   account.connection->set_flush_delay(is_granted ? kMaxReplyDelay : 0s);
-  if (!is_granted) return;
+  if (!is_granted) {
+    scheduler_->record_arrival(frame.arrival_time);
+    return;
+  }
   ++account.running_count;
   frame.reservation = std::make_shared<RunningPiece>(
       weak_from_this(), connection_id, scheduler_->start_piece(account.batch, frame.arrival_time),

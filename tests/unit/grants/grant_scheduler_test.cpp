@@ -35,6 +35,9 @@ class GrantSchedulerTest : public testing::Test {
   TimePoint now_{1s};
   Duration record_time_ = 400us;
   Duration server_latency_ = 2ms;
+  Duration network_time_{};  // Of a record, in a queue that precedes its arrival.
+  Duration min_delay_ = 10ms;
+  Duration delay_spread_{};
   size_t late_client_count_ = 0;
   size_t stopped_client_count_ = 0;
   Duration longest_queue_{};
@@ -44,27 +47,34 @@ class GrantSchedulerTest : public testing::Test {
   void request_grant(size_t client) {
     const auto on_grant = [this, client](size_t, const GrantScheduler::Batch& batch) {
       if (client < stopped_client_count_) return;
-      events_.emplace(now_ + (client < late_client_count_ ? 200ms : 10ms),
-                      [=, this] { receive_batch(client, batch); });
+      const TimePoint first_time = std::max(network_end_time_, now_) + network_time_;
+      network_end_time_ = first_time + (batch.piece_count - 1) * network_time_;
+      longest_queue_ = std::max(longest_queue_, network_end_time_ - now_);
+      const Duration delay =
+          client < late_client_count_ ? 200ms : min_delay_ + delay_spread_ * (client % 11) / 10;
+      events_.emplace(first_time + delay, [=, this] { receive_piece(client, batch); });
     };
     scheduler_.add_request({178, 178 * kRecordSize}, on_grant, now_);
   }
 
-  void receive_batch(size_t client, GrantScheduler::Batch batch) {
-    while (batch.piece_count > 0) {
-      const GrantScheduler::Piece piece = scheduler_.start_piece(batch, now_);
-      queue_end_time_ = std::max(queue_end_time_, now_) + record_time_;
-      longest_queue_ = std::max(longest_queue_, queue_end_time_ - now_);
-      events_.emplace(queue_end_time_ + server_latency_, [=, this] {
-        scheduler_.finish_piece(piece, now_);
-        busy_time_ += record_time_;
-        ++finished_counts_[client];
-      });
+  void receive_piece(size_t client, GrantScheduler::Batch batch) {
+    const GrantScheduler::Piece piece = scheduler_.start_piece(batch, now_);
+    queue_end_time_ = std::max(queue_end_time_, now_) + record_time_;
+    longest_queue_ = std::max(longest_queue_, queue_end_time_ - now_);
+    events_.emplace(queue_end_time_ + server_latency_, [=, this] {
+      scheduler_.finish_piece(piece, now_);
+      busy_time_ += record_time_;
+      ++finished_counts_[client];
+    });
+    if (batch.piece_count == 0) {
+      request_grant(client);
+    } else {
+      events_.emplace(now_ + network_time_, [=, this] { receive_piece(client, batch); });
     }
-    request_grant(client);
   }
 
   std::multimap<TimePoint, Callback> events_;
+  TimePoint network_end_time_;
   TimePoint queue_end_time_;
   Duration busy_time_{};
 };
@@ -73,7 +83,7 @@ TEST_F(GrantSchedulerTest, QueueStaysShortAndClientsGetEqualShares) {
   add_clients(100);
   run_for(1s);
   EXPECT_GT(run_for(20s), 0.98);
-  EXPECT_LT(longest_queue_, 80ms);
+  EXPECT_LT(longest_queue_, 130ms);
   EXPECT_LT(std::ranges::max(finished_counts_), std::ranges::min(finished_counts_) * 3 / 2);
 }
 
@@ -83,7 +93,7 @@ TEST_F(GrantSchedulerTest, WindowFollowsTheServersSpeed) {
   record_time_ *= 4;
   run_for(2s);
   EXPECT_GT(run_for(2s), 0.98);
-  EXPECT_LT(longest_queue_, 100ms);
+  EXPECT_LT(longest_queue_, 400ms);
   record_time_ /= 80;
   run_for(1s);
   EXPECT_GT(run_for(1s), 0.98);
@@ -103,10 +113,34 @@ TEST_F(GrantSchedulerTest, LateClientsDoNotIdleTheServer) {
   EXPECT_GT(run_for(5s), 0.9);
 }
 
+TEST_F(GrantSchedulerTest, ClientsThatAreAllLateDoNotIdleTheServer) {
+  min_delay_ = 150ms;
+  add_clients(100);
+  run_for(2s);
+  EXPECT_GT(run_for(10s), 0.95);
+}
+
+TEST_F(GrantSchedulerTest, ClientsWithUnequalDelaysDoNotIdleTheServer) {
+  min_delay_ = 50ms;
+  delay_spread_ = 100ms;
+  add_clients(100);
+  run_for(2s);
+  EXPECT_GT(run_for(10s), 0.95);
+}
+
+TEST_F(GrantSchedulerTest, QueueInTheServersNetworkStaysShort) {
+  network_time_ = 1ms;
+  record_time_ = 10us;
+  add_clients(500);
+  run_for(1s);
+  EXPECT_GT(run_for(10s) * (network_time_ / record_time_), 0.95);
+  EXPECT_LT(longest_queue_, 200ms);
+}
+
 TEST_F(GrantSchedulerTest, StoppedClientsHoldNoGrantForLong) {
   stopped_client_count_ = 20;
   add_clients(30);
-  run_for(200ms);
+  run_for(400ms);
   EXPECT_GT(finished_counts_[20], 0);
   run_for(1s);
   EXPECT_GT(run_for(1s), 0.98);
