@@ -6,7 +6,10 @@ namespace ldfs {
 namespace {
 
 // For a larger frame, a second read and the copy of the first are negligible.
-constexpr size_t kMaxSpeculativeFrameSize = 256 * kKiB;
+constexpr size_t kMaxSpeculativeSize = 256 * kKiB;
+// A smaller body is copied, so that it does not keep a buffer of more than this many times its
+// size.
+constexpr size_t kMaxSharedBufferRatio = 6;
 // Holds the next header, and small frames that would otherwise shift a large one out of its buffer.
 constexpr size_t kLookaheadSize = 256;
 
@@ -28,17 +31,28 @@ bool has_valid_body(const FrameHeader& header, std::string_view content) {
 }  // namespace
 
 std::span<char> FrameReader::prepare_read(size_t max_speculative_size) {
-  if (buffer_.size() - begin_ < std::max(frame_size_, sizeof(FrameHeader))) {
-    const size_t speculative_size =
-        frame_size_ < kMinReadSize ? std::min(speculative_size_, max_speculative_size) : 0;
+  if (buffer_.size() - begin_ < std::max<size_t>(frame_size_, sizeof(FrameHeader))) {
     // Reading the next header along with this frame gives the size of the next buffer.
-    reallocate_buffer(std::max(frame_size_ + kLookaheadSize, speculative_size));
+    reallocate_buffer(std::max<size_t>(frame_size_ + kLookaheadSize,
+                                       std::min(predict_read_size(), max_speculative_size)));
   }
   return buffer_.span().subspan(end_);
 }
 
+// A whole number of frames, since an incomplete one has to be copied to the next buffer.
+size_t FrameReader::predict_read_size() const {
+  const size_t size = std::max<size_t>({burst_size_, last_burst_size_, kMinReadSize});
+  if (large_frame_size_ == 0) return size;
+  const size_t first_size = frame_size_ >= kMinReadSize ? frame_size_ : large_frame_size_;
+  const size_t further_count = (size - std::min(size, first_size)) / large_frame_size_;
+  return first_size + (further_count * large_frame_size_) + ((further_count + 1) * kLookaheadSize);
+}
+
 StatusOr<std::optional<Frame>> FrameReader::take_frame(size_t max_frame_size) {
-  if (begin_ == end_) reallocate_buffer(0);
+  if (begin_ == end_) {
+    reallocate_buffer(0);
+    if (burst_size_ > 0) last_burst_size_ = std::exchange(burst_size_, 0);
+  }
   if (end_ - begin_ < sizeof(FrameHeader)) return std::nullopt;
   FrameHeader header;
   std::memcpy(&header, buffer_.data() + begin_, sizeof(header));
@@ -59,14 +73,20 @@ StatusOr<std::optional<Frame>> FrameReader::take_frame(size_t max_frame_size) {
     return make_error(EBADMSG, "frame of {} bytes does not match its checksum", frame_size);
   }
   Buffer body = header.body_size == 0 ? Buffer() : buffer_.slice(body_offset, header.body_size);
-  // A small body must not keep a large buffer alive.
-  if (!body.empty() && body.size() < buffer_.size() * 3 / 4) body = Buffer::copy_from(body.view());
+  const size_t min_shared_size =
+      body.size() < kMinReadSize ? buffer_.size() * 3 / 4 : buffer_.size() / kMaxSharedBufferRatio;
+  if (!body.empty() && body.size() < min_shared_size) body = Buffer::copy_from(body.view());
   begin_ += frame_size;
   frame_size_ = 0;
-  if (frame_size > kMaxSpeculativeFrameSize) {
-    speculative_size_ = kMinReadSize;
-  } else if (frame_size >= kMinReadSize) {
-    speculative_size_ = frame_size + kLookaheadSize;
+  if (frame_size > kMaxSpeculativeSize) {
+    large_frame_size_ = burst_size_ = last_burst_size_ = 0;
+  } else {
+    burst_size_ = std::min(burst_size_ + frame_size, kMaxSpeculativeSize);
+    // The two pieces of a record that crosses the end of a stripe are no reason to expect less.
+    if (frame_size >= kMinReadSize) {
+      large_frame_size_ =
+          burst_size_ > frame_size ? std::max<size_t>(frame_size, large_frame_size_) : frame_size;
+    }
   }
   return Frame{header.type, header.request_id, std::move(body), nullptr, header.destination};
 }

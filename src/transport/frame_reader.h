@@ -8,8 +8,8 @@
 
 namespace ldfs {
 
-// Cuts a byte stream into frames. It expects the next frame to be as large as the last large one,
-// so that a series of similar frames takes one read each, directly into their final buffers.
+// Cuts a byte stream into frames. It expects the next large frame to be like the last one, and the
+// next burst of frames too. So one read takes several frames, directly into their final buffer.
 class FrameReader {
  public:
   // Returns the destination of the next read, which is not empty. A new buffer exceeds
@@ -29,13 +29,17 @@ class FrameReader {
  private:
   static constexpr size_t kMinReadSize = 16 * kKiB;
 
+  size_t predict_read_size() const;
   void reallocate_buffer(size_t size);
 
   Buffer buffer_;  // Empty between frames.
   size_t begin_ = 0;
   size_t end_ = 0;
-  size_t frame_size_ = 0;
-  size_t speculative_size_ = kMinReadSize;
+  uint32_t frame_size_ = 0;
+  uint32_t large_frame_size_ = 0;  // Of the last one with at least kMinReadSize, unless it is huge.
+  // A burst ends when a read ends with a frame. These two stop at the size of the largest read.
+  uint32_t burst_size_ = 0;
+  uint32_t last_burst_size_ = 0;
 };
 
 }  // namespace ldfs
