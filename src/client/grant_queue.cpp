@@ -1,11 +1,18 @@
 #include "client/grant_queue.h"
 
+#include "client/pieces.h"
+
 namespace ldfs {
 namespace {
 
 // More than one grant covers.
 constexpr uint32_t kMaxAnnouncedPieces = 1024;
 constexpr Duration kMaxExpectedSilence = 3s;
+// After a piece with at most this latency, a short batch needs no grant for kIdleLifetime. That
+// saves two messages for each batch where the clients are the bottleneck.
+constexpr Duration kMaxIdleLatency = 50ms;
+constexpr Duration kIdleLifetime = 5s;
+constexpr uint64_t kMaxUngrantedBytes = 320 * kKiB;
 
 }  // namespace
 
@@ -15,8 +22,16 @@ GrantQueue::GrantQueue(Clock& clock, ServerPool& pool, ServerId server)
       server_(server),
       requesting_(clock, [this] { request_grant(); }) {}
 
-GrantQueue::Permit GrantQueue::try_acquire_permit() {
-  return permit_.use_count() == 1 && waiters_.empty() ? permit_ : nullptr;
+GrantQueue::Permit GrantQueue::try_acquire_permit(uint64_t byte_count) {
+  if (!waiters_.empty()) return nullptr;
+  const uint64_t piece_count = permit_.use_count();  // With this piece.
+  const bool is_short_batch =
+      piece_count * std::max(byte_count, kMinOperationBytes) <= kMaxUngrantedBytes;
+  return piece_count == 1 || (is_short_batch && clock_.now() < idle_until_) ? permit_ : nullptr;
+}
+
+void GrantQueue::record_latency(Duration latency) {
+  idle_until_ = latency <= kMaxIdleLatency ? clock_.now() + kIdleLifetime : TimePoint::min();
 }
 
 Task<GrantQueue::Permit> GrantQueue::wait_for_permit(uint64_t byte_count, Future<bool> is_granted) {

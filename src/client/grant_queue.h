@@ -15,11 +15,14 @@ class GrantQueue {
 
   GrantQueue(Clock& clock, ServerPool& pool, ServerId server);
 
-  // Returns null unless the session has no other piece there, in flight or waiting.
-  Permit try_acquire_permit();
+  // Returns null if the piece needs a grant. It needs none if the session has no other piece there,
+  // or only a few in flight to a server that had no queue a moment ago.
+  Permit try_acquire_permit(uint64_t byte_count);
   // Sets `is_granted` when it is the piece's turn, and returns null if its first value is false.
   // The server needs an open connection.
   Task<Permit> wait_for_permit(uint64_t byte_count, Future<bool> is_granted);
+  // `latency` is the time from a piece's request for a permit to its reply.
+  void record_latency(Duration latency);
   // Refuses the waiting pieces.
   void handle_disconnect();
 
@@ -44,6 +47,7 @@ class GrantQueue {
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
   std::optional<TimePoint> request_time_;  // Of the unanswered RequestGrant.
   Duration last_wait_time_{};
+  TimePoint idle_until_ = TimePoint::min();  // The server is assumed to have no queue.
   DeferredCall requesting_;
 };
 

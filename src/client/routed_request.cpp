@@ -52,17 +52,17 @@ Task<Status> RoutedRequest::wait_for_primary() {
 
 Task<bool> RoutedRequest::wait_for_grant(uint64_t byte_count) {
   GrantQueue& queue = router_.get_grant_queue(get_server());
-  permit_ = queue.try_acquire_permit();
-  if (permit_) co_return true;
   Clock& clock = router_.clock_;
-  const TimePoint wait_start_time = clock.now();
+  permit_request_time_ = clock.now();
+  permit_ = queue.try_acquire_permit(byte_count);
+  if (permit_) co_return true;
   const Future<bool> is_granted = state_.grant.emplace(clock);
   Timer timer(clock);
-  timer.start(deadline_ - wait_start_time, [&] { is_granted.set_value(false); });
+  timer.start(deadline_ - permit_request_time_, [&] { is_granted.set_value(false); });
   permit_ = co_await queue.wait_for_permit(byte_count, is_granted);
   state_.grant.reset();
   const TimePoint now = clock.now();
-  state_.start_time += now - wait_start_time;  // The wait is no sign of a stall.
+  state_.start_time += now - permit_request_time_;  // The wait is no sign of a stall.
   if (connection_->is_closed() || router_.has_moved(state_) || now >= deadline_ ||
       (!state_.may_use_backup && !router_.get_routes().is_active(state_.groups.front()))) {
     permit_.reset();
@@ -77,7 +77,10 @@ bool RoutedRequest::is_primary_ready() {
 
 void RoutedRequest::finish_attempt() {
   state_.is_in_flight = false;
-  permit_.reset();
+  if (std::exchange(permit_, nullptr)) {
+    router_.get_grant_queue(get_server())
+        .record_latency(router_.clock_.now() - permit_request_time_);
+  }
   if (!state_.is_write || is_answered_ || connection_->is_closed()) return;
   hit_probe<"client.write_abandoned">();
   router_.pool_.reset_connection(get_server(), make_error(ECONNRESET, "a write got no reply"));

@@ -73,6 +73,7 @@ class RoutedRequest {
   Router::PendingRequest state_;
   std::shared_ptr<Connection> connection_;
   GrantQueue::Permit permit_;
+  TimePoint permit_request_time_;
   Backoff backoff_;
   uint32_t checksum_error_count_ = 0;
   bool is_answered_ = false;

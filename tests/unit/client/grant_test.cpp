@@ -38,6 +38,26 @@ TEST_F(GrantTest, OnlyTheFirstPieceGoesWithoutAGrant) {
   EXPECT_EQ(wait_for_errno(result), 0);
 }
 
+TEST_F(GrantTest, ShortBatchNeedsNoGrantOnlyAfterAPromptReply) {
+  const auto count_ungranted = [&](Duration reply_delay) {
+    std::vector<Future<Status>> results(3, Future<Status>(client_process.get_clock()));
+    for (Future<Status>& result : results) result = start_write({.is_bulk = true});
+    const size_t count = count_queued_writes();
+    simulator.run_for(reply_delay);
+    if (count < results.size()) primary.wait_for_request<RequestGrant>().send_reply({3});
+    for (const Future<Status>& result : results) {
+      primary.wait_for_write().send_reply();
+      EXPECT_EQ(wait_for_errno(result), 0);
+    }
+    return count;
+  };
+  EXPECT_EQ(count_ungranted(0ms), 1);
+  EXPECT_EQ(count_ungranted(100ms), 3);
+  EXPECT_EQ(count_ungranted(0ms), 1);
+  simulator.run_for(10s);
+  EXPECT_EQ(count_ungranted(0ms), 1);
+}
+
 TEST_F(GrantTest, LoneWritePassesTheWaitingPieces) {
   start_bulk_write();
   primary.wait_for_write();
