@@ -23,28 +23,38 @@ void CapacityEstimator::add_samples(std::span<const LoadSample> samples, TimePoi
   const Duration elapsed = now - std::exchange(now_, now);
   histories_.resize(samples.size());
   estimates_.resize(samples.size());
-  std::vector<Duration> delays;
   for (ServerId server = 0; server < samples.size(); ++server) {
-    histories_[server].delay =
-        samples[server].delay + samples[server].backlog_delay + options_.delay_margin;
-    histories_[server].link_delay = samples[server].delay;
-    if (samples[server].delay > 0s) delays.push_back(histories_[server].delay);
+    histories_[server].link_delay = samples[server].delay + options_.delay_margin;
+    histories_[server].delay = histories_[server].link_delay + samples[server].backlog_delay;
   }
-  if (delays.empty()) delays.push_back(options_.delay_margin);
-  const auto median = delays.begin() + ((std::ssize(delays) - 1) / 2);
-  std::ranges::nth_element(delays, median);
+  // All servers have a backlog when a checkpoint starts, which would hide the slow ones.
+  const Duration max_link_delay = compute_max_delay(samples, &History::link_delay);
+  const Duration max_delay = compute_max_delay(samples, &History::delay);
   for (ServerId server = 0; server < samples.size(); ++server) {
+    const History& history = histories_[server];
     update_estimate(server, samples[server],
-                    histories_[server].delay >= kSaturationDelayRatio * *median &&
+                    (history.link_delay >= max_link_delay || history.delay >= max_delay) &&
                         samples[server].queue_length >= options_.min_queue_length);
   }
   update_optimistic_rates(elapsed);
 }
 
+Duration CapacityEstimator::compute_max_delay(std::span<const LoadSample> samples,
+                                              Duration History::* field) const {
+  std::vector<Duration> delays;
+  for (ServerId server = 0; server < samples.size(); ++server) {
+    if (samples[server].delay > 0s) delays.push_back(histories_[server].*field);
+  }
+  if (delays.empty()) return Duration::max();
+  const auto median = delays.begin() + ((std::ssize(delays) - 1) / 2);
+  std::ranges::nth_element(delays, median);
+  return kSaturationDelayRatio * *median;
+}
+
 void CapacityEstimator::suspend_measurement(ServerId server) {
   History& history = histories_[server];
   history.queued_sample_count = 0;
-  history.resume_time = now_ + history.link_delay;
+  history.resume_time = std::max(history.resume_time, now_ + history.link_delay);
 }
 
 void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sample,

@@ -36,9 +36,9 @@ class CapacityEstimator {
  private:
   struct History {
     double mean_rate = 0;
-    double mean_weight = 0;  // The rounds that `mean_rate` covers.
-    Duration link_delay{};
-    Duration delay{};             // With the backlog and the margin.
+    double mean_weight = 0;       // The rounds that `mean_rate` covers.
+    Duration link_delay{};        // With the margin.
+    Duration delay{};             // With the backlog too.
     int pending_round_count = 0;  // Since the last sample.
     int queued_sample_count = 0;  // Consecutive ones with a long queue.
     TimePoint resume_time;
@@ -46,6 +46,8 @@ class CapacityEstimator {
     Duration unsaturated_time{};
   };
 
+  // Returns the delay from which a queue counts as long.
+  Duration compute_max_delay(std::span<const LoadSample> samples, Duration History::* field) const;
   void update_estimate(ServerId server, const LoadSample& sample, bool has_long_queue);
   void update_optimistic_rates(Duration elapsed);
 

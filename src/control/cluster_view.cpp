@@ -60,6 +60,12 @@ size_t get_minority_size(const ClusterView& view) {
   return std::max<size_t>(1, std::ranges::count_if(view, &ServerView::is_answering) / 4);
 }
 
+bool has_waiting_clients(const ClusterView& view) {
+  return std::ranges::any_of(view, [](const ServerView& server) {
+    return server.is_healthy() && server.heartbeat.waiting_client_count != 0;
+  });
+}
+
 std::vector<ServerId> list_servers(const std::vector<Member>& members) {
   std::vector<ServerId> servers(members.size());
   std::ranges::transform(members, servers.begin(), &Member::server);

@@ -16,8 +16,8 @@ struct ServerView {
   ServerMode mode = ServerMode::kActive;
 
   ServerState liveness = ServerState::kUnknown;  // kUnknown, kUp or kDown.
-  // The heartbeat intervals that have ended since the unanswered heartbeat was sent.
-  uint32_t missed_heartbeat_count = 0;
+  // The heartbeat intervals that it has let pass without answering this manager or another server.
+  uint32_t silent_round_count = 0;
   // These four are set only on the leader.
   double relative_capacity = 1;  // Below 1 if it is known to be slower than the average server.
   bool is_stalled = false;
@@ -60,6 +60,8 @@ using ClusterView = std::vector<ServerView>;
 // Returns a quarter of the servers that answer, and at least 1. If more are late at once, the cause
 // is an overload of the whole cluster, or lies with this manager.
 size_t get_minority_size(const ClusterView& view);
+// Whether some client has a request that has stalled.
+bool has_waiting_clients(const ClusterView& view);
 std::vector<ServerId> list_servers(const std::vector<Member>& members);
 bool contains_server(const std::vector<Member>& members, ServerId server);
 bool is_link_broken(const ClusterView& view, ServerId first, ServerId second);

@@ -23,7 +23,7 @@ void LoadMeter::add_reports(const ClusterView& view) {
   for (ServerId primary = 0; primary < view.size(); ++primary) {
     Reporter& reporter = reporters_[primary];
     add_report(reporter, view[primary]);
-    samples_[primary].is_silent = view[primary].missed_heartbeat_count != 0;
+    samples_[primary].is_silent = view[primary].silent_round_count != 0;
     client_rate_ += reporter.read_rate;
     for (const Link& link : reporter.links) {
       samples_[primary].rate += link.bytes_per_second * ((1 / backup_count_) + kForwardingCost);
@@ -32,6 +32,7 @@ void LoadMeter::add_reports(const ClusterView& view) {
     }
   }
   client_rate_ /= static_cast<double>(std::max<size_t>(view.size(), 1));
+  for (LoadSample& sample : samples_) sample.is_silent &= !sample.has_progress;
   attribute_delays();
 }
 
@@ -91,23 +92,33 @@ void LoadMeter::attribute_delays() {
     }
     LoadSample& sample = samples_[server];
     sample.delay = std::max(backup_delays[server], compute_lower_quartile(remainders));
-    sample.backlog_delay = compute_backlog_delay(reporters_[server], sample.delay);
+  }
+  std::vector<double> backlog_bytes(samples_.size());
+  for (ServerId server = 0; server < samples_.size(); ++server) {
+    backlog_bytes[find_cause_of_backlog(server)] += reporters_[server].backlog_bytes;
+  }
+  for (ServerId server = 0; server < samples_.size(); ++server) {
+    LoadSample& sample = samples_[server];
+    if (sample.delay == 0s) continue;
+    sample.backlog_delay = convert_to_duration(backlog_bytes[server] /
+                                               (1 + sample.rate + reporters_[server].read_rate));
     sample.queue_length =
         record_rates[server] * convert_to_seconds(sample.delay + sample.backlog_delay);
   }
 }
 
-// If the partners cause most of the latency, it is their records that fill the primary's window.
-Duration LoadMeter::compute_backlog_delay(const Reporter& reporter, Duration own_delay) const {
+// If the backups cause most of the latency, the records of the slowest fill the primary's window.
+ServerId LoadMeter::find_cause_of_backlog(ServerId primary) const {
   double bytes_per_second = 0;
   double unacknowledged_bytes = 0;
-  for (const Link& link : reporter.links) {
+  ServerId slowest = primary;
+  for (const Link& link : reporters_[primary].links) {
     bytes_per_second += link.bytes_per_second;
     unacknowledged_bytes += link.bytes_per_second * convert_to_seconds(link.latency);
+    if (samples_[link.backup].delay > samples_[slowest].delay) slowest = link.backup;
   }
-  if (unacknowledged_bytes >= 2 * bytes_per_second * convert_to_seconds(own_delay)) return {};
-  return convert_to_duration(reporter.backlog_bytes /
-                             (reporter.read_rate + (bytes_per_second / backup_count_)));
+  const double own_bytes = bytes_per_second * convert_to_seconds(samples_[primary].delay);
+  return 2 * own_bytes > unacknowledged_bytes ? primary : slowest;
 }
 
 }  // namespace ldfs

@@ -16,13 +16,13 @@ struct LoadSample {
   double rate = 0;
   // The part of its links' latency that is due to this server. 0 if it had no records.
   Duration delay{};
-  // How long its clients wait for a grant, unless one of its backups causes that.
+  // The time that it needs for the bytes that wait in clients because of it.
   Duration backlog_delay{};
   double queue_length = 0;  // The mean number of records within both delays.
   // Whether it has answered another server since the previous round.
   bool has_progress = false;
   bool is_awaited = false;  // By another server.
-  bool is_silent = false;   // It has missed a heartbeat.
+  bool is_silent = false;   // See ServerView::silent_round_count.
 };
 
 class LoadMeter {
@@ -59,7 +59,7 @@ class LoadMeter {
 
   void add_report(Reporter& reporter, const ServerView& server);
   void attribute_delays();
-  Duration compute_backlog_delay(const Reporter& reporter, Duration own_delay) const;
+  ServerId find_cause_of_backlog(ServerId primary) const;
 
   double backup_count_;
   std::vector<Reporter> reporters_;  // Indexed by ServerId.

@@ -39,7 +39,17 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
     log_info("moving {} roles off server {:?}: capacity {:.1f} MiB/s, delay {} ms", count,
              view_[server].name, estimates[server].proven_rate / kMiB,
              meter_.get_samples()[server].delay / 1ms);
-    estimator_.suspend_measurement(server);
+  }
+  for (const GroupEntry& group : placement.groups) {
+    const RoleAssignment& assignment = assignments_[group.id];
+    if (!assignment.is_pending) continue;
+    for (const Member& member : group.members) {
+      const bool is_deposed =
+          member == group.members.front() && assignment.primary != member.server;
+      if (is_deposed || counts.contains(member.server) || assignment.is_relieved(member.server)) {
+        estimator_.suspend_measurement(member.server);
+      }
+    }
   }
   describe_servers(placement);
   return sources.size();
@@ -47,7 +57,8 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
 
 bool RoleBalancer::update_busy_period(GroupPlacement placement, TimePoint now) {
   const bool was_busy = now < busy_period_end_;
-  if (meter_.get_client_rate() >= options_.busy_bytes_per_second) {
+  const bool are_clients_blocked = was_busy && has_waiting_clients(view_);
+  if (meter_.get_client_rate() >= options_.busy_bytes_per_second || are_clients_blocked) {
     busy_period_end_ = now + options_.idle_time;
   } else if (!was_busy) {
     std::ranges::fill(assignments_, RoleAssignment{});
@@ -66,17 +77,24 @@ bool RoleBalancer::update_busy_period(GroupPlacement placement, TimePoint now) {
   return true;
 }
 
-// The relieved server returns and copies at once, after which its substitute deletes that data.
+// The roles return to the relieved servers, from where they may move to other substitutes. If the
+// space keeps shrinking, those servers copy at once, so that the substitute can delete the data.
 void RoleBalancer::return_borrowed_space(GroupPlacement placement) {
   for (ServerId server = 0; server < view_.size(); ++server) {
-    if (compute_borrowed_fraction(placement, view_, server) < 1) continue;
+    const double fraction = compute_borrowed_fraction(placement, view_, server);
+    if (fraction < 1) continue;
     for (const GroupReport& report : view_[server].heartbeat.groups) {
       if (report.group >= assignments_.size() ||
           absl::c_linear_search(placement.targets[report.group], server)) {
         continue;
       }
-      if (assignments_[report.group].substitution) hit_probe<"manager.borrowed_space_returned">();
-      assignments_[report.group] = {};
+      RoleAssignment& assignment = assignments_[report.group];
+      if (assignment.is_substitute(server)) {
+        hit_probe<"manager.borrowed_space_returned">();
+        assignment.substitution.reset();
+        assignment.is_pending = true;
+      }
+      if (fraction >= 2) assignment = {};
     }
   }
 }

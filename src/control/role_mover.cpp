@@ -14,7 +14,7 @@ constexpr double kTolerance = 0.1;
 // Bounds the size of the map updates, and the time for which a sealed group waits for the leader.
 constexpr size_t kMaxPendingMoveCount = 512;
 // The limit on what a server stores for others, as a fraction of its available space.
-constexpr double kMaxBorrowedSpace = 1.0 / 3;
+constexpr double kMaxBorrowedSpace = 0.25;
 
 double compute_primary_cost(size_t member_count) {
   return kForwardingCost * static_cast<double>(member_count - 1);
@@ -73,10 +73,11 @@ RoleMover::RoleMover(GroupPlacement placement, const ClusterView& view,
       members_(placement.groups.size()) {
   for (const GroupEntry& group : placement.groups) add_group(group);
   for (ServerId id = 0; id < view.size(); ++id) {
-    // Half of the limit, so that a new substitution lasts for a while.
-    servers_[id].can_substitute = view[id].is_healthy() && view[id].mode == ServerMode::kActive &&
-                                  !view[id].heartbeat.is_full && estimates[id].proven_rate > 0 &&
-                                  2 * compute_borrowed_fraction(placement, view, id) < 1;
+    // Below the limit, so that a new substitution lasts for a while.
+    servers_[id].can_substitute =
+        view[id].is_healthy() && view[id].mode == ServerMode::kActive &&
+        !view[id].heartbeat.is_full && estimates[id].proven_rate > 0 &&
+        compute_borrowed_fraction(placement, view, id) < 1 - (2 * kTolerance);
   }
 }
 

@@ -15,31 +15,39 @@ constexpr int kStallDelayRatio = 4;
 
 }  // namespace
 
-size_t StallDetector::update_suspicions(ClusterView& view, std::span<const LoadSample> samples,
-                                        TimePoint now) {
+Suspicions StallDetector::update_suspicions(ClusterView& view, std::span<const LoadSample> samples,
+                                            TimePoint now) {
   now_ = now;
   histories_.resize(view.size(), {.stall_base_time = now});
   for (ServerId id = 0; id < view.size(); ++id) {
     refresh_history(view[id], histories_[id], samples[id]);
   }
-  size_t suspicion_count = 0;
+  Suspicions suspicions;
+  const size_t silent_count = std::ranges::count_if(view, [](const ServerView& server) {
+    return server.is_healthy() && server.silent_round_count != 0;
+  });
+  if (silent_count > get_minority_size(view)) return suspicions;
   for (ServerId id = 0; id < view.size(); ++id) {
     if (!is_silent(view, id, samples[id]) || !can_suspect_another(view)) continue;
     hit_probe<"manager.silent_server_suspected">();
-    log_warning("server {:?} has missed {} heartbeats", view[id].name,
-                view[id].missed_heartbeat_count);
+    log_warning("server {:?} has been silent for {} heartbeat intervals", view[id].name,
+                view[id].silent_round_count);
     view[id].is_stalled = histories_[id].is_suspected_for_silence = true;
-    ++suspicion_count;
+    ++suspicions.server_count;
   }
   const StalledPartners stalled = find_stalled_links(view);
-  // With more, the cause is common to all of them, and moving groups would not help.
-  if (stalled.size() > get_minority_size(view)) return suspicion_count;
+  if (stalled.size() > get_minority_size(view)) return suspicions;
   for (const auto& [id, partners] : stalled) {
     if (!can_suspect_another(view)) break;
-    exclude_server_or_links(view, id, partners);
-    ++suspicion_count;
+    if (absl::c_linear_search(partners, id)) {
+      exclude_disk(view[id], histories_[id]);
+      ++suspicions.server_count;
+      continue;
+    }
+    for (const ServerId partner : partners) exclude_link(view, id, partner);
+    suspicions.link_count += partners.size();
   }
-  return suspicion_count;
+  return suspicions;
 }
 
 void StallDetector::refresh_history(ServerView& server, History& history,
@@ -47,18 +55,18 @@ void StallDetector::refresh_history(ServerView& server, History& history,
   if (history.boot_id != server.heartbeat.sender.boot_id || !server.is_answering()) {
     history = {.boot_id = server.heartbeat.sender.boot_id, .stall_base_time = now_};
   }
-  if (now_ >= history.usual_missed_expiry) history.usual_missed_count = 0;
-  const uint32_t last_count = std::exchange(
-      history.missed_heartbeat_count, server.is_answering() ? server.missed_heartbeat_count : 0);
-  if (server.missed_heartbeat_count < last_count) {
+  if (now_ >= history.usual_silence_expiry) history.usual_silence = 0;
+  const uint32_t last_count = std::exchange(history.silent_round_count,
+                                            server.is_answering() ? server.silent_round_count : 0);
+  if (server.silent_round_count < last_count) {
     if (std::exchange(history.is_suspected_for_silence, false)) {
       hit_probe<"manager.wrong_suspicion">();
     }
-    history.usual_missed_count = std::max(history.usual_missed_count, last_count);
-    history.usual_missed_expiry = now_ + options_.history_time;
+    history.usual_silence = std::max(history.usual_silence, last_count);
+    history.usual_silence_expiry = now_ + options_.history_time;
   }
   // The first report after a pause counts the pause as a stall of the partners.
-  if (server.is_stalled || last_count + server.missed_heartbeat_count != 0) {
+  if (server.is_stalled || last_count + server.silent_round_count != 0) {
     history.stall_base_time = now_;
   }
   history.recent_delay = std::max(sample.delay, history.recent_delay * 9 / 10);
@@ -74,12 +82,9 @@ void StallDetector::refresh_history(ServerView& server, History& history,
 // A failover could fail overlapping writes, so their server is replaced only once it is down.
 bool StallDetector::is_silent(const ClusterView& view, ServerId id,
                               const LoadSample& sample) const {
-  const auto has_waiting_client = [](const ServerView& other) {
-    return other.is_healthy() && other.heartbeat.waiting_client_count != 0;
-  };
-  return view[id].missed_heartbeat_count > 2 * histories_[id].usual_missed_count &&
-         view[id].is_healthy() && !sample.has_progress && !view[id].has_recent_conflict() &&
-         (sample.is_awaited || std::ranges::any_of(view, has_waiting_client));
+  return view[id].silent_round_count > 2 * histories_[id].usual_silence && view[id].is_healthy() &&
+         sample.is_silent && !view[id].has_recent_conflict() &&
+         (sample.is_awaited || has_waiting_clients(view));
 }
 
 bool StallDetector::is_link_stalled(const ClusterView& view, ServerId primary,
@@ -126,28 +131,22 @@ StallDetector::StalledPartners StallDetector::find_stalled_links(const ClusterVi
   return stalled;
 }
 
-// If the links to over a quarter of its partners have stalled, the cause is the server.
-void StallDetector::exclude_server_or_links(ClusterView& view, ServerId id,
-                                            std::span<const ServerId> partners) {
-  ServerView& server = view[id];
-  History& history = histories_[id];
-  const size_t partner_count = std::min(view.size(), server.heartbeat.groups.size());
-  if (absl::c_linear_search(partners, id) || partners.size() + server.unreachable_partners.size() >
-                                                 std::max<size_t>(1, partner_count / 4)) {
-    hit_probe<"manager.stalled_server_suspected">();
-    start_exclusion(history.exclusion);
-    server.is_stalled = true;
-    log_warning("avoiding server {:?} for {} s: its replication has stalled", server.name,
-                history.exclusion.duration / 1s);
-    return;
-  }
-  for (const ServerId partner : partners) {
-    hit_probe<"manager.link_suspected">();
-    start_exclusion(history.link_exclusions[partner]);
-    server.unreachable_partners.push_back(partner);
-    log_warning("avoiding the link between servers {:?} and {:?} for {} s: it has stalled",
-                server.name, view[partner].name, history.link_exclusions[partner].duration / 1s);
-  }
+void StallDetector::exclude_disk(ServerView& server, History& history) const {
+  hit_probe<"manager.stalled_server_suspected">();
+  start_exclusion(history.exclusion);
+  server.is_stalled = true;
+  log_warning("avoiding server {:?} for {} s: its disk has stalled", server.name,
+              history.exclusion.duration / 1s);
+}
+
+// However many links of a server stall, it is not evicted: a long queue looks the same.
+void StallDetector::exclude_link(ClusterView& view, ServerId id, ServerId partner) {
+  hit_probe<"manager.link_suspected">();
+  Exclusion& exclusion = histories_[id].link_exclusions[partner];
+  start_exclusion(exclusion);
+  view[id].unreachable_partners.push_back(partner);
+  log_warning("avoiding the link between servers {:?} and {:?} for {} s: it has stalled",
+              view[id].name, view[partner].name, exclusion.duration / 1s);
 }
 
 void StallDetector::start_exclusion(Exclusion& exclusion) const {

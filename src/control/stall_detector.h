@@ -9,15 +9,21 @@
 
 namespace ldfs {
 
+struct Suspicions {
+  size_t server_count = 0;
+  size_t link_count = 0;
+};
+
 class StallDetector {
  public:
   StallDetector(const ControlOptions& options, uint32_t replicas, Duration failure_timeout)
       : options_(options), replicas_(replicas), failure_timeout_(failure_timeout) {}
 
-  // Call it once in each heartbeat round that most servers have answered. Updates
-  // ServerView::is_stalled and ServerView::unreachable_partners, and returns the number of new
+  // Call it once in each heartbeat round. Updates
+  // ServerView::is_stalled and ServerView::unreachable_partners, and counts the new
   // suspicions. `samples` is indexed by ServerId.
-  size_t update_suspicions(ClusterView& view, std::span<const LoadSample> samples, TimePoint now);
+  Suspicions update_suspicions(ClusterView& view, std::span<const LoadSample> samples,
+                               TimePoint now);
 
  private:
   // Only a retry shows whether a link or a disk works again, so the duration doubles each time.
@@ -28,10 +34,10 @@ class StallDetector {
 
   struct History {
     BootId boot_id = 0;
-    uint32_t missed_heartbeat_count = 0;  // In the last round.
-    // The most that it has missed in a row, lately, and then answered.
-    uint32_t usual_missed_count = 0;
-    TimePoint usual_missed_expiry;
+    uint32_t silent_round_count = 0;
+    // The longest silence, in rounds, after which it has lately answered again.
+    uint32_t usual_silence = 0;
+    TimePoint usual_silence_expiry;
     bool is_suspected_for_silence = false;
     Duration recent_delay{};  // A decaying maximum of LoadSample::delay.
     // A stall counts only from here: before, the server was silent, or its groups were moving.
@@ -47,7 +53,8 @@ class StallDetector {
   bool is_silent(const ClusterView& view, ServerId id, const LoadSample& sample) const;
   bool is_link_stalled(const ClusterView& view, ServerId primary, const PeerReport& peer) const;
   StalledPartners find_stalled_links(const ClusterView& view) const;
-  void exclude_server_or_links(ClusterView& view, ServerId id, std::span<const ServerId> partners);
+  void exclude_disk(ServerView& server, History& history) const;
+  void exclude_link(ClusterView& view, ServerId id, ServerId partner);
   void start_exclusion(Exclusion& exclusion) const;
   bool can_suspect_another(const ClusterView& view) const;
 

@@ -9,7 +9,8 @@ struct PlacementCounters {
   uint64_t epoch_change_count = 0;
   // Epoch changes that replaced a member that was down, restarted or evicted.
   uint64_t failover_count = 0;
-  uint64_t eviction_count = 0;    // Of stalled servers and links.
+  uint64_t eviction_count = 0;  // Of silent servers and stalled disks.
+  uint64_t link_exclusion_count = 0;
   uint64_t moved_role_count = 0;  // Taken from overloaded servers.
 };
 

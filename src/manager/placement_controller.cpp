@@ -59,11 +59,11 @@ void PlacementController::accept_data_loss(GroupId group, TimePoint deadline) {
 
 void PlacementController::handle_round() {
   const TimePoint now = clock_.now();
-  if (const size_t count =
-          stall_detector_.update_suspicions(view_, monitor_.get_meter().get_samples(), now)) {
-    counters_.eviction_count += count;
-    epoch_changer_.abandon_stalled_servers();
-  }
+  const Suspicions suspicions =
+      stall_detector_.update_suspicions(view_, monitor_.get_meter().get_samples(), now);
+  counters_.eviction_count += suspicions.server_count;
+  counters_.link_exclusion_count += suspicions.link_count;
+  if (suspicions.server_count != 0) epoch_changer_.abandon_stalled_servers();
   counters_.moved_role_count += balancer_.update_assignments(get_placement(), now);
   schedule_planning();
 }

@@ -21,13 +21,39 @@ uint64_t ServerLink::request_heartbeat() {
   return sequence;
 }
 
-void ServerLink::handle_tick(uint32_t timeout_ticks) {
+void ServerLink::handle_tick(uint32_t timeout_ticks, uint32_t max_ticks) {
   if (map_update_ticks_) ++*map_update_ticks_;
-  if (is_heartbeat_outstanding() && ++silent_ticks_ >= timeout_ticks) {
-    close_connection();
-    finish_heartbeat(make_error(ETIMEDOUT, "no answer in {} heartbeat intervals", silent_ticks_));
+  if (is_heartbeat_outstanding()) {
+    if (!probe_server()) ++silent_ticks_;
+    if (++heartbeat_ticks_ >= max_ticks || silent_ticks_ >= timeout_ticks) {
+      close_connection();
+      finish_heartbeat(
+          make_error(ETIMEDOUT, "no answer in {} heartbeat intervals", heartbeat_ticks_));
+    }
   }
   if (!is_heartbeat_outstanding()) send_heartbeat();
+}
+
+bool ServerLink::probe_server() {
+  if (!has_connection_answered_ || !is_heartbeat_outstanding()) return false;
+  if (!probe_connection_ || probe_connection_->is_closed()) {
+    probe_connection_ = open_connection({});
+  }
+  const TimePoint now = runtime_.clock.now();
+  const bool has_answered = probe_time_ && probe_connection_->is_established() &&
+                            probe_connection_->get_idle_time() < now - *probe_time_;
+  if (has_answered) record_sign_of_life();
+  if (has_answered || !probe_time_) {
+    probe_time_ = now;
+    probe_connection_->send_keepalive();
+  }
+  return has_answered;
+}
+
+std::shared_ptr<Connection> ServerLink::open_connection(Connection::Handlers handlers) {
+  return Connection::connect(runtime_, address_, credential_,
+                             {runtime_.random.generate_uint64(), 0}, std::move(handlers),
+                             Destination::make(server_));
 }
 
 void ServerLink::send_map_update(const UpdateMapRequest& request) {
@@ -40,6 +66,7 @@ void ServerLink::send_map_update(const UpdateMapRequest& request) {
 
 void ServerLink::close_connection() {
   if (connection_) connection_->close();
+  if (probe_connection_) probe_connection_->close();
   has_connection_answered_ = false;
   map_update_ticks_.reset();
 }
@@ -50,13 +77,12 @@ void ServerLink::send_heartbeat() {
     const auto on_close = [this](const Status& /*error*/) {
       if (has_connection_answered_) reconnect();
     };
-    connection_ =
-        Connection::connect(runtime_, address_, credential_, {runtime_.random.generate_uint64(), 0},
-                            {.on_message = [](const Frame& /*frame*/) {}, .on_close = on_close},
-                            Destination::make(server_));
+    connection_ = open_connection({.on_close = on_close});
   }
   is_heartbeat_requested_ = false;
   ++sent_sequence_;
+  heartbeat_ticks_ = 0;
+  probe_time_.reset();
   connection_->start_call(HeartbeatRequest{}, [this](StatusOr<HeartbeatReply> reply) {
     handle_reply(std::move(reply));
   });

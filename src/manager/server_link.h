@@ -34,8 +34,14 @@ class ServerLink {
 
   // Call it once in each heartbeat interval. Silence is counted in these calls and not in time, so
   // that a pause of the manager does not count against the server.
-  void handle_tick(uint32_t timeout_ticks);
+  // A heartbeat fails after `timeout_ticks` without a sign of life, and after `max_ticks` in all.
+  void handle_tick(uint32_t timeout_ticks, uint32_t max_ticks);
   uint32_t get_silent_ticks() const { return silent_ticks_; }
+  void record_sign_of_life() { silent_ticks_ = 0; }
+  // For a late heartbeat, which may be queued behind a map update or a lost packet. Sends a
+  // keepalive on a second connection. Returns whether the previous one was answered, which is a
+  // sign of life.
+  bool probe_server();
 
   bool is_map_update_outstanding() const { return map_update_ticks_.has_value(); }
   // No other update may be outstanding. A heartbeat follows the reply.
@@ -52,6 +58,7 @@ class ServerLink {
  private:
   bool is_heartbeat_outstanding() const { return finished_sequence_ < sent_sequence_; }
   void close_connection();
+  std::shared_ptr<Connection> open_connection(Connection::Handlers handlers);
   void send_heartbeat();
   void handle_reply(StatusOr<HeartbeatReply> reply);
   void finish_heartbeat(StatusOr<HeartbeatReply> result);
@@ -62,10 +69,13 @@ class ServerLink {
   Observer& observer_;
   std::string address_;
   std::shared_ptr<Connection> connection_;
+  std::shared_ptr<Connection> probe_connection_;
+  std::optional<TimePoint> probe_time_;  // Of the unanswered keepalive.
   bool has_connection_answered_ = false;
   uint64_t sent_sequence_ = 0;
   uint64_t finished_sequence_ = 0;
   bool is_heartbeat_requested_ = false;
+  uint32_t heartbeat_ticks_ = 0;  // Of the outstanding one.
   uint32_t silent_ticks_ = 0;
   std::optional<uint32_t> map_update_ticks_;
 };

@@ -73,7 +73,7 @@ void ServerMonitor::handle_heartbeat(ServerId server, HeartbeatReply heartbeat) 
   std::ranges::sort(heartbeat.groups, {}, &GroupReport::group);
   view.heartbeat = std::move(heartbeat);
   view.heartbeat_time = runtime_.clock.now();
-  view.missed_heartbeat_count = 0;
+  view.silent_round_count = 0;
   view.has_answered = true;
   view.liveness = ServerState::kUp;
   monitored.was_retried = false;
@@ -104,24 +104,24 @@ void ServerMonitor::handle_tick() {
     ServerLink& link = servers_[id].link;
     const bool is_down = view.liveness == ServerState::kDown;
     if (is_down && view.mode == ServerMode::kRemoved && !polls_removed_servers) continue;
-    link.handle_tick(is_down ? 2 * count_ticks(options_.failure_timeout) : timeout_ticks);
+    link.handle_tick(is_down ? 2 * count_ticks(options_.failure_timeout) : timeout_ticks,
+                     std::max(timeout_ticks, count_ticks(options_.request_timeout)));
     view.is_map_overdue = link.get_map_update_ticks() >= count_ticks(options_.request_timeout);
-    view.missed_heartbeat_count = link.get_silent_ticks();
+    view.silent_round_count = link.get_silent_ticks();
     if (view.is_healthy()) view.last_healthy_time = now;
   }
-  round_timer_.start(options_.heartbeat_interval / 5, [=, this] { try_finish_round(now); });
+  round_timer_.start(options_.heartbeat_interval / 4, [=, this] { finish_round(now); });
 }
 
-void ServerMonitor::try_finish_round(TimePoint start_time) {
-  const size_t late_count = std::ranges::count_if(view_, [&](const ServerView& view) {
-    return view.is_healthy() && view.heartbeat_time < start_time;
-  });
-  if (late_count > get_minority_size(view_)) {
-    round_timer_.start(options_.heartbeat_interval / 5,
-                       [=, this] { try_finish_round(start_time); });
-    return;
-  }
+void ServerMonitor::finish_round(TimePoint start_time) {
   meter_.add_reports(view_);
+  for (ServerId id = 0; id < view_.size(); ++id) {
+    if (!view_[id].is_answering() || view_[id].heartbeat_time >= start_time) continue;
+    ServerLink& link = servers_[id].link;
+    link.probe_server();
+    if (meter_.get_samples()[id].has_progress) link.record_sign_of_life();
+    view_[id].silent_round_count = link.get_silent_ticks();
+  }
   estimator_.add_samples(meter_.get_samples(), runtime_.clock.now());
   if (on_round_) on_round_();
 }

@@ -22,7 +22,7 @@ class ServerMonitor : private ServerLink::Observer {
   const ClusterView& get_view() const { return view_; }
   const LoadMeter& get_meter() const { return meter_; }
   CapacityEstimator& get_estimator() { return estimator_; }
-  // `on_round` runs once in each heartbeat interval, when most servers have answered, and after the
+  // `on_round` runs once in each heartbeat interval, when the answers are due, and after the
   // meter and the estimator have taken the reports. It may be null.
   void set_round_handler(Callback on_round) { on_round_ = std::move(on_round); }
   // The highest map revision that any server has reported.
@@ -51,7 +51,7 @@ class ServerMonitor : private ServerLink::Observer {
   void handle_heartbeat(ServerId server, HeartbeatReply heartbeat) override;
   void handle_failure(ServerId server, const Status& error) override;
   void handle_tick();
-  void try_finish_round(TimePoint start_time);
+  void finish_round(TimePoint start_time);
   uint32_t count_ticks(Duration duration) const;
   uint32_t get_timeout_ticks() const;
   void retry_silent_servers();

@@ -148,8 +148,12 @@ MetricFamilies export_manager_metrics(const std::optional<ManagerMetrics>& metri
   builder.add_counter("ldfs_manager_failovers_total",
                       "Epoch changes that replaced a failed member.",
                       metrics->counters.failover_count);
-  builder.add_counter("ldfs_manager_evictions_total", "Evictions of stalled servers and links.",
+  builder.add_counter("ldfs_manager_evictions_total",
+                      "Evictions of silent servers and stalled disks.",
                       metrics->counters.eviction_count);
+  builder.add_counter("ldfs_manager_link_exclusions_total",
+                      "Stalled links between servers that were avoided.",
+                      metrics->counters.link_exclusion_count);
   builder.add_counter("ldfs_manager_moved_roles_total", "Roles taken from overloaded servers.",
                       metrics->counters.moved_role_count);
   builder.add_gauge("ldfs_manager_connections", "Open connections.", metrics->connection_count);

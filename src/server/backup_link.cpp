@@ -75,6 +75,7 @@ Status BackupLink::handle_frame(const Frame& frame) {
   }
   const auto message = decode<Acknowledge>(frame.body);
   if (!message.ok()) return message.status();
+  blocking_time_.reset();
   if (const auto request = credit_.apply_grant(message->credit)) connection_->send(*request);
   handlers_.on_acknowledge(*this, message->versions);
   if (message->versions.empty()) return OkStatus();
@@ -86,6 +87,7 @@ Status BackupLink::handle_frame(const Frame& frame) {
 }
 
 Admission BackupLink::request_admission(uint64_t cost) {
+  if (!credit_.has_grant() && !blocking_time_) blocking_time_ = context_.now();
   const Admission admission = credit_.check_admission(cost);
   if (admission == Admission::kWaiting) {
     if (const auto request = credit_.request_credit(cost)) {

@@ -25,8 +25,8 @@ class BackupLink {
              uint32_t shard_index, Handlers& handlers);
 
   ServerId get_server() const { return server_; }
-  // Whether the backup has answered on the current connection.
-  bool is_established() const { return credit_.has_grant(); }
+  // Since when a write has waited for the backup's first answer on the current connection.
+  std::optional<TimePoint> get_blocking_time() const { return blocking_time_; }
   // When the backup last acknowledged a record, or the link was created.
   TimePoint get_progress_time() const { return progress_time_; }
 
@@ -55,6 +55,7 @@ class BackupLink {
   CreditBalance credit_;
   absl::flat_hash_map<GroupId, Epoch> announced_epochs_;
   TimePoint progress_time_;
+  std::optional<TimePoint> blocking_time_;
   bool is_awaiting_acknowledge_ = false;
   TimePoint next_full_keepalive_time_;
   Timer timer_;

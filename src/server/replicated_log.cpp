@@ -135,8 +135,7 @@ void ReplicatedLog::resend_record(BackupLink& link, uint64_t index) {
                    /*is_staged=*/false, /*is_bulk=*/false);
 }
 
-void ReplicatedLog::report_stalls(std::optional<TimePoint> waiting_since,
-                                  PeerReports& reports) const {
+void ReplicatedLog::report_stalls(PeerReports& reports) const {
   const auto report_stall = [&](ServerId server, TimePoint since) {
     Duration& stall_time = reports[server].stall_time;
     stall_time = std::max(stall_time, context_.now() - since);
@@ -146,7 +145,7 @@ void ReplicatedLog::report_stalls(std::optional<TimePoint> waiting_since,
                  std::max(uncommitted_.front().order_time, disk_progress_time_));
   }
   for (const auto& [link, durable_index] : backups_) {
-    std::optional<TimePoint> since = link->is_established() ? std::nullopt : waiting_since;
+    std::optional<TimePoint> since = link->get_blocking_time();
     if (durable_index < get_last_version().index) since = get_write(durable_index + 1).order_time;
     if (since) report_stall(link->get_server(), std::max(*since, link->get_progress_time()));
   }

@@ -43,9 +43,8 @@ class ReplicatedLog {
   void acknowledge(const BackupLink& link, uint64_t index, PeerReport& report);
   void resend_unacknowledged(BackupLink& link);
   void resend_record(BackupLink& link, uint64_t index);
-  // Raises the stall time of each member that is holding up a record, or a write that has been
-  // waiting for credit since `waiting_since`.
-  void report_stalls(std::optional<TimePoint> waiting_since, PeerReports& reports) const;
+  // Raises the stall time of each member that is holding up a record, or a write without credit.
+  void report_stalls(PeerReports& reports) const;
 
  private:
   struct Backup {

@@ -39,12 +39,6 @@ Version WriteOrderer::get_fence() const {
   return log_ ? log_->get_last_version() : Version{groups_.get_entry(group_).write_epoch, 0};
 }
 
-void WriteOrderer::report_stalls(PeerReports& reports) const {
-  if (!is_active_) return;
-  log_->report_stalls(
-      waiting_.empty() ? std::nullopt : std::optional(waiting_.front().arrival_time), reports);
-}
-
 void WriteOrderer::submit(WriteAttempt attempt) {
   if (const Ticket* ticket = tickets_.find(attempt.request.ticket, attempt.session->id,
                                            attempt.write_id, attempt.target)) {

@@ -40,7 +40,7 @@ class WriteOrderer {
   // Null unless this process is the primary of an unsealed, writable epoch.
   ReplicatedLog* get_active_log() { return is_active_ ? log_.get() : nullptr; }
   Version get_fence() const;
-  void report_stalls(PeerReports& reports) const;
+  const ReplicatedLog* get_active_log() const { return is_active_ ? log_.get() : nullptr; }
 
  private:
   enum class Outcome : uint8_t {

@@ -172,7 +172,9 @@ std::vector<GroupVersion> WriteService::list_fences() const {
 
 PeerReports WriteService::get_peer_reports() const {
   PeerReports reports = peer_reports_;
-  for (const auto& [group, orderer] : orderers_) orderer.report_stalls(reports);
+  for (const auto& [group, orderer] : orderers_) {
+    if (const ReplicatedLog* log = orderer.get_active_log()) log->report_stalls(reports);
+  }
   return reports;
 }
 

@@ -67,9 +67,13 @@ bool SimulatedNetwork::is_reachable(const SimulatedHost& source,
 Duration SimulatedNetwork::add_transfer(SimulatedHost& source, SimulatedHost& destination,
                                         size_t size) {
   const Duration now = events_.now();
+  if (source.is_exempt_ || destination.is_exempt_) return now;
   const auto link = link_limits_.find(
       std::pair<const SimulatedHost*, const SimulatedHost*>(&source, &destination));
+  const auto send_size = static_cast<size_t>(source.send_cost_ * static_cast<double>(size));
   return std::max({source.send_limit_.add_transfer(now, size),
+                   source.total_limit_.add_transfer(now, send_size),
+                   destination.total_limit_.add_transfer(now, size),
                    destination.receive_limit_.add_transfer(now, size),
                    link == link_limits_.end() ? now : link->second.add_transfer(now, size)});
 }

@@ -153,6 +153,13 @@ class SimulatedHost final : public Network {
   void set_receive_rate(uint64_t bytes_per_second) {
     receive_limit_.bytes_per_second = bytes_per_second;
   }
+  // Limits both directions together, as a CPU does. A sent byte counts as `send_cost` bytes.
+  void set_total_rate(uint64_t bytes_per_second, double send_cost) {
+    total_limit_.bytes_per_second = bytes_per_second;
+    send_cost_ = send_cost;
+  }
+  // What this host sends and receives passes the other hosts' limits.
+  void exempt_from_limits() { is_exempt_ = true; }
 
  private:
   friend class SimulatedNetwork;
@@ -169,6 +176,9 @@ class SimulatedHost final : public Network {
   Duration extra_latency_{};
   RateLimit send_limit_;
   RateLimit receive_limit_;
+  RateLimit total_limit_;
+  double send_cost_ = 1;
+  bool is_exempt_ = false;
   uint64_t sent_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   std::list<SimulatedSocket*> sockets_;

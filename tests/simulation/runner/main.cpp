@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "simulation/runner/seed_runner.h"
+#include "simulation/swarm/balancing_run.h"
 #include "simulation/swarm/scale_run.h"
 
 // NOLINTNEXTLINE(bugprone-exception-escape): CLI11 throws only on a malformed option definition.
@@ -28,12 +29,28 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   scale_command.add_option("--records-per-writer", scale.records_per_writer)
       ->check(CLI::PositiveNumber);
+
+  ldfs::BalancingOptions balancing;
+  CLI::App& balancing_command = *app.add_subcommand(
+      "balancing", "Write and restore checkpoints on servers of differing, drifting speeds");
+  const auto add_option = [&](const char* name, uint32_t& value, uint32_t minimum,
+                              uint32_t maximum) {
+    balancing_command.add_option(name, value)->check(CLI::Range(minimum, maximum));
+  };
+  add_option("--servers", balancing.server_count, 3, 1024);
+  add_option("--clients", balancing.client_count, 1, 4096);
+  add_option("--writers", balancing.writer_count, 1, 65536);
+  add_option("--list-length", balancing.list_length, 1, 1024);
+  add_option("--record-size", balancing.record_size, 2000, 65536);
+  add_option("--records-per-second", balancing.records_per_second, 10, 100000);
+  add_option("--seconds", balancing.checkpoint_seconds, 6, 600);
   CLI11_PARSE(app, argc, argv);
 
-  if (!scale_command.parsed()) return ldfs::run_seeds(options) ? EXIT_SUCCESS : EXIT_FAILURE;
-  scale.seed = options.first_seed;
-  scale.is_verbose = options.is_verbose;
-  const ldfs::Status status = ldfs::run_scale_test(scale);
+  if (app.get_subcommands().empty()) return ldfs::run_seeds(options) ? EXIT_SUCCESS : EXIT_FAILURE;
+  scale.seed = balancing.seed = options.first_seed;
+  scale.is_verbose = balancing.is_verbose = options.is_verbose;
+  const ldfs::Status status =
+      scale_command.parsed() ? ldfs::run_scale_test(scale) : ldfs::run_balancing_test(balancing);
   fmt::print("{}\n", status.ok() ? "passed" : "FAILED: " + ldfs::get_message(status));
   return status.ok() ? EXIT_SUCCESS : EXIT_FAILURE;
 }

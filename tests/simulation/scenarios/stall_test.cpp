@@ -106,7 +106,8 @@ TEST_F(StallTest, BrokenLinkBetweenServersMovesOnlyTheirCommonGroups) {
   EXPECT_EQ(get_status().health, Health::kOk);
   for (const ServerStatus& server : get_status().servers) EXPECT_GE(server.member_count, 20);
   run_for(20s);  // Each later attempt fails its probe, and delays no write.
-  EXPECT_EQ(get_counters().eviction_count, 1);
+  EXPECT_EQ(get_counters().eviction_count, 0);
+  EXPECT_EQ(get_counters().link_exclusion_count, 1);
   get_network().heal_all();
   require_ok(cluster_->wait_until_healthy());
   finish_load();
@@ -171,7 +172,7 @@ TEST_F(StallTest, PausesBelowTheFailureTimeoutFailNoOverlappingWrite) {
     run_for(2s);
   }
   finish_load();
-  EXPECT_EQ(get_counters().eviction_count, 0);
+  EXPECT_EQ(get_counters().eviction_count + get_counters().link_exclusion_count, 0);
   EXPECT_GT(get_probe_count("server.conflict"), 0);
 }
 
@@ -196,7 +197,7 @@ TEST_F(StallTest, BackfillOverASlowNetworkCausesNoEviction) {
   }
   require_ok(cluster_->wait_until_healthy());
   EXPECT_GE(server.get_metrics().backfilled_bytes, 20 * kMiB);
-  EXPECT_EQ(get_counters().eviction_count, 0);
+  EXPECT_EQ(get_counters().eviction_count + get_counters().link_exclusion_count, 0);
   EXPECT_LE(longest_read / 1ms, 125);
 }
 

@@ -14,7 +14,6 @@ struct StallDetectorTest : testing::Test {
 
   StallDetectorTest() {
     view.back().heartbeat.waiting_client_count = 1;
-    for (ServerView& server : view) server.heartbeat.groups.resize(32);
     run_for(kRound);
   }
 
@@ -26,15 +25,16 @@ struct StallDetectorTest : testing::Test {
       now += kRound;
       for (ServerId id = 0; id < view.size(); ++id) {
         if (silent_servers.contains(id)) {
-          ++view[id].missed_heartbeat_count;
+          ++view[id].silent_round_count;
           continue;
         }
-        view[id].missed_heartbeat_count = 0;
+        view[id].silent_round_count = 0;
         view[id].heartbeat_time = now;
         for (PeerReport& peer : view[id].heartbeat.peers) advance_report(peer);
       }
       meter.add_reports(view);
-      count += detector.update_suspicions(view, meter.get_samples(), now);
+      const Suspicions suspicions = detector.update_suspicions(view, meter.get_samples(), now);
+      count += suspicions.server_count + suspicions.link_count;
     }
     return count;
   }
@@ -85,7 +85,7 @@ TEST_F(StallDetectorTest, SilentServerThatAnswersOtherServersIsNotSuspected) {
 }
 
 TEST_F(StallDetectorTest, SilentServerWithOverlappingWritersIsNotSuspected) {
-  view[3].heartbeat.groups[0].has_recent_conflict = true;
+  view[3].heartbeat.groups = {{.has_recent_conflict = true}};
   view[0].heartbeat.peers = {{.server = 3}};
   EXPECT_EQ(pause_server(3, 900ms), 0);
 }
@@ -120,14 +120,25 @@ TEST_F(StallDetectorTest, LinkToASlowServerHasALongerTimeout) {
   EXPECT_EQ(run_for(kRound), 1);
 }
 
-TEST_F(StallDetectorTest, ServerWithManyStalledLinksOrAStalledDiskIsEvicted) {
+TEST_F(StallDetectorTest, StalledLinksCountAgainstTheirCommonEndAndOnlyAStalledDiskEvicts) {
   for (ServerId partner = 10; partner < 20; ++partner) {
     view[3].heartbeat.peers.push_back({.server = partner});
     view[partner + 10].heartbeat.peers = {{.server = 4}};
   }
   view[5].heartbeat.peers = {{.server = 5}};
-  EXPECT_EQ(run_for(500ms), 3);
-  for (const ServerId server : {3, 4, 5}) EXPECT_TRUE(view[server].is_stalled);
+  EXPECT_EQ(run_for(500ms), 21);
+  for (const ServerId server : {3, 4}) {
+    EXPECT_FALSE(view[server].is_stalled);
+    EXPECT_EQ(view[server].unreachable_partners.size(), 10);
+  }
+  EXPECT_TRUE(view[5].is_stalled);
+}
+
+TEST_F(StallDetectorTest, SilenceOfOverAQuarterOfTheServersCausesNoSuspicion) {
+  for (ServerId server = 0; server < 65; ++server) silent_servers.insert(server);
+  EXPECT_EQ(run_for(500ms), 0);
+  silent_servers.erase(0);
+  EXPECT_EQ(run_for(kRound), 64);
 }
 
 TEST_F(StallDetectorTest, StalledLinksOfOverAQuarterOfTheServersCauseNoSuspicion) {
