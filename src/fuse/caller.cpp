@@ -2,14 +2,17 @@
 
 #include <fcntl.h>
 #include <linux/aio_abi.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <bit>
 #include <climits>
 #include <filesystem>
+#include <utility>
 
 #include "common/local_file.h"
+#include "preload/kernel_io.h"
 #include "runtime/future.h"
 
 namespace ldfs {
@@ -18,10 +21,6 @@ namespace {
 constexpr Duration kMinPollInterval = 10us;
 constexpr Duration kMaxPollInterval = 5s;
 constexpr size_t kMaxControlBlocks = 65536;  // The default of fs.aio-max-nr.
-
-std::string read_thread_file(pid_t thread_id, std::string_view name) {
-  return read_local_file(fmt::format("/proc/{}/{}", thread_id, name)).value_or("");
-}
 
 // Returns the number of bytes read, which is short at an unreadable page.
 ssize_t read_bytes(pid_t thread_id, uint64_t address, iovec destination) {
@@ -36,9 +35,20 @@ std::optional<Value> read_memory(pid_t thread_id, uint64_t address) {
   return value;
 }
 
-// Whether an io_submit call has an appending write, and no positioned write that covers `offset`.
-bool submits_append(pid_t thread_id, const SystemCall& call, uint64_t offset) {
-  bool has_append = false;
+std::vector<iovec> read_vectors(pid_t thread_id, uint64_t address, uint64_t count,
+                                bool is_vectored) {
+  if (!is_vectored) return {{std::bit_cast<void*>(address), count}};
+  std::vector<iovec> vectors(std::min<uint64_t>(count, IOV_MAX));
+  const size_t size = vectors.size() * sizeof(iovec);
+  if (std::cmp_not_equal(read_bytes(thread_id, address, {vectors.data(), size}), size))
+    vectors.clear();
+  return vectors;
+}
+
+// Returns the write of an io_submit call that covers `offset`, or else one that can append.
+std::optional<WriteCall> find_submitted_write(pid_t thread_id, const SystemCall& call,
+                                              uint64_t offset) {
+  std::optional<WriteCall> append;
   for (size_t index = 0; index < std::min(call.arguments[1], kMaxControlBlocks); ++index) {
     const auto address =
         read_memory<uint64_t>(thread_id, call.arguments[2] + index * sizeof(void*));
@@ -46,22 +56,29 @@ bool submits_append(pid_t thread_id, const SystemCall& call, uint64_t offset) {
     if (!block) break;
     const bool is_vectored = block->aio_lio_opcode == IOCB_CMD_PWRITEV;
     if (!is_vectored && block->aio_lio_opcode != IOCB_CMD_PWRITE) continue;
-    if ((block->aio_rw_flags & RWF_APPEND) != 0) {
-      has_append = true;
-    } else if (offset - block->aio_offset < (is_vectored ? 1 : block->aio_nbytes)) {
-      return false;
-    }
+    WriteCall write{static_cast<int>(block->aio_rw_flags),
+                    read_vectors(thread_id, block->aio_buf, block->aio_nbytes, is_vectored)};
+    const bool covers_offset = offset - block->aio_offset < write.count_bytes();
+    // The request does not show which of several writes it belongs to.
+    if (call.arguments[1] > 1) write.vectors.clear();
+    if ((write.flags & RWF_APPEND) == 0 && covers_offset) return write;
+    if ((write.flags & RWF_APPEND) != 0 || (!append && (write.flags & preload::kNoAppendFlag) == 0))
+      append = std::move(write);
   }
-  return has_append;
+  return append;
 }
 
-uint64_t parse_signal_mask(const std::string& status, std::string_view label) {
+uint64_t parse_field(const std::string& status, std::string_view label, int base = 16) {
   const size_t position = status.find(label);
   if (position == std::string::npos) return 0;
-  return std::strtoull(&status[position + label.size()], nullptr, 16);
+  return std::strtoull(&status[position + label.size()], nullptr, base);
 }
 
 }  // namespace
+
+std::string read_thread_file(pid_t thread_id, std::string_view name) {
+  return read_local_file(fmt::format("/proc/{}/{}", thread_id, name)).value_or("");
+}
 
 Task<SystemCall> read_system_call(Clock& clock, pid_t thread_id) {
   std::string text = read_thread_file(thread_id, "syscall");
@@ -75,12 +92,43 @@ Task<SystemCall> read_system_call(Clock& clock, pid_t thread_id) {
   SystemCall call{std::strtol(text.c_str(), &position, 10)};
   if (position == text.c_str()) co_return SystemCall{};
   for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
-  co_return call;
+  // A worker of io_uring has no stack pointer, and shows the call during which it was started.
+  co_return std::strtoull(position, nullptr, 16) == 0 ? SystemCall{} : call;
 }
 
-bool has_append_flag(const SystemCall& call, pid_t thread_id, uint64_t offset) {
-  if (call.number == SYS_io_submit) return submits_append(thread_id, call, offset);
-  return call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0;
+size_t WriteCall::count_bytes() const {
+  size_t count = 0;
+  for (const iovec& vector : vectors) count += std::min(vector.iov_len, preload::kMaxCallLength);
+  return count;
+}
+
+Task<std::optional<WriteCall>> read_write_call(Clock& clock, pid_t thread_id, uint64_t offset) {
+  const SystemCall call = co_await read_system_call(clock, thread_id);
+  const auto& [number, arguments] = call;
+  if (number == SYS_io_submit) co_return find_submitted_write(thread_id, call, offset);
+  const bool is_vectored = number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2;
+  if (!is_vectored && number != SYS_write && number != SYS_pwrite64) co_return std::nullopt;
+  co_return WriteCall{.flags = number == SYS_pwritev2 ? static_cast<int>(arguments[5]) : 0,
+                      .vectors = read_vectors(thread_id, arguments[1], arguments[2], is_vectored),
+                      .uses_file_offset = number == SYS_write || number == SYS_writev ||
+                                          (number == SYS_pwritev2 && arguments[3] == UINT64_MAX)};
+}
+
+size_t read_thread_memory(pid_t thread_id, std::span<const iovec> sources,
+                          std::span<char> destination) {
+  const iovec vector{destination.data(), destination.size()};
+  return std::max<ssize_t>(
+      process_vm_readv(thread_id, &vector, 1, sources.data(), sources.size(), 0), 0);
+}
+
+int read_status_flags(pid_t thread_id, int descriptor) {
+  const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
+  return static_cast<int>(parse_field(text, "\nflags:", 8));
+}
+
+bool has_file_size_limit(pid_t thread_id) {
+  rlimit limit{};
+  return prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
 }
 
 Task<bool> is_opening_with_create(Clock& clock, pid_t thread_id, std::string name) {
@@ -95,8 +143,8 @@ Task<bool> is_opening_with_create(Clock& clock, pid_t thread_id, std::string nam
 
 uint64_t read_pending_signals(pid_t thread_id) {
   const std::string status = read_thread_file(thread_id, "status");
-  return (parse_signal_mask(status, "\nSigPnd:") | parse_signal_mask(status, "\nShdPnd:")) &
-         ~parse_signal_mask(status, "\nSigBlk:");
+  return (parse_field(status, "\nSigPnd:") | parse_field(status, "\nShdPnd:")) &
+         ~parse_field(status, "\nSigBlk:");
 }
 
 }  // namespace ldfs

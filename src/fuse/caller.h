@@ -2,9 +2,13 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #include <array>
+#include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "runtime/clock.h"
 #include "runtime/task.h"
@@ -19,8 +23,26 @@ struct SystemCall {
 // The call is unknown if the thread is in another pid namespace, or this process may not trace it.
 Task<SystemCall> read_system_call(Clock& clock, pid_t thread_id);
 
-// Whether the thread's write at `offset` has RWF_APPEND, which the kernel does not pass on.
-bool has_append_flag(const SystemCall& call, pid_t thread_id, uint64_t offset);
+// What the kernel does not pass on about a write.
+struct WriteCall {
+  int flags = 0;               // Those of pwritev2().
+  std::vector<iovec> vectors;  // In the caller's memory. Empty if they are unknown.
+  bool uses_file_offset = false;
+
+  size_t count_bytes() const;
+};
+
+// Returns the call that has sent a WRITE request for `offset`, unless it is unknown.
+Task<std::optional<WriteCall>> read_write_call(Clock& clock, pid_t thread_id, uint64_t offset);
+
+// Returns the byte count. It waits for the pages of mapped files.
+size_t read_thread_memory(pid_t thread_id, std::span<const iovec> sources,
+                          std::span<char> destination);
+
+// These three return "", 0 or false if /proc does not show the thread.
+std::string read_thread_file(pid_t thread_id, std::string_view name);
+int read_status_flags(pid_t thread_id, int descriptor);
+bool has_file_size_limit(pid_t thread_id);
 
 // Whether the thread opens a path that ends in `name`, with O_CREAT and without O_EXCL.
 Task<bool> is_opening_with_create(Clock& clock, pid_t thread_id, std::string name);

@@ -6,6 +6,7 @@
 #include "fuse/lock_operations.h"
 #include "fuse/page_operations.h"
 #include "fuse/preload_operations.h"
+#include "fuse/write_operations.h"
 #include "preload/mapping_protocol.h"
 
 namespace ldfs {
@@ -44,6 +45,10 @@ bool try_open_for_guard(fuse_req_t request) {
   return true;
 }
 
+bool is_from_kernel_cache(fuse_req_t request) {
+  return get_file_system(request).get_kernel_cache().is_own_thread(fuse_req_ctx(request)->pid);
+}
+
 template <int kErrorNumber, typename... Arguments>
 void reply_with_error(fuse_req_t request, Arguments... /*arguments*/) {
   fuse_reply_err(request, kErrorNumber);
@@ -54,7 +59,11 @@ void clear_capabilities(void* /*user_data*/, fuse_conn_info* connection) { conne
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    start_operation<serve_lookup>(request, Location{name, parent});
+    if (is_from_kernel_cache(request)) {
+      start_operation<serve_own_lookup>(request, std::string(name));
+    } else {
+      start_operation<serve_lookup>(request, Location{name, parent});
+    }
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t inode, uint64_t count) {
     get_file_system(request).get_kernel_cache().remove_references(inode, count);
@@ -65,6 +74,10 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int field_mask,
                           fuse_file_info* file) {
+    if (is_from_kernel_cache(request)) {
+      start_operation<serve_own_setattr>(request, inode);
+      return;
+    }
     start_operation<serve_setattr>(request, inode, *values, field_mask,
                                    file ? std::optional(file->fh) : std::nullopt);
   };

@@ -14,6 +14,12 @@ constexpr size_t kCopyBufferSize = 16 * kMiB;
 // The caller cannot be interrupted during a request, so a longer copy returns a short count.
 constexpr size_t kMaxCopyLength = 256 * kMiB;
 
+// Under RLIMIT_FSIZE, the kernel would answer an append at the sentinel with SIGXFSZ.
+bool needs_exact_size(const FuseRequest& request, int flags) {
+  return (flags & O_ACCMODE) != O_RDONLY &&
+         ((flags & O_APPEND) != 0 || has_file_size_limit(request.get_thread_id()));
+}
+
 // Returns the size of a file that a create request found to exist, after applying O_TRUNC.
 Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
                                                std::shared_ptr<OpenFile> file, int flags) {
@@ -61,10 +67,12 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
       co_await (location ? open_guessed_file(file_system, request, *location, inode, *parameters)
                          : file_system.open_file(request, {.base = inode}, *parameters));
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
-  if ((flags & O_APPEND) != 0)
-    file_system.get_file(opened->handle)->get_inode().has_appender = true;
-  if (!request.reply_open(opened->handle, /*has_direct_io=*/true))
-    file_system.remove_file(opened->handle);
+  absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
+  KernelCache& cache = file_system.get_kernel_cache();
+  if (needs_exact_size(request, flags)) cache.require_exact_size(inode);
+  co_await cache.prepare_handle(
+      inode, file_system.get_file(opened->handle)->get_inode().handle_count == 1);
+  if (request.reply_open(opened->handle, /*has_direct_io=*/true)) std::move(remove_file).Cancel();
   co_return OkStatus();
 }
 
@@ -78,8 +86,9 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
   LDFS_CO_RETURN_IF_ERROR(opened.status());
 
   absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
-  if ((flags & O_APPEND) != 0)
-    file_system.get_file(opened->handle)->get_inode().has_appender = true;
+  if (needs_exact_size(request, flags)) {
+    file_system.get_kernel_cache().require_exact_size(opened->attributes.layout.inode);
+  }
   StatusOr<uint64_t> size = 0;
   if (!opened->is_created) {
     size = co_await prepare_existing_file(file_system, file_system.get_file(opened->handle), flags);
@@ -102,46 +111,13 @@ Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosit
                            {static_cast<uint64_t>(position.offset), get_errno(count.status())});
   };
   count = co_await file->read(buffer.span(), position.offset);
-  if (count.ok()) request.reply_data(buffer.slice(0, *count));
+  if (count.ok()) {
+    request.reply_data(buffer.slice(0, *count));
+  } else {
+    co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(),
+                                                            count.status());
+  }
   co_return count.status();
-}
-
-Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosition position,
-                         Buffer data, int flags) {
-  const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
-  const InodeId inode = file->get_capability().layout.inode;
-  KernelCache& cache = file_system.get_kernel_cache();
-  const pid_t thread_id = request.get_thread_id();
-  const uint64_t end = position.offset + data.size();
-  SystemCall call;
-  if ((flags & O_APPEND) == 0 && end > cache.get_min_size(inode)) {
-    call = co_await read_system_call(file_system.get_clock(), thread_id);
-  }
-  if (has_append_flag(call, thread_id, position.offset)) flags |= O_APPEND;
-  if ((flags & O_APPEND) != 0) file->get_inode().has_appender = true;
-  const auto is_caller_alive = [&request] { return request.is_caller_alive(); };
-  Status status;
-  if ((flags & O_APPEND) != 0) {
-    status = (co_await file->append(data.view(), is_caller_alive)).status();
-  } else {
-    status = co_await file->write(data.view(), position.offset, is_caller_alive);
-  }
-  if (status.ok()) {
-    if (file->get_inode().has_unprivileged_writer &&
-        (file->get_inode().attributes.mode & (S_ISUID | S_ISGID)) != 0) {
-      co_await file_system.try_update_modification_time(file);  // Clears those bits.
-    }
-    // An append leaves its file offset at the cached size, and only a traceable caller's lseek can
-    // be corrected.
-    if (call.number >= 0 && !file->get_inode().has_appender) {
-      co_await cache.allow_parallel_writes(inode, end, thread_id);
-    }
-    cache.record_write(inode, end);
-    request.reply_written(data.size());
-  } else {
-    file->get_inode().truncate_guard.discard_announcements(thread_id);
-  }
-  co_return status;
 }
 
 Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, FilePosition end,
@@ -178,6 +154,23 @@ Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request
                                                        *size);
   }
   request.reply_written(copied);
+  co_return OkStatus();
+}
+
+Task<Status> serve_own_lookup(FileSystem& file_system, FuseRequest& request, std::string name) {
+  KernelCache& cache = file_system.get_kernel_cache();
+  const InodeId inode = cache.resolve_own_name(request.get_thread_id(), name.c_str()).value_or(0);
+  const std::shared_ptr<OpenInode> open_inode = file_system.find_open_inode(inode);
+  if (!open_inode) co_return make_error(ENOENT, "inode {} needs no new size", inode);
+  request.reply_entry(open_inode->attributes, cache.get_last_size(inode));
+  co_return OkStatus();
+}
+
+Task<Status> serve_own_setattr(FileSystem& file_system, FuseRequest& request, InodeId inode) {
+  const std::shared_ptr<OpenInode> open_inode = file_system.find_open_inode(inode);
+  if (!open_inode) co_return make_error(ENOENT, "inode {} is no longer open", inode);
+  request.reply_attributes(open_inode->attributes,
+                           file_system.get_kernel_cache().choose_own_size(inode));
   co_return OkStatus();
 }
 

@@ -17,13 +17,13 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
 
 Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
                         size_t length);
-// `flags` are the descriptor's current status flags.
-Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosition position,
-                         Buffer data, int flags);
 Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, FilePosition end,
                              int mode);
 Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request,
                                    FilePosition source, FilePosition target, size_t length);
+// The requests of KernelCache's own threads.
+Task<Status> serve_own_lookup(FileSystem& file_system, FuseRequest& request, std::string name);
+Task<Status> serve_own_setattr(FileSystem& file_system, FuseRequest& request, InodeId inode);
 // For close and fsync. Every write is durable when it returns, so there is no data to flush.
 Task<Status> serve_flush(FileSystem& file_system, FuseRequest& request, uint64_t handle);
 

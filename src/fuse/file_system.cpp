@@ -19,7 +19,9 @@ FileSystem::FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& c
       io_loops_(io_loops),
       role_(config.credential.identity.role),
       timeout_(config.timeout),
-      kernel_cache_(loop, device),
+      kernel_cache_(loop, device, mount_point),
+      memory_reader_(loop, device),
+      fortran_guard_(loop, device),
       splice_guard_(loop, std::move(mount_point)),
       client_(loop.get_runtime(), {config, &io_loops}),
       sizes_(clock_, client_, kernel_cache_, timeout_),
@@ -59,7 +61,8 @@ Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint star
   std::shared_ptr<OpenInode>& inode = open_inodes_[opened.attributes.layout.inode];
   if (!inode) inode = std::make_shared<OpenInode>(opened.attributes, opened.capability);
   ++inode->handle_count;
-  if (opened.capability.can_read) kernel_cache_.record_reader(opened.attributes.layout.inode);
+  kernel_cache_.record_open(opened.attributes.layout.inode, opened.capability.can_read,
+                            opened.capability.can_write);
   inode->is_created = opened.is_created;
   files_.emplace(next_handle_, std::make_shared<OpenFile>(client_, *file, timeout_, inode));
   co_return OpenResult{std::move(opened), next_handle_++};

@@ -11,6 +11,7 @@
 #include "fuse/size_reporter.h"
 #include "fuse/space_cache.h"
 #include "fuse/splice_guard.h"
+#include "fuse/static_fortran_guard.h"
 
 namespace ldfs {
 
@@ -31,6 +32,8 @@ class FileSystem {
   Clock& get_clock() { return clock_; }
   IoLoops& get_io_loops() { return io_loops_; }
   KernelCache& get_kernel_cache() { return kernel_cache_; }
+  ClientThread& get_memory_reader() { return memory_reader_; }
+  StaticFortranGuard& get_fortran_guard() { return fortran_guard_; }
   SizeReporter& get_sizes() { return sizes_; }
   OpenGrants& get_open_grants() { return open_grants_; }
   RecentLookups& get_recent_lookups() { return recent_lookups_; }
@@ -76,6 +79,8 @@ class FileSystem {
   Role role_;
   Duration timeout_;
   KernelCache kernel_cache_;
+  ClientThread memory_reader_;
+  StaticFortranGuard fortran_guard_;
   SpliceGuard splice_guard_;
   Client client_;
   SizeReporter sizes_;

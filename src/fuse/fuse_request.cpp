@@ -126,8 +126,11 @@ bool FuseRequest::reply_create(const Attributes& attributes, uint64_t size, uint
     fuse_entry_out entry;
     fuse_open_out open;
   };
-  return send_entry(attributes, size,
-                    CreateReply{convert_entry(attributes, size), {handle, kFileOpenFlags}});
+  const uint64_t cached_size = cache_.choose_created_size(attributes.layout.inode, size);
+  const CreateReply reply{convert_entry(attributes, cached_size), {handle, kFileOpenFlags}};
+  if (!send_entry(attributes, cached_size, reply)) return false;
+  cache_.record_min_file_size(attributes.layout.inode, size);
+  return true;
 }
 
 void FuseRequest::reply_data(Buffer data) {

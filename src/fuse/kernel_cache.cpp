@@ -1,17 +1,25 @@
 #include "fuse/kernel_cache.h"
 
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <climits>
+
 #include "fuse/caller.h"
 
 namespace ldfs {
 namespace {
 
-constexpr uint64_t kSizeMargin = 1024 * kGiB;
+// Sentinels start between this and 1.5 times this.
+constexpr uint64_t kMinSentinel = uint64_t{1} << 62U;
+// The threads' calls can wait for the lock of the root directory, whose holder can wait for the
+// call that waits for them.
+constexpr Duration kOwnCallTimeout = 1s;
 
 // No notification sets the size alone. A store of the last byte raises it before it copies that
 // byte, so a null source raises the size, fails with EFAULT and leaves no data in the page cache.
@@ -34,7 +42,20 @@ ssize_t send_invalidation(int device, InodeId inode) {
 
 }  // namespace
 
-void KernelCache::add_reference(InodeId inode) { ++entries_[inode].reference_count; }
+KernelCache::KernelCache(EventLoop& loop, int device, std::string mount_point)
+    : clock_(loop.get_runtime().clock),
+      device_(device),
+      mount_point_(std::move(mount_point)),
+      first_sentinel_(kMinSentinel +
+                      (loop.get_runtime().random.generate_uint64() % (kMinSentinel / 2))),
+      size_adjusted_(clock_),
+      notifier_(loop, /*max_thread_count=*/1),
+      adjustment_thread_(loop, device),
+      stat_thread_(loop, device) {}
+
+void KernelCache::add_reference(InodeId inode) {
+  ++entries_.try_emplace(inode, Entry{.sentinel = first_sentinel_}).first->second.reference_count;
+}
 
 void KernelCache::remove_references(InodeId inode, uint64_t count) {
   Entry* entry = find_entry(inode);
@@ -43,20 +64,60 @@ void KernelCache::remove_references(InodeId inode, uint64_t count) {
   if (entry->reference_count == 0) entries_.erase(inode);
 }
 
+void KernelCache::record_open(InodeId inode, bool can_read, bool can_write) {
+  OpenState& state = open_states_[inode];
+  state.is_readable |= can_read;
+  state.is_writable |= can_write;
+}
+
+Task<> KernelCache::prepare_handle(InodeId inode, bool is_only_handle) {
+  // Without another handle, no lseek is running and no page is being read.
+  if (is_only_handle && should_use_sentinel(inode) && needs_adjustment(inode)) {
+    const uint64_t sentinel = choose_own_size(inode);
+    send_size_notification(device_, inode, sentinel);
+    record_reported_size(inode, sentinel);
+  }
+  start_adjustment(inode);
+  const TimePoint deadline = clock_.now() + kOwnCallTimeout;
+  const auto is_lowering = [&] {
+    const Entry* entry = find_entry(inode);
+    return entry != nullptr && entry->is_adjusting && !should_use_sentinel(inode);
+  };
+  while (is_lowering() && clock_.now() < deadline) {
+    co_await size_adjusted_.wait_for(deadline - clock_.now());
+  }
+}
+
+void KernelCache::require_exact_size(InodeId inode) {
+  open_states_.at(inode).needs_exact_size = true;
+  start_adjustment(inode);
+}
+
+uint64_t KernelCache::choose_created_size(InodeId inode, uint64_t size) {
+  // An inode that the kernel does not know yet has no lseek.
+  return !find_entry(inode) && size < kMinSentinel && should_use_sentinel(inode) ? first_sentinel_
+                                                                                 : size;
+}
+
 void KernelCache::record_reported_size(InodeId inode, uint64_t size) {
   Entry* entry = find_entry(inode);
   if (!entry) return;
+  ++entry->report_count;
+  if (size == entry->sentinel) {
+    entry->min_size = entry->min_append_offset = size;
+    entry->record_raise();
+    return;
+  }
   entry->last_size = size;
   entry->min_size = std::min(entry->min_size, size);
+  entry->min_append_offset = std::min(entry->min_append_offset, size);
+  entry->min_reported_size = std::min(entry->min_reported_size, size);
   entry->max_reported_size = std::max(entry->max_reported_size, size);
-  ++entry->report_count;
+  start_adjustment(inode);
 }
 
-void KernelCache::record_write(InodeId inode, uint64_t end) {
-  Entry* entry = find_entry(inode);
-  if (!entry) return;
-  entry->last_size = std::max(entry->last_size, end);
-  entry->min_size = std::max(entry->min_size, end);
+void KernelCache::record_min_file_size(InodeId inode, uint64_t size) {
+  if (Entry* entry = find_entry(inode)) entry->last_size = std::max(entry->last_size, size);
 }
 
 uint64_t KernelCache::get_last_size(InodeId inode) {
@@ -64,29 +125,45 @@ uint64_t KernelCache::get_last_size(InodeId inode) {
   return entry ? entry->last_size : 0;
 }
 
-uint64_t KernelCache::get_min_size(InodeId inode) {
+WriteKind KernelCache::classify_write(InodeId inode, uint64_t offset) {
   const Entry* entry = find_entry(inode);
-  return entry ? entry->min_size : 0;
+  if (!entry) return WriteKind::kUnknown;
+  if (offset == entry->sentinel) return WriteKind::kAppend;
+  if (offset >= first_sentinel_ && offset < entry->sentinel) return WriteKind::kInvalid;
+  return offset < entry->min_append_offset ? WriteKind::kPositional : WriteKind::kUnknown;
+}
+
+Task<> KernelCache::finish_write(InodeId inode, uint64_t end, size_t length) {
+  Entry* entry = find_entry(inode);
+  if (!entry) co_return;
+  if (end - length == entry->sentinel) {
+    entry->sentinel = end;
+    entry->record_raise();
+  }
+  entry->min_size = std::max(entry->min_size, end);
+  entry->min_append_offset = std::max(entry->min_append_offset, end);
+  if (needs_adjustment(inode) && should_use_sentinel(inode)) {
+    entry->record_raise();
+    const uint64_t sentinel = entry->sentinel;
+    const uint64_t report_count = entry->report_count;
+    co_await notify_size(inode, sentinel);
+    entry = find_entry(inode);
+    if (entry && entry->report_count == report_count) entry->min_append_offset = sentinel;
+  }
+  start_adjustment(inode);
 }
 
 Task<> KernelCache::raise_size(InodeId inode, uint64_t size) {
-  if (Entry* entry = find_entry(inode)) entry->last_size = std::max(entry->last_size, size);
+  record_min_file_size(inode, size);
   return notify_size(inode, size);
-}
-
-Task<> KernelCache::allow_parallel_writes(InodeId inode, uint64_t end, pid_t thread_id) {
-  Entry* entry = find_entry(inode);
-  const pid_t previous_id = entry ? std::exchange(entry->extending_thread_id, thread_id) : 0;
-  if (previous_id == 0 || previous_id == thread_id || end > kMaxFileSize - kSizeMargin) co_return;
-  entry->max_reported_size = UINT64_MAX;
-  co_await notify_size(inode, end + kSizeMargin);
 }
 
 Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
   Entry* entry = find_entry(inode);
   if (!entry || entry->min_size >= size) co_return;
   const uint64_t report_count = entry->report_count;
-  if (readable_inodes_.contains(inode)) {
+  if (const auto state = open_states_.find(inode);
+      state != open_states_.end() && state->second.is_readable) {
     co_await notifier_.run(std::bind_front(send_size_notification, device_, inode, size));
   } else {
     send_size_notification(device_, inode, size);
@@ -97,29 +174,100 @@ Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
     entry->min_size = std::max(entry->min_size, size);
 }
 
-// Only a reply can lower the size, so this calls stat on the caller's descriptor. If the kernel
-// discards the first reply for an outdated one, it discards all other outdated ones too.
 Task<> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id) {
   Entry* entry = find_entry(inode);
-  if (entry && std::exchange(entry->max_reported_size, size) > size) {
-    record_reported_size(inode, size);
+  if (!entry) co_return;
+  // A raise cannot displace an outdated smaller reply while the cached size is the sentinel.
+  const bool has_outdated_reply =
+      entry->max_reported_size > size || (entry->was_raised && entry->min_reported_size < size);
+  entry->min_reported_size = entry->max_reported_size = size;
+  entry->was_raised = false;
+  if (has_outdated_reply || should_use_sentinel(inode)) {
     const SystemCall call = co_await read_system_call(clock_, thread_id);
-    if (call.number == SYS_lseek) {
-      const std::string path =
-          fmt::format("/proc/{}/fd/{}", thread_id, static_cast<int>(call.arguments[0]));
-      co_await notifier_.run([this, path] {
-        own_thread_id_ = static_cast<pid_t>(syscall(SYS_gettid));
-        struct stat status{};
-        stat(path.c_str(), &status);
-        return stat(path.c_str(), &status);
-      });
+    const int descriptor = call.number == SYS_lseek ? static_cast<int>(call.arguments[0]) : -1;
+    // fdopen() sets O_APPEND on an open descriptor, and then seeks.
+    if ((read_status_flags(thread_id, descriptor) & O_APPEND) != 0) require_exact_size(inode);
+    if (has_outdated_reply) {
+      record_reported_size(inode, size);
+      co_await apply_last_size(descriptor < 0
+                                   ? make_own_path(inode)
+                                   : fmt::format("/proc/{}/fd/{}", thread_id, descriptor));
     }
   }
   co_await raise_size(inode, size);
 }
 
-void KernelCache::record_page_read(InodeId inode) {
+// Only a reply can lower the size. If the kernel discards the first reply for an outdated one, it
+// discards all other outdated ones too.
+Task<> KernelCache::apply_last_size(std::string path) {
+  const auto query_twice = [path = std::move(path)] {
+    struct stat status{};
+    stat(path.c_str(), &status);
+    return stat(path.c_str(), &status);
+  };
+  co_await run_with_timeout(clock_, stat_thread_.run(query_twice), kOwnCallTimeout, -1);
+}
+
+bool KernelCache::should_use_sentinel(InodeId inode) {
+  const auto state = open_states_.find(inode);
+  return state != open_states_.end() && state->second.is_writable &&
+         !state->second.needs_exact_size && get_last_size(inode) < kMinSentinel;
+}
+
+bool KernelCache::needs_adjustment(InodeId inode) {
+  const Entry* entry = find_entry(inode);
+  const auto state = open_states_.find(inode);
+  if (!entry || state == open_states_.end()) return false;
+  if (state->second.needs_exact_size) return entry->may_be_raised;
+  return should_use_sentinel(inode) && !entry->is_raised();
+}
+
+void KernelCache::start_adjustment(InodeId inode) {
+  if (needs_adjustment(inode) && !std::exchange(find_entry(inode)->is_adjusting, true)) {
+    tasks_.spawn(adjust_size(inode));
+  }
+}
+
+// chown(path, -1, -1) changes nothing. It takes the inode's lock, and the size in its reply.
+Task<> KernelCache::adjust_size(InodeId inode) {
+  const auto send_request = [path = make_own_path(inode)] { return chown(path.c_str(), -1, -1); };
+  while (needs_adjustment(inode) && co_await adjustment_thread_.run(send_request) == 0) {
+  }
+  if (Entry* entry = find_entry(inode)) entry->is_adjusting = false;
+  size_adjusted_.notify_all();
+}
+
+bool KernelCache::is_own_thread(pid_t thread_id) const {
+  return thread_id == adjustment_thread_.get_thread_id() ||
+         thread_id == stat_thread_.get_thread_id();
+}
+
+// The name is too long for any file.
+std::string KernelCache::make_own_path(InodeId inode) const {
+  return fmt::format("{}/{:0{}}", mount_point_, inode, NAME_MAX + 1);
+}
+
+std::optional<InodeId> KernelCache::resolve_own_name(pid_t thread_id, const char* name) {
+  InodeId inode = 0;
+  if (!absl::SimpleAtoi(name, &inode)) return std::nullopt;
+  // The reply would lower the size that a write has raised meanwhile.
+  if (thread_id == adjustment_thread_.get_thread_id() && !needs_adjustment(inode))
+    return std::nullopt;
+  return inode;
+}
+
+uint64_t KernelCache::choose_own_size(InodeId inode) {
+  Entry* entry = find_entry(inode);
+  if (!entry) return 0;
+  entry->may_be_raised = should_use_sentinel(inode);
+  return entry->may_be_raised ? entry->sentinel : entry->last_size;
+}
+
+void KernelCache::record_page_read(InodeId inode, std::optional<uint64_t> file_size) {
+  // The kernel lowers the cached size to the end of a short page read.
+  if (file_size) record_reported_size(inode, *file_size);
   if (Entry* entry = find_entry(inode)) entry->has_pages = true;
+  require_exact_size(inode);
 }
 
 Task<> KernelCache::drop_pages(InodeId inode) {

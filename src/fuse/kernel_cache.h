@@ -1,54 +1,73 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
-#include <atomic>
-
-#include "runtime/worker_pool.h"
+#include "fuse/client_thread.h"
 
 namespace ldfs {
+
+// What the offset of a WRITE request shows about its call.
+enum class WriteKind : uint8_t {
+  kPositional,  // It is below the cached size.
+  kAppend,      // It is the sentinel.
+  kInvalid,     // It is an earlier sentinel, which an append has left as a file offset.
+  kUnknown,     // It may be the cached size.
+};
 
 // Tracks and corrects what the kernel caches about regular files.
 //
 // Despite direct I/O and zero timeouts, the kernel keeps each file's size. It ends copies and
 // asynchronous reads there, appends there, and returns it from lseek(SEEK_END). It takes the size
 // from a reply only if it has taken no other since it sent the request, and does not say which.
+//
+// While a file is open for writing, its cached size is kept at a *sentinel*: a huge random offset.
+// An append then shows by its offset, and the kernel runs extending writes in parallel. Replies
+// carry the real size, and each is followed by a new raise. That happens only under the inode's
+// lock, which lseek(SEEK_END) holds too, so that it never returns the sentinel.
 class KernelCache {
  public:
   // `device` is the descriptor of /dev/fuse.
-  KernelCache(EventLoop& loop, int device)
-      : clock_(loop.get_runtime().clock),
-        device_(device),
-        notifier_(loop, /*max_thread_count=*/1) {}
+  KernelCache(EventLoop& loop, int device, std::string mount_point);
 
   // Each reply with an entry adds a reference to its inode, until a FORGET request removes it.
   void add_reference(InodeId inode);
   void remove_references(InodeId inode, uint64_t count);
 
+  // Call it before the kernel gets a handle.
+  void record_open(InodeId inode, bool can_read, bool can_write);
+  // Call it next. It adjusts the cached size for the new handle, unless a reply with an entry
+  // follows.
+  Task<> prepare_handle(InodeId inode, bool is_only_handle);
+  void record_last_release(InodeId inode) { open_states_.erase(inode); }
+  // Ends the use of the sentinel until the last release: an append would leave it as the file
+  // offset, and a mapping would have no end.
+  void require_exact_size(InodeId inode);
+
+  // Returns the size for the reply to a CREATE request, given the real `size`.
+  uint64_t choose_created_size(InodeId inode, uint64_t size);
   void record_reported_size(InodeId inode, uint64_t size);
-  // For a successful write of the kernel, which then raises the cached size to `end`.
-  void record_write(InodeId inode, uint64_t end);
-  // The size as of the last reply or local write.
+  void record_min_file_size(InodeId inode, uint64_t size);
+  // The file's size as of the last reply or local write.
   uint64_t get_last_size(InodeId inode);
-  // A lower bound of the cached size.
-  uint64_t get_min_size(InodeId inode);
+
+  WriteKind classify_write(InodeId inode, uint64_t offset);
+  // For a successful write of the kernel, before the reply. `end` is that of the request's range.
+  Task<> finish_write(InodeId inode, uint64_t end, size_t length);
 
   // Makes the cached size at least `size`.
   Task<> raise_size(InodeId inode, uint64_t size);
-  // For a write of the kernel that may have extended the cached size, before its reply. The kernel
-  // runs such writes one at a time, so once several threads make them, this sets the cached size
-  // far beyond `end`. stat does not return the cached size, and lseek cannot run during the write.
-  Task<> allow_parallel_writes(InodeId inode, uint64_t end, pid_t thread_id);
   // Makes the cached size `size`, or that of a later reply, while `thread_id` waits in lseek.
   Task<> set_size(InodeId inode, uint64_t size, pid_t thread_id);
-  // Whether set_size() sent a GETATTR request. Answer it at once with get_last_size().
-  bool is_own_thread(pid_t thread_id) const { return thread_id == own_thread_id_; }
 
-  // Call it before the kernel gets a handle that can read.
-  void record_reader(InodeId inode) { readable_inodes_.insert(inode); }
-  void record_last_release(InodeId inode) { readable_inodes_.erase(inode); }
-  void record_page_read(InodeId inode);
+  // Whether this object has sent a request. Answer a LOOKUP or GETATTR at once with
+  // get_last_size(), and a SETATTR with choose_own_size().
+  bool is_own_thread(pid_t thread_id) const;
+  // Returns the inode that the `name` of such a LOOKUP stands for.
+  std::optional<InodeId> resolve_own_name(pid_t thread_id, const char* name);
+  uint64_t choose_own_size(InodeId inode);
+
+  // `file_size` is set if the read has reached the end of the file.
+  void record_page_read(InodeId inode, std::optional<uint64_t> file_size);
   // Removes the pages that mappings have read from the page cache, where sendfile could find them.
   Task<> drop_pages(InodeId inode);
 
@@ -56,25 +75,54 @@ class KernelCache {
   struct Entry {
     uint64_t reference_count = 0;
     uint64_t last_size = 0;
-    uint64_t min_size = UINT64_MAX;
-    uint64_t max_reported_size = 0;  // Of the replies that the kernel may still take.
+    uint64_t min_size = UINT64_MAX;  // A lower bound of the cached size.
+    // The same, for each write that has its inode lock now: it leaves out the raises without a
+    // lock.
+    uint64_t min_append_offset = UINT64_MAX;
+    // Of the replies that the kernel may still take.
+    uint64_t min_reported_size = UINT64_MAX;
+    uint64_t max_reported_size = 0;
     uint64_t report_count = 0;
-    pid_t extending_thread_id = 0;
+    uint64_t sentinel = 0;       // Each append there advances it.
+    bool was_raised = false;     // To the sentinel, since the last lseek.
+    bool may_be_raised = false;  // The same, since the last adjustment that lowered the size.
+    bool is_adjusting = false;   // adjust_size() runs.
     bool has_pages = false;
+
+    void record_raise() { was_raised = may_be_raised = true; }
+    bool is_raised() const { return min_append_offset >= sentinel; }
+  };
+
+  struct OpenState {
+    // A notification locks a page, whose holder may be waiting for the reply to a read. So those
+    // for a readable inode need another thread.
+    bool is_readable = false;
+    bool is_writable = false;
+    bool needs_exact_size = false;
   };
 
   // Returns null unless the kernel has a reference to `inode`.
   Entry* find_entry(InodeId inode);
+  bool should_use_sentinel(InodeId inode);
+  bool needs_adjustment(InodeId inode);
+  void start_adjustment(InodeId inode);
+  Task<> adjust_size(InodeId inode);
   Task<> notify_size(InodeId inode, uint64_t size);
+  Task<> apply_last_size(std::string path);
+  std::string make_own_path(InodeId inode) const;
 
   Clock& clock_;
   int device_;
-  std::atomic<pid_t> own_thread_id_ = -1;
+  std::string mount_point_;
+  uint64_t first_sentinel_;
   absl::flat_hash_map<InodeId, Entry> entries_;
-  // A notification locks a page, whose holder may be waiting for the reply to a read. So those for
-  // these inodes need another thread.
-  absl::flat_hash_set<InodeId> readable_inodes_;
+  absl::flat_hash_map<InodeId, OpenState> open_states_;
+  Condition size_adjusted_;
   WorkerPool notifier_;
+  // Separate, because an adjustment waits for the lock of an lseek that waits for a stat.
+  ClientThread adjustment_thread_;
+  ClientThread stat_thread_;
+  TaskGroup tasks_;
 };
 
 }  // namespace ldfs

@@ -5,10 +5,18 @@
 #include <map>
 
 #include "client/client.h"
+#include "common/buffer.h"
 #include "fuse/truncate_guard.h"
 #include "preload/protocol.h"
 
 namespace ldfs {
+
+// A record that has been appended whole, although the kernel has yet to send its `remainder`.
+struct SplitAppend {
+  pid_t thread_id = 0;
+  uint64_t next_offset = 0;
+  Buffer remainder;
+};
 
 // What the handles of one inode on this mount share.
 struct OpenInode {
@@ -19,10 +27,10 @@ struct OpenInode {
   // The number of writes and size changes, and how many of them the modification time reflects.
   uint64_t change_count = 0;
   uint64_t marked_change_count = 0;
-  bool has_appender = false;
   bool is_created = false;  // By its last open.
   bool has_unprivileged_writer = false;
   TruncateGuard truncate_guard;
+  SplitAppend split_append;
   // The handles that a user's thread is about to map. Threads of other pid namespaces share id 0.
   std::multimap<std::pair<uid_t, pid_t>, uint64_t> announced_mappings;
 };

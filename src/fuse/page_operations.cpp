@@ -21,7 +21,9 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
   Buffer buffer = Buffer::allocate(length);
   const StatusOr<size_t> count = co_await file->read(buffer.span(), position.offset);
   LDFS_CO_RETURN_IF_ERROR(count.status());
-  file_system.get_kernel_cache().record_page_read(file->get_capability().layout.inode);
+  file_system.get_kernel_cache().record_page_read(
+      file->get_capability().layout.inode,
+      *count < length ? std::optional(position.offset + *count) : std::nullopt);
   request.reply_data(buffer.slice(0, *count));
   co_return OkStatus();
 }

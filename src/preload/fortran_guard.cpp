@@ -13,10 +13,6 @@
 namespace ldfs::preload {
 namespace {
 
-// Every copy of a runtime has its marker, also a static one in a stripped program.
-constexpr std::string_view kGfortranMarker = "GFORTRAN_UNBUFFERED_PRECONNECTED";
-constexpr std::string_view kFlangMarker = "fatal Fortran runtime error";
-
 // A library that precedes this one, such as an I/O profiler, calls `function` for the real caller.
 const void* skip_interposers(const char* function, const void* caller) {
   if (!defines_symbol(caller, function)) return caller;
@@ -43,14 +39,10 @@ void exit_if_fortran_call(const char* function, int descriptor, const void* call
   // The runtimes repeat the call after EINTR.
   if (error_number != EINTR && error_number != EAGAIN && is_mount_descriptor(descriptor) &&
       is_fortran_call(descriptor, skip_interposers(function, caller))) {
-    std::array<char, 32> link_path{};
-    std::snprintf(link_path.data(), link_path.size(), "/proc/self/fd/%d", descriptor);
-    PathBuffer path{};
-    const bool has_path = readlink(link_path.data(), path.data(), path.size() - 1) > 0;
     exit_with_error(
         "Fortran %s of %s failed: %s. Ending the program, because its runtime could hide the "
         "error, and then return or write the bytes of other records.",
-        function, has_path ? path.data() : link_path.data(), std::strerror(error_number));
+        function, read_descriptor_path(descriptor).data(), std::strerror(error_number));
   }
   errno = error_number;
 }

@@ -1,6 +1,12 @@
 #pragma once
 
+#include <string_view>
+
 namespace ldfs::preload {
+
+// Every copy of a runtime has its marker, also a static one in a stripped program.
+inline constexpr std::string_view kGfortranMarker = "GFORTRAN_UNBUFFERED_PRECONNECTED";
+inline constexpr std::string_view kFlangMarker = "fatal Fortran runtime error";
 
 // To be called when the libc `function` has failed for the code at `caller`. Ends the process if
 // that is a Fortran runtime and `descriptor` is on a mount. Leaves errno alone.

@@ -1,5 +1,5 @@
 // The libc functions that libldfs_preload.so replaces.
-#include <dlfcn.h>
+#include <aio.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
@@ -12,22 +12,16 @@
 
 #include "common/file_descriptor.h"
 #include "preload/fortran_guard.h"
+#include "preload/kernel_io.h"
 #include "preload/mapping_protocol.h"
 #include "preload/mount_lookup.h"
+#include "preload/next_function.h"
 #include "preload/transfer.h"
 
 namespace ldfs::preload {
 namespace {
 
 static_assert(sizeof(off_t) == sizeof(off64_t), "the functions named *64 are aliases");
-
-// Returns the definition of `name` that the function `kInterposer` hides.
-template <auto kInterposer>
-auto get_next_function(const char* name) {
-  static constinit std::atomic<void*> address = nullptr;
-  if (!address) address = dlsym(RTLD_NEXT, name);
-  return reinterpret_cast<decltype(kInterposer)>(address.load());
-}
 
 // Signal handlers may call these, but not dlsym().
 [[gnu::constructor]] void resolve_signal_safe_functions() {
@@ -51,6 +45,26 @@ ssize_t run_io_call(const char* name, const void* caller, const IoCall& call, au
 
 std::optional<off_t> convert_offset(off_t offset) {
   return offset == -1 ? std::nullopt : std::optional(offset);
+}
+
+// glibc runs aio_read() with its internal pread(). So this completes a read that has returned a
+// short count without reaching the end of the file, or makes it fail.
+void complete_asynchronous_read(aiocb& request) {
+  constexpr int kOperationMask = 127;  // The functions named *64 set the next bit.
+  const ssize_t count = request.__return_value;
+  if (request.__error_code != 0 || (request.aio_lio_opcode & kOperationMask) != LIO_READ) return;
+  auto* const buffer = static_cast<char*>(const_cast<void*>(request.aio_buf));
+  const iovec vector{buffer, request.aio_nbytes};
+  if (count <= 0 || !is_request_boundary({&vector, 1}, count) ||
+      !is_on_mount(Operation::kRead, request.aio_fildes))
+    return;
+  const int saved_errno = errno;
+  const size_t length = std::min(request.aio_nbytes, kMaxCallLength) - count;
+  const ssize_t rest =
+      pread(request.aio_fildes, buffer + count, length, request.aio_offset + count);
+  request.__return_value = rest < 0 ? -1 : count + rest;
+  request.__error_code = rest < 0 ? errno : 0;
+  errno = saved_errno;
 }
 
 // Allocators call mmap(), and dlsym() may allocate. Null until the library has been initialized.
@@ -168,6 +182,21 @@ ssize_t __pread_chk(int descriptor, void* buffer, size_t length, off_t offset, s
 
 [[gnu::alias("__pread_chk")]] decltype(__pread_chk) __pread64_chk;
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
+int aio_error(const aiocb* request) noexcept {
+  const int result = get_next_function<aio_error>("aio_error")(request);
+  if (result != 0) return result;
+  ldfs::preload::complete_asynchronous_read(*const_cast<aiocb*>(request));
+  return request->__error_code;
+}
+
+ssize_t aio_return(aiocb* request) noexcept {
+  ldfs::preload::complete_asynchronous_read(*request);
+  return get_next_function<aio_return>("aio_return")(request);
+}
+
+[[gnu::alias("aio_error")]] decltype(aio_error64) aio_error64;
+[[gnu::alias("aio_return")]] decltype(aio_return64) aio_return64;
 
 int ftruncate(int descriptor, off_t size) noexcept {
   const int result = get_next_function<ftruncate>("ftruncate")(descriptor, size);

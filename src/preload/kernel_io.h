@@ -5,6 +5,8 @@
 #include <sys/uio.h>
 
 #include <cstddef>
+#include <cstdint>
+#include <span>
 
 namespace ldfs::preload {
 
@@ -15,6 +17,21 @@ inline constexpr size_t kMaxCallLength = 0x7ffff000;
 // otherwise what the mount asks for. Each vector starts a new page.
 inline constexpr size_t kPageSize = 4096;
 inline constexpr size_t kMinRequestPages = 32;
+
+// Whether the kernel can have started another request after `count` bytes. A request has at least
+// kMinRequestPages pages or vectors, and ends where one of those does.
+inline bool is_request_boundary(std::span<const iovec> vectors, size_t count) {
+  if (count >= kMaxCallLength || count / kPageSize + 2 * vectors.size() < kMinRequestPages) {
+    return false;
+  }
+  for (const auto& [base, size] : vectors) {
+    if (count < size) {
+      return count == 0 || (reinterpret_cast<uintptr_t>(base) + count) % kPageSize == 0;
+    }
+    count -= size;
+  }
+  return false;
+}
 
 inline constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
 

@@ -60,6 +60,13 @@ bool has_anonymous_device(int descriptor) {
          status.stx_dev_major == 0;
 }
 
+PathBuffer read_descriptor_path(int descriptor) {
+  PathBuffer link_path{};
+  std::snprintf(link_path.data(), link_path.size(), "/proc/self/fd/%d", descriptor);
+  PathBuffer path{};
+  return readlink(link_path.data(), path.data(), path.size() - 1) > 0 ? path : link_path;
+}
+
 std::optional<MountPath> find_mount_path(const char* path) {
   // The first component is the working directory or the root.
   PathBuffer full_path;

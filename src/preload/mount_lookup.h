@@ -14,6 +14,9 @@ bool is_mount_descriptor(int descriptor);
 // A quick necessary condition: whether it is a regular file of a file system without a device.
 bool has_anonymous_device(int descriptor);
 
+// For messages.
+PathBuffer read_descriptor_path(int descriptor);
+
 struct MountPath {
   PathBuffer mount_point;  // Or the working directory, for a relative path that starts on a mount.
   PathBuffer remainder;    // It need not exist, and may leave the mount again.

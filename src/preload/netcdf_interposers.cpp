@@ -139,9 +139,9 @@ int replace_buffer(const NetcdfLibrary& library, const IoResults& results) {
   if (results.first_region.length == 0) return 0;
   const auto offset = static_cast<off_t>(results.first_region.offset);
   original.release_region(&original, offset, 0);
-  const int error_number =
-      io->get_region(io, offset, results.first_region.length,
-                     io->mode & kWriteMode ? kWritableRegion : 0, results.first_region_bytes);
+  const int error_number = io->get_region(io, offset, results.first_region.length,
+                                          (io->mode & kWriteMode) != 0 ? kWritableRegion : 0,
+                                          results.first_region_bytes);
   if (error_number != 0) std::exchange(*results.io, nullptr)->close_file(io, /*unlinks=*/0);
   return error_number;
 }

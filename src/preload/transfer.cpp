@@ -72,21 +72,6 @@ std::optional<ssize_t> run_call(const IoCall& call) {
   return result < 0 && slot.should_use_kernel() ? std::nullopt : std::optional(result);
 }
 
-// Whether the kernel can have started another request after `count` bytes. A request has at least
-// kMinRequestPages pages or vectors, and ends where one of those does.
-bool is_request_boundary(std::span<const iovec> vectors, size_t count) {
-  if (count >= kMaxCallLength || count / kPageSize + 2 * vectors.size() < kMinRequestPages) {
-    return false;
-  }
-  for (const auto& [base, size] : vectors) {
-    if (count < size) {
-      return count == 0 || (reinterpret_cast<uintptr_t>(base) + count) % kPageSize == 0;
-    }
-    count -= size;
-  }
-  return false;
-}
-
 ReadFailure query_read_failure(const IoCall& call, ssize_t count) {
   ReadFailure failure;
   if (!has_anonymous_device(call.descriptor) ||

@@ -59,8 +59,18 @@ flang_FORTRAN = flang-new-19 -O2 -L/usr/lib/llvm-19/lib
 $(BUILD_DIRECTORY)/fortran_failed_write_%: fortran_failed_write.f90 | $(BUILD_DIRECTORY)
 	$($*_FORTRAN) -o $@ $<
 
+$(BUILD_DIRECTORY)/fortran_restore_%: fortran_restore.f90 | $(BUILD_DIRECTORY)
+	$($*_FORTRAN) -o $@ $<
+
+restore_openmpi_FLAGS = -DHAS_PNETCDF $(pnetcdf_FLAGS)
+$(BUILD_DIRECTORY)/parallel_restore: parallel_restore.c checkpoint.h | $(BUILD_DIRECTORY)
+	$(MPICC) $(CFLAGS) -o $@ $< $(hdf5_FLAGS) $(restore_$(MPI)_FLAGS)
+
+$(BUILD_DIRECTORY)/posix_restore: posix_restore.c checkpoint.h | $(BUILD_DIRECTORY)
+	$(CC) $(CFLAGS) -D_GNU_SOURCE -D_FORTIFY_SOURCE=2 -o $@ $< -laio -luring
+
 $(BUILD_DIRECTORY)/asynchronous_io: asynchronous_io.c checkpoint.h | $(BUILD_DIRECTORY)
-	$(CC) $(CFLAGS) -D_GNU_SOURCE -o $@ $< -laio
+	$(CC) $(CFLAGS) -D_GNU_SOURCE -o $@ $< -laio -luring
 
 $(BUILD_DIRECTORY):
 	mkdir -p $@

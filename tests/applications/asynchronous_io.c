@@ -3,6 +3,8 @@
 //   read             a read
 //   write            a write
 //   append           a write with RWF_APPEND
+//   uring-append     the same through io_uring
+//   overwrite        a write with RWF_NOAPPEND, on a descriptor with O_APPEND
 //   read-own-write   a read, after a pwrite of the same range
 //   bad-buffer       a write from unreadable memory, which fails inside the kernel
 //   after-fallocate, after-copy, after-getxattr
@@ -10,6 +12,7 @@
 #include <err.h>
 #include <fcntl.h>
 #include <libaio.h>
+#include <liburing.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
 #include <sys/xattr.h>
@@ -21,16 +24,18 @@ enum {
   READ,
   WRITE,
   APPEND,
+  URING_APPEND,
+  OVERWRITE,
   READ_OWN_WRITE,
   BAD_BUFFER,
   AFTER_FALLOCATE,
   AFTER_COPY,
   AFTER_GETXATTR
 };
-static const char* const MODE_NAMES[] = {"read",           "write",          "append",
-                                         "read-own-write", "bad-buffer",     "after-fallocate",
-                                         "after-copy",     "after-getxattr", NULL};
-enum { REQUEST_BYTES = 4096, REQUEST_OFFSET = 1 << 20 };
+static const char* const MODE_NAMES[] = {
+    "read",       "write",           "append",     "uring-append",   "overwrite", "read-own-write",
+    "bad-buffer", "after-fallocate", "after-copy", "after-getxattr", NULL};
+enum { REQUEST_BYTES = 4096, REQUEST_OFFSET = 1 << 20, NO_APPEND_FLAG = 0x20 };
 
 static long run_preceding_call(int mode, int descriptor, const void* buffer) {
   off_t copy_offset = 1;
@@ -50,9 +55,21 @@ static long run_preceding_call(int mode, int descriptor, const void* buffer) {
   }
 }
 
+static long append_through_ring(int descriptor, const void* buffer) {
+  struct io_uring ring;
+  if (io_uring_queue_init(1, &ring, 0) != 0) errx(EXIT_IO_ERROR, "io_uring_queue_init failed");
+  struct io_uring_sqe* request = io_uring_get_sqe(&ring);
+  io_uring_prep_write(request, descriptor, buffer, REQUEST_BYTES, REQUEST_OFFSET);
+  request->rw_flags = RWF_APPEND;
+  struct io_uring_cqe* completion = NULL;
+  if (io_uring_submit(&ring) != 1 || io_uring_wait_cqe(&ring, &completion) != 0)
+    errx(EXIT_IO_ERROR, "io_uring_submit or io_uring_wait_cqe failed");
+  return completion->res;
+}
+
 int main(int argc, char** argv) {
   int mode = parse_mode(argc, argv, MODE_NAMES);
-  int descriptor = open(argv[2], O_RDWR | O_DIRECT);
+  int descriptor = open(argv[2], O_RDWR | O_DIRECT | (mode == OVERWRITE ? O_APPEND : 0));
   if (descriptor < 0) err(EXIT_IO_ERROR, "open path=%s", argv[2]);
   int protection = mode >= BAD_BUFFER ? PROT_NONE : PROT_READ | PROT_WRITE;
   void* buffer = mmap(NULL, REQUEST_BYTES, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -60,12 +77,14 @@ int main(int argc, char** argv) {
   puts("open");
   fflush(stdout);
   getchar();
+  if (mode == URING_APPEND) return printf("%ld\n", append_through_ring(descriptor, buffer)) < 0;
 
   struct iocb request;
   struct iocb* requests[] = {&request};
   (mode == READ || mode == READ_OWN_WRITE ? io_prep_pread : io_prep_pwrite)(
       &request, descriptor, buffer, REQUEST_BYTES, REQUEST_OFFSET);
   if (mode == APPEND) request.aio_rw_flags = RWF_APPEND;
+  if (mode == OVERWRITE) request.aio_rw_flags = NO_APPEND_FLAG;
   io_context_t context = NULL;
   struct io_event event;
   if (io_setup(1, &context) != 0 || io_submit(context, 1, requests) != 1 ||

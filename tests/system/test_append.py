@@ -1,14 +1,18 @@
 """Logs that are appended to or written sequentially, and the readers that follow them."""
 
+import mmap
 import os
+import random
 import subprocess
 import sys
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from textwrap import dedent
 
 import pytest
 
 from harness.build import LIBRARY_DIRECTORY
+from harness.mount import KERNEL_VERSION
 from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT
 
@@ -96,7 +100,13 @@ def test_follower_of_a_sequential_writer_reads_no_zeros(cluster, mounts, interfa
 
 
 def run_python(prefix, source, *arguments):
-    command = [*prefix, sys.executable, "-c", f"import errno, os, sys\n{dedent(source)}", *arguments]
+    command = [
+        *prefix,
+        sys.executable,
+        "-c",
+        f"import errno, os, sys\n{dedent(source)}",
+        *arguments,
+    ]
     subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT)
 
 
@@ -130,3 +140,58 @@ def test_append_with_invalid_flags_is_refused(mounts, prefix):
     """
     run_python(prefix, source, mounts[0] / "log")
     assert (mounts[1] / "log").read_bytes() == b""
+
+
+@pytest.mark.parametrize("prefix", [[], LDFS_RUN], ids=["mount", "preload"])
+def test_records_of_many_vectors_or_pages_stay_whole(mounts, prefix):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        letter = sys.argv[2].encode()
+        for index in range(60):
+            # A stripe's length takes 257 pages, because the bytes of an object are not aligned.
+            is_long = index % 20 == 0
+            vectors = [letter * ((1 << 20) - 1) + b"\\n"] if is_long else [letter * 9] * 299 + [b"\\n"]
+            assert os.writev(descriptor, vectors) == sum(map(len, vectors))
+    """
+    with ThreadPoolExecutor(4) as executor:
+        calls = [
+            executor.submit(run_python, prefix, source, mounts[index % 2] / "log", letter)
+            for index, letter in enumerate("abcd")
+        ]
+    for call in calls:
+        call.result()
+    lines = (mounts[0] / "log").read_text().splitlines()
+    assert Counter((frozenset(line), len(line)) for line in lines) == {
+        (frozenset(letter), length): count
+        for letter in "abcd"
+        for length, count in (((1 << 20) - 1, 3), (9 * 299, 57))
+    }
+
+
+@pytest.mark.sanitizer
+def test_record_from_a_mapping_of_the_same_mount_stays_whole(mounts):
+    data = random.Random(1).randbytes(600 * 4096)
+    (mounts[1] / "source").write_bytes(data)
+    with (
+        (mounts[0] / "source").open("rb") as source,
+        (mounts[0] / "log").open("ab") as log,
+        mmap.mmap(source.fileno(), 0, access=mmap.ACCESS_COPY) as mapping,
+    ):
+        offsets = range(0, len(data), 4096)
+        os.writev(log.fileno(), [memoryview(mapping)[offset : offset + 9] for offset in offsets])
+    assert (mounts[1] / "log").read_bytes() == b"".join(
+        data[offset : offset + 9] for offset in offsets
+    )
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+@pytest.mark.parametrize("prefix", [[], LDFS_RUN], ids=["mount", "preload"])
+def test_rwf_noappend_writes_at_its_offset(mounts, prefix):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        os.write(descriptor, b"abc")
+        for data, offset in ((b"B", 1), (b"E", 4), (b"D", -1)):
+            os.pwritev(descriptor, [data], offset, 0x20)
+    """
+    run_python(prefix, source, mounts[0] / "log")
+    assert (mounts[1] / "log").read_bytes() == b"aBcDE"

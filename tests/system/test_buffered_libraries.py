@@ -2,6 +2,7 @@
 
 import filecmp
 import re
+import signal
 import subprocess
 
 from harness.metrics import scrape_metrics
@@ -24,19 +25,23 @@ def start_fortran_writer(mount, linkage, form):
 
 def test_failed_fortran_write_ends_the_program_and_changes_no_other_record(cluster, start_mount):
     mount = start_mount(cluster.config_path, "--timeout=3s").path
-    # A fully static program ignores the preload library, and only runs without its buffer.
-    writers = [start_fortran_writer(mount, "static", "unformatted")]
-    for linkage in ("shared", "static_runtime", "flang"):
-        forms = ("unflushed", "unformatted", "formatted")
-        writers += [start_fortran_writer(mount, linkage, form) for form in forms]
+    writers = [
+        start_fortran_writer(mount, linkage, form)
+        for linkage in ("shared", "static_runtime", "static", "flang")
+        for form in ("unflushed", "unformatted", "formatted")
+    ]
 
     cluster.pause(*cluster.get_node_names("server"))
     for _, process in writers:
         process.stdin.write("\n")
-    for _, process in writers:
+    for path, process in writers:
         messages = process.communicate(timeout=DEFAULT_TIMEOUT)[1]
-        assert process.returncode > 0
-        assert "timed out" in messages
+        # A fully static program ignores the preload library, so the mount ends it.
+        if path.name.startswith("static-"):
+            assert process.returncode == -signal.SIGBUS
+        else:
+            assert process.returncode > 0
+            assert "timed out" in messages
     cluster.resume(*cluster.get_node_names("server"))
 
     reader_mount = start_mount(cluster.config_path).path

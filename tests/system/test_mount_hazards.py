@@ -1,9 +1,11 @@
 """Calls that the kernel would answer from its own state: they are right, or they fail."""
 
+import contextlib
 import errno
 import fcntl
 import itertools
 import os
+import re
 import subprocess
 import sys
 import threading
@@ -13,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.mount import KERNEL_VERSION, build_application
+from harness.mount import KERNEL_VERSION, WITHOUT_TRACING, build_application
 from harness.process import wait_until
 
 RECORD = bytes(range(1, 227)) * 208  # 47,008 bytes.
@@ -27,6 +29,20 @@ def expect_errno(error_number):
 @pytest.fixture
 def short_timeout_mount(cluster, start_mount):
     return start_mount(cluster.config_path, "--timeout=3s")
+
+
+@pytest.fixture
+def untraceable_mounts(cluster, start_mount):
+    if os.geteuid() != 0:
+        pytest.skip("only root can start a mount with fewer capabilities")
+    return [start_mount(cluster.config_path, prefix=WITHOUT_TRACING).path for _ in range(2)]
+
+
+@pytest.fixture
+def untraceable_descriptors(untraceable_mounts):
+    local_path, remote_path = (mount / "file" for mount in untraceable_mounts)
+    with local_path.open("w+b") as local, remote_path.open("r+b") as remote:
+        yield local.fileno(), remote.fileno()
 
 
 def test_read_fstat_and_seek_see_remote_extension(descriptors):
@@ -103,13 +119,126 @@ def test_rwf_append_does_not_overwrite(descriptors):
     assert os.pread(remote, MIB, 0) == RECORD + b"appended"
 
 
-def test_asynchronous_rwf_append_does_not_overwrite(mounts, descriptors):
-    command = [build_application("asynchronous_io"), "append", mounts[0] / "file"]
+def wait_until_size_is_raised(descriptor):
+    command = ["stat", "-Lc%s", "--cached=always", f"/proc/{os.getpid()}/fd/{descriptor}"]
+    wait_until(lambda: int(subprocess.check_output(command)) >= 1 << 62, "the size is the sentinel")
+
+
+def run_asynchronous_call(mode, path, prepare):
+    """Call `prepare` between the program's open and its request, and return the result of that."""
+    command = [build_application("asynchronous_io"), mode, path]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         assert process.stdout.readline() == b"open\n"
-        os.write(descriptors[1], RECORD)
-        assert int(process.communicate(b"\n")[0]) == 4096
-    assert os.pread(descriptors[1], MIB, 0)[:-4096] == RECORD
+        prepare()
+        return int(process.communicate(b"\n")[0])
+
+
+@pytest.mark.parametrize("mode", ["append", "uring-append"])
+@pytest.mark.parametrize("is_extended", [False, True], ids=["opened", "extended"])
+def test_asynchronous_rwf_append_does_not_overwrite(mounts, mode, is_extended):
+    with (mounts[1] / "file").open("w+b", buffering=0) as remote:
+
+        def write_records():
+            if is_extended:
+                # Several threads that extend the file must not move the append beyond its end.
+                with (mounts[0] / "file").open("r+b") as local, ThreadPoolExecutor(1) as executor:
+                    os.pwrite(local.fileno(), b"x", 0)
+                    executor.submit(os.pwrite, local.fileno(), b"x", 1).result()
+                    wait_until_size_is_raised(local.fileno())
+            remote.write(RECORD)
+
+        assert run_asynchronous_call(mode, mounts[0] / "file", write_records) == 4096
+        assert os.pread(remote.fileno(), MIB, 0) == RECORD + bytes(4096)
+
+
+@pytest.mark.sanitizer
+def test_rwf_append_of_an_untraceable_caller_does_not_overwrite(untraceable_descriptors):
+    local, remote = untraceable_descriptors
+    path = Path(os.readlink(f"/proc/self/fd/{local}"))
+    expected = b""
+    for lower_size in (
+        lambda: None,
+        lambda: os.fstat(local),
+        lambda: os.lseek(local, 0, os.SEEK_END),
+        lambda: os.ftruncate(local, len(expected)),
+        path.read_bytes,
+    ):
+        lower_size()
+        wait_until_size_is_raised(local)
+        os.pwrite(remote, RECORD, len(expected))
+        # At the size that the mount reported last, but no append.
+        os.pwrite(local, b"x", len(expected))
+        os.pwritev(local, [b"appended"], 0, os.RWF_APPEND)
+        expected += b"x" + RECORD[1:] + b"appended"
+        assert os.pread(remote, MIB, 0) == expected
+
+
+def test_file_offset_after_an_append_is_no_sentinel(mounts, descriptors):
+    os.write(descriptors[0], RECORD)
+    wait_until_size_is_raised(descriptors[0])
+    with os.fdopen(os.open(mounts[0] / "file", os.O_WRONLY | os.O_APPEND), "wb", 0) as appender:
+        appender.write(b"x")
+        assert appender.tell() == len(RECORD) + 1
+
+    # As fdopen() does.
+    with (mounts[0] / "other").open("wb", 0) as file:
+        fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
+        file.seek(0, os.SEEK_END)
+        time.sleep(0.1)  # For a raise, which must not happen.
+        file.write(b"x")
+        assert file.tell() == 1
+
+
+def test_write_at_the_file_offset_of_an_append_follows_it_or_fails(descriptors):
+    local, remote = descriptors
+    wait_until_size_is_raised(local)
+    os.pwritev(local, [b"one"], -1, os.RWF_APPEND)
+    os.write(local, b"two")
+    os.lseek(local, -1, os.SEEK_CUR)
+    with expect_errno(errno.EFBIG):
+        os.write(local, b"x")
+    assert os.pread(remote, MIB, 0) == b"onetwo"
+
+
+def test_append_under_a_file_size_limit(mounts):
+    source = """if True:
+        import fcntl, os, resource, sys
+        resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+        os.write(descriptor, b"x")
+    """
+    subprocess.run([sys.executable, "-c", source, mounts[0] / "file"], check=True)
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+def test_asynchronous_rwf_noappend_writes_at_its_offset(mounts, descriptors):
+    os.write(descriptors[1], RECORD)
+    assert run_asynchronous_call("overwrite", mounts[0] / "file", lambda: None) == 4096
+    assert os.fstat(descriptors[1]).st_size == MIB + 4096
+
+
+def test_killed_mount_ends_calls_while_its_own_thread_waits_for_a_lock(cluster, start_mount):
+    mount = start_mount(cluster.config_path)
+    descriptor = os.open(mount.path / "file", os.O_WRONLY | os.O_CREAT)
+    cluster.pause(*cluster.get_node_names("server"))
+
+    def has_waiting_thread():
+        paths = Path(f"/proc/{mount.process.pid}/task").glob("*/wchan")
+        return any(re.search("rwsem|chown", path.read_text()) for path in paths)
+
+    with ThreadPoolExecutor(1) as executor:
+        write = executor.submit(os.write, descriptor, RECORD)
+        # Each lookup lowers the cached size, and the raise then needs the lock of the write.
+        wait_until(
+            lambda: os.access(mount.path / "file", os.F_OK) and has_waiting_thread(),
+            "a raise waits",
+        )
+        mount.kill()
+        assert write.exception().errno == errno.ECONNABORTED
+    cluster.resume(*cluster.get_node_names("server"))
+    with contextlib.suppress(OSError):
+        os.close(descriptor)
 
 
 def test_asynchronous_read_returns_preloaded_write(cluster, mounts):
@@ -119,8 +248,10 @@ def test_asynchronous_read_returns_preloaded_write(cluster, mounts):
 
 
 @pytest.mark.parametrize("sizes", [range(1, 13), range(12, 0, -1)], ids=["growing", "shrinking"])
-def test_seek_end_during_stat_is_current(cluster, mounts, descriptors, sizes):
-    local, remote = descriptors
+@pytest.mark.parametrize("fixture_name", ["descriptors", "untraceable_descriptors"])
+def test_seek_end_during_stat_is_current(request, cluster, fixture_name, sizes):
+    local, remote = request.getfixturevalue(fixture_name)
+    path = Path(os.readlink(f"/proc/self/fd/{local}"))
 
     def resize_and_seek(size):
         if sizes.step > 0:
@@ -133,7 +264,7 @@ def test_seek_end_during_stat_is_current(cluster, mounts, descriptors, sizes):
         for size, server in zip(sizes, cluster.get_node_names("server") * 3, strict=True):
             # A paused server without a copy of the stripe delays stat until after the write.
             cluster.pause(server)
-            stat_call = executor.submit((mounts[0] / "file").stat)
+            stat_call = executor.submit(path.stat)
             time.sleep(0.03)
             seek_call = executor.submit(resize_and_seek, size)
             time.sleep(0.03)
@@ -155,7 +286,11 @@ def test_failed_asynchronous_write_does_not_truncate(
     file = cluster.connect().open("/file")
     command = [build_application("asynchronous_io"), mode, short_timeout_mount.path / "file"]
     paused_servers = cluster.get_node_names("server") if mode == "write" else []
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+    # The kernel truncates only beyond its cached size, which an appender keeps from being raised.
+    with (
+        (short_timeout_mount.path / "file").open("ab"),
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process,
+    ):
         assert process.stdout.readline() == b"open\n"
         file.pwrite(RECORD, 4 * MIB)
         cluster.pause(*paused_servers)
@@ -199,7 +334,10 @@ def test_extending_writes_run_in_parallel_and_leave_the_size_exact(cluster, moun
     assert os.pread(remote, MIB, 0) == RECORD * 6
 
 
-def test_size_is_exact_under_concurrent_extension_stat_and_seek(mounts):
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("fixture_name", ["mounts", "untraceable_mounts"])
+def test_size_is_exact_under_concurrent_extension_stat_and_seek(request, fixture_name):
+    mounts = request.getfixturevalue(fixture_name)
     path = mounts[0] / "file"
     path.touch()
     indexes = itertools.count()

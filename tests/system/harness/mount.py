@@ -3,6 +3,7 @@
 import platform
 import re
 import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 
 from harness.build import BUILD_DIRECTORY, LDFS_PROGRAM, REPOSITORY_ROOT
@@ -10,6 +11,8 @@ from harness.process import DEFAULT_TIMEOUT, wait_until
 
 APPLICATION_DIRECTORY = REPOSITORY_ROOT / "tests/applications"
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
+# For a mount that may not trace the other processes of root, since they have more capabilities.
+WITHOUT_TRACING = ("setpriv", "--bounding-set=-sys_ptrace")
 
 
 def is_mounted(path: Path) -> bool:
@@ -28,13 +31,16 @@ def build_application(name: str, mpi: str = "mpich") -> Path:
 class Mount:
     """An `ldfs mount --foreground` process that serves the new directory `path`."""
 
-    def __init__(self, config_path: Path, path: Path, *options: str) -> None:
+    def __init__(
+        self, config_path: Path, path: Path, *options: str, prefix: Sequence[str] = ()
+    ) -> None:
         self.path = path
         self.log_path = path.with_suffix(".log")
         path.mkdir()
+        command = [str(LDFS_PROGRAM), "mount", str(path), "--foreground", f"--config={config_path}"]
         with self.log_path.open("w") as log:
             self.process = subprocess.Popen(
-                [LDFS_PROGRAM, "mount", path, "--foreground", "--config", config_path, *options],
+                [*prefix, *command, *options],
                 stdout=log,
                 stderr=log,
             )

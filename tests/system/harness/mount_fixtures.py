@@ -2,7 +2,7 @@
 
 import itertools
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import pytest
@@ -18,8 +18,8 @@ def start_mount(request: pytest.FixtureRequest, tmp_path: Path) -> Callable[...,
         pytest.skip("/dev/fuse is not accessible")
     indexes = itertools.count()
 
-    def start(config_path: Path, *options: str) -> Mount:
-        mount = Mount(config_path, tmp_path / f"mount-{next(indexes)}", *options)
+    def start(config_path: Path, *options: str, prefix: Sequence[str] = ()) -> Mount:
+        mount = Mount(config_path, tmp_path / f"mount-{next(indexes)}", *options, prefix=prefix)
         request.addfinalizer(mount.unmount)
         return mount
 

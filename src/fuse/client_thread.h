@@ -1,0 +1,31 @@
+#pragma once
+
+#include <atomic>
+
+#include "runtime/worker_pool.h"
+
+namespace ldfs {
+
+// A thread of the mount process for calls that may wait for this mount itself.
+//
+// It has its own descriptor table without /dev/fuse. So if the process is killed during such a
+// call, the kernel still ends the connection, and the call with it. That table is a copy: create
+// the thread before any connection, and pass it no descriptor.
+class ClientThread {
+ public:
+  // `device` is the descriptor of /dev/fuse.
+  ClientThread(EventLoop& loop, int device);
+
+  pid_t get_thread_id() const { return thread_id_; }
+  // As WorkerPool::run().
+  template <typename Function>
+  auto run(Function function) {
+    return pool_.run(std::move(function));
+  }
+
+ private:
+  std::atomic<pid_t> thread_id_ = -1;
+  WorkerPool pool_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,46 @@
+#include "fuse/static_fortran_guard.h"
+
+#include <absl/strings/match.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "common/local_file.h"
+#include "common/log.h"
+#include "fuse/caller.h"
+#include "preload/fortran_guard.h"
+
+namespace ldfs {
+
+Task<> StaticFortranGuard::handle_failure(pid_t thread_id, Status status) {
+  if (status.ok() || thread_id == 0 || thread_id == thread_.get_thread_id()) co_return;
+  if (!co_await thread_.run([this, thread_id] { return is_static_fortran_program(thread_id); })) {
+    co_return;
+  }
+  log_error(
+      "thread {}: sending SIGBUS, because its static Fortran runtime could hide this error: {}",
+      thread_id, get_message(status));
+  syscall(SYS_tkill, thread_id, SIGBUS);
+}
+
+bool StaticFortranGuard::is_static_fortran_program(pid_t thread_id) {
+  const auto names_library = [&](std::string_view file_name) {
+    return absl::StrContains(read_thread_file(thread_id, file_name), "libldfs_preload.so");
+  };
+  if (!names_library("environ") || names_library("maps")) return false;
+  const std::string path = fmt::format("/proc/{}/exe", thread_id);
+  struct stat status{};
+  const bool is_known = stat(path.c_str(), &status) == 0;
+  if (is_known && last_program_ == std::pair(status.st_dev, status.st_ino))
+    return is_last_program_fortran_;
+  const StatusOr<std::string> program = read_local_file(path);
+  if (!program.ok()) return true;
+  last_program_ = {status.st_dev, status.st_ino};
+  is_last_program_fortran_ = program->find(preload::kGfortranMarker) != std::string::npos ||
+                             program->find(preload::kFlangMarker) != std::string::npos;
+  return is_last_program_fortran_;
+}
+
+}  // namespace ldfs

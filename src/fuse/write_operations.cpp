@@ -1,0 +1,107 @@
+#include "fuse/write_operations.h"
+
+#include "fuse/caller.h"
+#include "preload/kernel_io.h"
+
+namespace ldfs {
+namespace {
+
+// The kernel splits a call with many vectors or pages into several requests. For the first one of a
+// record, this returns the whole record from the caller's memory, and otherwise `data`.
+Task<Buffer> read_whole_record(FileSystem& file_system, pid_t thread_id, const WriteCall& call,
+                               Buffer data, size_t max_length) {
+  const size_t length = call.count_bytes();
+  if (length <= data.size() || length > max_length) co_return data;
+  // The memory can be a mapping of a file on this mount.
+  const Buffer record =
+      co_await file_system.get_memory_reader().run([thread_id, vectors = call.vectors, length] {
+        Buffer buffer = Buffer::allocate(length);
+        return buffer.slice(0, read_thread_memory(thread_id, vectors, buffer.span()));
+      });
+  co_return record.size() == length&& record.view().starts_with(data.view()) ? record : data;
+}
+
+// Acknowledges a later request of a record that has been appended whole.
+Status continue_append(SplitAppend& append, std::string_view data) {
+  const bool is_unchanged = append.remainder.view().starts_with(data);
+  append.remainder =
+      is_unchanged ? append.remainder.slice(data.size(), append.remainder.size() - data.size())
+                   : Buffer();
+  append.next_offset += data.size();
+  return is_unchanged ? OkStatus() : make_error(EIO, "the buffer changed during an append");
+}
+
+Task<Status> append_data(FileSystem& file_system, FuseRequest& request, OpenFile& file,
+                         uint64_t offset, Buffer data, std::optional<WriteCall> call) {
+  // The kernel holds the inode's lock from a call's first request to its last.
+  SplitAppend& split_append = file.get_inode().split_append;
+  const pid_t thread_id = request.get_thread_id();
+  if (!split_append.remainder.empty() && split_append.thread_id == thread_id &&
+      split_append.next_offset == offset) {
+    co_return continue_append(split_append, data.view());
+  }
+  split_append = {};
+  const FileLayout& layout = file.get_capability().layout;
+  Buffer record = data;
+  if (call)
+    record = co_await read_whole_record(file_system, thread_id, *call, data, layout.stripe_size);
+  const StatusOr<uint64_t> end_offset =
+      co_await file.append(record.view(), [&request] { return request.is_caller_alive(); });
+  LDFS_CO_RETURN_IF_ERROR(end_offset.status());
+  file_system.get_kernel_cache().record_min_file_size(layout.inode, *end_offset);
+  if (record.size() > data.size()) {
+    split_append = {thread_id, offset + data.size(),
+                    record.slice(data.size(), record.size() - data.size())};
+  }
+  co_return OkStatus();
+}
+
+Task<Status> write_or_append(FileSystem& file_system, FuseRequest& request, OpenFile& file,
+                             uint64_t offset, Buffer data, int flags) {
+  const InodeId inode = file.get_capability().layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  const WriteKind kind = cache.classify_write(inode, offset);
+  std::optional<WriteCall> call;
+  if (kind != WriteKind::kPositional) {
+    call = co_await read_write_call(file_system.get_clock(), request.get_thread_id(), offset);
+  }
+  if ((flags & O_APPEND) != 0) cache.require_exact_size(inode);
+  if (kind == WriteKind::kAppend ||
+      (kind != WriteKind::kPositional && preload::is_append(flags, call ? call->flags : 0))) {
+    if (call && call->uses_file_offset) cache.require_exact_size(inode);
+    co_return co_await append_data(file_system, request, file, offset, data, std::move(call));
+  }
+  if (kind == WriteKind::kInvalid) {
+    co_return file_system.refuse_request(
+        request, EFBIG,
+        fmt::format("a write at the file offset {}, which an append has left", offset));
+  }
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await file.write(data.view(), offset, [&request] { return request.is_caller_alive(); }));
+  cache.record_min_file_size(inode, offset + data.size());
+  co_return OkStatus();
+}
+
+}  // namespace
+
+Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosition position,
+                         Buffer data, int flags) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
+  OpenInode& inode = file->get_inode();
+  const Status status =
+      co_await write_or_append(file_system, request, *file, position.offset, data, flags);
+  if (!status.ok()) {
+    inode.truncate_guard.discard_announcements(request.get_thread_id());
+    co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(), status);
+    co_return status;
+  }
+  if (inode.has_unprivileged_writer && (inode.attributes.mode & (S_ISUID | S_ISGID)) != 0) {
+    co_await file_system.try_update_modification_time(file);  // Clears those bits.
+  }
+  co_await file_system.get_kernel_cache().finish_write(inode.attributes.layout.inode,
+                                                       position.offset + data.size(), data.size());
+  request.reply_written(data.size());
+  co_return OkStatus();
+}
+
+}  // namespace ldfs
