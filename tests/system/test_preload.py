@@ -169,6 +169,34 @@ def test_threads_and_children_that_share_an_offset_never_overlap(mounts):
     assert sorted(records) == [bytes([value]) * 4700 for value in range(1, 81) for _ in range(10)]
 
 
+def test_long_reads_that_share_an_offset_are_disjoint_and_short_only_at_the_end(mounts):
+    source = """
+        import concurrent.futures, mmap
+        records = [bytes([value]) * (2 << 20) for value in range(20)] + [b"x" * (1 << 20)]
+        os.pwrite(descriptor, b"".join(records), 0)
+
+        def read_records(_):
+            # In aligned memory, the last count is also that of a read whose second request fails.
+            buffer = mmap.mmap(-1, 2 << 20)
+            return [buffer[:count] for count in iter(lambda: os.readv(descriptor, [buffer]), 0)]
+
+        with concurrent.futures.ThreadPoolExecutor(4) as executor:
+            assert sorted(sum(executor.map(read_records, range(4)), [])) == records
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == sum(map(len, records))
+    """
+    run_rank(source, mounts[0] / "file")
+
+
+def test_read_keeps_the_length_limit_of_the_kernel(mounts):
+    source = """
+        import mmap
+        os.ftruncate(descriptor, 3 << 30)
+        # All vectors share their memory.
+        assert os.readv(descriptor, [mmap.mmap(-1, 64 << 20)] * 40) == 0x7FFFF000
+    """
+    run_rank(source, mounts[0] / "file")
+
+
 def test_descriptor_survives_exec_and_regions_are_freed(cluster, start_mount):
     mount = start_mount(cluster.config_path)
     source = """
