@@ -16,7 +16,7 @@ constexpr std::array kTriggerTypes{
     MessageType::kConfirmEpochs, MessageType::kSeal,         MessageType::kPrepare,
     MessageType::kFetchTail,     MessageType::kUpdateMap,    MessageType::kScan,
     MessageType::kFetchRange,    MessageType::kDeleteInodes, MessageType::kRegisterServer,
-    MessageType::kRemoveEntry,   MessageType::kRename};
+    MessageType::kRemoveEntry,   MessageType::kRename,       MessageType::kRequestGrant};
 
 }  // namespace
 
@@ -32,10 +32,10 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
       max_fault_duration_(random_.draw_choice<Duration>({300ms, 3s, 8s})) {
   using Self = FaultInjector;
   constexpr std::array kMajorFaults{
-      &Self::kill_node,     &Self::cut_power,      &Self::pause_node,
-      &Self::split_network, &Self::partition_node, &Self::hold_flows,
-      &Self::damage_disk,   &Self::hold_writes,    &Self::isolate_server_with_client,
-      &Self::slow_down_node};
+      &Self::kill_node,      &Self::cut_power,      &Self::pause_node,
+      &Self::split_network,  &Self::partition_node, &Self::hold_flows,
+      &Self::damage_disk,    &Self::hold_writes,    &Self::isolate_server_with_client,
+      &Self::slow_down_node, &Self::cut_batches};
   constexpr std::array kMinorFaults{
       &Self::cut_all_power,     &Self::stop_server,     &Self::step_wall_clock,
       &Self::isolate_node,      &Self::delay_packets,   &Self::reset_flows,
@@ -68,6 +68,13 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
       if (random_.draw_bool(write_hold_probability_)) hold_flow(message.flow);
     });
   }
+  proxy_.set_write_observer([this](const NetworkFlow& flow, size_t byte_count, size_t frame_count) {
+    const bool is_batch = frame_count > 1;
+    if (cut_probability_ == 0 || (!is_batch && byte_count < kKiB)) return;
+    if (!random_.draw_bool(cut_probability_ * (is_batch ? 1 : 0.2))) return;
+    if (is_batch) hit_probe<"fault.batch_cut">();
+    cut_write(flow, byte_count);
+  });
   network_.get_options() = options.network;
   for (const ServerNode& server : cluster.get_servers())
     server.get_disk().get_options() = options.disk;
@@ -306,6 +313,29 @@ void FaultInjector::hold_flow(const NetworkFlow& flow) {
     log_info("releasing flow {}", flow.get_id());
     flow.release_bytes();
     simulator_.get_events().schedule(random_.draw_duration(0s, 50ms), [flow] { flow.release(); });
+  });
+}
+
+void FaultInjector::cut_batches(Node& /*node*/) {
+  cut_probability_ = random_.draw_choice({0.02, 0.1, 0.3});
+  schedule_undo([this] { cut_probability_ = 0; });
+}
+
+// Delivers a random prefix of the flow's last `byte_count` bytes. The rest is lost or comes late.
+void FaultInjector::cut_write(const NetworkFlow& flow, size_t byte_count) {
+  const uint64_t end_offset = flow.get_sent_offset() - random_.draw_between(1, byte_count);
+  log_info("cutting flow {} at offset {}", flow.get_id(), end_offset);
+  const Duration latency = random_.draw_duration(0s, options_.network.max_latency);
+  simulator_.get_events().schedule(latency, [flow, end_offset] { flow.release_bytes(end_offset); });
+  if (random_.draw_bool(0.3)) {
+    hold_flow(flow);
+    return;
+  }
+  flow.hold();
+  if (random_.draw_bool()) flow.get_reverse().reset();
+  simulator_.get_events().schedule(latency + random_.draw_duration(0s, 2ms), [flow] {
+    flow.reset();
+    flow.release();
   });
 }
 

@@ -53,6 +53,8 @@ class FaultInjector {
   void hold_flows(Node& node);
   void hold_writes(Node& node);
   void hold_flow(const NetworkFlow& flow);
+  void cut_batches(Node& node);
+  void cut_write(const NetworkFlow& flow, size_t byte_count);
   void reset_flows(Node& node);
 
   void fail_disk_writes(Node& node);
@@ -84,6 +86,7 @@ class FaultInjector {
   Duration round_end_{};
   Duration slow_operation_end_{};  // Operations that started on a slow disk outlast that fault.
   double write_hold_probability_ = 0;
+  double cut_probability_ = 0;
   bool has_stopped_server_ = false;  // In this round.
   uint64_t next_undo_id_ = 0;
   std::map<uint64_t, Callback> pending_undos_;

@@ -123,6 +123,7 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
     options.mode = SwarmMode::kPlannedChanges;
     options.workload.short_timeout_probability = 0;
   }
+  options.workload.deep_list_probability = random.draw_choice({0.0, 0.0, 0.03, 0.2});
   return options;
 }
 

@@ -28,6 +28,8 @@ struct WorkloadOptions {
   double replace_probability = 0;
   // That a read or write is a list call.
   double list_probability = 0;
+  // That a call is a list of up to 64 records all over the file, which needs grants.
+  double deep_list_probability = 0;
   // That a burst starts with appends to the shared log, or with a critical section.
   double append_probability = 0;
   double lock_probability = 0;

@@ -11,6 +11,10 @@ constexpr double kSizeQueryProbability = 0.03;
 constexpr double kLongReadProbability = 0.1;
 constexpr uint64_t kLongReadStripeCount = 10;
 
+Task<Status> read_bulk_range(ClientFile file, ByteRange range, Duration timeout) {
+  co_return (co_await file.client->read_range(file, range, timeout, /*is_bulk=*/true)).status();
+}
+
 }  // namespace
 
 Workload::Workload(SimulatedCluster& cluster, const WorkloadOptions& options)
@@ -140,6 +144,8 @@ Task<Status> Workload::run_call(ClientFile file) {
   if (random_.draw_bool(options_.truncate_probability)) {
     co_return co_await client.truncate_file(file, draw_offset(), timeout);
   }
+  if (random_.draw_bool(options_.deep_list_probability))
+    co_return co_await run_deep_list(file, timeout);
   if (random_.draw_bool(options_.list_probability)) {
     co_return co_await (random_.draw_bool(options_.read_probability)
                             ? read_list(file, draw_list(), timeout)
@@ -156,6 +162,30 @@ Task<Status> Workload::run_call(ClientFile file) {
   }
   co_return co_await client.write_range(file, range, cluster_.get_recorder().allocate_tag(),
                                         timeout);
+}
+
+// A mount makes one list call. ldfs_run_list() runs a bulk call for each record, with its own
+// result.
+Task<Status> Workload::run_deep_list(ClientFile file, Duration timeout) {
+  HistoryRecorder& recorder = cluster_.get_recorder();
+  const std::vector<ByteRange> ranges = draw_deep_list();
+  const bool is_read = random_.draw_bool(options_.read_probability);
+  if (random_.draw_bool(0.3)) {
+    co_return co_await (is_read ? read_list(file, ranges, timeout)
+                                : write_list(recorder, file, ranges, timeout));
+  }
+  std::vector<Task<Status>> calls;
+  calls.reserve(ranges.size());
+  for (const ByteRange& range : ranges) {
+    calls.push_back(is_read ? read_bulk_range(file, range, timeout)
+                            : file.client->write_range(file, range, recorder.allocate_tag(),
+                                                       timeout, /*is_bulk=*/true));
+  }
+  Status first_error;
+  for (const Status& status : co_await wait_for_all(file.client->get_clock(), std::move(calls))) {
+    first_error.Update(status);
+  }
+  co_return first_error;
 }
 
 ByteRange Workload::draw_range() {
@@ -183,6 +213,20 @@ std::vector<ByteRange> Workload::draw_list() {
     ranges.push_back({offset, end});
     offset =
         random_.draw_bool(0.03) ? draw_range().begin : end + random_.draw_below(2 * max_length);
+  }
+  return ranges;
+}
+
+// Evenly spaced records. The few strides make the lists of several workers overlap.
+std::vector<ByteRange> Workload::draw_deep_list() {
+  const uint64_t span =
+      std::min(options_.max_file_size, kLongReadStripeCount * options_.stripe_size);
+  const uint64_t stride = span / random_.draw_choice({8U, 20U, 64U});
+  const uint64_t length = std::min(options_.record_size, stride / 2);
+  std::vector<ByteRange> ranges;
+  for (uint64_t offset = random_.draw_below(2) * length; offset + length <= span;
+       offset += stride) {
+    ranges.push_back({offset, offset + length});
   }
   return ranges;
 }

@@ -39,8 +39,10 @@ class Workload {
   void close_if_replaced(StatusOr<ClientFile>& file, const FileSlot& slot);
   Task<Status> replace_file(ClientNode& client, FileSlot& slot);
   Task<Status> run_call(ClientFile file);
+  Task<Status> run_deep_list(ClientFile file, Duration timeout);
   ByteRange draw_range();
   std::vector<ByteRange> draw_list();
+  std::vector<ByteRange> draw_deep_list();
   uint64_t draw_offset();
   Duration draw_timeout() { return ldfs::draw_timeout(random_, options_); }
 
