@@ -93,3 +93,17 @@ smaller stripes.
 
 The first HDF5 detection skipped only the innermost frames of this library. `std::call_once` put libc between them, so the
 library found the marker in itself; the property test caught the wrong counts.
+
+## Nonblocking calls that overlap
+
+They used to finish before they returned, so 32 `MPI_File_iwrite_at` took 32 round trips.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who does the I/O | Three threads that call no MPI function. Each takes a slot's worth of queued transfers as one list. | One thread makes a later call wait for the whole previous list. A thread for each request takes 32 slots. Starting transfers in the mount from the caller costs an ioctl and a copy before the call returns. |
+| A burst of calls | A woken thread waits until the calls stop, for at most 8 sleeps of 20 µs. A thread in `MPI_Wait` or `MPI_Waitall` runs its own queued transfers. | Taking the queue at once gives lists of one or two records to all threads, and the rest then needs a second round trip. |
+| Who completes the request | The preload library wraps the wait and test calls. Without a request of ldfs, that is one load and an indirect call. | `MPIX_Grequest_start` and `opal_progress_register` are private to each library, spin in `MPI_Wait`, and pass errors to the handler of `MPI_COMM_WORLD`, which aborts by default. |
+| Overlapping calls of one rank | The later call waits for the earlier transfer. | The standard leaves them undefined, but programs could rely on the order in 0.2.0. |
+
+A list fails as a whole, so a failed request can have written its bytes. A short list of reads is repeated one read at a time,
+since its total does not say which reads were short.

@@ -36,7 +36,17 @@ struct Access {
 
 inline char* convert_to_pointer(int64_t address) { return reinterpret_cast<char*>(address); }
 
+// The arguments of MountFile::transfer_list().
+struct IoList {
+  std::vector<ListRange> ranges;
+  std::vector<iovec> vectors;
+
+  // Adds `length` bytes of `access` from `position` on.
+  void add_part(const Access& access, int64_t position, int64_t length);
+};
+
 // Transfers exactly the ranges of `access`, without other ranks. Returns the number of bytes.
-int64_t transfer_independently(const MountFile& file, const Access& access);
+int64_t transfer_independently(const MountFile& file, const Access& access,
+                               int64_t max_list_range_count = 500'000);
 
 }  // namespace ldfs::mpiio

@@ -1,6 +1,7 @@
 // Adapts the signatures of the MPI_File_* functions to File.
 #include <map>
 
+#include "mpiio/completion_calls.h"
 #include "mpiio/error_handlers.h"
 #include "mpiio/file_table.h"
 #include "mpiio/library_function.h"
@@ -11,28 +12,9 @@ namespace {
 
 using FunctionMap = std::map<std::string, void*>;
 
-void set_status(MPI_Status* status, int64_t byte_count) {
-  if (status == MPI_STATUS_IGNORE || status == nullptr) return;
-  PMPI_Status_set_elements_x(status, MPI_BYTE, byte_count);
-  PMPI_Status_set_cancelled(status, 0);
-}
-
 int run_blocking_call(File& file, MPI_Status* status, const auto& transfer) {
   set_status(status, 0);
   return file.run_call([&] { set_status(status, transfer()); });
-}
-
-MPI_Request make_completed_request(int64_t byte_count) {
-  const auto query_status = [](void* state, MPI_Status* status) {
-    set_status(status, reinterpret_cast<intptr_t>(state));
-    return status->MPI_ERROR = MPI_SUCCESS;
-  };
-  MPI_Request request = MPI_REQUEST_NULL;
-  check_result(PMPI_Grequest_start(
-      query_status, [](void*) { return MPI_SUCCESS; }, [](void*, int) { return MPI_SUCCESS; },
-      convert_to_pointer(byte_count), &request));
-  check_result(PMPI_Grequest_complete(request));
-  return request;
 }
 
 int run_independent(File& file, const DataCall& call, MPI_Status* status) {
@@ -48,7 +30,7 @@ int run_nonblocking(File& file, const DataCall& call, MPI_Request* request) {
   return file.run_call([&] {
     check_condition(request != nullptr, MPI_ERR_ARG);
     *request = MPI_REQUEST_NULL;
-    *request = make_completed_request(file.transfer(call));
+    *request = file.start_transfer(call);
   });
 }
 
@@ -128,6 +110,7 @@ FunctionMap make_function_map() {
 #undef LDFS_ADD_METHOD
   add_operation<Operation::kRead>(functions, "read");
   add_operation<Operation::kWrite>(functions, "write");
+  add_completion_calls(functions);
   return functions;
 }
 
@@ -142,6 +125,7 @@ void* find_function(const char* name) {
 
 void ldfs_mpiio_initialize(void* mpi_library, ldfs::preload::MpiBackend* backend) {
   ldfs::mpiio::mpi_library = mpi_library;
+  ldfs::mpiio::initialize_request_table(backend->request_count);
   backend->find_function = ldfs::mpiio::find_function;
   backend->find_file = [](void* handle) -> void* {
     return ldfs::mpiio::find_file(static_cast<MPI_File>(handle));

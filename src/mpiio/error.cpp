@@ -60,6 +60,16 @@ void throw_with_message(int error_class, const std::string& message) {
   throw Error{error_class};
 }
 
+std::string take_message() {
+  std::string message = pending_message.data();
+  pending_message[0] = '\0';
+  return message;
+}
+
+void SavedError::rethrow() const {
+  if (error_class != MPI_SUCCESS) throw_with_message(error_class, message);
+}
+
 void check_system_call(bool has_succeeded, const char* call_name) {
   if (has_succeeded) return;
   const int error_number = errno;
@@ -70,13 +80,12 @@ void check_system_call(bool has_succeeded, const char* call_name) {
 int report_result(MPI_File handle, const std::string& path, int error_class) {
   if (error_class == MPI_SUCCESS) return MPI_SUCCESS;
   int error_code = error_class;
-  if (pending_message[0] != '\0') {
-    const std::string message = path + ": " + pending_message.data();
-    pending_message[0] = '\0';
+  if (std::string message = take_message(); !message.empty()) {
+    message = path + ": " + message;
     std::fprintf(stderr, "ldfs: MPI-IO on %s\n", message.c_str());
     error_code = make_error_code(error_class, message);
   }
-  return call_error_handler(handle, error_code);
+  return handle == MPI_FILE_NULL ? error_code : call_error_handler(handle, error_code);
 }
 
 }  // namespace ldfs::mpiio

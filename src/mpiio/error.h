@@ -31,6 +31,23 @@ int catch_error(const auto& action) {
   }
 }
 
+// An error with its message, for another thread or a later call.
+struct SavedError {
+  int error_class = MPI_SUCCESS;
+  std::string message;
+
+  // Does nothing for MPI_SUCCESS.
+  void rethrow() const;
+};
+
+// Returns and clears the thread's message.
+std::string take_message();
+
+SavedError save_error(const auto& action) {
+  const int error_class = catch_error(action);
+  return {error_class, take_message()};
+}
+
 int convert_errno(int error_number);
 
 // An error class alone does not name the cause. These two keep a message for report_result().
@@ -38,7 +55,8 @@ int convert_errno(int error_number);
 void check_system_call(bool has_succeeded, const char* call_name);
 
 // Ends a call on `path`: prints the thread's message, since many programs ignore errors, and calls
-// the error handler of `handle`. Returns the error code for the caller.
+// the error handler of `handle`, unless that is MPI_FILE_NULL. Returns the error code for the
+// caller.
 int report_result(MPI_File handle, const std::string& path, int error_class);
 
 }  // namespace ldfs::mpiio

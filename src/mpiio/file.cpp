@@ -22,6 +22,7 @@ File::File(MPI_File handle, OpenedFile opened)
     : handle_(handle),
       communicator_(std::move(opened.communicator)),
       file_(std::move(opened.file)),
+      error_target_(std::make_shared<ErrorTarget>(handle, file_.path)),
       access_mode_(opened.access_mode),
       position_(opened.initial_position),
       shared_pointer_(*communicator_, std::move(opened.pointer_log_path), opened.initial_position) {
@@ -54,7 +55,20 @@ Access File::make_access(const DataCall& call) {
   } else if (call.positioning == Positioning::kShared) {
     position = shared_pointer_.advance(memory.get_size());
   }
-  return view_.make_access(call.operation, std::move(memory), position);
+  return make_access_at(call.operation, std::move(memory), position);
+}
+
+Access File::make_access_at(Operation operation, Pattern memory, int64_t position) {
+  Access access = view_.make_access(operation, std::move(memory), position);
+  pending_.wait_for_conflicts(access);
+  return access;
+}
+
+MPI_Request File::start_transfer(const DataCall& call) {
+  const auto transfer = std::make_shared<BackgroundTransfer>(file_, make_access(call));
+  const MPI_Request handle = create_request(transfer, error_target_)->handle;
+  pending_.start(transfer);
+  return handle;
 }
 
 int64_t File::finish_transfer(const DataCall& call, const Pattern& memory, int64_t byte_count) {
@@ -83,7 +97,7 @@ int64_t File::transfer_collectively(const DataCall& call) {
     });
   }
   const int64_t byte_count = run_collective_transfer(*communicator_, file_, [&] {
-    return access = is_ordered ? view_.make_access(call.operation, access.memory, position)
+    return access = is_ordered ? make_access_at(call.operation, access.memory, position)
                                : make_access(call);
   });
   return finish_transfer(call, access.memory, byte_count);
@@ -107,8 +121,10 @@ int64_t File::end_split_transfer() {
 // The mount fails close() and fsync() after a failed write, so all ranks learn of that here.
 void File::close() {
   const int error_class = catch_error([&] {
-    shared_pointer_.close(
-        [&] { check_system_call(::close(file_.descriptor.release()) == 0, "close"); });
+    shared_pointer_.close([&] {
+      pending_.check_writes();
+      check_system_call(::close(file_.descriptor.release()) == 0, "close");
+    });
   });
   if (has_mode(MPI_MODE_DELETE_ON_CLOSE)) {
     communicator_->run_collectively([&] {
@@ -120,12 +136,15 @@ void File::close() {
 }
 
 void File::sync() {
-  communicator_->run_collectively(
-      [&] { check_system_call(fsync(file_.descriptor.get()) == 0, "fsync"); });
+  communicator_->run_collectively([&] {
+    pending_.check_writes();
+    check_system_call(fsync(file_.descriptor.get()) == 0, "fsync");
+  });
 }
 
 void File::change_size(MPI_Offset size, int (*resize)(int, off_t), const char* call_name) {
   const Reduction sizes = communicator_->reduce_values([&](Reduction& values) {
+    pending_.wait_for_all();
     check_condition(size >= 0, MPI_ERR_ARG);
     check_condition(!has_mode(MPI_MODE_RDONLY), MPI_ERR_READ_ONLY);
     values.set_common_value(size);
@@ -146,7 +165,12 @@ void File::preallocate(MPI_Offset size) {
   change_size(size, extend_file, "fallocate");
 }
 
-void File::get_size(MPI_Offset* size) { get_output(size) = file_.get_size(); }
+int64_t File::query_size() {
+  pending_.wait_for_all();
+  return file_.get_size();
+}
+
+void File::get_size(MPI_Offset* size) { get_output(size) = query_size(); }
 
 void File::get_group(MPI_Group* group) {
   PMPI_Comm_group(communicator_->get(), &get_output(group));
@@ -203,12 +227,12 @@ void File::get_byte_offset(MPI_Offset offset, MPI_Offset* file_offset) {
   get_output(file_offset) = view_.get_file_offset(view_.convert_to_position(offset));
 }
 
-int64_t File::compute_seek_target(MPI_Offset offset, int whence) const {
+int64_t File::compute_seek_target(MPI_Offset offset, int whence) {
   check_random_access();
   const int64_t distance = view_.convert_to_position(offset);
   if (whence == MPI_SEEK_SET || whence == MPI_SEEK_CUR) return distance;
   check_condition(whence == MPI_SEEK_END, MPI_ERR_ARG);
-  return add_checked(view_.find_end_position(file_.get_size()), distance);
+  return add_checked(view_.find_end_position(query_size()), distance);
 }
 
 void File::seek(MPI_Offset offset, int whence) {
@@ -219,6 +243,7 @@ void File::seek(MPI_Offset offset, int whence) {
 }
 
 void File::seek_shared(MPI_Offset offset, int whence) {
+  if (whence == MPI_SEEK_END) pending_.wait_for_all();
   // This also lets all ranks finish their writes before one of them reads the size.
   offset = communicator_->reduce_values([&](Reduction& values) { values.set_common_value(offset); })
                .get_common_value();

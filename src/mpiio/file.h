@@ -4,6 +4,8 @@
 
 #include "mpiio/collective_open.h"
 #include "mpiio/exchange.h"
+#include "mpiio/pending_transfers.h"
+#include "mpiio/request_table.h"
 #include "mpiio/shared_pointer.h"
 #include "mpiio/view.h"
 
@@ -25,6 +27,9 @@ struct DataCall {
 class File {
  public:
   File(MPI_File handle, OpenedFile opened);
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File() { error_target_->handle = MPI_FILE_NULL; }
 
   // Runs `action` as one MPI call, and returns its error code.
   int run_call(const auto& action) const {
@@ -36,6 +41,7 @@ class File {
   int64_t transfer_collectively(const DataCall& call);
   void begin_split_transfer(const DataCall& call);
   int64_t end_split_transfer();
+  MPI_Request start_transfer(const DataCall& call);
 
   void close();
   void sync();
@@ -64,16 +70,22 @@ class File {
   Pattern decode_memory(const DataCall& call) const;
   // Advances the file pointer that `call` uses, without the other ranks.
   Access make_access(const DataCall& call);
+  // Waits for the nonblocking calls that must precede the result.
+  Access make_access_at(Operation operation, Pattern memory, int64_t position);
   // Returns the count for the status of a call that has transferred `byte_count` bytes.
   int64_t finish_transfer(const DataCall& call, const Pattern& memory, int64_t byte_count);
   // Calls resize(descriptor, size) on one rank, after all have finished their earlier calls.
   void change_size(MPI_Offset size, int (*resize)(int, off_t), const char* call_name);
+  // Includes this rank's nonblocking writes.
+  int64_t query_size();
   // The result is relative to the current position for MPI_SEEK_CUR.
-  int64_t compute_seek_target(MPI_Offset offset, int whence) const;
+  int64_t compute_seek_target(MPI_Offset offset, int whence);
 
   MPI_File handle_;
   std::unique_ptr<Communicator> communicator_;
   MountFile file_;
+  std::shared_ptr<ErrorTarget> error_target_;
+  PendingTransfers pending_;
   int access_mode_;
   View view_;
   // A program that ignores a failed set_view() must not write through the previous view.

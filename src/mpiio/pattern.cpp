@@ -58,6 +58,10 @@ int64_t Pattern::get_end_offset() const { return offset_ + (node_ ? node_->end_o
 int64_t Pattern::get_range_count() const { return node_ ? node_->range_count : 1; }
 int64_t Pattern::get_shortest_length() const { return node_ ? node_->shortest_length : size_; }
 
+int64_t Pattern::get_range_limit(int64_t length) const {
+  return node_ ? std::min(node_->range_count, length / node_->shortest_length + 2) : 1;
+}
+
 int64_t Pattern::get_length_limit(int64_t range_count) const {
   return get_range_count() <= range_count ? INT64_MAX : get_shortest_length() * range_count;
 }

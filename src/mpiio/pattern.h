@@ -28,6 +28,8 @@ class Pattern {
   int64_t get_lowest_offset() const;
   int64_t get_end_offset() const;
   int64_t get_range_count() const;
+  // Returns a bound of the number of ranges in any part of `length` bytes.
+  int64_t get_range_limit(int64_t length) const;
   // Returns a positive length within which any part has at most `range_count` + 1 ranges.
   int64_t get_length_limit(int64_t range_count) const;
 

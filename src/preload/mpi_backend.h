@@ -3,6 +3,7 @@
 
 #include <strings.h>
 
+#include <atomic>
 #include <cstring>
 #include <initializer_list>
 
@@ -24,6 +25,14 @@
   APPLY(set_view)                             \
   APPLY(sync)
 
+// The MPI_* functions that a backend serves while it has requests.
+#define LDFS_FOR_EACH_MPI_COMPLETION_CALL(APPLY)                                          \
+  APPLY(Request_free)                                                                     \
+  APPLY(Request_get_status)                                                               \
+  APPLY(Request_get_status_all)                                                           \
+  APPLY(Request_get_status_any) APPLY(Request_get_status_some) APPLY(Test) APPLY(Testall) \
+      APPLY(Testany) APPLY(Testsome) APPLY(Wait) APPLY(Waitall) APPLY(Waitany) APPLY(Waitsome)
+
 namespace ldfs::preload {
 
 // Relative to the installation prefix.
@@ -35,9 +44,10 @@ inline constexpr int kNotOnMount = -1;
 struct MpiBackend {
   // Returns the backend's object for an MPI_File, or null for a file of another file system.
   void* (*find_file)(void* handle);
-  // Returns the implementation of MPI_File_NAME. If its first parameter is an MPI_File, it
-  // takes the result of `find_file` instead.
+  // Returns the implementation of MPI_File_NAME or MPI_NAME. If its first parameter is an MPI_File,
+  // it takes the result of `find_file` instead.
   void* (*find_function)(const char* name);
+  std::atomic<size_t> request_count;  // Of nonblocking calls.
 };
 
 // Returns the path in an MPI file name, which may select a ROMIO driver as in "ufs:/path".

@@ -1,5 +1,6 @@
-// The MPI_File_* functions, for any ABI: each has at most six integer or pointer arguments, which
-// are passed in registers and forwarded unchanged. The first call loads the backend for the ABI.
+// The MPI_File_*, wait and test functions, for any ABI: each has at most six integer or pointer
+// arguments, which are passed in registers and forwarded unchanged. The first call loads the
+// backend for the ABI.
 #include <dlfcn.h>
 #include <pthread.h>
 
@@ -133,7 +134,8 @@ int run_in_library(const MpiCall& call) {
 int run_in_backend(const MpiCall& call) {
   std::atomic<MpiFunction>& function = call.symbol.backend_function;
   if (!function) {
-    const char* const name = std::strchr(call.symbol.name, '_') + std::strlen("_File_");
+    const char* name = std::strchr(call.symbol.name, '_') + 1;
+    if (std::string_view(name).starts_with("File_")) name = std::strchr(name, '_') + 1;
     function = reinterpret_cast<MpiFunction>(backend.find_function(name));
   }
   return call.run(function);
@@ -172,6 +174,11 @@ int route_by_handle(MpiCall& call) {
   return run_in_backend(call);
 }
 
+// This loads no backend, so that a program without MPI-IO pays only for one more call.
+int route_completion(MpiCall& call) {
+  return backend.request_count > 0 ? run_in_backend(call) : run_in_library(call);
+}
+
 int run_call(MpiCall call, int (*route)(MpiCall&)) {
   if (!call.symbol.is_resolved) resolve_symbol(call.symbol);
   const MpiFunction profiler_function = call.symbol.profiler_function;
@@ -195,6 +202,8 @@ int run_call(MpiCall call, int (*route)(MpiCall&)) {
           LDFS_DEFINE_FUNCTION(MPI_##name, route, "MPI_" #name, run_direct_##name)
 
 #define LDFS_DEFINE_CALL(name) LDFS_DEFINE_NAMES(File_##name, route_by_handle)
+
+#define LDFS_DEFINE_COMPLETION_CALL(name) LDFS_DEFINE_NAMES(name, route_completion)
 
 #define LDFS_DEFINE_COUNTED_CALL(name) LDFS_DEFINE_CALL(name) LDFS_DEFINE_CALL(name##_c)
 
@@ -223,6 +232,7 @@ LDFS_DEFINE_NAMES(File_open, route_open)
 LDFS_DEFINE_NAMES(File_close, route_close)
 LDFS_DEFINE_NAMES(File_create_errhandler, route_to_backend)
 LDFS_FOR_EACH_MPI_CONTROL_CALL(LDFS_DEFINE_CALL)
+LDFS_FOR_EACH_MPI_COMPLETION_CALL(LDFS_DEFINE_COMPLETION_CALL)
 LDFS_DEFINE_DATA_CALLS(read)
 LDFS_DEFINE_DATA_CALLS(write)
 }

@@ -47,12 +47,12 @@ hdf5_partial_read_static_FLAGS = $(patsubst -lhdf5,-l:libhdf5.a,$(hdf5_FLAGS)) \
 $(BUILD_DIRECTORY)/hdf5_partial_read_%: hdf5_partial_read.c | $(BUILD_DIRECTORY)
 	$(MPICC) $(CFLAGS) -o $@ $< $($(@F)_FLAGS)
 
-fortran_mpiio_f08_FLAGS = -DUSE_MPI_F08
-$(BUILD_DIRECTORY)/fortran_mpiio $(BUILD_DIRECTORY)/fortran_mpiio_f08: fortran_mpiio.F90 \
-    | $(BUILD_DIRECTORY)
-	$(MPIF90) $(FFLAGS) $($(@F)_FLAGS) -o $@ $<
+$(BUILD_DIRECTORY)/fortran_%: fortran_%.F90 | $(BUILD_DIRECTORY)
+	$(MPIF90) $(FFLAGS) -o $@ $<
 
-shared_FORTRAN = gfortran $(FFLAGS)
+$(BUILD_DIRECTORY)/fortran_%_f08: fortran_%.F90 | $(BUILD_DIRECTORY)
+	$(MPIF90) $(FFLAGS) -DUSE_MPI_F08 -o $@ $<
+
 static_runtime_FORTRAN = $(shared_FORTRAN) -static-libgfortran -s
 static_FORTRAN = $(shared_FORTRAN) -static
 flang_FORTRAN = flang-new-19 -O2 -L/usr/lib/llvm-19/lib

@@ -75,9 +75,8 @@ static void check_outage(void) {
   EXPECT_CLASS(MPI_File_read_at_all(file, 0, values, rank % 2 * 100, MPI_INT, &status), MPI_ERR_IO);
   EXPECT_CLASS(MPI_File_read_at(file, 0, values, 100, MPI_INT, &status), MPI_ERR_IO);
   MPI_Request request;
-  EXPECT_CLASS(MPI_File_iwrite_all(file, values, rank == 1, MPI_INT, &request),
-               rank == 1 ? MPI_ERR_IO : MPI_SUCCESS);
-  CHECK(MPI_Wait(&request, &status));
+  CHECK(MPI_File_iwrite_all(file, values, rank == 1, MPI_INT, &request));
+  EXPECT_CLASS(MPI_Wait(&request, &status), rank == 1 ? MPI_ERR_IO : MPI_SUCCESS);
   EXPECT_CLASS(MPI_File_sync(file), MPI_ERR_IO);
 }
 

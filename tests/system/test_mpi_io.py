@@ -68,6 +68,24 @@ def test_calls_behave_as_in_the_library(mounts, mpi, case):
     check_semantics(mpi, case, mounts)
 
 
+@for_each_mpi
+def test_nonblocking_calls(mounts, mpi):
+    for case in ("completion", "threads", "order"):
+        check_semantics(mpi, case, mounts, "mpiio_nonblocking")
+    assert "write failed: No space" in check_semantics(mpi, "errors", mounts, "mpiio_nonblocking")
+
+
+@for_each_mpi
+def test_nonblocking_calls_return_while_the_servers_are_paused(cluster, start_mount, mpi):
+    mount = start_mount(cluster.config_path)
+    pids = " ".join(str(cluster.get_pid(name)) for name in cluster.get_node_names())
+    commands = {"PAUSE_COMMAND": f"kill -STOP {pids}", "RESUME_COMMAND": f"kill -CONT {pids}"}
+    try:
+        check_semantics(mpi, "overlap", [mount.path], "mpiio_nonblocking", **commands)
+    finally:
+        cluster.resume(*cluster.get_node_names())
+
+
 def test_a_file_takes_one_communicator(mounts):
     check_semantics("mpich", "many_files", mounts)
 
@@ -147,7 +165,11 @@ def test_preloaded_mpi_library_does_not_take_the_calls(mounts):
 
 @for_each_mpi
 def test_language_bindings(mounts, mpi):
-    programs = [build_application(name, mpi) for name in ("fortran_mpiio", "fortran_mpiio_f08")]
+    programs = [
+        build_application(f"fortran_{name}{binding}", mpi)
+        for name in ("mpiio", "nonblocking")
+        for binding in ("", "_f08")
+    ]
     if mpi == "openmpi":  # Debian builds mpi4py for no other.
         programs.append(APPLICATION_DIRECTORY / "python_mpiio.py")
     for program in programs:

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "mpiio/background_transfer.h"
+
+namespace ldfs::mpiio {
+
+// The nonblocking transfers of one file that may still be running.
+class PendingTransfers {
+ public:
+  // Waits for those that overlap `access`, unless both read, so that a rank's calls keep their
+  // order.
+  void wait_for_conflicts(const Access& access);
+  void wait_for_all();
+  // Starts `transfer` in the background.
+  void start(std::shared_ptr<BackgroundTransfer> transfer);
+  // Waits for all, and throws the error of the first write that has ever failed.
+  void check_writes();
+
+ private:
+  struct Entry {
+    int64_t end_offset;
+    std::shared_ptr<BackgroundTransfer> transfer;
+  };
+
+  void remove_finished();
+
+  std::mutex mutex_;
+  std::multimap<int64_t, Entry> entries_;  // By lowest file offset.
+  int64_t max_span_ = 0;                   // Of an entry.
+  size_t next_removal_size_ = 0;
+  SavedError write_error_;
+};
+
+}  // namespace ldfs::mpiio
