@@ -107,3 +107,9 @@ They used to finish before they returned, so 32 `MPI_File_iwrite_at` took 32 rou
 
 A list fails as a whole, so a failed request can have written its bytes. A short list of reads is repeated one read at a time,
 since its total does not say which reads were short.
+
+## Collective writes across rounds
+
+A round ended with its slowest aggregator's write, and nothing was in flight during the next exchange. An aggregator now has two
+domain buffers, and writes one on a thread while it fills the other. After a failure all ranks wait for those writes before any
+returns, or the failed call could replace a later write. Reads still wait in each round; the servers read ahead.

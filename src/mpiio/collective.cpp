@@ -89,19 +89,26 @@ int64_t run_collective_transfer(const Communicator& communicator, const MountFil
     const int64_t aligned_end = remainder.round_end - remainder.round_end % file.stripe_size;
     int64_t end =
         std::min(remainder.end, aligned_end > remainder.begin ? aligned_end : remainder.round_end);
-    const Window window =
+    Window window =
         plan_window(remainder.begin, end, file.stripe_size, communicator.get_rank_count());
     end = window.offset + std::min(end - window.offset, window.domain_count * window.domain_size);
+    window.is_last = end == remainder.end;
     const int64_t end_position = std::clamp(access.view.find_position(end) - access.view_position,
                                             position, access.get_length());
     const Exchange::Result result =
         exchange.run_round(window, access, position, end_position - position);
     byte_count += result.byte_count;
     position = end_position;
-    remainder = Remainder::decode(communicator.reduce_values([&](Reduction& values) {
-      check_result(result.error_class);
-      Remainder::encode(access, position, values);
-    }));
+    try {
+      remainder = Remainder::decode(communicator.reduce_values([&](Reduction& values) {
+        check_result(result.error_class);
+        Remainder::encode(access, position, values);
+      }));
+    } catch (const Error&) {
+      // No rank may return, and write again, while an aggregator is writing for the failed call.
+      communicator.run_collectively([&] { exchange.wait_for_write(); });
+      throw;
+    }
   }
   return byte_count;
 }

@@ -4,6 +4,8 @@
 #include <cstring>
 #include <utility>
 
+#include "mpiio/background_thread.h"
+
 namespace ldfs::mpiio {
 
 struct ExchangeBuffers {
@@ -11,7 +13,7 @@ struct ExchangeBuffers {
   ScratchArray<char> packed_data;
   ScratchArray<DomainRange> staged_ranges;
   ScratchArray<char> staged_data;
-  DomainBuffer domain;
+  std::array<DomainBuffer, 2> domains;
 };
 
 namespace {
@@ -45,6 +47,31 @@ Exchange::Exchange(const Communicator& communicator, const MountFile& file)
 }
 
 Exchange::~Exchange() { buffers_.reset(spare_buffers.exchange(buffers_.release())); }
+
+DomainBuffer& Exchange::get_domain() const { return buffers_->domains[domain_index_]; }
+
+void Exchange::wait_for_write() {
+  std::thread& thread = writes_[1 - domain_index_].thread;
+  if (thread.joinable()) thread.join();
+}
+
+int Exchange::advance_writes(bool has_domain, bool is_last) {
+  DomainWrite& current = writes_[domain_index_];
+  if (has_domain) {
+    const auto write_domain = [this, &current, &domain = get_domain()] {
+      current.error = save_error([&] { domain.write_stored_ranges(file_); });
+    };
+    if (!is_last) current.thread = start_background_thread(write_domain);
+    if (!current.thread.joinable()) write_domain();
+  }
+  wait_for_write();
+  domain_index_ = 1 - domain_index_;
+  return catch_error([&] {
+    for (const DomainWrite& write : writes_) {
+      if (!write.thread.joinable()) write.error.rethrow();
+    }
+  });
+}
 
 // Even spacing spreads a few domains over the nodes, which usually hold consecutive ranks.
 int Exchange::get_aggregator(const Window& window, int64_t domain_index) const {
@@ -131,9 +158,7 @@ Exchange::Result Exchange::run_round(const Window& window, const Access& access,
   if (is_packed && !is_write) copy_packed_data(access, position, result.byte_count, data);
 
   // This comes last, because a rank that waits for its mount does not advance its messages.
-  if (own_domain_offset >= 0 && is_write) {
-    result.error_class = catch_error([&] { buffers_->domain.write_stored_ranges(file_); });
-  }
+  if (is_write) result.error_class = advance_writes(own_domain_offset >= 0, window.is_last);
   return result;
 }
 
@@ -144,19 +169,19 @@ int Exchange::serve_domain(Operation operation, int64_t file_offset) {
     if (share.range_count > 0) begin = std::min(begin, share.begin);
     end = std::max(end, share.end);
   }
-  buffers_->domain.reset(file_offset, end);
+  get_domain().reset(file_offset, end);
   int error_class = MPI_SUCCESS;
   if (operation == Operation::kRead && end > 0) {
     // After a failure, the replies are empty.
-    error_class = catch_error([&] { buffers_->domain.read_span(file_, begin, end); });
+    error_class = catch_error([&] { get_domain().read_span(file_, begin, end); });
   }
   for (int next_rank = 0; next_rank < communicator_.get_rank_count();) {
     RequestSet replies;
     for (const auto& [rank, ranges, data] : receive_shares(operation, next_rank)) {
       if (operation == Operation::kWrite) {
-        buffers_->domain.store_ranges(ranges, data.data());
+        get_domain().store_ranges(ranges, data.data());
       } else {
-        PMPI_Isend(data.data(), buffers_->domain.load_ranges(ranges, data.data()), MPI_BYTE, rank,
+        PMPI_Isend(data.data(), get_domain().load_ranges(ranges, data.data()), MPI_BYTE, rank,
                    data_tag_, communicator_.get(), replies.add_request());
       }
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <thread>
+
 #include "mpiio/communicator.h"
 #include "mpiio/domain_buffer.h"
 
@@ -10,17 +12,19 @@ struct Window {
   int64_t offset;
   int64_t domain_size;
   int64_t domain_count;  // At most the number of ranks.
+  bool is_last = false;
 };
 
 struct ExchangeBuffers;
 
 // The rounds of two-phase I/O in one call. Each domain has one rank as its aggregator, which
-// exchanges the domain's data with the other ranks and makes one call to its mount.
+// exchanges the domain's data with the other ranks and makes one call to its mount. A
+// round's write continues during the next round.
 class Exchange {
  public:
   struct Result {
     int64_t byte_count = 0;
-    int error_class = MPI_SUCCESS;  // Of this rank's work as an aggregator.
+    int error_class = MPI_SUCCESS;  // Of this rank's work as an aggregator, also in earlier rounds.
   };
 
   Exchange(const Communicator& communicator, const MountFile& file);
@@ -32,6 +36,8 @@ class Exchange {
   // lie in `window`. A failed allocation ends the process, since other ranks would wait forever.
   Result run_round(const Window& window, const Access& access, int64_t position,
                    int64_t length) noexcept;
+  // Waits for the write that is still running after any round but the last.
+  void wait_for_write();
 
  private:
   // What one rank transfers in one domain.
@@ -49,6 +55,14 @@ class Exchange {
     std::span<char> data;
   };
 
+  struct DomainWrite {
+    std::thread thread;
+    SavedError error;
+  };
+
+  DomainBuffer& get_domain() const;
+  // Starts the write of this round's domain, if any, and finishes that of the previous round.
+  int advance_writes(bool has_domain, bool is_last);
   int get_aggregator(const Window& window, int64_t domain_index) const;
   void divide_ranges(const Window& window, const Access& access, int64_t position, int64_t length);
   int serve_domain(Operation operation, int64_t file_offset);
@@ -62,6 +76,8 @@ class Exchange {
   std::vector<Share> outgoing_shares_;  // By aggregator rank.
   std::vector<Share> incoming_shares_;  // By source rank.
   std::unique_ptr<ExchangeBuffers> buffers_;
+  std::array<DomainWrite, 2> writes_;
+  size_t domain_index_ = 0;  // In `writes_` and the buffers. The other one has the previous round.
 };
 
 }  // namespace ldfs::mpiio

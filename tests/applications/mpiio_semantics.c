@@ -59,6 +59,13 @@ static void check_failure_of_one_rank(void) {
   EXPECT_CLASS(MPI_File_write_all(file, values, count, MPI_INT, &status), MPI_ERR_NO_SPACE);
   EXPECT_CLASS(MPI_File_write_all_begin(file, values, count, MPI_INT), MPI_ERR_NO_SPACE);
   EXPECT_CLASS(MPI_File_write_all_end(file, values, &status), MPI_ERR_NO_SPACE);
+  // These have two and three rounds, of which all but the last write in the background.
+  for (int long_count = 1500000; long_count < 3000000; long_count += 1000000) {
+    int* long_values = calloc(long_count, sizeof(int));
+    EXPECT_CLASS(MPI_File_write_at_all(file, 0, long_values, long_count, MPI_INT, &status),
+                 MPI_ERR_NO_SPACE);
+    free(long_values);
+  }
   EXPECT_CLASS(MPI_File_read_all(file, values, count, MPI_INT, &status), MPI_ERR_IO);
   CHECK(MPI_File_close(&file));
 }
