@@ -37,16 +37,27 @@ Task<StatusOr<uint64_t>> OpenFile::append(std::string_view data,
   co_return end_offset;
 }
 
-Task<StatusOr<uint64_t>> OpenFile::read_list(std::span<const IoRange> ranges) {
-  const StatusOr<uint64_t> end_offset = co_await client_.read_list(file_, ranges, {timeout_});
+Task<StatusOr<uint64_t>> OpenFile::read_list(std::span<const IoRange> ranges, IoOptions options) {
+  options.timeout = timeout_;
+  StatusOr<uint64_t> end_offset;
+  if (ranges.size() == 1) {
+    end_offset =
+        co_await client_.read(file_, ranges[0].bytes, ranges[0].offset, std::move(options));
+    if (end_offset.ok()) *end_offset += ranges[0].offset;
+  } else {
+    end_offset = co_await client_.read_list(file_, ranges, std::move(options));
+  }
   LDFS_CO_RETURN_IF_ERROR(report_failure(end_offset.status()));
   co_return end_offset;
 }
 
-Task<Status> OpenFile::write_list(std::span<const IoRange> ranges,
-                                  std::function<bool()> is_caller_alive) {
-  co_return finish_write(
-      co_await client_.write_list(file_, ranges, {timeout_, std::move(is_caller_alive)}));
+Task<Status> OpenFile::write_list(std::span<const IoRange> ranges, IoOptions options) {
+  options.timeout = timeout_;
+  if (ranges.size() != 1) {
+    co_return finish_write(co_await client_.write_list(file_, ranges, std::move(options)));
+  }
+  const std::string_view data(ranges[0].bytes.data(), ranges[0].bytes.size());
+  co_return finish_write(co_await client_.write(file_, data, ranges[0].offset, std::move(options)));
 }
 
 Task<Status> OpenFile::truncate(uint64_t size) {

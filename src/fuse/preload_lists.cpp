@@ -3,25 +3,6 @@
 #include <cstring>
 
 namespace ldfs {
-namespace {
-
-// Returns the offset below which the bytes have been read. A single range is a plain call, after
-// which the client recognizes a sequential write.
-Task<StatusOr<uint64_t>> read_ranges(OpenFile& file, std::span<const IoRange> ranges) {
-  if (ranges.size() != 1) co_return co_await file.read_list(ranges);
-  const StatusOr<size_t> count = co_await file.read(ranges[0].bytes, ranges[0].offset);
-  LDFS_CO_RETURN_IF_ERROR(count.status());
-  co_return ranges[0].offset + *count;
-}
-
-Task<Status> write_ranges(OpenFile& file, std::span<const IoRange> ranges,
-                          std::function<bool()> is_caller_alive) {
-  if (ranges.size() != 1) return file.write_list(ranges, std::move(is_caller_alive));
-  const auto& [offset, bytes] = ranges[0];
-  return file.write({bytes.data(), bytes.size()}, offset, std::move(is_caller_alive));
-}
-
-}  // namespace
 
 // The process can change its memory at any time, so each range is read from it once.
 StatusOr<PreloadList> parse_preload_list(std::span<char> memory, size_t range_count) {
@@ -43,11 +24,10 @@ StatusOr<PreloadList> parse_preload_list(std::span<char> memory, size_t range_co
 }
 
 Task<StatusOr<PreloadListResult>> run_preload_list(OpenFile& file, preload::Operation operation,
-                                                   const PreloadList& list,
-                                                   std::function<bool()> is_caller_alive) {
+                                                   const PreloadList& list, IoOptions options) {
   PreloadListResult result;
   if (operation == preload::Operation::kWrite) {
-    LDFS_CO_RETURN_IF_ERROR(co_await write_ranges(file, list.ranges, std::move(is_caller_alive)));
+    LDFS_CO_RETURN_IF_ERROR(co_await file.write_list(list.ranges, std::move(options)));
     for (const IoRange& range : list.ranges) {
       if (range.bytes.empty()) continue;
       result.byte_count += range.bytes.size();
@@ -55,7 +35,7 @@ Task<StatusOr<PreloadListResult>> run_preload_list(OpenFile& file, preload::Oper
     }
     co_return result;
   }
-  const StatusOr<uint64_t> end_offset = co_await read_ranges(file, list.ranges);
+  const StatusOr<uint64_t> end_offset = co_await file.read_list(list.ranges, std::move(options));
   LDFS_CO_RETURN_IF_ERROR(end_offset.status());
   for (char* entry = list.table; const IoRange& range : list.ranges) {
     const preload::ListRange read_range{range.offset, range.count_bytes_below(*end_offset)};

@@ -21,7 +21,6 @@ StatusOr<PreloadList> parse_preload_list(std::span<char> memory, size_t range_co
 
 // A read shortens the ranges in the table that pass the end of the file.
 Task<StatusOr<PreloadListResult>> run_preload_list(OpenFile& file, preload::Operation operation,
-                                                   const PreloadList& list,
-                                                   std::function<bool()> is_caller_alive);
+                                                   const PreloadList& list, IoOptions options);
 
 }  // namespace ldfs

@@ -40,7 +40,8 @@ Task<Status> serve_list(FileSystem& file_system, FuseRequest& request, OpenFile&
       parse_preload_list({slot, preload::kSlotSize}, transfer.range_count);
   LDFS_CO_RETURN_IF_ERROR(list.status());
   const StatusOr<PreloadListResult> result = co_await run_preload_list(
-      file, transfer.operation, *list, [&request] { return request.is_caller_alive(); });
+      file, transfer.operation, *list,
+      {.is_caller_alive = [&request] { return request.is_caller_alive(); }});
   LDFS_CO_RETURN_IF_ERROR(result.status());
   if (result->written_end_offset > 0) {
     co_await file_system.get_kernel_cache().raise_size(file.get_capability().layout.inode,

@@ -75,8 +75,9 @@ Status PreloadWindow::start_transfers(const std::shared_ptr<OpenFile>& file,
 
 Task<> PreloadWindow::run_transfer(std::shared_ptr<OpenFile> file, preload::Operation operation,
                                    size_t index, PreloadList list) {
-  const StatusOr<PreloadListResult> result =
-      co_await run_preload_list(*file, operation, list, [this] { return is_caller_alive(); });
+  const StatusOr<PreloadListResult> result = co_await run_preload_list(
+      *file, operation, list,
+      {.is_caller_alive = [this] { return is_caller_alive(); }, .is_bulk = true});
   state_.first_error.Update(result.status());
   if (result.ok()) {
     state_.written_end_offset = std::max(state_.written_end_offset, result->written_end_offset);
