@@ -127,13 +127,12 @@ std::vector<Batch> Workload::generate_lists() {
   constexpr size_t kMaxListLength = 256;
   constexpr uint32_t kMaxLength = 48 * kKiB;
   static_assert(kMaxListLength * kMaxLength <= kMaxListSize);
-  const auto length = absl::LogUniform<size_t>(random_, 2, kMaxListLength);
+  const auto count = absl::LogUniform<size_t>(random_, 2, kMaxListLength);
   const int write_weight = static_cast<int>(draw_below(3));
-  return {
-      {.file_name = get_shared_file_name("lists"),
-       .stripe_size = 128 * kKiB,
-       .calls = draw_calls(length, {write_weight, 2 - write_weight, 0, 0}, 3 * kMiB, kMaxLength),
-       .is_list = true}};
+  return {{.file_name = get_shared_file_name("lists"),
+           .stripe_size = 128 * kKiB,
+           .calls = draw_calls(count, {write_weight, 2 - write_weight, 0, 0}, 3 * kMiB, kMaxLength),
+           .is_list = true}};
 }
 
 std::vector<Batch> Workload::generate_appends() {
