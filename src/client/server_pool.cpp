@@ -142,7 +142,7 @@ void ServerPool::handle_probe_answer(ServerId server, std::shared_ptr<Connection
   link.prober.reset();
   connect(server);  // It may get the connection of another disk of the host.
   if (!is_unreachable(server)) return;
-  hit_probe<"client.connection_replaced">();
+  if (link.connection->is_established()) hit_probe<"client.connection_replaced">();
   reset_connection(server, make_error(ETIMEDOUT, "a new connection answered first"));
   adopt_connection(server, std::move(probe));
   link.is_relayed = path == ConnectionProber::Path::kRelayed;
@@ -218,7 +218,8 @@ void ServerPool::check_liveness(ServerId server) {
   Link& link = links_[server];
   const TimePoint now = runtime_.clock.now();
   if (now < link.check_time + get_check_interval()) return;
-  if (now > std::exchange(link.check_time, now) + kMaxQueryTime) {
+  const TimePoint previous_check_time = std::exchange(link.check_time, now);
+  if (now > previous_check_time + kMaxQueryTime) {
     link.prober.reset();
     link.round_trip = {};
   }
@@ -230,7 +231,7 @@ void ServerPool::check_liveness(ServerId server) {
     hit_probe<"client.dead_connection">();
     reset_connection(server, make_error(ETIMEDOUT, "no answer to keepalives"));
   } else if (link.connection && link.connection->is_established() &&
-             silent_time <= previous_silent_time) {
+             now - link.connection->get_idle_time() > previous_check_time) {
     link.round_trip = std::max(previous_silent_time, link.round_trip * 15 / 16);
     link.prober.reset();
   }

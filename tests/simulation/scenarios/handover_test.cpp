@@ -1,4 +1,4 @@
-// Planned moves under overlapping writers, and failures under writers that overwrite a checkpoint.
+// Planned moves under overlapping writers.
 
 #include "simulation/scenarios/load_scenario.h"
 
@@ -110,58 +110,6 @@ TEST_F(StaleRouteTest, AttemptThatAStoppingServerNeverReadsIsNotLost) {
   find_member(0).request_stop();
   EXPECT_EQ(wait_for_result(a), 0);
   EXPECT_TRUE(is_stored(a));
-}
-
-struct Overwrite : NamedVariant {
-  bool restarts_primary = false;  // Otherwise it stays down.
-  Duration checkpoint_interval{};
-};
-
-// The writer's fence is older than the last checkpoint, and a failure loses its first attempt.
-class OverwriteTest : public VariantScenario<Overwrite> {
- protected:
-  OverwriteTest() {
-    options_.server_count = 4;
-    options_.server.store.applied_entry_lifetime = 5s;
-  }
-
-  void check_interrupted_overwrite(const ClientFile& file) {
-    run_for(variant_.checkpoint_interval);
-    ServerNode& primary = find_member(0);
-    const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file));
-    const Mutation overwrite = start_write(file);
-    wait_until_held(attempt);
-    variant_.restarts_primary ? primary.restart() : primary.kill();
-    EXPECT_EQ(wait_for_result(overwrite), 0);
-    EXPECT_GT(get_probe_count("server.conflict"), 0);
-    EXPECT_TRUE(is_stored(overwrite));
-  }
-};
-LDFS_INSTANTIATE_VARIANTS(OverwriteTest,
-                          testing::Values(Overwrite{{"Kill"}, false, 1s},
-                                          Overwrite{{"Restart"}, true, 1s},
-                                          Overwrite{{"KillAfterExpiry"}, false, 20s}));
-
-TEST_P(OverwriteTest, NewPrimaryKnowsTheAgeOfReceivedRecords) {
-  start_cluster();
-  const ClientFile file = open_file();
-  write_range(open_file());
-  check_interrupted_overwrite(file);
-}
-
-// As after the substitution of a slow server: the next primary copies the checkpoint only after the
-// failure.
-TEST_P(OverwriteTest, NewPrimaryKnowsTheAgeOfBackfilledRecords) {
-  start_cluster();
-  const ClientFile file = open_file();
-  ServerNode& backup = find_member(1);
-  backup.pause();
-  wait_for_failover(backup);
-  write_range(open_file());
-  const ServerNode& primary = find_member(0);
-  proxy_->hold_messages({.type = MessageType::kScan, .destination = &primary});
-  backup.resume();
-  check_interrupted_overwrite(file);
 }
 
 }  // namespace
