@@ -1,6 +1,7 @@
 #include "control/capacity_estimator.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace ldfs {
@@ -9,13 +10,17 @@ namespace {
 // A server is saturated if its delay is this many times the median, in this many consecutive
 // rounds.
 constexpr int kSaturationDelayRatio = 2;
-constexpr int kSaturationRoundCount = 3;
+constexpr int kSaturationSampleCount = 3;
+// For each sample. A saturated server's rate is averaged over twice as many.
+constexpr double kMeanRateDecay = 0.7;
 // The headroom that a server is assumed to have, for each time that its delay fits into that of
 // the saturated servers.
 constexpr double kHeadroomPerDelayRatio = 0.02;
 constexpr double kMaxHeadroom = 0.5;
 // The headroom above a measured capacity grows with the square of its age, and is 1 at this age.
 constexpr Duration kMeasurementLifetime = 30s;
+// A single fall of the capacity may have been transient, and expires this many times as fast.
+constexpr double kRecoveryFactor = 10;
 
 }  // namespace
 
@@ -66,18 +71,26 @@ void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sampl
   if (sample.delay == 0s && sample.is_awaited && !sample.is_silent) return;
   history.pending_round_count = 0;
   const bool is_queued = has_long_queue && !sample.is_silent && now_ >= history.resume_time;
-  const int count = is_queued ? history.queued_sample_count + 1 : 0;
-  history.queued_sample_count = count;
+  const int sample_count = is_queued ? history.queued_sample_count + 1 : 0;
+  history.queued_sample_count = sample_count;
   // The first sample with a queue is left out: the server was idle or paused for a part of it.
-  history.mean_weight = count == 2 ? 0 : history.mean_weight * (count < 2 ? 0.7 : 0.9);
-  history.mean_weight += round_count;
+  if (sample_count == 2) history.mean_weight = 0;
+  history.mean_weight =
+      (history.mean_weight * (sample_count < 2 ? kMeanRateDecay : std::sqrt(kMeanRateDecay))) +
+      round_count;
   history.mean_rate += (sample.rate - (history.mean_rate * round_count)) / history.mean_weight;
-  estimate.is_saturated = count >= kSaturationRoundCount;
-  estimate.was_saturated |= estimate.is_saturated;
+  history.queued_round_count = sample_count <= 1 ? 1 : history.queued_round_count + round_count;
+  // A host stalls now and then. So each halving of its rate needs one more round of evidence.
+  const double halving_count = std::log2(estimate.proven_rate / (history.mean_rate + 1));
+  estimate.is_saturated = sample_count >= kSaturationSampleCount &&
+                          history.queued_round_count + 1 > kSaturationSampleCount + halving_count;
   if (estimate.is_saturated) {
+    if (std::exchange(history.unsaturated_time, {}) > 0s || !estimate.was_saturated) {
+      history.earlier_rate = estimate.proven_rate;
+    }
+    estimate.was_saturated = true;
     estimate.proven_rate = history.mean_rate;
-    history.unsaturated_time = {};
-  } else if (count != 2) {
+  } else if (sample_count != 2) {
     estimate.proven_rate = std::max(estimate.proven_rate, history.mean_rate);
   }
 }
@@ -102,7 +115,9 @@ void CapacityEstimator::update_optimistic_rates(Duration elapsed) {
     if (estimate.was_saturated) {
       const double age =
           convert_to_seconds(history.unsaturated_time) / convert_to_seconds(kMeasurementLifetime);
-      rate = std::min(rate, estimate.proven_rate * (1 + (age * age)));
+      const double fall = std::max(history.earlier_rate - estimate.proven_rate, 0.0);
+      rate = std::min(rate, (estimate.proven_rate * (1 + (age * age))) +
+                                (fall * std::min(kRecoveryFactor * age, 1.0)));
     }
     estimate.optimistic_rate = std::max(estimate.proven_rate, rate);
   }

@@ -24,11 +24,12 @@ void LoadMeter::add_reports(const ClusterView& view) {
     Reporter& reporter = reporters_[primary];
     add_report(reporter, view[primary]);
     samples_[primary].is_silent = view[primary].silent_round_count != 0;
-    client_rate_ += reporter.read_rate;
+    samples_[primary].rate += reporter.order_rate;
+    client_rate_ += reporter.read_rate + reporter.order_rate;
     for (const Link& link : reporter.links) {
-      samples_[primary].rate += link.bytes_per_second * ((1 / backup_count_) + kForwardingCost);
+      samples_[primary].rate += link.bytes_per_second * kForwardingCost;
       samples_[link.backup].rate += link.bytes_per_second;
-      client_rate_ += link.bytes_per_second * (1 + (1 / backup_count_));
+      client_rate_ += link.bytes_per_second;
     }
   }
   client_rate_ /= static_cast<double>(std::max<size_t>(view.size(), 1));
@@ -45,11 +46,12 @@ void LoadMeter::add_report(Reporter& reporter, const ServerView& server) {
   if (server.heartbeat_time == reporter.report_time) return;
   const Reporter last = std::exchange(
       reporter, {heartbeat.sender.boot_id, server.heartbeat_time, heartbeat.read_bytes,
-                 heartbeat.backlog_byte_microseconds, heartbeat.peers});
+                 heartbeat.ordered_bytes, heartbeat.backlog_byte_microseconds, heartbeat.peers});
   std::ranges::sort(reporter.peers, {}, &PeerReport::server);
   if (last.boot_id != reporter.boot_id) return;
   const double seconds = convert_to_seconds(reporter.report_time - last.report_time);
   reporter.read_rate = static_cast<double>(reporter.read_bytes - last.read_bytes) / seconds;
+  reporter.order_rate = static_cast<double>(reporter.ordered_bytes - last.ordered_bytes) / seconds;
   reporter.backlog_bytes =
       static_cast<double>(reporter.backlog_byte_microseconds - last.backlog_byte_microseconds) /
       (seconds * std::micro::den);

@@ -12,7 +12,7 @@ namespace ldfs {
 inline constexpr double kForwardingCost = 0.5;
 
 struct LoadSample {
-  // Replicated bytes a second, in all of the server's roles and with kForwardingCost.
+  // The bytes that it takes in a second, and those that it forwards times kForwardingCost.
   double rate = 0;
   // The part of its links' latency that is due to this server. 0 if it had no records.
   Duration delay{};
@@ -27,8 +27,6 @@ struct LoadSample {
 
 class LoadMeter {
  public:
-  explicit LoadMeter(uint32_t replicas) : backup_count_(std::max(replicas, 2U) - 1) {}
-
   // Call it once in each heartbeat round.
   void add_reports(const ClusterView& view);
 
@@ -50,10 +48,12 @@ class LoadMeter {
     BootId boot_id = 0;
     TimePoint report_time;
     uint64_t read_bytes = 0;
+    uint64_t ordered_bytes = 0;
     uint64_t backlog_byte_microseconds = 0;
     std::vector<PeerReport> peers;
     std::vector<Link> links;
     double read_rate = 0;
+    double order_rate = 0;
     double backlog_bytes = 0;
   };
 
@@ -61,7 +61,6 @@ class LoadMeter {
   void attribute_delays();
   ServerId find_cause_of_backlog(ServerId primary) const;
 
-  double backup_count_;
   std::vector<Reporter> reporters_;  // Indexed by ServerId.
   std::vector<LoadSample> samples_;
   double client_rate_ = 0;

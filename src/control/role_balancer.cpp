@@ -28,9 +28,10 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
   if (update_busy_period(placement, now) && !placement.targets.empty()) {
     return_borrowed_space(placement);
     // Without a spare, a link's latency does not tell which of its ends is slow.
-    if (std::ranges::any_of(estimates, &CapacityEstimate::is_saturated) &&
+    if (std::ranges::any_of(estimates, &CapacityEstimate::was_saturated) &&
         std::ranges::count_if(view_, &ServerView::is_healthy) > std::ssize(placement.targets[0])) {
-      sources = RoleMover(placement, view_, estimates, assignments_).move_roles();
+      RoleMover mover(placement, view_, estimates, assignments_);
+      if (mover.has_overloaded_server(meter_.get_samples())) sources = mover.move_roles();
     }
   }
   std::map<ServerId, int> counts;
@@ -40,17 +41,7 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
              view_[server].name, estimates[server].proven_rate / kMiB,
              meter_.get_samples()[server].delay / 1ms);
   }
-  for (const GroupEntry& group : placement.groups) {
-    const RoleAssignment& assignment = assignments_[group.id];
-    if (!assignment.is_pending) continue;
-    for (const Member& member : group.members) {
-      const bool is_deposed =
-          member == group.members.front() && assignment.primary != member.server;
-      if (is_deposed || counts.contains(member.server) || assignment.is_relieved(member.server)) {
-        estimator_.suspend_measurement(member.server);
-      }
-    }
-  }
+  suspend_measurements(placement);
   describe_servers(placement);
   return sources.size();
 }
@@ -75,6 +66,24 @@ bool RoleBalancer::update_busy_period(GroupPlacement placement, TimePoint now) {
                                   std::ranges::any_of(placement.targets[group.id], is_down);
   }
   return true;
+}
+
+// The loss of a tenth of the roles distorts little.
+void RoleBalancer::suspend_measurements(GroupPlacement placement) {
+  std::vector<size_t> loss_counts(view_.size());
+  for (const GroupEntry& group : placement.groups) {
+    const RoleAssignment& assignment = assignments_[group.id];
+    if (!assignment.is_pending) continue;
+    for (const Member& member : group.members) {
+      const bool is_deposed = member == group.members[0] && assignment.primary != member.server;
+      if (is_deposed || assignment.is_relieved(member.server)) ++loss_counts[member.server];
+    }
+  }
+  for (ServerId server = 0; server < view_.size(); ++server) {
+    if (loss_counts[server] > view_[server].heartbeat.groups.size() / 10) {
+      estimator_.suspend_measurement(server);
+    }
+  }
 }
 
 // The roles return to the relieved servers, from where they may move to other substitutes. If the

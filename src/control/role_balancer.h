@@ -27,6 +27,7 @@ class RoleBalancer {
  private:
   // Returns whether the cluster is busy.
   bool update_busy_period(GroupPlacement placement, TimePoint now);
+  void suspend_measurements(GroupPlacement placement);
   void return_borrowed_space(GroupPlacement placement);
   void describe_servers(GroupPlacement placement);
 

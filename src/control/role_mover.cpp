@@ -126,6 +126,19 @@ double RoleMover::compute_mean_ratio(double CapacityEstimate::* rate) const {
   return total_load / total_rate;
 }
 
+bool RoleMover::has_overloaded_server(std::span<const LoadSample> samples) const {
+  double total_rate = 0;
+  double total_load = 0;
+  double max_ratio = 0;
+  for (ServerId server = 0; server < view_.size(); ++server) {
+    if (estimates_[server].is_saturated) return true;
+    total_rate += samples[server].rate;
+    total_load += servers_[server].load;
+    if (estimates_[server].was_saturated) max_ratio = std::max(max_ratio, get_load_ratio(server));
+  }
+  return max_ratio * total_rate > total_load * (1 + kTolerance);
+}
+
 // The highest ratio limits the whole cluster, so it goes first. Only a saturated server sheds roles
 // on the assumption that the others have more capacity than they have shown.
 std::vector<ServerId> RoleMover::move_roles() {
@@ -190,11 +203,12 @@ bool RoleMover::move_membership(ServerId server, double max_ratio) {
              return other != server && !absl::c_linear_search(placement_.targets[group], other);
            });
   });
-  // First the groups that lose no complete member. The primary can then no longer hand over, so
-  // next those whose primary has the most headroom.
+  // First the groups that lose no complete member, then those that change anyway. The primary can
+  // afterwards no longer hand over, so last comes its headroom.
   std::ranges::sort(groups, {}, [&](GroupId group) {
     return std::tuple(view_[server].is_complete(placement_.groups[group]),
-                      get_load_ratio(members_[group].front()), group);
+                      !assignments_[group].is_pending, get_load_ratio(members_[group].front()),
+                      group);
   });
   for (const GroupId group : groups) {
     const std::optional<ServerId> substitute = find_substitute(group, server, max_ratio);

@@ -20,6 +20,8 @@ class RoleMover {
   RoleMover(GroupPlacement placement, const ClusterView& view,
             std::span<const CapacityEstimate> estimates, std::span<RoleAssignment> assignments);
 
+  // Whether a server is saturated, or is known to be too slow for its part of the present rate.
+  bool has_overloaded_server(std::span<const LoadSample> samples) const;
   // Updates the assignments, and returns the server that each moved role was taken from.
   std::vector<ServerId> move_roles();
 

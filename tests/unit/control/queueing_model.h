@@ -82,7 +82,7 @@ class QueueingModel {
   SeededRandom random_;
   ControlOptions control_options_;
   ClusterView view_;
-  LoadMeter meter_{2};
+  LoadMeter meter_;
   CapacityEstimator estimator_{control_options_};
   std::optional<RoleBalancer> balancer_;
   std::vector<std::vector<ServerId>> targets_;

@@ -64,7 +64,7 @@ struct StallDetectorTest : testing::Test {
   std::set<ServerId> silent_servers;
   Duration record_latency = 1ms;
   TimePoint now;
-  LoadMeter meter{2};
+  LoadMeter meter;
   StallDetector detector{options, 2, 1s};
 };
 
