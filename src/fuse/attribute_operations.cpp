@@ -148,6 +148,7 @@ Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeI
 
 Task<Status> serve_setattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
                            struct stat values, int field_mask, std::optional<uint64_t> handle) {
+  request.mark_as_setattr();
   const auto open_inode = file_system.find_open_inode(inode);
   const bool is_announced =
       open_inode && open_inode->truncate_guard.consume_announcement(request.get_thread_id());

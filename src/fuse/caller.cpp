@@ -46,9 +46,9 @@ std::vector<iovec> read_vectors(pid_t thread_id, uint64_t address, uint64_t coun
 }
 
 // Returns the write of an io_submit call that covers `offset`, or else one that can append.
-std::optional<WriteCall> find_submitted_write(pid_t thread_id, const SystemCall& call,
-                                              uint64_t offset) {
-  std::optional<WriteCall> append;
+std::optional<CallerWrite> find_submitted_write(pid_t thread_id, const SystemCall& call,
+                                                uint64_t offset) {
+  std::optional<CallerWrite> append;
   for (size_t index = 0; index < std::min(call.arguments[1], kMaxControlBlocks); ++index) {
     const auto address =
         read_memory<uint64_t>(thread_id, call.arguments[2] + index * sizeof(void*));
@@ -56,8 +56,8 @@ std::optional<WriteCall> find_submitted_write(pid_t thread_id, const SystemCall&
     if (!block) break;
     const bool is_vectored = block->aio_lio_opcode == IOCB_CMD_PWRITEV;
     if (!is_vectored && block->aio_lio_opcode != IOCB_CMD_PWRITE) continue;
-    WriteCall write{static_cast<int>(block->aio_rw_flags),
-                    read_vectors(thread_id, block->aio_buf, block->aio_nbytes, is_vectored)};
+    CallerWrite write{static_cast<int>(block->aio_rw_flags),
+                      read_vectors(thread_id, block->aio_buf, block->aio_nbytes, is_vectored)};
     const bool covers_offset = offset - block->aio_offset < write.count_bytes();
     // The request does not show which of several writes it belongs to.
     if (call.arguments[1] > 1) write.vectors.clear();
@@ -96,22 +96,22 @@ Task<SystemCall> read_system_call(Clock& clock, pid_t thread_id) {
   co_return std::strtoull(position, nullptr, 16) == 0 ? SystemCall{} : call;
 }
 
-size_t WriteCall::count_bytes() const {
+size_t CallerWrite::count_bytes() const {
   size_t count = 0;
   for (const iovec& vector : vectors) count += std::min(vector.iov_len, preload::kMaxCallLength);
   return count;
 }
 
-Task<std::optional<WriteCall>> read_write_call(Clock& clock, pid_t thread_id, uint64_t offset) {
+Task<std::optional<CallerWrite>> read_write_call(Clock& clock, pid_t thread_id, uint64_t offset) {
   const SystemCall call = co_await read_system_call(clock, thread_id);
   const auto& [number, arguments] = call;
   if (number == SYS_io_submit) co_return find_submitted_write(thread_id, call, offset);
   const bool is_vectored = number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2;
   if (!is_vectored && number != SYS_write && number != SYS_pwrite64) co_return std::nullopt;
-  co_return WriteCall{.flags = number == SYS_pwritev2 ? static_cast<int>(arguments[5]) : 0,
-                      .vectors = read_vectors(thread_id, arguments[1], arguments[2], is_vectored),
-                      .uses_file_offset = number == SYS_write || number == SYS_writev ||
-                                          (number == SYS_pwritev2 && arguments[3] == UINT64_MAX)};
+  co_return CallerWrite{.flags = number == SYS_pwritev2 ? static_cast<int>(arguments[5]) : 0,
+                        .vectors = read_vectors(thread_id, arguments[1], arguments[2], is_vectored),
+                        .uses_file_offset = number == SYS_write || number == SYS_writev ||
+                                            (number == SYS_pwritev2 && arguments[3] == UINT64_MAX)};
 }
 
 size_t read_thread_memory(pid_t thread_id, std::span<const iovec> sources,

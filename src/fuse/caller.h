@@ -24,7 +24,7 @@ struct SystemCall {
 Task<SystemCall> read_system_call(Clock& clock, pid_t thread_id);
 
 // What the kernel does not pass on about a write.
-struct WriteCall {
+struct CallerWrite {
   int flags = 0;               // Those of pwritev2().
   std::vector<iovec> vectors;  // In the caller's memory. Empty if they are unknown.
   bool uses_file_offset = false;
@@ -33,7 +33,7 @@ struct WriteCall {
 };
 
 // Returns the call that has sent a WRITE request for `offset`, unless it is unknown.
-Task<std::optional<WriteCall>> read_write_call(Clock& clock, pid_t thread_id, uint64_t offset);
+Task<std::optional<CallerWrite>> read_write_call(Clock& clock, pid_t thread_id, uint64_t offset);
 
 // Returns the byte count. It waits for the pages of mapped files.
 size_t read_thread_memory(pid_t thread_id, std::span<const iovec> sources,

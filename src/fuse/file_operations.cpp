@@ -169,8 +169,9 @@ Task<Status> serve_own_lookup(FileSystem& file_system, FuseRequest& request, std
 Task<Status> serve_own_setattr(FileSystem& file_system, FuseRequest& request, InodeId inode) {
   const std::shared_ptr<OpenInode> open_inode = file_system.find_open_inode(inode);
   if (!open_inode) co_return make_error(ENOENT, "inode {} is no longer open", inode);
+  request.mark_as_setattr();
   request.reply_attributes(open_inode->attributes,
-                           file_system.get_kernel_cache().choose_own_size(inode));
+                           file_system.get_kernel_cache().get_last_size(inode));
   co_return OkStatus();
 }
 

@@ -64,10 +64,9 @@ Task<Status> FuseRequest::run_interruptibly(Task<Status> operation) {
 }
 
 template <typename Reply>
-bool FuseRequest::send_entry(const Attributes& attributes, uint64_t size, const Reply& reply) {
+bool FuseRequest::send_entry(const Attributes& attributes, const Reply& reply) {
   if (!send_struct(take_request(), reply)) return false;
   if (attributes.is_regular_file()) cache_.add_reference(attributes.layout.inode);
-  cache_.record_reported_size(attributes.layout.inode, size);
   return true;
 }
 
@@ -109,11 +108,17 @@ bool FuseRequest::append_directory_entry(std::string& buffer, size_t max_size,
 }
 
 void FuseRequest::reply_entry(const Attributes& attributes, uint64_t size) {
-  send_entry(attributes, size, convert_entry(attributes, size));
+  const bool is_discarded = cache_.try_discard_reply(attributes.layout.inode, size);
+  if (send_entry(attributes, convert_entry(attributes, size)) && !is_discarded) {
+    cache_.record_reported_size(attributes.layout.inode, size);
+  }
 }
 
 void FuseRequest::reply_attributes(const Attributes& attributes, uint64_t size) {
-  cache_.record_reported_size(attributes.layout.inode, size);
+  const InodeId inode = attributes.layout.inode;
+  if (is_setattr_) size = cache_.choose_changed_size(inode, size);
+  if (is_setattr_ || !cache_.try_discard_reply(inode, size))
+    cache_.record_reported_size(inode, size);
   send_struct(take_request(), fuse_attr_out{.attr = convert_attributes(attributes, size)});
 }
 
@@ -128,7 +133,8 @@ bool FuseRequest::reply_create(const Attributes& attributes, uint64_t size, uint
   };
   const uint64_t cached_size = cache_.choose_created_size(attributes.layout.inode, size);
   const CreateReply reply{convert_entry(attributes, cached_size), {handle, kFileOpenFlags}};
-  if (!send_entry(attributes, cached_size, reply)) return false;
+  if (!send_entry(attributes, reply)) return false;
+  cache_.record_reported_size(attributes.layout.inode, cached_size);
   cache_.record_min_file_size(attributes.layout.inode, size);
   return true;
 }

@@ -26,6 +26,8 @@ class FuseRequest {
   void ignore_signals() { interruption_.disable(); }
   // For a wait that POSIX lets any signal interrupt.
   void interrupt_on_any_signal() { interruption_.enable_for_any_signal(); }
+  // For a SETATTR request, before reply_attributes().
+  void mark_as_setattr() { is_setattr_ = true; }
   // A thread cannot exit before the reply, so this only reports a fatal signal early.
   bool is_caller_alive() const { return !interruption_.is_caller_killed(); }
 
@@ -57,14 +59,15 @@ class FuseRequest {
   // Calls `send_reply` with the request, on any loop.
   template <typename Function>
   void post_reply(Function send_reply);
-  // Sends `reply`, which starts with the entry of `attributes` and `size`.
+  // Sends `reply`, which starts with the entry of `attributes`.
   template <typename Reply>
-  bool send_entry(const Attributes& attributes, uint64_t size, const Reply& reply);
+  bool send_entry(const Attributes& attributes, const Reply& reply);
 
   fuse_req_t request_;
   KernelCache& cache_;
   IoLoops& io_loops_;
   Interruption interruption_;
+  bool is_setattr_ = false;
 };
 
 }  // namespace ldfs

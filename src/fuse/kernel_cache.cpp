@@ -6,9 +6,11 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <climits>
+#include <cstring>
 
 #include "fuse/caller.h"
 
@@ -19,7 +21,7 @@ namespace {
 constexpr uint64_t kMinSentinel = uint64_t{1} << 62U;
 // The threads' calls can wait for the lock of the root directory, whose holder can wait for the
 // call that waits for them.
-constexpr Duration kOwnCallTimeout = 1s;
+constexpr Duration kOwnCallTimeout = 5s;
 
 // No notification sets the size alone. A store of the last byte raises it before it copies that
 // byte, so a null source raises the size, fails with EFAULT and leaves no data in the page cache.
@@ -32,12 +34,20 @@ ssize_t send_size_notification(int device, InodeId inode, uint64_t size) {
   return writev(device, parts.data(), parts.size());
 }
 
-ssize_t send_invalidation(int device, InodeId inode) {
+// It drops the pages from `offset` on. If that is negative it drops none, and never blocks.
+ssize_t send_invalidation(int device, InodeId inode, int64_t offset) {
   const struct {
     fuse_out_header header;
     fuse_notify_inval_inode_out range;
-  } message{{sizeof(message), FUSE_NOTIFY_INVAL_INODE}, {inode}};
+  } message{{sizeof(message), FUSE_NOTIFY_INVAL_INODE}, {inode, offset}};
   return write(device, &message, sizeof(message));
+}
+
+// Since Linux 5.8, the kernel discards the attributes of a reply whose request precedes an
+// invalidation.
+bool does_invalidation_discard_replies() {
+  utsname system{};
+  return uname(&system) == 0 && strverscmp(system.release, "5.8") >= 0;
 }
 
 }  // namespace
@@ -48,6 +58,7 @@ KernelCache::KernelCache(EventLoop& loop, int device, std::string mount_point)
       mount_point_(std::move(mount_point)),
       first_sentinel_(kMinSentinel +
                       (loop.get_runtime().random.generate_uint64() % (kMinSentinel / 2))),
+      can_discard_replies_(does_invalidation_discard_replies()),
       size_adjusted_(clock_),
       notifier_(loop, /*max_thread_count=*/1),
       adjustment_thread_(loop, device),
@@ -73,7 +84,7 @@ void KernelCache::record_open(InodeId inode, bool can_read, bool can_write) {
 Task<> KernelCache::prepare_handle(InodeId inode, bool is_only_handle) {
   // Without another handle, no lseek is running and no page is being read.
   if (is_only_handle && should_use_sentinel(inode) && needs_adjustment(inode)) {
-    const uint64_t sentinel = choose_own_size(inode);
+    const uint64_t sentinel = ++find_entry(inode)->sentinel;
     send_size_notification(device_, inode, sentinel);
     record_reported_size(inode, sentinel);
   }
@@ -97,6 +108,25 @@ uint64_t KernelCache::choose_created_size(InodeId inode, uint64_t size) {
   // An inode that the kernel does not know yet has no lseek.
   return !find_entry(inode) && size < kMinSentinel && should_use_sentinel(inode) ? first_sentinel_
                                                                                  : size;
+}
+
+uint64_t KernelCache::choose_changed_size(InodeId inode, uint64_t size) {
+  Entry* entry = find_entry(inode);
+  if (!entry) return size;
+  entry->last_size = size;
+  entry->may_be_raised = should_use_sentinel(inode);
+  return entry->may_be_raised ? entry->sentinel : size;
+}
+
+bool KernelCache::try_discard_reply(InodeId inode, uint64_t size) {
+  Entry* entry = find_entry(inode);
+  if (entry == nullptr || !entry->is_raised() || size >= kMinSentinel || !can_discard_replies_ ||
+      !should_use_sentinel(inode) || send_invalidation(device_, inode, -1) < 0) {
+    return false;
+  }
+  entry->last_size = size;
+  entry->has_discarded_reply = true;
+  return true;
 }
 
 void KernelCache::record_reported_size(InodeId inode, uint64_t size) {
@@ -144,7 +174,8 @@ Task<> KernelCache::finish_write(InodeId inode, uint64_t end, size_t length) {
   entry->min_append_offset = std::max(entry->min_append_offset, end);
   if (needs_adjustment(inode) && should_use_sentinel(inode)) {
     entry->record_raise();
-    const uint64_t sentinel = entry->sentinel;
+    // Only a notification that raises the size makes the kernel discard the earlier replies.
+    const uint64_t sentinel = ++entry->sentinel;
     const uint64_t report_count = entry->report_count;
     co_await notify_size(inode, sentinel);
     entry = find_entry(inode);
@@ -174,38 +205,44 @@ Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
     entry->min_size = std::max(entry->min_size, size);
 }
 
-Task<> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id) {
+Task<Status> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id) {
   Entry* entry = find_entry(inode);
-  if (!entry) co_return;
+  if (!entry) co_return OkStatus();
+  // The kernel may discard the reply of this call too.
+  const bool may_keep_sentinel = std::exchange(entry->has_discarded_reply, false);
   // A raise cannot displace an outdated smaller reply while the cached size is the sentinel.
   const bool has_outdated_reply =
       entry->max_reported_size > size || (entry->was_raised && entry->min_reported_size < size);
   entry->min_reported_size = entry->max_reported_size = size;
   entry->was_raised = false;
-  if (has_outdated_reply || should_use_sentinel(inode)) {
+  if (may_keep_sentinel || has_outdated_reply || should_use_sentinel(inode)) {
+    record_reported_size(inode, size);  // Ends the discarding of replies.
     const SystemCall call = co_await read_system_call(clock_, thread_id);
     const int descriptor = call.number == SYS_lseek ? static_cast<int>(call.arguments[0]) : -1;
     // fdopen() sets O_APPEND on an open descriptor, and then seeks.
     if ((read_status_flags(thread_id, descriptor) & O_APPEND) != 0) require_exact_size(inode);
-    if (has_outdated_reply) {
-      record_reported_size(inode, size);
-      co_await apply_last_size(descriptor < 0
-                                   ? make_own_path(inode)
-                                   : fmt::format("/proc/{}/fd/{}", thread_id, descriptor));
+    const std::string path = descriptor < 0 ? make_own_path(inode)
+                                            : fmt::format("/proc/{}/fd/{}", thread_id, descriptor);
+    if ((may_keep_sentinel || has_outdated_reply) && !co_await apply_last_size(path) &&
+        may_keep_sentinel) {
+      require_exact_size(inode);
+      co_return make_error(EIO, "cannot lower the cached size of inode {}", inode);
     }
   }
   co_await raise_size(inode, size);
+  co_return OkStatus();
 }
 
 // Only a reply can lower the size. If the kernel discards the first reply for an outdated one, it
 // discards all other outdated ones too.
-Task<> KernelCache::apply_last_size(std::string path) {
+Task<bool> KernelCache::apply_last_size(std::string path) {
   const auto query_twice = [path = std::move(path)] {
     struct stat status{};
     stat(path.c_str(), &status);
     return stat(path.c_str(), &status);
   };
-  co_await run_with_timeout(clock_, stat_thread_.run(query_twice), kOwnCallTimeout, -1);
+  co_return co_await run_with_timeout(clock_, stat_thread_.run(query_twice), kOwnCallTimeout, -1) ==
+      0;
 }
 
 bool KernelCache::should_use_sentinel(InodeId inode) {
@@ -217,7 +254,7 @@ bool KernelCache::should_use_sentinel(InodeId inode) {
 bool KernelCache::needs_adjustment(InodeId inode) {
   const Entry* entry = find_entry(inode);
   const auto state = open_states_.find(inode);
-  if (!entry || state == open_states_.end()) return false;
+  if (entry == nullptr || state == open_states_.end()) return false;
   if (state->second.needs_exact_size) return entry->may_be_raised;
   return should_use_sentinel(inode) && !entry->is_raised();
 }
@@ -256,13 +293,6 @@ std::optional<InodeId> KernelCache::resolve_own_name(pid_t thread_id, const char
   return inode;
 }
 
-uint64_t KernelCache::choose_own_size(InodeId inode) {
-  Entry* entry = find_entry(inode);
-  if (!entry) return 0;
-  entry->may_be_raised = should_use_sentinel(inode);
-  return entry->may_be_raised ? entry->sentinel : entry->last_size;
-}
-
 void KernelCache::record_page_read(InodeId inode, std::optional<uint64_t> file_size) {
   // The kernel lowers the cached size to the end of a short page read.
   if (file_size) record_reported_size(inode, *file_size);
@@ -273,7 +303,7 @@ void KernelCache::record_page_read(InodeId inode, std::optional<uint64_t> file_s
 Task<> KernelCache::drop_pages(InodeId inode) {
   Entry* entry = find_entry(inode);
   if (entry == nullptr || !std::exchange(entry->has_pages, false)) co_return;
-  co_await notifier_.run(std::bind_front(send_invalidation, device_, inode));
+  co_await notifier_.run(std::bind_front(send_invalidation, device_, inode, 0));
 }
 
 KernelCache::Entry* KernelCache::find_entry(InodeId inode) {

@@ -21,9 +21,10 @@ enum class WriteKind : uint8_t {
 // from a reply only if it has taken no other since it sent the request, and does not say which.
 //
 // While a file is open for writing, its cached size is kept at a *sentinel*: a huge random offset.
-// An append then shows by its offset, and the kernel runs extending writes in parallel. Replies
-// carry the real size, and each is followed by a new raise. That happens only under the inode's
-// lock, which lseek(SEEK_END) holds too, so that it never returns the sentinel.
+// An append then shows by its offset, and the kernel runs extending writes in parallel. The replies
+// to stat and lookups carry the real size, but the kernel is made to discard it. lseek(SEEK_END)
+// lowers the cached size. It is raised again only under the inode's lock, which that call holds
+// too.
 class KernelCache {
  public:
   // `device` is the descriptor of /dev/fuse.
@@ -45,6 +46,11 @@ class KernelCache {
 
   // Returns the size for the reply to a CREATE request, given the real `size`.
   uint64_t choose_created_size(InodeId inode, uint64_t size);
+  // The same for a SETATTR request, whose size the kernel always takes.
+  uint64_t choose_changed_size(InodeId inode, uint64_t size);
+  // To be called before the reply to a LOOKUP or GETATTR request. Returns true if the cached size
+  // will stay the sentinel. Each other reply needs record_reported_size().
+  bool try_discard_reply(InodeId inode, uint64_t size);
   void record_reported_size(InodeId inode, uint64_t size);
   void record_min_file_size(InodeId inode, uint64_t size);
   // The file's size as of the last reply or local write.
@@ -57,14 +63,12 @@ class KernelCache {
   // Makes the cached size at least `size`.
   Task<> raise_size(InodeId inode, uint64_t size);
   // Makes the cached size `size`, or that of a later reply, while `thread_id` waits in lseek.
-  Task<> set_size(InodeId inode, uint64_t size, pid_t thread_id);
+  Task<Status> set_size(InodeId inode, uint64_t size, pid_t thread_id);
 
-  // Whether this object has sent a request. Answer a LOOKUP or GETATTR at once with
-  // get_last_size(), and a SETATTR with choose_own_size().
+  // Whether this object has sent a request. Answer it at once with get_last_size().
   bool is_own_thread(pid_t thread_id) const;
   // Returns the inode that the `name` of such a LOOKUP stands for.
   std::optional<InodeId> resolve_own_name(pid_t thread_id, const char* name);
-  uint64_t choose_own_size(InodeId inode);
 
   // `file_size` is set if the read has reached the end of the file.
   void record_page_read(InodeId inode, std::optional<uint64_t> file_size);
@@ -83,10 +87,11 @@ class KernelCache {
     uint64_t min_reported_size = UINT64_MAX;
     uint64_t max_reported_size = 0;
     uint64_t report_count = 0;
-    uint64_t sentinel = 0;       // Each append there advances it.
-    bool was_raised = false;     // To the sentinel, since the last lseek.
-    bool may_be_raised = false;  // The same, since the last adjustment that lowered the size.
-    bool is_adjusting = false;   // adjust_size() runs.
+    uint64_t sentinel = 0;             // Each append there advances it.
+    bool was_raised = false;           // To the sentinel, since the last lseek.
+    bool may_be_raised = false;        // The same, since the last adjustment that lowered the size.
+    bool is_adjusting = false;         // adjust_size() runs.
+    bool has_discarded_reply = false;  // Since the last lseek.
     bool has_pages = false;
 
     void record_raise() { was_raised = may_be_raised = true; }
@@ -108,13 +113,14 @@ class KernelCache {
   void start_adjustment(InodeId inode);
   Task<> adjust_size(InodeId inode);
   Task<> notify_size(InodeId inode, uint64_t size);
-  Task<> apply_last_size(std::string path);
+  Task<bool> apply_last_size(std::string path);
   std::string make_own_path(InodeId inode) const;
 
   Clock& clock_;
   int device_;
   std::string mount_point_;
   uint64_t first_sentinel_;
+  bool can_discard_replies_;
   absl::flat_hash_map<InodeId, Entry> entries_;
   absl::flat_hash_map<InodeId, OpenState> open_states_;
   Condition size_adjusted_;

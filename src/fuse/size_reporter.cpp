@@ -28,7 +28,8 @@ Task<uint64_t> SizeReporter::query_size_for_cache(Capability capability) {
 Task<StatusOr<uint64_t>> SizeReporter::query_size_for_seek(Capability capability, pid_t thread_id) {
   const StatusOr<uint64_t> size = co_await run_seek_query(capability);
   // The kernel may not have taken an earlier reply yet, if its thread is waiting for a core.
-  if (size.ok()) co_await cache_.set_size(capability.layout.inode, *size, thread_id);
+  if (size.ok())
+    LDFS_CO_RETURN_IF_ERROR(co_await cache_.set_size(capability.layout.inode, *size, thread_id));
   co_return size;
 }
 

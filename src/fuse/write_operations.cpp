@@ -8,7 +8,7 @@ namespace {
 
 // The kernel splits a call with many vectors or pages into several requests. For the first one of a
 // record, this returns the whole record from the caller's memory, and otherwise `data`.
-Task<Buffer> read_whole_record(FileSystem& file_system, pid_t thread_id, const WriteCall& call,
+Task<Buffer> read_whole_record(FileSystem& file_system, pid_t thread_id, const CallerWrite& call,
                                Buffer data, size_t max_length) {
   const size_t length = call.count_bytes();
   if (length <= data.size() || length > max_length) co_return data;
@@ -32,7 +32,7 @@ Status continue_append(SplitAppend& append, std::string_view data) {
 }
 
 Task<Status> append_data(FileSystem& file_system, FuseRequest& request, OpenFile& file,
-                         uint64_t offset, Buffer data, std::optional<WriteCall> call) {
+                         uint64_t offset, Buffer data, std::optional<CallerWrite> call) {
   // The kernel holds the inode's lock from a call's first request to its last.
   SplitAppend& split_append = file.get_inode().split_append;
   const pid_t thread_id = request.get_thread_id();
@@ -61,7 +61,7 @@ Task<Status> write_or_append(FileSystem& file_system, FuseRequest& request, Open
   const InodeId inode = file.get_capability().layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
   const WriteKind kind = cache.classify_write(inode, offset);
-  std::optional<WriteCall> call;
+  std::optional<CallerWrite> call;
   if (kind != WriteKind::kPositional) {
     call = co_await read_write_call(file_system.get_clock(), request.get_thread_id(), offset);
   }

@@ -149,8 +149,8 @@ def test_records_of_many_vectors_or_pages_stay_whole(mounts, prefix):
         letter = sys.argv[2].encode()
         for index in range(60):
             # A stripe's length takes 257 pages, because the bytes of an object are not aligned.
-            is_long = index % 20 == 0
-            vectors = [letter * ((1 << 20) - 1) + b"\\n"] if is_long else [letter * 9] * 299 + [b"\\n"]
+            vectors = [letter * ((1 << 20) - 1)] if index % 20 == 0 else [letter * 9] * 299
+            vectors.append(b"\\n")
             assert os.writev(descriptor, vectors) == sum(map(len, vectors))
     """
     with ThreadPoolExecutor(4) as executor:

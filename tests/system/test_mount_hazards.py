@@ -154,23 +154,44 @@ def test_asynchronous_rwf_append_does_not_overwrite(mounts, mode, is_extended):
 @pytest.mark.sanitizer
 def test_rwf_append_of_an_untraceable_caller_does_not_overwrite(untraceable_descriptors):
     local, remote = untraceable_descriptors
-    path = Path(os.readlink(f"/proc/self/fd/{local}"))
+    path = Path(f"/proc/self/fd/{local}").readlink()
     expected = b""
-    for lower_size in (
-        lambda: None,
-        lambda: os.fstat(local),
-        lambda: os.lseek(local, 0, os.SEEK_END),
-        lambda: os.ftruncate(local, len(expected)),
-        path.read_bytes,
-    ):
-        lower_size()
+    # Each of these calls gets the real size in a reply.
+    for call_name in ("open", "fstat", "lseek", "ftruncate", "chown"):
+        function, *arguments = {
+            "open": [path.read_bytes],
+            "fstat": [os.fstat, local],
+            "lseek": [os.lseek, local, 0, os.SEEK_END],
+            "ftruncate": [os.ftruncate, local, len(expected)],
+            "chown": [os.chown, path, -1, -1],
+        }[call_name]
+        function(*arguments)
         wait_until_size_is_raised(local)
         os.pwrite(remote, RECORD, len(expected))
+        os.pwritev(local, [b"appended"], 0, os.RWF_APPEND)
         # At the size that the mount reported last, but no append.
         os.pwrite(local, b"x", len(expected))
-        os.pwritev(local, [b"appended"], 0, os.RWF_APPEND)
         expected += b"x" + RECORD[1:] + b"appended"
         assert os.pread(remote, MIB, 0) == expected
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (5, 8), reason="each stat lowers the cached size briefly")
+def test_untraceable_appends_of_two_nodes_survive_stat_and_open(untraceable_mounts):
+    (untraceable_mounts[0] / "log").touch()
+
+    def append_lines(mount):
+        with (mount / "log").open("r+b", buffering=0) as file:
+            wait_until_size_is_raised(file.fileno())
+            for index in range(200):
+                if index % 2:
+                    os.fstat(file.fileno())
+                else:
+                    (mount / "log").open("rb").close()
+                os.pwritev(file.fileno(), [b"line\n"], 0, os.RWF_APPEND)
+
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(append_lines, untraceable_mounts))
+    assert (untraceable_mounts[0] / "log").read_bytes() == b"line\n" * 400
 
 
 def test_file_offset_after_an_append_is_no_sentinel(mounts, descriptors):
@@ -227,13 +248,16 @@ def test_killed_mount_ends_calls_while_its_own_thread_waits_for_a_lock(cluster, 
         paths = Path(f"/proc/{mount.process.pid}/task").glob("*/wchan")
         return any(re.search("rwsem|chown", path.read_text()) for path in paths)
 
-    with ThreadPoolExecutor(1) as executor:
+    def has_waiting_write():
+        paths = Path("/proc/self/task").glob("*/wchan")
+        return any(re.search("request_wait|fuse", path.read_text()) for path in paths)
+
+    with ThreadPoolExecutor(2) as executor:
         write = executor.submit(os.write, descriptor, RECORD)
-        # Each lookup lowers the cached size, and the raise then needs the lock of the write.
-        wait_until(
-            lambda: os.access(mount.path / "file", os.F_OK) and has_waiting_thread(),
-            "a raise waits",
-        )
+        # The open of an appender needs the real size, and lowering it needs the write's lock.
+        wait_until(has_waiting_write, "the write has reached the mount")
+        executor.submit(os.open, mount.path / "file", os.O_WRONLY | os.O_APPEND)
+        wait_until(has_waiting_thread, "a thread of the mount waits for the lock")
         mount.kill()
         assert write.exception().errno == errno.ECONNABORTED
     cluster.resume(*cluster.get_node_names("server"))
@@ -251,7 +275,7 @@ def test_asynchronous_read_returns_preloaded_write(cluster, mounts):
 @pytest.mark.parametrize("fixture_name", ["descriptors", "untraceable_descriptors"])
 def test_seek_end_during_stat_is_current(request, cluster, fixture_name, sizes):
     local, remote = request.getfixturevalue(fixture_name)
-    path = Path(os.readlink(f"/proc/self/fd/{local}"))
+    path = Path(f"/proc/self/fd/{local}").readlink()
 
     def resize_and_seek(size):
         if sizes.step > 0:

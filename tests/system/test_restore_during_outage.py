@@ -97,14 +97,17 @@ def list_cases():
     python = APPLICATION_DIRECTORY / "python_restore.py"
     for name, prefix in (("mount", []), ("run", LDFS_RUN)):
         add_cases(name, [*prefix, posix], "stdio io_submit io_uring")
-        add_cases(name, [*prefix, python], "buffered shutil copy_file_range mmap-private")
+        add_cases(name, [*prefix, python], "buffered shutil copy_file_range")
+        # While a page of a file is being read, its other reads wait.
+        add_cases(name, [*prefix, python], "mmap-private", "mapped")
         for file_name in ("classic", "hdf5"):
             add_cases(name, [*prefix, python], "netcdf", file_name)
         for tool, (file_name, script) in TOOL_SCRIPTS.items():
             shell = ["sh", "-c", f'exec 3<"$1"; echo; read -r line; {script}']
             add_cases(name, [*prefix, *shell], tool, file_name)
     add_cases("run", [*LDFS_RUN, posix], "read read-fortified readv pread preadv preadv2 aio")
-    add_cases("run", [*LDFS_RUN, python], "numpy mmap-shared")
+    add_cases("run", [*LDFS_RUN, python], "numpy")
+    add_cases("run", [*LDFS_RUN, python], "mmap-shared", "mapped")
     for runtime in ("shared", "static_runtime", "static", "flang"):
         command = [*LDFS_RUN, build_application(f"fortran_restore_{runtime}")]
         add_cases(runtime, command, "direct stream formatted")
@@ -152,6 +155,7 @@ def run_cases(cluster, mount, output_directory, start_outage):
 def test_every_interface_returns_the_right_bytes_or_an_error(cluster, start_mount, tmp_path):
     record_marker = struct.pack("i", len(DATA))
     store_file(cluster, "raw", DATA)
+    store_file(cluster, "mapped", DATA)
     store_file(cluster, "record", record_marker + DATA + record_marker)
     store_file(cluster, "classic", write_netcdf_file(tmp_path / "classic", 0))
     store_file(cluster, "hdf5", write_netcdf_file(tmp_path / "hdf5", NC_NETCDF4))
