@@ -33,3 +33,12 @@ A server below 40 MB/s is always at the smallest window, and settles at twice th
 
 With the 4 MiB/s disk the last version was no better than the first (13 to 18 s): the disk's own stalls of
 a second caused failovers. The test uses 12 MiB/s together with the network's limit.
+
+## Batches for a former primary
+
+With 47,008-byte records, 300 clients and 4 equal servers at 100 MiB/s, the balancer moved some roles. A
+client that waits for a grant polls no routes, so each then sent its whole batch to the former primary. That
+server's network carried only refused bytes for seconds, its measured capacity fell from 134 to 17 MiB/s, and
+the balancer moved more. A grant now names the last map that took a role from the server, and a client with
+older routes updates them first, which costs one round trip. By itself this shortened the run from 8.1 to
+7.5 s, and one with 100 clients at 50 MiB/s from 8.6 to 6.7 s. The limit of both is about 5.4 s.

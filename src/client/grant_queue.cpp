@@ -1,6 +1,7 @@
 #include "client/grant_queue.h"
 
 #include "client/pieces.h"
+#include "common/probe.h"
 
 namespace ldfs {
 namespace {
@@ -57,9 +58,26 @@ void GrantQueue::request_grant() {
 
 void GrantQueue::handle_reply(const StatusOr<Grant>& grant) {
   if (pool_.get_connection(server_)->is_closed()) return;  // handle_disconnect() follows.
+  if (!grant.ok() || grant->handover_revision <= pool_.get_routes().get_revision()) {
+    // A server that is out of service tells each piece where to go.
+    use_grant(grant.ok() ? grant->piece_count : SIZE_MAX);
+    return;
+  }
+  hit_probe<"client.routes_updated_before_batch">();
+  pool_.get_connection(server_)->start_call(
+      GetRoutesRequest{pool_.get_routes().get_revision(), 0s},
+      [this, piece_count = grant->piece_count](const StatusOr<RouteDelta>& delta) {
+        const std::shared_ptr<Connection> connection = pool_.get_connection(server_);
+        // This releases the pieces whose groups have moved, and may close the connection.
+        if (delta.ok()) pool_.apply_routes(*delta);
+        if (!connection->is_closed()) use_grant(piece_count);
+      },
+      Destination::make(server_));
+}
+
+void GrantQueue::use_grant(size_t piece_count) {
   last_wait_time_ = clock_.now() - std::exchange(request_time_, {}).value_or(clock_.now());
-  // A server that is out of service tells each piece where to go.
-  release_waiters(grant.ok() ? grant->piece_count : SIZE_MAX, /*is_granted=*/true);
+  release_waiters(piece_count, /*is_granted=*/true);
   // It runs after the released pieces, so the next request follows them in the same socket write.
   requesting_.schedule();
 }

@@ -38,6 +38,7 @@ class GrantQueue {
 
   void request_grant();
   void handle_reply(const StatusOr<Grant>& grant);
+  void use_grant(size_t piece_count);
   void release_waiters(size_t count, bool is_granted);
 
   Clock& clock_;

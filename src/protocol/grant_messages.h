@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "common/types.h"
 #include "protocol/message_type.h"
 
 namespace ldfs {
@@ -11,6 +12,9 @@ namespace ldfs {
 struct Grant {
   // Covers the connection's next read and write requests to that server. At least 1.
   uint32_t piece_count = 0;
+  // Of the last map that took a primary role from the server. A client with older routes updates
+  // them first, because a batch that the server refuses still takes its place in the network.
+  Revision handover_revision = 0;
 };
 
 // Ends the connection's previous grant from that server. At most one may be unanswered.

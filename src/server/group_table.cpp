@@ -50,6 +50,11 @@ void GroupTable::apply_delta(const MapDelta& delta) {
     failover_clocks_[group].record_entry(get_entry(group), context_.now());
     context_.recovery.record_group(get_entry(group));
     update_store(get_entry(group));
+    if (is_primary(group)) {
+      primary_groups_.insert(group);
+    } else if (primary_groups_.erase(group) != 0) {
+      context_.grant_scheduler.record_handover(get_entry(group).revision);
+    }
     if (const auto state = states_.find(group); state != states_.end()) {
       state->second.is_unrecoverable = false;
     }

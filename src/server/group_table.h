@@ -85,6 +85,7 @@ class GroupTable {
   std::vector<FailoverClock> failover_clocks_;  // By group, since any server may become a primary.
   absl::node_hash_map<GroupId, GroupState> states_;
   absl::btree_set<GroupId> held_groups_;
+  absl::btree_set<GroupId> primary_groups_;
 };
 
 }  // namespace ldfs

@@ -91,6 +91,11 @@ void GrantScheduler::record_arrival(TimePoint now) {
   last_arrival_time_ = std::max(last_arrival_time_, now);
 }
 
+void GrantScheduler::record_handover(Revision revision) {
+  const std::lock_guard lock(mutex_);
+  handover_revision_ = std::max(handover_revision_.load(), revision);
+}
+
 Backlog GrantScheduler::get_backlog(TimePoint now) {
   const std::lock_guard lock(mutex_);
   advance_time(now);

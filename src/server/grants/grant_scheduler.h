@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <vector>
@@ -52,6 +53,10 @@ class GrantScheduler {
 
   Backlog get_backlog(TimePoint now);
 
+  // See Grant::handover_revision.
+  void record_handover(Revision revision);
+  Revision get_handover_revision() const { return handover_revision_; }
+
  private:
   struct Request {
     uint32_t piece_count = 0;
@@ -65,7 +70,9 @@ class GrantScheduler {
   void update_base_latency(Duration min_latency);
   void advance_time(TimePoint now);
 
-  std::mutex mutex_;  // Guards all other members.
+  std::atomic<Revision> handover_revision_ = 0;
+
+  std::mutex mutex_;  // Guards the members below.
   std::deque<Request> requests_;
   ExpiringSum bytes_in_transit_;
   ExpiringSum bytes_in_progress_;

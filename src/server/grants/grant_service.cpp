@@ -81,7 +81,7 @@ void GrantService::send_grant(uint64_t connection_id, GrantScheduler::Batch batc
   account.batch = batch;
   account.connection->set_flush_delay(0s);
   account.connection->send_reply(std::exchange(account.request_id, {}).value_or(0),
-                                 Grant{batch.piece_count});
+                                 Grant{batch.piece_count, scheduler_->get_handover_revision()});
 }
 
 void GrantService::handle_piece(uint64_t connection_id, Frame& frame) {

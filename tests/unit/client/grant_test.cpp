@@ -106,6 +106,18 @@ TEST_F(GrantTest, WaitingPiecesFollowTheFailoverOfASilentServer) {
   EXPECT_EQ(backup.get_queued_count(MessageType::kWrite), 4);
 }
 
+TEST_F(GrantTest, NoBatchGoesToAServerThatHasHandedItsGroupOver) {
+  start_bulk_write();
+  primary.wait_for_write().send_reply();
+  const auto request = primary.wait_for_request<RequestGrant>();
+  simulator.run_for(10ms);
+  hand_over();
+  request.send_reply({.piece_count = 4, .handover_revision = routes.revision});
+  EXPECT_EQ(count_queued_writes(), 0);
+  simulator.run_for(10ms);
+  EXPECT_EQ(backup.get_queued_count(MessageType::kWrite), 4);
+}
+
 TEST_F(GrantTest, TimeoutOfAPieceStartsWhenItEntersTheWindow) {
   primary.grants_all = true;
   const std::string large_data(33 * kMiB, 'x');
