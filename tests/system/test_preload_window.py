@@ -30,6 +30,7 @@ def draw_ascending_ranges(generator, total_length):
     return ranges
 
 
+@pytest.mark.sanitizer
 @pytest.mark.parametrize("stripe_size", [4096, 1_000_003, 4 * MIB])
 def test_long_lists_match_a_model(cluster, mounts, stripe_size):
     cluster.run("put", "/dev/null", "/file", "--stripe-size", stripe_size)
@@ -93,6 +94,7 @@ def test_paused_server_delays_only_its_own_pieces(start_cluster, start_mount):
     assert path.read_bytes().count(b"x") == len(data)
 
 
+@pytest.mark.sanitizer
 def test_failed_call_leaves_the_slot_usable(start_cluster, start_mount):
     cluster = start_cluster(servers=2, replicas=1)
     path = start_mount(cluster.config_path, "--timeout=3s").path / "file"
