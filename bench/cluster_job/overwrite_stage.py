@@ -23,6 +23,7 @@ from cluster_job.session import COORDINATOR_INDEX, Session, StageError
 
 COLLECTOR_PORT = 7390
 RANKS_PER_HOST = 4
+MAX_LIST_SIZE = 16 << 20  # Of `ldfs check record`.
 # In seconds.
 CALL_TIMEOUT = 20
 FINAL_READ_TIMEOUT = 60
@@ -60,6 +61,7 @@ def run_overwrite(session: Session, options: argparse.Namespace) -> None:
     collector_name = host.names[COORDINATOR_INDEX]
     name = f"check-{random.getrandbits(32):x}"
     status_time = time.monotonic()
+    list_length = min(options.list_length, MAX_LIST_SIZE // options.record_size)
 
     def record_calls(argument: dict[str, Any]) -> None:
         log_directory = host.directory / "history" / argument["name"]
@@ -76,7 +78,7 @@ def run_overwrite(session: Session, options: argparse.Namespace) -> None:
             f"--size={options.overwrite_size}",
             f"--record-size={options.record_size}",
             f"--timeout={CALL_TIMEOUT}s",
-            *([f"--list-length={options.list_length}"] if options.list_length > 1 else []),
+            *([f"--list-length={list_length}"] if list_length > 1 else []),
         ]
         host.save_state()
         host.processes.kill_processes("recorder")
