@@ -9,12 +9,13 @@ namespace ldfs {
 // An upper bound on the time of one group's last failover, from the entries that a process sees.
 class FailoverClock {
  public:
+  // An entry that a manager has loaded from etcd overstates `failover_epoch`. So the value can rise
+  // to an epoch that this process already knows, and it can fall.
   void record_entry(const GroupEntry& entry, TimePoint now) {
     if (entry.failover_epoch > failover_epoch_) {
-      // An entry that was loaded from etcd may name an epoch that this process already knows.
       failover_time_ = entry.failover_epoch > epoch_ ? now : epoch_time_;
-      failover_epoch_ = entry.failover_epoch;
     }
+    failover_epoch_ = entry.failover_epoch;
     if (entry.epoch > epoch_) epoch_time_ = now;
     epoch_ = entry.epoch;
   }

@@ -95,12 +95,10 @@ void Frontend::close_connection(uint64_t connection_id) {
   }
 }
 
-void Frontend::close_client_connections(const Status& reason) {
-  for (auto position = peers_.begin(); position != peers_.end();) {
-    const std::shared_ptr<SharedConnection> shared = position++->second.shared;
-    if (!is_client(*shared->connection)) continue;
-    shared->connection->close_with_error(reason);
-    close_connection(shared->id);
+void Frontend::send_close_reason_to_clients(const Status& reason) {
+  for (const auto& [id, peer] : peers_) {
+    Connection& connection = *peer.shared->connection;
+    if (is_client(connection)) connection.send_close_reason(reason);
   }
 }
 

@@ -29,7 +29,7 @@ class Frontend final : private SharedConnection::Owner {
   void add_server(ServerId server, std::vector<Shard*> shards);
   void remove_server(ServerId server);
   void revoke_credentials(const std::vector<uint64_t>& ids) { acceptor_->revoke_credentials(ids); }
-  void close_client_connections(const Status& reason);
+  void send_close_reason_to_clients(const Status& reason);
   size_t get_connection_count() const { return peers_.size(); }
   // Thread-safe.
   size_t get_own_client_count() const { return own_client_count_; }

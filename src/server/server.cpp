@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxPreferredClientCount = 4;  // For each loop without a shard.
 // A frontend counts a client only after its handshake, which normally takes less than this.
 constexpr Duration kHandshakeDuration = 20ms;
+// A reset would discard a close reason that has not left yet.
+constexpr Duration kCloseDelay = 50ms;
 
 // Adds each number in `part` to the same one in `total`.
 template <typename T>
@@ -64,10 +66,11 @@ class Server::Implementation final : private DiskServer::Host {
         co_await wait_for_all(loops_.get_runtime(0).clock, std::move(tasks));
     if (std::ranges::none_of(results, &Status::ok)) co_return results.front();
     // Otherwise the clients would take the end of their connections for a failure.
-    const Status reason = make_refusal(Refusal::kServerStopped, "the server has stopped");
-    for (size_t index = 0; index < loops_.size(); ++index) {
-      loops_.run_and_wait(index, [&] { frontends_[index].close_client_connections(reason); });
-    }
+    notify_frontends([](Frontend& frontend) {
+      frontend.send_close_reason_to_clients(
+          make_refusal(Refusal::kServerStopped, "the server has stopped"));
+    });
+    co_await sleep_for(loops_.get_runtime(0).clock, kCloseDelay);
     co_return OkStatus();
   }
 

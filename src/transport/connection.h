@@ -89,6 +89,8 @@ class Connection final : public std::enable_shared_from_this<Connection>,
 
   // Resets the connection and discards unsent frames.
   void close();
+  // Makes the peer close the connection, and fail its calls with `error`.
+  void send_close_reason(const Status& error);
   // Tells the peer the cause first, if the kernel takes it at once.
   void close_with_error(const Status& error);
   // Thread-safe. Any thread may destroy a connection after close().
@@ -181,7 +183,6 @@ class Connection final : public std::enable_shared_from_this<Connection>,
 
   // As close_with_error(), but runs the handlers.
   void reject_peer(const Status& error);
-  void send_close_reason(const Status& error);
   void fail(const Status& error);
   void release_resources(const Status& error);
 

@@ -9,11 +9,11 @@ namespace {
 class HandoverTest : public LoadScenario, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
-    range_count_ = GetParam() ? 256 : 16;
+    range_count_ = GetParam() ? 256 : 4;
     options_.server.store.capacity_bytes = kGiB;
     options_.server.store.snapshot_interval = 1000s;
     if (!GetParam()) {
-      start_load(32, 20ms);
+      start_load(16, 10ms);
       return;
     }
     start_load(128, 0s, 2 * kMiB);

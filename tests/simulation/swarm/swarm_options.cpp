@@ -122,6 +122,9 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
       random.draw_bool(0.15)) {
     options.mode = SwarmMode::kPlannedChanges;
     options.workload.short_timeout_probability = 0;
+    // A stop without a spare interrupts writes, whose ids must outlast it.
+    options.cluster.server.store.max_applied_entries = StoreOptions{}.max_applied_entries;
+    options.cluster.server.store.applied_entry_lifetime = StoreOptions{}.applied_entry_lifetime;
   }
   options.workload.deep_list_probability = random.draw_choice({0.0, 0.0, 0.03, 0.2});
   return options;

@@ -1,0 +1,32 @@
+#include "replication/failover_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace ldfs {
+namespace {
+
+TEST(FailoverClockTest, ReportsOnlyFailoversAfterTheFence) {
+  FailoverClock clock;
+  clock.record_entry({.epoch = 1, .failover_epoch = 1}, TimePoint(1s));
+  clock.record_entry({.epoch = 3, .failover_epoch = 2}, TimePoint(2s));
+  clock.record_entry({.epoch = 4, .failover_epoch = 2}, TimePoint(3s));
+  EXPECT_EQ(clock.find_failover_age({1, 7}, TimePoint(10s)), 8s);
+  EXPECT_EQ(clock.find_failover_age({2, 0}, TimePoint(10s)), std::nullopt);
+}
+
+TEST(FailoverClockTest, HandoverByANewLeaderIsNoRecentFailover) {
+  FailoverClock clock;
+  clock.record_entry({.epoch = 4, .failover_epoch = 1}, TimePoint(1s));
+  clock.record_entry({.epoch = 5, .failover_epoch = 4}, TimePoint(10s));
+  EXPECT_EQ(clock.find_failover_age({3, 0}, TimePoint(10s)), 9s);
+}
+
+TEST(FailoverClockTest, LeaderCorrectsTheEntryFromARegistration) {
+  FailoverClock clock;
+  clock.record_entry({.epoch = 2, .failover_epoch = 2}, TimePoint(1s));
+  clock.record_entry({.epoch = 3, .failover_epoch = 1}, TimePoint(2s));
+  EXPECT_EQ(clock.find_failover_age({1, 0}, TimePoint(2s)), std::nullopt);
+}
+
+}  // namespace
+}  // namespace ldfs
