@@ -2,6 +2,7 @@
 
 #include "client/relay_network.h"
 #include "common/probe.h"
+#include "protocol/grant_messages.h"
 #include "transport/handshake.h"
 
 namespace ldfs {
@@ -113,8 +114,14 @@ std::shared_ptr<Connection> ServerPool::open_connection(ServerId server, Network
 }
 
 void ServerPool::adopt_connection(ServerId server, std::shared_ptr<Connection> connection) {
+  const auto handle_message = [this, server](const Frame& frame) {
+    if (frame.type != HandoverNotice::kType) return;
+    const StatusOr<HandoverNotice> notice = decode<HandoverNotice>(frame.body);
+    if (notice.ok()) record_fences(server, notice->handover_revision, {});
+  };
   connection->set_handlers(
-      {.on_close = [this, server](const Status& error) { reset_connection(server, error); }});
+      {.on_message = handle_message,
+       .on_close = [this, server](const Status& error) { reset_connection(server, error); }});
   links_[server].connection = std::move(connection);
 }
 

@@ -13,7 +13,15 @@ struct Grant {
   // Covers the connection's next read and write requests to that server. At least 1.
   uint32_t piece_count = 0;
   // Of the last map that took a primary role from the server. A client with older routes updates
-  // them first, because a batch that the server refuses still takes its place in the network.
+  // them first, because a batch that the server refuses still occupies its network.
+  Revision handover_revision = 0;
+};
+
+// To the clients that wait for a grant, whose pieces would otherwise stay in the former primary's
+// queue until their turn.
+struct HandoverNotice {
+  static constexpr MessageType kType = MessageType::kHandoverNotice;
+
   Revision handover_revision = 0;
 };
 

@@ -28,6 +28,7 @@ enum class MessageType : uint16_t {
 
   // Client to server: grant_messages.h.
   kRequestGrant = 110,
+  kHandoverNotice = 111,
 
   // Client to server: relay_messages.h.
   kOpenRelay = 130,

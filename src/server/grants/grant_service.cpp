@@ -65,7 +65,20 @@ Status GrantService::handle_request(const SharedConnection& connection, const Fr
 void GrantService::issue_grants() {
   scheduler_->issue_grants(loop_index_, clock_.now());
   if (waiting_count_ == 0 || timer_.is_pending()) return;
-  timer_.start(kExpiryCheckInterval, [this] { issue_grants(); });
+  timer_.start(kExpiryCheckInterval, [this] {
+    announce_handover();
+    issue_grants();
+  });
+}
+
+void GrantService::announce_handover() {
+  const Revision revision = scheduler_->get_handover_revision();
+  if (std::exchange(announced_revision_, revision) == revision) return;
+  for (const auto& [id, account] : accounts_) {
+    if (!account.request_id) continue;
+    hit_probe<"server.handover_announced">();
+    account.connection->send(HandoverNotice{revision});
+  }
 }
 
 void GrantService::send_grant(uint64_t connection_id, GrantScheduler::Batch batch) {
@@ -118,7 +131,7 @@ void GrantService::finish_piece(uint64_t connection_id, const GrantScheduler::Pi
 }
 
 void GrantService::fail_requests(const Status& error) {
-  for (const auto& [id, account] : std::map(accounts_.begin(), accounts_.end())) {
+  for (const auto& [id, account] : accounts_) {
     account.connection->set_flush_delay(0s);
     account.connection->send_error(account.request_id.value_or(0), error);
   }

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <map>
+#include <absl/container/btree_map.h>
 
 #include "server/grants/grant_scheduler.h"
 #include "server/session_connection.h"
@@ -36,13 +34,15 @@ class GrantService : public std::enable_shared_from_this<GrantService> {
   void send_grant(uint64_t connection_id, GrantScheduler::Batch batch);
   void finish_piece(uint64_t connection_id, const GrantScheduler::Piece& piece);
   void issue_grants();
+  void announce_handover();
 
   LoopGroup& loops_;
   size_t loop_index_;
   Clock& clock_;
   std::shared_ptr<GrantScheduler> scheduler_;
-  absl::flat_hash_map<uint64_t, Account> accounts_;  // By connection id.
+  absl::btree_map<uint64_t, Account> accounts_;  // By connection id.
   size_t waiting_count_ = 0;
+  Revision announced_revision_ = 0;
   DeferredCall issuing_;
   Timer timer_;
 };

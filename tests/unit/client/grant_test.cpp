@@ -118,6 +118,17 @@ TEST_F(GrantTest, NoBatchGoesToAServerThatHasHandedItsGroupOver) {
   EXPECT_EQ(backup.get_queued_count(MessageType::kWrite), 4);
 }
 
+TEST_F(GrantTest, NoticeMovesTheWaitingPiecesBeforeTheirTurn) {
+  start_bulk_write();
+  primary.wait_for_write().send_reply();
+  const auto request = primary.wait_for_request<RequestGrant>();
+  simulator.run_for(10ms);
+  hand_over();
+  request.connection->send(HandoverNotice{routes.revision});
+  simulator.run_for(10ms);
+  EXPECT_EQ(backup.get_queued_count(MessageType::kWrite), 4);
+}
+
 TEST_F(GrantTest, TimeoutOfAPieceStartsWhenItEntersTheWindow) {
   primary.grants_all = true;
   const std::string large_data(33 * kMiB, 'x');
