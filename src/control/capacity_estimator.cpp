@@ -109,6 +109,8 @@ void CapacityEstimator::update_optimistic_rates(Duration elapsed) {
     estimate.optimistic_rate = estimate.proven_rate;
     if (saturated_count == 0 || estimate.is_saturated) continue;
     history.unsaturated_time += elapsed;
+    // With a backlog of its own, it has no headroom, however long the others' backlogs are.
+    if (history.delay > kSaturationDelayRatio * history.link_delay) continue;
     const double ratio =
         convert_to_seconds(total_delay / saturated_count) / convert_to_seconds(history.delay);
     double rate = history.mean_rate * (1 + std::min(kHeadroomPerDelayRatio * ratio, kMaxHeadroom));

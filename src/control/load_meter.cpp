@@ -24,8 +24,8 @@ void LoadMeter::add_reports(const ClusterView& view) {
     Reporter& reporter = reporters_[primary];
     add_report(reporter, view[primary]);
     samples_[primary].is_silent = view[primary].silent_round_count != 0;
-    samples_[primary].rate += reporter.order_rate;
-    client_rate_ += reporter.read_rate + reporter.order_rate;
+    samples_[primary].rate += reporter.submit_rate;
+    client_rate_ += reporter.read_rate + reporter.submit_rate;
     for (const Link& link : reporter.links) {
       samples_[primary].rate += link.bytes_per_second * kForwardingCost;
       samples_[link.backup].rate += link.bytes_per_second;
@@ -46,12 +46,13 @@ void LoadMeter::add_report(Reporter& reporter, const ServerView& server) {
   if (server.heartbeat_time == reporter.report_time) return;
   const Reporter last = std::exchange(
       reporter, {heartbeat.sender.boot_id, server.heartbeat_time, heartbeat.read_bytes,
-                 heartbeat.ordered_bytes, heartbeat.backlog_byte_microseconds, heartbeat.peers});
+                 heartbeat.submitted_bytes, heartbeat.backlog_byte_microseconds, heartbeat.peers});
   std::ranges::sort(reporter.peers, {}, &PeerReport::server);
   if (last.boot_id != reporter.boot_id) return;
   const double seconds = convert_to_seconds(reporter.report_time - last.report_time);
   reporter.read_rate = static_cast<double>(reporter.read_bytes - last.read_bytes) / seconds;
-  reporter.order_rate = static_cast<double>(reporter.ordered_bytes - last.ordered_bytes) / seconds;
+  reporter.submit_rate =
+      static_cast<double>(reporter.submitted_bytes - last.submitted_bytes) / seconds;
   reporter.backlog_bytes =
       static_cast<double>(reporter.backlog_byte_microseconds - last.backlog_byte_microseconds) /
       (seconds * std::micro::den);
@@ -109,18 +110,19 @@ void LoadMeter::attribute_delays() {
   }
 }
 
-// If the backups cause most of the latency, the records of the slowest fill the primary's window.
+// The records for a much slower backup can fill the primary's window.
 ServerId LoadMeter::find_cause_of_backlog(ServerId primary) const {
-  double bytes_per_second = 0;
-  double unacknowledged_bytes = 0;
-  ServerId slowest = primary;
-  for (const Link& link : reporters_[primary].links) {
-    bytes_per_second += link.bytes_per_second;
-    unacknowledged_bytes += link.bytes_per_second * convert_to_seconds(link.latency);
-    if (samples_[link.backup].delay > samples_[slowest].delay) slowest = link.backup;
-  }
-  const double own_bytes = bytes_per_second * convert_to_seconds(samples_[primary].delay);
-  return 2 * own_bytes > unacknowledged_bytes ? primary : slowest;
+  const auto get_unacknowledged_bytes = [](const Link& link) {
+    return link.bytes_per_second * convert_to_seconds(link.latency);
+  };
+  const std::vector<Link>& links = reporters_[primary].links;
+  if (links.empty()) return primary;
+  double total_bytes = 0;
+  for (const Link& link : links) total_bytes += get_unacknowledged_bytes(link);
+  const Link& link = *std::ranges::max_element(links, {}, get_unacknowledged_bytes);
+  const bool is_blocking = 4 * get_unacknowledged_bytes(link) > total_bytes &&
+                           samples_[link.backup].delay > 4 * samples_[primary].delay;
+  return is_blocking ? link.backup : primary;
 }
 
 }  // namespace ldfs

@@ -48,12 +48,12 @@ class LoadMeter {
     BootId boot_id = 0;
     TimePoint report_time;
     uint64_t read_bytes = 0;
-    uint64_t ordered_bytes = 0;
+    uint64_t submitted_bytes = 0;
     uint64_t backlog_byte_microseconds = 0;
     std::vector<PeerReport> peers;
     std::vector<Link> links;
     double read_rate = 0;
-    double order_rate = 0;
+    double submit_rate = 0;
     double backlog_bytes = 0;
   };
 

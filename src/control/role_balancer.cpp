@@ -37,9 +37,10 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
   std::map<ServerId, int> counts;
   for (const ServerId server : sources) ++counts[server];
   for (const auto [server, count] : counts) {
-    log_info("moving {} roles off server {:?}: capacity {:.1f} MiB/s, delay {} ms", count,
-             view_[server].name, estimates[server].proven_rate / kMiB,
-             meter_.get_samples()[server].delay / 1ms);
+    log_info("moving {} roles off server {:?}: capacity {:.1f} MiB/s, delay {} ms, backlog {} ms",
+             count, view_[server].name, estimates[server].proven_rate / kMiB,
+             meter_.get_samples()[server].delay / 1ms,
+             meter_.get_samples()[server].backlog_delay / 1ms);
   }
   suspend_measurements(placement);
   describe_servers(placement);

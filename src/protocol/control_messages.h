@@ -81,9 +81,9 @@ struct HeartbeatReply {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
-  // Since the server started: what it has read for clients, and taken from them as a primary.
+  // Since the server started: what it has read for clients, and received from them.
   uint64_t read_bytes = 0;
-  uint64_t ordered_bytes = 0;
+  uint64_t submitted_bytes = 0;
   // The integral over time of the bytes that wait in clients for a grant. It wraps around.
   uint64_t backlog_byte_microseconds = 0;
   // Clients that wait for new routes, because one of their requests has stalled.

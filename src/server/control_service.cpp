@@ -52,7 +52,7 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
                        .used_bytes = space.used_bytes,
                        .available_bytes = space.available_bytes};
   reply.has_earlier_deletions = context_.has_earlier_deletions;
-  reply.ordered_bytes = context_.metrics.ordered_bytes;
+  reply.submitted_bytes = context_.metrics.submitted_bytes;
   reply.read_bytes = context_.metrics.read_bytes;
   // The shards of a disk share one backlog.
   if (context_.shard_index == 0) {

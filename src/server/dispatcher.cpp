@@ -76,6 +76,7 @@ Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame
     case MessageType::kWrite: {
       StatusOr<WriteRequest> request = decode_request<WriteRequest>(frame);
       if (!request.ok()) return request.status();
+      context_.metrics.submitted_bytes += request->payload.data.size();
       return writes_.handle_write(session, std::move(frame), *std::move(request));
     }
     case MessageType::kStagePayload:

@@ -72,7 +72,6 @@ void ReplicatedLog::append(WriteAttempt attempt) {
                              request.payload_source == PayloadSource::kStaged, request.is_bulk);
   }
   uncommitted_range_count_ += attempt.target.get_ranges().size();
-  context_.metrics.ordered_bytes += record.extent.get_data_size();
   const uint64_t sequence = context_.store.append(record);
   uncommitted_.push_back({std::move(attempt), std::move(record), sequence, now});
 }

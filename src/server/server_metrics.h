@@ -24,7 +24,7 @@ struct LatencyHistogram {
 struct ServerMetrics {
   // Counters since the process started.
   uint64_t written_bytes = 0;     // As a primary.
-  uint64_t ordered_bytes = 0;     // The same, but counted before their replication.
+  uint64_t submitted_bytes = 0;   // Received from clients, including refused writes.
   uint64_t replicated_bytes = 0;  // As a backup.
   uint64_t read_bytes = 0;
   uint64_t backfilled_bytes = 0;

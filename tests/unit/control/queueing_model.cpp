@@ -93,7 +93,7 @@ void QueueingModel::handle_event(Event event) {
       break;
     case Step::kOrder:
       event.order_time = now_;
-      view_[event.primary].heartbeat.ordered_bytes += kRecordSize;
+      view_[event.primary].heartbeat.submitted_bytes += kRecordSize;
       queue_work(event, Step::kSend, event.primary, options_.forwarding_cost);
       break;
     case Step::kSend:
