@@ -23,6 +23,12 @@ class BackupReadTest : public RouteScenario {
                          [this](const ObservedMessage& /*message*/) { ++backup_read_count_; });
   }
 
+  // A random tenth of the reads still goes to the slow primary.
+  void repeat_until_backup_is_read(absl::FunctionRef<void()> check_read) const {
+    for (int count = 0; count < 10 && backup_read_count_ == 0; ++count) check_read();
+    EXPECT_EQ(backup_read_count_, 1);
+  }
+
   static constexpr uint64_t kStripeCount = 12;
 
   ServerNode* primary_ = nullptr;
@@ -49,16 +55,16 @@ TEST_P(BackupReadTest, ReadsLeaveASlowPrimaryAndReturn) {
 TEST_P(BackupReadTest, BackupThatLacksTheCommitNoticeReturnsNoOldData) {
   proxy_->hold_messages({.type = MessageType::kCommit, .source = primary_}, SIZE_MAX);
   const Mutation write = write_range(writer_);
-  EXPECT_EQ(read_range(reader_).value(), make_content(write.tag, write.range));
-  EXPECT_EQ(backup_read_count_, 1);
+  repeat_until_backup_is_read(
+      [&] { EXPECT_EQ(read_range(reader_).value(), make_content(write.tag, write.range)); });
 }
 
 TEST_P(BackupReadTest, ReplacedBackupReturnsNoOldData) {
   cluster_->partition_nodes({backup_, reader_.client});
   wait_for_failover(*backup_);
   const Mutation write = write_range(writer_);
-  EXPECT_EQ(get_errno(read_range(reader_, kRange, 5s).status()), ETIMEDOUT);
-  EXPECT_EQ(backup_read_count_, 1);
+  repeat_until_backup_is_read(
+      [&] { EXPECT_EQ(get_errno(read_range(reader_, kRange, 5s).status()), ETIMEDOUT); });
   get_network().heal_all();
   EXPECT_EQ(read_range(reader_).value(), make_content(write.tag, write.range));
 }

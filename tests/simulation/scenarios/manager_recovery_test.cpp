@@ -130,10 +130,14 @@ TEST_P(RecoveryWithServerFaultTest, RestoresNamesAndNewerFilesButNoDeletedFile) 
     servers[0].kill();
     servers[0].wipe_disk();
   }
-  for (size_t index = 0; GetParam() == ServerFault::kDamagedCopies && index < 2; ++index) {
-    const std::string name = find_files(servers[index], "namespace-").at(0);
-    servers[index].get_disk().get_files().at(name)->flip_bit((2 * index * kBlockSize) + 24, 0);
+  const size_t expected_damage_count = GetParam() == ServerFault::kDamagedCopies ? 2 : 0;
+  size_t damage_count = 0;
+  for (const ServerNode& server : servers) {
+    const std::vector<std::string> names = find_files(server, "namespace-");
+    if (names.empty() || damage_count == expected_damage_count) continue;
+    server.get_disk().get_files().at(names[0])->flip_bit((2 * damage_count++ * kBlockSize) + 24, 0);
   }
+  ASSERT_EQ(damage_count, expected_damage_count);
   if (GetParam() != ServerFault::kNone) cycle_server_power();
   run_recovery();
 
