@@ -26,8 +26,8 @@ struct ServerView {
   std::vector<ServerId> unreachable_partners;
   // It answers heartbeats, but left a map update unanswered.
   bool is_map_overdue = false;
-  // It is full, and other servers have the space to take its groups.
-  bool is_avoided_for_space = false;
+  // It is full, and the other servers have space only for its groups' new records.
+  bool keeps_copies_while_full = false;
   // Whether `heartbeat` is set. It stays set while the server is down; its `groups` are sorted.
   bool has_answered = false;
   HeartbeatReply heartbeat;

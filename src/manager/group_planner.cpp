@@ -149,14 +149,14 @@ class MemberSelector {
         absl::c_linear_search(context_.target, server) || context_.assignment.is_substitute(server);
     if (is_member(server)) {
       if (!is_trusted(context_, server)) return Rank::kSuspectedMember;
-      if (view_[server].is_avoided_for_space) return Rank::kFullMember;
+      if (view_[server].heartbeat.is_full) return Rank::kFullMember;
       if (is_complete(server)) return is_target ? Rank::kCompleteTarget : Rank::kCompleteMember;
       return is_target ? Rank::kIncompleteTarget : Rank::kIncompleteMember;
     }
     // The disk of a removed server counts as lost whenever its process is down.
     if (view_[server].mode == ServerMode::kRemoved) return Rank::kIneligible;
     if (!is_trusted(context_, server)) return Rank::kSuspectedSpare;
-    if (view_[server].is_avoided_for_space || !has_space(server)) return Rank::kFullSpare;
+    if (view_[server].heartbeat.is_full || !has_space(server)) return Rank::kFullSpare;
     if (is_target) return Rank::kNewTarget;
     return view_[server].mode == ServerMode::kActive ? Rank::kSpare : Rank::kDraining;
   }
@@ -300,13 +300,15 @@ bool are_holders_needed(const GroupEntry& group, const ClusterView& view) {
 
 // Whether a deviation from the target is temporary, and all data has its copies meanwhile.
 bool can_rely_on_holders(const PlanningContext& context) {
-  const auto is_unreachable = [&](ServerId server) { return has_broken_link(context, server); };
+  const auto is_bypassed = [&](ServerId server) {
+    return has_broken_link(context, server) || context.view[server].keeps_copies_while_full;
+  };
   const auto must_drop_copy = [&](ServerId server) {
-    return context.view[server].heartbeat.is_full ||
+    return (context.view[server].heartbeat.is_full &&
+            !context.view[server].keeps_copies_while_full) ||
            context.view[server].mode != ServerMode::kActive;
   };
-  return (context.assignment.defers_backfill ||
-          std::ranges::any_of(context.target, is_unreachable)) &&
+  return (context.assignment.defers_backfill || std::ranges::any_of(context.target, is_bypassed)) &&
          std::ranges::none_of(list_copy_servers(context.group), must_drop_copy) &&
          count_copies(context.group, context.view, /*needs_proof=*/false) >= context.replicas;
 }
@@ -332,8 +334,8 @@ bool is_group_settled(const PlanningContext& context) {
     };
     const GroupReport* report = server.find_report(group);
     return absl::c_linear_search(context.target, member.server) && server.is_running(member) &&
-           is_trusted(context, member.server) && !server.is_avoided_for_space &&
-           report != nullptr && report->is_complete && !report->is_sealed &&
+           is_trusted(context, member.server) && !server.heartbeat.is_full && report != nullptr &&
+           report->is_complete && !report->is_sealed &&
            std::ranges::none_of(group.members, shares_domain);
   };
   return group.is_writable() && !group.is_lost && !group.is_backfill_deferred &&
@@ -371,7 +373,7 @@ std::optional<GroupEntry> plan_entry_update(const PlanningContext& context) {
   const GroupEntry& group = context.group;
   if (is_awaiting_heartbeat(context)) return std::nullopt;
   const bool is_lost = are_all_disks_lost(group, context.view);
-  const bool is_deferred = (group.is_backfill_deferred || context.assignment.defers_backfill) &&
+  const bool is_deferred = (group.is_backfill_deferred || can_rely_on_holders(context)) &&
                            can_members_defer(context, group.members);
   const size_t retained_count = std::min<size_t>(group.epoch_ends.size(), kRetainedEpochEndCount);
   const bool drops_history = (!group.holders.empty() || retained_count < group.epoch_ends.size()) &&

@@ -43,13 +43,12 @@ class WeightCalculator {
     std::ranges::sort(capacities_);
   }
 
-  // `server` has answered.
-  double compute_weight(const ServerView& server, double growth_factor) const {
+  // Returns the capacity from which a server has the full weight.
+  double compute_full_capacity(double growth_factor) const {
+    if (capacities_.empty()) return 0;
     const auto min_bytes = static_cast<double>(kMinExpectedBytesPerServer * capacities_.size());
-    const double max_load = compute_max_load(
-        capacities_, std::max(growth_factor * static_cast<double>(live_bytes_), min_bytes));
-    const auto capacity = static_cast<double>(server.heartbeat.capacity_bytes);
-    return capacity >= max_load ? kFullWeight : std::max(kFullWeight * capacity / max_load, 1.0);
+    return compute_max_load(capacities_,
+                            std::max(growth_factor * static_cast<double>(live_bytes_), min_bytes));
   }
 
  private:
@@ -57,11 +56,20 @@ class WeightCalculator {
   uint64_t live_bytes_ = 0;
 };
 
+// `server` has answered.
+double compute_weight(const ServerView& server, double full_capacity) {
+  const auto capacity = static_cast<double>(server.heartbeat.capacity_bytes);
+  return capacity >= full_capacity ? kFullWeight
+                                   : std::max(kFullWeight * capacity / full_capacity, 1.0);
+}
+
 }  // namespace
 
 void assign_weights(std::vector<TargetServer>& servers,
                     const std::vector<TargetServer>& previous_servers, const ClusterView& view) {
   const WeightCalculator calculator(servers, view);
+  const double min_full_capacity = calculator.compute_full_capacity(kMinGrowthFactor);
+  const double max_full_capacity = calculator.compute_full_capacity(kMaxGrowthFactor);
   bool is_outdated = false;
   for (TargetServer& server : servers) {
     const auto previous =
@@ -70,14 +78,15 @@ void assign_weights(std::vector<TargetServer>& servers,
     server.weight = is_new ? kFullWeight : previous->weight;
     if (!view[server.id].has_answered) continue;
     is_outdated |= server.weight * (1 - kWeightTolerance) >
-                       calculator.compute_weight(view[server.id], kMinGrowthFactor) ||
+                       compute_weight(view[server.id], min_full_capacity) ||
                    (server.weight + 1) * (1 + kWeightTolerance) <
-                       calculator.compute_weight(view[server.id], kMaxGrowthFactor);
+                       compute_weight(view[server.id], max_full_capacity);
   }
   if (!is_outdated) return;
+  const double full_capacity = calculator.compute_full_capacity(kGrowthFactor);
   for (TargetServer& server : servers) {
     if (!view[server.id].has_answered) continue;
-    const double weight = calculator.compute_weight(view[server.id], kGrowthFactor);
+    const double weight = compute_weight(view[server.id], full_capacity);
     const bool is_nearly_full_weight = weight >= kFullWeight * (1 - (kWeightTolerance / 2));
     server.weight = is_nearly_full_weight ? kFullWeight : static_cast<uint32_t>(weight);
   }
@@ -93,8 +102,9 @@ void mark_full_servers(ClusterView& view) {
   }
   // In a nearly full cluster, the spares could not complete their copies.
   const bool has_space = live_bytes < capacity_bytes / 5 * 4;
-  for (ServerView& server : view)
-    server.is_avoided_for_space = has_space && server.heartbeat.is_full;
+  for (ServerView& server : view) {
+    server.keeps_copies_while_full = !has_space && server.heartbeat.is_full;
+  }
 }
 
 // A failure domain stores at most one copy. So if the `count` largest ones store one each, the

@@ -11,7 +11,7 @@ namespace ldfs {
 void assign_weights(std::vector<TargetServer>& servers,
                     const std::vector<TargetServer>& previous_servers, const ClusterView& view);
 
-// Updates ServerView::is_avoided_for_space.
+// Updates ServerView::keeps_copies_while_full.
 void mark_full_servers(ClusterView& view);
 
 // Returns how much more file data fits with `replicas` copies in different failure domains.
