@@ -5,7 +5,7 @@ runs of six lines, a count of each declared name's uses, a list of all function 
 of the places that these showed. It did not read every file.
 
 The include graph has no cycle between directories. `fuse` includes the preload library's protocol,
-and `recorder` uses the C API, so both are below those in the table of docs/architecture.md.
+and `recorder` uses the C API, so both are below those in the table of docs/internals/architecture.md.
 
 ## Fixed
 

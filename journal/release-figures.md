@@ -300,7 +300,7 @@ There is no result from more machines.
 | Restore it | 17.8 s, 6,709 MiB/s, no wrong byte |
 | Write and restore 3 GiB in 2,938-byte records | 126,000 and 130,000 records/s, no wrong byte |
 | Write 25 GiB, without and with a killed server | 9.9 s and 10.1 s; no failed write, the longest took 1.07 s |
-| Overwrite 20 GB for 40 s with shifted ranks, under [`ldfs check`](../docs/checking.md) | 2,948,355 calls, no violation |
+| Overwrite 20 GB for 40 s with shifted ranks, under [`ldfs check`](../docs/internals/checker.md) | 2,948,355 calls, no violation |
 
 During the last step, one server and one client machine each lost power, were paused, and were cut off.
 55 calls returned `ESTALE` and one `ETIMEDOUT`. During the first, one server was

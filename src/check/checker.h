@@ -1,5 +1,5 @@
 // Checks a history against the promises P1-P11. It reports only what no correct file system could
-// have returned. docs/checking.md describes the model and the algorithm.
+// have returned. docs/internals/checker.md describes the model and the algorithm.
 #pragma once
 
 #include <string>

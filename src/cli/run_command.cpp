@@ -74,7 +74,7 @@ Status execute_command(std::vector<std::string> command) {
   LDFS_RETURN_IF_ERROR(preload_list.status());
   LDFS_RETURN_IF_ERROR(set_variable("LD_PRELOAD", *preload_list, /*overwrites=*/true));
 
-  // These protect code that the preload library cannot reach; see docs/preload.md.
+  // These protect code that the preload library cannot reach; see docs/mpi-io.md.
   const std::string hints_path = *prefix / preload::kFallbackHintsPath;
   LDFS_RETURN_IF_ERROR(open_local_file(hints_path, O_RDONLY).status());
   LDFS_RETURN_IF_ERROR(set_variable("ROMIO_HINTS", hints_path, /*overwrites=*/false));

@@ -1,4 +1,4 @@
-// etcd format 2: how the keys and values of a KeyValueStore are stored. See docs/etcd-format.md.
+// etcd format 2: how a KeyValueStore's entries are stored. See docs/internals/etcd-format.md.
 #pragma once
 
 #include <optional>

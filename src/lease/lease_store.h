@@ -14,9 +14,9 @@ namespace ldfs {
 inline constexpr LeaseId kPlaceholderLease = 0;
 Transaction::Put make_placeholder_lease();
 
-// One term's access to the stored leases and unlinked files; see docs/etcd-format.md. A call fails
-// with EAGAIN, and an unknown outcome, while the store is unavailable, and with ESTALE once another
-// term has started.
+// One term's access to the stored leases and unlinked files; see docs/internals/etcd-format.md. A
+// call fails with EAGAIN, and an unknown outcome, while the store is unavailable, and with ESTALE
+// once another term has started.
 class LeaseStore {
  public:
   LeaseStore(Clock& clock, KeyValueStore& store, TermId term);

@@ -1,5 +1,6 @@
-// The values under "placement/" in etcd; see docs/etcd-format.md. They share no struct with the
-// wire format or with the state in memory. Changing one needs a new format version and a migration.
+// The values under "placement/" in etcd; see docs/internals/etcd-format.md. They share no struct
+// with the wire format or with the state in memory. Changing one needs a new format version and a
+// migration.
 #pragma once
 
 #include <string>

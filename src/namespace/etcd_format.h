@@ -1,6 +1,6 @@
-// The keys and values of the namespace; see docs/etcd-format.md. A value is the format version
-// followed by the encoding of one struct. No struct here is part of the wire format, and changing
-// one needs a new format version and a migration.
+// The keys and values of the namespace; see docs/internals/etcd-format.md. A value is the format
+// version followed by the encoding of one struct. No struct here is part of the wire format, and
+// changing one needs a new format version and a migration.
 #pragma once
 
 #include <string>

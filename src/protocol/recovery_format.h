@@ -1,5 +1,5 @@
-// What a server stores so that the managers' state can be rebuilt; see docs/disk-format.md.
-// Changing one of these structs needs a new disk format version.
+// What a server stores so that the managers' state can be rebuilt; see
+// docs/internals/disk-format.md. Changing one of these structs needs a new disk format version.
 #pragma once
 
 #include "protocol/stored_structs.h"

@@ -1,4 +1,4 @@
-// The calls that recording clients make. docs/checking.md describes the workloads.
+// The calls that recording clients make. docs/internals/checker.md describes the workloads.
 #pragma once
 
 #include <random>

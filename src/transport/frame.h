@@ -1,4 +1,4 @@
-// A frame is a FrameHeader, a body, and the UncheckedRanges of the body. See docs/formats.md.
+// A frame is a FrameHeader, a body, and its UncheckedRanges. See docs/internals/wire-format.md.
 #pragma once
 
 #include <memory>

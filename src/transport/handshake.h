@@ -1,4 +1,4 @@
-// Mutual authentication in three messages, without I/O. See docs/formats.md.
+// Mutual authentication in three messages, without I/O. See docs/internals/wire-format.md.
 //
 // Both proofs depend on the credential's secret and on an X25519 agreement between the session's
 // key and the cluster's. So a holder of the same credential can neither pass as the acceptor nor

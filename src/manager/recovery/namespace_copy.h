@@ -1,5 +1,5 @@
-// The contents of the servers' copy of the namespace; see docs/disk-format.md. Its block frames
-// hold a scan of the copied keys, and then the change log from the start of that scan.
+// The contents of the servers' copy of the namespace; see docs/internals/disk-format.md. Its block
+// frames hold a scan of the copied keys, and then the change log from the start of that scan.
 #pragma once
 
 #include <absl/container/btree_map.h>

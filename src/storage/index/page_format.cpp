@@ -1,4 +1,4 @@
-// The methods of PageContents that encode and decode a page. See docs/disk-format.md.
+// The methods of PageContents that encode and decode a page. See docs/internals/disk-format.md.
 #include <absl/container/flat_hash_map.h>
 
 #include "common/codec.h"

@@ -1,5 +1,5 @@
 // The log is a sequence of entries. Each has a self-contained header and one chunk of one record's
-// body, so damage to one entry affects no other. See docs/disk-format.md.
+// body, so damage to one entry affects no other. See docs/internals/disk-format.md.
 #pragma once
 
 #include <optional>

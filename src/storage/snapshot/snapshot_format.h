@@ -1,4 +1,4 @@
-// The contents of the identity and snapshot files. See docs/disk-format.md.
+// The contents of the identity and snapshot files. See docs/internals/disk-format.md.
 #pragma once
 
 #include <string>

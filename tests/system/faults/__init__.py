@@ -1,1 +1,4 @@
-"""The fault driver: real clusters under recorded load and random faults. See docs/checking.md."""
+"""The fault driver: real clusters under recorded load and random faults.
+
+See docs/internals/checker.md.
+"""
