@@ -11,6 +11,7 @@
 
 #include "common/buffer.h"
 #include "common/status.h"
+#include "runtime/staging_copy.h"
 #include "runtime/task.h"
 
 namespace ldfs {
@@ -32,9 +33,7 @@ class File {
   // caller keeps `parts` until the task ends.
   virtual Task<Status> write_gathered(uint64_t offset, const std::vector<Buffer>& parts,
                                       Durability durability) {
-    Buffer data = Buffer::allocate_aligned(get_total_size(parts));
-    concatenate_buffers(parts, data.data());
-    return write(offset, std::move(data), durability);
+    return write(offset, copy_for_device(parts), durability);
   }
   virtual Task<Status> sync() = 0;
   // Reserves space and extends the file to at least `size` bytes (fallocate).
