@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kRefusalTime = 1s;
 // A primary keeps all reads unless its latency is above 3/2 of the backup's plus this margin.
-constexpr Duration kLatencyMargin = 2ms;
+// It exceeds the cost of a cache miss, since diverted reads waste read-ahead and cause more misses.
+constexpr Duration kLatencyMargin = 5ms;
 // The rest keeps the primary's latency up to date.
 constexpr double kMaxBackupShare = 0.9;
 
