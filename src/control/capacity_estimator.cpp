@@ -13,6 +13,8 @@ constexpr int kSaturationDelayRatio = 2;
 constexpr int kSaturationSampleCount = 3;
 // For each sample. A saturated server's rate is averaged over twice as many.
 constexpr double kMeanRateDecay = 0.7;
+// The further rounds that are needed unless its links have twice that delay.
+constexpr int kBacklogRoundCount = 5;
 // The headroom that a server is assumed to have, for each time that its delay fits into that of
 // the saturated servers.
 constexpr double kHeadroomPerDelayRatio = 0.02;
@@ -38,6 +40,7 @@ void CapacityEstimator::add_samples(std::span<const LoadSample> samples, TimePoi
   for (ServerId server = 0; server < samples.size(); ++server) {
     const History& history = histories_[server];
     update_estimate(server, samples[server],
+                    history.link_delay / kSaturationDelayRatio >= max_link_delay,
                     (history.link_delay >= max_link_delay || history.delay >= max_delay) &&
                         samples[server].queue_length >= options_.min_queue_length);
   }
@@ -63,7 +66,7 @@ void CapacityEstimator::suspend_measurement(ServerId server) {
 }
 
 void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sample,
-                                        bool has_long_queue) {
+                                        bool has_slow_links, bool has_long_queue) {
   History& history = histories_[server];
   CapacityEstimate& estimate = estimates_[server];
   // A slow disk acknowledges in bursts, which can be several rounds apart.
@@ -80,10 +83,15 @@ void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sampl
       round_count;
   history.mean_rate += (sample.rate - (history.mean_rate * round_count)) / history.mean_weight;
   history.queued_round_count = sample_count <= 1 ? 1 : history.queued_round_count + round_count;
-  // A host stalls now and then. So each halving of its rate needs one more round of evidence.
-  const double halving_count = std::log2(estimate.proven_rate / (history.mean_rate + 1));
-  estimate.is_saturated = sample_count >= kSaturationSampleCount &&
-                          history.queued_round_count + 1 > kSaturationSampleCount + halving_count;
+  // A host stalls now and then, and the backlog then takes a while to drain. So the further the
+  // rate is below the proven one, the longer the queue must last.
+  const double halving_count =
+      std::log2(std::max(estimate.proven_rate / (history.mean_rate + 1), 1.0));
+  const double extra_round_count =
+      has_slow_links ? halving_count : kBacklogRoundCount * (1 + (2 * halving_count));
+  estimate.is_saturated =
+      sample_count >= kSaturationSampleCount &&
+      history.queued_round_count + 1 > kSaturationSampleCount + extra_round_count;
   if (estimate.is_saturated) {
     if (std::exchange(history.unsaturated_time, {}) > 0s || !estimate.was_saturated) {
       history.earlier_rate = estimate.proven_rate;
@@ -103,6 +111,12 @@ void CapacityEstimator::update_optimistic_rates(Duration elapsed) {
     total_delay += histories_[server].delay;
     ++saturated_count;
   }
+  // The more servers have reached their limits, the closer the others are to theirs.
+  const double max_headroom =
+      kMaxHeadroom *
+      static_cast<double>(std::ranges::count(estimates_, false, &CapacityEstimate::was_saturated) +
+                          1) /
+      static_cast<double>(estimates_.size());
   for (ServerId server = 0; server < estimates_.size(); ++server) {
     History& history = histories_[server];
     CapacityEstimate& estimate = estimates_[server];
@@ -113,7 +127,7 @@ void CapacityEstimator::update_optimistic_rates(Duration elapsed) {
     if (history.delay > kSaturationDelayRatio * history.link_delay) continue;
     const double ratio =
         convert_to_seconds(total_delay / saturated_count) / convert_to_seconds(history.delay);
-    double rate = history.mean_rate * (1 + std::min(kHeadroomPerDelayRatio * ratio, kMaxHeadroom));
+    double rate = history.mean_rate * (1 + std::min(kHeadroomPerDelayRatio * ratio, max_headroom));
     if (estimate.was_saturated) {
       const double age =
           convert_to_seconds(history.unsaturated_time) / convert_to_seconds(kMeasurementLifetime);

@@ -50,7 +50,8 @@ class CapacityEstimator {
 
   // Returns the delay from which a queue counts as long.
   Duration compute_max_delay(std::span<const LoadSample> samples, Duration History::* field) const;
-  void update_estimate(ServerId server, const LoadSample& sample, bool has_long_queue);
+  void update_estimate(ServerId server, const LoadSample& sample, bool has_slow_links,
+                       bool has_long_queue);
   void update_optimistic_rates(Duration elapsed);
 
   const ControlOptions& options_;

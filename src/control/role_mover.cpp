@@ -9,8 +9,9 @@
 namespace ldfs {
 namespace {
 
-// A server that is not saturated keeps its roles up to this much above its share.
-constexpr double kTolerance = 0.1;
+// A server sheds roles once it has the first multiple of its share, and until it has the second.
+constexpr double kTriggerFactor = 1.15;
+constexpr double kSettledFactor = 1.05;
 // Bounds the size of the map updates, and the time for which a sealed group waits for the leader.
 constexpr size_t kMaxPendingMoveCount = 512;
 // The limit on what a server stores for others, as a fraction of its available space.
@@ -77,7 +78,7 @@ RoleMover::RoleMover(GroupPlacement placement, const ClusterView& view,
     servers_[id].can_substitute =
         view[id].is_healthy() && view[id].mode == ServerMode::kActive &&
         !view[id].heartbeat.is_full && estimates[id].proven_rate > 0 &&
-        compute_borrowed_fraction(placement, view, id) < 1 - (2 * kTolerance);
+        compute_borrowed_fraction(placement, view, id) * kTriggerFactor < 1;
   }
 }
 
@@ -136,17 +137,23 @@ bool RoleMover::has_overloaded_server(std::span<const LoadSample> samples) const
     total_load += servers_[server].load;
     if (estimates_[server].was_saturated) max_ratio = std::max(max_ratio, get_load_ratio(server));
   }
-  return max_ratio * total_rate > total_load * (1 + kTolerance);
+  return max_ratio * total_rate > total_load * kTriggerFactor;
 }
 
 // The highest ratio limits the whole cluster, so it goes first. Only a saturated server sheds roles
 // on the assumption that the others have more capacity than they have shown.
 std::vector<ServerId> RoleMover::move_roles() {
   const double optimistic_ratio = compute_mean_ratio(&CapacityEstimate::optimistic_rate);
-  const double proven_ratio = compute_mean_ratio(&CapacityEstimate::proven_rate) * (1 + kTolerance);
+  const double proven_ratio = compute_mean_ratio(&CapacityEstimate::proven_rate);
+  const auto get_mean_ratio = [&](ServerId server) {
+    return estimates_[server].is_saturated ? optimistic_ratio : proven_ratio;
+  };
   std::priority_queue<std::pair<double, ServerId>> queue;
   for (ServerId server = 0; server < view_.size(); ++server) {
-    if (estimates_[server].was_saturated) queue.emplace(get_load_ratio(server), server);
+    const double ratio = get_load_ratio(server);
+    if (estimates_[server].was_saturated && ratio > get_mean_ratio(server) * kTriggerFactor) {
+      queue.emplace(ratio, server);
+    }
   }
   const size_t pending_count = std::ranges::count_if(assignments_, &RoleAssignment::is_pending);
   std::vector<ServerId> sources;
@@ -154,8 +161,7 @@ std::vector<ServerId> RoleMover::move_roles() {
     const ServerId server = queue.top().second;
     queue.pop();
     const double ratio = get_load_ratio(server);
-    const double share =
-        estimates_[server].is_saturated ? optimistic_ratio * (1 + kTolerance) : proven_ratio;
+    const double share = get_mean_ratio(server) * kSettledFactor;
     if (ratio <= share) continue;
     // A primary moves without any copying.
     if (move_primary(server, share) || move_membership(server, share) ||

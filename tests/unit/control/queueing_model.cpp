@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kRoundInterval = 100ms;
 constexpr Duration kRoundTrip = 1600us;
-constexpr Duration kEpochChangeTime = 60ms;
+constexpr Duration kEpochChangeTime = 90ms;
 constexpr uint64_t kRecordSize = 47'008;
 
 }  // namespace
@@ -105,7 +105,7 @@ void QueueingModel::handle_event(Event event) {
       if (peer == peers.end()) peer = peers.insert(peer, {.server = event.backup});
       ++peer->record_count;
       peer->byte_count += kRecordSize;
-      peer->total_latency += now_ - event.order_time + kRoundTrip;
+      peer->total_latency += now_ - event.order_time + options_.link_latency;
       ++record_count_;
       if (!absl::c_linear_search(targets_[event.group], event.backup)) ++substituted_count_;
       --servers_[event.primary].admitted_count;
@@ -165,6 +165,10 @@ void QueueingModel::run_round() {
     view_[id].heartbeat_time = now_;
     view_[id].heartbeat.backlog_byte_microseconds +=
         servers_[id].waiting_records.size() * kRecordSize * (kRoundInterval / 1us);
+    if (random_.draw_bool(options_.stall_probability)) {
+      servers_[id].busy_until =
+          std::max(servers_[id].busy_until, now_) + random_.draw_duration(20ms, 200ms);
+    }
     if (now_.time_since_epoch() % 1s != 0s) continue;
     const double step = (static_cast<double>(random_.draw_below(2001)) / 1000) - 1;
     const double initial_speed = options_.speeds[id];

@@ -18,6 +18,9 @@ struct QueueingModelOptions {
   uint32_t writer_count = 0;     // Each has one record in flight.
   // In each second, each speed changes by up to this fraction of its initial value.
   double drift = 0;
+  // That a server does nothing for 20 to 200 ms, in each 100 ms.
+  double stall_probability = 0;
+  Duration link_latency = 1600us;  // Without a queue.
   // A primary admits at most this much of its own work; the other records wait in the clients.
   Duration admission_time = 50ms;
 };
