@@ -43,7 +43,9 @@ Task<Status> truncate_descriptor(FileSystem& file_system, FuseRequest& request,
                 attributes.layout.inode, size);
     co_return make_error(EIO, "no application asked for this truncate");
   }
-  LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(size));
+  const Status status = co_await file->truncate(size);
+  co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(), status);
+  LDFS_CO_RETURN_IF_ERROR(status);
   request.reply_attributes(attributes, size);
   co_return OkStatus();
 }
@@ -140,6 +142,9 @@ Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeI
     size = co_await (is_size_query
                          ? sizes.query_size_for_seek(entry->capability, request.get_thread_id())
                          : sizes.query_size(entry->capability));
+  }
+  if (get_errno(size.status()) != ENOENT && file_system.find_open_inode(inode)) {
+    co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(), size.status());
   }
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(size.status()));
   request.reply_attributes(entry->attributes, *size);

@@ -10,9 +10,15 @@
 #include "common/local_file.h"
 #include "common/log.h"
 #include "fuse/caller.h"
-#include "preload/fortran_guard.h"
 
 namespace ldfs {
+namespace {
+
+// Only the beginnings of the preload library's markers, or it would take this program for Fortran.
+constexpr std::string_view kGfortranMarker = "GFORTRAN_UNBUFFERED_PRECONN";
+constexpr std::string_view kFlangMarker = "fatal Fortran runtime err";
+
+}  // namespace
 
 Task<> StaticFortranGuard::handle_failure(pid_t thread_id, Status status) {
   if (status.ok() || thread_id == 0 || thread_id == thread_.get_thread_id()) co_return;
@@ -38,8 +44,8 @@ bool StaticFortranGuard::is_static_fortran_program(pid_t thread_id) {
   const StatusOr<std::string> program = read_local_file(path);
   if (!program.ok()) return true;
   last_program_ = {status.st_dev, status.st_ino};
-  is_last_program_fortran_ = program->find(preload::kGfortranMarker) != std::string::npos ||
-                             program->find(preload::kFlangMarker) != std::string::npos;
+  is_last_program_fortran_ = program->find(kGfortranMarker) != std::string::npos ||
+                             program->find(kFlangMarker) != std::string::npos;
   return is_last_program_fortran_;
 }
 

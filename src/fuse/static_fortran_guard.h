@@ -10,8 +10,8 @@ class StaticFortranGuard {
  public:
   StaticFortranGuard(EventLoop& loop, int device) : thread_(loop, device) {}
 
-  // For a read or write of `thread_id` that has failed with `status`, before its reply. Sends
-  // SIGBUS if the thread belongs to such a program.
+  // For a call on an open file by `thread_id` that has failed with `status`, before its reply.
+  // Sends SIGBUS if the thread belongs to such a program.
   Task<> handle_failure(pid_t thread_id, Status status);
 
  private:

@@ -13,6 +13,10 @@
 namespace ldfs::preload {
 namespace {
 
+// Every copy of a runtime has its marker, also a static one in a stripped program.
+constexpr std::string_view kGfortranMarker = "GFORTRAN_UNBUFFERED_PRECONNECTED";
+constexpr std::string_view kFlangMarker = "fatal Fortran runtime error";
+
 // A library that precedes this one, such as an I/O profiler, calls `function` for the real caller.
 const void* skip_interposers(const char* function, const void* caller) {
   if (!defines_symbol(caller, function)) return caller;

@@ -43,6 +43,24 @@ ssize_t run_io_call(const char* name, const void* caller, const IoCall& call, au
   return *count;
 }
 
+// Allocators may call these too. Each is null until the library has been initialized, or if libc
+// lacks it.
+std::atomic<int (*)(int, void*)> next_fstat = nullptr;
+std::atomic<int (*)(int, int, void*)> next_versioned_fstat = nullptr;
+[[gnu::constructor]] void resolve_fstat() {
+  next_fstat = reinterpret_cast<int (*)(int, void*)>(dlsym(RTLD_NEXT, "fstat"));
+  next_versioned_fstat = reinterpret_cast<int (*)(int, int, void*)>(dlsym(RTLD_NEXT, "__fxstat"));
+  dlerror();
+}
+
+template <typename Function>
+int run_fstat(Function next, const void* caller, int descriptor, void* status, auto... version) {
+  const int result = next ? next(version..., descriptor, status)
+                          : static_cast<int>(syscall(SYS_fstat, descriptor, status));
+  if (result < 0) exit_if_fortran_call("fstat", descriptor, caller);
+  return result;
+}
+
 std::optional<off_t> convert_offset(off_t offset) {
   return offset == -1 ? std::nullopt : std::optional(offset);
 }
@@ -89,10 +107,12 @@ FileDescriptor reopen_for_mapping(int descriptor) {
 }  // namespace ldfs::preload
 
 using ldfs::preload::convert_offset;
+using ldfs::preload::exit_if_fortran_call;
 using ldfs::preload::get_next_function;
 using ldfs::preload::Operation;
 using ldfs::preload::refresh_cached_pages;
 using ldfs::preload::refresh_cached_size;
+using ldfs::preload::run_fstat;
 using ldfs::preload::run_io_call;
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc uses reserved names.
@@ -200,10 +220,28 @@ ssize_t aio_return(aiocb* request) noexcept {
 
 int ftruncate(int descriptor, off_t size) noexcept {
   const int result = get_next_function<ftruncate>("ftruncate")(descriptor, size);
-  if (result < 0)
-    ldfs::preload::exit_if_fortran_call("ftruncate", descriptor, __builtin_return_address(0));
+  if (result < 0) exit_if_fortran_call("ftruncate", descriptor, __builtin_return_address(0));
   return result;
 }
+
+// These have other names here, because the headers define fstat() inline before glibc 2.33, as a
+// call of __fxstat().
+int query_status(int descriptor, void* status) asm("fstat");
+int query_versioned_status(int version, int descriptor, void* status) asm("__fxstat");
+
+int query_status(int descriptor, void* status) {
+  return run_fstat(ldfs::preload::next_fstat.load(), __builtin_return_address(0), descriptor,
+                   status);
+}
+
+int query_versioned_status(int version, int descriptor, void* status) {
+  return run_fstat(ldfs::preload::next_versioned_fstat.load(), __builtin_return_address(0),
+                   descriptor, status, version);
+}
+
+[[gnu::alias("fstat")]] int query_status64(int descriptor, void* status) asm("fstat64");
+[[gnu::alias("__fxstat")]] int query_versioned_status64(int version, int descriptor,
+                                                        void* status) asm("__fxstat64");
 
 ssize_t copy_file_range(int source, off_t* source_offset, int target, off_t* target_offset,
                         size_t length, unsigned flags) {

@@ -5,11 +5,13 @@ import re
 import signal
 import subprocess
 
+from harness.build import LDFS_PROGRAM
 from harness.metrics import scrape_metrics
 from harness.mount import APPLICATION_DIRECTORY, build_application
 from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT
 
+LINKAGES = ("shared", "static_runtime", "static", "flang")
 NETCDF_PROGRAM = APPLICATION_DIRECTORY / "netcdf_operations.py"
 
 
@@ -27,7 +29,7 @@ def test_failed_fortran_write_ends_the_program_and_changes_no_other_record(clust
     mount = start_mount(cluster.config_path, "--timeout=3s").path
     writers = [
         start_fortran_writer(mount, linkage, form)
-        for linkage in ("shared", "static_runtime", "static", "flang")
+        for linkage in LINKAGES
         for form in ("unflushed", "unformatted", "formatted")
     ]
 
@@ -49,6 +51,35 @@ def test_failed_fortran_write_ends_the_program_and_changes_no_other_record(clust
         records = re.findall(".{8}", (reader_mount / path.name).read_text())
         assert records.pop(2) in ("original", "replaced")
         assert records == ["replaced"] + ["original"] * 6
+
+
+def test_fortran_open_without_the_file_size_ends_the_program(start_cluster, start_mount, tmp_path):
+    cluster = start_cluster(replicas=1)
+    path = start_mount(cluster.config_path, "--timeout=3s").path / "file"
+    path.write_bytes(bytes(8 << 20))
+    programs = [build_application(f"fortran_restore_{linkage}") for linkage in LINKAGES]
+    cluster.kill("server-0")
+    processes = [
+        subprocess.Popen(
+            [*LDFS_RUN, program, "direct", path, tmp_path / "output"],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+        )
+        for program in programs
+    ]
+    # Each would print a line after its OPEN.
+    assert [process.communicate(timeout=DEFAULT_TIMEOUT)[0] for process in processes] == [b""] * 4
+    assert [process.returncode for process in processes] == [1, 1, -signal.SIGBUS, 1]
+
+
+def test_failed_write_of_another_program_only_returns_an_error(cluster, start_mount):
+    mount = start_mount(cluster.config_path, "--timeout=3s").path
+    cluster.kill(*cluster.get_node_names("server"))
+    # The ldfs program itself has code that recognizes the Fortran runtimes.
+    command = [LDFS_PROGRAM, "bench", "checkpoint", "/file", f"--posix={mount}", "--writers=1"]
+    result = cluster.run("run", "--", *command, "--size=47008", expected_status=1)
+    assert "timed out" in result.stdout + result.stderr
+    assert "Fortran" not in result.stderr
 
 
 def count_transferred_bytes(cluster):
