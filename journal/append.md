@@ -53,3 +53,12 @@ Three servers and all clients on one loaded machine, 6 s; appends per second, th
 
 8 appenders went from 1,882 to 2,231. The order is still not that of arrival. That needs a queue at one fixed server, since
 the last stripe's primary changes 100 times a second, and so another round trip for each append. It was not built.
+
+## Split calls, and the file offset
+
+The kernel sends a `writev` of 300 vectors as two requests, and other nodes' records came between them. Under `ldfs run` an append now goes through shared
+memory. On the plain mount, holding the first request's bytes until the last arrives would acknowledge bytes that may never be written. So the mount reads the
+whole record from the caller's memory at the first request, appends it, and only compares the later ones.
+
+The file offset needs the record's position, which the reply to a resend lacked. Adding it to the applied table would change the disk format. The primary finds the
+record by its version instead, with a binary search of the index.

@@ -78,3 +78,17 @@ measured. Not tried: creating the lease in the request and transaction of the op
 
 On a loaded machine, 4,000 idle clients with a lock each raised the three managers' CPU time from 0.075 to 0.13 cores.
 etcd's puts stayed at 12 a second. The leader confirms its term with one read a second, whatever the number of leases.
+
+## A lock that outlives `close`
+
+The kernel sends `FLUSH` during every `close`, but `RELEASE` only after the last has returned. A nonblocking `flock` on another node waited 50 ms for that
+release, and failed if the holder's path to the leader was slower.
+
+| Option | Result |
+|---|---|
+| Release at `FLUSH` | Wrong for a duplicated or inherited descriptor. |
+| Wait longer at each conflict | Every real conflict pays, and a slower path still fails. |
+| The leader asks the holder at each conflict | Exact, but a dead holder would block nonblocking requests for its whole lease. |
+| **`FLUSH` marks the lock as closing, and waits for the leader** | Chosen. Only a request that meets such locks alone waits, for up to 5 s. The mark ends after 250 ms. |
+
+A `close` of a locked descriptor now costs one request. An `fcntl` lock ends at `FLUSH`, which now waits for that too.

@@ -53,7 +53,8 @@ A preloaded write beyond the cached size now raises it before it returns, so an 
 
 With an exact `SEEK_END`, the rejected idea of a very large cached size became usable in a narrow form. The mount raises the size
 by 1 TiB while it holds a write, and so the inode lock, and only after two threads have extended the file and none has appended.
-Any later reply lowers it again. [client-io-loops.md](client-io-loops.md) has the gain.
+Any later reply lowers it again. [client-io-loops.md](client-io-loops.md) has the gain. Release 0.3.0 replaced this margin with a
+[sentinel](sentinel-size.md).
 
 ## Mappings
 
@@ -67,6 +68,15 @@ announces them.
 | Fail the page fault | `SIGBUS` in linkers, which used to fall back after `ENODEV`. |
 | Write the pages | Reverts other nodes' bytes in those pages. |
 | **Write the bytes that differ from a copy of the page as it was read** | Chosen. The copies are in a temporary file, so memory is bounded. |
+
+That choice was wrong. An older store replaced a newer synced `pwrite`, and a store that left some bytes equal to the copy's mixed two
+nodes' values. Release 0.3.0 drops the flag, so the kernel refuses all shared mappings. Under `ldfs run`:
+
+| Read-only shared mappings | Result |
+|---|---|
+| Map privately instead | `mprotect` makes it writable, and its stores vanish. |
+| The same, and refuse that `mprotect` | Not built. It needs a table that follows `munmap` and `mremap`, or a scan of `/proc/self/smaps`, and misses raw calls. |
+| **Map a second, read-only descriptor without direct I/O** | Chosen. The kernel enforces it. An `ioctl` announces the open, so it needs no manager and works for an unlinked file. |
 
 Linux 7.3 answers `sendfile` from a mapping's pages without a request.
 

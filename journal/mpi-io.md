@@ -62,7 +62,8 @@ searches the calling object's constants for the name of one of its environment v
 sections and big-endian records took 0.91, 1.13 and 1.03 times their time without `ldfs run` (one run, same machine).
 
 `ncks` copied 64 MB in 31 s with netCDF's buffer of 8 KiB, 0.90-1.04 s with 1 MiB, and 0.74-0.80 s with 4 MiB. The choice
-is 1 MiB, because each access to a single value reads a whole buffer.
+is 1 MiB, because each access to a single value reads a whole buffer. Release 0.3.0 [replaced that buffer](netcdf-buffer.md), and
+[guards reads and flang too](hidden-errors.md).
 
 ## Collective calls of one record
 
