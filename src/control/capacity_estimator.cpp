@@ -87,10 +87,12 @@ void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sampl
   // rate is below the proven one, the longer the queue must last.
   const double halving_count =
       std::log2(std::max(estimate.proven_rate / (history.mean_rate + 1), 1.0));
+  if (sample_count == 1) history.initial_delay = history.delay;
+  const bool is_draining = history.delay < history.initial_delay;
   const double extra_round_count =
       has_slow_links ? halving_count : kBacklogRoundCount * (1 + (2 * halving_count));
   estimate.is_saturated =
-      sample_count >= kSaturationSampleCount &&
+      sample_count >= kSaturationSampleCount && (has_slow_links || !is_draining) &&
       history.queued_round_count + 1 > kSaturationSampleCount + extra_round_count;
   if (estimate.is_saturated) {
     if (std::exchange(history.unsaturated_time, {}) > 0s || !estimate.was_saturated) {

@@ -42,6 +42,7 @@ class CapacityEstimator {
     int pending_round_count = 0;  // Since the last sample.
     int queued_sample_count = 0;  // Consecutive ones with a long queue.
     int queued_round_count = 0;   // From the first of those.
+    Duration initial_delay{};     // In the first of those.
     double earlier_rate = 0;      // The proven one before it was last saturated.
     TimePoint resume_time;
     // Since it was last saturated, counting only the time in which another server was.

@@ -11,6 +11,11 @@ namespace ldfs {
 
 void RoleBalancer::adopt_placement(GroupPlacement placement, TimePoint now) {
   assignments_.resize(placement.groups.size());
+  // If the whole cluster has restarted after a checkpoint, a restore is about to start.
+  if (std::ranges::any_of(placement.groups, &GroupEntry::is_backfill_deferred)) {
+    start_busy_period(placement, now);
+    busy_period_end_ = now + options_.takeover_deferral;
+  }
   if (!update_busy_period(placement, now)) return;
   for (const GroupEntry& group : placement.groups) {
     const std::vector<ServerId>& target = placement.targets[group.id];
@@ -41,48 +46,51 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
              count, view_[server].name, estimates[server].proven_rate / kMiB,
              meter_.get_samples()[server].delay / 1ms,
              meter_.get_samples()[server].backlog_delay / 1ms);
+    estimator_.suspend_measurement(server);
   }
   suspend_measurements(placement);
   describe_servers(placement);
   return sources.size();
 }
 
+void RoleBalancer::start_busy_period(GroupPlacement placement, TimePoint now) {
+  deferral_end_ = now + options_.max_deferral;
+  for (const GroupEntry& group : placement.groups) {
+    assignments_[group.id].defers_backfill = !group.holders.empty();
+  }
+}
+
 bool RoleBalancer::update_busy_period(GroupPlacement placement, TimePoint now) {
   const bool was_busy = now < busy_period_end_;
-  const bool are_clients_blocked = was_busy && has_waiting_clients(view_);
-  if (meter_.get_client_rate() >= options_.busy_bytes_per_second || are_clients_blocked) {
-    busy_period_end_ = now + options_.idle_time;
+  if (meter_.get_client_rate() >= options_.busy_bytes_per_second ||
+      (was_busy && has_waiting_clients(view_))) {
+    if (!was_busy) start_busy_period(placement, now);
+    busy_period_end_ = std::max(busy_period_end_, now + options_.idle_time);
   } else if (!was_busy) {
     std::ranges::fill(assignments_, RoleAssignment{});
     return false;
   }
-  const bool is_deferral_over = was_busy && now >= deferral_end_;
-  if (!was_busy || is_deferral_over) deferral_end_ = now + options_.max_deferral;
+  const bool is_deferral_over = now >= deferral_end_;
+  if (is_deferral_over) deferral_end_ = now + options_.max_deferral;
   const auto is_down = [&](ServerId server) { return !view_[server].is_answering(); };
   for (const GroupEntry& group : placement.groups) {
     RoleAssignment& assignment = assignments_[group.id];
     if (is_deferral_over) assignment.defers_backfill = assignment.substitution.has_value();
     // What an eviction leaves to copy is little, and is not deferred.
-    assignment.defers_backfill |= (!was_busy && !group.holders.empty()) ||
-                                  std::ranges::any_of(placement.targets[group.id], is_down);
+    assignment.defers_backfill |= std::ranges::any_of(placement.targets[group.id], is_down);
   }
   return true;
 }
 
-// The loss of a tenth of the roles distorts little.
 void RoleBalancer::suspend_measurements(GroupPlacement placement) {
-  std::vector<size_t> loss_counts(view_.size());
   for (const GroupEntry& group : placement.groups) {
     const RoleAssignment& assignment = assignments_[group.id];
     if (!assignment.is_pending) continue;
     for (const Member& member : group.members) {
       const bool is_deposed = member == group.members[0] && assignment.primary != member.server;
-      if (is_deposed || assignment.is_relieved(member.server)) ++loss_counts[member.server];
-    }
-  }
-  for (ServerId server = 0; server < view_.size(); ++server) {
-    if (loss_counts[server] > view_[server].heartbeat.groups.size() / 10) {
-      estimator_.suspend_measurement(server);
+      if (is_deposed || assignment.is_relieved(member.server)) {
+        estimator_.suspend_measurement(member.server);
+      }
     }
   }
 }
@@ -144,7 +152,7 @@ const RoleAssignment& RoleBalancer::get_assignment(GroupPlacement placement, Gro
   if (!is_target(relieved_server) || is_target(substitute) ||
       view_[substitute].mode != ServerMode::kActive || !view_[primary.server].is_healthy() ||
       !view_[primary.server].is_running(primary)) {
-    assignment = {};
+    assignment = {.defers_backfill = assignment.defers_backfill};
   }
   return assignment;
 }

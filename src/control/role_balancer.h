@@ -25,6 +25,7 @@ class RoleBalancer {
   void mark_applied(GroupId group) { assignments_[group].is_pending = false; }
 
  private:
+  void start_busy_period(GroupPlacement placement, TimePoint now);
   // Returns whether the cluster is busy.
   bool update_busy_period(GroupPlacement placement, TimePoint now);
   void suspend_measurements(GroupPlacement placement);
