@@ -19,6 +19,15 @@ Status make_lost_error() { return make_error(ENOLCK, "the lock was lost when the
 
 Status make_timeout_error() { return make_error(ETIMEDOUT, "no manager confirmed the lock"); }
 
+Status check_result(LockResult result, bool waits) {
+  if (result == LockResult::kRefused) {
+    return make_error(
+        ENOLCK, "the managers refused the lock; the credential may have its share of all locks");
+  }
+  if (result != LockResult::kDeadlock) return OkStatus();
+  return make_error(waits ? EDEADLK : EAGAIN, "another holder waits to upgrade its lock");
+}
+
 }  // namespace
 
 Task<Status> LockClient::acquire_lock(LockKeySet& description, LockKey key, LockMode mode,
@@ -61,13 +70,7 @@ Task<Status> LockClient::wait_for_grant(LockKey key, LockMode mode, bool waits,
   while (!lock.is_lost) {
     const TimePoint now = clock_.now();
     if (lock.held >= mode && now < validity_end_) co_return OkStatus();
-    if (lock.result == LockResult::kRefused) {
-      co_return make_error(
-          ENOLCK, "the managers refused the lock; the credential may have its share of all locks");
-    }
-    if (lock.result == LockResult::kDeadlock) {
-      co_return make_error(waits ? EDEADLK : EAGAIN, "another holder waits to upgrade its lock");
-    }
+    LDFS_CO_RETURN_IF_ERROR(check_result(lock.result, waits));
     LDFS_CO_RETURN_IF_ERROR(credential_status_);
     const bool is_closing = lock.result == LockResult::kClosing;
     const bool has_conflict = is_closing || lock.result == LockResult::kQueued;

@@ -26,6 +26,10 @@ using Epoch = uint32_t;     // A group's first epoch is 1.
 using Revision = uint64_t;  // An etcd revision.
 using SessionId = std::array<uint64_t, 2>;
 
+constexpr uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
 inline constexpr uint64_t kKiB = 1024;
 inline constexpr uint64_t kMiB = 1024 * kKiB;
 inline constexpr uint64_t kGiB = 1024 * kMiB;

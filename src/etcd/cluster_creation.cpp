@@ -1,5 +1,6 @@
 #include "etcd/cluster_creation.h"
 
+#include "common/log.h"
 #include "etcd/local_member.h"
 #include "etcd/raft_log.h"
 
@@ -15,8 +16,10 @@ Task<Status> create_cluster(EventLoop& loop, const LauncherOptions& options,
   LocalMember member(loop, options, directory, [] { return true; });
   LDFS_CO_RETURN_IF_ERROR(member.start_process(*path));
   LDFS_CO_RETURN_IF_ERROR((co_await member.wait_until_serving()).status());
+  log_info("writing {} records to etcd", contents.size());
   LDFS_CO_RETURN_IF_ERROR(
       co_await member.get_contents().import_records(std::move(contents), first_number + 1));
+  log_info("verifying the records");
   LDFS_CO_RETURN_IF_ERROR((co_await member.get_contents().verify_records()).status());
   member.kill_process();
   LDFS_CO_RETURN_IF_ERROR(prepare_forced_start(*path, first_number));

@@ -44,9 +44,6 @@ std::vector<std::string> make_arguments(const LauncherOptions& options,
       // A quota applies to the file's size, which only a sole member can reduce; see
       // SpaceReclaimer.
       "--quota-backend-bytes=-1",
-      // A verification reads all records at one revision.
-      "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=3m",
       "--snapshot-count=10000",
       "--logger=zap",
       "--log-level=error",

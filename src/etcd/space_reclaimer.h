@@ -22,7 +22,7 @@ class SpaceReclaimer {
 
  private:
   Task<Status> compact_if_needed();
-  Task<> compact_revisions(const Json& status);
+  Task<> compact_revisions(uint64_t revision);
   Task<StatusOr<Json>> read_status();
   Task<Status> clear_alarms();
 
@@ -31,6 +31,9 @@ class SpaceReclaimer {
   uint64_t limit_bytes_;
   uint64_t used_bytes_ = 0;       // Of the pages that are in use.
   uint64_t compacted_bytes_ = 0;  // The lowest `used_bytes_` since the last compaction.
+  // The next periodic compaction removes what is older than this sample.
+  uint64_t sampled_revision_ = 0;
+  TimePoint sample_time_;
   StoreHealth& health_;
   Gateway gateway_;
 };

@@ -9,8 +9,6 @@ namespace {
 // idle connections silent, while space is plentiful.
 constexpr uint64_t kMaxObtainableBytes = 2 * uint64_t{kMaxStripeSize};
 
-uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
-
 }  // namespace
 
 uint64_t CreditBalance::get_unused_bytes() const {

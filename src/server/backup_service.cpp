@@ -114,7 +114,8 @@ void BackupService::store_held_records(PrimaryLink& link, GroupId group) {
   while (!held.empty()) {
     auto& [version, first] = *held.begin();
     const bool is_active = groups_.is_active(group, version.epoch);
-    if (is_active && first.message.is_staged) return;
+    // A record that is stored is acknowledged, so it would add to the deferred commits.
+    if (is_active && (first.message.is_staged || !deferred_commits_.empty())) return;
     awaited_payloads_.erase(first.message.record.write_id);
     link.credit.release_space(first.cost);
     if (is_active) store_record(link, std::move(first.message));
@@ -148,10 +149,28 @@ void BackupService::store_record(PrimaryLink& link, Append message) {
 }
 
 Status BackupService::handle(Session& /*session*/, const Commit& message) {
+  if (deferred_commits_.empty() && commit_budget_.can_commit()) {
+    apply_commit(message);
+  } else {
+    deferred_commits_.push_back(message);
+  }
+  return OkStatus();
+}
+
+void BackupService::apply_commit(const Commit& message) {
   if (message.version.index != 0 && groups_.is_active(message.group, message.version.epoch)) {
     context_.store.commit(message.group, message.version);
   }
-  return OkStatus();
+}
+
+void BackupService::apply_deferred_commits() {
+  for (; !deferred_commits_.empty(); deferred_commits_.pop_front()) {
+    if (!commit_budget_.can_commit()) return;
+    apply_commit(deferred_commits_.front());
+  }
+  for (auto& [session_id, link] : links_) {
+    for (const auto& [group, records] : link.held) store_held_records(link, group);
+  }
 }
 
 Status BackupService::handle(Session& session, const RequestCredit& message) {

@@ -6,6 +6,7 @@
 
 #include "protocol/peer_messages.h"
 #include "replication/staged_payloads.h"
+#include "server/commit_budget.h"
 #include "server/group_table.h"
 #include "server/session.h"
 
@@ -27,7 +28,7 @@ class BackupService {
   void handle_durable(uint64_t sequence);
 
  private:
-  // A record that waits for its staged payload, or behind one that does.
+  // A record that waits for its staged payload, behind one that does, or for `deferred_commits_`.
   struct HeldRecord {
     Append message;
     TimePoint arrival_time;
@@ -64,6 +65,8 @@ class BackupService {
   void forget_awaited_payloads(uint64_t session_id);
   void store_held_records(PrimaryLink& link, GroupId group);
   void store_record(PrimaryLink& link, Append message);
+  void apply_commit(const Commit& message);
+  void apply_deferred_commits();
   CreditGrant grant_credit(PrimaryLink& link) const;
   void send_acknowledge(PrimaryLink& link, std::vector<GroupVersion> versions = {});
   void request_missing_payloads(PrimaryLink& link);
@@ -80,6 +83,9 @@ class BackupService {
   uint64_t durable_sequence_ = 0;
   StagedPayloads staged_payloads_;
   std::map<WriteId, HeldPosition> awaited_payloads_;
+  std::deque<Commit> deferred_commits_;
+  CommitBudget commit_budget_{context_.runtime.clock, context_.store,
+                              [this] { apply_deferred_commits(); }};
   Timer timer_;
 };
 

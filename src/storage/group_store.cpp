@@ -151,6 +151,7 @@ void GroupStore::insert_extents(const PendingRecord& pending) {
           entries.push_back(make_damaged_entry({extent.inode, range, extent.version}));
         });
   }
+  context_.committed_range_count += entries.size();
   index_.insert_entries(entries);
 }
 

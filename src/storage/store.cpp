@@ -164,6 +164,8 @@ class LogStore final : public Store {
     get_group(group).observe_commits(std::move(observer));
   }
 
+  uint64_t get_committed_range_count() const override { return context_.committed_range_count; }
+
   uint64_t get_commit_index(GroupId group, Epoch epoch) const override {
     return get_group(group).get_commit_index(epoch);
   }

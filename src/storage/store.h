@@ -138,6 +138,8 @@ class Store {
   // The highest index of `epoch` that commit() or recovery has shown to be committed, even if the
   // record is missing. Defined until the epoch is closed; drop_group() does not reset it.
   virtual uint64_t get_commit_index(GroupId group, Epoch epoch) const = 0;
+  // The ranges that commits have added to the index since the store was opened.
+  virtual uint64_t get_committed_range_count() const = 0;
   // Commits the durable pending records of `epoch` up to `end_index` and discards its other pending
   // records. If the coverage then has indexes 1 to `end_index`, it gains [(epoch, 0), (epoch + 1,
   // 0)). Without `end_index`, only discards. Writes nothing if it changes nothing.

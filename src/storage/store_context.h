@@ -48,6 +48,7 @@ struct StoreContext {
   // The get_index_cost() of the pending records, and of the others since the last snapshot.
   uint64_t pending_index_cost = 0;
   uint64_t committed_index_cost = 0;
+  uint64_t committed_range_count = 0;
   size_t applied_entry_count = 0;
   size_t buffered_page_count = 0;
   size_t buffered_entry_count = 0;

@@ -76,11 +76,12 @@ def test_members_with_peers_reuse_space_without_defragmentation(start_cluster):
         status = call_etcd(directory, "maintenance/status")
         return int(status["dbSize"]), int(status["dbSizeInUse"])
 
-    def add_old_revisions():
-        value = base64.b64encode(bytes(LIMIT_BYTES)).decode()
-        for contents in (value, value, value, ""):
-            assert "header" in call_etcd(directory, "kv/put", key="dGVzdA==", value=contents)
+    def put_next_value():
+        if read_sizes()[1] < 12 * LIMIT_BYTES:
+            assert "header" in call_etcd(directory, "kv/put", key="dGVzdA==", value=values.pop())
+        return not values
 
+    values = [base64.b64encode(bytes(LIMIT_BYTES // 4)).decode()] * 120
     cluster = start_cluster(servers=2, managers=3, capacity="64MiB")
     directory = cluster.directory / MANAGERS[0]
     for name in MANAGERS:
@@ -89,11 +90,8 @@ def test_members_with_peers_reuse_space_without_defragmentation(start_cluster):
     kill_managers(cluster, *MANAGERS)
     cluster.up()
     create_file(cluster, "/file")
-    round_count = 6
-    for _ in range(round_count):
-        add_old_revisions()
-        wait_until(lambda: read_sizes()[1] < 5 * LIMIT_BYTES // 2, "the old revisions are gone")
-    assert read_sizes()[0] < round_count * 2 * LIMIT_BYTES
+    wait_until(put_next_value, "compactions have made room for 30 times LIMIT_BYTES")
+    assert read_sizes()[0] < 20 * LIMIT_BYTES
     assert count_log_lines(cluster, "defragmented") == 0
 
     kill_managers(cluster, *MANAGERS)

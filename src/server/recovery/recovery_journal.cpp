@@ -12,6 +12,7 @@ constexpr const char* kFileName = "recovery.journal";
 constexpr const char* kTemporaryFileName = "recovery.journal.new";
 // Records fit into this space even if the file system is full.
 constexpr uint64_t kPreallocatedBytes = 32 * kKiB;
+constexpr uint64_t kGrowthDivisor = 64;
 constexpr uint64_t kMinCompactionBytes = 128 * kKiB;
 constexpr Duration kRetryDelay = 1s;
 
@@ -82,9 +83,12 @@ Task<Status> RecoveryJournal::append_record(RecoveryRecord record) {
   }
   const Buffer frame = encode_block_frame(encode(record), end_offset_);
   const uint64_t frame_end = end_offset_ + frame.size();
+  // An allocation visits the whole file, so a large file grows in proportion.
+  const uint64_t allocation_end =
+      frame_end + kPreallocatedBytes + (frame_end / kGrowthDivisor / kBlockSize * kBlockSize);
   if (allocated_bytes_ < frame_end + kPreallocatedBytes / 2 &&
-      (co_await file_->allocate(frame_end + kPreallocatedBytes)).ok()) {
-    allocated_bytes_ = frame_end + kPreallocatedBytes;
+      (co_await file_->allocate(allocation_end)).ok()) {
+    allocated_bytes_ = allocation_end;
   }
   LDFS_CO_RETURN_IF_ERROR(co_await file_->write(end_offset_, frame, Durability::kSynced));
   end_offset_ = frame_end;

@@ -125,8 +125,4 @@ class SegmentTable {
   DeferredCall report_change_;
 };
 
-constexpr uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
-  return minuend - std::min(minuend, subtrahend);
-}
-
 }  // namespace ldfs::storage

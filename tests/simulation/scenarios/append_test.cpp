@@ -69,6 +69,7 @@ TEST_P(AppendTest, NoAppenderStarves) {
   while (files.size() < 48) files.push_back(open_file());
   check_options_.reset();  // The appends are not recorded.
   std::vector<Mutation> results;
+  results.reserve(files.size());
   for (const ClientFile& file : files) {
     results.push_back({.result = file.client->start_task(append_until(file, 600ms, 500ms))});
   }

@@ -256,9 +256,10 @@ TEST_F(LeaseTest, HandoverWithinAClientSendsOnlyTheLocksThatChange) {
   }
   run_for(1s);
   size_t update_count = 0;
-  proxy_->add_observer({MessageType::kUpdateLease}, [&](const ObservedMessage& message) {
-    update_count += message.decode_body<UpdateLeaseRequest>().locks.size();
-  });
+  proxy_->add_observer({.type = MessageType::kUpdateLease, .source = holder_.client},
+                       [&](const ObservedMessage& message) {
+                         update_count += message.decode_body<UpdateLeaseRequest>().locks.size();
+                       });
   for (uint64_t owner = 0; owner < kWaiterCount; ++owner) {
     ASSERT_EQ(wait_for_errno(start_lock(holder_, {kUnlocked, false, owner})), 0);
     ASSERT_EQ(wait_for_errno(results[owner]), 0);

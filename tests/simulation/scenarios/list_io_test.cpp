@@ -81,6 +81,27 @@ TEST_P(ListIoTest, ListOfRecordsStartsNoReadAhead) {
   EXPECT_LE(count_read_bytes() - initial_count, (ranges.size() + 4) * (kRecordSize + kBlockSize));
 }
 
+TEST_P(ListIoTest, CommitsOfManyGroupsAreSpreadOverLoopIterations) {
+  constexpr uint64_t kStripeCount = 48;
+  options_.server.store = {.capacity_bytes = 256 * kMiB, .memory_budget_bytes = 64 * kMiB};
+  start_cluster();
+  check_options_.reset();  // The list is not recorded.
+  const ClientFile file = open_file();
+  std::string bytes = make_content(1, {0, kStripeCount * kStripeSize});
+  std::vector<IoRange> ranges;
+  for (uint64_t offset = 0; offset < bytes.size(); offset += 4) {
+    ranges.push_back({offset, std::span(bytes).subspan(offset, 2)});
+    std::fill_n(&bytes[offset + 2], 2, '\0');
+  }
+  bytes.resize(bytes.size() - 2);
+  require_ok(get_simulator().run_task(
+      file.client->get_unrecorded_client().write_list(file.handle, ranges, {kTimeout})));
+  // Each server commits 8 times kMaxListRanges, as primary or backup.
+  EXPECT_GE(get_probe_count("server.commit_deferred"), 2 * options_.server_count);
+  EXPECT_TRUE(read_range(file, {0, bytes.size()}).value() == bytes);
+  EXPECT_TRUE(are_replicas_equal());
+}
+
 TEST_P(ListIoTest, StripeTakesOneRequestAndOneRecord) {
   start_cluster();
   const ClientFile file = open_file();
