@@ -63,3 +63,13 @@ Each change has one more local read, commits of different managers no longer ove
 waits for a sync. A test with 10,500 changes, sent through three managers at once, took 76 and 81 s against
 27 s before. Those are single runs under different unrelated loads. `bench/run.sh metadata` measures these
 costs, and has not been run on an idle machine yet.
+
+## Millions of files
+
+Found by filling a cluster, which no test had done beyond 20,000 files.
+
+| Finding | Fix |
+|---|---|
+| etcd visits every key of a range, whatever the limit. From about 5 million files the first page of the leader's scan timed out, blocked all other transactions, and was retried forever. At 7.6 million, release 0.2.0 stopped serving. | Each verification keeps every 4,096th key. A read with a limit ends at the next of those, and is repeated with a longer range if it is short. Ranges that start narrow and grow were rejected: inode numbers have gaps, so the first range that is not empty can hold everything. |
+| A compaction walked the index for 30 to 36 s at 10 million keys, every 3 minutes. A verification took longer than those 3 minutes, so on a running cluster its revision would be compacted. | The leader compacts, and keeps 0.5 s of history for each MiB of metadata. |
+| Servers spent half of their time in `fallocate`, which visited the whole recovery journal for every fourth record (tmpfs). | The preallocation grows by 1/64 of the file. |

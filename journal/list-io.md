@@ -97,3 +97,19 @@ its hits make a server with a queue look slow beside the others, and each divert
 
 The write's profile is flat at 1.4 microseconds a record. In a server that takes 47 KB records, the store's own code has 7%
 of the samples, so it was not tuned further.
+
+## Lists that stalled a server
+
+Three lists of 2 million 8-byte ranges, three servers with one thread each, on a loaded machine. Each group could have 65,536
+uncommitted ranges, and one loop iteration committed those of all groups. Two thirds of that time were page faults of the
+growing index.
+
+| Change, cumulative | Longest iteration | Groups that failed over |
+|---|---|---|
+| None | 0.14 to 0.65 s | 32 |
+| Primary and backup commit 16,384 ranges between two polls, one group at a time | 0.06 to 0.4 s | 0 to 32 |
+| The primary instead orders only 32,768 ranges for the whole shard | 0.03 to 0.055 s | 0 in 4 runs |
+
+Pacing the primary's commits left the records waiting, so its disk looked stalled, and the epoch change then committed all of
+them in one step. A backup serves many primaries, so it keeps its budget, and holds new records until it has caught up.
+The shard's limit ignores records older than 250 ms, so that a stalled group does not stop the lists of the others.

@@ -6,7 +6,9 @@ namespace {
 constexpr size_t kMaxConcurrentTransactions = 32;
 constexpr Duration kTransactionTimeout = 5s;
 constexpr Duration kStatusTimeout = 2s;
-constexpr Duration kRangeTimeout = 30s;
+// The first scan has no KeySamples, so one of its reads visits all keys.
+constexpr Duration kRangeTimeout = 2min;
+constexpr size_t kWideningFactor = 4;
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kTermPollInterval = 100ms;
 
@@ -22,6 +24,43 @@ MemberClient::MemberClient(EventLoop& loop, const LauncherOptions& options,
       allows_single_voter_(std::move(allows_single_voter)) {}
 
 Task<StatusOr<TransactionResult>> MemberClient::execute(MemberTransaction transaction) {
+  if (!transaction.is_read_only() ||
+      std::ranges::none_of(transaction.reads, &Transaction::Read::limit)) {
+    co_return co_await execute_unchanged(std::move(transaction));
+  }
+  co_return co_await read_shortened(std::exchange(transaction.reads, {}), [&](Reads reads) {
+    MemberTransaction attempt = transaction;
+    attempt.reads = std::move(reads);
+    return execute_unchanged(std::move(attempt));
+  });
+}
+
+Task<StatusOr<TransactionResult>> MemberClient::read_range(Transaction::Read read,
+                                                           Revision revision) {
+  co_return co_await read_shortened({std::move(read)}, [&](Reads reads) {
+    return send_range(std::move(reads.front()), revision);
+  });
+}
+
+Task<StatusOr<TransactionResult>> MemberClient::read_shortened(
+    Reads reads, absl::FunctionRef<Task<StatusOr<TransactionResult>>(Reads)> send) {
+  for (std::vector<size_t> sample_counts(reads.size(), 1);;) {
+    Reads attempt;
+    std::vector<size_t> shortened_indexes;
+    for (size_t index = 0; index < reads.size(); ++index) {
+      attempt.push_back(samples_.shorten_read(reads[index], sample_counts[index]));
+      if (attempt.back().end_key != reads[index].end_key) shortened_indexes.push_back(index);
+    }
+    StatusOr<TransactionResult> result = co_await send(std::move(attempt));
+    if (!result.ok() || result->reads.empty()) co_return result;
+    std::erase_if(shortened_indexes,
+                  [&](size_t index) { return result->reads[index].size() >= reads[index].limit; });
+    if (shortened_indexes.empty()) co_return result;
+    for (const size_t index : shortened_indexes) sample_counts[index] *= kWideningFactor;
+  }
+}
+
+Task<StatusOr<TransactionResult>> MemberClient::execute_unchanged(MemberTransaction transaction) {
   // A member without peers has applied every write that was acknowledged.
   transaction.allows_stale_reads |= !has_peers_;
   const std::string request = encode_transaction(transaction);
@@ -43,7 +82,7 @@ Task<StatusOr<TransactionResult>> MemberClient::execute(MemberTransaction transa
   }
 }
 
-Task<StatusOr<TransactionResult>> MemberClient::read_range(Transaction::Read read,
+Task<StatusOr<TransactionResult>> MemberClient::send_range(Transaction::Read read,
                                                            Revision revision) {
   const StatusOr<std::string> response = co_await gateway_.call_grpc(
       url_, kRangeMethod, encode_range_request(read, revision), kRangeTimeout);

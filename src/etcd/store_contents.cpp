@@ -26,12 +26,17 @@ Task<StatusOr<Revision>> StoreContents::verify_records() {
       (co_await read_records({kWaiterPrefix, kWaiterEnd}, latest->revision)).status());
 
   Head actual{.revision = expected->revision};
+  std::vector<std::string> samples;
   for (RangeCursor cursor(kDataPrefix, kPageSize); !cursor.is_finished();) {
     const auto records = co_await read_records(cursor.get_read(), latest->revision);
     if (!records.ok()) co_return records.status();
-    for (const KeyValue& record : *records) codec_.add_to_head(record, actual);
+    for (const KeyValue& record : *records) {
+      codec_.add_to_head(record, actual);
+      if (actual.record_count % kPageSize == 0) samples.push_back(record.key);
+    }
     cursor.advance(*records);
   }
+  client_.set_key_samples(KeySamples(std::move(samples)));
   if (actual == *expected) co_return actual.revision;
   co_return make_error(
       kDamageErrno, "etcd has {} records with digest {:016x}, expected {} with digest {:016x}",

@@ -8,6 +8,10 @@ namespace {
 // Bounds the linear conflict check and the tail that an epoch change copies.
 constexpr size_t kMaxUncommittedRecords = 1024;
 constexpr size_t kMaxUncommittedRanges = 4 * kMaxListRanges;
+// Bounds the work of the loop iteration that commits them, or that ends their epochs.
+constexpr size_t kMaxShardListRanges = 2 * kMaxListRanges;
+// An older record is stalled, and must not hold up the lists of other groups.
+constexpr Duration kListCountingTime = 250ms;
 
 }  // namespace
 
@@ -34,6 +38,13 @@ Admission ReplicatedLog::request_admission(const WriteAttempt& attempt) {
   if (uncommitted_.size() >= kMaxUncommittedRecords ||
       uncommitted_range_count_ >= kMaxUncommittedRanges) {
     return Admission::kWaiting;
+  }
+  if (!attempt.target.range_table.empty()) {
+    context_.uncommitted_list_ranges.expire_amounts(context_.now() - kListCountingTime);
+    if (context_.uncommitted_list_ranges.get_total() >= kMaxShardListRanges) {
+      hit_probe<"server.list_waits_for_commits">();
+      return Admission::kWaiting;
+    }
   }
   if (attempt.request.is_truncate) {
     if (context_.store.has_reserve(get_record_cost(0))) return Admission::kAdmitted;
@@ -71,7 +82,9 @@ void ReplicatedLog::append(WriteAttempt attempt) {
     backup.link->send_record(record, now - attempt.get_start_time(),
                              request.payload_source == PayloadSource::kStaged, request.is_bulk);
   }
-  uncommitted_range_count_ += attempt.target.get_ranges().size();
+  const size_t range_count = attempt.target.get_ranges().size();
+  uncommitted_range_count_ += range_count;
+  if (range_count > 1) context_.uncommitted_list_ranges.add_amount(now, range_count);
   const uint64_t sequence = context_.store.append(record);
   uncommitted_.push_back({std::move(attempt), std::move(record), sequence, now});
 }
@@ -90,7 +103,11 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
   std::vector<WriteAttempt> committed;
   while (commit_index_ < replicated_index &&
          uncommitted_.front().store_sequence <= durable_sequence) {
-    uncommitted_range_count_ -= uncommitted_.front().attempt.target.get_ranges().size();
+    const size_t range_count = uncommitted_.front().attempt.target.get_ranges().size();
+    uncommitted_range_count_ -= range_count;
+    if (range_count > 1) {
+      context_.uncommitted_list_ranges.remove_amount(uncommitted_.front().order_time, range_count);
+    }
     committed.push_back(std::move(uncommitted_.front().attempt));
     uncommitted_.pop_front();
     ++commit_index_;

@@ -4,6 +4,7 @@
 #include "protocol/cluster_map.h"
 #include "replication/credit.h"
 #include "runtime/runtime.h"
+#include "server/grants/expiring_sum.h"
 #include "server/grants/grant_scheduler.h"
 #include "server/recovery/recovery_service.h"
 #include "server/server_metrics.h"
@@ -28,6 +29,8 @@ struct ServerContext {
   // cannot tell a peer whether a missing extent is a hole.
   bool has_earlier_deletions = false;
   ActivityTable activity;
+  // The ranges of the lists that this shard has ordered and not committed, in all groups.
+  ExpiringSum uncommitted_list_ranges;
 
   TimePoint now() const { return runtime.clock.now(); }
   // Counts a successful read or write in the metrics and in `activity`.

@@ -97,7 +97,8 @@ TEST_P(ListIoTest, CommitsOfManyGroupsAreSpreadOverLoopIterations) {
   require_ok(get_simulator().run_task(
       file.client->get_unrecorded_client().write_list(file.handle, ranges, {kTimeout})));
   // Each server commits 8 times kMaxListRanges, as primary or backup.
-  EXPECT_GE(get_probe_count("server.commit_deferred"), 2 * options_.server_count);
+  EXPECT_GE(get_probe_count("server.commit_deferred"), options_.server_count);
+  EXPECT_GT(get_probe_count("server.list_waits_for_commits"), 0);
   EXPECT_TRUE(read_range(file, {0, bytes.size()}).value() == bytes);
   EXPECT_TRUE(are_replicas_equal());
 }

@@ -33,6 +33,30 @@ std::vector<Transaction::Put> make_many_puts() {
   return puts;
 }
 
+TEST(KeySamplesTest, ShortensOnlyReadsWithALimit) {
+  const KeySamples samples({"b", "d", "f"});
+  EXPECT_EQ(samples.shorten_read({"a", "z", 1}, 1).end_key, "d");
+  EXPECT_EQ(samples.shorten_read({"b", "z", 1}, 1).end_key, "f");
+  EXPECT_EQ(samples.shorten_read({"a", "c", 1}, 1).end_key, "c");
+  EXPECT_EQ(samples.shorten_read({"a", "z", 1}, 4).end_key, "z");
+  EXPECT_EQ(samples.shorten_read({"a", "z", 0}, 1).end_key, "z");
+}
+
+TEST_F(IntegrityTest, ObsoleteKeySamplesChangeNoResult) {
+  execute_transaction({.puts = {{"a", ""}, {"m", ""}, {"n", ""}, {"y", ""}}});
+  std::vector<std::string> samples;
+  for (char letter = 'a'; letter <= 'z'; ++letter) samples.push_back(make_data_key({&letter, 1}));
+  client_->set_key_samples(KeySamples(samples));
+  const TransactionResult result =
+      execute_transaction({.reads = {{"a", "z", 2}, {"b", "z", 9}, {"o", "x", 1}, {"y"}}});
+  std::vector<std::string> keys;
+  for (const std::vector<KeyValue>& records : result.reads) {
+    keys.emplace_back();
+    for (const KeyValue& record : records) keys.back() += record.key;
+  }
+  EXPECT_THAT(keys, testing::ElementsAre("am", "mny", "", "y"));
+}
+
 TEST_F(IntegrityTest, AChangeToAnyByteOfARecordFailsReadsAndWrites) {
   execute_transaction({.puts = {{"key", "value"}}});
   for (const std::string& key : {make_data_key("key"), std::string(kHeadKey)}) {
