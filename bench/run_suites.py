@@ -38,6 +38,7 @@ SUITES: dict[str, Callable[[Path], Figures]] = {
     "one-mount": mount.measure_one_mount,
     "opens": mount.measure_opens,
     "mpi-io": applications.measure_mpi_io,
+    "call-sizes": applications.measure_call_sizes,
     "fortran": applications.measure_fortran,
     "names": mount.measure_names,
     "metadata": metadata.measure_metadata,

@@ -18,6 +18,14 @@ PROGRAM_DIRECTORY = Path(__file__).resolve().parents[1] / "programs"
 RANK_COUNT = 32
 MOUNT_COUNT = 4
 PATTERN_SIZES = {"records": 2 * GIB, "blocks": 2 * GIB, "tiles": 2 * GIB, "scattered": GIB // 2}
+CALL_METHODS = (
+    "mpi_io_records",
+    "mpi_io_view",
+    "pnetcdf_put",
+    "pnetcdf_iput",
+    "hdf5_independent",
+    "hdf5_collective",
+)
 # ROMIO takes the first ranks of this host as its aggregators.
 ROMIO_HINTS = (
     "romio_cb_write enable\nromio_cb_read enable\nromio_ds_write disable\n"
@@ -25,9 +33,10 @@ ROMIO_HINTS = (
 )
 
 
-def compile_program(compiler: str, source_name: str, output_directory: Path) -> Path:
+def compile_program(compiler: str, source_name: str, output_directory: Path, *flags: str) -> Path:
     program = output_directory / Path(source_name).stem
-    subprocess.run([compiler, "-O2", "-o", program, PROGRAM_DIRECTORY / source_name], check=True)
+    source = PROGRAM_DIRECTORY / source_name
+    subprocess.run([compiler, "-O2", "-o", program, source, *flags], check=True)
     return program
 
 
@@ -70,6 +79,21 @@ def measure_mpi_io(directory: Path) -> Figures:
                 cluster.run("rm", "/state")
                 yield f"{pattern}_{name}_write", write_seconds * GIB / byte_count
                 yield f"{pattern}_{name}_read", read_seconds * GIB / byte_count
+
+
+def measure_call_sizes(directory: Path) -> Figures:
+    """The seconds for small records with a call for each, and with one call for all."""
+    flags = subprocess.check_output(
+        ["pkg-config", "--cflags", "--libs", "hdf5-openmpi", "pnetcdf"], text=True
+    ).split()
+    with start_cluster(directory) as cluster, start_mounts(cluster, 1) as mounts:
+        program = compile_program("mpicc.openmpi", "call_sizes.c", cluster.directory, *flags)
+        command = [*make_launcher("openmpi"), *LDFS_RUN, program]
+        # The first write allocates the servers' segments.
+        run_for_numbers(*command, "mpi_io_view", mounts[0] / "state")
+        for method in CALL_METHODS:
+            [seconds] = run_for_numbers(*command, method, mounts[0] / "state")
+            yield f"{method}_s", seconds
 
 
 def measure_fortran(directory: Path) -> Figures:
