@@ -52,7 +52,8 @@ const char* ldfs_get_last_error(void);
 int ldfs_connect(const char* config_path, ldfs_client** client);
 /* Wait for the client's requests first. Its remaining handles can then only be closed. */
 void ldfs_disconnect(ldfs_client* client);
-/* Limits each later call. It must be positive. The default is 60 s, or the configuration's. */
+/* Limits each later call; in a long read or write, each stripe's part from when it starts. It must
+ * be positive. The default is 60 s, or the configuration's. */
 int ldfs_set_timeout(ldfs_client* client, uint32_t timeout_ms);
 
 /* Files */
@@ -93,8 +94,8 @@ typedef struct ldfs_io {
   ssize_t result; /* Set to what ldfs_pread() or ldfs_pwrite() would return. */
 } ldfs_io;
 
-/* Runs `count` operations on files of `client` concurrently, in no particular order, within one
- * timeout. Returns 0, or the first negative `result`. */
+/* Runs `count` operations on files of `client` concurrently, in no particular order, each with
+ * its own timeout. Returns 0, or the first negative `result`. */
 int ldfs_run_list(ldfs_client* client, ldfs_io* list, size_t count);
 /* Starts ldfs_run_list() on a background thread. `list`, its buffers and its files belong to the
  * library until ldfs_wait() returns. */

@@ -14,8 +14,8 @@ void add_mount_command(Command root) {
                    "Serve all local users (the default for root with a node or admin credential)");
   auto& timeout = command.create_arguments<Duration>();
   timeout = ClientConfig().timeout;
-  const Option timeout_option = command.add_duration_option(
-      "--timeout", &timeout, "Of one call; replaces the configuration's timeout");
+  const Option timeout_option =
+      command.add_duration_option("--timeout", &timeout, "Replaces the configuration's timeout");
   command.set_action([&options, &timeout, timeout_option](const GlobalOptions& global_options) {
     StatusOr<ClientConfig> config = load_client_config(global_options.config_path);
     LDFS_RETURN_IF_ERROR(config.status());
