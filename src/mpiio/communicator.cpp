@@ -15,6 +15,9 @@ constexpr std::chrono::nanoseconds kMaxSleep = std::chrono::microseconds(500);
 // MPI_Allreduce.
 constexpr int kMaxChildCount = 64;
 
+// 4,096 ranks take three steps. Each waits for ranks that may have lost their core to the mount.
+constexpr int64_t kExchangeRadix = 16;
+
 void merge_values(const Reduction& input, Reduction& output) {
   std::ranges::transform(input.sums, output.sums, output.sums.begin(), std::plus());
   std::ranges::transform(input.minima, output.minima, output.minima.begin(), std::ranges::min);
@@ -46,11 +49,37 @@ Communicator::Communicator(CommunicatorShare share) : share_(std::move(share)) {
   PMPI_Comm_size(get(), &rank_count_);
 }
 
-void Communicator::shift_bytes(std::span<std::byte> bytes, int64_t distance) const {
+// Bruck's algorithm: in each step, an element travels by one digit of its distance.
+void Communicator::route_by_distance(std::span<std::byte> elements) const {
+  const size_t element_size = elements.size() / rank_count_;
   const int tag = get_tag(Message::kControl);
-  PMPI_Sendrecv_replace(bytes.data(), bytes.size(), MPI_BYTE, (rank_ + distance) % rank_count_, tag,
-                        (rank_ - distance + rank_count_) % rank_count_, tag, get(),
-                        MPI_STATUS_IGNORE);
+  for (int64_t unit = 1; unit < rank_count_; unit *= kExchangeRadix) {
+    const auto get_element = [&](int64_t index) {
+      return elements.subspan(index * element_size, element_size);
+    };
+    const auto get_digit = [&](int64_t index) { return index / unit % kExchangeRadix; };
+    std::array<std::vector<std::byte>, kExchangeRadix> outgoing;
+    for (int64_t index = 0; index < rank_count_; ++index) {
+      std::ranges::copy(get_element(index), std::back_inserter(outgoing[get_digit(index)]));
+    }
+    auto incoming = outgoing;
+    RequestSet requests;
+    for (int64_t digit = 1; digit < kExchangeRadix && digit * unit < rank_count_; ++digit) {
+      const int64_t distance = digit * unit;
+      PMPI_Irecv(incoming[digit].data(), incoming[digit].size(), MPI_BYTE,
+                 (rank_ - distance + rank_count_) % rank_count_, tag, get(),
+                 requests.add_request());
+      PMPI_Isend(outgoing[digit].data(), outgoing[digit].size(), MPI_BYTE,
+                 (rank_ + distance) % rank_count_, tag, get(), requests.add_request());
+    }
+    requests.wait_for_all();
+    std::array<size_t, kExchangeRadix> offsets{};
+    for (int64_t index = 0; index < rank_count_; ++index) {
+      const int64_t digit = get_digit(index);
+      std::copy_n(&incoming[digit][offsets[digit]], element_size, get_element(index).begin());
+      offsets[digit] += element_size;
+    }
+  }
 }
 
 void Communicator::combine_values(Reduction& values) const {
@@ -79,10 +108,13 @@ void Communicator::combine_values(Reduction& values) const {
 }
 
 int64_t Communicator::compute_prefix_sum(int64_t value) const {
+  const int tag = get_tag(Message::kControl);
   int64_t inclusive_sum = value;
   for (int64_t distance = 1; distance < rank_count_; distance *= 2) {
     int64_t lower_sum = inclusive_sum;
-    shift_bytes(std::as_writable_bytes(std::span(&lower_sum, 1)), distance);
+    PMPI_Sendrecv_replace(&lower_sum, 1, MPI_INT64_T, (rank_ + distance) % rank_count_, tag,
+                          (rank_ - distance + rank_count_) % rank_count_, tag, get(),
+                          MPI_STATUS_IGNORE);
     if (rank_ >= distance) inclusive_sum += lower_sum;
   }
   return inclusive_sum - value;

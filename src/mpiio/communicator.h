@@ -69,37 +69,22 @@ class Communicator {
   int64_t compute_prefix_sum(int64_t value) const;
   // Collective, as MPI_Alltoall with one element for each rank.
   template <typename Element>
-  std::vector<Element> exchange_with_all(std::vector<Element> elements) const;
+  std::vector<Element> exchange_with_all(std::vector<Element> elements) const {
+    std::ranges::rotate(elements, elements.begin() + rank_);
+    route_by_distance(std::as_writable_bytes(std::span(elements)));
+    std::ranges::reverse(elements);
+    std::ranges::rotate(elements, elements.end() - rank_ - 1);
+    return elements;
+  }
 
  private:
-  // Sends `bytes` to the rank `distance` above, and replaces them with those from as far below.
-  void shift_bytes(std::span<std::byte> bytes, int64_t distance) const;
+  // `elements` has one for each rank. The one at index i moves to the rank i above, at that index.
+  void route_by_distance(std::span<std::byte> elements) const;
   void combine_values(Reduction& values) const;
 
   CommunicatorShare share_;
   int rank_ = 0;
   int rank_count_ = 0;
 };
-
-// Bruck's algorithm: an element travels by each power of two in its distance.
-template <typename Element>
-std::vector<Element> Communicator::exchange_with_all(std::vector<Element> elements) const {
-  std::ranges::rotate(elements, elements.begin() + rank_);
-  std::vector<Element> message;
-  for (size_t distance = 1; distance < elements.size(); distance *= 2) {
-    message.clear();
-    for (size_t index = distance; index < elements.size(); index = (index + 1) | distance) {
-      message.push_back(elements[index]);
-    }
-    shift_bytes(std::as_writable_bytes(std::span(message)), static_cast<int64_t>(distance));
-    for (size_t index = distance; const Element& element : message) {
-      elements[index] = element;
-      index = (index + 1) | distance;
-    }
-  }
-  std::ranges::reverse(elements);
-  std::ranges::rotate(elements, elements.end() - rank_ - 1);
-  return elements;
-}
 
 }  // namespace ldfs::mpiio

@@ -21,10 +21,10 @@ OPENMPI5 = pytest.param("openmpi5", marks=needs_openmpi5)
 for_each_mpi = pytest.mark.parametrize("mpi", [*LAUNCHERS, OPENMPI5])
 
 
-def run_ranks(mpi, *command, **variables):
-    """Run `command` on four ranks, check that it succeeds, and return its standard error."""
+def run_ranks(mpi, *command, rank_count=4, **variables):
+    """Run `command` on each rank, check that it succeeds, and return its standard error."""
     result = subprocess.run(
-        [*make_launcher(mpi), *LDFS_RUN, *command],
+        [*make_launcher(mpi, rank_count), *LDFS_RUN, *command],
         env={**os.environ, **variables},
         stdin=subprocess.DEVNULL,
         stderr=subprocess.PIPE,
@@ -84,6 +84,12 @@ def test_nonblocking_calls_return_while_the_servers_are_paused(cluster, start_mo
         check_semantics(mpi, "overlap", [mount.path], "mpiio_nonblocking", **commands)
     finally:
         cluster.resume(*cluster.get_node_names())
+
+
+def test_exchange_in_several_steps(mounts):
+    program = build_application("fortran_mpiio", "openmpi")
+    run_ranks("openmpi", program, mounts[0] / "file", rank_count=19)
+    assert array.array("i", (mounts[1] / "file").read_bytes()).tolist() == list(range(1, 19001))
 
 
 def test_a_file_takes_one_communicator(mounts):
