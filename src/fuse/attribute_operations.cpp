@@ -134,6 +134,12 @@ Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeI
   } else {
     entry = co_await file_system.get_namespace().look_up(file_system.make_context(request),
                                                          {.base = inode});
+    // A descriptor or a working directory can outlive its directory.
+    const Attributes* directory = file_system.get_kernel_cache().find_directory(inode);
+    if (get_errno(entry.status()) == ENOENT && directory != nullptr) {
+      entry = LookupReply{.attributes = *directory};
+      entry->attributes.is_unlinked = true;
+    }
   }
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(entry.status()));
   StatusOr<uint64_t> size = entry->attributes.link_target.size();

@@ -66,7 +66,7 @@ Task<Status> FuseRequest::run_interruptibly(Task<Status> operation) {
 template <typename Reply>
 bool FuseRequest::send_entry(const Attributes& attributes, const Reply& reply) {
   if (!send_struct(take_request(), reply)) return false;
-  if (attributes.is_regular_file()) cache_.add_reference(attributes.layout.inode);
+  cache_.add_reference(attributes);
   return true;
 }
 
@@ -116,6 +116,7 @@ void FuseRequest::reply_entry(const Attributes& attributes, uint64_t size) {
 
 void FuseRequest::reply_attributes(const Attributes& attributes, uint64_t size) {
   const InodeId inode = attributes.layout.inode;
+  if (Attributes* directory = cache_.find_directory(inode)) *directory = attributes;
   if (is_setattr_) size = cache_.choose_changed_size(inode, size);
   if (is_setattr_ || !cache_.try_discard_reply(inode, size))
     cache_.record_reported_size(inode, size);

@@ -64,15 +64,30 @@ KernelCache::KernelCache(EventLoop& loop, int device, std::string mount_point)
       adjustment_thread_(loop, device),
       stat_thread_(loop, device) {}
 
-void KernelCache::add_reference(InodeId inode) {
-  ++entries_.try_emplace(inode, Entry{.sentinel = first_sentinel_}).first->second.reference_count;
+void KernelCache::add_reference(const Attributes& attributes) {
+  const InodeId inode = attributes.layout.inode;
+  if (attributes.is_regular_file()) {
+    ++entries_.try_emplace(inode, Entry{.sentinel = first_sentinel_}).first->second.reference_count;
+  } else if (S_ISDIR(attributes.mode)) {
+    Directory& directory = directories_[inode];
+    directory = {directory.reference_count + 1, attributes};
+  }
 }
 
 void KernelCache::remove_references(InodeId inode, uint64_t count) {
-  Entry* entry = find_entry(inode);
-  if (!entry) return;
-  entry->reference_count -= count;
-  if (entry->reference_count == 0) entries_.erase(inode);
+  const auto remove_from = [&](auto& entries) {
+    const auto found = entries.find(inode);
+    if (found == entries.end()) return;
+    found->second.reference_count -= count;
+    if (found->second.reference_count == 0) entries.erase(found);
+  };
+  remove_from(entries_);
+  remove_from(directories_);
+}
+
+Attributes* KernelCache::find_directory(InodeId inode) {
+  const auto found = directories_.find(inode);
+  return found == directories_.end() ? nullptr : &found->second.attributes;
 }
 
 void KernelCache::record_open(InodeId inode, bool can_read, bool can_write) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "fuse/client_thread.h"
+#include "protocol/namespace_messages.h"
 
 namespace ldfs {
 
@@ -14,7 +15,7 @@ enum class WriteKind : uint8_t {
   kUnknown,     // It may be the cached size.
 };
 
-// Tracks and corrects what the kernel caches about regular files.
+// Tracks and corrects what the kernel caches about files.
 //
 // Despite direct I/O and zero timeouts, the kernel keeps each file's size. It ends copies and
 // asynchronous reads there, appends there, and returns it from lseek(SEEK_END). It takes the size
@@ -31,8 +32,10 @@ class KernelCache {
   KernelCache(EventLoop& loop, int device, std::string mount_point);
 
   // Each reply with an entry adds a reference to its inode, until a FORGET request removes it.
-  void add_reference(InodeId inode);
+  void add_reference(const Attributes& attributes);
   void remove_references(InodeId inode, uint64_t count);
+  // The last reported attributes of a directory, or null unless the kernel has a reference to it.
+  Attributes* find_directory(InodeId inode);
 
   // Call it before the kernel gets a handle.
   void record_open(InodeId inode, bool can_read, bool can_write);
@@ -98,6 +101,11 @@ class KernelCache {
     bool is_raised() const { return min_append_offset >= sentinel; }
   };
 
+  struct Directory {
+    uint64_t reference_count = 0;
+    Attributes attributes;
+  };
+
   struct OpenState {
     // A notification locks a page, whose holder may be waiting for the reply to a read. So those
     // for a readable inode need another thread.
@@ -122,6 +130,7 @@ class KernelCache {
   uint64_t first_sentinel_;
   bool can_discard_replies_;
   absl::flat_hash_map<InodeId, Entry> entries_;
+  absl::flat_hash_map<InodeId, Directory> directories_;
   absl::flat_hash_map<InodeId, OpenState> open_states_;
   Condition size_adjusted_;
   WorkerPool notifier_;

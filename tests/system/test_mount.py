@@ -195,3 +195,18 @@ def test_many_ranks_on_one_mount_survive_server_crash(cluster, mounts, is_preloa
     subprocess.run(
         [*bench, "restore", *options, "--readers=20"], check=True, timeout=DEFAULT_TIMEOUT
     )
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_PATH], ids=["open", "path"])
+@pytest.mark.parametrize("remover_index", [0, 1], ids=["local", "remote"])
+def test_fstat_of_a_removed_directory(mounts, flags, remover_index):
+    (mounts[0] / "staging").mkdir()
+    descriptor = os.open(mounts[0] / "staging", flags)
+    try:
+        (mounts[0] / "staging").chmod(0o750)
+        (mounts[remover_index] / "staging").rmdir()
+        status = os.fstat(descriptor)
+    finally:
+        os.close(descriptor)
+    assert (status.st_nlink, status.st_mode) == (0, stat.S_IFDIR | 0o750)
+    assert not (mounts[0] / "staging").exists()
