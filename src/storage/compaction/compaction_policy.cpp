@@ -14,6 +14,11 @@ bool has_enough_garbage(SegmentKind kind, const Segment& segment, CompactionLeve
   const uint64_t total_bytes = counts_unwritten ? segment.size : segment.written_bytes;
   const uint64_t garbage_bytes = subtract_saturating(total_bytes, segment.live_bytes);
   if (garbage_bytes <= kBlockSize) return false;
+  // A copy of tiny extents has up to this much padding again, so copying it would never end.
+  if (kind == SegmentKind::kData && !segment.has_released_bytes &&
+      garbage_bytes <= (segment.size / 24) + (2 * kBlockSize)) {
+    return false;
+  }
   if (level == CompactionLevel::kCritical) return garbage_bytes >= segment.size / 32;
   if (level == CompactionLevel::kAfterDrop && garbage_bytes >= segment.size / 16) return true;
   return garbage_bytes >= std::max(total_bytes * 2 / 5, segment.size / 64);

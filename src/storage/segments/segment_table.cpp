@@ -58,6 +58,7 @@ void SegmentTable::restore_segment(SegmentId id, uint64_t size, uint64_t written
     segment.size = size;
     segment.written_bytes = written_bytes;
     segment.is_damaged = is_damaged;
+    segment.has_released_bytes = true;
   });
   seal_segment(id);
 }
@@ -94,6 +95,7 @@ void SegmentTable::remove_live_bytes(SegmentId id, uint64_t size) {
   modify_segment(id, [&](Segment& segment) {
     LDFS_CHECK(size <= segment.live_bytes, "size={} live_bytes={}", size, segment.live_bytes);
     segment.live_bytes -= size;
+    segment.has_released_bytes = true;
   });
   ++change_count_;
 }

@@ -24,6 +24,8 @@ struct Segment {
   bool is_sealed = false;
   // The file is missing or short; compaction salvages what is left.
   bool is_damaged = false;
+  // False while all of its garbage is known to be padding or unwritten.
+  bool has_released_bytes = false;
 
   uint64_t get_remaining_bytes() const { return is_sealed ? 0 : size - written_bytes; }
   // An unreferenced segment never gains a reference.
