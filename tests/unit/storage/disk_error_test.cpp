@@ -99,9 +99,13 @@ TEST_P(DiskErrorTest, FailedSyncIsNeverRepeated) {
   sync_store();
   simulator.run_for(5s);
   faults.sync_error_probability = 1;
-  EXPECT_FALSE(simulator.run_task(store->get_disk().sync_directory()).ok());
+  // The first sync is that of the directory, for the new data segment.
+  const Future<Status> result(process.get_clock());
+  TaskGroup tasks;
+  tasks.spawn(forward_result(
+      store->install(kGroup, {make_data_extent(kInode + 1, {0, 100}, {1, 1})}, 0), result));
+  wait_for_injected_error();
   faults.sync_error_probability = 0;
-  EXPECT_FALSE(simulator.run_task(store->get_disk().sync_directory()).ok());
   const uint64_t sequence = append_data(kInode, get_record_range(8));
   simulator.run_for(5s);
   EXPECT_EQ(disk.get_statistics().injected_error_count, 1);
