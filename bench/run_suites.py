@@ -28,6 +28,7 @@ from suites.measurement import Figures
 SUITES: dict[str, Callable[[Path], Figures]] = {
     "checkpoint": throughput.measure_checkpoint,
     "disk-costs": disk.measure_disk_costs,
+    "light-load": disk.measure_light_load,
     "patterns": throughput.measure_patterns,
     "overwrite": throughput.measure_overwrite,
     "routes": throughput.measure_routes,

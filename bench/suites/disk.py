@@ -14,6 +14,7 @@ from suites.measurement import (
     remove_files,
     run_bench,
     start_cluster,
+    write_and_verify,
 )
 
 SIZE = 4 * GIB
@@ -51,3 +52,14 @@ def measure_disk_costs(directory: Path) -> Figures:
         lists = {"list_length": LIST_LENGTH}
         yield from measure_job(cluster, "list_checkpoint", "checkpoint", writers=256, **lists)
         yield from measure_job(cluster, "list_restore", "restore", readers=190, **lists)
+
+
+def measure_light_load(directory: Path) -> Figures:
+    """Few writers on two servers, whose eight shards share the disk and make small writes."""
+    with start_cluster(directory, servers=2) as cluster:
+        for writers, size, count in ((1, 47_008, 3000), (32, 4700, 50_000), (32, 47_008, 20_000)):
+            name = f"{writers}_writers_of_{size}"
+            options = {"record_size": size, "size": size * count}
+            result = write_and_verify(cluster, f"/{name}", writers, **options)
+            for key in ("records_per_second", "p50_ms", "p99_ms"):
+                yield f"{name}_{key}", result[key]

@@ -25,7 +25,8 @@ LogWriter::LogWriter(StoreContext& context, uint64_t last_sequence, Callback on_
       last_sequence_(last_sequence),
       durable_sequence_(last_sequence),
       submit_batches_(context.clock, [this] { submit_batches(); }),
-      report_durable_(context.clock, std::move(on_durable)) {
+      report_durable_(context.clock, std::move(on_durable)),
+      zeroer_(context, [this] { submit_batches_.schedule(); }) {
   refill_segments();
 }
 
@@ -52,11 +53,15 @@ void LogWriter::submit_batches() {
       hit_probe<"storage.log_waits_for_space">();
       return;
     }
+    if (zeroer_.is_blocking(segments_.front(), queued_cost_)) return;
     // An idle server preallocates one segment; a busy one as many as it needs to never wait.
     if (lookahead_count_ == 0 || !context_.files.is_ready(segments_.front())) {
       lookahead_count_ = std::min(lookahead_count_ + 1, context_.limits.max_lookahead_segments);
     }
-    tasks_.spawn(write_batch(&batches_.emplace_back(take_batch(segments_.front()))));
+    Batch& batch = batches_.emplace_back(take_batch(segments_.front()));
+    LDFS_CHECK(!zeroer_.is_blocking(segments_.front(), 0), "batch.size={}", batch.size);
+    zeroer_.handle_batch(segments_.front(), round_up_to_block(batch.size));
+    tasks_.spawn(write_batch(&batch));
     refill_segments();
   }
 }
@@ -79,6 +84,7 @@ void LogWriter::refill_segments() {
 LogWriter::Batch LogWriter::take_batch(SegmentId segment) {
   const uint64_t remaining_bytes = context_.segments.get_segment(segment).get_remaining_bytes();
   Batch batch{.position = {segment, context_.segments.get_segment(segment).written_bytes}};
+  batch.entries.reserve(std::min<size_t>(queue_.size(), 64));
   while (!queue_.empty() && batch.size + kLogHeaderSize < remaining_bytes) {
     if (batch.size >= context_.options.max_batch_bytes && front_body_offset_ == 0) break;
     const RecordHeader& header = queue_.front()->header;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "storage/log/log_zeroer.h"
 #include "storage/log/pending_record.h"
 #include "storage/store_context.h"
 
@@ -64,6 +65,7 @@ class LogWriter {
   uint64_t snapshot_generation_ = 0;
   DeferredCall submit_batches_;
   DeferredCall report_durable_;
+  LogZeroer zeroer_;
   TaskGroup tasks_;
 };
 
