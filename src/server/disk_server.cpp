@@ -8,7 +8,9 @@
 namespace ldfs {
 namespace {
 
-constexpr Duration kRegisterTimeout = 2s;
+// Each reply has the whole map, so when all servers start at once, the last ones wait for long.
+constexpr Duration kMinRegisterTimeout = 2s;
+constexpr Duration kMaxRegisterTimeout = 16s;
 constexpr Duration kRegisterRetryDelay = 50ms;
 
 // Divides the limits of a disk among its shards.
@@ -109,13 +111,14 @@ Task<StatusOr<RegisterServerReply>> DiskServer::register_with_manager(
   if (options_.manager_addresses.empty()) co_return make_error(EINVAL, "no manager is configured");
   const Credential credential = issue_credential(options_.cluster_key, {.role = Role::kServer});
   std::map<std::string, Status> last_errors;
+  Duration timeout = kMinRegisterTimeout;
   for (size_t attempt = 0;; ++attempt) {
     const std::string& address =
         options_.manager_addresses[attempt % options_.manager_addresses.size()];
     Channel channel(runtime_, address, credential);
-    StatusOr<RegisterServerReply> reply = co_await channel.call(request, kRegisterTimeout);
+    StatusOr<RegisterServerReply> reply = co_await channel.call(request, timeout);
     if (reply.ok()) {
-      const auto revoked = co_await channel.call(SyncRevocationsRequest{}, kRegisterTimeout);
+      const auto revoked = co_await channel.call(SyncRevocationsRequest{}, timeout);
       if (revoked.ok()) {
         host_.revoke_credentials(revoked->credential_ids);
       } else {
@@ -128,6 +131,9 @@ Task<StatusOr<RegisterServerReply>> DiskServer::register_with_manager(
                          reply->map.revision, request.map_revision);
     }
     if (reply.ok() || get_errno(reply.status()) == EPERM) co_return reply;
+    if (get_errno(reply.status()) == ETIMEDOUT) {
+      timeout = std::min(2 * timeout, kMaxRegisterTimeout);
+    }
     if (std::exchange(last_errors[address], reply.status()) != reply.status()) {
       log_warning("cannot register with manager {}: {}", address, get_message(reply.status()));
     }
