@@ -107,6 +107,16 @@ void Backfiller::adjust_page_size(uint64_t requested_bytes, Duration page_time) 
   page_bytes_ = std::max(kMinPageBytes, std::min(bytes, context_.options.copy_page_bytes));
 }
 
+// The leader defers a running backfill when a checkpoint or a restore starts.
+Task<Semaphore::Permit> Backfiller::acquire_page_slot(GroupId group) {
+  const auto must_wait = [&] { return groups_.is_member(group) && is_deferred(group); };
+  while (true) {
+    while (must_wait()) co_await groups_.get_state(group).changed.wait();
+    Semaphore::Permit permit = co_await page_slots_.acquire(1);
+    if (!must_wait()) co_return permit;
+  }
+}
+
 Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
   // An empty request first, so that an unresponsive source does not occupy the page slots.
   LDFS_CO_RETURN_IF_ERROR(
@@ -115,12 +125,7 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
   const uint64_t loss_count = store.get_loss_count(group);
   ScanRequest request{groups_.get_entry(group), groups_.get_missing_versions(group)};
   while (true) {
-    // The leader defers a running backfill when a checkpoint or a restore starts.
-    while (groups_.is_member(group) && is_deferred(group)) {
-      co_await groups_.get_state(group).changed.wait();
-    }
-    const Semaphore::Permit permit = co_await page_slots_.acquire(1);
-    if (groups_.is_member(group) && is_deferred(group)) continue;
+    const Semaphore::Permit permit = co_await acquire_page_slot(group);
     Pacer pacer(context_);
     const TimePoint start_time = context_.now();
     request.page_bytes = groups_.is_primary(group) ? context_.options.copy_page_bytes : page_bytes_;

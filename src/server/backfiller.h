@@ -22,6 +22,7 @@ class Backfiller {
   void start_backfills();
   Task<> backfill_group(GroupId group);
   uint64_t compute_retained_bytes(GroupId group) const;
+  Task<Semaphore::Permit> acquire_page_slot(GroupId group);
   Task<Status> copy_from(GroupId group, ServerId source);
   void adjust_page_size(uint64_t requested_bytes, Duration page_time);
 

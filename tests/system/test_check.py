@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from harness.build import LDFS_PROGRAM
-from harness.process import run_ldfs
+from harness.process import run_ldfs, wait_until
 
 RECORD_SIZE = 47_008
 RECORD_COUNT = 100
@@ -55,6 +55,30 @@ def test_mixed_workload_passes_on_a_healthy_cluster(cluster, tmp_path):
     output = cluster.run("check", "verify", tmp_path / "logs", "--max-delay=10s").stdout
     assert output.endswith("No violation.\n")
     assert "were not read" not in output
+
+
+def count_primaries(cluster, name):
+    servers = cluster.get_status()["servers"]
+    return sum(server["primary_count"] for server in servers if server["name"] == name)
+
+
+def test_planned_changes_fail_no_overlapping_write(cluster, tmp_path):
+    logs = tmp_path / "logs"
+    options = ["--clients=12", "--workload=zipf", "--duration=10m", "--output", logs]
+    command = [LDFS_PROGRAM, "check", "record", "/check", *options]
+    with subprocess.Popen(command, env=cluster.environment) as recorder:
+        try:
+            wait_until(lambda: len(list(logs.glob("*"))) >= 12, "the clients have started")
+            cluster.run("server", "drain", "server-0")
+            cluster.up(servers=5)
+            wait_until(lambda: count_primaries(cluster, "server-4") > 0, "server-4 is a primary")
+            cluster.terminate("server-1")
+        finally:
+            recorder.terminate()
+    record_history(cluster, logs, "--workload=final-read")
+    report = cluster.run_json("check", "verify", logs, "--no-failures")
+    assert report["writes"] > 0
+    assert report["errors"].keys() <= {"no result"}
 
 
 @pytest.mark.parametrize("list_length", [0, 20])

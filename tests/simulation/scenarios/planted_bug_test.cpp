@@ -81,7 +81,7 @@ class PlantedBugTest : public VariantScenario<PlantedBug> {
     EXPECT_EQ(violations.front().kind, kind) << check::describe_violations(violations);
   }
 
-  void rewrite_conflicts_if_planted(std::function<void(Conflict&)> rewrite) {
+  void rewrite_conflicts_if_planted(const std::function<void(Conflict&)>& rewrite) {
     if (!variant_.is_planted) return;
     proxy_->add_observer({.type = MessageType::kWrite, .is_reply = true},
                          [=](ObservedMessage& message) {
