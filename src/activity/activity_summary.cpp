@@ -24,6 +24,7 @@ void merge_clients(std::vector<ClientActivity>& clients) {
   };
   merge_neighbors(clients, get_key, [&](ClientActivity& total, const ClientActivity& part) {
     if (get_key(total) != get_key(part)) return false;
+    if (part.writes.end_time > total.writes.end_time) total.writer_pid = part.writer_pid;
     total.writes.add_span(part.writes);
     total.write_rates.add_rates(part.write_rates);
     total.read_rates.add_rates(part.read_rates);
@@ -31,15 +32,17 @@ void merge_clients(std::vector<ClientActivity>& clients) {
   });
 }
 
+std::string get_node_name(const ClientActivity& client) {
+  return client.client_name.substr(0, client.client_name.rfind(':'));
+}
+
 void add_client_rates(ActivitySummary& summary, ServerId server, InodeId inode,
                       const ClientActivity& client) {
   if (client.write_rates.request_count + client.read_rates.request_count == 0) return;
   const bool is_known = client.session != 0;
-  const std::string& name = client.client_name;
-  for (IoRates* rates :
-       {&summary.files[inode], &summary.servers[server],
-        &summary.users[is_known ? std::to_string(client.uid) : kOverflowName],
-        &summary.client_nodes[is_known ? name.substr(0, name.rfind(':')) : kOverflowName]}) {
+  for (IoRates* rates : {&summary.files[inode], &summary.servers[server],
+                         &summary.users[is_known ? std::to_string(client.uid) : kOverflowName],
+                         &summary.client_nodes[is_known ? get_node_name(client) : kOverflowName]}) {
     rates->writes.add_rates(client.write_rates);
     rates->reads.add_rates(client.read_rates);
   }
@@ -53,7 +56,9 @@ std::string find_slowest_client(const Burst& burst) {
     return std::pair(seconds / std::max<uint64_t>(writes.totals.byte_count, 1), writes.end_time);
   };
   const ClientActivity& client = *std::ranges::max_element(burst.clients, {}, get_rank);
-  return client.session == 0 ? kOverflowName : client.client_name;
+  if (client.session == 0) return kOverflowName;
+  if (client.writer_pid == 0) return client.client_name;
+  return get_node_name(client) + ":" + std::to_string(client.writer_pid);
 }
 
 // One server's part in a burst.

@@ -37,6 +37,7 @@ void ActivityTable::add_request(const ServedRequest& request, TimePoint now) {
   if (window.number != window_number) window = {window_number};
   (request.is_write ? window.writes : window.reads).add_totals(totals);
   if (!request.is_write) return;
+  client.writer_pid = request.opener_pid;
   client.writes.add_span({totals, request.arrival_time.time_since_epoch(), now.time_since_epoch()});
 }
 
@@ -92,6 +93,7 @@ Burst ActivityTable::describe_file(InodeId inode, const File& file, TimePoint no
   for (const auto& [key, client] : file.clients) {
     burst.writes.add_span(client.writes);
     burst.clients.push_back({key.first, key.second, client.name, client.writes});
+    burst.clients.back().writer_pid = client.writer_pid;
     for (const Window& window : client.windows) {
       if (window.number < first_window_number) continue;
       burst.clients.back().write_rates.add_rates(compute_rates(window.writes, period));

@@ -14,6 +14,7 @@ struct ServedRequest {
   bool is_write = false;
   uint64_t byte_count = 0;
   TimePoint arrival_time;
+  uint32_t opener_pid = 0;
 };
 
 // One shard's recent I/O by file and client. A request costs two hash lookups.
@@ -38,6 +39,7 @@ class ActivityTable {
     std::string name;
     WriteSpan writes;
     std::array<Window, 2> windows;  // By the parity of their numbers.
+    uint32_t writer_pid = 0;
   };
   struct File {
     TimePoint last_time;

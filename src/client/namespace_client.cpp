@@ -101,7 +101,8 @@ Task<StatusOr<OpenReply>> NamespaceClient::open_file(CallContext context, Locati
 
 Task<StatusOr<Attributes>> NamespaceClient::mark_modified(Capability capability, Duration timeout,
                                                           bool clears_set_id) {
-  return send_shared(modifications_, MarkModifiedRequest{capability, clears_set_id}, timeout);
+  return send_shared(modifications_,
+                     MarkModifiedRequest{capability.get_signed_part(), clears_set_id}, timeout);
 }
 
 Task<StatusOr<Attributes>> NamespaceClient::make_directory(CallContext context, Location location,

@@ -141,6 +141,10 @@ Task<bool> is_opening_with_create(Clock& clock, pid_t thread_id, std::string nam
   co_return std::ranges::count(path, path.filename()) == 1 && path.filename() == name;
 }
 
+uint32_t read_process_id(pid_t thread_id) {
+  return parse_field(read_thread_file(thread_id, "status"), "\nTgid:", 10);
+}
+
 uint64_t read_pending_signals(pid_t thread_id) {
   const std::string status = read_thread_file(thread_id, "status");
   return (parse_field(status, "\nSigPnd:") | parse_field(status, "\nShdPnd:")) &

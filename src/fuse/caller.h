@@ -51,5 +51,7 @@ constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (si
 // Returns the bits of the signals that the thread will receive when its call returns. The kernel
 // turns a fatal signal without a core dump into SIGKILL.
 uint64_t read_pending_signals(pid_t thread_id);
+// Returns 0 for a thread in another pid namespace.
+uint32_t read_process_id(pid_t thread_id);
 
 }  // namespace ldfs

@@ -1,6 +1,7 @@
 #include "fuse/file_system.h"
 
 #include "common/log.h"
+#include "fuse/caller.h"
 
 namespace ldfs {
 namespace {
@@ -46,6 +47,8 @@ Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Loc
         co_await get_namespace().open_file(make_context(request), std::move(location), parameters);
   }
   LDFS_CO_RETURN_IF_ERROR(opened.status());
+  if (parameters.can_write)
+    opened->capability.opener_pid = read_process_id(request.get_thread_id());
   const StatusOr<OpenResult> result = co_await add_file(*opened, start_time);
   if (result.ok() && parameters.can_write && request.get_uid() != 0) {
     get_file(result->handle)->get_inode().has_unprivileged_writer = true;

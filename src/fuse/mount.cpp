@@ -129,7 +129,7 @@ Status run_mount(const ClientConfig& config, const MountOptions& options) {
   const absl::Cleanup unmount = [&session] { fuse_session_unmount(session.get()); };
   if (fuse_daemonize(options.is_foreground ? 1 : 0) != 0) return make_system_error("detach");
   set_log_sink(options.is_foreground ? write_to_stderr : write_to_syslog);
-  // The servers cannot tell a mount's writers apart, and the mount's own pid is none of theirs.
+  // `ldfs top` shows this name only for a writer whose pid is unknown.
   ClientConfig mount_config = config;
   std::string& name = mount_config.client_name;
   name = name.substr(0, name.rfind(':')) + ":mount";

@@ -68,6 +68,7 @@ struct ClientActivity {
   WriteSpan writes;
   RequestRates write_rates;  // These two cover the last few seconds.
   RequestRates read_rates;
+  uint32_t writer_pid = 0;  // On a mount, the opener of the descriptor of the last write.
 };
 
 struct BackupActivity {

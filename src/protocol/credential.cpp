@@ -17,8 +17,8 @@ Credential issue_credential(const ClusterKey& cluster_key, Identity identity) {
 Capability sign_capability(const ClusterKey& cluster_key, const Identity& holder,
                            Capability capability) {
   capability.signature = {};
-  capability.signature =
-      sign_values(cluster_key.key, "capability", cluster_key.cluster_id, holder, capability);
+  capability.signature = sign_values(cluster_key.key, "capability", cluster_key.cluster_id, holder,
+                                     capability.get_signed_part());
   return capability;
 }
 

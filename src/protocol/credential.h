@@ -68,7 +68,14 @@ struct Capability {
   FileOwner owner;          // Servers record it for `ldfs manager recover`.
   uint32_t opener_uid = 0;  // For `ldfs top`.
   Key signature{};
+  // For `ldfs top`. A mount sets it, and it is not signed.
+  uint32_t opener_pid = 0;
 
+  Capability get_signed_part() const {
+    Capability capability = *this;
+    capability.opener_pid = 0;
+    return capability;
+  }
   bool operator==(const Capability&) const = default;
 };
 

@@ -40,9 +40,10 @@ struct ServerContext {
     (is_write ? metrics.written_bytes : metrics.read_bytes) += byte_count;
     (is_write ? metrics.write_latency : metrics.read_latency).add_sample(time.end - time.begin);
     const SessionConnection& peer = *session.connection;
-    activity.add_request({capability.layout.inode, peer.get_session()[0], capability.opener_uid,
-                          peer.get_peer_name(), is_write, byte_count, time.begin},
-                         time.end);
+    activity.add_request(
+        {capability.layout.inode, peer.get_session()[0], capability.opener_uid,
+         peer.get_peer_name(), is_write, byte_count, time.begin, capability.opener_pid},
+        time.end);
   }
   // Whether the store's reclamation or a recall of credit will free space.
   bool expects_space(const StoreSpace& space) const {

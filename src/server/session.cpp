@@ -16,13 +16,13 @@ Status check_access(const ClusterKey& cluster_key, Session& session, const Capab
   const InodeId inode = capability.layout.inode;
   auto& verified = session.verified_capabilities;
   if (const auto found = verified.find(inode);
-      found == verified.end() || found->second != capability) {
+      found == verified.end() || found->second != capability.get_signed_part()) {
     if (!verify_capability(cluster_key, session.connection->get_peer_identity(), capability)) {
       return make_error(EACCES, "the capability for inode {} was not issued to this credential",
                         inode);
     }
     if (verified.size() >= kMaxVerifiedCapabilities) verified.clear();
-    verified[inode] = capability;
+    verified[inode] = capability.get_signed_part();
   }
   if (access == Access::kRead && !capability.can_read) {
     return make_error(EACCES, "inode {} was not opened for reading", inode);

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -101,8 +102,10 @@ def test_top_reports_ended_checkpoint_only_to_administrators(cluster):
     assert "admin" in cluster.run("--config", config_path, "top", expected_status=1).stderr
 
 
-def test_top_shows_no_pid_for_writers_on_a_mount(cluster, start_mount):
+def test_top_shows_the_pid_of_a_writer_on_a_mount(cluster, start_mount):
     set_config_value(cluster.config_path, "node_name", "node-7")
-    (start_mount(cluster.config_path).path / "state").write_bytes(bytes(2 << 20))
+    path = start_mount(cluster.config_path).path / "state"
+    with ThreadPoolExecutor() as executor:  # Its thread's id is not the pid.
+        executor.submit(path.write_bytes, bytes(2 << 20)).result()
     report = wait_for_report(cluster, lambda checkpoint: checkpoint["bytes"] == 2 << 20)
-    assert report["checkpoints"][0]["slowest_client"] == "node-7:mount"
+    assert report["checkpoints"][0]["slowest_client"] == f"node-7:{os.getpid()}"
