@@ -229,10 +229,11 @@ TEST_F(ManagerRecoveryTest, RecoveryOutlastsItsConnections) {
   const InodeId inode = write_file("/named");
   run_for(1min);
   lose_manager_data(*cluster_);
+  const size_t shard_count = size_t{options_.server_count} * options_.topology.shard_count;
   const HeldMessages& records =
-      proxy_->hold_messages({MessageType::kAddRecoveryRecord}, options_.server_count);
+      proxy_->hold_messages({MessageType::kAddRecoveryRecord}, shard_count);
   run_recovery();
-  EXPECT_EQ(records.messages.size(), options_.server_count);
+  EXPECT_EQ(records.messages.size(), shard_count);
   expect_file("/named", inode);
 }
 
