@@ -4,6 +4,8 @@
 
 #include <atomic>
 
+#include "preload/loaded_objects.h"
+
 namespace ldfs::preload {
 
 // Returns the definition of `name` that the function `kInterposer` hides.
@@ -11,6 +13,8 @@ template <auto kInterposer>
 auto get_next_function(const char* name) {
   static constinit std::atomic<void*> address = nullptr;
   if (!address) address = dlsym(RTLD_NEXT, name);
+  // Before glibc 2.34, the aio functions are in librt, which may have been loaded with RTLD_LOCAL.
+  if (!address) address = dlsym(open_hidden_library(name, nullptr), name);
   return reinterpret_cast<decltype(kInterposer)>(address.load());
 }
 
