@@ -16,8 +16,8 @@ constexpr double kMeanRateDecay = 0.7;
 // The further rounds that are needed unless its links have twice that delay.
 constexpr int kBacklogRoundCount = 5;
 // The headroom that a server is assumed to have, for each time that its delay fits into that of
-// the saturated servers.
-constexpr double kHeadroomPerDelayRatio = 0.02;
+// the saturated servers, beyond twice the ratio of saturation.
+constexpr double kHeadroomPerDelayRatio = 0.05;
 constexpr double kMaxHeadroom = 0.5;
 // The headroom above a measured capacity grows with the square of its age, and is 1 at this age.
 constexpr Duration kMeasurementLifetime = 30s;
@@ -44,7 +44,7 @@ void CapacityEstimator::add_samples(std::span<const LoadSample> samples, TimePoi
                     (history.link_delay >= max_link_delay || history.delay >= max_delay) &&
                         samples[server].queue_length >= options_.min_queue_length);
   }
-  update_optimistic_rates(elapsed);
+  update_optimistic_rates(samples, elapsed);
 }
 
 Duration CapacityEstimator::compute_max_delay(std::span<const LoadSample> samples,
@@ -94,6 +94,7 @@ void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sampl
   estimate.is_saturated =
       sample_count >= kSaturationSampleCount && (has_slow_links || !is_draining) &&
       history.queued_round_count + 1 > kSaturationSampleCount + extra_round_count;
+  estimate.is_bottleneck = estimate.is_saturated && has_slow_links;
   if (estimate.is_saturated) {
     if (std::exchange(history.unsaturated_time, {}) > 0s || !estimate.was_saturated) {
       history.earlier_rate = estimate.proven_rate;
@@ -105,12 +106,13 @@ void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sampl
   }
 }
 
-void CapacityEstimator::update_optimistic_rates(Duration elapsed) {
+void CapacityEstimator::update_optimistic_rates(std::span<const LoadSample> samples,
+                                                Duration elapsed) {
   Duration total_delay{};
   int saturated_count = 0;
   for (ServerId server = 0; server < estimates_.size(); ++server) {
     if (!estimates_[server].is_saturated) continue;
-    total_delay += histories_[server].delay;
+    total_delay += std::max(histories_[server].delay, samples[server].mean_latency);
     ++saturated_count;
   }
   // The more servers have reached their limits, the closer the others are to theirs.
@@ -129,7 +131,9 @@ void CapacityEstimator::update_optimistic_rates(Duration elapsed) {
     if (history.delay > kSaturationDelayRatio * history.link_delay) continue;
     const double ratio =
         convert_to_seconds(total_delay / saturated_count) / convert_to_seconds(history.delay);
-    double rate = history.mean_rate * (1 + std::min(kHeadroomPerDelayRatio * ratio, max_headroom));
+    double rate = history.mean_rate *
+                  (1 + std::clamp(kHeadroomPerDelayRatio * (ratio - (2 * kSaturationDelayRatio)),
+                                  0.0, max_headroom));
     if (estimate.was_saturated) {
       const double age =
           convert_to_seconds(history.unsaturated_time) / convert_to_seconds(kMeasurementLifetime);

@@ -18,6 +18,7 @@ struct CapacityEstimate {
   double optimistic_rate = 0;
   bool was_saturated = false;  // Ever, so that `proven_rate` is more than a lower bound.
   bool is_saturated = false;
+  bool is_bottleneck = false;  // Moreover, its links have several times the others' delay.
 };
 
 class CapacityEstimator {
@@ -53,7 +54,7 @@ class CapacityEstimator {
   Duration compute_max_delay(std::span<const LoadSample> samples, Duration History::* field) const;
   void update_estimate(ServerId server, const LoadSample& sample, bool has_slow_links,
                        bool has_long_queue);
-  void update_optimistic_rates(Duration elapsed);
+  void update_optimistic_rates(std::span<const LoadSample> samples, Duration elapsed);
 
   const ControlOptions& options_;
   TimePoint now_;

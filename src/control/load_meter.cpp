@@ -24,7 +24,7 @@ void LoadMeter::add_reports(const ClusterView& view) {
     Reporter& reporter = reporters_[primary];
     add_report(reporter, view[primary]);
     samples_[primary].is_silent = view[primary].silent_round_count != 0;
-    samples_[primary].rate += reporter.submit_rate;
+    samples_[primary].rate += reporter.submit_rate + reporter.backfill_rate;
     client_rate_ += reporter.read_rate + reporter.submit_rate;
     for (const Link& link : reporter.links) {
       samples_[primary].rate += link.bytes_per_second * kForwardingCost;
@@ -46,13 +46,16 @@ void LoadMeter::add_report(Reporter& reporter, const ServerView& server) {
   if (server.heartbeat_time == reporter.report_time) return;
   const Reporter last = std::exchange(
       reporter, {heartbeat.sender.boot_id, server.heartbeat_time, heartbeat.read_bytes,
-                 heartbeat.submitted_bytes, heartbeat.backlog_byte_microseconds, heartbeat.peers});
+                 heartbeat.submitted_bytes, heartbeat.backfilled_bytes,
+                 heartbeat.backlog_byte_microseconds, heartbeat.peers});
   std::ranges::sort(reporter.peers, {}, &PeerReport::server);
   if (last.boot_id != reporter.boot_id) return;
   const double seconds = convert_to_seconds(reporter.report_time - last.report_time);
   reporter.read_rate = static_cast<double>(reporter.read_bytes - last.read_bytes) / seconds;
   reporter.submit_rate =
       static_cast<double>(reporter.submitted_bytes - last.submitted_bytes) / seconds;
+  reporter.backfill_rate =
+      static_cast<double>(reporter.backfilled_bytes - last.backfilled_bytes) / seconds;
   reporter.backlog_bytes =
       static_cast<double>(reporter.backlog_byte_microseconds - last.backlog_byte_microseconds) /
       (seconds * std::micro::den);
@@ -77,11 +80,13 @@ void LoadMeter::add_report(Reporter& reporter, const ServerView& server) {
 void LoadMeter::attribute_delays() {
   std::vector<std::vector<Duration>> latencies_by_backup(samples_.size());
   std::vector<double> record_rates(samples_.size());
+  std::vector<double> unacknowledged_counts(samples_.size());
   for (ServerId primary = 0; primary < samples_.size(); ++primary) {
     for (const Link& link : reporters_[primary].links) {
       latencies_by_backup[link.backup].push_back(link.latency);
       for (const ServerId server : {primary, link.backup}) {
         record_rates[server] += link.records_per_second;
+        unacknowledged_counts[server] += link.records_per_second * convert_to_seconds(link.latency);
       }
     }
   }
@@ -103,6 +108,7 @@ void LoadMeter::attribute_delays() {
   for (ServerId server = 0; server < samples_.size(); ++server) {
     LoadSample& sample = samples_[server];
     if (sample.delay == 0s) continue;
+    sample.mean_latency = convert_to_duration(unacknowledged_counts[server] / record_rates[server]);
     sample.backlog_delay = convert_to_duration(backlog_bytes[server] /
                                                (1 + sample.rate + reporters_[server].read_rate));
     sample.queue_length =

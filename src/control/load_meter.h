@@ -13,9 +13,12 @@ inline constexpr double kForwardingCost = 0.5;
 
 struct LoadSample {
   // The bytes that it takes in a second, and those that it forwards times kForwardingCost.
+  // It includes backfill, which after a checkpoint shows whether a slow server has recovered.
   double rate = 0;
   // The part of its links' latency that is due to this server. 0 if it had no records.
   Duration delay{};
+  // Of all its links. If its network drops packets, a few retransmission timeouts dominate it.
+  Duration mean_latency{};
   // The time that it needs for the bytes that wait in clients because of it.
   Duration backlog_delay{};
   double queue_length = 0;  // The mean number of records within both delays.
@@ -49,11 +52,13 @@ class LoadMeter {
     TimePoint report_time;
     uint64_t read_bytes = 0;
     uint64_t submitted_bytes = 0;
+    uint64_t backfilled_bytes = 0;
     uint64_t backlog_byte_microseconds = 0;
     std::vector<PeerReport> peers;
     std::vector<Link> links;
     double read_rate = 0;
     double submit_rate = 0;
+    double backfill_rate = 0;
     double backlog_bytes = 0;
   };
 

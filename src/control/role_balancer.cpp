@@ -2,17 +2,25 @@
 
 #include <absl/algorithm/container.h>
 
+#include <functional>
 #include <map>
 
 #include "common/log.h"
 #include "common/probe.h"
 
 namespace ldfs {
+namespace {
+
+bool has_extra_copy(GroupPlacement placement, const GroupEntry& group) {
+  return !group.holders.empty() || group.members.size() > placement.targets[group.id].size();
+}
+
+}  // namespace
 
 void RoleBalancer::adopt_placement(GroupPlacement placement, TimePoint now) {
   assignments_.resize(placement.groups.size());
   // If the whole cluster has restarted after a checkpoint, a restore is about to start.
-  if (std::ranges::any_of(placement.groups, &GroupEntry::is_backfill_deferred)) {
+  if (std::ranges::any_of(placement.groups, std::bind_front(has_extra_copy, placement))) {
     start_busy_period(placement, now);
     busy_period_end_ = now + options_.takeover_deferral;
   }
@@ -56,7 +64,7 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
 void RoleBalancer::start_busy_period(GroupPlacement placement, TimePoint now) {
   deferral_end_ = now + options_.max_deferral;
   for (const GroupEntry& group : placement.groups) {
-    assignments_[group.id].defers_backfill = !group.holders.empty();
+    assignments_[group.id].defers_backfill = has_extra_copy(placement, group);
   }
 }
 
@@ -72,14 +80,36 @@ bool RoleBalancer::update_busy_period(GroupPlacement placement, TimePoint now) {
   }
   const bool is_deferral_over = now >= deferral_end_;
   if (is_deferral_over) deferral_end_ = now + options_.max_deferral;
-  const auto is_down = [&](ServerId server) { return !view_[server].is_answering(); };
+  double queue_length = 0;
+  for (const LoadSample& sample : meter_.get_samples()) queue_length += sample.queue_length;
+  // A server that returns to a cluster without queues copies at once. So does one that was only
+  // evicted, since it has missed little.
+  const bool has_queues =
+      queue_length >= options_.min_queue_length * static_cast<double>(view_.size());
+  const auto is_down = [&](ServerId server) { return has_queues && !view_[server].is_answering(); };
   for (const GroupEntry& group : placement.groups) {
     RoleAssignment& assignment = assignments_[group.id];
     if (is_deferral_over) assignment.defers_backfill = assignment.substitution.has_value();
-    // What an eviction leaves to copy is little, and is not deferred.
     assignment.defers_backfill |= std::ranges::any_of(placement.targets[group.id], is_down);
+    if (has_queues) keep_spare(group, placement.targets[group.id]);
   }
   return true;
+}
+
+// Under load, a link usually stalls because its backup is overloaded. So the role does not return
+// when the exclusion ends, but only when the balancer chooses that server again.
+void RoleBalancer::keep_spare(const GroupEntry& group, std::span<const ServerId> target) {
+  RoleAssignment& assignment = assignments_[group.id];
+  if (assignment.is_pending || group.members.size() != target.size() || group.holders.empty())
+    return;
+  const ServerId primary = group.members.front().server;
+  const auto substitution = find_substitution(target, list_servers(group.members));
+  if (!substitution) return;
+  const ServerId assigned_server =
+      assignment.substitution ? assignment.substitution->substitute : substitution->relieved_server;
+  if (is_link_broken(view_, primary, assigned_server)) {
+    assignment = {.primary = primary, .substitution = substitution, .defers_backfill = true};
+  }
 }
 
 void RoleBalancer::suspend_measurements(GroupPlacement placement) {

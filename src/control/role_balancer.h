@@ -28,6 +28,7 @@ class RoleBalancer {
   void start_busy_period(GroupPlacement placement, TimePoint now);
   // Returns whether the cluster is busy.
   bool update_busy_period(GroupPlacement placement, TimePoint now);
+  void keep_spare(const GroupEntry& group, std::span<const ServerId> target);
   void suspend_measurements(GroupPlacement placement);
   void return_borrowed_space(GroupPlacement placement);
   void describe_servers(GroupPlacement placement);

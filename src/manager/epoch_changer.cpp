@@ -42,7 +42,7 @@ Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, 
   for (const Member& member : plan.members) {
     if (plan.is_failover || context.group.epoch == 0) break;
     if (contains_server(context.group.members, member.server)) continue;
-    const Status status = co_await probe_member(context, member.server);
+    const Status status = co_await probe_member(context, plan, member.server);
     if (!status.ok())
       co_return Outcome{
           add_context(status, context.view[member.server].name), {member.server}, false};
@@ -57,12 +57,19 @@ Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, 
   co_return Outcome{status, std::move(change.failed_servers)};
 }
 
-// A seal of no groups only waits for the disk and for the links to the members. The balancer
-// chooses members by their latency, so their disks need no probe.
-Task<Status> EpochChanger::probe_member(const PlanningContext& context, ServerId server) {
-  SealRequest request{.needs_sync = !context.assignment.is_substitute(server)};
+// A seal of no groups only waits for the disk and for the links to the members. The balancer has
+// seen the disks of its substitutes work, and that of a slow server, which might fail the probe.
+Task<Status> EpochChanger::probe_member(const PlanningContext& context, const EpochPlan& plan,
+                                        ServerId server) {
+  SealRequest request{.needs_sync = !context.assignment.is_substitute(server) &&
+                                    context.view[server].relative_capacity >= 1};
   for (const Member& member : context.group.members) {
-    if (context.view[member.server].is_healthy()) request.probed_peers.push_back(member.server);
+    // A member that is neither sealed nor planned sends it nothing, and may be hard to reach.
+    if (context.view[member.server].is_healthy() &&
+        (contains_server(plan.members, member.server) ||
+         contains_server(plan.servers_to_seal, member.server))) {
+      request.probed_peers.push_back(member.server);
+    }
   }
   const auto reply = co_await run_with_timeout(
       clock_, call_server(server, std::move(request)), probe_timeout_,

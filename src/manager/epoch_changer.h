@@ -45,7 +45,7 @@ class EpochChanger {
     bool is_handover = false;  // The primary has sealed the epoch.
   };
 
-  Task<Status> probe_member(const PlanningContext& context, ServerId server);
+  Task<Status> probe_member(const PlanningContext& context, const EpochPlan& plan, ServerId server);
   Future<Answer<SealResult>> request_seal(const Change& change, ServerId server);
   Task<> seal_primary(Change& change);
   Task<Status> seal_epoch(Change& change);

@@ -301,7 +301,10 @@ bool are_holders_needed(const GroupEntry& group, const ClusterView& view) {
 // Whether a deviation from the target is temporary, and all data has its copies meanwhile.
 bool can_rely_on_holders(const PlanningContext& context) {
   const auto is_bypassed = [&](ServerId server) {
-    return has_broken_link(context, server) || context.view[server].keeps_copies_while_full;
+    return has_broken_link(context, server) ||
+           absl::c_linear_search(context.avoided_servers, server) ||
+           (context.view[server].keeps_copies_while_full &&
+            !contains_server(context.group.members, server));
   };
   const auto must_drop_copy = [&](ServerId server) {
     return (context.view[server].heartbeat.is_full &&
@@ -409,7 +412,10 @@ bool should_defer_backfill(const PlanningContext& context, std::span<const Membe
     return is_absent(server) && view[server].last_healthy_time <= context.grace_period_start;
   };
   if (incomplete.empty() || std::ranges::none_of(complete, is_healthy)) return false;
-  if (complete.size() < context.replicas && can_rely_on_holders(context)) return true;
+  if ((complete.size() < context.replicas || context.assignment.defers_backfill) &&
+      can_rely_on_holders(context)) {
+    return true;
+  }
   return std::ranges::none_of(incomplete, is_target) &&
          std::ranges::none_of(context.group.write_members, is_lost) &&
          std::ranges::any_of(context.target, is_absent) &&

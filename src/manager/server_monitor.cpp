@@ -48,6 +48,8 @@ void ServerMonitor::handle_state_change() {
 }
 
 Task<> ServerMonitor::poll_all_servers() {
+  const Revision revision = state_.map.get_revision();
+  const TimePoint deadline = runtime_.clock.now() + options_.failure_timeout;
   std::vector<uint64_t> sequences;
   sequences.reserve(servers_.size());
   for (MonitoredServer& server : servers_) sequences.push_back(server.link.request_heartbeat());
@@ -55,6 +57,12 @@ Task<> ServerMonitor::poll_all_servers() {
     while (!servers_[id].is_silent && !servers_[id].link.has_finished_heartbeat(sequences[id])) {
       co_await heartbeat_finished_.wait();
     }
+  }
+  const auto has_older_map = [&](const ServerView& view) {
+    return view.is_healthy() && view.heartbeat.map_revision < revision && !state_.is_rolled_back;
+  };
+  while (runtime_.clock.now() < deadline && std::ranges::any_of(view_, has_older_map)) {
+    co_await heartbeat_finished_.wait_for(deadline - runtime_.clock.now());
   }
 }
 

@@ -30,7 +30,8 @@ class ServerMonitor : private ServerLink::Observer {
 
   // Call it after each change of the placement state.
   void handle_state_change();
-  // Returns once each server has answered a heartbeat sent after this call, or is down.
+  // Returns once each server has answered a heartbeat sent after this call, or is down. Waits up to
+  // the failure timeout for answers that describe the present map.
   Task<> poll_all_servers();
 
   template <typename Request>

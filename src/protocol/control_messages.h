@@ -84,6 +84,7 @@ struct HeartbeatReply {
   // Since the server started: what it has read for clients, and received from them.
   uint64_t read_bytes = 0;
   uint64_t submitted_bytes = 0;
+  uint64_t backfilled_bytes = 0;
   // The integral over time of the bytes that wait in clients for a grant. It wraps around.
   uint64_t backlog_byte_microseconds = 0;
   // Clients that wait for new routes, because one of their requests has stalled.

@@ -45,14 +45,20 @@ Task<> ControlService::sync_states(SyncedStates states) {
 std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe_server() {
   Store& store = context_.store;
   const StoreSpace space = store.get_space();
-  HeartbeatReply reply{.sender = context_.self,
-                       .map_revision = groups_.get_map().get_revision(),
-                       .is_full = full_detector_.is_full(space, context_.now()),
-                       .capacity_bytes = space.capacity_bytes,
-                       .used_bytes = space.used_bytes,
-                       .available_bytes = space.available_bytes};
+  context_.has_expiring_copy = std::ranges::any_of(groups_.get_held_groups(), [&](GroupId group) {
+    return !groups_.is_member(group) && !groups_.get_entry(group).is_backfill_deferred &&
+           store.get_live_bytes(group) != 0;
+  });
+  HeartbeatReply reply{
+      .sender = context_.self,
+      .map_revision = groups_.get_map().get_revision(),
+      .is_full = full_detector_.is_full(space, context_.has_expiring_copy, context_.now()),
+      .capacity_bytes = space.capacity_bytes,
+      .used_bytes = space.used_bytes,
+      .available_bytes = space.available_bytes};
   reply.has_earlier_deletions = context_.has_earlier_deletions;
   reply.submitted_bytes = context_.metrics.submitted_bytes;
+  reply.backfilled_bytes = context_.metrics.backfilled_bytes;
   reply.read_bytes = context_.metrics.read_bytes;
   // The shards of a disk share one backlog.
   if (context_.shard_index == 0) {

@@ -7,14 +7,15 @@ namespace ldfs {
 // Decides HeartbeatReply::is_full, with hysteresis.
 class FullDetector {
  public:
-  bool is_full(const StoreSpace& space, TimePoint now) {
+  // See ServerContext::has_expiring_copy. Its writes wait for that space.
+  bool is_full(const StoreSpace& space, bool has_expiring_copy, TimePoint now) {
     // Reclamation makes no progress on a file system that another program has filled.
     constexpr Duration kReclamationTimeout = 2s;
     const uint64_t min_bytes = std::min(space.capacity_bytes / 32, uint64_t{4} * kMaxStripeSize);
     if (space.available_bytes >= (is_full_ ? 2 : 1) * min_bytes) {
       is_full_ = false;
       shortage_start_.reset();
-    } else {
+    } else if (!has_expiring_copy) {
       shortage_start_ = shortage_start_.value_or(now);
       is_full_ |= !space.is_reclaiming || now - *shortage_start_ >= kReclamationTimeout;
     }

@@ -28,6 +28,8 @@ struct ServerContext {
   // The store forgets its deleted inodes at a restart. Until a manager has sent them again, it
   // cannot tell a peer whether a missing extent is a hole.
   bool has_earlier_deletions = false;
+  // It holds a copy that it will delete once a running backfill has finished.
+  bool has_expiring_copy = false;
   ActivityTable activity;
   // The ranges of the lists that this shard has ordered and not committed, in all groups.
   ExpiringSum uncommitted_list_ranges;
@@ -45,9 +47,11 @@ struct ServerContext {
          peer.get_peer_name(), is_write, byte_count, time.begin, capability.opener_pid},
         time.end);
   }
-  // Whether the store's reclamation or a recall of credit will free space.
+  // Whether the store's reclamation, another server's backfill or a recall of credit will free
+  // space.
   bool expects_space(const StoreSpace& space) const {
-    return space.is_reclaiming || credit_pool.has_excess(space.available_bytes);
+    return space.is_reclaiming || has_expiring_copy ||
+           credit_pool.has_excess(space.available_bytes);
   }
   // Whether a record that is already ordered fits, if necessary into the store's reserve.
   bool has_space(uint64_t cost) const {

@@ -68,6 +68,7 @@ void merge_reply(HeartbeatReply& total, const HeartbeatReply& part) {
   total.capacity_bytes += part.capacity_bytes;
   total.used_bytes += part.used_bytes;
   total.submitted_bytes += part.submitted_bytes;
+  total.backfilled_bytes += part.backfilled_bytes;
   total.read_bytes += part.read_bytes;
   total.backlog_byte_microseconds += part.backlog_byte_microseconds;
   total.waiting_client_count += part.waiting_client_count;

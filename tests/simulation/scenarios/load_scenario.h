@@ -27,13 +27,18 @@ class LoadScenario : public Scenario {
     run_for(1s);
   }
 
-  // Requires that no write failed, and reads every record for the history check.
-  void finish_load() {
+  // Requires that no write failed.
+  void stop_writers() {
     is_stopping_ = true;
     for (const PendingResult<Status>& writer : writers_) {
       wait_until("a writer", [&] { return writer->has_value(); });
       require_ok(writer->value_or(OkStatus()));
     }
+  }
+
+  // Also reads every record for the history check.
+  void finish_load() {
+    stop_writers();
     const ClientFile file = open_file();
     for (uint64_t index = 0; index < std::min(record_count_, range_count_); ++index) {
       require_ok(read_range(file, get_record_range(index)).status());

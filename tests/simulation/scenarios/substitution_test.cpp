@@ -9,15 +9,15 @@ class SubstitutionTest : public LoadScenario {
  protected:
   static constexpr uint64_t kFullSpeed = 4 * kMiB;
 
-  // Server 3 has a quarter of the others' speed.
+  // Server 3 has an eighth of the others' speed.
   void start_load_with_slow_server(uint32_t server_count, uint64_t capacity_bytes = kGiB) {
     options_.server_count = server_count;
     options_.server.store.snapshot_interval = 1000s;
     options_.server.store.capacity_bytes = capacity_bytes;
-    options_.server.store.segment_bytes = 128 * kKiB;
+    options_.server.store.segment_bytes = 64 * kKiB;
     options_.server.store.memory_budget_bytes = 256 * kMiB;
     start_load(128, 0s, kFullSpeed);
-    get_server(3).get_disk().get_options().bytes_per_second = kFullSpeed / 4;
+    get_server(3).get_disk().get_options().bytes_per_second = kFullSpeed / 8;
   }
 
   uint64_t sum_metric(uint64_t ServerMetrics::* field) {
@@ -31,9 +31,8 @@ class SubstitutionTest : public LoadScenario {
 
 TEST_F(SubstitutionTest, CheckpointThatFitsGetsNoEnospcBesideASlowServer) {
   options_.topology.shard_count = 1;  // Each has a reserve, which is large for such small disks.
-  start_load_with_slow_server(5, 32 * kMiB);
-  const uint64_t checkpoint_bytes =
-      (sum_metric(&ServerMetrics::written_bytes) + get_status().writable_bytes) * 82 / 100;
+  start_load_with_slow_server(8, 20 * kMiB);
+  const uint64_t checkpoint_bytes = get_status().capacity_bytes / 2 * 82 / 100;
   while (sum_metric(&ServerMetrics::written_bytes) < checkpoint_bytes) {
     ASSERT_EQ(sum_metric(&ServerMetrics::no_space_count), 0);
     run_for(20ms);
@@ -63,6 +62,33 @@ TEST_F(SubstitutionTest, HostThatAPowerCutDestroyedCanBeRemoved) {
   ASSERT_GT(get_status().groups.unavailable, 0);
   ASSERT_EQ(set_mode(lost_server, ServerMode::kRemoved), 0);
   finish_load();
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_TRUE(are_replicas_equal());
+}
+
+TEST_F(SubstitutionTest, CopyingAfterARestartYieldsToARestore) {
+  start_load_with_slow_server(5);
+  run_for(3s);
+  stop_writers();
+  for (ServerNode& server : cluster_->get_servers()) server.kill();
+  find_leader().restart();
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  require_ok(cluster_->wait_for_status(
+      [](const ClusterStatus& status) { return status.health == Health::kOk; }));
+  // The restore starts after the copying, which must then pause.
+  wait_until("a backfill", [&] { return sum_metric(&ServerMetrics::backfilled_bytes) != 0; });
+  const ClientFile file = open_file();
+  const auto restore_for = [&](Duration duration) {
+    for (const Duration end = get_simulator().now() + duration; get_simulator().now() < end;) {
+      require_ok(read_range(file, {0, 64 * uint64_t{kStripeSize}}).status());
+    }
+  };
+  restore_for(2s);
+  const uint64_t copied_bytes = sum_metric(&ServerMetrics::backfilled_bytes);
+  restore_for(2s);
+  EXPECT_EQ(sum_metric(&ServerMetrics::backfilled_bytes), copied_bytes);
+  EXPECT_GT(get_status().backfill_remaining_bytes, 0);
+  EXPECT_EQ(get_counters().eviction_count, 0);
   require_ok(cluster_->wait_until_healthy());
   EXPECT_TRUE(are_replicas_equal());
 }

@@ -11,7 +11,7 @@ struct BalancingOptions {
   uint32_t client_count = 64;
   uint32_t writer_count = 16'000;
   uint32_t list_length = 1;  // The records of one call.
-  uint32_t record_size = 2'000;
+  uint32_t record_size = 4'700;
   // What the average server can receive in a second, if it sends nothing.
   uint32_t records_per_second = 1'000;
   uint32_t checkpoint_seconds = 10;

@@ -8,15 +8,99 @@ namespace ldfs {
 namespace {
 
 constexpr double kSpeed = 4000;
+constexpr ServerId kSlowServer = 3;
+
+QueueingModelOptions make_cluster(double slow_fraction) {
+  std::vector<double> speeds(32, kSpeed);
+  speeds[kSlowServer] *= slow_fraction;
+  return {.speeds = speeds, .writer_count = 2000};
+}
+
+// The speeds differ by up to 4 times and drift, and one server in 80 has a tenth of the mean.
+QueueingModelOptions make_uneven_cluster(uint64_t seed, uint32_t writer_count) {
+  QueueingModelOptions options{.seed = seed, .writer_count = writer_count, .drift = 0.03};
+  SeededRandom random(seed);
+  for (ServerId server = 0; server < 336; ++server) {
+    const double percentage =
+        server % 80 == 7 ? 10 : static_cast<double>(random.draw_between(40, 160));
+    options.speeds.push_back(kSpeed / 4 * percentage / 100);
+  }
+  return options;
+}
+
+class UnevenClusterTest : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seed, UnevenClusterTest, testing::Values(1, 2, 3));
+
+TEST_P(UnevenClusterTest, SynchronousWritersConvergeAndStayNearTheIdeal) {
+  QueueingModel model(make_uneven_cluster(GetParam(), 16'000));
+  model.run_load(5s);
+  EXPECT_GE(model.run_load(1s), 0.85);
+  model.run_load(4s);
+  const uint64_t settled_count = model.get_epoch_change_count();
+  EXPECT_GE(model.run_load(20s), 0.85);
+  // A limit cycle of one server in 16 s would be 4 changes a second for that server.
+  EXPECT_LE(model.get_epoch_change_count() - settled_count, 336 * 20 / 4);
+  model.run_idle(5s);
+  EXPECT_EQ(model.count_memberships(7), 32);
+  model.run_load(1s);
+  EXPECT_GE(model.run_load(1s), 0.85);
+}
+
+TEST(ConvergenceTest, EqualServersKeepTheirRoles) {
+  for (const uint32_t writer_count : {32, 2000, 64'000}) {
+    QueueingModelOptions options = make_cluster(1);
+    options.writer_count = writer_count;
+    QueueingModel model(options);
+    model.run_load(20s);
+    EXPECT_EQ(model.get_substituted_fraction(), 0);
+    EXPECT_LE(model.get_epoch_change_count(), 32);
+  }
+}
+
+TEST(ConvergenceTest, UnknownForwardingCostDoesNotMatter) {
+  for (const double forwarding_cost : {0.0, 0.5, 1.0}) {
+    QueueingModelOptions options = make_cluster(0.5);
+    options.forwarding_cost = forwarding_cost;
+    QueueingModel model(options);
+    model.run_load(3s);
+    EXPECT_GE(model.run_load(5s), 0.95) << forwarding_cost;
+  }
+}
+
+TEST(ConvergenceTest, SlowServerKeepsItsRolesUnderALoadThatItCanCarry) {
+  QueueingModelOptions options = make_cluster(0.5);
+  options.writer_count = 64;
+  QueueingModel model(options);
+  model.run_load(10s);
+  EXPECT_EQ(model.get_epoch_change_count(), 0);
+}
+
+TEST(ConvergenceTest, ShortStallsOfHostsMoveFewRecordsToSubstitutes) {
+  QueueingModelOptions options = make_cluster(1);
+  options.writer_count = 32'000;
+  options.stall_probability = 0.03;
+  options.link_latency = 15ms;
+  QueueingModel model(options);
+  EXPECT_GE(model.run_load(30s), 0.93);
+  EXPECT_LE(model.get_substituted_fraction(), 0.05);
+}
+
+TEST(ConvergenceTest, RecoveredServerKeepsItsRolesInTheNextCheckpoint) {
+  QueueingModel model(make_cluster(0.25));
+  model.run_load(5s);
+  EXPECT_LE(model.count_memberships(kSlowServer), 10);
+  model.set_speed(kSlowServer, kSpeed);
+  model.run_idle(5s);
+  model.run_load(5s);
+  EXPECT_GE(model.count_memberships(kSlowServer), 32);
+}
 
 TEST(ConvergenceTest, NewLeaderKeepsTheRoles) {
-  std::vector<double> speeds(32, kSpeed);
-  speeds[3] /= 4;
-  QueueingModel model({.speeds = speeds, .writer_count = 2000});
+  QueueingModel model(make_cluster(0.25));
   model.run_load(5s);
   model.change_leader();
   EXPECT_GE(model.run_load(500ms), 0.95);
-  EXPECT_LE(model.count_memberships(3), 10);
+  EXPECT_LE(model.count_memberships(kSlowServer), 10);
 }
 
 }  // namespace

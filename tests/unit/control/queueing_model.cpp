@@ -54,6 +54,7 @@ double QueueingModel::run_load(Duration duration) {
 void QueueingModel::run_idle(Duration duration) {
   has_load_ = false;
   run_until(now_ + duration);
+  for (Server& server : servers_) server.has_missed_records = false;
 }
 
 double QueueingModel::get_substituted_fraction() const {
@@ -165,6 +166,10 @@ void QueueingModel::run_round() {
     view_[id].heartbeat_time = now_;
     view_[id].heartbeat.backlog_byte_microseconds +=
         servers_[id].waiting_records.size() * kRecordSize * (kRoundInterval / 1us);
+    if (!has_load_ && servers_[id].has_missed_records && events_.empty()) {
+      view_[id].heartbeat.backfilled_bytes += static_cast<uint64_t>(
+          servers_[id].speed * kRecordSize * convert_to_seconds(kRoundInterval));
+    }
     if (random_.draw_bool(options_.stall_probability)) {
       servers_[id].busy_until =
           std::max(servers_[id].busy_until, now_) + random_.draw_duration(20ms, 200ms);
@@ -185,6 +190,7 @@ void QueueingModel::run_round() {
     std::vector<ServerId> members = targets_[entry.id];
     if (const auto& substitution = assignment.substitution) {
       std::ranges::replace(members, substitution->relieved_server, substitution->substitute);
+      servers_[substitution->relieved_server].has_missed_records = true;
     }
     if (!assignment.defers_backfill) group.complete_servers = list_servers(entry.members);
     entry.is_backfill_deferred = assignment.defers_backfill;

@@ -58,6 +58,7 @@ class QueueingModel {
   struct Server {
     double speed = 0;
     TimePoint busy_until;
+    bool has_missed_records = false;
     uint32_t admitted_count = 0;
     std::deque<GroupId> waiting_records;
   };
