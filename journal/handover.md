@@ -20,12 +20,12 @@ lost an attempt, lost its connection to the server that now answers it, or if it
 not before. It made one invariant precise: an abandoned attempt with a ticket from before the failure may still replace a
 younger call, but only one that started before that failure.
 
-### `failover_epoch` is not stored
+### Storing `failover_epoch`
 
-Storing it would change the formats of etcd and of the recovery journals. A loaded entry instead says that its current
-epoch was a failover, which errs towards `ESTALE`. A server dates such an epoch by when it first saw it, so a new leader's
-handovers count as handovers. The wrong guess was that the value only rises: a restarted server that had registered with
-a follower kept the overstated value. Two of 3,000 simulator seeds found that.
+The first version did not store it, to keep the format of etcd: a loaded entry said that its current epoch was a failover,
+which errs towards `ESTALE`. The wrong guess was that servers get their entries from the leader. Followers answer
+registrations and push maps too, and three of 9,000 simulator seeds failed for that. Placement format 2 stores it.
+Groups of format 1, and those from recovery journals, still get the cautious value, but the same on every manager.
 
 ### What else made pieces late without a failure
 
@@ -33,7 +33,7 @@ a follower kept the overstated value. Two of 3,000 simulator seeds found that.
 |---|---|
 | A refusal for lack of memory, or for a wrong checksum | No answered attempt makes a piece late. |
 | After `SIGTERM`, the exit resets connections that have an attempt in flight | The server sends a close reason, 50 ms before it exits. |
-| A stale route to a stopped server counted as a lost connection | Only the connection to the answering primary counts. |
+| A stale route to a stopped server counted as a lost connection | Only the connection to the answering primary counts, unless the piece has gone elsewhere since. |
 | A probe's single packets pass a congested link's queue, so a slow connection was replaced | The probe has 4 KiB. The slow-network scenario went from 0 to 12 of 12 seeds by this alone. |
 | A probe from an earlier wait replaced a connection that had answered since | Any received byte discards it. |
 | Time before a request counted as silence, when a group moved to or from that server | Only unanswered time counts. |

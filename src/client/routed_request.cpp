@@ -35,6 +35,8 @@ Task<Status> RoutedRequest::wait_for_primary() {
     if (is_primary_ready()) {
       connection_ = pool.get_connection(*server);
       state_.needs_routes = false;
+      // That server may restart and become the primary again during a long call.
+      if (state_.disconnected_server != server) state_.disconnected_server.reset();
       co_return OkStatus();
     }
     if (const Status status = has_waited ? pool.check_credential() : OkStatus(); !status.ok()) {

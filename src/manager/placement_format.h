@@ -10,13 +10,21 @@
 
 namespace ldfs {
 
-inline constexpr uint32_t kPlacementFormatVersion = 1;
+inline constexpr uint32_t kPlacementFormatVersion = 2;
+// Version 1 differs only in its groups, which are a bare StoredGroup. Each keeps that form until it
+// changes.
+inline constexpr uint32_t kOldestPlacementFormatVersion = 1;
 
 struct StoredPlacementHead {
   uint32_t format_version = kPlacementFormatVersion;  // The first field in every version.
   ClusterId cluster_id = 0;
   Revision map_revision = 0;
   bool is_rolled_back = false;
+};
+
+struct StoredPlacementGroup {
+  StoredGroup group;
+  Epoch failover_epoch = 0;
 };
 
 struct StoredTargetServer {

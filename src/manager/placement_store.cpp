@@ -42,6 +42,22 @@ Status decode_values(const std::vector<KeyValue>& pairs, std::vector<T>& values)
   return OkStatus();
 }
 
+// A value must be decoded whole, so it has only one of the two forms.
+Status decode_groups(const std::vector<KeyValue>& pairs, std::vector<GroupEntry>& groups) {
+  for (const KeyValue& pair : pairs) {
+    const auto stored = decode_value<StoredPlacementGroup>(pair);
+    if (stored.ok()) {
+      groups.emplace_back(convert_from_stored(stored->group)).failover_epoch =
+          stored->failover_epoch;
+      continue;
+    }
+    const auto version_1_group = decode<StoredGroup>(pair.value);
+    if (!version_1_group.ok()) return stored.status();
+    groups.push_back(convert_from_stored(*version_1_group));
+  }
+  return OkStatus();
+}
+
 Status decode_weights(const KeyValue& pair, std::vector<TargetServer>& servers) {
   const auto weights = decode_value<StoredTargetWeights>(pair);
   LDFS_RETURN_IF_ERROR(weights.status());
@@ -57,9 +73,11 @@ StatusOr<StoredPlacementHead> decode_head(const std::vector<KeyValue>& pairs,
   const auto decoded = decode_value<StoredPlacementHead>(pairs.front());
   LDFS_RETURN_IF_ERROR(decoded.status());
   const StoredPlacementHead& head = *decoded;
-  if (head.format_version != kPlacementFormatVersion) {
-    return make_error(EPROTO, "etcd has placement format version {}; this program reads version {}",
-                      head.format_version, kPlacementFormatVersion);
+  if (head.format_version < kOldestPlacementFormatVersion ||
+      head.format_version > kPlacementFormatVersion) {
+    return make_error(EPROTO,
+                      "etcd has placement format version {}; this program reads versions {} to {}",
+                      head.format_version, kOldestPlacementFormatVersion, kPlacementFormatVersion);
   }
   if (head.cluster_id != cluster_id) {
     return make_error(EPROTO, "etcd has the state of cluster {:016x}, not of cluster {:016x}",
@@ -92,8 +110,9 @@ std::vector<Transaction::Put> make_puts(const StateChange& change) {
                     encode(convert_to_stored(*change.server))});
   }
   if (change.group) {
-    puts.push_back(
-        {make_key(kGroupDirectory, change.group->id), encode(convert_to_stored(*change.group))});
+    puts.push_back({make_key(kGroupDirectory, change.group->id),
+                    encode(StoredPlacementGroup{convert_to_stored(*change.group),
+                                                change.group->failover_epoch})});
   }
   if (change.targets) {
     puts.push_back({kTargetsKey, encode(convert_to_stored(*change.targets))});
@@ -229,7 +248,7 @@ Status PlacementStore::adopt_snapshot(const TransactionResult& snapshot) {
         decode_weights(snapshot.reads[4].front(), tables.front().parameters.servers));
   }
   LDFS_RETURN_IF_ERROR(decode_values<StoredServer>(snapshot.reads[2], servers));
-  LDFS_RETURN_IF_ERROR(decode_values<StoredGroup>(snapshot.reads[3], delta.groups));
+  LDFS_RETURN_IF_ERROR(decode_groups(snapshot.reads[3], delta.groups));
 
   head_revision_ = snapshot.reads[0].empty() ? 0 : snapshot.reads[0][0].revision;
   is_rollback_stored_ = head->is_rolled_back;

@@ -59,8 +59,8 @@ struct GroupEntry {
   // `first_epoch`, and I/O on inodes below `first_inode` fails with EIO.
   Epoch first_epoch = 1;
   InodeId first_inode = 0;
-  // No later epoch began without a seal from the previous primary; those were handovers. It is not
-  // stored, so a loaded entry has its `epoch` here.
+  // No later epoch began without a seal from the previous primary; those were handovers. An entry
+  // from release 0.2.0 or from a recovery journal has its `epoch` here.
   Epoch failover_epoch = 0;
 
   bool operator==(const GroupEntry&) const = default;

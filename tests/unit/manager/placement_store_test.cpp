@@ -1,5 +1,7 @@
 #include "manager/placement_store.h"
 
+#include "common/codec.h"
+#include "manager/placement_format.h"
 #include "unit/manager/key_value_fixture.h"
 
 namespace ldfs {
@@ -56,13 +58,27 @@ TEST_F(PlacementStoreTest, HeldTransactionCannotReplaceALaterOne) {
   create_groups(1);
   inject_fault(TransactionFault::kHold);
   EXPECT_EQ(run_task(first.commit({.group = GroupEntry{.epoch = 1, .holders = {1}}})), ETIMEDOUT);
-  EXPECT_EQ(run_task(first.commit(
-                {.group = GroupEntry{.epoch = 1, .holders = {2}, .failover_epoch = 1}})),
-            0);
+  EXPECT_EQ(run_task(first.commit({.group = GroupEntry{.epoch = 1, .holders = {2}}})), 0);
   key_value_store.release_transactions();
   simulator.run_for(1s);
   ASSERT_EQ(run_task(second.refresh()), 0);
   EXPECT_EQ(second.get_state().map.get_groups(), first.get_state().map.get_groups());
+}
+
+TEST_F(PlacementStoreTest, OtherManagersLoadTheFailoverEpoch) {
+  create_groups(1);
+  ASSERT_EQ(run_task(first.commit({.group = GroupEntry{.epoch = 5, .failover_epoch = 3}})), 0);
+  ASSERT_EQ(run_task(second.refresh()), 0);
+  EXPECT_EQ(second.get_state().map.get_groups()[0].failover_epoch, 3);
+}
+
+TEST_F(PlacementStoreTest, GroupOfVersion1CountsAsFailedOver) {
+  create_groups(1);
+  simulator.get_database().apply_transaction(
+      {.puts = {{"placement/head", encode(StoredPlacementHead{1, kClusterId, 2})},
+                {"placement/groups/00000000", encode(StoredGroup{.revision = 2, .epoch = 5})}}});
+  ASSERT_EQ(run_task(second.refresh()), 0);
+  EXPECT_EQ(second.get_state().map.get_groups()[0].failover_epoch, 5);
 }
 
 TEST_F(PlacementStoreTest, ChangeWithALostReplyReachesTheCopy) {

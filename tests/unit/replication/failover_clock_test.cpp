@@ -14,19 +14,5 @@ TEST(FailoverClockTest, ReportsOnlyFailoversAfterTheFence) {
   EXPECT_EQ(clock.find_failover_age({2, 0}, TimePoint(10s)), std::nullopt);
 }
 
-TEST(FailoverClockTest, HandoverByANewLeaderIsNoRecentFailover) {
-  FailoverClock clock;
-  clock.record_entry({.epoch = 4, .failover_epoch = 1}, TimePoint(1s));
-  clock.record_entry({.epoch = 5, .failover_epoch = 4}, TimePoint(10s));
-  EXPECT_EQ(clock.find_failover_age({3, 0}, TimePoint(10s)), 9s);
-}
-
-TEST(FailoverClockTest, LeaderCorrectsTheEntryFromARegistration) {
-  FailoverClock clock;
-  clock.record_entry({.epoch = 2, .failover_epoch = 2}, TimePoint(1s));
-  clock.record_entry({.epoch = 3, .failover_epoch = 1}, TimePoint(2s));
-  EXPECT_EQ(clock.find_failover_age({1, 0}, TimePoint(2s)), std::nullopt);
-}
-
 }  // namespace
 }  // namespace ldfs
