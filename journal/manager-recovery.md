@@ -73,3 +73,22 @@ client's expiry, after its last renewal.
 
 **Nothing named the command.** A manager did not listen until etcd was ready, so `ldfs status` showed only "Connection
 refused". It now answers meanwhile, with the launcher's reason.
+
+## Ten million files
+
+`bench/namespace/measure_manager.py DIRECTORY --files N --managers M`; 4 servers, names of 18 bytes in directories of 1,000, all
+on tmpfs on one 32-core machine with a load average of 15 to 50 from other work. One run each.
+
+| | 1 million files, 3 managers | 10 million files, 1 manager |
+|---|---|---|
+| `ldfs manager recover` | 48 s | 887 s: 58 s to read and rebuild, 342 s to write etcd, the rest to verify |
+| Peak memory of its etcd process, with mapped pages | 1.8 GiB | 19.4 GiB |
+| Start of all managers, until all answer | 96 and 100 s | 500 s |
+| Restart of one of three | 41 s | |
+| A manager's etcd: anonymous memory, and peak with mapped pages | 1.1 to 1.4 GiB, 1.9 GiB | 12.2 GiB, 17.1 GiB |
+| The `ldfs manager` process | 35 MiB | 46 MiB |
+| Metadata, and etcd's database | 294 MiB, 328 MiB | 2.9 GiB, 3.2 GiB |
+| A new copy on the servers | | 1.2 GiB in about 80 s |
+
+Of the 10,020,405 entries, release 0.2.0 created 7.6 million, about 6.7 million of them with data, before it stopped serving. The others
+were appended to the servers' copy as empty files.
