@@ -142,6 +142,7 @@ void Router::check_requests() {
 
 void Router::handle_disconnect(ServerId server) {
   get_grant_queue(server).handle_disconnect();
+  if (find_refusal(pool_.get_last_failure(server)) == Refusal::kServerStopped) return;
   for (PendingRequest& request : requests_) {
     if (request.server == server) request.disconnected_server = server;
   }

@@ -85,6 +85,14 @@ TEST_F(WriteTest, OrderlyStopDoesNotMakeAPieceLate) {
   EXPECT_EQ(backup.wait_for_write().ticket, 7);
 }
 
+TEST_F(WriteTest, OrderlyRestartOfThePrimaryDoesNotMakeAPieceLate) {
+  start_write();
+  primary.wait_for_write().connection->close_with_error(
+      make_refusal(Refusal::kServerStopped, "stopped"));
+  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  EXPECT_EQ(primary.wait_for_write().ticket, 7);
+}
+
 TEST_F(WriteTest, PieceFailsIfItsOwnWriteIdMayHaveExpired) {
   const auto result = start_write();
   primary.wait_for_write().send_refusal(Refusal::kInterrupted);
