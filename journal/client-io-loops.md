@@ -80,3 +80,30 @@ They were measured only together:
 | 4,000 clients and 64 servers on one machine | 3.02-3.04 s | 1.48-1.72 s |
 
 In the last row the manager's process is busy throughout, at 0.4 ms for each client.
+
+## Another attempt at 128 ranks on one mount
+
+The targets are 0.5 and 0.6 of the model, which gave 4,600 to 4,900 once warm. A record costs the mount about 86 µs: 20 on the main loop, 9 to
+read the request, 34 in the socket and 23 for the checksum and the reply. About a third of that is wakeups. No thread is over 87% busy.
+
+An idle machine, 4 GiB, two runs in MiB/s; the host took the cores away during a third. Changes to the loops apply to the servers too.
+
+| Variant | Checkpoint | Restore |
+|---|--:|--:|
+| Release 0.2.0 (three runs) | 1,829-1,894 | 2,324-2,431 |
+| Unchanged | 1,808; 1,881 | 2,337; 2,368 |
+| The cached size never raised | 1,843; 1,881 | 2,369; 2,431 |
+| Checksums and copies on the main loop | 1,824; 1,936 | 2,016; 2,150 |
+| The same, and requests read there | 2,064; 2,136 | 2,019; 2,149 |
+| Reading 64 KiB of a connection at a time | 1,852; 1,910 | 2,335; 2,443 |
+| 9 loops, 8 callbacks for each wakeup | 1,808; 1,847 | 2,462; 2,445 |
+| An outbox is sent at 4 callbacks, not at the end of the iteration | 1,909; 2,002 | 2,418; 2,496 |
+| Polling for 50 µs before a loop blocks | 2,021; 2,093 | 2,607; 2,630 |
+| Polling for 200 µs, 9 loops, outboxes and wakeups of 4, the size never raised | 2,439; 2,463 | 3,253; 3,303 |
+
+I had expected the size notification to matter; it does not. Only the last row reaches the targets. None was kept. With other programs
+on the cores, that polling lost 15% and 33% against the same variant without it (medians of five noisy runs), and a compute node's cores are
+never free. Early outboxes would split the servers' batches of replies, which was not measured on a network.
+
+Not tried: a checksum computed by the rank while it copies, which removes one handover from each write, and receiving a read's payload
+straight into the shared region.

@@ -114,3 +114,22 @@ since its total does not say which reads were short.
 A round ended with its slowest aggregator's write, and nothing was in flight during the next exchange. An aggregator now has two
 domain buffers, and writes one on a thread while it fills the other. After a failure all ranks wait for those writes before any
 returns, or the failed call could replace a later write. Reads still wait in each round; the servers read ahead.
+
+## Measurements of these changes
+
+An idle machine, one mount, 4 servers on tmpfs, MPICH; three alternating runs. The host took the cores away in the third new one. The
+client's batches and flow control changed in the same release, and are included.
+
+| Measure | Release 0.2.0 | Now |
+|---|--:|--:|
+| 32 `MPI_File_iwrite_at` against one strided call, 1 rank | 8.35-8.64 | 1.04-1.07 |
+| The same, 8 ranks | 6.67-7.90 | 0.91-0.99 |
+| 32 `MPI_File_iread_at`, 1 and 8 ranks | 8.18-12.73 | 0.99-1.06 |
+| `mpi_patterns tiles`, 16 ranks, 1 GiB: write; read, s | 0.61-0.63; 0.41-0.42 | 0.47-0.50; 0.38-0.42 |
+| `scattered` | 0.79-0.85; 0.58-0.64 | 0.60-0.89; 0.56-0.84 |
+| `blocks`, which has no exchange | 0.45-0.50; 0.29-0.34 | 0.55-0.58; 0.32-0.38 |
+
+The slower `blocks` is not explained. Its calls are one plain transfer of three or four pieces, which now wait for grants. On a busy
+machine both releases took 0.36 s for half the size, and 0.33 s without grants for such calls (medians of 11).
+
+The point-to-point all-to-all first had radix 2. BTIO's read on a busy machine was then slower in five of seven pairs of runs, so it now has radix 16.

@@ -31,3 +31,16 @@ the mutex and never uses that slot again.
 - I rounded to stripes with a mask. Stripe sizes need not be powers of two.
 - A test was 50 times slower in some runs. The process had an attachment to an earlier mount with the same device number, and
   after that one refusal the whole list went through the kernel. The call now attaches again.
+
+## Measurements
+
+An idle machine, 4 servers on tmpfs, one rank with calls of 64 MiB; three alternating runs, MiB/s. The host took the cores away in the
+slowest new one. The client's batches and flow control changed in the same release, and are included.
+
+| | Release 0.2.0 | Now |
+|---|--:|--:|
+| `pwrite` | 916 (916-939) | 1,204 (1,085-1,227) |
+| `pread` | 1,283 (1,283-1,289) | 1,593 (1,403-1,676) |
+
+With 6 ranks, lists of 178 records and the mount all on one core, a record took 62 µs. The rank's copy was 5 µs of that, and the kernel's
+allocation and copy in `sendmsg` about 20, so that path was left as it is.
