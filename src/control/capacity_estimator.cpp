@@ -16,7 +16,7 @@ constexpr double kMeanRateDecay = 0.7;
 // The further rounds that are needed unless its links have twice that delay.
 constexpr int kBacklogRoundCount = 5;
 // The headroom that a server is assumed to have, for each time that its delay fits into that of
-// the saturated servers, beyond twice the ratio of saturation.
+// the saturated servers, beyond three times the ratio of saturation.
 constexpr double kHeadroomPerDelayRatio = 0.05;
 constexpr double kMaxHeadroom = 0.5;
 // The headroom above a measured capacity grows with the square of its age, and is 1 at this age.
@@ -132,7 +132,7 @@ void CapacityEstimator::update_optimistic_rates(std::span<const LoadSample> samp
     const double ratio =
         convert_to_seconds(total_delay / saturated_count) / convert_to_seconds(history.delay);
     double rate = history.mean_rate *
-                  (1 + std::clamp(kHeadroomPerDelayRatio * (ratio - (2 * kSaturationDelayRatio)),
+                  (1 + std::clamp(kHeadroomPerDelayRatio * (ratio - (3 * kSaturationDelayRatio)),
                                   0.0, max_headroom));
     if (estimate.was_saturated) {
       const double age =

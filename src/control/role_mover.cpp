@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include <numeric>
 #include <queue>
 
 #include "common/probe.h"
@@ -9,8 +10,8 @@
 namespace ldfs {
 namespace {
 
-// A server sheds roles once it is a bottleneck or has the first multiple of its share, and until it
-// has the second.
+// A server sheds roles once it has the first multiple of its share, and until it has the second. A
+// bottleneck starts halfway between them.
 constexpr double kTriggerFactor = 1.15;
 constexpr double kSettledFactor = 1.05;
 // Bounds the size of the map updates, and the time for which a sealed group waits for the leader.
@@ -152,8 +153,10 @@ std::vector<ServerId> RoleMover::move_roles() {
   std::priority_queue<std::pair<double, ServerId>> queue;
   for (ServerId server = 0; server < view_.size(); ++server) {
     const double ratio = get_load_ratio(server);
-    if (estimates_[server].is_bottleneck ||
-        (estimates_[server].was_saturated && ratio > get_mean_ratio(server) * kTriggerFactor)) {
+    const double factor = estimates_[server].is_bottleneck
+                              ? std::midpoint(kTriggerFactor, kSettledFactor)
+                              : kTriggerFactor;
+    if (estimates_[server].was_saturated && ratio > get_mean_ratio(server) * factor) {
       queue.emplace(ratio, server);
     }
   }
