@@ -8,7 +8,8 @@
 namespace ldfs {
 namespace {
 
-constexpr Duration kFetchTailTimeout = 2s;
+// Just below the managers' request timeout. A retry would only lengthen a slow server's queue.
+constexpr Duration kFetchTailTimeout = 4500ms;
 constexpr Duration kProbeTimeout = 1s;
 // A heartbeat that waited longer for a busy disk would make a live server look silent.
 constexpr Duration kHeartbeatSyncTimeout = 15ms;
