@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "cli/progress_line.h"
-#include "runtime/future.h"
+#include "runtime/semaphore.h"
 #include "runtime/signal_watch.h"
 
 namespace ldfs::cli {
@@ -12,10 +12,17 @@ namespace {
 constexpr size_t kChunkSize = kMaxStripeSize;
 constexpr size_t kChunksInFlight = 16;  // Of reads, and of writes.
 
-struct PendingWrite {
-  Buffer data;
-  Future<Status> status;
+struct WriteProgress {
+  uint64_t byte_count = 0;
+  Status first_error;
 };
+
+Task<> write_and_count(const ChunkWriter& write_chunk, uint64_t offset, Buffer data,
+                       Semaphore::Permit permit, WriteProgress& progress) {
+  progress.first_error.Update(co_await write_chunk(offset, data));
+  progress.byte_count += data.size();
+  permit.reset();
+}
 
 }  // namespace
 
@@ -23,9 +30,9 @@ Task<Status> copy_chunks(Clock& clock, ChunkReader read_chunk, ChunkWriter write
                          std::string label, uint64_t expected_size) {
   ProgressLine progress(std::move(label));
   std::deque<Future<StatusOr<Buffer>>> reads;
-  std::deque<PendingWrite> writes;
+  Semaphore write_slots(clock, kChunksInFlight);
+  WriteProgress written;
   TaskGroup tasks;
-  uint64_t written_size = 0;
   for (uint64_t offset = 0;; offset += kChunkSize) {
     while (reads.size() < kChunksInFlight) {
       const uint64_t read_offset = offset + reads.size() * kChunkSize;
@@ -35,18 +42,15 @@ Task<Status> copy_chunks(Clock& clock, ChunkReader read_chunk, ChunkWriter write
     reads.pop_front();
     if (!chunk.ok()) co_return chunk.status();
     if (!chunk->empty()) {
-      const PendingWrite& write = writes.emplace_back(*chunk, Future<Status>(clock));
-      tasks.spawn(forward_result(write_chunk(offset, write.data), write.status));
+      Semaphore::Permit permit = co_await write_slots.acquire(1);
+      LDFS_CO_RETURN_IF_ERROR(written.first_error);
+      tasks.spawn(write_and_count(write_chunk, offset, *chunk, std::move(permit), written));
+      progress.show_bytes(written.byte_count, expected_size);
     }
-    const bool is_last = chunk->size() < kChunkSize;
-    while (writes.size() > (is_last ? 0 : kChunksInFlight)) {
-      LDFS_CO_RETURN_IF_ERROR(co_await writes.front().status);
-      written_size += writes.front().data.size();
-      writes.pop_front();
-      progress.show_bytes(written_size, expected_size);
-    }
-    if (is_last) co_return OkStatus();
+    if (chunk->size() < kChunkSize) break;
   }
+  co_await write_slots.acquire(kChunksInFlight);
+  co_return written.first_error;
 }
 
 Task<Status> run_until_interrupted(EventLoop& loop, Task<Status> task) {
