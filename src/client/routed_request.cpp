@@ -56,6 +56,7 @@ Task<bool> RoutedRequest::wait_for_grant(uint64_t byte_count) {
   GrantQueue& queue = router_.get_grant_queue(get_server());
   Clock& clock = router_.clock_;
   permit_request_time_ = clock.now();
+  state_.is_bulk = true;
   permit_ = queue.try_acquire_permit(byte_count);
   if (permit_) co_return true;
   const Future<bool> is_granted = state_.grant.emplace(clock);
@@ -80,8 +81,9 @@ bool RoutedRequest::is_primary_ready() {
 void RoutedRequest::finish_attempt() {
   state_.is_in_flight = false;
   if (std::exchange(permit_, nullptr)) {
-    router_.get_grant_queue(get_server())
-        .record_latency(router_.clock_.now() - permit_request_time_);
+    const TimePoint now = router_.clock_.now();
+    router_.get_grant_queue(get_server()).record_latency(now - permit_request_time_);
+    router_.record_bulk_duration(now - state_.start_time);
   }
   if (!state_.is_write || is_answered_ || connection_->is_closed()) return;
   hit_probe<"client.write_abandoned">();

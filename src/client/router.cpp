@@ -10,6 +10,10 @@ namespace {
 // A session contacts all primaries if there are this few, or once it has used this many.
 constexpr size_t kSmallClusterSize = 8;
 constexpr size_t kMinServersOfLargeWriter = 3;
+// A bulk piece counts as stalled after this many times the usual duration, within the limit. On
+// saturated servers a fixed threshold would add keepalives and polls to a large part of the pieces.
+constexpr int kStallDurationRatio = 3;
+constexpr Duration kMaxBulkStallThreshold = 500ms;
 // No failover follows if a server fails after its last handover, or never gets the new map.
 constexpr Duration kMaxHandoverWait = 5s;
 
@@ -111,6 +115,11 @@ GrantQueue& Router::get_grant_queue(ServerId server) {
   return grant_queues_[server];
 }
 
+void Router::record_bulk_duration(Duration duration) {
+  const Duration sample = std::min(duration, kMaxBulkStallThreshold / kStallDurationRatio);
+  mean_bulk_duration_ += (sample - mean_bulk_duration_) / 64;
+}
+
 void Router::add_request(PendingRequest& request) {
   requests_.push_back(request);
   if (!check_timer_.is_pending()) schedule_check();
@@ -123,8 +132,11 @@ void Router::schedule_check() {
 void Router::check_requests() {
   if (requests_.empty()) return;
   const TimePoint now = clock_.now();
+  const Duration bulk_threshold =
+      std::max(options_.stall_threshold, kStallDurationRatio * mean_bulk_duration_);
   for (ServerId server = 0; server < grant_queues_.size(); ++server) {
-    if (!grant_queues_[server].is_grant_overdue(2 * options_.stall_threshold)) continue;
+    if (!grant_queues_[server].is_grant_overdue(options_.stall_threshold + bulk_threshold))
+      continue;
     // A server that answers the keepalive is only busy.
     if (pool_.is_silent(server)) poller_.request_polling(0s);
     pool_.check_liveness(server);
@@ -132,7 +144,8 @@ void Router::check_requests() {
   for (const PendingRequest& request : requests_) {
     if (request.grant) continue;
     const Duration wait_time = now - request.start_time;
-    if (wait_time < options_.stall_threshold && !request.needs_routes) continue;
+    const Duration threshold = request.is_bulk ? bulk_threshold : options_.stall_threshold;
+    if (wait_time < threshold && !request.needs_routes) continue;
     if (request.server) pool_.check_liveness(*request.server);
     poller_.request_polling(wait_time);
   }

@@ -48,6 +48,7 @@ class Router {
     std::optional<ServerId> server;  // That it waits for, or was last sent to.
     bool is_in_flight = false;
     std::optional<Future<bool>> grant;  // Set while it waits in the GrantQueue of `server`.
+    bool is_bulk = false;
     bool may_use_backup = false;
     bool needs_routes = false;
     bool is_write = false;
@@ -64,6 +65,8 @@ class Router {
   // Returns a backup of `group` that should serve the next read, and has a working connection.
   std::optional<ServerId> select_backup(GroupId group);
   GrantQueue& get_grant_queue(ServerId server);
+  // `duration` is the time from the transmission of a bulk piece to its reply.
+  void record_bulk_duration(Duration duration);
   bool has_moved(const PendingRequest& request);
   void add_request(PendingRequest& request);
   void schedule_check();
@@ -80,6 +83,7 @@ class Router {
   RoutePoller poller_;
   ReplicaSelector replica_selector_;
   Timer check_timer_;
+  Duration mean_bulk_duration_{};
   // For each server that has been asked for fences, when to stop waiting for the last query.
   absl::btree_map<ServerId, TimePoint> fence_deadlines_;
 };

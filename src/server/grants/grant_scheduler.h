@@ -22,7 +22,8 @@ struct Backlog {
 
 // Decides when each client may send a batch to one disk. Clients take turns, and the pieces in
 // transit and in progress stay within a window of about 100 ms of work. All loops of the process
-// share it, so it is thread-safe. journal/pipeline.md has the reasons for its rules.
+// share it, so it is thread-safe. journal/pipeline.md and journal/grant-window.md have the reasons
+// for its rules.
 class GrantScheduler {
  public:
   struct Batch {

@@ -95,6 +95,22 @@ TEST_F(GrantTest, WaitEndsAtTheDeadlineAndStartsNoRoutePolls) {
   EXPECT_EQ(count_queued_writes(), 0);
 }
 
+TEST_F(GrantTest, UsualDurationOfBulkPiecesStartsNoRoutePolls) {
+  const auto count_frames = [&](int write_count) {
+    const size_t initial_count = primary.frame_count + backup.frame_count;
+    for (int index = 0; index < write_count; ++index) {
+      const auto result = start_write({.is_bulk = true});
+      const auto piece = primary.wait_for_write();
+      simulator.run_for(200ms);
+      piece.send_reply();
+      EXPECT_EQ(wait_for_errno(result), 0);
+    }
+    return primary.frame_count + backup.frame_count - initial_count;
+  };
+  EXPECT_GT(count_frames(100), 100);
+  EXPECT_EQ(count_frames(10), 10);
+}
+
 TEST_F(GrantTest, WaitingPiecesFollowTheFailoverOfASilentServer) {
   start_bulk_write();
   primary.wait_for_write().send_reply();
