@@ -33,6 +33,7 @@ Groups of format 1, and those from recovery journals, still get the cautious val
 |---|---|
 | A refusal for lack of memory, or for a wrong checksum | No answered attempt makes a piece late. |
 | After `SIGTERM`, the exit resets connections that have an attempt in flight | The server sends a close reason, 50 ms before it exits. |
+| A slow client read that close reason together with a refusal, or after the restart | Neither counts as a lost attempt or connection. |
 | A stale route to a stopped server counted as a lost connection | Only the connection to the answering primary counts, unless the piece has gone elsewhere since. |
 | A probe's single packets pass a congested link's queue, so a slow connection was replaced | The probe has 4 KiB. The slow-network scenario went from 0 to 12 of 12 seeds by this alone. |
 | A probe from an earlier wait replaced a connection that had answered since | Any received byte discards it. |

@@ -146,7 +146,8 @@ Task<Status> PieceWriter::handle_failure(Status error) {
   const std::optional<Refusal> refusal = find_refusal(error);
   if (!route_.is_answered() || refusal == Refusal::kInterrupted)
     request_.has_unanswered_attempt = true;
-  if (!route_.is_answered() && refusal != Refusal::kServerStopped) has_lost_attempt_ = true;
+  // A refusal may arrive together with the end of its connection.
+  if (!route_.is_answered() && !refusal) has_lost_attempt_ = true;
   const std::optional<HeldTicket> ticket = std::exchange(ticket_, std::nullopt);
   const TimePoint now = clock_.now();
   if (ticket && !route_.is_answered() && now < ticket->expiry_time) {

@@ -33,10 +33,7 @@ Task<Status> RoutedRequest::wait_for_primary() {
       co_return report_timeout(server ? pool.get_last_failure(*server) : OkStatus());
     }
     if (is_primary_ready()) {
-      connection_ = pool.get_connection(*server);
-      state_.needs_routes = false;
-      // That server may restart and become the primary again during a long call.
-      if (state_.disconnected_server != server) state_.disconnected_server.reset();
+      select_primary();
       co_return OkStatus();
     }
     if (const Status status = has_waited ? pool.check_credential() : OkStatus(); !status.ok()) {
@@ -71,6 +68,13 @@ Task<bool> RoutedRequest::wait_for_grant(uint64_t byte_count) {
     permit_.reset();
   }
   co_return permit_ != nullptr;
+}
+
+void RoutedRequest::select_primary() {
+  connection_ = router_.pool_.get_connection(get_server());
+  state_.needs_routes = false;
+  // That server may restart and become the primary again during a long call.
+  if (state_.disconnected_server != state_.server) state_.disconnected_server.reset();
 }
 
 bool RoutedRequest::is_primary_ready() {

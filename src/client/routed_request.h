@@ -64,6 +64,7 @@ class RoutedRequest {
 
  private:
   bool is_primary_ready();
+  void select_primary();
   void finish_attempt();
   void request_routes();
   Status report_timeout(const Status& cause);

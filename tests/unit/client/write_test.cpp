@@ -93,6 +93,19 @@ TEST_F(WriteTest, OrderlyRestartOfThePrimaryDoesNotMakeAPieceLate) {
   EXPECT_EQ(primary.wait_for_write().ticket, 7);
 }
 
+TEST_F(WriteTest, RefusalThatArrivesWithAnOrderlyStopDoesNotMakeAPieceLate) {
+  start_write();
+  const auto attempt = primary.wait_for_write();
+  client_process.pause();
+  attempt.send_refusal(Refusal::kNotPrimary);
+  attempt.connection->close_with_error(make_refusal(Refusal::kServerStopped, "stopped"));
+  hand_over();
+  simulator.run_for(10ms);
+  client_process.resume();
+  backup.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  EXPECT_EQ(backup.wait_for_write().ticket, 7);
+}
+
 TEST_F(WriteTest, PieceFailsIfItsOwnWriteIdMayHaveExpired) {
   const auto result = start_write();
   primary.wait_for_write().send_refusal(Refusal::kInterrupted);
