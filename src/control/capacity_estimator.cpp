@@ -15,6 +15,8 @@ constexpr int kSaturationSampleCount = 3;
 constexpr double kMeanRateDecay = 0.7;
 // The further rounds that are needed unless its links have twice that delay.
 constexpr int kBacklogRoundCount = 5;
+// A queue must also last this many times as long as those that have ended by themselves.
+constexpr int kTransientFactor = 4;
 // The headroom that a server is assumed to have, for each time that its delay fits into that of
 // the saturated servers, beyond three times the ratio of saturation.
 constexpr double kHeadroomPerDelayRatio = 0.05;
@@ -37,6 +39,7 @@ void CapacityEstimator::add_samples(std::span<const LoadSample> samples, TimePoi
   // All servers have a backlog when a checkpoint starts, which would hide the slow ones.
   const Duration max_link_delay = compute_max_delay(samples, &History::link_delay);
   const Duration max_delay = compute_max_delay(samples, &History::delay);
+  if (max_delay == Duration::max()) transient_round_count_ = 0;  // The load has ended.
   for (ServerId server = 0; server < samples.size(); ++server) {
     const History& history = histories_[server];
     update_estimate(server, samples[server],
@@ -75,6 +78,10 @@ void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sampl
   history.pending_round_count = 0;
   const bool is_queued = has_long_queue && !sample.is_silent && now_ >= history.resume_time;
   const int sample_count = is_queued ? history.queued_sample_count + 1 : 0;
+  if (sample_count == 0 && history.queued_sample_count > 1) {
+    transient_round_count_ += (history.queued_round_count - transient_round_count_) /
+                              static_cast<double>(estimates_.size());
+  }
   history.queued_sample_count = sample_count;
   // The first sample with a queue is left out: the server was idle or paused for a part of it.
   if (sample_count == 2) history.mean_weight = 0;
@@ -93,7 +100,8 @@ void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sampl
       has_slow_links ? halving_count : kBacklogRoundCount * (1 + (2 * halving_count));
   estimate.is_saturated =
       sample_count >= kSaturationSampleCount && (has_slow_links || !is_draining) &&
-      history.queued_round_count + 1 > kSaturationSampleCount + extra_round_count;
+      history.queued_round_count + 1 > std::max(kSaturationSampleCount + extra_round_count,
+                                                kTransientFactor * transient_round_count_);
   estimate.is_bottleneck = estimate.is_saturated && has_slow_links;
   if (estimate.is_saturated) {
     if (std::exchange(history.unsaturated_time, {}) > 0s || !estimate.was_saturated) {
@@ -121,10 +129,13 @@ void CapacityEstimator::update_optimistic_rates(std::span<const LoadSample> samp
       static_cast<double>(std::ranges::count(estimates_, false, &CapacityEstimate::was_saturated) +
                           1) /
       static_cast<double>(estimates_.size());
+  double total_rate = 0;
+  double total_headroom = 0;
   for (ServerId server = 0; server < estimates_.size(); ++server) {
     History& history = histories_[server];
     CapacityEstimate& estimate = estimates_[server];
     estimate.optimistic_rate = estimate.proven_rate;
+    total_rate += history.mean_rate;
     if (saturated_count == 0 || estimate.is_saturated) continue;
     history.unsaturated_time += elapsed;
     // With a backlog of its own, it has no headroom, however long the others' backlogs are.
@@ -142,7 +153,10 @@ void CapacityEstimator::update_optimistic_rates(std::span<const LoadSample> samp
                                 (fall * std::min(kRecoveryFactor * age, 1.0)));
     }
     estimate.optimistic_rate = std::max(estimate.proven_rate, rate);
+    total_headroom += std::max(rate - history.mean_rate, 0.0);
   }
+  cluster_rates_.peak_rate = std::max(cluster_rates_.peak_rate, total_rate);
+  cluster_rates_.optimistic_rate = std::max(cluster_rates_.peak_rate, total_rate + total_headroom);
 }
 
 }  // namespace ldfs

@@ -21,6 +21,12 @@ struct CapacityEstimate {
   bool is_bottleneck = false;  // Moreover, its links have several times the others' delay.
 };
 
+// Of all servers together. Each server's peak includes its best moment, so their sum is too high.
+struct ClusterRates {
+  double peak_rate = 0;
+  double optimistic_rate = 0;  // At least `peak_rate`.
+};
+
 class CapacityEstimator {
  public:
   explicit CapacityEstimator(const ControlOptions& options) : options_(options) {}
@@ -33,6 +39,7 @@ class CapacityEstimator {
 
   // Indexed by ServerId.
   std::span<const CapacityEstimate> get_estimates() const { return estimates_; }
+  const ClusterRates& get_cluster_rates() const { return cluster_rates_; }
 
  private:
   struct History {
@@ -60,6 +67,9 @@ class CapacityEstimator {
   TimePoint now_;
   std::vector<History> histories_;  // Indexed by ServerId.
   std::vector<CapacityEstimate> estimates_;
+  ClusterRates cluster_rates_;
+  // The mean duration of the long queues that ended without a move. It is high on noisy hosts.
+  double transient_round_count_ = 0;
 };
 
 }  // namespace ldfs

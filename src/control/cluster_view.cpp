@@ -133,6 +133,18 @@ bool has_copy_without(const GroupEntry& group, const ClusterView& view, ServerId
   return has_current_epoch && uncovered.empty();
 }
 
+bool is_merge_faster_than_waiting(const GroupEntry& group, const ClusterView& view,
+                                  ServerId server) {
+  constexpr uint64_t kMaxMergedBytes = 16 * kMiB;
+  const uint64_t group_bytes = estimate_group_bytes(group, view);
+  return view[server].silent_round_count == 0 ||
+         std::ranges::any_of(list_copy_servers(group), [&](ServerId other) {
+           const GroupReport* report = view[other].find_report(group);
+           return other != server && report != nullptr &&
+                  report->live_bytes + kMaxMergedBytes >= group_bytes;
+         });
+}
+
 uint64_t estimate_group_bytes(const GroupEntry& group, const ClusterView& view) {
   uint64_t bytes = 0;
   for (const ServerId server : list_copy_servers(group)) {

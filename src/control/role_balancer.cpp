@@ -11,6 +11,11 @@
 namespace ldfs {
 namespace {
 
+// Each move stalls a group and costs every client a query, and noisy hosts always offer another. So
+// a busy period has a budget, which a steady load refills at 0.5 moves for each server in 10 s.
+constexpr double kInitialMovesPerServer = 12;
+constexpr double kMovesPerServerAndRound = 0.005;
+
 bool has_extra_copy(GroupPlacement placement, const GroupEntry& group) {
   return !group.holders.empty() || group.members.size() > placement.targets[group.id].size();
 }
@@ -44,9 +49,14 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
     if (std::ranges::any_of(estimates, &CapacityEstimate::was_saturated) &&
         std::ranges::count_if(view_, &ServerView::is_healthy) > std::ssize(placement.targets[0])) {
       RoleMover mover(placement, view_, estimates, assignments_);
-      if (mover.has_overloaded_server(meter_.get_samples())) sources = mover.move_roles();
+      if (mover.has_overloaded_server(meter_.get_samples()))
+        sources = mover.move_roles(estimator_.get_cluster_rates(), move_budget_);
     }
   }
+  const auto server_count = static_cast<double>(view_.size());
+  move_budget_ = std::clamp(
+      move_budget_ + (kMovesPerServerAndRound * server_count) - static_cast<double>(sources.size()),
+      0.0, kInitialMovesPerServer * server_count);
   std::map<ServerId, int> counts;
   for (const ServerId server : sources) ++counts[server];
   for (const auto [server, count] : counts) {
@@ -63,6 +73,7 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
 
 void RoleBalancer::start_busy_period(GroupPlacement placement, TimePoint now) {
   deferral_end_ = now + options_.max_deferral;
+  move_budget_ = kInitialMovesPerServer * static_cast<double>(view_.size());
   for (const GroupEntry& group : placement.groups) {
     assignments_[group.id].defers_backfill = has_extra_copy(placement, group);
   }
@@ -125,19 +136,21 @@ void RoleBalancer::suspend_measurements(GroupPlacement placement) {
   }
 }
 
-// The roles return to the relieved servers, from where they may move to other substitutes. If the
-// space keeps shrinking, those servers copy at once, so that the substitute can delete the data.
+// The roles return one by one, and may move on to other substitutes. If the
+// space keeps shrinking, the relieved servers copy at once, so that the substitute can delete the
+// data.
 void RoleBalancer::return_borrowed_space(GroupPlacement placement) {
   for (ServerId server = 0; server < view_.size(); ++server) {
     const double fraction = compute_borrowed_fraction(placement, view_, server);
     if (fraction < 1) continue;
+    bool has_returned_role = false;
     for (const GroupReport& report : view_[server].heartbeat.groups) {
       if (report.group >= assignments_.size() ||
           absl::c_linear_search(placement.targets[report.group], server)) {
         continue;
       }
       RoleAssignment& assignment = assignments_[report.group];
-      if (assignment.is_substitute(server)) {
+      if (assignment.is_substitute(server) && !std::exchange(has_returned_role, true)) {
         hit_probe<"manager.borrowed_space_returned">();
         assignment.substitution.reset();
         assignment.is_pending = true;
@@ -180,7 +193,9 @@ const RoleAssignment& RoleBalancer::get_assignment(GroupPlacement placement, Gro
   const Member& primary = placement.groups[group].members.front();
   // If the primary fails, the relieved server and its substitute have one copy between them.
   if (!is_target(relieved_server) || is_target(substitute) ||
-      view_[substitute].mode != ServerMode::kActive || !view_[primary.server].is_healthy() ||
+      view_[substitute].mode != ServerMode::kActive ||
+      (!view_[primary.server].is_healthy() &&
+       is_merge_faster_than_waiting(placement.groups[group], view_, primary.server)) ||
       !view_[primary.server].is_running(primary)) {
     assignment = {.defers_backfill = assignment.defers_backfill};
   }

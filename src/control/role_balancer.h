@@ -40,6 +40,7 @@ class RoleBalancer {
   std::vector<RoleAssignment> assignments_;  // Indexed by GroupId.
   TimePoint busy_period_end_ = TimePoint::min();
   TimePoint deferral_end_;
+  double move_budget_ = 0;
 };
 
 }  // namespace ldfs

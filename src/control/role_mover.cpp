@@ -14,6 +14,8 @@ namespace {
 // bottleneck starts halfway between them.
 constexpr double kTriggerFactor = 1.15;
 constexpr double kSettledFactor = 1.05;
+// From this multiple on, a saturated server needs no budget.
+constexpr double kSevereFactor = 2;
 // Bounds the size of the map updates, and the time for which a sealed group waits for the leader.
 constexpr size_t kMaxPendingMoveCount = 512;
 // The limit on what a server stores for others, as a fraction of its available space.
@@ -118,7 +120,7 @@ double RoleMover::get_load_ratio(ServerId server, double extra_load) const {
   return (servers_[server].load + extra_load) / std::max(estimates_[server].optimistic_rate, 1.0);
 }
 
-double RoleMover::compute_mean_ratio(double CapacityEstimate::* rate) const {
+double RoleMover::compute_mean_ratio(double CapacityEstimate::* rate, double max_total_rate) const {
   double total_load = 0;
   double total_rate = 1;
   for (ServerId server = 0; server < view_.size(); ++server) {
@@ -126,7 +128,7 @@ double RoleMover::compute_mean_ratio(double CapacityEstimate::* rate) const {
     total_load += servers_[server].load;
     total_rate += estimates_[server].*rate;
   }
-  return total_load / total_rate;
+  return total_load / std::min(total_rate, max_total_rate + 1);
 }
 
 bool RoleMover::has_overloaded_server(std::span<const LoadSample> samples) const {
@@ -144,12 +146,14 @@ bool RoleMover::has_overloaded_server(std::span<const LoadSample> samples) const
 
 // The highest ratio limits the whole cluster, so it goes first. Only a saturated server sheds roles
 // on the assumption that the others have more capacity than they have shown.
-std::vector<ServerId> RoleMover::move_roles() {
-  const double optimistic_ratio = compute_mean_ratio(&CapacityEstimate::optimistic_rate);
-  const double proven_ratio = compute_mean_ratio(&CapacityEstimate::proven_rate);
+std::vector<ServerId> RoleMover::move_roles(const ClusterRates& rates, double move_budget) {
+  const double optimistic_ratio =
+      compute_mean_ratio(&CapacityEstimate::optimistic_rate, rates.optimistic_rate);
+  const double proven_ratio = compute_mean_ratio(&CapacityEstimate::proven_rate, rates.peak_rate);
   const auto get_mean_ratio = [&](ServerId server) {
     return estimates_[server].is_saturated ? optimistic_ratio : proven_ratio;
   };
+  std::vector<bool> is_severe(view_.size());
   std::priority_queue<std::pair<double, ServerId>> queue;
   for (ServerId server = 0; server < view_.size(); ++server) {
     const double ratio = get_load_ratio(server);
@@ -158,6 +162,8 @@ std::vector<ServerId> RoleMover::move_roles() {
                               : kTriggerFactor;
     if (estimates_[server].was_saturated && ratio > get_mean_ratio(server) * factor) {
       queue.emplace(ratio, server);
+      is_severe[server] =
+          estimates_[server].is_saturated && ratio > get_mean_ratio(server) * kSevereFactor;
     }
   }
   const size_t pending_count = std::ranges::count_if(assignments_, &RoleAssignment::is_pending);
@@ -167,9 +173,13 @@ std::vector<ServerId> RoleMover::move_roles() {
     queue.pop();
     const double ratio = get_load_ratio(server);
     const double share = get_mean_ratio(server) * kSettledFactor;
-    if (ratio <= share) continue;
+    const bool has_budget = static_cast<double>(sources.size()) + 1 <= move_budget;
+    if (ratio <= share || (!has_budget && !is_severe[server])) continue;
+    // It would copy later what it misses, although it is no slower than the average server.
+    const bool keeps_own_groups =
+        estimates_[server].proven_rate * static_cast<double>(view_.size()) >= rates.peak_rate;
     // A primary moves without any copying.
-    if (move_primary(server, share) || move_membership(server, share) ||
+    if (move_primary(server, share) || move_membership(server, share, keeps_own_groups) ||
         move_primary(server, ratio)) {
       sources.push_back(server);
       queue.emplace(get_load_ratio(server), server);
@@ -204,12 +214,13 @@ bool RoleMover::move_primary(ServerId server, double max_ratio) {
   return true;
 }
 
-bool RoleMover::move_membership(ServerId server, double max_ratio) {
+bool RoleMover::move_membership(ServerId server, double max_ratio, bool keeps_own_groups) {
   if (servers_[server].backup_count <= 1) return false;
   std::vector<GroupId> groups = servers_[server].movable_groups;
   std::erase_if(groups, [&](GroupId group) {
     const std::vector<ServerId>& members = members_[group];
     return !absl::c_linear_search(std::span(members).subspan(1), server) ||
+           (keeps_own_groups && absl::c_linear_search(placement_.targets[group], server)) ||
            std::ranges::any_of(members, [&](ServerId other) {
              return other != server && !absl::c_linear_search(placement_.targets[group], other);
            });

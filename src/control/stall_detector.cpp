@@ -12,6 +12,8 @@ namespace {
 // the recent delay of its two servers. The balancer handles a server that is merely slow.
 constexpr double kLinkTimeoutFraction = 0.4;
 constexpr int kStallDelayRatio = 4;
+// With more at once, the manager is probably overloaded, and failovers would add to its load.
+constexpr size_t kMaxSilentCount = 4;
 
 }  // namespace
 
@@ -24,9 +26,11 @@ Suspicions StallDetector::update_suspicions(ClusterView& view, std::span<const L
   }
   Suspicions suspicions;
   const size_t silent_count = std::ranges::count_if(view, [](const ServerView& server) {
-    return server.is_healthy() && server.silent_round_count != 0;
+    return server.is_answering() && server.silent_round_count != 0;
   });
-  if (silent_count > get_minority_size(view)) return suspicions;
+  if (silent_count > std::min(get_minority_size(view), kMaxSilentCount))
+    overload_end_ = now + failure_timeout_;
+  if (now < overload_end_) return suspicions;
   for (ServerId id = 0; id < view.size(); ++id) {
     if (!is_silent(view, id, samples[id]) || !can_suspect_another(view)) continue;
     hit_probe<"manager.silent_server_suspected">();

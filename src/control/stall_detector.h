@@ -62,7 +62,8 @@ class StallDetector {
   uint32_t replicas_;
   Duration failure_timeout_;
   TimePoint now_;
-  std::vector<History> histories_;  // Indexed by ServerId.
+  TimePoint overload_end_ = TimePoint::min();  // Nothing is suspected until then.
+  std::vector<History> histories_;             // Indexed by ServerId.
 };
 
 }  // namespace ldfs

@@ -85,6 +85,19 @@ TEST(ConvergenceTest, ShortStallsOfHostsMoveFewRecordsToSubstitutes) {
   EXPECT_LE(model.get_substituted_fraction(), 0.05);
 }
 
+// Every server has a long queue now and then, and its rate meanwhile says nothing.
+TEST(ConvergenceTest, HostsThatStallAllTheTimeCauseNoSteadyChurn) {
+  QueueingModelOptions options = make_cluster(1);
+  options.writer_count = 32'000;
+  options.stall_probability = 0.2;
+  options.link_latency = 15ms;
+  QueueingModel model(options);
+  model.run_load(80s);
+  // The budget of that time is 16 moves for each server.
+  EXPECT_LE(model.get_epoch_change_count(), 32 * 20);
+  EXPECT_LE(model.get_substituted_fraction(), 1.0 / 3);
+}
+
 TEST(ConvergenceTest, RecoveredServerKeepsItsRolesInTheNextCheckpoint) {
   QueueingModel model(make_cluster(0.25));
   model.run_load(5s);

@@ -134,11 +134,12 @@ TEST_F(StallDetectorTest, StalledLinksCountAgainstTheirCommonEndAndOnlyAStalledD
   EXPECT_TRUE(view[5].is_stalled);
 }
 
-TEST_F(StallDetectorTest, SilenceOfOverAQuarterOfTheServersCausesNoSuspicion) {
-  for (ServerId server = 0; server < 65; ++server) silent_servers.insert(server);
+TEST_F(StallDetectorTest, SilenceOfSeveralServersSuspendsSuspicionsForASecond) {
+  silent_servers = {0, 1, 2, 3, 4};
   EXPECT_EQ(run_for(500ms), 0);
   silent_servers.erase(0);
-  EXPECT_EQ(run_for(kRound), 64);
+  EXPECT_EQ(run_for(900ms), 0);
+  EXPECT_EQ(run_for(kRound), 4);
 }
 
 TEST_F(StallDetectorTest, StalledLinksOfOverAQuarterOfTheServersCauseNoSuspicion) {
