@@ -133,3 +133,12 @@ The slower `blocks` is not explained. Its calls are one plain transfer of three 
 machine both releases took 0.36 s for half the size, and 0.33 s without grants for such calls (medians of 11).
 
 The point-to-point all-to-all first had radix 2. BTIO's read on a busy machine was then slower in five of seven pairs of runs, so it now has radix 16.
+
+With radix 16, on a machine with a load average near 30: Open MPI, 8 or 9 ranks on one mount, small sizes, five alternating runs, in seconds.
+
+| Program | Release 0.2.0 | Now |
+|---|--:|--:|
+| WRF-IO, write | 1.53 (1.12-1.64) | 1.23 (0.98-1.35) |
+| FLASH-IO | 0.26 (0.24-0.28) | 0.24 (0.21-0.30) |
+| BTIO, write | 0.52 (0.33-0.55) | 0.32 (0.29-0.46) |
+| BTIO, read | 0.38 (0.29-0.48) | 0.35 (0.30-0.45) |
