@@ -9,7 +9,7 @@ function(ldfs_add_mpi_backend abi package)
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(${target} SYSTEM PRIVATE ${${abi}_INCLUDE_DIRS})
   target_compile_definitions(${target} PRIVATE MPICH_SKIP_MPICXX OMPI_SKIP_MPICXX)
-  target_link_libraries(${target} PRIVATE Threads::Threads)
+  target_link_libraries(${target} PRIVATE Threads::Threads ${CMAKE_DL_LIBS})
   # The application may bring an older libstdc++.
   target_link_options(${target} PRIVATE -static-libstdc++ LINKER:--gc-sections
                       LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
