@@ -57,6 +57,7 @@ class ManagerRecoveryTest : public Scenario {
 
   void expect_found_file(InodeId inode) {
     expect_file(fmt::format("/lost+found/{}", inode), inode);
+    EXPECT_EQ(look_up({.base = inode})->attributes.mode, S_IFREG | 0600);
   }
 
   void cycle_server_power() {
