@@ -48,8 +48,31 @@ server in 8 s, with deep lists, as the mean of three intervals; the rate was 0.9
 | - no fast expiry of a single fall | | 3.6 |
 | Shedding starts at 15% above the share and ends at 5% | | 2.8 |
 
-The hysteresis cost synchronous writers 0.87 against 0.94 after 30 s of drift, so a clear bottleneck is exempt from it.
+The hysteresis cost synchronous writers 0.87 against 0.94 after 30 s of drift, so a clear bottleneck starts at 10%.
 The model has no slowdown of seconds, which is what the fast expiry is for, so it stayed without a measured gain.
+
+## 331 saturated, noisy servers
+
+The first run at full size missed. All servers were near saturation, and the balancer moved 150 roles a second for 100 s, mostly off
+servers above the mean rate. With 79% of the groups substituted, the rate collapsed from 16,500 to 6,000 MiB/s; the space limit
+is the likely trigger. The leader then saw up to nine servers as silent in one round, lost its leadership repeatedly, and evicted 442.
+The restore had 429 more evictions and copied 429 GB, probably in the merges that the evictions of sole complete members forced.
+
+The wrong guess was that a false "saturated" is harmless. The streaks that pass the test are a noisy server's unlucky ones, while
+the others are credited with their best moments. So every server looks slow in turn. With stalls in 20% of all rounds the model does
+the same. Its figures for 112 servers, with epoch changes for each server in 8 s:
+
+| Change (cumulative) | Epoch changes | Records on substitutes | Rate |
+|---|--:|--:|--:|
+| None | 21 | 79% | 0.70 |
+| Shares from the rate that the cluster has shown; a fast server keeps its groups; a budget that a 1.4-fold overload may exceed | 19 | 76% | 0.68 |
+| A queue must last 4 times as long as those that end by themselves | 2.0 | 28% | 0.63 |
+| Only a 2-fold overload may exceed the budget | 1.8 | 28% | 0.63 |
+| No balancing | 0 | 0 | 0.55 |
+
+The model charges a move only 90 ms of one group, and no space or messages, so it overstates what the churn gained.
+The budget costs synchronous writers on quiet, drifting servers 0.86 against 0.92 after 30 s. More than four silent servers now suspend
+all suspicions for a second, and a silence alone starts no merge of over 16 MiB. None of this has run on real machines.
 
 ## Silence
 
@@ -87,10 +110,10 @@ The aim was half of the mechanisms and constants. It was missed: each real fault
 
 | | 0.2.0 | Now |
 |---|--:|--:|
-| Mechanisms | About 15 | 9 |
-| Named constants and options of the meter, balancer and detector | 35 | 23 |
-| Their lines | 984 | 1,283 |
+| Mechanisms | About 15 | 10 |
+| Named constants and options of the meter, balancer and detector | 35 | 29 |
+| Their lines | 984 | 1,343 |
 | Ranks of the member selection | 12 | 12 |
 
-The nine are silence, stalled links and disks, the cluster-wide cap, the capacity estimate, shedding, keeping a spare, the busy
+The ten are silence, stalled links and disks, the cluster-wide cap, the capacity estimate, shedding, its budget, keeping a spare, the busy
 period, the space limit and the takeover by a new leader.

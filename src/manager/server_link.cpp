@@ -1,5 +1,7 @@
 #include "manager/server_link.h"
 
+#include <absl/algorithm/container.h>
+
 namespace ldfs {
 
 void ServerLink::set_address(const std::string& address) {
@@ -58,9 +60,21 @@ std::shared_ptr<Connection> ServerLink::open_connection(Connection::Handlers han
 
 void ServerLink::send_map_update(const UpdateMapRequest& request) {
   map_update_ticks_ = 0;
-  connection_->start_call(request, [this](const StatusOr<UpdateMapReply>& reply) {
+  const bool changes_reports =
+      std::ranges::any_of(request.delta.groups, [&](const GroupEntry& group) {
+        return absl::c_linear_search(group.holders, server_) ||
+               std::ranges::count(group.members, server_, &Member::server) != 0;
+      });
+  const Revision revision = request.delta.revision;
+  connection_->start_call(request, [=, this](const StatusOr<UpdateMapReply>& reply) {
     map_update_ticks_.reset();
-    if (reply.ok()) request_heartbeat();
+    if (!reply.ok()) return;
+    map_revision_ = reply->map_revision;
+    if (changes_reports || map_revision_ < revision) {
+      request_heartbeat();
+    } else {
+      observer_.handle_map_reply(server_);
+    }
   });
 }
 
@@ -68,6 +82,7 @@ void ServerLink::close_connection() {
   if (connection_) connection_->close();
   if (probe_connection_) probe_connection_->close();
   has_connection_answered_ = false;
+  map_revision_ = 0;
   map_update_ticks_.reset();
 }
 

@@ -13,6 +13,7 @@ class ServerLink {
     virtual ~Observer() = default;
 
     virtual void handle_heartbeat(ServerId server, HeartbeatReply heartbeat) = 0;
+    virtual void handle_map_reply(ServerId server) = 0;
     // The server refuses connections, has not registered, or was silent for too long.
     virtual void handle_failure(ServerId server, const Status& error) = 0;
   };
@@ -44,7 +45,9 @@ class ServerLink {
   bool probe_server();
 
   bool is_map_update_outstanding() const { return map_update_ticks_.has_value(); }
-  // No other update may be outstanding. A heartbeat follows the reply.
+  // What the last reply to an update on this connection has confirmed.
+  Revision get_map_revision() const { return map_revision_; }
+  // No other update may be outstanding. If it concerns the server's groups, a heartbeat follows.
   void send_map_update(const UpdateMapRequest& request);
   // How many ticks the outstanding map update has taken.
   uint32_t get_map_update_ticks() const { return map_update_ticks_.value_or(0); }
@@ -78,6 +81,7 @@ class ServerLink {
   uint32_t heartbeat_ticks_ = 0;  // Of the outstanding one.
   uint32_t silent_ticks_ = 0;
   std::optional<uint32_t> map_update_ticks_;
+  Revision map_revision_ = 0;
 };
 
 }  // namespace ldfs

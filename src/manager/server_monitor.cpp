@@ -163,8 +163,8 @@ void ServerMonitor::retry_silent_servers() {
 }
 
 void ServerMonitor::update_map(ServerId server) {
-  const Revision revision = view_[server].heartbeat.map_revision;
   ServerLink& link = servers_[server].link;
+  const Revision revision = std::max(view_[server].heartbeat.map_revision, link.get_map_revision());
   if (!view_[server].is_answering() || state_.is_rolled_back ||
       revision >= state_.map.get_revision() || link.is_map_update_outstanding()) {
     return;

@@ -50,6 +50,7 @@ class ServerMonitor : private ServerLink::Observer {
   };
 
   void handle_heartbeat(ServerId server, HeartbeatReply heartbeat) override;
+  void handle_map_reply(ServerId server) override { update_map(server); }
   void handle_failure(ServerId server, const Status& error) override;
   void handle_tick();
   void finish_round(TimePoint start_time);
