@@ -133,15 +133,18 @@ bool has_copy_without(const GroupEntry& group, const ClusterView& view, ServerId
   return has_current_epoch && uncovered.empty();
 }
 
+bool lacks_little(const GroupEntry& group, const ClusterView& view, ServerId server) {
+  constexpr uint64_t kMaxMissingBytes = 16 * kMiB;
+  const GroupReport* report = view[server].find_report(group);
+  return report != nullptr &&
+         report->live_bytes + kMaxMissingBytes >= estimate_group_bytes(group, view);
+}
+
 bool is_merge_faster_than_waiting(const GroupEntry& group, const ClusterView& view,
                                   ServerId server) {
-  constexpr uint64_t kMaxMergedBytes = 16 * kMiB;
-  const uint64_t group_bytes = estimate_group_bytes(group, view);
   return view[server].silent_round_count == 0 ||
          std::ranges::any_of(list_copy_servers(group), [&](ServerId other) {
-           const GroupReport* report = view[other].find_report(group);
-           return other != server && report != nullptr &&
-                  report->live_bytes + kMaxMergedBytes >= group_bytes;
+           return other != server && lacks_little(group, view, other);
          });
 }
 

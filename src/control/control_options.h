@@ -13,8 +13,8 @@ struct ControlOptions {
   double busy_bytes_per_second = kMiB;
   // A busy period ends after this long below that rate. All roles then return, and copying starts.
   Duration idle_time = 1s;
-  // A new leader that finds data to copy assumes a busy period of at least this length.
-  Duration takeover_deferral = 10s;
+  // How long a busy period defers a small copy, and a new leader waits for a restore to start.
+  Duration short_deferral = 10s;
   // In a busy period that does not end, copying starts after this long.
   Duration max_deferral = 5min;
   // How long a stalled disk or link is avoided. It doubles with each repetition.

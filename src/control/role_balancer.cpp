@@ -27,7 +27,7 @@ void RoleBalancer::adopt_placement(GroupPlacement placement, TimePoint now) {
   // If the whole cluster has restarted after a checkpoint, a restore is about to start.
   if (std::ranges::any_of(placement.groups, std::bind_front(has_extra_copy, placement))) {
     start_busy_period(placement, now);
-    busy_period_end_ = now + options_.takeover_deferral;
+    busy_period_end_ = now + options_.short_deferral;
   }
   if (!update_busy_period(placement, now)) return;
   for (const GroupEntry& group : placement.groups) {
@@ -72,7 +72,7 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
 }
 
 void RoleBalancer::start_busy_period(GroupPlacement placement, TimePoint now) {
-  deferral_end_ = now + options_.max_deferral;
+  busy_period_start_ = now;
   move_budget_ = kInitialMovesPerServer * static_cast<double>(view_.size());
   for (const GroupEntry& group : placement.groups) {
     assignments_[group.id].defers_backfill = has_extra_copy(placement, group);
@@ -89,8 +89,6 @@ bool RoleBalancer::update_busy_period(GroupPlacement placement, TimePoint now) {
     std::ranges::fill(assignments_, RoleAssignment{});
     return false;
   }
-  const bool is_deferral_over = now >= deferral_end_;
-  if (is_deferral_over) deferral_end_ = now + options_.max_deferral;
   double queue_length = 0;
   for (const LoadSample& sample : meter_.get_samples()) queue_length += sample.queue_length;
   // A server that returns to a cluster without queues copies at once. So does one that was only
@@ -100,11 +98,20 @@ bool RoleBalancer::update_busy_period(GroupPlacement placement, TimePoint now) {
   const auto is_down = [&](ServerId server) { return has_queues && !view_[server].is_answering(); };
   for (const GroupEntry& group : placement.groups) {
     RoleAssignment& assignment = assignments_[group.id];
-    if (is_deferral_over) assignment.defers_backfill = assignment.substitution.has_value();
+    if (assignment.defers_backfill && !assignment.substitution) {
+      assignment.defers_backfill = now < busy_period_start_ + get_max_deferral(group);
+    }
     assignment.defers_backfill |= std::ranges::any_of(placement.targets[group.id], is_down);
     if (has_queues) keep_spare(group, placement.targets[group.id]);
   }
   return true;
+}
+
+Duration RoleBalancer::get_max_deferral(const GroupEntry& group) const {
+  const bool is_small = std::ranges::all_of(group.members, [&](const Member& member) {
+    return lacks_little(group, view_, member.server);
+  });
+  return is_small ? options_.short_deferral : options_.max_deferral;
 }
 
 // Under load, a link usually stalls because its backup is overloaded. So the role does not return

@@ -28,6 +28,7 @@ class RoleBalancer {
   void start_busy_period(GroupPlacement placement, TimePoint now);
   // Returns whether the cluster is busy.
   bool update_busy_period(GroupPlacement placement, TimePoint now);
+  Duration get_max_deferral(const GroupEntry& group) const;
   void keep_spare(const GroupEntry& group, std::span<const ServerId> target);
   void suspend_measurements(GroupPlacement placement);
   void return_borrowed_space(GroupPlacement placement);
@@ -39,7 +40,7 @@ class RoleBalancer {
   ClusterView& view_;
   std::vector<RoleAssignment> assignments_;  // Indexed by GroupId.
   TimePoint busy_period_end_ = TimePoint::min();
-  TimePoint deferral_end_;
+  TimePoint busy_period_start_;
   double move_budget_ = 0;
 };
 

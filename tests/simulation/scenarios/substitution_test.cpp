@@ -66,6 +66,18 @@ TEST_F(SubstitutionTest, HostThatAPowerCutDestroyedCanBeRemoved) {
   EXPECT_TRUE(are_replicas_equal());
 }
 
+TEST_F(SubstitutionTest, ReturningServerThatLacksLittleCopiesUnderALoadThatDoesNotEnd) {
+  start_load(128, 0s, kFullSpeed / 4);
+  get_server(0).kill();
+  run_for(2s);
+  get_server(0).start();
+  run_for(4s);
+  EXPECT_EQ(get_server(0).get_metrics().backfilled_bytes, 0);
+  run_for(8s);
+  EXPECT_GT(get_server(0).get_metrics().backfilled_bytes, 0);
+  finish_load();
+}
+
 TEST_F(SubstitutionTest, CopyingAfterARestartYieldsToARestore) {
   start_load_with_slow_server(5);
   run_for(3s);
