@@ -84,6 +84,15 @@ also made the 20 ms heartbeats unnecessary: one missed round without such a sign
 Many stalled links used to evict a server. A long queue looks the same, and excluding the links does what the balancer would do
 anyway. So only a server's own report of a stalled disk evicts it. The two events have separate counters.
 
+The cap on simultaneous suspicions was 8 in 0.2.0. It was first widened to a quarter of the servers, on the guess that signs of life
+protect against a slow manager, and because nine missing links would have blocked every link exclusion. The guess was wrong: an
+overloaded leader reads those signs late too, and evicted dozens at once. For silence the cap is now 4, and it holds for a second,
+since the late answers arrive gradually; a larger real failure waits 1 to 2 s, until its servers are down. For links it stays a quarter,
+because the servers report those themselves and an exclusion moves only one group.
+
+A server at a tenth of the speed gets 10 to 25 link exclusions in the first second of a checkpoint. `ldfs_simulate balancing` counts
+them as 0.2.0 counted evictions, and so still fails.
+
 ## Space
 
 A substitute fills faster than its share. Limits on the borrowed bytes alone cannot be exact, since the size of the checkpoint is
@@ -112,7 +121,7 @@ The aim was half of the mechanisms and constants. It was missed: each real fault
 |---|--:|--:|
 | Mechanisms | About 15 | 10 |
 | Named constants and options of the meter, balancer and detector | 35 | 29 |
-| Their lines | 984 | 1,343 |
+| Their lines | 984 | 1,351 |
 | Ranks of the member selection | 12 | 12 |
 
 The ten are silence, stalled links and disks, the cluster-wide cap, the capacity estimate, shedding, its budget, keeping a spare, the busy

@@ -81,7 +81,7 @@ TEST_P(BalancingTest, NearlyEqualServersCopyLittle) {
   run_for(4s);
   finish_load();
   require_ok(cluster_->wait_until_healthy());
-  EXPECT_EQ(get_counters().eviction_count, 0);
+  EXPECT_EQ(get_counters().eviction_count + get_counters().link_exclusion_count, 0);
   EXPECT_LT(sum_metric(&ServerMetrics::backfilled_bytes),
             sum_metric(&ServerMetrics::written_bytes) / 50);
 }

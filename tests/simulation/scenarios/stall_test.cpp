@@ -23,7 +23,8 @@ TEST_F(StallTest, PausedServerDelaysNoWriteByMoreThan300Milliseconds) {
   }
   finish_load();
   EXPECT_LE(longest_write_ms_, 300);
-  EXPECT_EQ(get_counters().eviction_count, options_.server_count);
+  EXPECT_EQ(get_counters().eviction_count + get_counters().link_exclusion_count,
+            options_.server_count);
 }
 
 TEST_F(StallTest, FirstWriteOfAnIdleClusterFindsItsPrimaryPaused) {
@@ -138,7 +139,8 @@ TEST_F(StallTest, RepeatedShortPausesCauseOneFailoverForEachServer) {
     run_for(400ms);
   }
   finish_load();
-  EXPECT_LE(get_counters().eviction_count, options_.server_count);
+  EXPECT_LE(get_counters().eviction_count + get_counters().link_exclusion_count,
+            options_.server_count);
   EXPECT_LE(longest_write_ms_, 300);
   require_ok(cluster_->wait_until_healthy());
 }
@@ -152,7 +154,7 @@ TEST_F(StallTest, ShortPausesOfOtherServersDelayNoFailover) {
     server.resume();
     run_for(550ms);
   }
-  EXPECT_LE(get_counters().eviction_count, 3);
+  EXPECT_LE(get_counters().eviction_count + get_counters().link_exclusion_count, 3);
   longest_write_ms_ = 0;
   get_server(0).pause();
   run_for(2s);

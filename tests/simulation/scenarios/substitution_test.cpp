@@ -100,7 +100,7 @@ TEST_F(SubstitutionTest, CopyingAfterARestartYieldsToARestore) {
   restore_for(2s);
   EXPECT_EQ(sum_metric(&ServerMetrics::backfilled_bytes), copied_bytes);
   EXPECT_GT(get_status().backfill_remaining_bytes, 0);
-  EXPECT_EQ(get_counters().eviction_count, 0);
+  EXPECT_EQ(get_counters().eviction_count + get_counters().link_exclusion_count, 0);
   require_ok(cluster_->wait_until_healthy());
   EXPECT_TRUE(are_replicas_equal());
 }

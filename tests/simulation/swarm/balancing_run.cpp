@@ -239,6 +239,8 @@ class BalancingRun {
 
   void check_evictions() {
     check_limit("the eviction count", static_cast<double>(get_counters().eviction_count), 0);
+    check_limit("the link exclusion count",
+                static_cast<double>(get_counters().link_exclusion_count), 0);
   }
 
   const BalancingOptions& options_;
