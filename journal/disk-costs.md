@@ -20,7 +20,7 @@ because it covers partial blocks.
 
 With the new estimate, about one restore in four still had the high amplification. The likely cause is a feedback loop: a diverted read wastes a
 prefetched chunk, the primary runs out of read-ahead credit, and its misses divert more. So the margin also rose from 2 to 5 ms, above
-the cost of a miss. The first row always ran first, directly after the checkpoint, which may have added to its loss.
+the cost of a miss; that change was not timed. The first row always ran first, directly after the checkpoint, which may have added to its loss.
 
 ## Cold restore in lists
 
@@ -53,7 +53,7 @@ Suite `light-load`: 2 servers with 4 shards each; records per second.
 
 The last row raises one writer's p99 from 1.8-2.0 to 2.0-2.3 ms, and doubles the bytes written under a light load. A fixed rate limit then
 failed the simulator's slow disks, where one write of zeros took 100 ms. `LogZeroer` therefore starts with 32 KiB, and measures what
-share of the disk's time the zeros take.
+share of the disk's time the zeros take. That final form was not timed on an idle machine; on a loaded one it was within the noise of 0.2.0.
 
 The new timing also exposed an old livelock: compaction copied a segment of single bytes forever, because the padding of the copy
 counted as enough garbage again.
