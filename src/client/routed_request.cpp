@@ -29,9 +29,7 @@ Task<Status> RoutedRequest::wait_for_primary() {
       wake_time = std::min(wake_time, state_.start_time + kLostGroupDelay);
       if (now >= wake_time) co_return describe_error(make_error(EIO, "all copies are lost"));
     }
-    if (now >= deadline_) {
-      co_return report_timeout(server ? pool.get_last_failure(*server) : OkStatus());
-    }
+    if (now >= deadline_) co_return report_timeout(get_last_failure());
     if (is_primary_ready()) {
       select_primary();
       co_return OkStatus();
@@ -75,6 +73,10 @@ void RoutedRequest::select_primary() {
   state_.needs_routes = false;
   // That server may restart and become the primary again during a long call.
   if (state_.disconnected_server != state_.server) state_.disconnected_server.reset();
+}
+
+Status RoutedRequest::get_last_failure() const {
+  return state_.server ? router_.pool_.get_last_failure(get_server()) : OkStatus();
 }
 
 bool RoutedRequest::is_primary_ready() {

@@ -63,6 +63,7 @@ class RoutedRequest {
   Status describe_error(const Status& error) const;
 
  private:
+  Status get_last_failure() const;
   bool is_primary_ready();
   void select_primary();
   void finish_attempt();

@@ -26,14 +26,20 @@
   APPLY(sync)
 
 // The MPI_* functions that a backend serves while it has requests.
-#define LDFS_FOR_EACH_MPI_COMPLETION_CALL(APPLY)                                       \
-  APPLY(Request_free)                                                                  \
-  APPLY(Request_get_status)                                                            \
-  APPLY(Request_get_status_all)                                                        \
-  APPLY(Request_get_status_any)                                                        \
-  APPLY(Request_get_status_some)                                                       \
-  APPLY(Test) APPLY(Testall) APPLY(Testany) APPLY(Testsome) APPLY(Wait) APPLY(Waitall) \
-      APPLY(Waitany) APPLY(Waitsome)
+#define LDFS_FOR_EACH_MPI_COMPLETION_CALL(APPLY) \
+  APPLY(Request_free)                            \
+  APPLY(Request_get_status)                      \
+  APPLY(Request_get_status_all)                  \
+  APPLY(Request_get_status_any)                  \
+  APPLY(Request_get_status_some)                 \
+  APPLY(Test)                                    \
+  APPLY(Testall)                                 \
+  APPLY(Testany)                                 \
+  APPLY(Testsome)                                \
+  APPLY(Wait)                                    \
+  APPLY(Waitall)                                 \
+  APPLY(Waitany)                                 \
+  APPLY(Waitsome)
 
 namespace ldfs::preload {
 
