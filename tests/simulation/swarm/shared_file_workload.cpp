@@ -46,7 +46,7 @@ Task<> SharedFileWorkload::run_critical_section(ClientNode& client) {
                             random_.draw_bool(0.8)};
   if (!(co_await client.set_lock(*file, request, draw_timeout(random_, options_))).ok()) co_return;
   for (uint64_t count = random_.draw_between(1, 4); count > 0; --count) {
-    if (random_.draw_bool(kPauseProbability)) pause_beyond_lease(client);
+    if (random_.draw_bool(kPauseProbability) && are_pauses_enabled_) pause_beyond_lease(client);
     const Duration timeout = draw_timeout(random_, options_);
     if (request.mode == LockMode::kExclusive && random_.draw_bool()) {
       std::ignore = co_await client.write_range(*file, kLockedRange,

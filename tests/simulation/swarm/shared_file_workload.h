@@ -13,6 +13,8 @@ class SharedFileWorkload {
 
   Task<> run_log_burst(ClientNode& client);
   Task<> run_critical_section(ClientNode& client);
+  // A pause is a fault, so a critical section that outlasts the faults must start none.
+  void set_pauses_enabled(bool is_enabled) { are_pauses_enabled_ = is_enabled; }
 
  private:
   void pause_beyond_lease(ClientNode& client);
@@ -20,6 +22,7 @@ class SharedFileWorkload {
   SimulatedCluster& cluster_;
   const WorkloadOptions& options_;
   SeededRandom& random_;
+  bool are_pauses_enabled_ = false;
   uint64_t log_number_ = 0;
   uint64_t log_size_ = 0;  // If all appends to the current log succeed.
 };

@@ -23,7 +23,10 @@ class Workload {
     return std::ranges::count(slots_, path, &FileSlot::path) != 0;
   }
   // While disabled, workers start no further burst.
-  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
+  void set_enabled(bool is_enabled) {
+    is_enabled_ = is_enabled;
+    shared_files_.set_pauses_enabled(is_enabled);
+  }
 
  private:
   // Only the worker that takes `inode` modifies `path`, so the target of each removal is known.
