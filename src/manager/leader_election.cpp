@@ -44,8 +44,10 @@ bool LeaderElection::should_take_over(const LeaderRecord& leader, Revision revis
   if (std::exchange(key_revision_, revision) != revision) key_change_time_ = now;
   if (reachable_server_count <= leader.reachable_server_count) {
     better_connected_since_.reset();
-  } else if (!better_connected_since_) {
+  } else if (!better_connected_since_ || leader.reachable_server_count > highest_leader_count_) {
+    // While servers start, each manager's count rises at its own rate, and the leader's is older.
     better_connected_since_ = now;
+    highest_leader_count_ = leader.reachable_server_count;
   }
   return now - key_change_time_ >= options_.leader_timeout ||
          now - better_connected_since_.value_or(now) >= 2 * options_.leader_timeout;

@@ -39,6 +39,7 @@ class LeaderElection {
   Revision key_revision_ = 0;
   TimePoint key_change_time_;
   std::optional<TimePoint> better_connected_since_;
+  uint32_t highest_leader_count_ = 0;  // Of reachable servers, since `better_connected_since_`.
 };
 
 }  // namespace ldfs

@@ -47,8 +47,18 @@ class Manager::Implementation {
                          std::bind_front(&ConnectionList::add_connection, &connections_));
     if (!acceptor.ok()) co_return acceptor.status();
     acceptor_ = *std::move(acceptor);
+    Condition verification_finished(runtime_.clock);
+    TaskGroup verification;
     while (true) {
-      store_status_ = co_await verify_store();
+      if (verification.empty()) verification.spawn(update_store_status(verification_finished));
+      // A refresh queues behind the leader's placement transactions, so a renewal that waited for
+      // it could miss `leader_timeout`. The leader then uses the previous result.
+      if (!verification.empty()) {
+        co_await verification_finished.wait_for(election_.get_round_interval() / 4);
+      }
+      while (!verification.empty() && !(controller_ && store_status_.ok())) {
+        co_await verification_finished.wait();
+      }
       if (get_errno(store_status_) == EPROTO) co_return store_status_;
       if (store_status_.ok()) {
         co_await election_.run_round(
@@ -92,6 +102,11 @@ class Manager::Implementation {
     LDFS_CO_RETURN_IF_ERROR(co_await store_.verify_revision(monitor_.get_highest_revision()));
     is_serving_ = true;
     co_return OkStatus();
+  }
+
+  Task<> update_store_status(Condition& finished) {
+    store_status_ = co_await verify_store();
+    finished.notify_all();
   }
 
   void update_role() {

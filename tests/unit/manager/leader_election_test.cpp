@@ -1,5 +1,6 @@
 #include "manager/leader_election.h"
 
+#include "manager/manager.h"
 #include "unit/manager/key_value_fixture.h"
 
 namespace ldfs {
@@ -45,6 +46,66 @@ TEST_F(LeaderElectionTest, ManagerThatReachesMoreServersTakesOver) {
   run_rounds(2s, 1, 4);
   EXPECT_TRUE(second.is_leader());
   EXPECT_FALSE(first.is_leader());
+}
+
+TEST_F(LeaderElectionTest, LeaderWhoseServerCountRisesIsNotReplaced) {
+  for (uint32_t count = 0; count < 10; ++count) {
+    run_rounds(1s, count, count + 1);
+    ASSERT_FALSE(second.is_leader()) << count;
+  }
+}
+
+TEST_F(LeaderElectionTest, LeaderWhoseServerCountOscillatesIsReplaced) {
+  for (uint32_t step = 0; step < 6; ++step) run_rounds(1s, 1 + (step % 2), 4);
+  EXPECT_TRUE(second.is_leader());
+}
+
+// Delays the reads of the placement state, as a queue of placement transactions does.
+struct SlowPlacementStore : KeyValueStore {
+  SlowPlacementStore(Clock& clock, KeyValueStore& store) : clock(clock), store(store) {}
+
+  Task<StatusOr<TransactionResult>> execute(Transaction transaction) override {
+    if (!transaction.reads.empty() && transaction.reads.front().key == "placement/head") {
+      co_await sleep_for(clock, delay);
+      if (!error.ok()) co_return error;
+    }
+    co_return co_await store.execute(std::move(transaction));
+  }
+
+  Clock& clock;
+  KeyValueStore& store;
+  Duration delay{};
+  Status error;
+};
+
+// A whole manager as the first candidate.
+struct LeaderRenewalTest : LeaderElectionTest {
+  void SetUp() override {
+    tasks.spawn(forward_result(manager.run(), Future<Status>(clock)));
+    simulator.run_for(1s);
+    ASSERT_TRUE(manager.get_metrics().status.is_leader);
+  }
+
+  SlowPlacementStore slow_store{clock, key_value_store};
+  Manager manager{simulator.add_process("first").get_runtime(),
+                  slow_store,
+                  {.name = "first",
+                   .listen_address = "first:1",
+                   .manager_addresses = {{"first", "first:1"}, {"second", "second:1"}}}};
+  TaskGroup tasks;
+};
+
+TEST_F(LeaderRenewalTest, RefreshSlowerThanTheLeaderTimeoutDoesNotDelayTheRenewal) {
+  slow_store.delay = 2 * first_options.leader_timeout;
+  run_rounds(10s, std::nullopt, 0);
+  EXPECT_FALSE(second.is_leader());
+  EXPECT_TRUE(manager.get_metrics().status.is_leader);
+}
+
+TEST_F(LeaderRenewalTest, LeaderWhoseRefreshFailsIsReplaced) {
+  slow_store.error = make_error(EIO, "injected");
+  run_rounds(3s, std::nullopt, 0);
+  EXPECT_TRUE(second.is_leader());
 }
 
 }  // namespace
