@@ -208,19 +208,24 @@ Task<Status> Launcher::catch_up_and_promote(std::string url,
     if (!member_.is_running()) co_return make_exit_error();
     co_await sleep_for(runtime_.clock, kStartPollInterval);
   }
+  log_info("the etcd learner has received the log up to index {}", source->commit_index);
   StatusOr<MemberStatus> status =
       co_await run_with_timeout(runtime_.clock, member_.wait_until_serving(), kLearnerStartTimeout,
                                 make_error(ETIMEDOUT, "timed out"));
   if (get_errno(status.status()) == ETIMEDOUT) {
     // If a learner gets its own first proposal as part of a snapshot, it waits 6 s to repeat it.
+    log_info("restarting the etcd learner, which does not serve after {} ms",
+             kLearnerStartTimeout / 1ms);
     member_.kill_process();
     LDFS_CO_RETURN_IF_ERROR(member_.start_process(member_directory, {kJoinFlag}));
     status = co_await member_.wait_until_serving();
   }
   if (!status.ok()) co_return status.status();
+  log_info("verifying the etcd learner, which has applied index {}", status->applied_index);
   LDFS_CO_RETURN_IF_ERROR(co_await verify_learner(source->commit_index));
   LDFS_CO_RETURN_IF_ERROR(directory_.commit_next_member());
   is_damaged_ = false;
+  log_info("promoting the etcd learner");
   while (status.ok() && status->is_learner) {
     std::ignore = co_await membership_.promote_member(url, member_.get_id());
     co_await sleep_for(runtime_.clock, kStartPollInterval);
