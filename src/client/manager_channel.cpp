@@ -1,6 +1,7 @@
 #include "client/manager_channel.h"
 
 #include "common/probe.h"
+#include "transport/outage_delay.h"
 
 namespace ldfs {
 namespace {
@@ -22,7 +23,10 @@ ManagerChannel::ManagerChannel(Runtime runtime, ManagerChannelOptions options)
 
 std::shared_ptr<void> ManagerChannel::start_monitoring() {
   std::shared_ptr<void> token = call_token_.lock();
-  if (!token) call_token_ = token = std::make_shared<bool>();
+  if (!token) {
+    call_token_ = token = std::make_shared<bool>();
+    outage_start_.reset();
+  }
   if (!silence_timer_.is_pending()) schedule_silence_check();
   return token;
 }
@@ -63,6 +67,7 @@ std::shared_ptr<Connection> ManagerChannel::get_connection() {
 
 void ManagerChannel::abandon_connection(const Status& reason) {
   last_failure_ = add_context(reason, "manager " + options_.addresses[address_index_]);
+  if (!outage_start_) outage_start_ = runtime_.clock.now();
   address_index_ = (address_index_ + 1) % options_.addresses.size();
   std::exchange(connection_, nullptr)->close();
 }
@@ -76,6 +81,7 @@ bool ManagerChannel::finish_attempt(const Connection& connection, const Status& 
       (error_number != EAGAIN && !connection.is_closed())) {
     silent_manager_count_ = 0;
     last_failure_ = OkStatus();
+    outage_start_.reset();
     return true;
   }
   if (&connection == connection_.get()) abandon_connection(status);
@@ -85,8 +91,10 @@ bool ManagerChannel::finish_attempt(const Connection& connection, const Status& 
 Task<> ManagerChannel::wait_before_resend(size_t attempt_count, TimePoint deadline) const {
   if (attempt_count % options_.addresses.size() != 0) co_return;
   const auto cycle_count = static_cast<int64_t>(attempt_count / options_.addresses.size());
-  const Duration delay =
-      std::min({kResendDelayStep * cycle_count, kMaxResendDelay, deadline - runtime_.clock.now()});
+  const TimePoint now = runtime_.clock.now();
+  const Duration resend_delay = std::max(std::min(kResendDelayStep * cycle_count, kMaxResendDelay),
+                                         compute_outage_delay(now - outage_start_.value_or(now)));
+  const Duration delay = std::min(resend_delay, deadline - now);
   if (delay > 0s) co_await sleep_for(runtime_.clock, delay);
 }
 

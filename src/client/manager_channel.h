@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -62,6 +63,7 @@ class ManagerChannel {
   size_t address_index_ = 0;
   std::shared_ptr<Connection> connection_;
   Status last_failure_;
+  std::optional<TimePoint> outage_start_;  // The first failure since a reply or an idle period.
   SilenceDetector silence_;
   size_t silent_manager_count_ = 0;  // Managers abandoned for silence since the last reply.
   std::weak_ptr<void> call_token_;

@@ -4,6 +4,7 @@
 #include "common/probe.h"
 #include "protocol/revocation_messages.h"
 #include "transport/channel.h"
+#include "transport/outage_delay.h"
 
 namespace ldfs {
 namespace {
@@ -112,6 +113,7 @@ Task<StatusOr<RegisterServerReply>> DiskServer::register_with_manager(
   const Credential credential = issue_credential(options_.cluster_key, {.role = Role::kServer});
   std::map<std::string, Status> last_errors;
   Duration timeout = kMinRegisterTimeout;
+  const TimePoint start_time = runtime_.clock.now();
   for (size_t attempt = 0;; ++attempt) {
     const std::string& address =
         options_.manager_addresses[attempt % options_.manager_addresses.size()];
@@ -137,7 +139,9 @@ Task<StatusOr<RegisterServerReply>> DiskServer::register_with_manager(
     if (std::exchange(last_errors[address], reply.status()) != reply.status()) {
       log_warning("cannot register with manager {}: {}", address, get_message(reply.status()));
     }
-    co_await sleep_for(runtime_.clock, kRegisterRetryDelay);
+    const Duration delay = compute_outage_delay(runtime_.clock.now() - start_time) /
+                           std::ssize(options_.manager_addresses);
+    co_await sleep_for(runtime_.clock, std::max(delay, kRegisterRetryDelay));
   }
 }
 

@@ -1,0 +1,65 @@
+#include "client/manager_channel.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/data_messages.h"
+#include "simulator/simulator.h"
+#include "transport/acceptor.h"
+#include "transport/connection_list.h"
+
+namespace ldfs {
+namespace {
+
+constexpr ClusterKey kKey{7, {1, 2, 3}};
+
+// One manager, which refuses requests with EAGAIN until `ready_time`.
+struct ManagerChannelTest : testing::Test {
+  void handle_frame(const std::shared_ptr<Connection>& connection, const Frame& frame) {
+    if (simulator.now() >= ready_time) {
+      connection->send_reply(frame.request_id, RouteDelta{});
+    } else {
+      ++refusal_count;
+      connection->send_error(frame.request_id, make_error(EAGAIN, "waiting for etcd"));
+    }
+  }
+
+  Status call_manager(Duration timeout) {
+    return simulator.run_task(channel.call(GetRoutesRequest{}, timeout)).status();
+  }
+
+  // Returns the time from the end of the outage to the reply.
+  Duration measure_recovery_delay(Duration outage_time) {
+    ready_time = simulator.now() + outage_time;
+    EXPECT_EQ(call_manager(2min), OkStatus());
+    return simulator.now() - ready_time;
+  }
+
+  Simulator simulator;
+  Duration ready_time = Duration::max();
+  size_t refusal_count = 0;
+  ConnectionList connections{UINT64_MAX, std::bind_front(&ManagerChannelTest::handle_frame, this)};
+  std::unique_ptr<Acceptor> acceptor =
+      Acceptor::listen(simulator.add_process("manager").get_runtime(), {"manager:1", kKey},
+                       std::bind_front(&ConnectionList::add_connection, &connections))
+          .value();
+  ManagerChannel channel{simulator.add_process("client").get_runtime(),
+                         {{"manager:1"}, issue_credential(kKey, {.role = Role::kNode})}};
+};
+
+TEST_F(ManagerChannelTest, LongOutageCostsAboutOneConnectionPerSecond) {
+  EXPECT_LT(measure_recovery_delay(60s), 1100ms);
+  EXPECT_LT(refusal_count, 90);
+}
+
+TEST_F(ManagerChannelTest, ReplyResetsTheDelay) {
+  measure_recovery_delay(60s);
+  EXPECT_LT(measure_recovery_delay(100ms), 100ms);
+}
+
+TEST_F(ManagerChannelTest, IdlePeriodResetsTheDelay) {
+  EXPECT_EQ(get_errno(call_manager(60s)), ETIMEDOUT);
+  EXPECT_LT(measure_recovery_delay(100ms), 100ms);
+}
+
+}  // namespace
+}  // namespace ldfs
