@@ -89,3 +89,10 @@ only 1.54 TB to restore.
 - Activating a new primary from the route alone, which saves a fence query for each client and move.
 - Choosing a read's replica when its grant comes, and not when it enters the window.
 - Connecting to all servers when a mount starts.
+
+## A connection that waits for memory
+
+5 of 100,018 simulator seeds at 92c144d gave `ESTALE` without a failure (21077, 59588, 66940, 71133 and 94684). All
+had the direct route and 32 KiB of request memory. A connection that waited for memory got a keepalive every 200 ms,
+which is also the silence after which its client looks for another connection. The interval is now 100 ms, and those
+seeds pass. By reading, a series of shorter waits without any reply can still look like silence.

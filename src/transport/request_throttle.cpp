@@ -7,7 +7,8 @@ namespace {
 
 // Frames up to this size carry no payload worth limiting, and may be what frees memory.
 constexpr size_t kMaxSmallFrameSize = kKiB;
-constexpr Duration kPausedKeepaliveInterval = 200ms;
+// Well below the silence after which a client replaces a connection, which makes its pieces late.
+constexpr Duration kPausedKeepaliveInterval = 100ms;
 // An incomplete frame that advances more slowly than this loses its reservation.
 constexpr Duration kStallCheckInterval = 50ms;
 constexpr size_t kMinBytesPerStallCheck = 4 * kKiB;
