@@ -96,3 +96,17 @@ only 1.54 TB to restore.
 had the direct route and 32 KiB of request memory. A connection that waited for memory got a keepalive every 200 ms,
 which is also the silence after which its client looks for another connection. The interval is now 100 ms, and those
 seeds pass. By reading, a series of shorter waits without any reply can still look like silence.
+
+## The final code
+
+32 servers and 32 clients with 4 cores each, commit 92c144d, one run each.
+
+| Run | MiB/s | Longest call | Epoch changes |
+|---|--:|--:|--:|
+| 2,000 synchronous writers, 20 s | 3,126 | 1.3 s | 35 |
+| The same with one network at half of its load | 3,174 | 1.5 s | 20 |
+| 384 ranks in lists, 70 GB, one server killed | 3,840 | 2.2 s | 93 |
+
+On one idle machine with 2 servers on tmpfs, four alternating runs gave 256 synchronous writers 3,738 MiB/s
+(3,653-3,822) with 9fa12e4 and 3,871 (3,362-3,914) with 0.2.0. One writer's median latency was 0.309 and 0.301 ms. So the
+loss of 10% in [list-figures.md](list-figures.md) did not repeat; no change aimed at it.
