@@ -2,6 +2,77 @@
 
 For each release, a model that wrote none of the code made this check and wrote this record.
 
+## Release 0.3.0
+
+No call returned a wrong byte. **One promise was broken, and is not fixed: a slow server gave `ESTALE`.**
+
+### Method
+
+`ldfs check` ran its `mixed` and `lists` workloads for P1 to P11, and on separate machines also `checkpoint` in lists of 178. A second
+recorder and checker, which share no code with it, used the C API and two mounts under `ldfs run`, with calls of 1 to 1,024 records of
+47,008 bytes. The longest exceed both windows.
+
+| Promise | Workload of the second recorder | Rule |
+|---|---|---|
+| P1 to P8 | Overlapping lists and contiguous calls on one file | Each record's part of a stripe is whole and linearizable, allowing 50 ms between hosts' clocks. |
+| P5 | A writer of 178 to 900 records is killed, or times out. Another client overwrites part of them, and they are read twice. | The failed write replaces no later one. |
+| Planned moves | The first workload, with timeouts of 30 s | No error |
+| P11 | A lock's holder, or its mount, is paused in a list until its lease expires. | The list and the unlock fail, and the next holder's bytes stand. |
+| P4 | Lists of up to 48 MB with a timeout of 1 s, while all servers are paused | They fail after about 1 s. |
+
+As controls, the second checker reported P5 when deaths were logged too early, and both checkers reported P1 and P3 when disks were rolled
+back with one replica.
+
+### Runs
+
+| Machines | Commit | Faults | Calls of `ldfs check` | Calls of the second recorder | Result |
+|---|---|--:|--:|--:|---|
+| One, 10 runs | `7113454`, `638d3c4`, `92c144d` | 243 | 4,841,040 | 57,941 | No violation |
+| One, 2 runs | `9fa12e4` (final) | 48 | 1,739,311 | 15,400 | No violation |
+| 13, planned moves | `2783a83` | 4 | 162,987 | 1,446 | No error |
+| 13, failures | `2783a83` | 20 | 484,435 | 14,743 | No violation |
+| 13, planned moves | `9fa12e4` | 4 | 131,331 | 1,234 | **2 lists with `ESTALE`** |
+| 13, failures | `9fa12e4` | 20 | 411,850 | 12,944 | No violation |
+
+**One machine:** 2 to 7 servers, two and three copies, both payload routes; kills, pauses, wiped disks, killed managers and paused mounts.
+Six runs had only drains, added servers and `SIGTERM`, one of them with a mount paused during each drain, and no call failed.
+The 24 trials of P11 and 32 of P4 passed, half of them on the final commit. The slowest of those lists failed after 1.15 s.
+
+**Separate machines:** 3 managers, 5 servers, 4 client hosts and a collector. The planned moves were two `SIGTERM`s, a drain and a throttled
+server. The failures were 7 power losses (of single servers, all servers, all managers and a client), 6 partitions and 4 pauses (both also of
+the leading manager and of clients), a throttled server, a `SIGTERM` and a drain. The scrubs after them were clean.
+
+### The broken promise
+
+One server's network was limited to 200 Mbit/s for 17 s, starting 1.3 s after `ldfs server resume` had ended a drain. In the next 8 s, two overlapping
+list writes of one host through the C API returned after 3.6 and 3.9 s, with `ESTALE` for 18 of 178 and 20 of 400 records. No server was down,
+and the leader logged no eviction. The bytes obeyed all rules.
+
+The cause is not established. A guess is that the client replaced a congested connection. The same plan gave no error on `2783a83`,
+but one run of each does not show a regression.
+
+### Review of the changed fault tests
+
+All changes that removed or replaced lines in the tests of `99b5bfa` were read. Those not listed are as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| `eviction_count` no longer included stalled links, so a limit of 0 accepted them | Loosened, and restored |
+| No test required mode 0600 in `/lost+found` | Loosened, and restored |
+| No suspicion if 9 of 256 servers are silent or have stalled links; the limit became 65 | Loosened. It is now 5 for silence. For links it stays 65, with a reason in [capacity-control.md](capacity-control.md). |
+| Short pauses may cause one failover for each server, instead of one in all | Justified by timeouts for each server. The limit of 300 ms stays. |
+| Reads are repeated until one goes to the backup; damage goes to whichever servers have the copy | Justified for other seeds. Every read is checked. |
+| A transient read error is a bad block, and a failed sync has `EIO` | Justified: `DiskErrorTest` covers outages and the other codes. |
+| No client pause starts after a seed's faults have ended | Justified: a pause is a fault. |
+| The simulator's planned changes have no short timeouts, dying callers or locks | Justified, except that only the pauses of the lock workload had to go. |
+| Writable mappings, etcd's quota, errors at `MPI_Wait`, `SIGBUS` for static Fortran, netCDF's call counts | Justified by those changes of behaviour. |
+
+### Not checked
+
+- MPI-IO, Fortran and netCDF, `manager recover`, upgrades, access control, and full, corrupt or unreadable disks.
+- P9 and P10 through mounts, or with a checker other than `ldfs check`.
+- On separate machines: three copies, lost disks, and more than 13 hosts.
+
 ## Release 0.2.0
 
 ### Method
