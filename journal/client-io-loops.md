@@ -107,3 +107,5 @@ never free. Early outboxes would split the servers' batches of replies, which wa
 
 Not tried: a checksum computed by the rank while it copies, which removes one handover from each write, and receiving a read's payload
 straight into the shared region.
+
+[experiments/mount-polling.patch](experiments/mount-polling.patch) has the switches of the polling variants.

@@ -110,3 +110,7 @@ seeds pass. By reading, a series of shorter waits without any reply can still lo
 On one idle machine with 2 servers on tmpfs, four alternating runs gave 256 synchronous writers 3,738 MiB/s
 (3,653-3,822) with 9fa12e4 and 3,871 (3,362-3,914) with 0.2.0. One writer's median latency was 0.309 and 0.301 ms. So the
 loss of 10% in [list-figures.md](list-figures.md) did not repeat; no change aimed at it.
+
+At 9fa12e4, 1 of 100,016 simulator seeds failed: 57073, again with `ESTALE` after a replaced connection that waited for
+memory. It is not fixed. 21 fault trials with over 1,000 faults found no violation. Three of them had to be started
+again: I had put the driver in the background, and the kernel sent `SIGHUP` to their paused processes when its shell ended.
