@@ -45,7 +45,7 @@ DiskServer::DiskServer(LoopGroup& loops, Host& host, const DiskDirectories& dire
   const uint32_t shard_count = directories->size();
   ServerOptions shard_options = divide_options(options_, shard_count);
   const std::vector<SpaceShare> shares = SpaceShare::divide_disk(shard_count);
-  const auto grant_scheduler = std::make_shared<GrantScheduler>();
+  const auto grant_scheduler = std::make_shared<GrantScheduler>(options_.min_grant_window_bytes);
   for (const auto& [loop_index, disk] : *directories) {
     shard_options.store.space_share = shares[shards_.size()];
     // A directory that was renamed to that of another shard is then refused.

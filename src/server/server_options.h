@@ -26,6 +26,8 @@ struct ServerOptions {
   uint64_t read_slice_cost = 2 * kMiB;
   // The limit on the records that all primaries together may have in flight to this server.
   uint64_t replication_window_bytes = 128 * kMiB;
+  // The lower limit on the window of grants, for a disk that is slow or not yet measured.
+  uint64_t min_grant_window_bytes = 4 * kMiB;
   // The size of one page of a backfill, scrub or tail copy.
   uint64_t copy_page_bytes = 4 * kMiB;
   // The time in which the background scrub visits every group once.

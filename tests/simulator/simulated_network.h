@@ -158,6 +158,10 @@ class SimulatedHost final : public Network {
     total_limit_.bytes_per_second = bytes_per_second;
     send_cost_ = send_cost;
   }
+  // Takes `duration` from the total rate, as another program on its CPU does.
+  void occupy_total_rate(Duration now, Duration duration) {
+    total_limit_.busy_until = std::max(total_limit_.busy_until, now) + duration;
+  }
   // What this host sends and receives passes the other hosts' limits.
   void exempt_from_limits() { is_exempt_ = true; }
 

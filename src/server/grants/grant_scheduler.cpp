@@ -6,7 +6,6 @@ namespace {
 constexpr Duration kMinWindowTime = 100ms;
 constexpr Duration kMinIdleTime = 20ms;
 constexpr Duration kMaxClientDelay = 250ms;
-constexpr uint64_t kMinWindowBytes = 4 * kMiB;
 constexpr uint64_t kMaxWindowBytes = 96 * kMiB;
 // A request for few bytes costs as much as this many more.
 constexpr uint64_t kPieceOverheadBytes = 4 * kKiB;
@@ -119,8 +118,8 @@ Duration GrantScheduler::get_window_time() const {
 
 uint64_t GrantScheduler::get_window_bytes() const {
   const std::chrono::duration<double> window_time = get_window_time();
-  return std::clamp(static_cast<uint64_t>(bytes_per_second_ * window_time.count()), kMinWindowBytes,
-                    kMaxWindowBytes);
+  return std::clamp(static_cast<uint64_t>(bytes_per_second_ * window_time.count()),
+                    min_window_bytes_, kMaxWindowBytes);
 }
 
 // A queue, here or at a backup, must not widen the window that causes it. So the base latency rises
@@ -129,7 +128,7 @@ uint64_t GrantScheduler::get_window_bytes() const {
 void GrantScheduler::update_base_latency(Duration min_latency) {
   if (min_latency == Duration::max()) return;
   const Duration idle_transit_time = std::exchange(sample_idle_transit_time_, {});
-  if (get_window_bytes() > kMinWindowBytes) {
+  if (get_window_bytes() > min_window_bytes_) {
     base_latency_ = std::min(std::max(base_latency_, idle_transit_time), min_latency);
     slow_latencies_.clear();
     return;

@@ -8,6 +8,7 @@
 #include "protocol/grant_messages.h"
 #include "runtime/clock.h"
 #include "server/grants/expiring_sum.h"
+#include "server/server_options.h"
 
 namespace ldfs {
 
@@ -39,6 +40,9 @@ class GrantScheduler {
   };
   // Runs inside issue_grants(), whose `loop_index` it gets. It may call this object.
   using GrantHandler = absl::AnyInvocable<void(size_t loop_index, const Batch&)>;
+
+  explicit GrantScheduler(uint64_t min_window_bytes = ServerOptions().min_grant_window_bytes)
+      : min_window_bytes_(min_window_bytes) {}
 
   void add_request(const RequestGrant& request, GrantHandler on_grant, TimePoint now);
   // Call it after any change, and every few milliseconds while a request waits.
@@ -73,6 +77,7 @@ class GrantScheduler {
 
   std::atomic<Revision> handover_revision_ = 0;
 
+  const uint64_t min_window_bytes_;
   std::mutex mutex_;  // Guards the members below.
   std::deque<Request> requests_;
   ExpiringSum bytes_in_transit_;
