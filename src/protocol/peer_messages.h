@@ -40,6 +40,7 @@ struct Append {
   Duration age{};
   // The payload has only its checksum; the client has sent the data with StagePayload.
   bool is_staged = false;
+  bool is_bulk = false;  // As in WriteRequest.
   Record record;
 };
 

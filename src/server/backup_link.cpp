@@ -111,7 +111,7 @@ void BackupLink::send_record(const Record& record, Duration age, bool is_staged,
     connection_->send(AnnounceEpoch{groups_.get_entry(record.group)});
   }
   credit_.spend(get_record_cost(record.extent));
-  Append message{age, is_staged, record};
+  Append message{age, is_staged, is_bulk, record};
   if (is_staged) message.record.extent.payload.data = {};
   connection_->send(message);
 }

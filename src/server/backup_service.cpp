@@ -1,6 +1,7 @@
 #include "server/backup_service.h"
 
 #include "common/probe.h"
+#include "server/write_delay.h"
 
 namespace ldfs {
 namespace {
@@ -141,7 +142,8 @@ void BackupService::store_record(PrimaryLink& link, Append message) {
     groups_.get_state(group).ages.add_record(version, message.record.write_id, now - message.age,
                                              now);
     context_.metrics.replicated_bytes += data_size;
-    last_sequence_ = context_.store.append(std::move(message.record));
+    last_sequence_ = context_.store.append(std::move(message.record),
+                                           get_max_write_delay(message.is_bulk, message.age));
   }
   link.credit.start_write(cost);
   link.unsynced.push_back({{group, version}, last_sequence_, cost});

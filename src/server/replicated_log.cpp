@@ -1,6 +1,7 @@
 #include "server/replicated_log.h"
 
 #include "common/probe.h"
+#include "server/write_delay.h"
 
 namespace ldfs {
 namespace {
@@ -78,14 +79,16 @@ void ReplicatedLog::append(WriteAttempt attempt) {
                  .range_table = request.range_table},
   };
   const TimePoint now = context_.now();
+  const Duration age = now - attempt.get_start_time();
   for (const Backup& backup : backups_) {
-    backup.link->send_record(record, now - attempt.get_start_time(),
-                             request.payload_source == PayloadSource::kStaged, request.is_bulk);
+    backup.link->send_record(record, age, request.payload_source == PayloadSource::kStaged,
+                             request.is_bulk);
   }
   const size_t range_count = attempt.target.get_ranges().size();
   uncommitted_range_count_ += range_count;
   if (range_count > 1) context_.uncommitted_list_ranges.add_amount(now, range_count);
-  const uint64_t sequence = context_.store.append(record);
+  const uint64_t sequence =
+      context_.store.append(record, get_max_write_delay(request.is_bulk, age));
   uncommitted_.push_back({std::move(attempt), std::move(record), sequence, now});
 }
 

@@ -124,7 +124,7 @@ class LogStore final : public Store {
     return wait_until_durable(sequence);
   }
 
-  uint64_t append(Record record) override {
+  uint64_t append(Record record, Duration max_delay) override {
     Buffer packed_ranges = pack_ranges(record.extent.get_ranges());
     const RecordHeader header = make_record_header(record, packed_ranges);
     LDFS_CHECK(
@@ -133,7 +133,7 @@ class LogStore final : public Store {
     const auto pending =
         std::make_shared<PendingRecord>(std::move(record), header, std::move(packed_ranges));
     get_group(header.group).add_pending(pending);
-    log_->append(pending);
+    log_->append(pending, max_delay);
     compactor_->note_write();
     return pending->header.sequence;
   }
@@ -283,6 +283,7 @@ class LogStore final : public Store {
   }
 
   Task<Status> wait_until_durable(uint64_t sequence) {
+    if (log_->get_durable_sequence() < sequence) log_->cancel_delay();
     while (log_->get_durable_sequence() < sequence && context_.health.get_status().ok()) {
       co_await log_progress_.wait();
     }

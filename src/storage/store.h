@@ -121,8 +121,9 @@ class Store {
   // Adds a pending record, starts to write it, and returns an increasing sequence number. The
   // caller has verified its checksum and accounted for its space; it may dip into the reserve. Its
   // version is not pending already. A group's pending records may have gaps and span several
-  // epochs.
-  virtual uint64_t append(Record record) = 0;
+  // epochs. The write may start up to `max_delay` later, so that more records share it.
+  virtual uint64_t append(Record record, Duration max_delay) = 0;
+  uint64_t append(Record record) { return append(std::move(record), 0s); }
   // Whether the reserve can take records of this total cost when `available_bytes` is 0.
   virtual bool has_reserve(uint64_t cost) const = 0;
   // The result is null if there is none, and valid until the next mutation.

@@ -1,5 +1,7 @@
 #include "storage/log/log_writer.h"
 
+#include <bit>
+
 #include "common/probe.h"
 #include "storage/store.h"
 
@@ -9,6 +11,8 @@ namespace {
 // With this many writes in flight, records wait for a completion or for a full batch.
 constexpr size_t kMaxPartialBatchesInFlight = 1;
 constexpr size_t kMaxBatchesInFlight = 16;
+// The fixed cost of a larger write is too small a part of it to wait for more records.
+constexpr uint64_t kMaxDelayedBytes = 512 * kKiB;
 // A range of a list counts toward the snapshot interval like a record, since it adds as much to the
 // index and to the time of a recovery.
 constexpr uint64_t kRangeWeight = kLogHeaderSize;
@@ -24,17 +28,41 @@ LogWriter::LogWriter(StoreContext& context, uint64_t last_sequence, Callback on_
     : context_(context),
       last_sequence_(last_sequence),
       durable_sequence_(last_sequence),
+      delay_timer_(context.clock),
       submit_batches_(context.clock, [this] { submit_batches(); }),
       report_durable_(context.clock, std::move(on_durable)),
       zeroer_(context, [this] { submit_batches_.schedule(); }) {
   refill_segments();
 }
 
-void LogWriter::append(std::shared_ptr<PendingRecord> pending) {
+void LogWriter::append(std::shared_ptr<PendingRecord> pending, Duration max_delay) {
   pending->header.sequence = ++last_sequence_;
   queued_cost_ += get_log_cost(pending->record.extent);
   queue_.push_back(std::move(pending));
+  // A transfer in memory has no fixed cost to share.
+  if (max_delay <= 0s || queued_cost_ >= kMaxDelayedBytes || context_.disk.is_in_memory()) {
+    cancel_delay();
+  } else {
+    limit_delay(max_delay);
+  }
+}
+
+void LogWriter::cancel_delay() {
+  delay_timer_.cancel();
   submit_batches_.schedule();
+}
+
+// The deadline is a multiple of a power of two. So the shards of a disk write at the same time, and
+// share the file system's journal commit and the device's flush.
+void LogWriter::limit_delay(Duration max_delay) {
+  const Duration period(std::bit_floor<uint64_t>(max_delay.count()));
+  const TimePoint now = context_.clock.now();
+  const TimePoint deadline = now + period - (now.time_since_epoch() % period);
+  const bool has_earlier_deadline = !delay_timer_.is_pending() || delay_deadline_ <= deadline;
+  if (queue_.size() > 1 && has_earlier_deadline) return;
+  hit_probe<"storage.batch_delayed">();
+  delay_deadline_ = deadline;
+  delay_timer_.start(deadline - now, [this] { submit_batches(); });
 }
 
 SegmentPosition LogWriter::get_replay_position() const {
@@ -68,7 +96,7 @@ void LogWriter::submit_batches() {
 
 bool LogWriter::should_submit_batch() const {
   const bool is_full = queued_cost_ >= context_.options.max_batch_bytes;
-  return !queue_.empty() && context_.health.get_status().ok() &&
+  return !queue_.empty() && !delay_timer_.is_pending() && context_.health.get_status().ok() &&
          in_flight_count_ < (is_full ? kMaxBatchesInFlight : kMaxPartialBatchesInFlight);
 }
 

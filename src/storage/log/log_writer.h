@@ -16,8 +16,11 @@ class LogWriter {
   // `on_durable` runs from the event loop after get_durable_sequence() has risen.
   LogWriter(StoreContext& context, uint64_t last_sequence, Callback on_durable);
 
-  // Sets `pending->sequence`, and later its `parts` and `is_durable`.
-  void append(std::shared_ptr<PendingRecord> pending);
+  // Sets `pending->sequence`, and later its `parts` and `is_durable`. A small batch waits for more
+  // records until the `max_delay` of one of them ends.
+  void append(std::shared_ptr<PendingRecord> pending, Duration max_delay);
+  // Writes the queued records without waiting for more.
+  void cancel_delay();
   // Continues if the writer was waiting for space.
   void resume_writing() { submit_batches_.schedule(); }
 
@@ -40,6 +43,7 @@ class LogWriter {
     bool is_written = false;
   };
 
+  void limit_delay(Duration max_delay);
   void submit_batches();
   bool should_submit_batch() const;
 
@@ -57,6 +61,8 @@ class LogWriter {
   // The body bytes of the first record of `queue_` that are in a batch already.
   uint64_t front_body_offset_ = 0;
   uint64_t queued_cost_ = 0;
+  Timer delay_timer_;  // Pending while `queue_` waits for more records.
+  TimePoint delay_deadline_;
   std::deque<SegmentId> segments_;  // The current segment, then those prepared ahead.
   uint64_t lookahead_count_ = 0;
   std::deque<Batch> batches_;  // Submitted and not yet retired, in log order.

@@ -24,6 +24,17 @@ class LogWriterTest : public StoreFixture {
            (kRecordCount * kRecordSize);
   }
 
+  uint64_t append_delayed_record(Duration max_delay) {
+    const ByteRange range = get_record_range(last_index);
+    return append_extent(make_data_extent(kInode, range, {1, ++last_index}), max_delay);
+  }
+
+  Duration measure_commit_time() {
+    const Duration start_time = simulator.now();
+    commit_all();
+    return simulator.now() - start_time;
+  }
+
   void expect_all_records_after_power_loss() {
     reopen_store();
     commit_all();
@@ -37,6 +48,38 @@ TEST_F(LogWriterTest, RecordsOfOneIterationShareOneWrite) {
   while (last_index < 40) append_data(kInode, get_record_range(last_index));
   commit_all();
   EXPECT_EQ(disk.get_statistics().write_count - write_count, 1);
+}
+
+TEST_F(LogWriterTest, DelayedRecordsShareWrites) {
+  const uint64_t write_count = disk.get_statistics().write_count;
+  for (int count = 0; count < 40; ++count) {
+    append_delayed_record(10ms);
+    simulator.run_for(2ms);
+  }
+  commit_all();
+  EXPECT_LE(disk.get_statistics().write_count - write_count, 11);
+  expect_all_records_after_power_loss();
+}
+
+TEST_F(LogWriterTest, ShortestDelayOfBatchApplies) {
+  for (const Duration max_delay : {0ms, 10ms}) {
+    append_delayed_record(1h);
+    append_delayed_record(max_delay);
+    append_delayed_record(1h);
+    EXPECT_LT(measure_commit_time(), max_delay + 5ms);
+  }
+}
+
+TEST_F(LogWriterTest, LargeBatchIsNotDelayed) {
+  for (int count = 0; count < 12; ++count) append_delayed_record(1h);
+  EXPECT_LT(measure_commit_time(), 5ms);
+}
+
+TEST_F(LogWriterTest, SyncCancelsDelay) {
+  append_delayed_record(1h);
+  const Duration start_time = simulator.now();
+  EXPECT_TRUE(simulator.run_task(store->sync_pending(kGroup)).ok());
+  EXPECT_LT(simulator.now() - start_time, 5ms);
 }
 
 TEST_F(LogWriterTest, SlowLogIsZeroedAhead) {

@@ -17,10 +17,11 @@ class StoreFixture : public testing::Test, public StoreHarness {
     return {record_number * size, (record_number + 1) * size};
   }
 
-  uint64_t append_extent(Extent extent) {
+  uint64_t append_extent(Extent extent, Duration max_delay = 0s) {
     const uint64_t index = extent.version.index;
     last_sequence = store->append(
-        {kGroup, store->get_commit_index(kGroup, 1), {{1, 1}, index}, index, std::move(extent)});
+        {kGroup, store->get_commit_index(kGroup, 1), {{1, 1}, index}, index, std::move(extent)},
+        max_delay);
     return last_sequence;
   }
   uint64_t append_data(InodeId inode, ByteRange range) {
