@@ -87,7 +87,8 @@ class GrantScheduler {
   TimePoint last_arrival_time_;
   TimePoint newest_arrived_grant_time_;
 
-  double bytes_per_second_ = 100e6;
+  // Initially 100 MB/s, with the default minimum.
+  double bytes_per_second_ = 100e6 * static_cast<double>(min_window_bytes_) / (4 * kMiB);
   // The shortest time from the grant of a piece to its reply.
   Duration base_latency_{};
   // The shortest latency of each recent measurement that had the smallest window.
