@@ -43,9 +43,9 @@ void LoadMeter::add_report(Reporter& reporter, const ServerView& server) {
     reporter = {};
     return;
   }
-  if (server.heartbeat_time == reporter.report_time) return;
+  if (heartbeat.report_time == reporter.report_time) return;
   const Reporter last = std::exchange(
-      reporter, {heartbeat.sender.boot_id, server.heartbeat_time, heartbeat.read_bytes,
+      reporter, {heartbeat.sender.boot_id, heartbeat.report_time, heartbeat.read_bytes,
                  heartbeat.submitted_bytes, heartbeat.backfilled_bytes,
                  heartbeat.backlog_byte_microseconds, heartbeat.peers});
   std::ranges::sort(reporter.peers, {}, &PeerReport::server);

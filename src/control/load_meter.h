@@ -49,7 +49,7 @@ class LoadMeter {
 
   struct Reporter {
     BootId boot_id = 0;
-    TimePoint report_time;
+    Duration report_time{};
     uint64_t read_bytes = 0;
     uint64_t submitted_bytes = 0;
     uint64_t backfilled_bytes = 0;

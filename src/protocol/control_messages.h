@@ -81,6 +81,9 @@ struct HeartbeatReply {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
+  // On the server's monotonic clock. A busy manager reads the replies at uneven times, so the rates
+  // are computed from this one.
+  Duration report_time{};
   // Since the server started: what it has read for clients, and received from them.
   uint64_t read_bytes = 0;
   uint64_t submitted_bytes = 0;

@@ -58,6 +58,7 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
       .used_bytes = space.used_bytes,
       .available_bytes = space.available_bytes};
   reply.has_earlier_deletions = context_.has_earlier_deletions;
+  reply.report_time = context_.now().time_since_epoch();
   reply.submitted_bytes = context_.metrics.submitted_bytes;
   reply.backfilled_bytes = context_.metrics.backfilled_bytes;
   reply.read_bytes = context_.metrics.read_bytes;

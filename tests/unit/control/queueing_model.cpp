@@ -163,7 +163,7 @@ void QueueingModel::queue_work(Event event, Step next_step, ServerId server, dou
 
 void QueueingModel::run_round() {
   for (ServerId id = 0; id < servers_.size(); ++id) {
-    view_[id].heartbeat_time = now_;
+    view_[id].heartbeat.report_time = now_.time_since_epoch();
     view_[id].heartbeat.backlog_byte_microseconds +=
         servers_[id].waiting_records.size() * kRecordSize * (kRoundInterval / 1us);
     if (!has_load_ && servers_[id].has_missed_records && events_.empty()) {

@@ -29,7 +29,7 @@ struct StallDetectorTest : testing::Test {
           continue;
         }
         view[id].silent_round_count = 0;
-        view[id].heartbeat_time = now;
+        view[id].heartbeat.report_time = now.time_since_epoch();
         for (PeerReport& peer : view[id].heartbeat.peers) advance_report(peer);
       }
       meter.add_reports(view);
