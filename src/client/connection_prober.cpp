@@ -25,14 +25,20 @@ void ConnectionProber::handle_failed_check() {
   if (check_count_ > kFirstProbeCheckCount) start_probe(relayed_probe_, Path::kRelayed);
 }
 
+void ConnectionProber::close_candidate() {
+  if (const auto connection = std::exchange(candidate_, {}).connection) connection->close();
+}
+
 void ConnectionProber::start_probe(std::shared_ptr<Connection>& probe, Path path) {
   probe = handlers_.open_connection(path);
   if (!probe) return;
   probe->start_call(GetFencesRequest{std::string(kProbePaddingSize, '\0')},
                     [this, &probe, path](const StatusOr<GetFencesReply>& reply) {
-                      // The handler destroys this object.
-                      if (reply.ok())
-                        std::exchange(handlers_.on_answer, nullptr)(std::move(probe), path);
+                      if (!reply.ok()) return;
+                      close_candidate();
+                      candidate_ = {std::move(probe), path};
+                      // A copy, because the handler may destroy this object.
+                      std::function(handlers_.on_answer)();
                     });
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "transport/connection.h"
 
 namespace ldfs {
@@ -10,11 +12,17 @@ class ConnectionProber {
  public:
   enum class Path : uint8_t { kDirect, kRelayed };
 
+  // The last connection that has answered.
+  struct Candidate {
+    std::shared_ptr<Connection> connection;
+    Path path{};
+  };
+
   struct Handlers {
     // May return null.
     absl::AnyInvocable<std::shared_ptr<Connection>(Path)> open_connection;
-    // Gets the first connection that answers, and must destroy the prober.
-    absl::AnyInvocable<void(std::shared_ptr<Connection>, Path)> on_answer;
+    // There is a new candidate. It may destroy the prober.
+    std::function<void()> on_answer;
   };
 
   explicit ConnectionProber(Handlers handlers) : handlers_(std::move(handlers)) {}
@@ -24,6 +32,9 @@ class ConnectionProber {
   // Call it for each liveness check that the server fails. It starts probes at growing intervals,
   // since the server may be overloaded.
   void handle_failed_check();
+  // Its connection is null if there is none.
+  const Candidate& get_candidate() const { return candidate_; }
+  void close_candidate();
 
  private:
   void start_probe(std::shared_ptr<Connection>& probe, Path path);
@@ -32,6 +43,7 @@ class ConnectionProber {
   uint32_t check_count_ = 0;
   std::shared_ptr<Connection> direct_probe_;
   std::shared_ptr<Connection> relayed_probe_;
+  Candidate candidate_;
 };
 
 }  // namespace ldfs

@@ -5,9 +5,6 @@
 namespace ldfs {
 namespace {
 
-// The rates of two monotonic clocks differ by less than one part in this many. NTP slews a clock by
-// at most one part in 2,000.
-constexpr int kClockDriftDivisor = 500;
 constexpr Duration kTicketWait = kTicketLifetime + kTicketLifetime / kClockDriftDivisor;
 // A call with a shorter timeout may overrun it by kTicketWait, or else it could never overwrite.
 constexpr Duration kMinStrictTimeout = 4 * kTicketLifetime;
@@ -30,13 +27,15 @@ PieceWriter::PieceWriter(Router& router, const WriteCall& call, WriteRequestView
       call_(call),
       request_(std::move(request)),
       deadline_(deadline),
-      route_(router, {&request_.group, 1}, deadline) {}
+      reservation_(clock_, request_, call.start_time),
+      route_(router, {&request_.group, 1}, deadline, &reservation_) {}
 
 Task<Status> PieceWriter::write_piece() {
   while (true) {
     LDFS_CO_RETURN_IF_ERROR(co_await route_.wait_for_primary());
-    // A ticket would expire in the queue.
-    const bool needs_grant = request_.is_bulk && request_.conflict_count == 0;
+    // A ticket or a reservation would expire in the queue.
+    const bool needs_grant =
+        request_.is_bulk && request_.conflict_count == 0 && !reservation_.is_resend_pending();
     if (needs_grant && !co_await route_.wait_for_grant(request_.payload.data.size())) continue;
     LDFS_CO_RETURN_IF_ERROR(call_.check_caller());
     WriteRequestView attempt = prepare_attempt();
@@ -46,6 +45,7 @@ Task<Status> PieceWriter::write_piece() {
       LDFS_CO_RETURN_IF_ERROR(co_await handle_failure(reply.status()));
       continue;
     }
+    reservation_.handle_answer();
     router_.get_pool().record_fences(route_.get_server(), reply->map_revision, reply->fences);
     append_offset_ = reply->append_offset;
     if (!reply->conflict) co_return OkStatus();
@@ -110,7 +110,7 @@ Status PieceWriter::handle_conflict(const Conflict& conflict, Duration elapsed_a
 
   // The primary measured the age at some time between the attempt and its reply.
   const std::optional<Duration> age = get_limiting_age(conflict);
-  if (age && *age - *age / kClockDriftDivisor <= now - call_.start_time) {
+  if (age && !is_provably_older(*age, now - call_.start_time)) {
     if (*age > elapsed_at_send && ++open_comparison_count_ < kMaxOpenComparisons) {
       hit_probe<"client.age_comparison_repeated">();
       return OkStatus();
@@ -134,7 +134,7 @@ std::optional<Duration> PieceWriter::get_limiting_age(const Conflict& conflict) 
   // A first transmission may replace recovered records, so that an overwrite survives an outage.
   std::optional<Duration> age =
       is_resent_ ? select_younger(conflict.age, conflict.recovered_age) : conflict.age;
-  if (!has_lost_attempt_ && !route_.has_seen_disconnect()) {
+  if (!reservation_.has_lost_attempt() && !route_.has_seen_disconnect()) {
     // The piece is not late if the last failover preceded its call.
     age = age && conflict.failover_age ? std::max(age, conflict.failover_age) : std::nullopt;
   }
@@ -147,7 +147,11 @@ Task<Status> PieceWriter::handle_failure(Status error) {
   if (!route_.is_answered() || refusal == Refusal::kInterrupted)
     request_.has_unanswered_attempt = true;
   // A refusal may arrive together with the end of its connection.
-  if (!route_.is_answered() && !refusal) has_lost_attempt_ = true;
+  if (route_.is_answered() || refusal) {
+    reservation_.handle_answer();
+  } else {
+    reservation_.handle_missing_answer();
+  }
   const std::optional<HeldTicket> ticket = std::exchange(ticket_, std::nullopt);
   const TimePoint now = clock_.now();
   if (ticket && !route_.is_answered() && now < ticket->expiry_time) {

@@ -20,7 +20,8 @@ struct WriteCall {
 //
 // A piece is late if it has lost an attempt or its connection to the primary, or if its group has
 // failed over during the call. A late piece replaces only calls that provably started before its
-// own. Refusals and handovers do not make it late. tests/models/handover.pml checks these rules.
+// own. Refusals, handovers and reserved resends do not make it late. tests/models/handover.pml
+// checks these rules.
 class PieceWriter {
  public:
   // `request` has the piece's target, request number, fence and payload, which never change.
@@ -50,11 +51,11 @@ class PieceWriter {
   const WriteCall& call_;
   WriteRequestView request_;
   TimePoint deadline_;
+  ResendReservation reservation_;
   RoutedRequest route_;
   std::optional<HeldTicket> ticket_;
   std::shared_ptr<Connection> conflict_connection_;  // On which the last conflict arrived.
   bool is_resent_ = false;                           // Other than in answer to a conflict.
-  bool has_lost_attempt_ = false;
   uint32_t open_comparison_count_ = 0;
   std::optional<uint64_t> append_offset_;
 };

@@ -11,9 +11,11 @@ constexpr uint32_t kMaxChecksumErrors = 3;
 
 }  // namespace
 
-RoutedRequest::RoutedRequest(Router& router, std::span<const GroupId> groups, TimePoint deadline)
+RoutedRequest::RoutedRequest(Router& router, std::span<const GroupId> groups, TimePoint deadline,
+                             ResendReservation* resend_reservation)
     : router_(router), deadline_(deadline) {
   state_.groups = groups;
+  state_.resend_reservation = resend_reservation;
   state_.start_time = router.clock_.now();
   router.add_request(state_);
 }

@@ -11,7 +11,9 @@ namespace ldfs {
 class RoutedRequest {
  public:
   // The request goes to the primary of the first of `groups`, which must outlive this object.
-  RoutedRequest(Router& router, std::span<const GroupId> groups, TimePoint deadline);
+  // So must `resend_reservation`, which a write passes.
+  RoutedRequest(Router& router, std::span<const GroupId> groups, TimePoint deadline,
+                ResendReservation* resend_reservation = nullptr);
   RoutedRequest(const RoutedRequest&) = delete;
   RoutedRequest& operator=(const RoutedRequest&) = delete;
 

@@ -16,6 +16,8 @@ constexpr int kStallDurationRatio = 3;
 constexpr Duration kMaxBulkStallThreshold = 500ms;
 // No failover follows if a server fails after its last handover, or never gets the new map.
 constexpr Duration kMaxHandoverWait = 5s;
+// The same if leaving the former primary would make a write late.
+constexpr Duration kMaxContendedHandoverWait = 20s;
 
 }  // namespace
 
@@ -23,11 +25,13 @@ Router::Router(Runtime runtime, const ClientOptions& options, ManagerChannel& ma
     : clock_(runtime.clock),
       options_(options),
       pool_(runtime, options,
-            {.on_disconnect = [this](ServerId server) { handle_disconnect(server); },
+            {.on_disconnect = std::bind_front(&Router::handle_disconnect, this),
+             .reserve_resends = std::bind_front(&Router::reserve_resends, this),
              .on_primary_change = [this] { abandon_misrouted_attempts(); }}),
       poller_(runtime, options, pool_, managers),
       replica_selector_(runtime.random.generate_uint64()),
-      check_timer_(clock_) {}
+      check_timer_(clock_),
+      replacing_(clock_, [this] { continue_replacements(); }) {}
 
 Task<Status> Router::load_routes(uint32_t group_count, TimePoint deadline) {
   const TimePoint start_time = clock_.now();
@@ -153,29 +157,75 @@ void Router::check_requests() {
   schedule_check();
 }
 
-void Router::handle_disconnect(ServerId server) {
+void Router::handle_disconnect(ServerId server, bool is_planned) {
   get_grant_queue(server).handle_disconnect();
   if (find_refusal(pool_.get_last_failure(server)) == Refusal::kServerStopped) return;
   for (PendingRequest& request : requests_) {
-    if (request.server == server) request.disconnected_server = server;
+    if (request.server != server) continue;
+    if (!is_planned) {
+      request.disconnected_server = server;
+    } else if (request.is_in_flight && request.resend_reservation != nullptr) {
+      request.resend_reservation->handle_replacement();
+    }
   }
 }
 
-// A reset makes all pieces on the connection late, so a live former primary gets time to answer.
-// After a handover its silence means only a long queue, until one of its other groups fails over.
-bool Router::should_abandon(const PendingRequest& request, Duration misrouted_duration) {
-  const ServerId server = *request.server;
-  if (get_routes().get_failover_count(server) != request.failover_count) {
-    return pool_.is_silent(server) || misrouted_duration >= options_.stall_threshold;
+bool Router::is_write_on_connection(const PendingRequest& request, ServerId server) const {
+  return request.is_in_flight && request.is_write &&
+         pool_.get_connection(*request.server) == pool_.get_connection(server);
+}
+
+ServerPool::Reservations Router::reserve_resends(ServerId server,
+                                                 const std::shared_ptr<Connection>& successor) {
+  using enum ServerPool::Reservations;
+  ServerPool::Reservations result = kGranted;
+  for (const PendingRequest& request : requests_) {
+    ResendReservation* const reservation = request.resend_reservation;
+    if (reservation == nullptr || !reservation->is_needed() ||
+        !is_write_on_connection(request, server)) {
+      continue;
+    }
+    // The resend goes to the present primary.
+    const std::optional<ServerId> primary = get_routes().find_primary(request.groups.front());
+    if (!primary) return kRefused;
+    if (!pool_.get_connection(*primary)) pool_.poll_fences(*primary);
+    std::shared_ptr<Connection> connection = pool_.get_connection(*primary);
+    if (connection == pool_.get_connection(server)) connection = successor;
+    const std::optional<bool> is_granted =
+        connection ? reservation->poll_reservation(connection, *primary, replacing_) : std::nullopt;
+    if (is_granted == false) return kRefused;
+    if (!is_granted) result = kPending;
   }
-  const auto is_write_on_connection = [&](const PendingRequest& other) {
-    return other.is_in_flight && other.is_write &&
-           pool_.get_connection(*other.server) == pool_.get_connection(server);
+  return result;
+}
+
+void Router::continue_replacements() {
+  for (ServerId server = 0; server < pool_.get_server_count(); ++server) {
+    pool_.try_replace_connection(server);
+  }
+}
+
+// A live former primary gets time to answer. After a handover its silence means only a long queue,
+// until one of its other groups fails over.
+void Router::check_misrouted_attempt(const PendingRequest& request, Duration misrouted_duration) {
+  const ServerId server = *request.server;
+  const std::shared_ptr<Connection> connection = pool_.get_connection(server);
+  if (!connection) return;
+  const auto make_reason = [] { return make_error(ECONNRESET, "no longer the primary"); };
+  const auto is_write = [&](const PendingRequest& other) {
+    return is_write_on_connection(other, server);
   };
-  // A read may also wait for a backup that has failed and was no primary.
-  return misrouted_duration >= kMaxHandoverWait ||
-         (!request.is_write && pool_.get_silent_time(server) >= options_.stall_threshold &&
-          std::ranges::none_of(requests_, is_write_on_connection));
+  const bool has_failed_over = get_routes().get_failover_count(server) != request.failover_count;
+  if (has_failed_over ? pool_.is_silent(server) || misrouted_duration >= options_.stall_threshold
+                      : misrouted_duration >= kMaxContendedHandoverWait) {
+    pool_.reset_connection(server, make_reason());
+  } else if (misrouted_duration >= kMaxHandoverWait ||
+             // A read may also wait for a backup that has failed and was no primary.
+             (!request.is_write && pool_.get_silent_time(server) >= options_.stall_threshold &&
+              std::ranges::none_of(requests_, is_write))) {
+    pool_.try_reset_connection(server, make_reason());
+  }
+  if (connection != pool_.get_connection(server)) hit_probe<"client.former_primary_abandoned">();
 }
 
 bool Router::has_moved(const PendingRequest& request) {
@@ -192,10 +242,7 @@ void Router::abandon_misrouted_attempts() {
     if (request.grant && has_moved(request)) request.grant->set_value(false);
     if (!request.is_in_flight || !has_moved(request)) continue;
     if (!request.misrouted_time) request.misrouted_time = now;
-    if (should_abandon(request, now - *request.misrouted_time)) {
-      hit_probe<"client.former_primary_abandoned">();
-      pool_.reset_connection(*request.server, make_error(ECONNRESET, "no longer the primary"));
-    }
+    check_misrouted_attempt(request, now - *request.misrouted_time);
   }
 }
 

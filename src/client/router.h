@@ -8,6 +8,7 @@
 
 #include "client/grant_queue.h"
 #include "client/replica_selector.h"
+#include "client/resend_reservation.h"
 #include "client/route_poller.h"
 #include "client/server_pool.h"
 
@@ -52,6 +53,7 @@ class Router {
     bool may_use_backup = false;
     bool needs_routes = false;
     bool is_write = false;
+    ResendReservation* resend_reservation = nullptr;  // Set for a piece or a truncate.
     // The last server whose connection failed while the request used it or waited for it.
     std::optional<ServerId> disconnected_server;
     uint32_t failover_count = 0;  // Of `server`, when the last attempt was sent.
@@ -71,9 +73,13 @@ class Router {
   void add_request(PendingRequest& request);
   void schedule_check();
   void check_requests();
-  void handle_disconnect(ServerId server);
+  void handle_disconnect(ServerId server, bool is_planned);
+  bool is_write_on_connection(const PendingRequest& request, ServerId server) const;
+  ServerPool::Reservations reserve_resends(ServerId server,
+                                           const std::shared_ptr<Connection>& successor);
+  void continue_replacements();
   void abandon_misrouted_attempts();
-  bool should_abandon(const PendingRequest& request, Duration misrouted_duration);
+  void check_misrouted_attempt(const PendingRequest& request, Duration misrouted_duration);
 
   Clock& clock_;
   const ClientOptions& options_;
@@ -83,6 +89,7 @@ class Router {
   RoutePoller poller_;
   ReplicaSelector replica_selector_;
   Timer check_timer_;
+  DeferredCall replacing_;  // Follows the replies to reservations.
   Duration mean_bulk_duration_{};
   // For each server that has been asked for fences, when to stop waiting for the last query.
   absl::btree_map<ServerId, TimePoint> fence_deadlines_;

@@ -59,7 +59,7 @@ void ServerPool::apply_routes(const RouteDelta& delta) {
   for (const ServerId server : new_primaries) {
     links_[server].backoff = {};
     if (may_be_in_backoff(server)) {
-      reset_connection(server, make_error(ETIMEDOUT, "no answer to a query"));
+      try_reset_connection(server, make_error(ETIMEDOUT, "no answer to a query"));
     }
   }
   if (!new_primaries.empty()) handlers_.on_primary_change();
@@ -143,15 +143,21 @@ std::shared_ptr<Connection> ServerPool::open_probe(ServerId server, ConnectionPr
   return nullptr;
 }
 
-void ServerPool::handle_probe_answer(ServerId server, std::shared_ptr<Connection> probe,
-                                     ConnectionProber::Path path) {
+void ServerPool::try_replace_connection(ServerId server) {
   Link& link = links_[server];
-  link.prober.reset();
+  if (!link.prober || !link.prober->get_candidate().connection) return;
+  const auto [successor, path] = link.prober->get_candidate();
   connect(server);  // It may get the connection of another disk of the host.
-  if (!is_unreachable(server)) return;
+  const Reservations reservations = is_unreachable(server) && !successor->is_closed()
+                                        ? handlers_.reserve_resends(server, successor)
+                                        : Reservations::kRefused;
+  if (reservations == Reservations::kRefused) link.prober->close_candidate();
+  if (reservations != Reservations::kGranted) return;
+  link.prober.reset();
   if (link.connection->is_established()) hit_probe<"client.connection_replaced">();
-  reset_connection(server, make_error(ETIMEDOUT, "a new connection answered first"));
-  adopt_connection(server, std::move(probe));
+  reset_connection(server, make_error(ETIMEDOUT, "a new connection answered first"),
+                   /*is_planned=*/true);
+  adopt_connection(server, successor);
   link.is_relayed = path == ConnectionProber::Path::kRelayed;
   query_fences(server);
 }
@@ -159,7 +165,7 @@ void ServerPool::handle_probe_answer(ServerId server, std::shared_ptr<Connection
 bool ServerPool::is_connection_fresh(ServerId server) {
   if (links_[server].connection->get_idle_time() < kMaxIdleTime) return true;
   if (links_[server].is_relayed) {
-    reset_connection(server, make_error(ECONNRESET, "the direct link may work again"));
+    try_reset_connection(server, make_error(ECONNRESET, "the direct link may work again"));
   }
   return false;
 }
@@ -249,9 +255,10 @@ void ServerPool::check_liveness(ServerId server) {
   if (!link.prober) {
     link.prober = std::make_unique<ConnectionProber>(ConnectionProber::Handlers{
         std::bind_front(&ServerPool::open_probe, this, server),
-        std::bind_front(&ServerPool::handle_probe_answer, this, server)});
+        std::bind_front(&ServerPool::try_replace_connection, this, server)});
   }
   link.prober->handle_failed_check();
+  try_replace_connection(server);
 }
 
 bool ServerPool::is_unreachable(ServerId server) const {
@@ -267,7 +274,12 @@ bool ServerPool::is_silent(ServerId server) const {
          link.silence.has_unanswered_keepalive(*link.connection, runtime_.clock.now());
 }
 
-void ServerPool::reset_connection(ServerId server, const Status& reason) {
+void ServerPool::try_reset_connection(ServerId server, const Status& reason) {
+  if (handlers_.reserve_resends(server, nullptr) == Reservations::kGranted)
+    reset_connection(server, reason, /*is_planned=*/true);
+}
+
+void ServerPool::reset_connection(ServerId server, const Status& reason, bool is_planned) {
   const std::shared_ptr<Connection> connection = links_[server].connection;
   if (!connection) return;
   connection->close();
@@ -282,7 +294,7 @@ void ServerPool::reset_connection(ServerId server, const Status& reason) {
     link.has_fence_query = false;
     link.has_route_query = false;
     routes_.deactivate_server(id);
-    handlers_.on_disconnect(id);
+    handlers_.on_disconnect(id, is_planned);
   }
   changed_.notify_all();
 }

@@ -16,8 +16,15 @@ namespace ldfs {
 // routes that arrive on them.
 class ServerPool {
  public:
+  enum class Reservations : uint8_t { kGranted, kPending, kRefused };
+
   struct Handlers {
-    absl::AnyInvocable<void(ServerId)> on_disconnect;
+    // `is_planned` means that the resends are reserved.
+    absl::AnyInvocable<void(ServerId, bool is_planned)> on_disconnect;
+    // Reserves the resends of the writes in flight on the connection to the server. `successor` is
+    // the connection that would replace it, or null.
+    absl::AnyInvocable<Reservations(ServerId, const std::shared_ptr<Connection>& successor)>
+        reserve_resends;
     Callback on_primary_change;
   };
 
@@ -74,7 +81,11 @@ class ServerPool {
     return is_silent(server) ? links_[server].silent_time : 0s;
   }
   // Affects all servers at the address of `server`.
-  void reset_connection(ServerId server, const Status& reason);
+  void reset_connection(ServerId server, const Status& reason, bool is_planned = false);
+  // As reset_connection(), but does nothing if that would make a write late.
+  void try_reset_connection(ServerId server, const Status& reason);
+  // Replaces a silent connection by one that has answered, unless that would make a write late.
+  void try_replace_connection(ServerId server);
 
  private:
   struct Link {
@@ -99,8 +110,6 @@ class ServerPool {
   std::shared_ptr<Connection> open_connection(ServerId server, Network& network);
   void adopt_connection(ServerId server, std::shared_ptr<Connection> connection);
   std::shared_ptr<Connection> open_probe(ServerId server, ConnectionProber::Path path);
-  void handle_probe_answer(ServerId server, std::shared_ptr<Connection> probe,
-                           ConnectionProber::Path path);
   bool may_be_in_backoff(ServerId server) const;
   void record_query(ServerId server);
   bool is_unreachable(ServerId server) const;

@@ -21,6 +21,7 @@
 namespace ldfs {
 
 inline constexpr Duration kTicketLifetime = 500ms;
+inline constexpr Duration kResendReservationLifetime = 5s;
 inline constexpr uint64_t kMaxAppendOffset = kMaxFileSize - (2 * uint64_t{kMaxStripeSize});
 
 struct GroupVersion {
@@ -126,6 +127,25 @@ struct BasicWriteRequest {
 using WriteRequest = BasicWriteRequest<Payload>;
 // What a client sends, without a copy of the application's memory.
 using WriteRequestView = BasicWriteRequest<PayloadView>;
+
+struct ReserveResendReply {
+  // The youngest of the ages that a Conflict would have. Empty if the resend would have none.
+  std::optional<Duration> age;
+  // The group has failed over during the call, so the piece is late and nothing is reserved.
+  bool is_late = false;
+};
+
+// Precedes the replacement of a connection on which an attempt of `write` is unanswered. The
+// primary appends no overlapping record of another write until it has appended this one, this
+// connection or the epoch ends, or kResendReservationLifetime has passed. It answers with
+// Refusal::kConditionFailed if a younger call may have overlapped the piece already.
+struct ReserveResendRequest {
+  static constexpr MessageType kType = MessageType::kReserveResend;
+  using Reply = ReserveResendReply;
+
+  // Unconditional, and with PayloadSource::kTicket. Servers decode the body as a WriteRequest.
+  WriteRequestView write;
+};
 
 // Gives a backup the payload of a piece ahead of the primary's order. It has no reply; a backup
 // that lacks the payload gets it from the primary.

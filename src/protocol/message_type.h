@@ -24,6 +24,7 @@ enum class MessageType : uint16_t {
   kStagePayload = 103,
   kRead = 104,
   kGetSize = 105,
+  kReserveResend = 106,
   kReadOverhang = 120,
 
   // Client to server: grant_messages.h.

@@ -40,9 +40,9 @@ bool TicketTable::issue(Ticket ticket) {
   remove_if([&](const Ticket& other) {
     return other.write_id == ticket.write_id || other.number == evicted_number;
   });
-  if (Buffer& table = ticket.target.range_table.rows.data; !table.empty()) {
-    table = Buffer::copy_from(table.view());  // It was a slice of the whole request.
-    table_bytes_ += table.size();
+  if (!ticket.target.range_table.empty()) {
+    ticket.target.copy_range_table();
+    table_bytes_ += ticket.target.range_table.size();
     remove_if([&](const Ticket& other) {
       return table_bytes_ > kMaxTableBytes && !other.target.range_table.empty();
     });

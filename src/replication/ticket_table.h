@@ -19,6 +19,11 @@ struct FileRange {
     return inode == other.inode && range.overlaps(other.range) &&
            get_ranges().overlaps(other.get_ranges());
   }
+  // The decoded table is a slice of the whole request, and would keep its buffer.
+  void copy_range_table() {
+    Buffer& rows = range_table.rows.data;
+    if (!rows.empty()) rows = Buffer::copy_from(rows.view());
+  }
 };
 
 // A conflicting piece's permission to append, which only a caller that is still waiting can

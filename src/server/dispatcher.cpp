@@ -73,7 +73,8 @@ Status Dispatcher::pass_to_backups(Session& session, const Frame& frame) {
 
 Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame) {
   switch (frame.type) {
-    case MessageType::kWrite: {
+    case MessageType::kWrite:
+    case MessageType::kReserveResend: {
       StatusOr<WriteRequest> request = decode_request<WriteRequest>(frame);
       if (!request.ok()) return request.status();
       context_.metrics.submitted_bytes += request->payload.data.size();
@@ -191,6 +192,7 @@ Task<StatusOr<ReadReply>> Dispatcher::read(Session& session, ReadRequest request
 }
 
 void Dispatcher::handle_close(const Session& session) {
+  writes_.handle_close(session);
   backups_.handle_close(session);
   relays_.handle_close(session);
 }

@@ -174,6 +174,7 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
   if (shard_count == 1) return router.route_to_destination();
   switch (frame.type) {
     case MessageType::kWrite:
+    case MessageType::kReserveResend:
       return router.route_by_group<WriteRequest>();
     case MessageType::kStagePayload:
       return router.route_by_group<StagePayload>();

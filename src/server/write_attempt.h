@@ -18,6 +18,7 @@ struct WriteAttempt {
   std::shared_ptr<void> reservation;
   TimePoint arrival_time;
   std::optional<uint64_t> append_offset;
+  bool is_resend_reservation = false;  // It came as a ReserveResendRequest.
 
   // An upper bound on the start of the caller's call.
   TimePoint get_start_time() const { return arrival_time - clamp_duration(request.elapsed); }

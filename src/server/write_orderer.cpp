@@ -44,7 +44,8 @@ void WriteOrderer::submit(WriteAttempt attempt) {
                                            attempt.write_id, attempt.target)) {
     ticket_round_trip_ += (context_.now() - ticket->issue_time - ticket_round_trip_) / 8;
   }
-  if (waiting_.empty() && try_order(attempt) == Outcome::kDone) return;
+  const bool may_pass = waiting_.empty() || attempt.is_resend_reservation;
+  if (may_pass && try_order(attempt) == Outcome::kDone) return;
   waiting_.push_back(std::move(attempt));
   processing_.schedule();
 }
@@ -85,6 +86,7 @@ void WriteOrderer::handle_group_change() {
 void WriteOrderer::finish_epoch() {
   const std::unique_ptr<ReplicatedLog> log = std::move(log_);
   tickets_.clear();
+  reservations_.clear();
   const std::optional<uint64_t> end_index =
       find_end_index(groups_.get_entry(group_), log->get_epoch());
   const auto first_waiting = waiting_.begin();
@@ -155,6 +157,10 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
   const std::optional<NewerRecords> newer = find_newer_records(attempt);
   if (!newer) {
     tasks_.spawn(load_index(std::move(attempt)));
+    return Outcome::kDone;
+  }
+  if (attempt.is_resend_reservation) {
+    reserve_resend(attempt, *newer);
     return Outcome::kDone;
   }
   if (newer->has_own_uncommitted) return Outcome::kDeferred;
@@ -233,6 +239,12 @@ WriteOrderer::Outcome WriteOrderer::try_append_conditionally(WriteAttempt& attem
 }
 
 WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Ticket* ticket) {
+  if (!reservations_.admit_append(attempt.write_id, attempt.target, context_.now())) {
+    // A waiting attempt would hold request memory that the resend may need.
+    hit_probe<"server.write_delayed_for_resend">();
+    attempt.send_error(make_refusal(Refusal::kBusy, "the range is reserved for a resend"));
+    return Outcome::kDone;
+  }
   const Admission admission = log_->request_admission(attempt);
   if (no_space_policy_.record_admission(admission, attempt, context_.now()))
     return send_no_space_error(attempt);
@@ -242,6 +254,7 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
              "group {} orders a record outside its active epoch", group_);
   tickets_.consume(attempt.target, ticket);
   const WriteId write_id = attempt.write_id;
+  reservations_.remove_write(write_id);
   const TimePoint start_time = attempt.get_start_time();
   log_->append(std::move(attempt));
   groups_.get_state(group_).ages.add_record(log_->get_last_version(), write_id, start_time,
@@ -257,23 +270,53 @@ WriteOrderer::Outcome WriteOrderer::send_no_space_error(const WriteAttempt& atte
   return Outcome::kDone;
 }
 
+void WriteOrderer::reserve_resend(const WriteAttempt& attempt, const NewerRecords& newer) {
+  const auto failover_age = groups_.find_failover_age(group_, attempt.request.fence);
+  ReserveResendReply reply{.is_late = failover_age && *failover_age <= attempt.request.elapsed};
+  if (!reply.is_late && !newer.has_own_uncommitted &&
+      !context_.store.find_applied(group_, attempt.write_id)) {
+    const Conflict conflict = find_record_ages(attempt, newer.versions);
+    for (const auto& age : {conflict.age, conflict.recovered_age, conflict.expired_age}) {
+      if (age) merge_age(reply.age, *age);
+    }
+    if ((reply.age && *reply.age <= attempt.request.elapsed) ||
+        !reservations_.try_reserve(attempt.session->id, attempt.write_id, attempt.target,
+                                   context_.now())) {
+      hit_probe<"server.resend_reservation_refused">();
+      attempt.send_error(
+          make_refusal(Refusal::kConditionFailed, "another call overlaps the piece"));
+      return;
+    }
+    hit_probe<"server.resend_reserved">();
+  }
+  attempt.session->connection->send_reply(attempt.request_id, reply);
+}
+
+Conflict WriteOrderer::find_record_ages(const WriteAttempt& attempt,
+                                        const std::vector<Version>& newer_versions) const {
+  const TimePoint now = context_.now();
+  const WriteAges& ages = groups_.get_state(group_).ages;
+  Conflict conflict;
+  for (const Version version : newer_versions) {
+    ages.merge_into(conflict, version, attempt.write_id, now);
+  }
+  if (!newer_versions.empty() && may_have_expired(attempt.request)) {
+    conflict.expired_age = ages.get_order_age(context_.store.get_expired_version(group_), now);
+  }
+  return conflict;
+}
+
 void WriteOrderer::send_conflict(const WriteAttempt& attempt,
                                  const std::vector<Version>& newer_versions) {
   hit_probe<"server.conflict">();
   ++context_.metrics.conflict_count;
   const TimePoint now = context_.now();
-  Conflict conflict{.ticket = ++last_ticket_number_};
-  const WriteAges& ages = groups_.get_state(group_).ages;
-  for (const Version version : newer_versions) {
-    ages.merge_into(conflict, version, attempt.write_id, now);
-  }
+  Conflict conflict = find_record_ages(attempt, newer_versions);
+  conflict.ticket = ++last_ticket_number_;
   tickets_.merge_into(conflict, attempt.target, attempt.write_id, now);
 
   const WriteRequest& request = attempt.request;
   conflict.failover_age = groups_.find_failover_age(group_, request.fence);
-  if (!newer_versions.empty() && may_have_expired(request)) {
-    conflict.expired_age = ages.get_order_age(context_.store.get_expired_version(group_), now);
-  }
   const bool has_payload = request.payload_source != PayloadSource::kTicket;
   conflict.is_payload_retained = tickets_.issue({
       .number = conflict.ticket,

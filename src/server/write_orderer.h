@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "replication/resend_reservations.h"
 #include "replication/ticket_table.h"
 #include "server/no_space_policy.h"
 #include "server/replicated_log.h"
@@ -30,6 +31,7 @@ class WriteOrderer {
   WriteOrderer(ServerContext& context, GroupTable& groups, Owner& owner, GroupId group);
 
   void submit(WriteAttempt attempt);
+  void handle_close(const Session& session) { reservations_.remove_connection(session.id); }
   void handle_group_change();
   // Answers the attempts whose records have become durable everywhere, and retries the waiting
   // ones.
@@ -74,6 +76,10 @@ class WriteOrderer {
   Outcome try_append_conditionally(WriteAttempt& attempt);
   Outcome try_append(WriteAttempt& attempt, const Ticket* ticket);
   Outcome send_no_space_error(const WriteAttempt& attempt);
+  void reserve_resend(const WriteAttempt& attempt, const NewerRecords& newer);
+  // Returns a conflict that has only the ages of the records at `newer_versions`.
+  Conflict find_record_ages(const WriteAttempt& attempt,
+                            const std::vector<Version>& newer_versions) const;
   void send_conflict(const WriteAttempt& attempt, const std::vector<Version>& newer_versions);
   Task<> load_index(WriteAttempt attempt);
 
@@ -88,6 +94,7 @@ class WriteOrderer {
   std::list<WriteAttempt> waiting_;
   NoSpacePolicy no_space_policy_;
 
+  ResendReservations reservations_;
   TicketTable tickets_;
   uint64_t last_ticket_number_ = 0;
   // A moving average of the time from a conflict to the caller's answer.

@@ -85,6 +85,10 @@ Status WriteService::validate_request(Session& session, const WriteRequest& requ
 Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame frame,
                                   WriteRequest request) {
   LDFS_RETURN_IF_ERROR(validate_request(*session, request));
+  const bool is_resend_reservation = frame.type == MessageType::kReserveResend;
+  if (is_resend_reservation && (request.is_conditional || request.size_condition || request.seal)) {
+    return make_error(EINVAL, "a conditional or sealed write cannot reserve its resend");
+  }
   const InodeId inode = request.capability.layout.inode;
   if (!groups_.is_primary(request.group)) return groups_.can_serve(request.group, inode).status();
   if (request.is_truncate) {
@@ -106,8 +110,13 @@ Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame
       .request_id = frame.request_id,
       .reservation = std::move(frame.reservation),
       .arrival_time = frame.arrival_time,
+      .is_resend_reservation = is_resend_reservation,
   });
   return OkStatus();
+}
+
+void WriteService::handle_close(const Session& session) {
+  for (auto& [group, orderer] : orderers_) orderer.handle_close(session);
 }
 
 void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict) {

@@ -15,6 +15,7 @@ class WriteService final : private WriteOrderer::Owner {
 
   // After an error the caller answers with it.
   Status handle_write(const std::shared_ptr<Session>& session, Frame frame, WriteRequest request);
+  void handle_close(const Session& session);
   void handle_group_change(GroupId group);
   void handle_durable(uint64_t sequence);
   // See WriteOrderer::release_memory.

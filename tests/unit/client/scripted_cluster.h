@@ -58,7 +58,8 @@ class ScriptedServer {
   SimulatedProcess& process;
   Condition routes_changed{process.get_clock()};
   bool is_active = true;
-  bool grants_all = true;  // Otherwise it queues each RequestGrant.
+  bool grants_all = true;    // Otherwise it queues each RequestGrant.
+  bool reserves_all = true;  // Otherwise it queues each ReserveResendRequest.
   Version fence{1, 0};
   size_t frame_count = 0;
 
@@ -87,6 +88,8 @@ class ScriptedServer {
     } else if (frame.type == RequestGrant::kType && grants_all) {
       connection->send_reply(frame.request_id,
                              Grant{decode<RequestGrant>(frame.body)->piece_count});
+    } else if (frame.type == ReserveResendRequest::kType && reserves_all) {
+      connection->send_reply(frame.request_id, ReserveResendReply{});
     } else {
       queues_[frame.type].emplace_back(connection, frame);
     }
