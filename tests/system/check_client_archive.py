@@ -4,18 +4,52 @@ import json
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from harness.build import REPOSITORY_ROOT
 from harness.cluster import Cluster
+from harness.metrics import scrape_metrics
 from harness.process import DEFAULT_TIMEOUT
 
 CLIENT_DIRECTORY = REPOSITORY_ROOT / "build/client"
+ALLOCATION_FUNCTIONS = {
+    *("malloc", "calloc", "realloc", "free", "malloc_usable_size"),
+    *("aligned_alloc", "memalign", "posix_memalign", "valloc"),
+}
 
 
-def test_archive_writes_and_restores_on_old_glibc(cluster: Cluster, tmp_path: Path) -> None:
-    (loader,) = CLIENT_DIRECTORY.glob("environment/*-conda-linux-gnu/sysroot/lib64/ld-2.28.so")
+@pytest.fixture
+def program(tmp_path: Path) -> Path:
+    """The archive's `ldfs`, extracted under `tmp_path`."""
     archive = CLIENT_DIRECTORY / "ldfs-client.tar.gz"
-    program = tmp_path / "bin/ldfs"
     subprocess.run(["tar", "--extract", "--file", archive, "--directory", tmp_path], check=True)
+    return tmp_path / "bin/ldfs"
+
+
+def test_archive_replaces_each_allocation_function_of_glibc(program: Path, tmp_path: Path) -> None:
+    files = [program, *tmp_path.glob("lib/bundled/libjemalloc.so*")]
+    command = ["nm", "--dynamic", "--defined-only", "--format=just-symbols", *files]
+    assert ALLOCATION_FUNCTIONS - set(subprocess.check_output(command, text=True).split()) == set()
+
+
+def test_archive_runs_managers_and_servers(program: Path, tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "cluster")
+    try:
+        command = [program, "cluster", "up", cluster.directory, "--managers=3", "--servers=2"]
+        subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT)
+        for name in cluster.get_node_names() * 2:
+            assert scrape_metrics(cluster.directory / name)
+        file = cluster.connect().open("/file")
+        file.pwrite(b"data", 0)
+        assert file.pread(10, 0) == b"data"
+    finally:
+        cluster.destroy()
+
+
+def test_archive_writes_and_restores_on_old_glibc(
+    cluster: Cluster, program: Path, tmp_path: Path
+) -> None:
+    (loader,) = CLIENT_DIRECTORY.glob("environment/*-conda-linux-gnu/sysroot/lib64/ld-2.28.so")
     subprocess.run(["patchelf", "--set-interpreter", loader, program], check=True)
     environment = {**cluster.environment, "LD_LIBRARY_PATH": str(loader.parent)}
 
