@@ -1,5 +1,6 @@
 #include "client/appender.h"
 
+#include "client/backoff.h"
 #include "common/probe.h"
 
 namespace ldfs {
@@ -42,12 +43,7 @@ Task<StatusOr<uint64_t>> Appender::append_record(Call& call, PayloadView record)
     if (size > kMaxAppendOffset) co_return make_error(EFBIG, "the file has {} bytes", size);
     const GroupId group = locate_group(layout, size);
     const uint64_t stripe_end = get_stripe(layout, size).end;
-    const auto offset = co_await send_write(
-        call, {.group = group,
-               .range = {size, size + record.data.size()},
-               .fence = router_.get_routes().get_fence(group),
-               .size_condition = {{stripe_end - 1, (*snapshot)->groups[group].newest_tombstone}},
-               .payload = record});
+    const auto offset = co_await send_record(call, **snapshot, record, stripe_end - 1);
     if (offset.ok()) {
       const TimePoint now = clock.now();
       pacer_.record_append(layout.inode, now - second_refusal_time.value_or(now), now);
@@ -67,6 +63,85 @@ Task<StatusOr<uint64_t>> Appender::append_record(Call& call, PayloadView record)
     co_await wait_randomly(
         call, std::min((now - start_time) / 2, (call.deadline - now) / kRemainingTimeDivisor));
   }
+}
+
+Task<StatusOr<WriteAtEndResult>> Appender::write_at_end(const Capability& capability,
+                                                        std::string_view data, uint64_t offset,
+                                                        HolePolicy hole_policy, IoOptions options) {
+  Clock& clock = router_.get_clock();
+  const TimePoint deadline = clock.now() + options.timeout;
+  Call call{capability, std::move(options), deadline};
+  WriteAtEndResult result;
+  for (Backoff backoff; result.byte_count < data.size();) {
+    // This also moves an overhang, whose range would otherwise pass for a hole.
+    const auto snapshot = co_await find_end(call);
+    LDFS_CO_RETURN_IF_ERROR(snapshot.status());
+    result.file_size = (*snapshot)->size;
+    const uint64_t position = offset + result.byte_count;
+    const bool is_at_end = position == result.file_size;
+    if (!is_at_end && hole_policy == HolePolicy::kRefuse) break;
+    const std::string_view part = data.substr(
+        result.byte_count, is_at_end ? capability.layout.stripe_size
+                                     : get_stripe(capability.layout, position).end - position);
+    const Status status = co_await (is_at_end ? append_at_size(call, *snapshot, part)
+                                              : fill_hole(call, *snapshot, part, position));
+    if (status.ok()) {
+      result.byte_count += part.size();
+      result.file_size = std::max(result.file_size, position + part.size());
+    } else if (find_refusal(status) != Refusal::kConditionFailed) {
+      co_return status;
+    } else if (is_at_end) {
+      co_await wait_for(call, backoff.record_attempt(clock.now()));
+    } else {
+      hole_policy = HolePolicy::kRefuse;
+    }
+  }
+  co_return result;
+}
+
+Task<StatusOr<std::optional<uint64_t>>> Appender::send_record(Call& call,
+                                                              const SizeSnapshot& snapshot,
+                                                              PayloadView record,
+                                                              uint64_t max_offset) {
+  const GroupId group = locate_group(call.capability.layout, snapshot.size);
+  return send_write(call,
+                    {.group = group,
+                     .range = {snapshot.size, snapshot.size + record.data.size()},
+                     .fence = router_.get_routes().get_fence(group),
+                     .size_condition = {{max_offset, snapshot.groups[group].newest_tombstone}},
+                     .payload = record});
+}
+
+Task<Status> Appender::append_at_size(Call& call, Snapshot snapshot, std::string_view record) {
+  const FileLayout& layout = call.capability.layout;
+  const uint64_t size = snapshot->size;
+  if (size > kMaxAppendOffset) co_return make_error(EFBIG, "the file has {} bytes", size);
+  const auto offset =
+      co_await send_record(call, *snapshot, make_payload_view(BufferView::borrow(record)), size);
+  const uint64_t stripe_end = get_stripe(layout, size).end;
+  if (!offset.ok() || size + record.size() <= stripe_end ||
+      locate_group(layout, stripe_end) == locate_group(layout, size)) {
+    co_return offset.status();
+  }
+  LDFS_CO_RETURN_IF_ERROR(co_await move_overhang(call, stripe_end, snapshot));
+  // The move skips the overhang after a concurrent extension of the file, which a write must
+  // survive.
+  const IoRange overhang = make_write_range(record.substr(stripe_end - size), stripe_end);
+  call.options.timeout = call.deadline - router_.get_clock().now();
+  co_return co_await writer_.write(call.capability, {&overhang, 1}, call.options);
+}
+
+Task<Status> Appender::fill_hole(Call& call, Snapshot snapshot, std::string_view piece,
+                                 uint64_t offset) {
+  const GroupId group = locate_group(call.capability.layout, offset);
+  const FileSize& file = snapshot->groups[group];
+  // Below the size that it set, data can be older than the newest tombstone.
+  const Version fence = file.truncated_size <= offset ? file.newest_tombstone : Version{};
+  co_return (co_await send_write(call, {.group = group,
+                                        .range = {offset, offset + piece.size()},
+                                        .fence = fence,
+                                        .payload = make_payload_view(BufferView::borrow(piece))}))
+      .status();
 }
 
 Task<SizeQuerier::Result> Appender::find_end(Call& call) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/append_pacer.h"
+#include "client/write_at_end.h"
 #include "client/writer.h"
 
 namespace ldfs {
@@ -15,6 +16,10 @@ class Appender {
   // Appends `data` as records of up to one stripe. Returns the end offset of the last one, or 0.
   Task<StatusOr<uint64_t>> append(const Capability& capability, std::string_view data,
                                   IoOptions options);
+  // See Client::write_at_end().
+  Task<StatusOr<WriteAtEndResult>> write_at_end(const Capability& capability, std::string_view data,
+                                                uint64_t offset, HolePolicy hole_policy,
+                                                IoOptions options);
 
  private:
   using Snapshot = std::shared_ptr<const SizeSnapshot>;
@@ -26,6 +31,13 @@ class Appender {
   };
 
   Task<StatusOr<uint64_t>> append_record(Call& call, PayloadView record);
+  // Appends `record` at an offset from the size in `snapshot` to `max_offset`, and returns that
+  // offset, if it is known.
+  Task<StatusOr<std::optional<uint64_t>>> send_record(Call& call, const SizeSnapshot& snapshot,
+                                                      PayloadView record, uint64_t max_offset);
+  // These two fail with Refusal::kConditionFailed if the file has changed since `snapshot`.
+  Task<Status> append_at_size(Call& call, Snapshot snapshot, std::string_view record);
+  Task<Status> fill_hole(Call& call, Snapshot snapshot, std::string_view piece, uint64_t offset);
   // Returns the size at which to append, once there is no overhang.
   Task<SizeQuerier::Result> find_end(Call& call);
   // Moves the overhang at `offset`, if there is one, to its stripe.

@@ -212,6 +212,24 @@ Task<StatusOr<uint64_t>> Client::append(const FileHandle& file, std::string_view
       status, fmt::format("cannot append {} bytes to {}", data.size(), describe_file(file)));
 }
 
+Task<StatusOr<WriteAtEndResult>> Client::write_at_end(const FileHandle& file, std::string_view data,
+                                                      uint64_t offset, HolePolicy hole_policy,
+                                                      IoOptions options) {
+  if (needs_lock_check(file, options)) {
+    co_return co_await run_under_locks(&Client::write_at_end, file, std::move(options), data,
+                                       offset, hole_policy);
+  }
+  Status status = check_modification(file, offset, data.size());
+  if (status.ok()) {
+    if (file.description) file.description->file->tail.record_write({offset, offset + data.size()});
+    const StatusOr<WriteAtEndResult> result = co_await components_->appender.write_at_end(
+        file.capability, data, offset, hole_policy, std::move(options));
+    if (result.ok()) co_return result;
+    status = result.status();
+  }
+  co_return describe_io_error(status, "write", file, data.size(), offset);
+}
+
 Task<StatusOr<size_t>> Client::read(const FileHandle& file, std::span<char> destination,
                                     uint64_t offset, IoOptions options) {
   if (needs_lock_check(file, options)) {

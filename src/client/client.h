@@ -8,6 +8,7 @@
 #include "client/file_handle.h"
 #include "client/lease_client.h"
 #include "client/namespace_client.h"
+#include "client/write_at_end.h"
 
 namespace ldfs {
 
@@ -39,6 +40,11 @@ class Client {
   // Up to one stripe of `data` stays contiguous, whatever other clients append. Returns the offset
   // after its last byte, or 0 if it is empty.
   Task<StatusOr<uint64_t>> append(const FileHandle& file, std::string_view data, IoOptions options);
+  // A write that is also a valid append: it stops where `offset` plus the bytes written so far is
+  // not the end of the file, unless `hole_policy` lets it continue. It replaces no data.
+  Task<StatusOr<WriteAtEndResult>> write_at_end(const FileHandle& file, std::string_view data,
+                                                uint64_t offset, HolePolicy hole_policy,
+                                                IoOptions options);
   // Returns the byte count, which is short only at the end of the file.
   Task<StatusOr<size_t>> read(const FileHandle& file, std::span<char> destination, uint64_t offset,
                               IoOptions options);

@@ -45,10 +45,12 @@ std::vector<iovec> read_vectors(pid_t thread_id, uint64_t address, uint64_t coun
   return vectors;
 }
 
-// Returns the write of an io_submit call that covers `offset`, or else one that can append.
+// Returns the write of an io_submit call that covers `offset`, or else one that can append. If one
+// covers it and another has RWF_APPEND, the request can belong to either, and the call is unknown.
 std::optional<CallerWrite> find_submitted_write(pid_t thread_id, const SystemCall& call,
                                                 uint64_t offset) {
   std::optional<CallerWrite> append;
+  std::optional<CallerWrite> covering_write;
   for (size_t index = 0; index < std::min(call.arguments[1], kMaxControlBlocks); ++index) {
     const auto address =
         read_memory<uint64_t>(thread_id, call.arguments[2] + index * sizeof(void*));
@@ -61,11 +63,15 @@ std::optional<CallerWrite> find_submitted_write(pid_t thread_id, const SystemCal
     const bool covers_offset = offset - block->aio_offset < write.count_bytes();
     // The request does not show which of several writes it belongs to.
     if (call.arguments[1] > 1) write.vectors.clear();
-    if ((write.flags & RWF_APPEND) == 0 && covers_offset) return write;
-    if ((write.flags & RWF_APPEND) != 0 || (!append && (write.flags & preload::kNoAppendFlag) == 0))
+    if ((write.flags & RWF_APPEND) == 0 && covers_offset) {
+      if (!covering_write) covering_write = std::move(write);
+    } else if ((write.flags & RWF_APPEND) != 0 ||
+               (!append && (write.flags & preload::kNoAppendFlag) == 0)) {
       append = std::move(write);
+    }
   }
-  return append;
+  if (!covering_write) return append;
+  return append && (append->flags & RWF_APPEND) != 0 ? std::nullopt : covering_write;
 }
 
 uint64_t parse_field(const std::string& status, std::string_view label, int base = 16) {

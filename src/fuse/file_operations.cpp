@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "fuse/attribute_operations.h"
-#include "fuse/caller.h"
 #include "fuse/page_operations.h"
 
 namespace ldfs {
@@ -13,12 +12,6 @@ constexpr int kExecuteFlag = 0x20;  // The kernel's __FMODE_EXEC.
 constexpr size_t kCopyBufferSize = 16 * kMiB;
 // The caller cannot be interrupted during a request, so a longer copy returns a short count.
 constexpr size_t kMaxCopyLength = 256 * kMiB;
-
-// Under RLIMIT_FSIZE, the kernel would answer an append at the sentinel with SIGXFSZ.
-bool needs_exact_size(const FuseRequest& request, int flags) {
-  return (flags & O_ACCMODE) != O_RDONLY &&
-         ((flags & O_APPEND) != 0 || has_file_size_limit(request.get_thread_id()));
-}
 
 // Returns the size of a file that a create request found to exist, after applying O_TRUNC.
 Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
@@ -33,9 +26,10 @@ Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
 // Completes a lookup that RecentLookups answered.
 Task<StatusOr<OpenResult>> open_guessed_file(FileSystem& file_system, FuseRequest& request,
                                              Location location, InodeId inode,
-                                             OpenParameters parameters) {
+                                             OpenParameters parameters, bool appends) {
   parameters.follows_last_link = false;
-  const auto opened = co_await file_system.open_file(request, std::move(location), parameters);
+  const auto opened =
+      co_await file_system.open_file(request, std::move(location), parameters, appends);
   if (get_errno(opened.status()) == ETIMEDOUT) co_return opened;
   absl::Cleanup remove_file = [&] {
     if (opened.ok()) file_system.remove_file(opened->handle);
@@ -63,15 +57,14 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   const StatusOr<OpenParameters> parameters = make_open_parameters(flags & O_ACCMODE, 0);
   LDFS_CO_RETURN_IF_ERROR(parameters.status());
   const auto location = file_system.get_recent_lookups().take_guess(request.get_thread_id(), inode);
-  const auto opened =
-      co_await (location ? open_guessed_file(file_system, request, *location, inode, *parameters)
-                         : file_system.open_file(request, {.base = inode}, *parameters));
+  const bool appends = (flags & O_APPEND) != 0;
+  const auto opened = co_await (
+      location ? open_guessed_file(file_system, request, *location, inode, *parameters, appends)
+               : file_system.open_file(request, {.base = inode}, *parameters, appends));
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
   absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
-  KernelCache& cache = file_system.get_kernel_cache();
-  if (needs_exact_size(request, flags)) cache.require_exact_size(inode);
-  co_await cache.prepare_handle(
-      inode, file_system.get_file(opened->handle)->get_inode().handle_count == 1);
+  co_await file_system.get_kernel_cache().prepare_handle(
+      inode, opened->handle, file_system.get_file(opened->handle)->get_inode().handle_count == 1);
   if (request.reply_open(opened->handle, /*has_direct_io=*/true)) std::move(remove_file).Cancel();
   co_return OkStatus();
 }
@@ -81,13 +74,16 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
   // If another node has just created a symbolic link here, the kernel must resolve it.
   const StatusOr<OpenParameters> parameters = make_open_parameters(flags | O_NOFOLLOW, mode);
   LDFS_CO_RETURN_IF_ERROR(parameters.status());
-  const auto opened = co_await file_system.open_file(request, location, *parameters);
+  const auto opened =
+      co_await file_system.open_file(request, location, *parameters, (flags & O_APPEND) != 0);
   if (get_errno(opened.status()) == ELOOP) co_return make_error(ESTALE, "the name is now a link");
   LDFS_CO_RETURN_IF_ERROR(opened.status());
 
   absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
-  if (needs_exact_size(request, flags)) {
-    file_system.get_kernel_cache().require_exact_size(opened->attributes.layout.inode);
+  // The kernel would take the size in this reply at any later time, without the inode's lock.
+  if (!opened->is_created &&
+      file_system.get_kernel_cache().has_reference(opened->attributes.layout.inode)) {
+    co_return make_error(ESTALE, "a file that the kernel knows has been renamed to this name");
   }
   StatusOr<uint64_t> size = 0;
   if (!opened->is_created) {
@@ -125,7 +121,9 @@ Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, File
   const std::shared_ptr<OpenFile> file = file_system.get_file(end.handle);
   file->get_inode().truncate_guard.consume_announcement(request.get_thread_id());
   if (mode != 0) co_return make_error(EOPNOTSUPP, "fallocate mode {:#x} is not supported", mode);
-  co_return co_await file->extend(end.offset);
+  LDFS_CO_RETURN_IF_ERROR(co_await file->extend(end.offset));
+  file_system.get_kernel_cache().record_extension(file->get_capability().layout.inode, end.offset);
+  co_return OkStatus();
 }
 
 Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request,
@@ -153,6 +151,8 @@ Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request
     co_await file_system.get_kernel_cache().raise_size(source_file->get_capability().layout.inode,
                                                        *size);
   }
+  file_system.get_kernel_cache().record_extension(target_file->get_capability().layout.inode,
+                                                  target.offset + copied);
   request.reply_written(copied);
   co_return OkStatus();
 }

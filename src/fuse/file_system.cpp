@@ -36,7 +36,7 @@ CallContext FileSystem::make_context(const FuseRequest& request) const {
 }
 
 Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Location location,
-                                                 OpenParameters parameters) {
+                                                 OpenParameters parameters, bool appends) {
   const TimePoint start_time = clock_.now();
   StatusOr<OpenReply> opened;
   if (auto granted = open_grants_.redeem_grant(request.get_thread_id(), request.get_uid(), location,
@@ -50,7 +50,15 @@ Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Loc
   if (parameters.can_write)
     opened->capability.opener_pid = read_process_id(request.get_thread_id());
   const StatusOr<OpenResult> result = co_await add_file(*opened, start_time);
-  if (result.ok() && parameters.can_write && request.get_uid() != 0) {
+  if (!result.ok()) co_return result;
+  const Capability& capability = result->capability;
+  kernel_cache_.record_open(
+      capability.layout.inode, result->handle,
+      {.can_read = capability.can_read,
+       .can_write = capability.can_write,
+       .appends = appends,
+       .has_size_limit = capability.can_write && has_file_size_limit(request.get_thread_id())});
+  if (parameters.can_write && request.get_uid() != 0) {
     get_file(result->handle)->get_inode().has_unprivileged_writer = true;
   }
   co_return result;
@@ -64,8 +72,6 @@ Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint star
   std::shared_ptr<OpenInode>& inode = open_inodes_[opened.attributes.layout.inode];
   if (!inode) inode = std::make_shared<OpenInode>(opened.attributes, opened.capability);
   ++inode->handle_count;
-  kernel_cache_.record_open(opened.attributes.layout.inode, opened.capability.can_read,
-                            opened.capability.can_write);
   inode->is_created = opened.is_created;
   files_.emplace(next_handle_, std::make_shared<OpenFile>(client_, *file, timeout_, inode));
   co_return OpenResult{std::move(opened), next_handle_++};
@@ -85,6 +91,8 @@ void FileSystem::remove_file(uint64_t handle) {
     kernel_cache_.record_last_release(inode.attributes.layout.inode);
     splice_guard_.remove_inode(inode.attributes.layout.inode);
     open_inodes_.erase(inode.attributes.layout.inode);
+  } else {
+    kernel_cache_.record_release(inode.attributes.layout.inode, handle);
   }
   files_.erase(handle);
 }

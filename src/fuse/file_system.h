@@ -45,7 +45,7 @@ class FileSystem {
   void spawn_operation(Task<> operation) { operations_.spawn(std::move(operation)); }
 
   Task<StatusOr<OpenResult>> open_file(const FuseRequest& request, Location location,
-                                       OpenParameters parameters);
+                                       OpenParameters parameters, bool appends = false);
   // The kernel passes only handles that it has not released.
   std::shared_ptr<OpenFile> get_file(uint64_t handle) const { return files_.at(handle); }
   void remove_file(uint64_t handle);

@@ -1,5 +1,6 @@
 #include "fuse/kernel_cache.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
@@ -90,33 +91,69 @@ Attributes* KernelCache::find_directory(InodeId inode) {
   return found == directories_.end() ? nullptr : &found->second.attributes;
 }
 
-void KernelCache::record_open(InodeId inode, bool can_read, bool can_write) {
+void KernelCache::record_open(InodeId inode, uint64_t handle, HandleUse use) {
   OpenState& state = open_states_[inode];
-  state.is_readable |= can_read;
-  state.is_writable |= can_write;
+  state.is_readable |= use.can_read;
+  if (!use.can_write) return;
+  state.is_writable = true;
+  // Under RLIMIT_FSIZE, the kernel would answer an append at the sentinel with SIGXFSZ.
+  state.has_size_limit |= use.has_size_limit;
+  state.writing_handles.insert(handle);
+  if (use.appends) state.appending_handles.insert(handle);
 }
 
-Task<> KernelCache::prepare_handle(InodeId inode, bool is_only_handle) {
+void KernelCache::record_release(InodeId inode, uint64_t handle) {
+  OpenState& state = open_states_.at(inode);
+  state.writing_handles.erase(handle);
+  if (state.appending_handles.erase(handle) == 0) return;
+  state.is_writable = !state.writing_handles.empty();
+  start_adjustment(inode);
+}
+
+void KernelCache::record_last_release(InodeId inode) {
+  open_states_.erase(inode);
+  Entry* entry = find_entry(inode);
+  if (entry && entry->notification_count == 0) entry->max_raised_size = 0;
+}
+
+Task<> KernelCache::prepare_handle(InodeId inode, uint64_t handle, bool is_only_handle) {
+  Entry* entry = find_entry(inode);
+  if (!entry) co_return;
+  const auto& writing_handles = open_states_.at(inode).writing_handles;
+  const bool is_only_writer = writing_handles.size() == 1 && writing_handles.contains(handle);
   // Without another handle, no lseek is running and no page is being read.
   if (is_only_handle && should_use_sentinel(inode) && needs_adjustment(inode)) {
-    const uint64_t sentinel = ++find_entry(inode)->sentinel;
+    const uint64_t sentinel = ++entry->sentinel;
     send_size_notification(device_, inode, sentinel);
     record_reported_size(inode, sentinel);
+  } else if (is_only_handle && is_only_writer && can_discard_replies_ &&
+             entry->append_offsets.get_min() < entry->last_size) {
+    // No write has found one of the earlier sizes.
+    send_invalidation(device_, inode, -1);
+    send_size_notification(device_, inode, entry->last_size);
+    entry->append_offsets.raise_to(entry->last_size);
   }
   start_adjustment(inode);
   const TimePoint deadline = clock_.now() + kOwnCallTimeout;
-  const auto is_lowering = [&] {
-    const Entry* entry = find_entry(inode);
-    return entry != nullptr && entry->is_adjusting && !should_use_sentinel(inode);
+  // Only the first writer waits for a raise, because no write can delay it.
+  const auto must_wait = [&, adjustment_count = entry->adjustment_count] {
+    entry = find_entry(inode);
+    return entry != nullptr && entry->is_adjusting &&
+           (!should_use_sentinel(inode) ||
+            (is_only_writer && entry->adjustment_count == adjustment_count));
   };
-  while (is_lowering() && clock_.now() < deadline) {
+  while (must_wait() && clock_.now() < deadline) {
     co_await size_adjusted_.wait_for(deadline - clock_.now());
   }
 }
 
 void KernelCache::require_exact_size(InodeId inode) {
-  open_states_.at(inode).needs_exact_size = true;
+  open_states_.at(inode).is_size_pinned = true;
   start_adjustment(inode);
+}
+
+bool KernelCache::is_appended_or_mapped(InodeId inode) const {
+  return open_states_.at(inode).is_appended_or_mapped();
 }
 
 uint64_t KernelCache::choose_created_size(InodeId inode, uint64_t size) {
@@ -130,6 +167,9 @@ uint64_t KernelCache::choose_changed_size(InodeId inode, uint64_t size) {
   if (!entry) return size;
   entry->last_size = size;
   entry->may_be_raised = should_use_sentinel(inode);
+  entry->is_size_too_large = false;
+  if (entry->notification_count == 0) entry->max_raised_size = 0;
+  entry->append_offsets = {};  // record_reported_size() follows.
   return entry->may_be_raised ? entry->sentinel : size;
 }
 
@@ -149,13 +189,14 @@ void KernelCache::record_reported_size(InodeId inode, uint64_t size) {
   if (!entry) return;
   ++entry->report_count;
   if (size == entry->sentinel) {
-    entry->min_size = entry->min_append_offset = size;
+    entry->min_size = size;
+    entry->append_offsets.assign(size);
     entry->record_raise();
     return;
   }
   entry->last_size = size;
   entry->min_size = std::min(entry->min_size, size);
-  entry->min_append_offset = std::min(entry->min_append_offset, size);
+  entry->append_offsets.add(size, std::max(size, entry->max_raised_size));
   entry->min_reported_size = std::min(entry->min_reported_size, size);
   entry->max_reported_size = std::max(entry->max_reported_size, size);
   start_adjustment(inode);
@@ -175,28 +216,60 @@ WriteKind KernelCache::classify_write(InodeId inode, uint64_t offset) {
   if (!entry) return WriteKind::kUnknown;
   if (offset == entry->sentinel) return WriteKind::kAppend;
   if (offset >= first_sentinel_ && offset < entry->sentinel) return WriteKind::kInvalid;
-  return offset < entry->min_append_offset ? WriteKind::kPositional : WriteKind::kUnknown;
+  return entry->append_offsets.contains(offset) ? WriteKind::kUnknown : WriteKind::kPositional;
 }
 
-Task<> KernelCache::finish_write(InodeId inode, uint64_t end, size_t length) {
+Task<> KernelCache::finish_write(InodeId inode, uint64_t end, size_t length, bool may_append) {
   Entry* entry = find_entry(inode);
   if (!entry) co_return;
   if (end - length == entry->sentinel) {
     entry->sentinel = end;
     entry->record_raise();
   }
-  entry->min_size = std::max(entry->min_size, end);
-  entry->min_append_offset = std::max(entry->min_append_offset, end);
-  if (needs_adjustment(inode) && should_use_sentinel(inode)) {
-    entry->record_raise();
-    // Only a notification that raises the size makes the kernel discard the earlier replies.
-    const uint64_t sentinel = ++entry->sentinel;
-    const uint64_t report_count = entry->report_count;
-    co_await notify_size(inode, sentinel);
-    entry = find_entry(inode);
-    if (entry && entry->report_count == report_count) entry->min_append_offset = sentinel;
+  record_extension(inode, end);
+  // After a possible append, only an adjustment shows that the call has ended.
+  if (!may_append && needs_adjustment(inode) && should_use_sentinel(inode)) {
+    co_await raise_to_sentinel(inode);
   }
   start_adjustment(inode);
+}
+
+Task<bool> KernelCache::correct_size(InodeId inode, uint64_t size, uint64_t offset) {
+  Entry* entry = find_entry(inode);
+  if (!entry) co_return false;
+  entry->last_size = size;
+  if (should_use_sentinel(inode)) {
+    co_await raise_to_sentinel(inode);
+  } else if (size > offset) {
+    send_invalidation(device_, inode, -1);  // The notification may not raise the size.
+    co_await raise_under_lock(inode, size);
+  } else {
+    entry->is_size_too_large = true;
+    start_adjustment(inode);
+    co_return !entry->has_failed_adjustment;
+  }
+  co_return true;
+}
+
+void KernelCache::record_extension(InodeId inode, uint64_t end) {
+  Entry* entry = find_entry(inode);
+  if (!entry) return;
+  entry->min_size = std::max(entry->min_size, end);
+  entry->append_offsets.raise_to(end);
+  if (end != entry->sentinel) entry->max_raised_size = std::max(entry->max_raised_size, end);
+}
+
+Task<> KernelCache::raise_to_sentinel(InodeId inode) {
+  Entry* entry = find_entry(inode);
+  entry->record_raise();
+  // Only a notification that raises the size makes the kernel discard the earlier replies.
+  return raise_under_lock(inode, ++entry->sentinel);
+}
+
+Task<> KernelCache::raise_under_lock(InodeId inode, uint64_t size) {
+  co_await notify_size(inode, size);
+  Entry* entry = find_entry(inode);
+  if (entry && entry->min_size >= size) entry->append_offsets.raise_to(size);
 }
 
 Task<> KernelCache::raise_size(InodeId inode, uint64_t size) {
@@ -208,6 +281,13 @@ Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
   Entry* entry = find_entry(inode);
   if (!entry || entry->min_size >= size) co_return;
   const uint64_t report_count = entry->report_count;
+  entry->append_offsets.add(size, size);
+  if (size != entry->sentinel) entry->max_raised_size = std::max(entry->max_raised_size, size);
+  ++entry->notification_count;
+  const absl::Cleanup finish_notification = [&] {
+    entry = find_entry(inode);
+    if (entry && entry->notification_count > 0) --entry->notification_count;
+  };
   if (const auto state = open_states_.find(inode);
       state != open_states_.end() && state->second.is_readable) {
     co_await notifier_.run(std::bind_front(send_size_notification, device_, inode, size));
@@ -235,7 +315,8 @@ Task<Status> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id
     const SystemCall call = co_await read_system_call(clock_, thread_id);
     const int descriptor = call.number == SYS_lseek ? static_cast<int>(call.arguments[0]) : -1;
     // fdopen() sets O_APPEND on an open descriptor, and then seeks.
-    if ((read_status_flags(thread_id, descriptor) & O_APPEND) != 0) require_exact_size(inode);
+    if (should_use_sentinel(inode) && (read_status_flags(thread_id, descriptor) & O_APPEND) != 0)
+      require_exact_size(inode);
     const std::string path = descriptor < 0 ? make_own_path(inode)
                                             : fmt::format("/proc/{}/fd/{}", thread_id, descriptor);
     if ((may_keep_sentinel || has_outdated_reply) && !co_await apply_last_size(path) &&
@@ -263,14 +344,14 @@ Task<bool> KernelCache::apply_last_size(std::string path) {
 bool KernelCache::should_use_sentinel(InodeId inode) {
   const auto state = open_states_.find(inode);
   return state != open_states_.end() && state->second.is_writable &&
-         !state->second.needs_exact_size && get_last_size(inode) < kMinSentinel;
+         !state->second.needs_exact_size() && get_last_size(inode) < kMinSentinel;
 }
 
 bool KernelCache::needs_adjustment(InodeId inode) {
   const Entry* entry = find_entry(inode);
   const auto state = open_states_.find(inode);
   if (entry == nullptr || state == open_states_.end()) return false;
-  if (state->second.needs_exact_size) return entry->may_be_raised;
+  if (state->second.needs_exact_size()) return entry->may_be_raised || entry->is_size_too_large;
   return should_use_sentinel(inode) && !entry->is_raised();
 }
 
@@ -284,8 +365,13 @@ void KernelCache::start_adjustment(InodeId inode) {
 Task<> KernelCache::adjust_size(InodeId inode) {
   const auto send_request = [path = make_own_path(inode)] { return chown(path.c_str(), -1, -1); };
   while (needs_adjustment(inode) && co_await adjustment_thread_.run(send_request) == 0) {
+    if (Entry* entry = find_entry(inode)) ++entry->adjustment_count;
+    size_adjusted_.notify_all();
   }
-  if (Entry* entry = find_entry(inode)) entry->is_adjusting = false;
+  if (Entry* entry = find_entry(inode)) {
+    entry->is_adjusting = false;
+    entry->has_failed_adjustment = needs_adjustment(inode);
+  }
   size_adjusted_.notify_all();
 }
 

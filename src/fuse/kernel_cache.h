@@ -1,18 +1,28 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "fuse/client_thread.h"
+#include "fuse/size_set.h"
 #include "protocol/namespace_messages.h"
 
 namespace ldfs {
 
 // What the offset of a WRITE request shows about its call.
 enum class WriteKind : uint8_t {
-  kPositional,  // It is below the cached size.
+  kPositional,  // It is not the cached size.
   kAppend,      // It is the sentinel.
   kInvalid,     // It is an earlier sentinel, which an append has left as a file offset.
   kUnknown,     // It may be the cached size.
+};
+
+// How a handle was opened.
+struct HandleUse {
+  bool can_read = false;
+  bool can_write = false;
+  bool appends = false;         // It has O_APPEND.
+  bool has_size_limit = false;  // Its opener has a finite RLIMIT_FSIZE.
 };
 
 // Tracks and corrects what the kernel caches about files.
@@ -38,18 +48,23 @@ class KernelCache {
   Attributes* find_directory(InodeId inode);
 
   // Call it before the kernel gets a handle.
-  void record_open(InodeId inode, bool can_read, bool can_write);
+  void record_open(InodeId inode, uint64_t handle, HandleUse use);
   // Call it next. It adjusts the cached size for the new handle, unless a reply with an entry
   // follows.
-  Task<> prepare_handle(InodeId inode, bool is_only_handle);
-  void record_last_release(InodeId inode) { open_states_.erase(inode); }
+  Task<> prepare_handle(InodeId inode, uint64_t handle, bool is_only_handle);
+  void record_release(InodeId inode, uint64_t handle);
+  void record_last_release(InodeId inode);
   // Ends the use of the sentinel until the last release: an append would leave it as the file
   // offset, and a mapping would have no end.
   void require_exact_size(InodeId inode);
 
+  // Whether the node appends to the file or maps it. The cached size can then be of any age.
+  bool is_appended_or_mapped(InodeId inode) const;
+  bool has_reference(InodeId inode) const { return entries_.contains(inode); }
+
   // Returns the size for the reply to a CREATE request, given the real `size`.
   uint64_t choose_created_size(InodeId inode, uint64_t size);
-  // The same for a SETATTR request, whose size the kernel always takes.
+  // The same for a SETATTR request, whose size the kernel always takes, under the inode's lock.
   uint64_t choose_changed_size(InodeId inode, uint64_t size);
   // To be called before the reply to a LOOKUP or GETATTR request. Returns true if the cached size
   // will stay the sentinel. Each other reply needs record_reported_size().
@@ -61,7 +76,14 @@ class KernelCache {
 
   WriteKind classify_write(InodeId inode, uint64_t offset);
   // For a successful write of the kernel, before the reply. `end` is that of the request's range.
-  Task<> finish_write(InodeId inode, uint64_t end, size_t length);
+  // If the call `may_append`, its next request must not pass for a positional one.
+  Task<> finish_write(InodeId inode, uint64_t end, size_t length, bool may_append);
+  // For a write of kind kUnknown that is refused because the file has `size`, before the reply.
+  // Returns whether the cached size will change, so that the call can be repeated.
+  Task<bool> correct_size(InodeId inode, uint64_t size, uint64_t offset);
+  // For a successful call that makes the kernel raise the cached size to `end`, under the inode's
+  // lock.
+  void record_extension(InodeId inode, uint64_t end);
 
   // Makes the cached size at least `size`.
   Task<> raise_size(InodeId inode, uint64_t size);
@@ -83,22 +105,28 @@ class KernelCache {
     uint64_t reference_count = 0;
     uint64_t last_size = 0;
     uint64_t min_size = UINT64_MAX;  // A lower bound of the cached size.
-    // The same, for each write that has its inode lock now: it leaves out the raises without a
-    // lock.
-    uint64_t min_append_offset = UINT64_MAX;
+    // The cached sizes that a write can have found, if it has its inode lock now or takes it before
+    // the next reply. So a raise without the lock removes none.
+    SizeSet append_offsets;
+    // The highest real size that a write or a notification may still set after a smaller reply.
+    uint64_t max_raised_size = 0;
+    uint32_t notification_count = 0;  // Of those in progress.
+    uint64_t adjustment_count = 0;
     // Of the replies that the kernel may still take.
     uint64_t min_reported_size = UINT64_MAX;
     uint64_t max_reported_size = 0;
     uint64_t report_count = 0;
-    uint64_t sentinel = 0;             // Each append there advances it.
-    bool was_raised = false;           // To the sentinel, since the last lseek.
-    bool may_be_raised = false;        // The same, since the last adjustment that lowered the size.
-    bool is_adjusting = false;         // adjust_size() runs.
+    uint64_t sentinel = 0;       // Each append there advances it.
+    bool was_raised = false;     // To the sentinel, since the last lseek.
+    bool may_be_raised = false;  // The same, since the last adjustment that lowered the size.
+    bool is_adjusting = false;   // adjust_size() runs.
+    bool has_failed_adjustment = false;  // The last one.
+    bool is_size_too_large = false;    // A refused write has shown that, since the last adjustment.
     bool has_discarded_reply = false;  // Since the last lseek.
     bool has_pages = false;
 
     void record_raise() { was_raised = may_be_raised = true; }
-    bool is_raised() const { return min_append_offset >= sentinel; }
+    bool is_raised() const { return append_offsets.get_min() >= sentinel; }
   };
 
   struct Directory {
@@ -111,7 +139,13 @@ class KernelCache {
     // for a readable inode need another thread.
     bool is_readable = false;
     bool is_writable = false;
-    bool needs_exact_size = false;
+    bool has_size_limit = false;
+    bool is_size_pinned = false;  // By require_exact_size().
+    absl::flat_hash_set<uint64_t> writing_handles;
+    absl::flat_hash_set<uint64_t> appending_handles;
+
+    bool is_appended_or_mapped() const { return is_size_pinned || !appending_handles.empty(); }
+    bool needs_exact_size() const { return has_size_limit || is_appended_or_mapped(); }
   };
 
   // Returns null unless the kernel has a reference to `inode`.
@@ -120,6 +154,9 @@ class KernelCache {
   bool needs_adjustment(InodeId inode);
   void start_adjustment(InodeId inode);
   Task<> adjust_size(InodeId inode);
+  // The caller has the inode's lock, and no append is in progress.
+  Task<> raise_under_lock(InodeId inode, uint64_t size);
+  Task<> raise_to_sentinel(InodeId inode);
   Task<> notify_size(InodeId inode, uint64_t size);
   Task<bool> apply_last_size(std::string path);
   std::string make_own_path(InodeId inode) const;

@@ -37,6 +37,15 @@ Task<StatusOr<uint64_t>> OpenFile::append(std::string_view data,
   co_return end_offset;
 }
 
+Task<StatusOr<WriteAtEndResult>> OpenFile::write_at_end(std::string_view data, uint64_t offset,
+                                                        HolePolicy hole_policy,
+                                                        std::function<bool()> is_caller_alive) {
+  const StatusOr<WriteAtEndResult> result = co_await client_.write_at_end(
+      file_, data, offset, hole_policy, {timeout_, std::move(is_caller_alive)});
+  LDFS_CO_RETURN_IF_ERROR(finish_write(result.status()));
+  co_return result;
+}
+
 Task<StatusOr<uint64_t>> OpenFile::read_list(std::span<const IoRange> ranges, IoOptions options) {
   options.timeout = timeout_;
   StatusOr<uint64_t> end_offset;

@@ -55,6 +55,9 @@ class OpenFile {
   Task<Status> write(std::string_view data, uint64_t offset,
                      std::function<bool()> is_caller_alive = {});
   Task<StatusOr<uint64_t>> append(std::string_view data, std::function<bool()> is_caller_alive);
+  Task<StatusOr<WriteAtEndResult>> write_at_end(std::string_view data, uint64_t offset,
+                                                HolePolicy hole_policy,
+                                                std::function<bool()> is_caller_alive);
   // These two set the timeout. A single range is a plain call, so it counts as a sequential one.
   Task<StatusOr<uint64_t>> read_list(std::span<const IoRange> ranges, IoOptions options);
   Task<Status> write_list(std::span<const IoRange> ranges, IoOptions options);

@@ -6,6 +6,11 @@
 namespace ldfs {
 namespace {
 
+struct WriteOutcome {
+  size_t byte_count = 0;
+  bool may_append = false;
+};
+
 // The kernel splits a call with many vectors or pages into several requests. For the first one of a
 // record, this returns the whole record from the caller's memory, and otherwise `data`.
 Task<Buffer> read_whole_record(FileSystem& file_system, pid_t thread_id, const CallerWrite& call,
@@ -56,8 +61,33 @@ Task<Status> append_data(FileSystem& file_system, FuseRequest& request, OpenFile
   co_return OkStatus();
 }
 
-Task<Status> write_or_append(FileSystem& file_system, FuseRequest& request, OpenFile& file,
-                             uint64_t offset, Buffer data, int flags) {
+// For a write that may be positional or an append at the cached size. It is applied only as far as
+// it replaces no data, and where possible only if both readings agree. See
+// journal/sentinel-size.md.
+Task<StatusOr<WriteOutcome>> write_ambiguous_data(FileSystem& file_system, FuseRequest& request,
+                                                  OpenFile& file, uint64_t offset, Buffer data) {
+  const InodeId inode = file.get_capability().layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  // A checkpoint's rank writes at the cached size while other nodes extend the file.
+  const HolePolicy hole_policy =
+      cache.is_appended_or_mapped(inode) ? HolePolicy::kRefuse : HolePolicy::kFill;
+  const StatusOr<WriteAtEndResult> result = co_await file.write_at_end(
+      data.view(), offset, hole_policy, [&request] { return request.is_caller_alive(); });
+  LDFS_CO_RETURN_IF_ERROR(result.status());
+  if (result->byte_count > 0) {
+    cache.record_min_file_size(inode, result->file_size);
+    co_return WriteOutcome{result->byte_count, /*may_append=*/true};
+  }
+  const bool is_repeatable = co_await cache.correct_size(inode, result->file_size, offset);
+  co_return file_system.refuse_request(
+      request, is_repeatable ? EINTR : EIO,
+      fmt::format("a write that may be an append at offset {} of inode {}, which has {} bytes",
+                  offset, inode, result->file_size));
+}
+
+Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseRequest& request,
+                                             OpenFile& file, uint64_t offset, Buffer data,
+                                             int flags) {
   const InodeId inode = file.get_capability().layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
   const WriteKind kind = cache.classify_write(inode, offset);
@@ -69,17 +99,22 @@ Task<Status> write_or_append(FileSystem& file_system, FuseRequest& request, Open
   if (kind == WriteKind::kAppend ||
       (kind != WriteKind::kPositional && preload::is_append(flags, call ? call->flags : 0))) {
     if (call && call->uses_file_offset) cache.require_exact_size(inode);
-    co_return co_await append_data(file_system, request, file, offset, data, std::move(call));
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await append_data(file_system, request, file, offset, data, std::move(call)));
+    co_return WriteOutcome{data.size(), /*may_append=*/true};
   }
   if (kind == WriteKind::kInvalid) {
     co_return file_system.refuse_request(
         request, EFBIG,
         fmt::format("a write at the file offset {}, which an append has left", offset));
   }
+  if (kind == WriteKind::kUnknown && !call) {
+    co_return co_await write_ambiguous_data(file_system, request, file, offset, data);
+  }
   LDFS_CO_RETURN_IF_ERROR(
       co_await file.write(data.view(), offset, [&request] { return request.is_caller_alive(); }));
   cache.record_min_file_size(inode, offset + data.size());
-  co_return OkStatus();
+  co_return WriteOutcome{data.size(), /*may_append=*/false};
 }
 
 }  // namespace
@@ -88,19 +123,24 @@ Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosi
                          Buffer data, int flags) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
   OpenInode& inode = file->get_inode();
-  const Status status =
+  const StatusOr<WriteOutcome> outcome =
       co_await write_or_append(file_system, request, *file, position.offset, data, flags);
-  if (!status.ok()) {
+  if (!outcome.ok()) {
     inode.truncate_guard.discard_announcements(request.get_thread_id());
-    co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(), status);
-    co_return status;
+    // Fortran runtimes repeat the call after EINTR.
+    if (get_errno(outcome.status()) != EINTR) {
+      co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(),
+                                                              outcome.status());
+    }
+    co_return outcome.status();
   }
   if (inode.has_unprivileged_writer && (inode.attributes.mode & (S_ISUID | S_ISGID)) != 0) {
     co_await file_system.try_update_modification_time(file);  // Clears those bits.
   }
-  co_await file_system.get_kernel_cache().finish_write(inode.attributes.layout.inode,
-                                                       position.offset + data.size(), data.size());
-  request.reply_written(data.size());
+  const auto [byte_count, may_append] = *outcome;
+  co_await file_system.get_kernel_cache().finish_write(
+      inode.attributes.layout.inode, position.offset + byte_count, byte_count, may_append);
+  request.reply_written(byte_count);
   co_return OkStatus();
 }
 

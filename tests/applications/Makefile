@@ -73,5 +73,8 @@ $(BUILD_DIRECTORY)/posix_restore: posix_restore.c checkpoint.h | $(BUILD_DIRECTO
 $(BUILD_DIRECTORY)/asynchronous_io: asynchronous_io.c checkpoint.h | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -D_GNU_SOURCE -o $@ $< -laio -luring
 
+$(BUILD_DIRECTORY)/flagged_write: flagged_write.c | $(BUILD_DIRECTORY)
+	$(CC) $(CFLAGS) -D_GNU_SOURCE -o $@ $< -luring
+
 $(BUILD_DIRECTORY):
 	mkdir -p $@

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.mount import KERNEL_VERSION, WITHOUT_TRACING, build_application
+from harness.mount import KERNEL_VERSION, WITHOUT_TRACING, build_application, wait_until_size_is_raised
 from harness.process import wait_until
 
 RECORD = bytes(range(1, 227)) * 208  # 47,008 bytes.
@@ -117,11 +117,6 @@ def test_rwf_append_does_not_overwrite(descriptors):
     os.write(remote, RECORD)
     os.pwritev(local, [b"appended"], 0, os.RWF_APPEND)
     assert os.pread(remote, MIB, 0) == RECORD + b"appended"
-
-
-def wait_until_size_is_raised(descriptor):
-    command = ["stat", "-Lc%s", "--cached=always", f"/proc/{os.getpid()}/fd/{descriptor}"]
-    wait_until(lambda: int(subprocess.check_output(command)) >= 1 << 62, "the size is the sentinel")
 
 
 def run_asynchronous_call(mode, path, prepare):

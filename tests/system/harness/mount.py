@@ -1,5 +1,6 @@
 """FUSE mounts of a cluster. Each mount stands for one compute node."""
 
+import os
 import platform
 import re
 import subprocess
@@ -17,6 +18,16 @@ WITHOUT_TRACING = ("setpriv", "--bounding-set=-sys_ptrace")
 
 def is_mounted(path: Path) -> bool:
     return f" {path} " in Path("/proc/self/mounts").read_text()
+
+
+def is_size_raised(descriptor: int) -> bool:
+    """Return whether the kernel's cached size of the file is the mount's sentinel."""
+    command = ["stat", "-Lc%s", "--cached=always", f"/proc/{os.getpid()}/fd/{descriptor}"]
+    return int(subprocess.check_output(command)) >= 1 << 62
+
+
+def wait_until_size_is_raised(descriptor: int) -> None:
+    wait_until(lambda: is_size_raised(descriptor), "the size is the sentinel")
 
 
 def build_application(name: str, mpi: str = "mpich") -> Path:

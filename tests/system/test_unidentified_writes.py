@@ -1,0 +1,239 @@
+"""Writes whose flags the mount cannot read, while the kernel's cached size is a real size."""
+
+import contextlib
+import errno
+import mmap
+import os
+import random
+import re
+import resource
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness.mount import (
+    KERNEL_VERSION,
+    WITHOUT_TRACING,
+    build_application,
+    is_size_raised,
+    wait_until_size_is_raised,
+)
+from harness.process import DEFAULT_TIMEOUT, wait_until
+
+MIB = 1 << 20
+HEADER = b"header\n"
+RECORD = bytes(range(1, 227)) * 208  # 47,008 bytes.
+RWF_NOAPPEND = 0x20
+# In the first two, a checkpoint's rank may write at the cached size.
+STATES = ["seek", "size_limit", "appender", "mapping"]
+STUCK_WRITER = """
+import mmap, os, sys
+source = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 1, access=mmap.ACCESS_COPY)
+descriptor = os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT)
+print(flush=True)
+input()
+os.write(descriptor, source)
+"""
+
+
+def is_waiting_in(process_id, pattern):
+    paths = Path(f"/proc/{process_id}/task").glob("*/wchan")
+    return any(re.search(pattern, path.read_text()) for path in paths)
+
+
+class SharedFile:
+    """A file that starts with HEADER, with a descriptor on each of two mounts."""
+
+    def __init__(self, cluster, start_mount, exit_stack, interface, prefix):
+        self.start_mount = lambda: start_mount(cluster.config_path, prefix=prefix)
+        self.exit_stack = exit_stack
+        self.interface = interface
+        self.mount = self.start_mount()
+        self.path = self.mount.path / "file"
+        self.remote_path = self.start_mount().path / "file"
+        self.remote_path.write_bytes(HEADER)
+        self.remote = self.open_descriptor(self.remote_path, os.O_RDWR)
+        self.local = None
+
+    def open_descriptor(self, path, flags):
+        descriptor = os.open(path, flags)
+        self.exit_stack.callback(os.close, descriptor)
+        return descriptor
+
+    def enter_state(self, state):
+        """Open `local`. In each of STATES, the kernel keeps the present size as its cached size."""
+        limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+        if state == "size_limit":
+            resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40, limits[1]))
+        try:
+            self.local = self.open_descriptor(self.path, os.O_RDWR)
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        if state == "seek":
+            self.block_size_adjustments()
+            os.lseek(self.local, 0, os.SEEK_END)
+        elif state == "appender":
+            self.open_descriptor(self.path, os.O_WRONLY | os.O_APPEND)
+        elif state == "mapping":
+            mapping = mmap.mmap(self.local, 1, access=mmap.ACCESS_COPY)
+            assert self.exit_stack.enter_context(mapping)[0] == HEADER[0]
+        has_sentinel = state == "sentinel"
+        wait_until(lambda: is_size_raised(self.local) == has_sentinel, f"the state is {state}")
+
+    def block_size_adjustments(self):
+        """Make the mount's thread wait for the lock of a write that waits for a page of its buffer."""
+        source_mount = self.start_mount()
+        other_path = self.mount.path / "other"
+        command = [sys.executable, "-c", STUCK_WRITER, source_mount.path / "file", other_path]
+        writer = self.exit_stack.enter_context(
+            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        )
+        writer.stdout.readline()
+        executor = self.exit_stack.enter_context(ThreadPoolExecutor(1))
+        source_mount.process.send_signal(signal.SIGSTOP)
+        self.exit_stack.callback(source_mount.process.send_signal, signal.SIGCONT)
+        writer.stdin.write(b"\n")
+        wait_until(lambda: is_waiting_in(writer.pid, "request_wait|fuse"), "the write is stuck")
+        executor.submit(lambda: other_path.open("ab").close())
+        wait_until(
+            lambda: is_waiting_in(self.mount.process.pid, "rwsem|chown"), "the thread is stuck"
+        )
+
+    def write_once(self, data, offset, flags=0):
+        """Return the byte count or the negative errno of one call."""
+        arguments = [self.interface, self.local, offset, flags]
+        output = subprocess.check_output(
+            [build_application("flagged_write"), *map(str, arguments)],
+            input=data,
+            pass_fds=[self.local],
+            timeout=DEFAULT_TIMEOUT,
+        )
+        return int(output)
+
+    def write_after_refusal(self, data, offset, flags=0):
+        """Check that the call changes nothing and fails with EINTR, and that it can be repeated."""
+        contents = self.read_contents()
+        assert self.write_once(data, offset, flags) == -errno.EINTR
+        assert self.read_contents() == contents
+        assert self.write_once(data, offset, flags) == len(data)
+
+    def read_contents(self):
+        return os.pread(self.remote, 8 * MIB, 0)
+
+
+@pytest.fixture(params=["io_uring", "untraceable"])
+def file(request, cluster, start_mount):
+    if request.param == "untraceable" and os.geteuid() != 0:
+        pytest.skip("only root can start a mount with fewer capabilities")
+    arguments = ("io_uring", ()) if request.param == "io_uring" else ("pwritev2", WITHOUT_TRACING)
+    with contextlib.ExitStack() as stack:
+        yield SharedFile(cluster, start_mount, stack, *arguments)
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("state", STATES)
+def test_append_does_not_overwrite_remote_data(file, state):
+    file.enter_state(state)
+    os.pwrite(file.remote, RECORD, len(HEADER))
+    file.write_after_refusal(b"appended", 0, os.RWF_APPEND)
+    assert file.read_contents() == HEADER + RECORD + b"appended"
+
+
+@pytest.mark.parametrize("state", ["appender", "mapping"])
+def test_append_follows_a_remote_hole_or_truncate(file, state):
+    file.enter_state(state)
+    os.pwrite(file.remote, RECORD, MIB)
+    file.write_after_refusal(b"one", 0, os.RWF_APPEND)
+    assert file.read_contents() == HEADER.ljust(MIB, b"\0") + RECORD + b"one"
+    os.ftruncate(file.remote, 1)
+    file.write_after_refusal(b"two", 0, os.RWF_APPEND)
+    assert file.read_contents() == HEADER[:1] + b"two"
+
+
+@pytest.mark.parametrize("state", STATES)
+def test_writes_and_appends_at_the_end_succeed_at_once(file, state):
+    file.enter_state(state)
+    expected = HEADER
+    for length, flags in [(10, 0), (10, os.RWF_APPEND), (3 * MIB, 0), (3 * MIB, os.RWF_APPEND)]:
+        data = random.Random(len(expected)).randbytes(length)
+        assert file.write_once(data, 0 if flags else len(expected), flags) == length
+        expected += data
+    assert file.read_contents() == expected
+
+
+@pytest.mark.parametrize("state", STATES[:2])
+@pytest.mark.parametrize("is_presized", [False, True], ids=["extended", "presized"])
+def test_rank_writes_at_the_cached_size_below_remote_records(file, state, is_presized):
+    file.enter_state(state)
+    data = random.Random(1).randbytes(2 * MIB)
+    os.pwrite(file.remote, RECORD, len(HEADER + data))
+    if is_presized:
+        os.ftruncate(file.remote, len(HEADER + data + RECORD))
+    assert file.write_once(data, len(HEADER)) == len(data)
+    assert file.read_contents() == HEADER + data + RECORD
+
+
+@pytest.mark.parametrize("state", STATES)
+def test_overwrite_at_the_cached_size_succeeds_when_repeated(file, state):
+    file.enter_state(state)
+    os.pwrite(file.remote, RECORD, len(HEADER))
+    file.write_after_refusal(b"x", len(HEADER))
+    assert file.write_once(b"y", 0) == 1
+    assert file.read_contents() == b"y" + HEADER[1:] + b"x" + RECORD[1:]
+
+
+def test_size_from_before_the_open_does_not_refuse_an_overwrite(file):
+    file.path.stat()
+    os.pwrite(file.remote, RECORD, len(HEADER))
+    file.enter_state("size_limit")
+    assert file.write_once(b"x", len(HEADER)) == 1
+
+
+def test_closed_appender_does_not_refuse_a_write(file):
+    with file.path.open("ab"):
+        file.local = file.open_descriptor(file.path, os.O_RDWR)
+    wait_until_size_is_raised(file.local)
+    os.pwrite(file.remote, RECORD, len(HEADER))
+    assert file.write_once(b"x", len(HEADER)) == 1
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+def test_rwf_noappend_beyond_the_cached_size_writes_at_its_offset(file):
+    file.local = file.open_descriptor(file.path, os.O_WRONLY | os.O_APPEND)
+    assert file.write_once(b"x", 100, RWF_NOAPPEND) == 1
+    assert file.read_contents() == HEADER.ljust(100, b"\0") + b"x"
+
+
+def test_identified_append_of_several_requests_after_a_seek(cluster, start_mount):
+    with contextlib.ExitStack() as stack:
+        file = SharedFile(cluster, start_mount, stack, "pwritev2", prefix=())
+        file.enter_state("seek")
+        os.pwrite(file.remote, RECORD, len(HEADER))
+        assert os.pwritev(file.local, [b"ab"] * 300, 0, os.RWF_APPEND) == 600
+        assert file.read_contents() == HEADER + RECORD + b"ab" * 300
+
+
+@pytest.mark.parametrize("state", ["sentinel", *STATES[1:]])
+def test_concurrent_appends_and_seeks_of_two_nodes_lose_nothing(cluster, start_mount, state):
+    if os.geteuid() != 0:
+        pytest.skip("only root can start a mount with fewer capabilities")
+
+    def append_lines(descriptor, letter):
+        for index in range(100):
+            os.lseek(descriptor, 0, os.SEEK_END)
+            # Python repeats a call after EINTR.
+            line = letter * (47_000 if index % 3 == 0 else 9) + b"%d\n" % index
+            assert os.pwritev(descriptor, [line], 0, os.RWF_APPEND) == len(line)
+            yield line
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(4) as executor:
+        file = SharedFile(cluster, start_mount, stack, "pwritev2", WITHOUT_TRACING)
+        file.enter_state(state)
+        appenders = map(append_lines, [file.local, file.remote] * 2, [b"a", b"b", b"c", b"d"])
+        expected = [line for lines in executor.map(list, appenders) for line in lines]
+        lines = file.read_contents().splitlines(keepends=True)
+    assert sorted(lines[1:], key=lambda line: line[0]) == expected
