@@ -101,7 +101,7 @@ Task<StatusOr<WriteAtEndResult>> Appender::write_at_end(const Capability& capabi
 
 Task<StatusOr<std::optional<uint64_t>>> Appender::send_record(Call& call,
                                                               const SizeSnapshot& snapshot,
-                                                              PayloadView record,
+                                                              const PayloadView& record,
                                                               uint64_t max_offset) {
   const GroupId group = locate_group(call.capability.layout, snapshot.size);
   return send_write(call,

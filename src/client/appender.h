@@ -34,7 +34,8 @@ class Appender {
   // Appends `record` at an offset from the size in `snapshot` to `max_offset`, and returns that
   // offset, if it is known.
   Task<StatusOr<std::optional<uint64_t>>> send_record(Call& call, const SizeSnapshot& snapshot,
-                                                      PayloadView record, uint64_t max_offset);
+                                                      const PayloadView& record,
+                                                      uint64_t max_offset);
   // These two fail with Refusal::kConditionFailed if the file has changed since `snapshot`.
   Task<Status> append_at_size(Call& call, Snapshot snapshot, std::string_view record);
   Task<Status> fill_hole(Call& call, Snapshot snapshot, std::string_view piece, uint64_t offset);

@@ -28,15 +28,15 @@ def program(tmp_path: Path) -> Path:
 
 def test_archive_replaces_each_allocation_function_of_glibc(program: Path, tmp_path: Path) -> None:
     files = [program, *tmp_path.glob("lib/bundled/libjemalloc.so*")]
-    command = ["nm", "--dynamic", "--defined-only", "--format=just-symbols", *files]
+    command = ["nm", "--dynamic", "--defined-only", "--format=just-symbols", *map(str, files)]
     assert ALLOCATION_FUNCTIONS - set(subprocess.check_output(command, text=True).split()) == set()
 
 
 def test_archive_runs_managers_and_servers(program: Path, tmp_path: Path) -> None:
     cluster = Cluster(tmp_path / "cluster")
     try:
-        command = [program, "cluster", "up", cluster.directory, "--managers=3", "--servers=2"]
-        subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT)
+        arguments = ["cluster", "up", str(cluster.directory), "--managers=3", "--servers=2"]
+        subprocess.run([program, *arguments], check=True, timeout=DEFAULT_TIMEOUT)
         for name in cluster.get_node_names() * 2:
             assert scrape_metrics(cluster.directory / name)
         file = cluster.connect().open("/file")

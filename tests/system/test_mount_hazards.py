@@ -15,7 +15,12 @@ from pathlib import Path
 
 import pytest
 
-from harness.mount import KERNEL_VERSION, WITHOUT_TRACING, build_application, wait_until_size_is_raised
+from harness.mount import (
+    KERNEL_VERSION,
+    WITHOUT_TRACING,
+    build_application,
+    wait_until_size_is_raised,
+)
 from harness.process import wait_until
 
 RECORD = bytes(range(1, 227)) * 208  # 47,008 bytes.

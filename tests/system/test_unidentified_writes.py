@@ -85,7 +85,7 @@ class SharedFile:
         wait_until(lambda: is_size_raised(self.local) == has_sentinel, f"the state is {state}")
 
     def block_size_adjustments(self):
-        """Make the mount's thread wait for the lock of a write that waits for a page of its buffer."""
+        """Make the mount's thread wait for the lock of a write whose buffer cannot be paged in."""
         source_mount = self.start_mount()
         other_path = self.mount.path / "other"
         command = [sys.executable, "-c", STUCK_WRITER, source_mount.path / "file", other_path]
