@@ -92,6 +92,8 @@ def format_usage(state: State, usages: dict[int, Any], byte_count: int) -> list[
             f"{'mount' if group == 'clients' else 'node'}; its peak memory "
             f"{max(member['peak_memory_bytes'] for member in members) / MIB:.0f} MiB"
         )
+    served_rate = sum(usage["bytes_per_second"] for usage in usages.values()) / MIB
+    lines.append(f"mid-run rate, as the servers counted it: {served_rate:.0f} MiB/s")
     return [*lines, "counters: " + ", ".join(map(format_counter, counters.items()))]
 
 

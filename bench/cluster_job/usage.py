@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import math
 import os
 import re
 import socket
@@ -17,6 +18,7 @@ from cluster_job.host import METRICS_PORTS, Host
 # In seconds.
 SAMPLE_INTERVAL = 0.5
 METRICS_TIMEOUT = 3
+SERVED_BYTES_COUNTERS = ("ldfs_server_written_bytes_total", "ldfs_server_read_bytes_total")
 
 
 def read_cpu_times() -> dict[str, float]:
@@ -42,7 +44,7 @@ class UsageMeter:
         self._host = host
         self._interface = ""
         self._first_counters: dict[str, float] = {}
-        self._cpu_samples: list[tuple[float, dict[str, float]]] = []
+        self._samples: list[dict[str, float]] = []
         self._stop_event = threading.Event()
 
     def start_measurement(self, peer_index: int) -> None:
@@ -51,19 +53,19 @@ class UsageMeter:
         route = subprocess.check_output(["ip", "-json", "route", "get", address])
         self._interface = json.loads(route)[0]["dev"]
         self._first_counters = self._read_counters()
-        self._sample_cpu()
+        self._take_sample()
         threading.Thread(target=self._sample_periodically, daemon=True).start()
 
     def finish_measurement(self, mid_run_period: list[float]) -> dict[str, Any]:
-        """Return the counters' increases, and the CPU use between the two Unix times."""
+        """Return the counters' increases, and the CPU use and rate between the two Unix times."""
         self._stop_event.set()
-        self._sample_cpu()
+        self._take_sample()
         first, last = (
-            min(self._cpu_samples, key=lambda sample: abs(sample[0] - moment))[1]
+            min(self._samples, key=lambda sample: abs(sample["time"] - moment))
             for moment in mid_run_period
         )
         if first is last:
-            first, last = self._cpu_samples[0][1], self._cpu_samples[-1][1]
+            first, last = self._samples[0], self._samples[-1]
         total = max(last["total"] - first["total"], 1e-9)
         counters = self._read_counters()
         return {
@@ -74,15 +76,23 @@ class UsageMeter:
             },
             "busy_fraction": (last["busy"] - first["busy"]) / total,
             "stolen_fraction": (last["stolen"] - first["stolen"]) / total,
+            "bytes_per_second": max(last.get("bytes", 0) - first.get("bytes", math.inf), 0)
+            / (last["time"] - first["time"]),
             "peak_memory_bytes": counters.get("peak_memory_bytes", 0),
         }
 
-    def _sample_cpu(self) -> None:
-        self._cpu_samples.append((time.time(), read_cpu_times()))
+    def _take_sample(self) -> None:
+        sample = read_cpu_times()
+        if self._host.options.role == "server":
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                counters = read_metric_counters(self._host)
+                sample["bytes"] = sum(counters[name] for name in SERVED_BYTES_COUNTERS)
+        sample["time"] = time.time()
+        self._samples.append(sample)
 
     def _sample_periodically(self) -> None:
         while not self._stop_event.wait(SAMPLE_INTERVAL):
-            self._sample_cpu()
+            self._take_sample()
 
     def _read_counters(self) -> dict[str, float]:
         counters = {"host_cpu_seconds": read_cpu_times()["busy"]}

@@ -9,10 +9,11 @@ namespace {
 // More than one grant covers.
 constexpr uint32_t kMaxAnnouncedPieces = 1024;
 constexpr Duration kMaxExpectedSilence = 3s;
-// After a piece with at most this latency, a short batch needs no grant for kIdleLifetime. That
-// saves two messages for each batch where the clients are the bottleneck.
+// After a piece with at most this latency, a short batch needs no grant, which saves two messages
+// where the clients are the bottleneck. After a slower one every piece needs a grant: the first
+// pieces of thousands of clients would exceed the window, and each would be a message of its own.
 constexpr Duration kMaxIdleLatency = 50ms;
-constexpr Duration kIdleLifetime = 5s;
+constexpr Duration kLatencyLifetime = 5s;
 constexpr uint64_t kMaxUngrantedBytes = 320 * kKiB;
 
 }  // namespace
@@ -24,21 +25,24 @@ GrantQueue::GrantQueue(Clock& clock, ServerPool& pool, ServerId server)
       requesting_(clock, [this] { request_grant(); }) {}
 
 GrantQueue::Permit GrantQueue::try_acquire_permit(uint64_t byte_count) {
-  if (!waiters_.empty()) return nullptr;
+  const bool is_latency_known = clock_.now() < latency_expiry_time_;
+  if (!waiters_.empty() || (is_latency_known && is_server_busy_)) return nullptr;
   const uint64_t piece_count = permit_.use_count();  // With this piece.
   const bool is_short_batch =
       piece_count * std::max(byte_count, kMinOperationBytes) <= kMaxUngrantedBytes;
-  return piece_count == 1 || (is_short_batch && clock_.now() < idle_until_) ? permit_ : nullptr;
+  return piece_count == 1 || (is_short_batch && is_latency_known) ? permit_ : nullptr;
 }
 
 void GrantQueue::record_latency(Duration latency) {
-  idle_until_ = latency <= kMaxIdleLatency ? clock_.now() + kIdleLifetime : TimePoint::min();
+  is_server_busy_ = latency > kMaxIdleLatency;
+  latency_expiry_time_ = clock_.now() + kLatencyLifetime;
 }
 
-Task<GrantQueue::Permit> GrantQueue::wait_for_permit(uint64_t byte_count, Future<bool> is_granted) {
+Task<GrantQueue::Permit> GrantQueue::wait_for_permit(uint64_t byte_count, TimePoint deadline,
+                                                     Future<bool> is_granted) {
   Permit permit = permit_;
-  Waiter waiter{.byte_count = byte_count, .is_granted = is_granted};
-  waiters_.push_back(waiter);
+  Waiter waiter{.byte_count = byte_count, .deadline = deadline, .is_granted = is_granted};
+  waiters_.insert(waiters_.end(), waiter);
   if (!request_time_) requesting_.schedule();
   co_return co_await is_granted ? std::move(permit) : nullptr;
 }
@@ -64,15 +68,12 @@ void GrantQueue::handle_reply(const StatusOr<Grant>& grant) {
     return;
   }
   hit_probe<"client.routes_updated_before_batch">();
-  pool_.get_connection(server_)->start_call(
-      GetRoutesRequest{pool_.get_routes().get_revision(), 0s},
-      [this, piece_count = grant->piece_count](const StatusOr<RouteDelta>& delta) {
-        const std::shared_ptr<Connection> connection = pool_.get_connection(server_);
-        // This releases the pieces whose groups have moved, and may close the connection.
-        if (delta.ok()) pool_.apply_routes(*delta);
-        if (!connection->is_closed()) use_grant(piece_count);
-      },
-      Destination::make(server_));
+  // The reply releases the pieces whose groups have moved, and may close the connection.
+  pool_.query_routes(
+      server_, 0s,
+      [this, connection = pool_.get_connection(server_).get(), count = grant->piece_count] {
+        if (!connection->is_closed()) use_grant(count);
+      });
 }
 
 void GrantQueue::use_grant(size_t piece_count) {
@@ -88,9 +89,9 @@ void GrantQueue::handle_disconnect() {
 }
 
 void GrantQueue::release_waiters(size_t count, bool is_granted) {
-  for (; count > 0 && !waiters_.empty(); waiters_.pop_front()) {
-    if (!waiters_.front().is_granted.is_ready()) --count;
-    waiters_.front().is_granted.set_value(is_granted);
+  for (; count > 0 && !waiters_.empty(); waiters_.erase(waiters_.begin())) {
+    if (!waiters_.begin()->is_granted.is_ready()) --count;
+    waiters_.begin()->is_granted.set_value(is_granted);
   }
 }
 

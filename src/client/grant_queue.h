@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
 
 #include "client/server_pool.h"
 #include "protocol/grant_messages.h"
@@ -15,12 +15,13 @@ class GrantQueue {
 
   GrantQueue(Clock& clock, ServerPool& pool, ServerId server);
 
-  // Returns null if the piece needs a grant. It needs none if the session has no other piece there,
-  // or only a few in flight to a server that had no queue a moment ago.
+  // Returns null if the piece needs a grant. It needs none if the session has only a few in flight
+  // to a server that had no queue a moment ago, or none to a server whose state is unknown.
   Permit try_acquire_permit(uint64_t byte_count);
   // Sets `is_granted` when it is the piece's turn, and returns null if its first value is false.
-  // The server needs an open connection.
-  Task<Permit> wait_for_permit(uint64_t byte_count, Future<bool> is_granted);
+  // The earliest `deadline` goes first, so a piece whose group has moved here keeps its turn. The
+  // server needs an open connection.
+  Task<Permit> wait_for_permit(uint64_t byte_count, TimePoint deadline, Future<bool> is_granted);
   // `latency` is the time from a piece's request for a permit to its reply.
   void record_latency(Duration latency);
   // Refuses the waiting pieces.
@@ -30,10 +31,13 @@ class GrantQueue {
   bool is_grant_overdue(Duration min_silence) const;
 
  private:
-  struct Waiter : boost::intrusive::list_base_hook<
+  struct Waiter : boost::intrusive::set_base_hook<
                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     uint64_t byte_count = 0;
+    TimePoint deadline;
     Future<bool> is_granted;
+
+    bool operator<(const Waiter& other) const { return deadline < other.deadline; }
   };
 
   void request_grant();
@@ -45,10 +49,11 @@ class GrantQueue {
   ServerPool& pool_;
   ServerId server_;
   Permit permit_ = std::make_shared<bool>();
-  boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
+  boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
   std::optional<TimePoint> request_time_;  // Of the unanswered RequestGrant.
   Duration last_wait_time_{};
-  TimePoint idle_until_ = TimePoint::min();  // The server is assumed to have no queue.
+  bool is_server_busy_ = false;  // Valid until `latency_expiry_time_`.
+  TimePoint latency_expiry_time_ = TimePoint::min();
   DeferredCall requesting_;
 };
 

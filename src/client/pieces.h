@@ -50,6 +50,8 @@ class PieceList {
 // A record that crosses the end of a stripe has this many pieces. Those of a longer call are bulk
 // pieces, which favour throughput over latency.
 inline constexpr size_t kMaxLonePieces = 2;
+// So is each piece of a write with this many bytes: one from each rank would fill the queues.
+inline constexpr uint64_t kMinBulkWriteBytes = 256 * kKiB;
 
 // Limits the number of small operations in a window.
 inline constexpr uint64_t kMinOperationBytes = 32 * kKiB;

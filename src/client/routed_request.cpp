@@ -59,7 +59,7 @@ Task<bool> RoutedRequest::wait_for_grant(uint64_t byte_count) {
   const Future<bool> is_granted = state_.grant.emplace(clock);
   Timer timer(clock);
   timer.start(deadline_ - permit_request_time_, [&] { is_granted.set_value(false); });
-  permit_ = co_await queue.wait_for_permit(byte_count, is_granted);
+  permit_ = co_await queue.wait_for_permit(byte_count, deadline_, is_granted);
   state_.grant.reset();
   const TimePoint now = clock.now();
   state_.start_time += now - permit_request_time_;  // The wait is no sign of a stall.

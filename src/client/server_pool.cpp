@@ -199,17 +199,19 @@ TimePoint ServerPool::poll_fences(ServerId server) {
   return TimePoint::max();
 }
 
-void ServerPool::query_routes(ServerId server, Duration max_wait) {
+void ServerPool::query_routes(ServerId server, Duration max_wait, Callback on_finish) {
   record_query(server);
   links_[server].has_route_query = true;
   connect(server).start_call(
       GetRoutesRequest{routes_.get_revision(), max_wait},
-      [this, server](StatusOr<RouteDelta> delta) {
+      [this, server, on_finish = std::move(on_finish)](StatusOr<RouteDelta> delta) mutable {
         links_[server].has_route_query = false;
         links_[server].last_failure = delta.status();
-        if (!delta.ok()) return;
-        ++route_reply_count_;
-        apply_routes(*delta);
+        if (delta.ok()) {
+          ++route_reply_count_;
+          apply_routes(*delta);
+        }
+        if (on_finish) on_finish();
       },
       Destination::make(server));
 }

@@ -61,6 +61,8 @@ class ServerPool {
   TimePoint poll_fences(ServerId server);
   bool has_fence_query(ServerId server) const { return links_[server].has_fence_query; }
 
+  // Calls `on_finish`, if any, after it has applied the reply, or after a failure.
+  void query_routes(ServerId server, Duration max_wait, Callback on_finish = nullptr);
   // Starts a long poll. Returns false if one is unanswered or the server is unlikely to answer.
   bool poll_routes(ServerId server, Duration max_wait);
   bool has_route_query(ServerId server) const { return links_[server].has_route_query; }
@@ -113,7 +115,6 @@ class ServerPool {
   bool may_be_in_backoff(ServerId server) const;
   void record_query(ServerId server);
   bool is_unreachable(ServerId server) const;
-  void query_routes(ServerId server, Duration max_wait);
 
   Runtime runtime_;
   const ClientOptions& options_;

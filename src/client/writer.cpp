@@ -104,7 +104,7 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
                              .is_truncate = is_truncate,
                              .request_number = first_number + index,
                              .fence = fences[index],
-                             .is_bulk = is_bulk};
+                             .is_bulk = is_bulk || count_bytes(index) >= kMinBulkWriteBytes};
     // The two pieces of an ordered write share one timeout.
     const TimePoint deadline =
         modification.is_ordered ? call.start_time + call.options.timeout : clock.now() + timeout;

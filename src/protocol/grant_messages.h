@@ -10,7 +10,8 @@
 namespace ldfs {
 
 struct Grant {
-  // Covers the connection's next read and write requests to that server. At least 1.
+  // Covers the connection's next read and write requests to that server. At least 1. It may
+  // exceed the announced count, for the pieces that have come meanwhile.
   uint32_t piece_count = 0;
   // Of the last map that took a primary role from the server. A client with older routes updates
   // them first, because a batch that the server refuses still occupies its network.

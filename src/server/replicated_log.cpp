@@ -13,12 +13,17 @@ constexpr size_t kMaxUncommittedRanges = 4 * kMaxListRanges;
 constexpr size_t kMaxShardListRanges = 2 * kMaxListRanges;
 // An older record is stalled, and must not hold up the lists of other groups.
 constexpr Duration kListCountingTime = 250ms;
+// The smallest windows of this many groups add up to the smallest window of grants.
+constexpr uint64_t kGroupsPerWindow = 16;
 
 }  // namespace
 
 ReplicatedLog::ReplicatedLog(ServerContext& context, GroupId group, Epoch epoch,
                              const std::vector<std::shared_ptr<BackupLink>>& links)
-    : context_(context), group_(group), epoch_(epoch) {
+    : context_(context),
+      group_(group),
+      epoch_(epoch),
+      bulk_window_(context.options.min_grant_window_bytes / kGroupsPerWindow) {
   for (const auto& link : links) backups_.push_back({link});
 }
 
@@ -33,6 +38,11 @@ const UncommittedWrite& ReplicatedLog::get_write(uint64_t index) const {
   LDFS_CHECK(index > commit_index_ && index <= get_last_version().index,
              "record {} of group {} is not uncommitted", index, group_);
   return uncommitted_[index - commit_index_ - 1];
+}
+
+// The rest of the grants' time is for the transit from the clients.
+bool ReplicatedLog::has_bulk_room() {
+  return bulk_window_.has_room(context_.grant_scheduler.get_window_time() * 3 / 5, context_.now());
 }
 
 Admission ReplicatedLog::request_admission(const WriteAttempt& attempt) {
@@ -86,6 +96,7 @@ void ReplicatedLog::append(WriteAttempt attempt) {
   }
   const size_t range_count = attempt.target.get_ranges().size();
   uncommitted_range_count_ += range_count;
+  if (request.is_bulk) bulk_window_.add_record(record.extent.get_data_size());
   if (range_count > 1) context_.uncommitted_list_ranges.add_amount(now, range_count);
   const uint64_t sequence =
       context_.store.append(record, get_max_write_delay(request.is_bulk, age));
@@ -106,12 +117,16 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
   std::vector<WriteAttempt> committed;
   while (commit_index_ < replicated_index &&
          uncommitted_.front().store_sequence <= durable_sequence) {
-    const size_t range_count = uncommitted_.front().attempt.target.get_ranges().size();
+    UncommittedWrite& write = uncommitted_.front();
+    const size_t range_count = write.attempt.target.get_ranges().size();
     uncommitted_range_count_ -= range_count;
     if (range_count > 1) {
-      context_.uncommitted_list_ranges.remove_amount(uncommitted_.front().order_time, range_count);
+      context_.uncommitted_list_ranges.remove_amount(write.order_time, range_count);
     }
-    committed.push_back(std::move(uncommitted_.front().attempt));
+    if (write.attempt.request.is_bulk) {
+      bulk_window_.commit_record(write.record.extent.get_data_size(), context_.now());
+    }
+    committed.push_back(std::move(write.attempt));
     uncommitted_.pop_front();
     ++commit_index_;
   }
@@ -132,9 +147,13 @@ void ReplicatedLog::acknowledge(const BackupLink& link, uint64_t index, PeerRepo
     const UncommittedWrite& write = get_write(++backup->durable_index);
     ++report.record_count;
     report.byte_count += write.record.extent.get_data_size();
-    report.total_latency += now - write.order_time;
-    context_.activity.add_backup_latency(write.record.extent.inode, link.get_server(),
-                                         now - write.order_time, now);
+    // The wait for the ReplicationWindow is a part of the backup's queue.
+    const Duration latency =
+        now - (write.attempt.request.is_bulk ? std::max(write.attempt.arrival_time, start_time_)
+                                             : write.order_time);
+    report.total_latency += latency;
+    context_.activity.add_backup_latency(write.record.extent.inode, link.get_server(), latency,
+                                         now);
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "protocol/control_messages.h"
 #include "server/backup_link.h"
+#include "server/grants/replication_window.h"
 #include "server/write_attempt.h"
 
 namespace ldfs {
@@ -33,6 +34,8 @@ class ReplicatedLog {
   // In version order.
   std::deque<UncommittedWrite>& get_uncommitted() { return uncommitted_; }
 
+  // Whether the ReplicationWindow admits another bulk record.
+  bool has_bulk_room();
   // Whether every member has space for `attempt`.
   Admission request_admission(const WriteAttempt& attempt);
   void append(WriteAttempt attempt);
@@ -58,12 +61,14 @@ class ReplicatedLog {
   ServerContext& context_;
   GroupId group_;
   Epoch epoch_;
+  TimePoint start_time_ = context_.now();
   std::vector<Backup> backups_;
   uint64_t commit_index_ = 0;
   uint64_t durable_sequence_ = 0;  // Of the store.
   TimePoint disk_progress_time_;
   std::deque<UncommittedWrite> uncommitted_;
   size_t uncommitted_range_count_ = 0;
+  ReplicationWindow bulk_window_;
 };
 
 }  // namespace ldfs

@@ -44,9 +44,17 @@ void WriteOrderer::submit(WriteAttempt attempt) {
                                            attempt.write_id, attempt.target)) {
     ticket_round_trip_ += (context_.now() - ticket->issue_time - ticket_round_trip_) / 8;
   }
-  const bool may_pass = waiting_.empty() || attempt.is_resend_reservation;
-  if (may_pass && try_order(attempt) == Outcome::kDone) return;
-  waiting_.push_back(std::move(attempt));
+  // A ticket would expire in the bulk queue.
+  if (attempt.request.is_bulk && attempt.request.conflict_count == 0 &&
+      !attempt.is_resend_reservation &&
+      (has_waiting_attempts() || !is_active_ || !log_->has_bulk_room())) {
+    hit_probe<"server.bulk_write_queued">();
+    bulk_queue_.push_back(std::move(attempt));
+  } else {
+    const bool may_pass = waiting_.empty() || attempt.is_resend_reservation;
+    if (may_pass && try_order(attempt) == Outcome::kDone) return;
+    waiting_.push_back(std::move(attempt));
+  }
   processing_.schedule();
 }
 
@@ -56,7 +64,7 @@ void WriteOrderer::advance(uint64_t durable_sequence) {
   for (const WriteAttempt& attempt : log_->commit(durable_sequence)) {
     owner_.send_reply(attempt, std::nullopt);
   }
-  if (!waiting_.empty()) processing_.schedule();
+  if (has_waiting_attempts()) processing_.schedule();
 }
 
 void WriteOrderer::handle_group_change() {
@@ -72,13 +80,14 @@ void WriteOrderer::handle_group_change() {
     log_ = std::make_unique<ReplicatedLog>(context_, group_, entry.epoch, links);
     if (entry.epoch > 1) ++context_.metrics.epoch_change_count;
     for (WriteAttempt& attempt : waiting_) forward_payload(attempt.request);
+    for (WriteAttempt& attempt : bulk_queue_) forward_payload(attempt.request);
   }
   is_active_ = log_ && groups_.is_active(group_, log_->get_epoch());
   if (log_ && !is_active_) {
     // The sealed log no longer grows, and may wait indefinitely for a successor.
     for (UncommittedWrite& write : log_->get_uncommitted()) write.attempt.reservation.reset();
   }
-  if (!waiting_.empty()) processing_.schedule();
+  if (has_waiting_attempts()) processing_.schedule();
 }
 
 // Each member of the next writable epoch has the records up to the end index, so they are
@@ -108,7 +117,7 @@ void WriteOrderer::finish_epoch() {
 void WriteOrderer::release_memory() {
   if (is_active_ && groups_.is_complete(group_)) return;
   const TimePoint now = context_.now();
-  waiting_.remove_if([&](const WriteAttempt& attempt) {
+  remove_attempts([&](const WriteAttempt& attempt) {
     if (now - attempt.arrival_time < kMinMemoryHoldTime) return false;
     hit_probe<"server.waiting_write_released">();
     attempt.send_error(make_refusal(Refusal::kBusy, "group {} is not writable", group_));
@@ -116,17 +125,32 @@ void WriteOrderer::release_memory() {
   });
 }
 
+void WriteOrderer::remove_attempts(absl::FunctionRef<bool(WriteAttempt&)> predicate) {
+  waiting_.remove_if(predicate);
+  bulk_queue_.remove_if(predicate);
+}
+
 void WriteOrderer::process_waiting() {
   const size_t initial_count = waiting_.size();
-  for (auto position = waiting_.begin(); position != waiting_.end();) {
+  auto position = waiting_.begin();
+  while (position != waiting_.end()) {
     const Outcome outcome = try_order(*position);
     if (outcome == Outcome::kBlocked) break;
     position = outcome == Outcome::kDone ? waiting_.erase(position) : std::next(position);
   }
-  if (waiting_.empty()) return;
   // An append may have consumed the ticket that an earlier attempt in the list was waiting behind.
-  if (waiting_.size() < initial_count) processing_.schedule();
-  schedule_timer(context_.now() + kPollInterval);
+  if (!waiting_.empty() && waiting_.size() < initial_count) processing_.schedule();
+  if (position == waiting_.end()) process_bulk_queue();
+  if (has_waiting_attempts()) schedule_timer(context_.now() + kPollInterval);
+}
+
+void WriteOrderer::process_bulk_queue() {
+  while (!bulk_queue_.empty() && (!is_active_ || log_->has_bulk_room())) {
+    const Outcome outcome = try_order(bulk_queue_.front());
+    if (outcome == Outcome::kBlocked) return;
+    if (outcome == Outcome::kDeferred) waiting_.push_back(std::move(bulk_queue_.front()));
+    bulk_queue_.pop_front();
+  }
 }
 
 void WriteOrderer::schedule_timer(TimePoint deadline) {
@@ -137,7 +161,7 @@ void WriteOrderer::schedule_timer(TimePoint deadline) {
 
 void WriteOrderer::handle_timer() {
   const TimePoint now = context_.now();
-  waiting_.remove_if([&](const WriteAttempt& attempt) { return attempt.drop_if_abandoned(now); });
+  remove_attempts([&](const WriteAttempt& attempt) { return attempt.drop_if_abandoned(now); });
   process_waiting();
   context_.metrics.refused_stale_write_count += tickets_.remove_expired(now);
   if (!tickets_.empty()) schedule_timer(now + kTicketLifetime);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <list>
 #include <memory>
 #include <optional>
@@ -59,6 +61,10 @@ class WriteOrderer {
 
   void finish_epoch();
   void process_waiting();
+  void process_bulk_queue();
+  // Removes the attempts that `predicate` accepts, from both queues.
+  void remove_attempts(absl::FunctionRef<bool(WriteAttempt&)> predicate);
+  bool has_waiting_attempts() const { return !waiting_.empty() || !bulk_queue_.empty(); }
   void handle_timer();
   void schedule_timer(TimePoint deadline);
 
@@ -92,6 +98,8 @@ class WriteOrderer {
   std::unique_ptr<ReplicatedLog> log_;
   bool is_active_ = false;
   std::list<WriteAttempt> waiting_;
+  // Bulk attempts that wait for the ReplicationWindow. All other attempts pass them.
+  std::list<WriteAttempt> bulk_queue_;
   NoSpacePolicy no_space_policy_;
 
   ResendReservations reservations_;

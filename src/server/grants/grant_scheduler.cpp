@@ -5,12 +5,14 @@ namespace {
 
 constexpr Duration kMinWindowTime = 100ms;
 constexpr Duration kMinIdleTime = 20ms;
+constexpr Duration kArrivalTimeResolution = 1ms;
 constexpr Duration kMaxClientDelay = 250ms;
 constexpr uint64_t kMaxWindowBytes = 96 * kMiB;
 // A request for few bytes costs as much as this many more.
 constexpr uint64_t kPieceOverheadBytes = 4 * kKiB;
 // A batch takes at most this part of the window while other clients wait.
 constexpr uint64_t kMinBatchesPerWindow = 4;
+constexpr uint32_t kMaxExtraPieces = 16;
 // A piece whose group is stalled stops counting after this many window times.
 constexpr int kMaxWindowTimesInProgress = 3;
 constexpr int kMaxWindowTimesInTransit = 5;
@@ -43,11 +45,13 @@ void GrantScheduler::issue_grants(size_t loop_index, TimePoint now) {
     Request& request = requests_.front();
     const uint64_t max_bytes = std::max(window_bytes / kMinBatchesPerWindow,
                                         (window_bytes - used_bytes) / (requests_.size() + 1));
-    const auto piece_count = static_cast<uint32_t>(
-        std::min<uint64_t>(max_bytes / request.piece_cost + 1, request.piece_count));
+    const auto max_count = static_cast<uint32_t>(max_bytes / request.piece_cost + 1);
+    const uint32_t piece_count = std::min(max_count, request.piece_count);
+    const uint32_t extra_count = std::min(max_count - piece_count, kMaxExtraPieces);
     bytes_in_transit_.add_amount(now, piece_count * request.piece_cost);
     backlog_.waiting_bytes -= request.piece_count * request.piece_cost;
-    grants.emplace_back(std::move(request.on_grant), Batch{piece_count, request.piece_cost, now});
+    grants.emplace_back(std::move(request.on_grant),
+                        Batch{piece_count, request.piece_cost, now, extra_count});
     requests_.pop_front();
   }
   lock.unlock();
@@ -55,24 +59,26 @@ void GrantScheduler::issue_grants(size_t loop_index, TimePoint now) {
 }
 
 GrantScheduler::Piece GrantScheduler::start_piece(Batch& batch, TimePoint now) {
-  --batch.piece_count;
+  const bool is_extra = batch.piece_count == 0;
+  --(is_extra ? batch.extra_count : batch.piece_count);
   const std::lock_guard lock(mutex_);
   const Piece piece{batch.piece_cost, batch.grant_time, now};
   // An idle server has no queue in its network, so the transit time is all the client's.
   const std::chrono::duration<double> receive_time(static_cast<double>(piece.cost) /
                                                    bytes_per_second_);
-  if (bytes_in_progress_.get_total() == 0 &&
-      now - last_arrival_time_ > kMinIdleTime + 2 * receive_time) {
+  if (!is_extra && bytes_in_progress_.get_total() == 0 &&
+      now - last_arrival_time_.load() > kMinIdleTime + 2 * receive_time) {
     sample_idle_transit_time_ = std::min(now - batch.grant_time, kMaxClientDelay);
   }
-  last_arrival_time_ = std::max(last_arrival_time_, now);
+  record_arrival(now);
   newest_arrived_grant_time_ = std::max(newest_arrived_grant_time_, batch.grant_time);
-  bytes_in_transit_.remove_amount(batch.grant_time, piece.cost);
+  if (!is_extra) bytes_in_transit_.remove_amount(batch.grant_time, piece.cost);
   bytes_in_progress_.add_amount(now, piece.cost);
   return piece;
 }
 
 void GrantScheduler::cancel_pieces(Batch& batch) {
+  batch.extra_count = 0;
   const std::lock_guard lock(mutex_);
   bytes_in_transit_.remove_amount(batch.grant_time,
                                   std::exchange(batch.piece_count, 0) * batch.piece_cost);
@@ -86,8 +92,8 @@ void GrantScheduler::finish_piece(const Piece& piece, TimePoint now) {
 }
 
 void GrantScheduler::record_arrival(TimePoint now) {
-  const std::lock_guard lock(mutex_);
-  last_arrival_time_ = std::max(last_arrival_time_, now);
+  // The loops share this cache line, so most calls only read it.
+  if (now > last_arrival_time_.load() + kArrivalTimeResolution) last_arrival_time_ = now;
 }
 
 void GrantScheduler::record_handover(Revision revision) {
@@ -106,14 +112,14 @@ Backlog GrantScheduler::get_backlog(TimePoint now) {
 // its pieces are in a queue of this server's network, which further grants would only lengthen.
 TimePoint GrantScheduler::get_min_grant_time(TimePoint now) const {
   const Duration window_time = get_window_time();
-  if (last_arrival_time_ < now - window_time / 2) return now - window_time / 2;
+  if (last_arrival_time_.load() < now - window_time / 2) return now - window_time / 2;
   return std::max(newest_arrived_grant_time_ - window_time / 4,
                   now - kMaxWindowTimesInTransit * window_time);
 }
 
 // A slow disk or a distant backup needs a longer window to stay busy.
 Duration GrantScheduler::get_window_time() const {
-  return std::clamp<Duration>(2 * base_latency_, kMinWindowTime, 3s);
+  return std::clamp<Duration>(2 * base_latency_.load(), kMinWindowTime, 3s);
 }
 
 uint64_t GrantScheduler::get_window_bytes() const {
@@ -129,7 +135,7 @@ void GrantScheduler::update_base_latency(Duration min_latency) {
   if (min_latency == Duration::max()) return;
   const Duration idle_transit_time = std::exchange(sample_idle_transit_time_, {});
   if (get_window_bytes() > min_window_bytes_) {
-    base_latency_ = std::min(std::max(base_latency_, idle_transit_time), min_latency);
+    base_latency_ = std::min(std::max(base_latency_.load(), idle_transit_time), min_latency);
     slow_latencies_.clear();
     return;
   }

@@ -31,6 +31,11 @@ class GrantScheduler {
     uint32_t piece_count = 0;
     uint64_t piece_cost = 0;  // The mean, in bytes.
     TimePoint grant_time;
+    // Further pieces that the client may send, if they have come since its request. They count
+    // only from their arrival.
+    uint32_t extra_count = 0;
+
+    bool has_pieces() const { return piece_count + extra_count > 0; }
   };
   // A granted piece that has arrived.
   struct Piece {
@@ -57,6 +62,8 @@ class GrantScheduler {
   void record_arrival(TimePoint now);
 
   Backlog get_backlog(TimePoint now);
+  // The time in which the server finishes a full window.
+  Duration get_window_time() const;
 
   // See Grant::handover_revision.
   void record_handover(Revision revision);
@@ -70,12 +77,14 @@ class GrantScheduler {
   };
 
   TimePoint get_min_grant_time(TimePoint now) const;
-  Duration get_window_time() const;
   uint64_t get_window_bytes() const;
   void update_base_latency(Duration min_latency);
   void advance_time(TimePoint now);
 
   std::atomic<Revision> handover_revision_ = 0;
+  std::atomic<TimePoint> last_arrival_time_;
+  // The shortest time from the grant of a piece to its reply.
+  std::atomic<Duration> base_latency_{};
 
   const uint64_t min_window_bytes_;
   std::mutex mutex_;  // Guards the members below.
@@ -84,13 +93,10 @@ class GrantScheduler {
   ExpiringSum bytes_in_progress_;
   Backlog backlog_;
   TimePoint time_;
-  TimePoint last_arrival_time_;
   TimePoint newest_arrived_grant_time_;
 
   // Initially 100 MB/s, with the default minimum.
   double bytes_per_second_ = 100e6 * static_cast<double>(min_window_bytes_) / (4 * kMiB);
-  // The shortest time from the grant of a piece to its reply.
-  Duration base_latency_{};
   // The shortest latency of each recent measurement that had the smallest window.
   std::vector<Duration> slow_latencies_;
   // The present measurement of `bytes_per_second_`.

@@ -93,23 +93,22 @@ void GrantService::send_grant(uint64_t connection_id, GrantScheduler::Batch batc
   Account& account = found->second;
   account.batch = batch;
   account.connection->set_flush_delay(0s);
-  account.connection->send_reply(std::exchange(account.request_id, {}).value_or(0),
-                                 Grant{batch.piece_count, scheduler_->get_handover_revision()});
+  account.connection->send_reply(
+      std::exchange(account.request_id, {}).value_or(0),
+      Grant{batch.piece_count + batch.extra_count, scheduler_->get_handover_revision()});
 }
 
 void GrantService::handle_piece(uint64_t connection_id, Frame& frame) {
   const auto found = accounts_.find(connection_id);
-  if (found == accounts_.end()) {
-    scheduler_->record_arrival(frame.arrival_time);
-    return;
+  const bool is_granted = found != accounts_.end() && found->second.batch.has_pieces();
+  if (found != accounts_.end()) {
+    found->second.connection->set_flush_delay(is_granted ? kMaxReplyDelay : 0s);
   }
-  Account& account = found->second;
-  const bool is_granted = account.batch.piece_count > 0;
-  account.connection->set_flush_delay(is_granted ? kMaxReplyDelay : 0s);
   if (!is_granted) {
     scheduler_->record_arrival(frame.arrival_time);
     return;
   }
+  Account& account = found->second;
   ++account.running_count;
   frame.reservation = std::make_shared<RunningPiece>(
       weak_from_this(), connection_id, scheduler_->start_piece(account.batch, frame.arrival_time),
@@ -124,6 +123,8 @@ void GrantService::finish_piece(uint64_t connection_id, const GrantScheduler::Pi
   Account& account = found->second;
   if (--account.running_count == 0) {
     account.finished_count = 0;
+    // Extra pieces directly follow the announced ones.
+    if (account.batch.piece_count == 0) account.batch.extra_count = 0;
     account.connection->set_flush_delay(0s);
   } else if (++account.finished_count % kMaxDelayedReplies == 0) {
     account.connection->flush_delayed_frames();

@@ -1,3 +1,4 @@
+#include "client/pieces.h"
 #include "protocol/grant_messages.h"
 #include "unit/client/scripted_cluster.h"
 
@@ -38,7 +39,7 @@ TEST_F(GrantTest, OnlyTheFirstPieceGoesWithoutAGrant) {
   EXPECT_EQ(wait_for_errno(result), 0);
 }
 
-TEST_F(GrantTest, ShortBatchNeedsNoGrantOnlyAfterAPromptReply) {
+TEST_F(GrantTest, ShortBatchNeedsNoGrantAfterAPromptReplyAndEveryPieceAfterASlowOne) {
   const auto count_ungranted = [&](Duration reply_delay) {
     std::vector<Future<Status>> results(3, Future<Status>(client_process.get_clock()));
     for (Future<Status>& result : results) result = start_write({.is_bulk = true});
@@ -53,7 +54,7 @@ TEST_F(GrantTest, ShortBatchNeedsNoGrantOnlyAfterAPromptReply) {
   };
   EXPECT_EQ(count_ungranted(0ms), 1);
   EXPECT_EQ(count_ungranted(100ms), 3);
-  EXPECT_EQ(count_ungranted(0ms), 1);
+  EXPECT_EQ(count_ungranted(100ms), 0);
   simulator.run_for(10s);
   EXPECT_EQ(count_ungranted(0ms), 1);
 }
@@ -62,6 +63,24 @@ TEST_F(GrantTest, LoneWritePassesTheWaitingPieces) {
   start_bulk_write();
   primary.wait_for_write();
   start_write();
+  EXPECT_EQ(primary.wait_for_write().payload.data.view(), "data");
+}
+
+TEST_F(GrantTest, LargeLoneWriteWaitsForAGrant) {
+  const std::string_view piece = std::string_view(data).substr(0, kMinBulkWriteBytes);
+  start_task(client->write(file, piece, 0, {}));
+  start_task(client->write(file, piece, piece.size(), {}));
+  EXPECT_EQ(primary.wait_for_request<RequestGrant>().byte_count, piece.size());
+  EXPECT_EQ(count_queued_writes(), 1);
+}
+
+TEST_F(GrantTest, PieceWithTheEarliestDeadlineGoesFirst) {
+  start_bulk_write({.timeout = 20s});
+  primary.wait_for_write();
+  const auto request = primary.wait_for_request<RequestGrant>();
+  start_write({.timeout = 10s, .is_bulk = true});
+  simulator.run_for(10ms);
+  request.send_reply({1});
   EXPECT_EQ(primary.wait_for_write().payload.data.view(), "data");
 }
 
@@ -107,8 +126,10 @@ TEST_F(GrantTest, UsualDurationOfBulkPiecesStartsNoRoutePolls) {
     }
     return primary.frame_count + backup.frame_count - initial_count;
   };
-  EXPECT_GT(count_frames(100), 100);
-  EXPECT_EQ(count_frames(10), 10);
+  primary.grants_all = true;
+  // A RequestGrant and a write each.
+  EXPECT_GT(count_frames(100), 200);
+  EXPECT_EQ(count_frames(10), 20);
 }
 
 TEST_F(GrantTest, WaitingPiecesFollowTheFailoverOfASilentServer) {

@@ -146,6 +146,25 @@ TEST_F(GrantSchedulerTest, StoppedClientsHoldNoGrantForLong) {
   EXPECT_GT(run_for(1s), 0.98);
 }
 
+TEST_F(GrantSchedulerTest, GrantCoversLaterPiecesWithoutReservingThem) {
+  std::vector<GrantScheduler::Batch> batches;
+  for (int count = 0; count < 100; ++count) {
+    scheduler_.add_request(
+        {1, kRecordSize}, [&](size_t, const auto& batch) { batches.push_back(batch); }, now_);
+  }
+  scheduler_.issue_grants(0, now_);
+  ASSERT_EQ(batches.size(), 100);
+  EXPECT_EQ(batches.front().piece_count, 1);
+  EXPECT_EQ(batches.front().extra_count, 16);
+
+  // Once they have arrived they fill the window.
+  for (GrantScheduler::Batch& batch : batches) {
+    while (batch.has_pieces()) scheduler_.start_piece(batch, now_);
+  }
+  scheduler_.add_request({1, kRecordSize}, [](size_t, const auto&) { ADD_FAILURE(); }, now_);
+  scheduler_.issue_grants(0, now_);
+}
+
 TEST_F(GrantSchedulerTest, BacklogCountsTheWaitingBytes) {
   EXPECT_EQ(scheduler_.get_backlog(now_).total_time, 0s);
   add_clients(100);
