@@ -10,3 +10,14 @@ disk write and about eight thread wakeups.
 |---|---|---|
 | How long may a bulk record wait? | A constant; a part of its call's age | An eighth of the age, from 2 to 10 ms. A constant would add 10 ms to a lone list of three ranges, and bound a rank with a window of 8 MiB to 800 MiB/s. The backup gets the age already. |
 | When does the wait end? | After the delay; at a multiple of a period | The latter, so that the shards of a disk share a journal commit, a flush and a wakeup. |
+
+## Loops that share a thread
+
+A loop's epoll descriptor is readable when the loop has work, so another loop can watch it like a socket and run its iterations.
+No shard or connection notices the move. The main loop measures each thread's busy time and decides.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does a loop change threads? | A pool whose threads take any ready loop; the sender runs the receiver; explicit moves | Moves. A pool must wake or poll to notice a backlog, and the second saves only two of eight wakeups. |
+| What about a job that starts on an idle server? | One interval for all cases; a shorter one after idleness | 2 ms after idleness. Under load, one batch can keep a thread busy for longer than that. |
+| Several disks? | | No sharing. On older kernels a submission to a frozen file system blocks, and would stall the other disks' shards. |

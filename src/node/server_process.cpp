@@ -69,6 +69,8 @@ ServerProcess::ServerProcess(std::unique_ptr<ThreadedLoopGroup> loops, const Ser
       std::clamp<size_t>(budget.cached_file_count / std::max<size_t>(shard_disks_.size(), 1), 1,
                          options.store.max_open_files);
   server_ = std::make_unique<Server>(*loops_, disks, options);
+  // With several disks, a call that blocks on one of them must not stall the shards of the others.
+  if (disks.size() == 1 && loops_->size() > 1) thread_scaler_.emplace(*loops_);
 }
 
 DiskDirectories ServerProcess::open_shards(const fs::path& directory, const ServerConfig& config) {

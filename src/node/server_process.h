@@ -1,7 +1,7 @@
 #pragma once
 
 #include "node/node_config.h"
-#include "runtime/threaded_loop_group.h"
+#include "runtime/thread_scaler.h"
 #include "server/server.h"
 
 namespace ldfs {
@@ -23,6 +23,7 @@ class ServerProcess {
   std::unique_ptr<ThreadedLoopGroup> loops_;
   std::vector<std::unique_ptr<Disk>> shard_disks_;
   std::unique_ptr<Server> server_;
+  std::optional<ThreadScaler> thread_scaler_;
 };
 
 }  // namespace ldfs

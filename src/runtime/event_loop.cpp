@@ -108,6 +108,16 @@ class EpollLoop final : public EventLoop, public Clock {
     } while (!is_stopping_.exchange(false));
   }
 
+  void run_iteration() override { poll_and_dispatch(/*may_block=*/true); }
+
+  void run_ready_work() override {
+    submissions_->finish_blocking();
+    poll_and_dispatch(/*may_block=*/false);
+    if (!prepare_to_block()) submissions_->wake_loop();
+  }
+
+  int get_descriptor() const override { return poller_.get_descriptor(); }
+
   void stop() override {
     // Another thread may destroy the loop as soon as the flag is set.
     const std::shared_ptr<SubmissionQueue> submissions = submissions_;
@@ -128,6 +138,7 @@ class EpollLoop final : public EventLoop, public Clock {
   void discard_submissions() override { submissions_->take_all(); }
 
   Duration get_longest_iteration() const override { return longest_iteration_; }
+  Duration get_busy_time() const override { return busy_time_; }
 
   StatusOr<std::unique_ptr<Watch>> watch_descriptor(int descriptor, uint32_t events,
                                                     WatchHandler handler) override {
@@ -162,12 +173,10 @@ class EpollLoop final : public EventLoop, public Clock {
  private:
   // A timer fires only after a poll that started past its deadline. So a process that resumes from
   // a pause sees the replies that arrived meanwhile before it sees their timeouts.
-  void run_iteration() override {
+  void poll_and_dispatch(bool may_block) {
     const TimePoint previous_poll_time = std::exchange(poll_time_, now());
     const bool was_paused = poll_time_ - previous_poll_time > kPauseThreshold;
-    const bool is_idle =
-        posted_.empty() && !has_due_timer() && !is_stopping_ && submissions_->prepare_to_block();
-    if (is_idle) arm_timer_descriptor();
+    const bool is_idle = may_block && !is_stopping_ && prepare_to_block();
     poller_.wait_for_events(was_paused ? SIZE_MAX : kEventsPerIteration, is_idle);
     if (is_idle) submissions_->finish_blocking();
     const TimePoint start_time = is_idle ? now() : poll_time_;
@@ -178,9 +187,16 @@ class EpollLoop final : public EventLoop, public Clock {
       while (has_due_timer()) timers_.extract(timers_.begin()).mapped()();
     }
     run_posted_callbacks();
-    if (const Duration duration = now() - start_time; duration > longest_iteration_.load()) {
-      longest_iteration_ = duration;
-    }
+    const Duration duration = now() - start_time;
+    if (duration > longest_iteration_.load()) longest_iteration_ = duration;
+    busy_time_.store(busy_time_.load() + duration, std::memory_order_relaxed);
+  }
+
+  // Returns whether the loop has no work, in which case any new work makes the poller ready.
+  bool prepare_to_block() {
+    if (!posted_.empty() || has_due_timer() || !submissions_->prepare_to_block()) return false;
+    arm_timer_descriptor();
+    return true;
   }
 
   bool has_due_timer() const {
@@ -215,6 +231,7 @@ class EpollLoop final : public EventLoop, public Clock {
   std::vector<std::unique_ptr<Watch>> wakeup_watches_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<Duration> longest_iteration_{};
+  std::atomic<Duration> busy_time_{};
   TimePoint poll_time_;
   TimePoint armed_deadline_;
   absl::btree_map<TimerId, Callback> timers_;

@@ -38,6 +38,10 @@ class EventLoop {
   virtual void run() = 0;
   // Blocks if no event or callback is ready.
   virtual void run_iteration() = 0;
+  // Runs one iteration without blocking, for a thread that also runs other loops. Call it once, and
+  // then whenever get_descriptor() is readable.
+  virtual void run_ready_work() = 0;
+  virtual int get_descriptor() const = 0;
   // Thread-safe. Ends the current run(), or else the next one, after its current iteration.
   virtual void stop() = 0;
 
@@ -62,6 +66,8 @@ class EventLoop {
 
   // Thread-safe. The duration of the longest iteration so far, without its wait for events.
   virtual Duration get_longest_iteration() const = 0;
+  // Thread-safe. The sum of these durations.
+  virtual Duration get_busy_time() const = 0;
 
   // Level-triggered. `events` is a mask such as EPOLLIN; EPOLLERR and EPOLLHUP are always reported.
   virtual StatusOr<std::unique_ptr<Watch>> watch_descriptor(int descriptor, uint32_t events,

@@ -16,6 +16,8 @@ class Poller {
  public:
   explicit Poller(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
 
+  // Readable while a watched descriptor is ready.
+  int get_descriptor() const { return epoll_.get(); }
   StatusOr<std::unique_ptr<Watch>> add_watch(int descriptor, uint32_t events,
                                              EventLoop::WatchHandler handler);
   // Collects up to `max_event_count` ready descriptors, which the kernel takes in round-robin
