@@ -44,10 +44,11 @@ void WriteOrderer::submit(WriteAttempt attempt) {
                                            attempt.write_id, attempt.target)) {
     ticket_round_trip_ += (context_.now() - ticket->issue_time - ticket_round_trip_) / 8;
   }
-  // A ticket would expire in the bulk queue.
-  if (attempt.request.is_bulk && attempt.request.conflict_count == 0 &&
-      !attempt.is_resend_reservation &&
-      (has_waiting_attempts() || !is_active_ || !log_->has_bulk_room())) {
+  // A ticket or a reservation would expire in the bulk queue.
+  const WriteRequest& request = attempt.request;
+  const bool needs_window = request.is_bulk && request.conflict_count == 0 &&
+                            !request.has_unanswered_attempt && !attempt.is_resend_reservation;
+  if (needs_window && (has_waiting_attempts() || !is_active_ || !log_->has_bulk_room())) {
     hit_probe<"server.bulk_write_queued">();
     bulk_queue_.push_back(std::move(attempt));
   } else {
