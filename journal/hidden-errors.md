@@ -46,3 +46,16 @@ after a failure, and sends `SIGBUS` to a static Fortran program whose environmen
 
 A mistake: the mount first shared the runtimes' marker strings with the library. The `ldfs` program then contained them, and a failed
 write of `ldfs run -- ldfs bench` ended as a Fortran program's.
+
+## Asynchronous reads
+
+A read of `io_submit` or io_uring is split in the same loop, so a later part's failure gives a short count. Compared by reading the kernel's source:
+
+| Option | Result |
+|---|---|
+| Negotiate `FUSE_ASYNC_DIO`, under which any part's failure fails the call | Not built. The kernel then cuts a read at its cached size, so reads become short without a failure. Writes would also release the inode's lock early, on which [the sentinel](sentinel-size.md) relies. |
+| Reply with more bytes than requested, which once discarded the count | The kernel turns such a reply into an error of that request alone. |
+| Never fail a later part | The mount cannot tell it from the next call, so sequential reads would have no timeout. |
+| **Wrap libaio** | Built. The read completes inside `io_submit`, which then asks the mount, and `io_getevents` puts the error into the event. |
+
+liburing reaps completions in inline functions, so its reads can still be short. They hold the right bytes, and the read of the rest fails.

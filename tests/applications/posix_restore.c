@@ -1,7 +1,7 @@
 // Usage: posix_restore MODE PATH OUTPUT_PATH
 // Opens PATH, prints a line and waits for one. Then reads 8 MiB through the interface MODE, and
 // writes what it got to OUTPUT_PATH. As many libraries do, most modes make one call and take a
-// short count for the end of the file. Those of io_submit and io_uring continue after it.
+// short count for the end of the file. The modes io_submit and io_uring continue after it.
 #include <aio.h>
 #include <err.h>
 #include <fcntl.h>
@@ -12,10 +12,23 @@
 
 #include "checkpoint.h"
 
-enum { READ, READ_FORTIFIED, READV, PREAD, PREADV, PREADV2, STDIO, AIO, IO_SUBMIT, IO_URING };
-static const char* const MODE_NAMES[] = {"read",      "read-fortified", "readv", "pread",
-                                         "preadv",    "preadv2",        "stdio", "aio",
-                                         "io_submit", "io_uring",       NULL};
+enum {
+  READ,
+  READ_FORTIFIED,
+  READV,
+  PREAD,
+  PREADV,
+  PREADV2,
+  STDIO,
+  AIO,
+  IO_SUBMIT,
+  IO_SUBMIT_ONCE,
+  IO_SUBMIT_BATCH,
+  IO_URING
+};
+static const char* const MODE_NAMES[] = {
+    "read", "read-fortified", "readv",          "pread",           "preadv",   "preadv2", "stdio",
+    "aio",  "io_submit",      "io_submit-once", "io_submit-batch", "io_uring", NULL};
 enum { FILE_BYTES = 8 << 20, VECTOR_COUNT = 1024 };
 
 static char bytes[FILE_BYTES];
@@ -36,6 +49,24 @@ static long read_with_io_submit(int descriptor, long offset) {
   struct io_event event;
   if (io_setup(1, &context) != 0 || io_submit(context, 1, requests) != 1) return -1;
   return io_getevents(context, 1, 1, &event, NULL) == 1 ? (long)event.res : -1;
+}
+
+// A long read, a read of /dev/null and a vectored read, in one call. The second must be unaffected.
+static long read_with_io_submit_batch(int descriptor, const struct iovec* vectors) {
+  enum { FIRST_BYTES = 1 << 20, FIRST_VECTORS = FIRST_BYTES / (FILE_BYTES / VECTOR_COUNT) };
+  struct iocb blocks[3];
+  struct iocb* requests[] = {&blocks[0], &blocks[1], &blocks[2]};
+  io_prep_pread(&blocks[0], descriptor, bytes, FIRST_BYTES, 0);
+  io_prep_pread(&blocks[1], open("/dev/null", O_RDONLY), bytes, 1, 0);
+  io_prep_preadv(&blocks[2], descriptor, vectors + FIRST_VECTORS, VECTOR_COUNT - FIRST_VECTORS,
+                 FIRST_BYTES);
+  io_context_t context = NULL;
+  struct io_event events[3];
+  if (io_setup(3, &context) != 0 || io_submit(context, 3, requests) != 3 ||
+      io_getevents(context, 3, 3, events, NULL) != 3 || events[0].res != FIRST_BYTES ||
+      events[1].res != 0)
+    return 0;
+  return (long)events[2].res < 0 ? -1 : FIRST_BYTES + (long)events[2].res;
 }
 
 static long read_with_io_uring(int descriptor, long offset) {
@@ -81,6 +112,10 @@ static long read_file(int mode, FILE* file) {
     }
     case AIO:
       return read_with_aio(descriptor);
+    case IO_SUBMIT_BATCH:
+      return read_with_io_submit_batch(descriptor, vectors);
+    case IO_SUBMIT_ONCE:
+      return read_with_io_submit(descriptor, 0);
     default:
       return read_until_end(descriptor,
                             mode == IO_SUBMIT ? read_with_io_submit : read_with_io_uring);

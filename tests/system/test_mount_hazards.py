@@ -21,6 +21,7 @@ from harness.mount import (
     build_application,
     wait_until_size_is_raised,
 )
+from harness.mpi import LDFS_RUN
 from harness.process import wait_until
 
 RECORD = bytes(range(1, 227)) * 208  # 47,008 bytes.
@@ -124,9 +125,9 @@ def test_rwf_append_does_not_overwrite(descriptors):
     assert os.pread(remote, MIB, 0) == RECORD + b"appended"
 
 
-def run_asynchronous_call(mode, path, prepare):
+def run_asynchronous_call(mode, path, prepare, prefix=()):
     """Call `prepare` between the program's open and its request, and return the result of that."""
-    command = [build_application("asynchronous_io"), mode, path]
+    command = [*prefix, build_application("asynchronous_io"), mode, path]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         assert process.stdout.readline() == b"open\n"
         prepare()
@@ -269,6 +270,23 @@ def test_asynchronous_read_returns_preloaded_write(cluster, mounts):
     (mounts[0] / "file").touch()
     command = [build_application("asynchronous_io"), "read-own-write", mounts[0] / "file"]
     assert cluster.run("run", "--", *command, input="\n").stdout == "open\n4096\n"
+
+
+def test_preloaded_io_submit_reads_past_the_cached_size_or_fails(cluster, short_timeout_mount):
+    file = cluster.connect().open("/file")
+    path = short_timeout_mount.path / "file"
+
+    def extend_and_pause(*names):
+        file.pwrite(RECORD, MIB)
+        cluster.pause(*names)
+
+    with path.open("ab"):  # It keeps the cached size real.
+        assert run_asynchronous_call("read", path, extend_and_pause, LDFS_RUN) == 4096
+        os.truncate(path, 0)
+        servers = cluster.get_node_names("server")
+        result = run_asynchronous_call("read", path, lambda: extend_and_pause(*servers), LDFS_RUN)
+        cluster.resume(*servers)
+    assert result == -errno.ETIMEDOUT
 
 
 @pytest.mark.parametrize("sizes", [range(1, 13), range(12, 0, -1)], ids=["growing", "shrinking"])

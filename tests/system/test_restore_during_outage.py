@@ -106,6 +106,7 @@ def list_cases():
             shell = ["sh", "-c", f'exec 3<"$1"; echo; read -r line; {script}']
             add_cases(name, [*prefix, *shell], tool, file_name)
     add_cases("run", [*LDFS_RUN, posix], "read read-fortified readv pread preadv preadv2 aio")
+    add_cases("run", [*LDFS_RUN, posix], "io_submit-once io_submit-batch")
     add_cases("run", [*LDFS_RUN, python], "numpy")
     add_cases("run", [*LDFS_RUN, python], "mmap-shared", "mapped")
     for runtime in ("shared", "static_runtime", "static", "flang"):
