@@ -65,5 +65,28 @@ also logs each step of a join, so that the next run shows where the time goes.
 | The restart after 300 ms kills a learner that is still applying | It does, once. That cost about 0.1 s on 8 cores and 1 s on one, and the replay continues. |
 | `read_log_summary` every 20 ms on the event loop | Not measured alone. The joins above include it. |
 
-Not tried: a lower `--snapshot-count`, which would bound the replay; keeping the connection to a manager that answers
-EAGAIN; and packet loss, since the kernel had no netem.
+Not tried: keeping the connection to a manager that answers EAGAIN; and packet loss, since the kernel had no netem.
+
+## Why serving waited for that join
+
+After a restart of all managers there is one voter, not two. The first learner becomes the second, and nothing may be acknowledged
+from one disk. So some join is always on the critical path. But it did more work than it needed, and no other manager could replace it.
+
+The run's log had 4,987 entries, below `--snapshot-count=10000`, so the learner replayed the cluster's whole history. From the first snapshot on,
+it gets the database instead. The count is now 1,000. With 4,000 entries of 60 puts each, in three alternating runs on tmpfs:
+
+| Snapshot count | First join, s | That learner's CPU time, s |
+|---|---|---|
+| 10,000 | 3.5, 3.4, 3.6 | 5.8, 5.7, 5.9 |
+| 1,000 | 1.4, 1.5, 1.5 | 1.8, 1.8, 1.8 |
+
+The 47 s are still not reproduced, so this removes only their most likely part.
+
+A learner that hung while its manager kept answering blocked the other managers for ever, and with them the cluster.
+
+| Option | Verdict |
+|---|---|
+| Serve from one voter | A change would be on one disk. |
+| Two learners at once | etcd 3.4 allows one. |
+| The waiting manager removes a learner after a timeout | Not built. If both need 47 s, doubling timeouts from 10 s would take about 190 s. |
+| **A learner whose database stops changing gives up** | Chosen. It never interrupts a slow join that makes progress, and so does not shorten one. |

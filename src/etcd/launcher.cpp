@@ -17,6 +17,12 @@ constexpr Duration kLearnerStartTimeout = 300ms;
 constexpr int kQuorumLossFactor = 5;
 // The same for a member that applies no entry although its peers have a quorum.
 constexpr int kHungMemberFactor = 60;
+// The same for a learner whose database does not change. Loading and verifying it take longer.
+constexpr int kStalledLearnerFactor = 20;
+constexpr Duration kStalledLearnerTimePerMiB = 200ms;
+constexpr int kMaxStallTimeoutDoublings = 4;
+// Long enough for the other managers to start their joins.
+constexpr Duration kDelayAfterStall = 2s;
 constexpr const char* kJoinFlag = "--initial-cluster-state=existing";
 
 Status make_retryable(const Status& status) {
@@ -165,9 +171,19 @@ Task<Status> Launcher::join_cluster(std::string url) {
   TaskGroup tasks;
   tasks.spawn(forward_result(catch_up_and_promote(url, *path), result));
   tasks.spawn(forward_result(wait_for_quorum_loss(url), result));
+  tasks.spawn(forward_result(wait_for_learner_stall(*path), result));
   const Status status = co_await result;
   tasks.cancel_all();
+  if (get_errno(status) == ETIME) {
+    // etcd allows one learner, and a cluster with one voter serves nobody.
+    log_warning("{}, so other managers may join first", get_message(status));
+    ++stalled_join_count_;
+    stop_member();
+    co_await sleep_for(runtime_.clock, kDelayAfterStall);
+    co_return make_retryable(status);
+  }
   if (status.ok()) {
+    stalled_join_count_ = 0;
     co_await damaged_leader_.remove_former_leader(options_.local.get_client_url());
   } else if (get_errno(status) == kDamageErrno || member_.has_failed_on_data()) {
     std::ignore = co_await damaged_leader_.move_leadership(url);  // The next attempt repeats it.
@@ -242,6 +258,22 @@ Task<Status> Launcher::wait_for_quorum_loss(std::string url) {
     if ((co_await membership_.check_quorum(url)).ok()) quorum_time = clock.now();
   }
   co_return make_error(EAGAIN, "the quorum was lost during the join");
+}
+
+Task<Status> Launcher::wait_for_learner_stall(std::filesystem::path member_directory) {
+  Clock& clock = runtime_.clock;
+  const int factor = 1 << std::min(stalled_join_count_, kMaxStallTimeoutDoublings);
+  DatabaseActivity activity;
+  for (TimePoint change_time = clock.now();; co_await sleep_for(clock, kSupervisionInterval)) {
+    const DatabaseActivity current = read_database_activity(member_directory);
+    if (std::exchange(activity, current) != current) change_time = clock.now();
+    const Duration timeout =
+        factor * (kStalledLearnerFactor * options_.election_timeout +
+                  static_cast<int64_t>(activity.byte_count / kMiB) * kStalledLearnerTimePerMiB);
+    if (clock.now() - change_time >= timeout) {
+      co_return make_error(ETIME, "the etcd learner has made no progress for {} s", timeout / 1s);
+    }
+  }
 }
 
 Task<Status> Launcher::verify_learner(uint64_t commit_index) {

@@ -46,6 +46,7 @@ class Launcher {
   Task<Status> remove_obsolete_members(std::string url);
   Task<Status> catch_up_and_promote(std::string url, std::filesystem::path member_directory);
   Task<Status> wait_for_quorum_loss(std::string url);
+  Task<Status> wait_for_learner_stall(std::filesystem::path member_directory);
   Task<Status> verify_learner(uint64_t commit_index);
   Task<Status> supervise_member();
   Task<Status> watch_membership();
@@ -77,6 +78,7 @@ class Launcher {
   LogSummary log_;
   bool is_damaged_ = false;
   bool is_ready_ = false;
+  int stalled_join_count_ = 0;  // Since the last successful one.
   Status wait_reason_ = make_error(EAGAIN, "the member is starting");
   ConnectionList connections_{/*max_client_count=*/0,
                               std::bind_front(&Launcher::handle_frame, this)};

@@ -44,6 +44,16 @@ fs::path get_database_path(const fs::path& member_directory) {
   return member_directory / "member/snap/db";
 }
 
+DatabaseActivity read_database_activity(const fs::path& member_directory) {
+  DatabaseActivity activity;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(member_directory / "member/snap", error)) {
+    activity.change_time = std::max(activity.change_time, entry.last_write_time(error));
+    if (const uint64_t size = entry.file_size(error); !error) activity.byte_count += size;
+  }
+  return activity;
+}
+
 Status verify_snapshot_file(const fs::path& member_directory, LogPosition position) {
   if (position.index == 0) return OkStatus();
   const fs::path path = member_directory / "member/snap" /

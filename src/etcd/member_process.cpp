@@ -44,7 +44,8 @@ std::vector<std::string> make_arguments(const LauncherOptions& options,
       // A quota applies to the file's size, which only a sole member can reduce; see
       // SpaceReclaimer.
       "--quota-backend-bytes=-1",
-      "--snapshot-count=10000",
+      // Until the first snapshot, a learner replays the whole log instead of copying the database.
+      "--snapshot-count=1000",
       "--logger=zap",
       "--log-level=error",
       // A host with several interfaces may connect from an address that its certificate lacks.

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import random
+import shutil
 import signal
 import time
 from functools import partial
@@ -183,6 +184,32 @@ def test_an_untested_etcd_version_is_refused(start_cluster, tmp_path):
     cluster.environment["PATH"] = f"{tmp_path}:{os.environ['PATH']}"
     result = cluster.run("cluster", "up", cluster.directory, expected_status=1)
     assert "tested only with etcd 3.4.23" in result.stderr
+
+
+def test_a_stalled_learner_does_not_keep_a_restarted_cluster_from_serving(cluster, tmp_path):
+    create_file(cluster, "/file")
+    kill_managers(cluster, *MANAGERS)
+    # The first learner hangs, and so does each later one of its manager, while `claim` exists.
+    claim = tmp_path / "claim"
+    (tmp_path / "etcd").write_text(f"""#!/bin/sh
+        case "$*" in *--initial-cluster-state=existing*)
+          [ -e {claim} ] || echo "$1" >{claim}
+          [ "$1" != "$(/bin/cat {claim})" ] || exec /bin/sleep 600
+        esac
+        exec {shutil.which("etcd")} "$@"
+    """)
+    (tmp_path / "etcd").chmod(0o700)
+    cluster.environment["PATH"] = f"{tmp_path}:{os.environ['PATH']}"
+    cluster.start(*MANAGERS)
+    check_files(cluster, "/file")
+    stalled_name = claim.read_text().strip().removeprefix("--name=")
+    assert "has made no progress" in cluster.read_log(stalled_name)
+
+    claim.write_text("none")
+    wait_until(
+        lambda: "is ready" in cluster.read_log(stalled_name).partition("no progress")[2],
+        f"{stalled_name} has joined",
+    )
 
 
 def remove_manager(cluster, name, running_count):

@@ -38,7 +38,7 @@ def call_etcd(node_directory: Path, method: str, **request: object) -> Any:
 
 
 def extend_log_past_snapshot(cluster: Cluster) -> None:
-    """Add 10,500 log entries, after which a new member gets a peer's database, not its log."""
+    """Add 1,050 log entries, after which a new member gets a peer's database, not its log."""
 
     def append_entries(count: int) -> None:
         with connect_to_etcd(cluster.directory / MANAGERS[0]) as connection:
@@ -47,7 +47,7 @@ def extend_log_past_snapshot(cluster: Cluster) -> None:
                 count -= b"revision" in connection.getresponse().read()
 
     with ThreadPoolExecutor(30) as executor:
-        list(executor.map(append_entries, [350] * 30))
+        list(executor.map(append_entries, [35] * 30))
     assert list(cluster.get_data_directory(MANAGERS[0]).rglob("*.snap"))
 
 
