@@ -2,13 +2,16 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "protocol/credential.h"
 
 namespace ldfs {
 
+struct DeferredCopy;
 struct FileDescription;
 
 // An open file. Destroying its last copy, on the thread of its client, closes it.
@@ -44,6 +47,12 @@ struct IoOptions {
   bool are_locks_checked = false;  // For Client's own nested calls.
   // The call is one of many that its caller runs at once, so even a single piece is a bulk piece.
   bool is_bulk = false;
+  // For Client::write(): the CRC32C of its data, which saves that work if it is one piece. If it is
+  // wrong, that call fails with EIO.
+  std::optional<uint32_t> checksum;
+  // For Client::read(): gets the pieces that arrive as one payload. The caller finishes them, and
+  // repeats the call without this option if one is corrupt.
+  std::vector<DeferredCopy>* deferred_copies = nullptr;
 };
 
 }  // namespace ldfs

@@ -5,14 +5,14 @@ namespace {
 
 struct Window {
   Future<bool> progress;  // Set when an operation ends.
-  uint64_t used_bytes = 0;
+  WindowUsage usage;
   Status first_error;
 };
 
 Task<> run_counted(Window& window, uint64_t byte_count, Task<Status> operation) {
-  window.used_bytes += byte_count;
+  window.usage.add_operation(byte_count);
   window.first_error.Update(co_await operation);
-  window.used_bytes -= byte_count;
+  window.usage.remove_operation(byte_count);
   window.progress.set_value(true);
 }
 
@@ -58,12 +58,12 @@ BufferView PieceList::gather_bytes(size_t index) const {
 
 Task<Status> run_in_window(Clock& clock, uint64_t window_bytes, WindowedOperations operations) {
   if (operations.count == 1) co_return co_await operations.run_operation(0);
-  Window window{Future<bool>(clock)};
+  Window window{Future<bool>(clock), WindowUsage(window_bytes)};
   TaskGroup running;
   for (size_t index = 0;;) {
     for (; index < operations.count && window.first_error.ok(); ++index) {
-      const uint64_t byte_count = std::max(operations.count_bytes(index), kMinOperationBytes);
-      if (!running.empty() && window.used_bytes + byte_count > window_bytes) break;
+      const uint64_t byte_count = operations.count_bytes(index);
+      if (!window.usage.has_room(byte_count)) break;
       running.spawn(run_counted(window, byte_count, operations.run_operation(index)));
     }
     if (running.empty()) co_return window.first_error;

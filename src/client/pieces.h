@@ -56,6 +56,27 @@ inline constexpr uint64_t kMinBulkWriteBytes = 256 * kKiB;
 // Limits the number of small operations in a window.
 inline constexpr uint64_t kMinOperationBytes = 32 * kKiB;
 
+// Counts the bytes of the operations in a call's window.
+class WindowUsage {
+ public:
+  explicit WindowUsage(uint64_t window_bytes) : window_bytes_(window_bytes) {}
+
+  bool empty() const { return used_bytes_ == 0; }
+  // An operation of any size fits an empty window.
+  bool has_room(uint64_t byte_count) const {
+    return empty() || used_bytes_ + get_cost(byte_count) <= window_bytes_;
+  }
+  void add_operation(uint64_t byte_count) { used_bytes_ += get_cost(byte_count); }
+  void remove_operation(uint64_t byte_count) { used_bytes_ -= get_cost(byte_count); }
+  void clear() { used_bytes_ = 0; }
+
+ private:
+  static uint64_t get_cost(uint64_t byte_count) { return std::max(byte_count, kMinOperationBytes); }
+
+  uint64_t window_bytes_;
+  uint64_t used_bytes_ = 0;
+};
+
 // Operations with the indexes in [0, count).
 struct WindowedOperations {
   size_t count = 0;

@@ -1,5 +1,6 @@
 #include "client/range_reader.h"
 
+#include "client/deferred_copy.h"
 #include "client/routed_request.h"
 #include "common/probe.h"
 #include "runtime/io_loops.h"
@@ -60,13 +61,15 @@ RangeReader::RangeReader(Router& router, SizeQuerier& sizes, const Capability& c
       end_offset_(ranges.back().get_range().end),
       timeout_(options.timeout),
       pieces_(capability.layout, ranges),
-      is_bulk_(options.is_bulk || pieces_.size() > kMaxLonePieces) {}
+      is_bulk_(options.is_bulk || pieces_.size() > kMaxLonePieces),
+      deferred_copies_(options.deferred_copies) {}
 
 Task<StatusOr<uint64_t>> RangeReader::read_ranges() {
   while (true) {
     states_.assign(pieces_.size(), {});
     tombstones_.clear();
     known_size_ = 0;
+    if (deferred_copies_) deferred_copies_->clear();
     LDFS_CO_RETURN_IF_ERROR(co_await read_until_consistent());
     if (!std::exchange(is_truncated_, false)) break;
     hit_probe<"client.read_restarted">();
@@ -133,8 +136,12 @@ Task<Status> RangeReader::read_piece(size_t index) {
     StatusOr<uint64_t> valid_end;
     if (reply.ok()) {
       selector.record_latency(route.get_server(), clock.now() - send_time);
-      co_await io_call.run_work(pieces_.get_bounds(index).size(),
-                                [&] { valid_end = copy_reply(index, *reply, size_before_read); });
+      if (try_defer_copy(index, *reply)) {
+        valid_end = pieces_.get_bounds(index).end;
+      } else {
+        co_await io_call.run_work(pieces_.get_bounds(index).size(),
+                                  [&] { valid_end = copy_reply(index, *reply, size_before_read); });
+      }
     }
     const Status status = reply.ok() ? valid_end.status() : reply.status();
     if (status.ok()) {
@@ -153,6 +160,22 @@ Task<Status> RangeReader::read_piece(size_t index) {
       LDFS_CO_RETURN_IF_ERROR(co_await route.prepare_resend(status));
     }
   }
+}
+
+// The other fields of the reply have the checksum of its frame.
+bool RangeReader::try_defer_copy(size_t index, const ReadReply& reply) {
+  const ByteRange piece = pieces_.get_bounds(index);
+  if (!deferred_copies_ || reply.fragments.size() != 1) return false;
+  const auto& [offset, payload] = reply.fragments.front();
+  if (offset != piece.begin || payload.data.size() != piece.size() ||
+      get_visible_size(capability_.layout, pieces_.get_group(index), reply.file_size) < piece.end) {
+    return false;
+  }
+  pieces_.visit_memory(index, [&](const IoRange& part) {
+    LDFS_CHECK(part.bytes.size() == piece.size(), "deferred_copies needs a call of one range");
+    deferred_copies_->push_back({payload, part.bytes});
+  });
+  return true;
 }
 
 StatusOr<uint64_t> RangeReader::copy_reply(size_t index, const ReadReply& reply,

@@ -31,6 +31,8 @@ class RangeReader {
   Task<Status> query_size();
   bool needs_read(size_t index) const;
   Task<Status> read_piece(size_t index);
+  // Returns true if it has added the whole piece to `deferred_copies_`.
+  bool try_defer_copy(size_t index, const ReadReply& reply);
   // Runs on any loop, and returns the `valid_end` of the piece.
   StatusOr<uint64_t> copy_reply(size_t index, const ReadReply& reply,
                                 uint64_t size_before_read) const;
@@ -43,6 +45,7 @@ class RangeReader {
   Duration timeout_;
   PieceList pieces_;
   bool is_bulk_;
+  std::vector<DeferredCopy>* deferred_copies_;
   absl::InlinedVector<TimePoint, 2> deadlines_;  // Of the pieces that have entered the window.
   absl::InlinedVector<PieceState, 2> states_;
   absl::flat_hash_map<GroupId, Version> tombstones_;  // From the first reply about each group.

@@ -29,13 +29,11 @@ std::span<const IoRange> RangeRuns::take_run() {
 }
 
 Duration RunDeadline::start_run(std::span<const IoRange> run) {
-  uint64_t byte_count = kMinOperationBytes;
+  uint64_t byte_count = 0;
   for (const IoRange& range : run) byte_count += range.bytes.size();
-  if (used_bytes_ + byte_count > window_bytes_) {
-    used_bytes_ = 0;
-    deadline_ = clock_.now() + timeout_;
-  }
-  used_bytes_ += byte_count;
+  if (!usage_.has_room(byte_count)) usage_.clear();
+  if (usage_.empty()) deadline_ = clock_.now() + timeout_;
+  usage_.add_operation(byte_count);
   return deadline_ - clock_.now();
 }
 

@@ -29,7 +29,7 @@ class RangeRuns {
 class RunDeadline {
  public:
   RunDeadline(const Clock& clock, Duration timeout, uint64_t window_bytes)
-      : clock_(clock), timeout_(timeout), window_bytes_(window_bytes), used_bytes_(window_bytes) {}
+      : clock_(clock), timeout_(timeout), usage_(window_bytes) {}
 
   // Returns the timeout of `run`, which starts now.
   Duration start_run(std::span<const IoRange> run);
@@ -37,8 +37,7 @@ class RunDeadline {
  private:
   const Clock& clock_;
   Duration timeout_;
-  uint64_t window_bytes_;
-  uint64_t used_bytes_;
+  WindowUsage usage_;
   TimePoint deadline_;
 };
 

@@ -120,9 +120,13 @@ Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request
   const IoLoops::Call io_call(request.is_truncate ? nullptr : router_.get_options().io_loops);
   if (!request.is_truncate) {
     request.range_table = pieces.get_ranges(index).get_table();
-    co_await io_call.run_work(request.range.size(), [&] {
-      request.payload = make_payload_view(pieces.gather_bytes(index));
-    });
+    if (call.options.checksum && pieces.size() == 1) {
+      request.payload = {*call.options.checksum, pieces.gather_bytes(index)};
+    } else {
+      co_await io_call.run_work(request.range.size(), [&] {
+        request.payload = make_payload_view(pieces.gather_bytes(index));
+      });
+    }
   }
   PieceWriter writer(router_, call, std::move(request), deadline);
   co_return co_await writer.write_piece();

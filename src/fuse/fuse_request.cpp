@@ -156,6 +156,16 @@ void FuseRequest::reply_ioctl(size_t result, Buffer output) {
   });
 }
 
+void FuseRequest::reply_ioctl_after(size_t result, absl::AnyInvocable<int()> work) {
+  post_reply([result, work = std::move(work)](fuse_req_t request) mutable {
+    if (const int error_number = work(); error_number != 0) {
+      fuse_reply_err(request, error_number);
+    } else {
+      fuse_reply_ioctl(request, static_cast<int>(result), nullptr, 0);
+    }
+  });
+}
+
 void FuseRequest::reply_lock(const struct flock& lock) { fuse_reply_lock(take_request(), &lock); }
 
 void FuseRequest::reply_space(const struct statvfs& space) {

@@ -49,6 +49,8 @@ class FuseRequest {
   void reply_data(Buffer data);
   void reply_written(size_t byte_count);
   void reply_ioctl(size_t result, Buffer output = {});
+  // Runs `work` on any loop, and then replies with `result`, or with its errno if that is not 0.
+  void reply_ioctl_after(size_t result, absl::AnyInvocable<int()> work);
   void reply_lock(const struct flock& lock);
   void reply_space(const struct statvfs& space);
   // Does nothing if the request has a reply.

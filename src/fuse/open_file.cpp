@@ -17,16 +17,20 @@ void OpenFile::set_read_failure(pid_t thread_id, preload::ReadFailure failure) {
   }
 }
 
-Task<StatusOr<size_t>> OpenFile::read(std::span<char> destination, uint64_t offset) {
-  const StatusOr<size_t> count = co_await client_.read(file_, destination, offset, {timeout_});
+Task<StatusOr<size_t>> OpenFile::read(std::span<char> destination, uint64_t offset,
+                                      std::vector<DeferredCopy>* deferred_copies) {
+  const StatusOr<size_t> count = co_await client_.read(
+      file_, destination, offset, {.timeout = timeout_, .deferred_copies = deferred_copies});
   LDFS_CO_RETURN_IF_ERROR(report_failure(count.status()));
   co_return count;
 }
 
 Task<Status> OpenFile::write(std::string_view data, uint64_t offset,
-                             std::function<bool()> is_caller_alive) {
-  co_return finish_write(
-      co_await client_.write(file_, data, offset, {timeout_, std::move(is_caller_alive)}));
+                             std::function<bool()> is_caller_alive,
+                             std::optional<uint32_t> checksum) {
+  co_return finish_write(co_await client_.write(
+      file_, data, offset,
+      {.timeout = timeout_, .is_caller_alive = std::move(is_caller_alive), .checksum = checksum}));
 }
 
 Task<StatusOr<uint64_t>> OpenFile::append(std::string_view data,

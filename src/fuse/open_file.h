@@ -51,9 +51,11 @@ class OpenFile {
   void set_read_failure(pid_t thread_id, preload::ReadFailure failure);
 
   // As those of Client. The caller keeps this object alive.
-  Task<StatusOr<size_t>> read(std::span<char> destination, uint64_t offset);
+  Task<StatusOr<size_t>> read(std::span<char> destination, uint64_t offset,
+                              std::vector<DeferredCopy>* deferred_copies = nullptr);
   Task<Status> write(std::string_view data, uint64_t offset,
-                     std::function<bool()> is_caller_alive = {});
+                     std::function<bool()> is_caller_alive = {},
+                     std::optional<uint32_t> checksum = {});
   Task<StatusOr<uint64_t>> append(std::string_view data, std::function<bool()> is_caller_alive);
   Task<StatusOr<WriteAtEndResult>> write_at_end(std::string_view data, uint64_t offset,
                                                 HolePolicy hole_policy,

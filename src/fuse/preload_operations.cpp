@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "client/deferred_copy.h"
+
 namespace ldfs {
 namespace {
 
@@ -51,37 +53,71 @@ Task<Status> serve_list(FileSystem& file_system, FuseRequest& request, OpenFile&
   co_return OkStatus();
 }
 
-Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request,
-                            std::shared_ptr<OpenFile> file, preload::Transfer transfer) {
-  const auto& [token, offset, remaining_length, slot_index, operation, range_count] = transfer;
-  const auto region = find_region(file_system, transfer);
-  LDFS_CO_RETURN_IF_ERROR(region.status());
-  char* const slot = (*region)->get_slot(slot_index);
-  if (range_count > 0) co_return co_await serve_list(file_system, request, *file, transfer, slot);
-  const FileLayout& layout = file->get_capability().layout;
-  const size_t length =
-      remaining_length <= preload::kSlotSize
-          ? remaining_length
-          : preload::kSlotSize - (offset + preload::kSlotSize) % layout.stripe_size;
+// A call that exceeds the slot is cut at a stripe boundary.
+std::span<char> get_transfer_bytes(const PreloadRegion& region, const OpenFile& file,
+                                   const preload::Transfer& transfer) {
+  const uint32_t stripe_size = file.get_capability().layout.stripe_size;
+  return {region.get_slot(transfer.slot_index),
+          transfer.remaining_length <= preload::kSlotSize
+              ? transfer.remaining_length
+              : preload::kSlotSize - (transfer.offset + preload::kSlotSize) % stripe_size};
+}
 
-  const auto is_caller_alive = [&request] { return request.is_caller_alive(); };
-  StatusOr<size_t> count = length;
-  if (operation == preload::Operation::kRead) {
-    count = co_await file->read({slot, length}, offset);
-    LDFS_CO_RETURN_IF_ERROR(count.status());
-  } else if (offset >= preload::kAppendOffset) {
-    const StatusOr<uint64_t> end_offset = co_await file->append({slot, length}, is_caller_alive);
-    LDFS_CO_RETURN_IF_ERROR(end_offset.status());
-    std::memcpy(slot, &*end_offset, sizeof(*end_offset));
-    if (length > 0) co_await file_system.get_kernel_cache().raise_size(layout.inode, *end_offset);
-  } else {
-    LDFS_CO_RETURN_IF_ERROR(co_await file->write({slot, length}, offset, is_caller_alive));
-    if (length > 0)
-      co_await file_system.get_kernel_cache().raise_size(layout.inode, offset + length);
-  }
-  const bool is_incomplete = *count == length && length < remaining_length;
-  request.reply_ioctl(is_incomplete ? length | preload::kIsIncomplete : *count);
+size_t encode_result(const preload::Transfer& transfer, size_t length, size_t count) {
+  const bool is_incomplete = count == length && length < transfer.remaining_length;
+  return is_incomplete ? count | preload::kIsIncomplete : count;
+}
+
+// The loop that replies also verifies and copies the data, which saves two thread handovers.
+Task<Status> serve_range_read(FuseRequest& request, const PreloadRegion& region, OpenFile& file,
+                              const preload::Transfer& transfer) {
+  const std::span<char> bytes = get_transfer_bytes(region, file, transfer);
+  std::vector<DeferredCopy> copies;
+  const bool may_defer = (transfer.flags & preload::kMayDeferVerification) != 0;
+  const StatusOr<size_t> count =
+      co_await file.read(bytes, transfer.offset, may_defer ? &copies : nullptr);
+  LDFS_CO_RETURN_IF_ERROR(count.status());
+  request.reply_ioctl_after(
+      encode_result(transfer, bytes.size(), *count),
+      [copies = std::move(copies), memory = region.get_memory()] {
+        return std::ranges::all_of(copies, &DeferredCopy::verify_and_copy) ? 0 : EBADMSG;
+      });
   co_return OkStatus();
+}
+
+Task<Status> serve_range_write(FileSystem& file_system, FuseRequest& request,
+                               const PreloadRegion& region, OpenFile& file,
+                               const preload::Transfer& transfer) {
+  const std::span<char> bytes = get_transfer_bytes(region, file, transfer);
+  const std::string_view data(bytes.data(), bytes.size());
+  const auto is_caller_alive = [&request] { return request.is_caller_alive(); };
+  StatusOr<uint64_t> end_offset = transfer.offset + data.size();
+  if (transfer.offset >= preload::kAppendOffset) {
+    end_offset = co_await file.append(data, is_caller_alive);
+    LDFS_CO_RETURN_IF_ERROR(end_offset.status());
+    std::memcpy(bytes.data(), &*end_offset, sizeof(*end_offset));
+  } else {
+    std::optional<uint32_t> checksum;
+    if ((transfer.flags & preload::kHasChecksum) != 0) checksum = transfer.checksum;
+    LDFS_CO_RETURN_IF_ERROR(co_await file.write(data, transfer.offset, is_caller_alive, checksum));
+  }
+  if (!data.empty()) {
+    co_await file_system.get_kernel_cache().raise_size(file.get_capability().layout.inode,
+                                                       *end_offset);
+  }
+  request.reply_ioctl(encode_result(transfer, data.size(), data.size()));
+  co_return OkStatus();
+}
+
+Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request,
+                            const PreloadRegion& region, OpenFile& file,
+                            const preload::Transfer& transfer) {
+  if (transfer.range_count > 0) {
+    return serve_list(file_system, request, file, transfer, region.get_slot(transfer.slot_index));
+  }
+  return transfer.operation == preload::Operation::kRead
+             ? serve_range_read(request, region, file, transfer)
+             : serve_range_write(file_system, request, region, file, transfer);
 }
 
 Status reply_open_grant(FileSystem& file_system, FuseRequest& request, const OpenFile& file) {
@@ -109,7 +145,10 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
   if (command == preload::kTransfer && input.size() == sizeof(preload::Transfer)) {
     preload::Transfer transfer;
     std::memcpy(&transfer, input.data(), sizeof(transfer));
-    co_return co_await serve_transfer(file_system, request, file_system.get_file(handle), transfer);
+    const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+    const auto region = find_region(file_system, transfer);
+    LDFS_CO_RETURN_IF_ERROR(region.status());
+    co_return co_await serve_transfer(file_system, request, **region, *file, transfer);
   }
   if (command == preload::kAdvanceWindow && input.size() == sizeof(preload::WindowMessage)) {
     preload::WindowMessage message;

@@ -25,7 +25,9 @@ StatusOr<std::shared_ptr<PreloadRegion>> map_region(Clock& clock, const FileDesc
   void* region =
       mmap(nullptr, preload::kRegionSize, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
   if (region == MAP_FAILED) return make_system_error("cannot map shared memory");
-  return std::make_shared<PreloadRegion>(clock, static_cast<char*>(region));
+  const auto unmap_region = [](char* address) { munmap(address, preload::kRegionSize); };
+  return std::make_shared<PreloadRegion>(
+      clock, std::shared_ptr<char>(static_cast<char*>(region), unmap_region));
 }
 
 Status send_region(int connection, preload::RegionToken token, int memory) {
@@ -42,11 +44,6 @@ Status send_region(int connection, preload::RegionToken token, int memory) {
 }
 
 }  // namespace
-
-PreloadRegion::~PreloadRegion() {
-  windows_ = {};
-  munmap(memory_, preload::kRegionSize);
-}
 
 PreloadWindow& PreloadRegion::get_window(size_t index) {
   if (!windows_[index]) windows_[index] = std::make_unique<PreloadWindow>(clock_, get_slot(index));

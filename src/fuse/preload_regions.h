@@ -12,19 +12,18 @@ namespace ldfs {
 // The shared memory of one process.
 class PreloadRegion {
  public:
-  // Takes the mapping `memory`.
-  PreloadRegion(Clock& clock, char* memory) : clock_(clock), memory_(memory) {}
-  PreloadRegion(const PreloadRegion&) = delete;
-  PreloadRegion& operator=(const PreloadRegion&) = delete;
-  ~PreloadRegion();
+  PreloadRegion(Clock& clock, std::shared_ptr<char> memory)
+      : clock_(clock), memory_(std::move(memory)) {}
 
+  // Unlike this object, it may be released on any thread.
+  const std::shared_ptr<char>& get_memory() const { return memory_; }
   // `index` is below preload::kSlotCount.
-  char* get_slot(size_t index) const { return memory_ + index * preload::kSlotStride; }
+  char* get_slot(size_t index) const { return memory_.get() + index * preload::kSlotStride; }
   PreloadWindow& get_window(size_t index);
 
  private:
   Clock& clock_;
-  char* memory_;
+  std::shared_ptr<char> memory_;
   std::array<std::unique_ptr<PreloadWindow>, preload::kSlotCount> windows_;
 };
 

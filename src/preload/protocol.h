@@ -62,7 +62,15 @@ struct Transfer {
   // If not 0, the slot holds this many ListRange and then their bytes, and `offset` and
   // `remaining_length` are unused. A read shortens the ranges that pass the end of the file.
   uint64_t range_count = 0;
+  uint32_t flags = 0;
+  uint32_t checksum = 0;
 };
+
+// `checksum` is the CRC32C of all bytes of a write. The servers verify it.
+inline constexpr uint32_t kHasChecksum = 1U << 0U;
+// The mount may verify the bytes of a read last, and then fails with EBADMSG if they are corrupt.
+// The process repeats the transfer without this flag.
+inline constexpr uint32_t kMayDeferVerification = 1U << 1U;
 
 inline constexpr unsigned kGetEndpoint = _IOR(0xd7, 0x6c, Endpoint);
 // Returns the byte count, as pread and pwrite do. A call that exceeds the slot is cut at a stripe

@@ -6,9 +6,38 @@
 #include <cerrno>
 #include <cstring>
 
+#include "common/types.h"
+#include "preload/crc32c.h"
 #include "preload/window.h"
 
 namespace ldfs::preload {
+namespace {
+
+// The mount verifies and copies the pieces of a longer read in parallel.
+constexpr uint64_t kMaxDeferredLength = 256 * kKiB;
+
+// Takes work from the mount's threads, which all processes of the node share.
+void add_checksum(Transfer& transfer, const char* slot) {
+  // The mount needs a checksum for each piece, and this call probably has several.
+  if (transfer.offset >= kAppendOffset ||
+      transfer.offset % kDefaultStripeSize + transfer.remaining_length > kDefaultStripeSize) {
+    return;
+  }
+  if (const auto checksum = try_compute_crc32c({slot, transfer.remaining_length})) {
+    transfer.flags |= kHasChecksum;
+    transfer.checksum = *checksum;
+  }
+}
+
+int run_transfer(int descriptor, Transfer transfer) {
+  const int result = ioctl(descriptor, kTransfer, &transfer);
+  if (result >= 0 || errno != EBADMSG || (transfer.flags & kMayDeferVerification) == 0)
+    return result;
+  transfer.flags &= ~kMayDeferVerification;
+  return ioctl(descriptor, kTransfer, &transfer);
+}
+
+}  // namespace
 
 Attachment* find_attachment(Operation operation, int descriptor, int& status_flags) {
   // This reads cached attributes, and sends no request to any file system. FUSE has major number 0.
@@ -63,12 +92,15 @@ ssize_t Slot::transfer_range(ListRange range, MemoryCursor memory) const {
   char* const slot = attachment_->get_slot(index_);
   for (size_t position = 0;;) {
     const size_t remaining_length = range.length - position;
+    Transfer transfer{attachment_->get_token(), range.offset + position, remaining_length, index_,
+                      operation_};
     if (operation_ == Operation::kWrite) {
       MemoryCursor(memory).gather_bytes(slot, std::min(remaining_length, kSlotSize));
+      add_checksum(transfer, slot);
+    } else if (remaining_length <= kMaxDeferredLength) {
+      transfer.flags = kMayDeferVerification;
     }
-    const Transfer transfer{attachment_->get_token(), range.offset + position, remaining_length,
-                            index_, operation_};
-    const int result = ioctl(descriptor_, kTransfer, &transfer);
+    const int result = run_transfer(descriptor_, transfer);
     if (result < 0) return -1;
     const size_t count = result & ~kIsIncomplete;
     if (operation_ == Operation::kRead) MemoryCursor(memory).scatter_bytes(slot, count);
@@ -79,6 +111,7 @@ ssize_t Slot::transfer_range(ListRange range, MemoryCursor memory) const {
 }
 
 ssize_t Slot::transfer_list(std::span<const ListRange> ranges, MemoryCursor memory) const {
+  if (ranges.size() == 1) return transfer_range(ranges.front(), memory);
   ssize_t total_count = 0;
   for (bool is_first_batch = true; !ranges.empty(); is_first_batch = false) {
     size_t range_count = 0;

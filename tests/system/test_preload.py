@@ -41,6 +41,21 @@ os.pwrite(descriptor, b"older", 0)
 input("\\n")
 os.pwrite(descriptor, b"stale", 0)
 """
+# Flips a bit of the next payload once the file MARKER_PATH exists, and removes that file.
+CORRUPTING_RECV_SOURCE = """
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+ssize_t recv(int descriptor, void* buffer, size_t length, int flags) {
+  const ssize_t count = recvfrom(descriptor, buffer, length, flags, NULL, NULL);
+  char* match = count > 0 ? memmem(buffer, count, "payload.", 8) : NULL;
+  if (match && unlink(getenv("MARKER_PATH")) == 0) *match ^= 1;
+  return count;
+}
+"""
 
 
 def make_rank_command(source, *arguments):
@@ -132,6 +147,45 @@ def test_data_calls_use_shared_memory_and_the_kernel_offset(mounts):
     """
     run_rank(source, mounts[0] / "file")
     assert (mounts[1] / "file").read_bytes() == b"onetwothreefour"
+
+
+def test_read_repeats_a_payload_that_the_network_has_corrupted(cluster, start_mount, tmp_path):
+    source_path = tmp_path / "corrupt.c"
+    source_path.write_text(CORRUPTING_RECV_SOURCE)
+    library = tmp_path / "corrupt.so"
+    subprocess.run(["clang-19", "-shared", "-fPIC", "-o", library, source_path], check=True)
+    marker = tmp_path / "marker"
+    prefix = ["env", f"LD_PRELOAD={library}", f"MARKER_PATH={marker}"]
+    source = """
+        data = b"payload." * 5876
+        os.pwrite(descriptor, data, 0)
+        open(sys.argv[2], "w").close()
+        assert os.pread(descriptor, len(data), 0) == data and is_in_region(data)
+    """
+    run_rank(source, start_mount(cluster.config_path, prefix=prefix).path / "file", marker)
+    assert not marker.exists()
+
+
+def test_write_with_a_wrong_checksum_fails_and_changes_nothing(mounts):
+    source = """
+        import socket, struct
+        os.pwrite(descriptor, b"intact", 0)
+        endpoint = fcntl.ioctl(descriptor, 0x8078D76C, bytes(120))
+        connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        connection.connect(endpoint[10:118])
+        token = connection.recv(16)
+
+        def write_zeros(checksum):
+            transfer = token + struct.pack("=QQIIQII", 0, 32, 0, 1, 0, 1, checksum)
+            fcntl.ioctl(descriptor, 0x4038D76D, transfer)
+
+        assert get_error_number(write_zeros, 0x8A9136AB) == errno.EIO
+        assert os.read(descriptor, 100) == b"intact"
+        write_zeros(0x8A9136AA)
+        assert os.read(descriptor, 100) == bytes(26)
+        os._exit(0)
+    """
+    run_rank(source, mounts[0] / "file")
 
 
 def test_call_longer_than_a_slot(mounts):

@@ -1,3 +1,4 @@
+#include "client/deferred_copy.h"
 #include "unit/client/scripted_cluster.h"
 
 namespace ldfs {
@@ -64,6 +65,42 @@ TEST_F(ReadTest, CorruptFragmentsAreReadAgain) {
   answer_read({6}, {make_fragment(0, "uvwxyz")});
   EXPECT_EQ(wait_for_result(result).value(), 6);
   EXPECT_EQ(buffer, "uvwxyz");
+}
+
+TEST_F(ReadTest, DeferredCopyVerifiesAWholePiece) {
+  for (const uint32_t checksum_error : {1, 0}) {
+    std::vector<DeferredCopy> copies;
+    const auto result = start_task(client->read(file, buffer, 0, {.deferred_copies = &copies}));
+    ReadFragment fragment = make_fragment(0, "abcdef");
+    fragment.payload.checksum ^= checksum_error;
+    answer_read({6}, {fragment});
+    EXPECT_EQ(wait_for_result(result).value(), 6);
+    EXPECT_EQ(buffer, "......");
+    ASSERT_EQ(copies.size(), 1);
+    EXPECT_EQ(copies[0].verify_and_copy(), checksum_error == 0);
+  }
+  EXPECT_EQ(buffer, "abcdef");
+}
+
+TEST_F(ReadTest, PieceWithAHoleIsNotDeferred) {
+  std::vector<DeferredCopy> copies;
+  const auto result = start_task(client->read(file, buffer, 0, {.deferred_copies = &copies}));
+  answer_read({6}, {make_fragment(0, "ab")});
+  EXPECT_EQ(wait_for_result(result).value(), 6);
+  EXPECT_EQ(buffer, "ab\0\0\0\0"s);
+  EXPECT_TRUE(copies.empty());
+}
+
+TEST_F(ReadTest, RestartAfterATruncateDropsTheDeferredCopies) {
+  std::vector<DeferredCopy> copies;
+  const auto result =
+      start_task(client->read(file, buffer, kMiB - 3, {.deferred_copies = &copies}));
+  answer_read({kMiB + 3}, {make_fragment(kMiB - 3, "old")});
+  const FileSize truncated{.size = kMiB + 3, .newest_tombstone = {1, 5}};
+  for (int count = 0; count < 3; ++count) answer_read(truncated);
+  EXPECT_EQ(wait_for_result(result).value(), 6);
+  EXPECT_EQ(buffer, std::string(6, '\0'));
+  EXPECT_TRUE(copies.empty());
 }
 
 TEST_F(ReadTest, SizeCallsShareOnlyAQueryThatIsNotSentYet) {

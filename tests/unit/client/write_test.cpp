@@ -33,6 +33,14 @@ TEST_F(WriteTest, FencesAndRequestNumbersAreFixedWhenTheCallStarts) {
   EXPECT_EQ(next.low_water_mark, 41);
 }
 
+TEST_F(WriteTest, ChecksumOfTheCallerAppliesOnlyToASinglePiece) {
+  start_write({.checksum = 7});
+  EXPECT_EQ(primary.wait_for_write().payload.checksum, 7);
+  start_task(client->write(file, "data", kMiB - 2, {.checksum = 7}));
+  EXPECT_TRUE(primary.wait_for_write().payload.has_valid_checksum());
+  EXPECT_TRUE(primary.wait_for_write().payload.has_valid_checksum());
+}
+
 TEST_F(WriteTest, ResendKeepsItsFenceAndRequestNumber) {
   start_write();
   primary.fence = {1, 9};
