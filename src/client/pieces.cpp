@@ -16,6 +16,21 @@ Task<> run_counted(Window& window, uint64_t byte_count, Task<Status> operation) 
   window.progress.set_value(true);
 }
 
+Task<Status> run_several(Clock& clock, uint64_t window_bytes, WindowedOperations operations) {
+  Window window{Future<bool>(clock), WindowUsage(window_bytes)};
+  TaskGroup running;
+  for (size_t index = 0;;) {
+    for (; index < operations.count && window.first_error.ok(); ++index) {
+      const uint64_t byte_count = operations.count_bytes(index);
+      if (!window.usage.has_room(byte_count)) break;
+      running.spawn(run_counted(window, byte_count, operations.run_operation(index)));
+    }
+    if (running.empty()) co_return window.first_error;
+    window.progress = Future<bool>(clock);
+    co_await window.progress;
+  }
+}
+
 }  // namespace
 
 PieceList::PieceList(const FileLayout& layout, std::span<const IoRange> ranges)
@@ -57,19 +72,8 @@ BufferView PieceList::gather_bytes(size_t index) const {
 }
 
 Task<Status> run_in_window(Clock& clock, uint64_t window_bytes, WindowedOperations operations) {
-  if (operations.count == 1) co_return co_await operations.run_operation(0);
-  Window window{Future<bool>(clock), WindowUsage(window_bytes)};
-  TaskGroup running;
-  for (size_t index = 0;;) {
-    for (; index < operations.count && window.first_error.ok(); ++index) {
-      const uint64_t byte_count = operations.count_bytes(index);
-      if (!window.usage.has_room(byte_count)) break;
-      running.spawn(run_counted(window, byte_count, operations.run_operation(index)));
-    }
-    if (running.empty()) co_return window.first_error;
-    window.progress = Future<bool>(clock);
-    co_await window.progress;
-  }
+  return operations.count == 1 ? operations.run_operation(0)
+                               : run_several(clock, window_bytes, operations);
 }
 
 }  // namespace ldfs

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
-#include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
 
 #include "client/file_handle.h"
 #include "common/range_list.h"
@@ -80,13 +80,13 @@ class WindowUsage {
 // Operations with the indexes in [0, count).
 struct WindowedOperations {
   size_t count = 0;
-  absl::AnyInvocable<uint64_t(size_t)> count_bytes;
-  absl::AnyInvocable<Task<Status>(size_t)> run_operation;
+  absl::FunctionRef<uint64_t(size_t)> count_bytes;
+  absl::FunctionRef<Task<Status>(size_t)> run_operation;
 };
 
 // Starts each operation, in order, once it is alone or the running ones leave room for it in
 // `window_bytes`. After an error it starts no more, waits for the running ones, and returns that
-// error.
+// error. Await it in the same expression.
 Task<Status> run_in_window(Clock& clock, uint64_t window_bytes, WindowedOperations operations);
 
 }  // namespace ldfs

@@ -55,7 +55,7 @@ FuseRequest::~FuseRequest() {
   if (request_) fuse_reply_err(take_request(), EIO);
 }
 
-Task<Status> FuseRequest::run_interruptibly(Task<Status> operation) {
+Interruption::Awaiter FuseRequest::run_interruptibly(Task<Status> operation) {
   const auto handle_interrupt = [](fuse_req_t, void* interruption) {
     static_cast<Interruption*>(interruption)->check_signals();
   };

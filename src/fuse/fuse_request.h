@@ -21,7 +21,7 @@ class FuseRequest {
   ~FuseRequest();
 
   // Returns the result of `operation`, unless a signal cancels it; see Interruption.
-  Task<Status> run_interruptibly(Task<Status> operation);
+  Interruption::Awaiter run_interruptibly(Task<Status> operation);
   // For an operation that must finish even for a killed caller.
   void ignore_signals() { interruption_.disable(); }
   // For a wait that POSIX lets any signal interrupt.

@@ -16,10 +16,17 @@ constexpr Duration kCancellationDelay = 1s;
 
 }  // namespace
 
-Task<Status> Interruption::run_operation(Task<Status> operation) {
-  TaskGroup group;
-  group.spawn(forward_result(std::move(operation), result_));
-  co_return co_await result_;
+Status Interruption::Awaiter::await_resume() {
+  interruption_.timer_.cancel();
+  // The operation is destroyed before the reply, which lets its caller continue.
+  Task<Status> operation = std::move(operation_);
+  return interruption_.is_cancelled_ ? make_error(EINTR, "the caller got a signal")
+                                     : operation.await_resume();
+}
+
+void Interruption::cancel_operation() {
+  is_cancelled_ = true;
+  waiter_.resume();
 }
 
 void Interruption::enable_for_any_signal() {
@@ -29,7 +36,7 @@ void Interruption::enable_for_any_signal() {
 
 void Interruption::check_signals() {
   if (is_enabled_for_any_signal_) {
-    result_.set_value(make_error(EINTR, "the caller got a signal"));
+    timer_.start(0s, [this] { cancel_operation(); });
     return;
   }
   const uint64_t signals = read_pending_signals(thread_id_);
@@ -41,7 +48,7 @@ void Interruption::check_signals() {
   timer_.start(kCancellationDelay, [this] {
     if (!is_enabled_) return;
     log_warning("thread {}: cancelled its call after a signal", thread_id_);
-    result_.set_value(make_error(EINTR, "the caller got a signal"));
+    cancel_operation();
   });
 }
 

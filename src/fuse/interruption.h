@@ -3,7 +3,8 @@
 #include <sys/types.h>
 
 #include "common/status.h"
-#include "runtime/future.h"
+#include "runtime/clock.h"
+#include "runtime/task.h"
 
 namespace ldfs {
 
@@ -12,11 +13,27 @@ namespace ldfs {
 // timers or handle SIGTERM with a last checkpoint do not expect EINTR from a file.
 class Interruption {
  public:
-  Interruption(Clock& clock, pid_t thread_id)
-      : thread_id_(thread_id), result_(clock), timer_(clock) {}
+  // Awaits an operation directly, since each request of the kernel passes through it.
+  class Awaiter : public std::suspend_always {
+   public:
+    Awaiter(Interruption& interruption, Task<Status> operation)
+        : interruption_(interruption), operation_(std::move(operation)) {}
 
-  // Returns the result of `operation`, or cancels it.
-  Task<Status> run_operation(Task<Status> operation);
+    std::coroutine_handle<> await_suspend(std::coroutine_handle<> waiter) {
+      interruption_.waiter_ = waiter;
+      return operation_.await_suspend(waiter);
+    }
+    Status await_resume();
+
+   private:
+    Interruption& interruption_;
+    Task<Status> operation_;
+  };
+
+  Interruption(Clock& clock, pid_t thread_id) : thread_id_(thread_id), timer_(clock) {}
+
+  // Await it at once. It gives the result of `operation`, or cancels it.
+  Awaiter run_operation(Task<Status> operation) { return {*this, std::move(operation)}; }
   // For the kernel's INTERRUPT request. It reports only the first signal, so this starts polling.
   void check_signals();
   void disable() { is_enabled_ = false; }
@@ -25,11 +42,15 @@ class Interruption {
   bool is_caller_killed() const { return is_caller_killed_; }
 
  private:
+  // Runs from `timer_`, so never inside the operation. It may destroy this object.
+  void cancel_operation();
+
   pid_t thread_id_;
   bool is_enabled_ = true;
   bool is_enabled_for_any_signal_ = false;
   bool is_caller_killed_ = false;
-  Future<Status> result_;
+  bool is_cancelled_ = false;
+  std::coroutine_handle<> waiter_;
   Timer timer_;
 };
 
