@@ -52,7 +52,7 @@ In those windows an unidentified append still overwrote other nodes' data. The f
 | Keep the sentinel for a mapped file, and fail page reads past the end | Not built. `sendfile` would return the zeros that pad the last page. |
 | Write only if the offset is still the end, and otherwise refuse | Not built alone. Rank 0 seeks, other nodes extend the file, and its write at offset 0 fails. Under `RLIMIT_FSIZE` each node's next rank would. |
 | Write if the range has no data | Not built alone. A record that crosses a stripe could tear, and an append would land in a hole of any age. |
-| **The first if possible, else the second unless the node appends to the file or maps it** | Chosen. |
+| **The first if possible, else the second below the end, unless the node appends to the file or maps it** | Chosen. |
 
 - The refusal is `EINTR`, which Python, gfortran, HDF5 and libstdc++ repeat by themselves. The mount first corrects the cached size, so the repetition is unambiguous.
 - A lower bound of the cached size would make every extending write ambiguous, and an interval every overwrite after an `fstat`. So the mount keeps a set.

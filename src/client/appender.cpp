@@ -79,7 +79,7 @@ Task<StatusOr<WriteAtEndResult>> Appender::write_at_end(const Capability& capabi
     result.file_size = (*snapshot)->size;
     const uint64_t position = offset + result.byte_count;
     const bool is_at_end = position == result.file_size;
-    if (!is_at_end && hole_policy == HolePolicy::kRefuse) break;
+    if (position > result.file_size || (!is_at_end && hole_policy == HolePolicy::kRefuse)) break;
     const std::string_view part = data.substr(
         result.byte_count, is_at_end ? capability.layout.stripe_size
                                      : get_stripe(capability.layout, position).end - position);

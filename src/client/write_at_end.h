@@ -5,8 +5,7 @@
 
 namespace ldfs {
 
-// Whether Client::write_at_end() may also write elsewhere than at the end of the file, in a range
-// without data.
+// Whether Client::write_at_end() may also write below the end of the file, in a range without data.
 enum class HolePolicy : uint8_t { kRefuse, kFill };
 
 struct WriteAtEndResult {

@@ -151,8 +151,9 @@ Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request
     co_await file_system.get_kernel_cache().raise_size(source_file->get_capability().layout.inode,
                                                        *size);
   }
-  file_system.get_kernel_cache().record_extension(target_file->get_capability().layout.inode,
-                                                  target.offset + copied);
+  // The kernel does not raise the size after an empty copy, and an old kernel never does.
+  file_system.get_kernel_cache().record_possible_extension(
+      target_file->get_capability().layout.inode, target.offset + copied);
   request.reply_written(copied);
   co_return OkStatus();
 }

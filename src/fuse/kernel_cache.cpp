@@ -256,6 +256,13 @@ void KernelCache::record_extension(InodeId inode, uint64_t end) {
   if (!entry) return;
   entry->min_size = std::max(entry->min_size, end);
   entry->append_offsets.raise_to(end);
+  record_possible_extension(inode, end);
+}
+
+void KernelCache::record_possible_extension(InodeId inode, uint64_t end) {
+  Entry* entry = find_entry(inode);
+  if (!entry) return;
+  if (end > entry->append_offsets.get_min()) entry->append_offsets.add(end, end);
   if (end != entry->sentinel) entry->max_raised_size = std::max(entry->max_raised_size, end);
 }
 
@@ -281,8 +288,7 @@ Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
   Entry* entry = find_entry(inode);
   if (!entry || entry->min_size >= size) co_return;
   const uint64_t report_count = entry->report_count;
-  entry->append_offsets.add(size, size);
-  if (size != entry->sentinel) entry->max_raised_size = std::max(entry->max_raised_size, size);
+  record_possible_extension(inode, size);
   ++entry->notification_count;
   const absl::Cleanup finish_notification = [&] {
     entry = find_entry(inode);
@@ -303,6 +309,8 @@ Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
 Task<Status> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id) {
   Entry* entry = find_entry(inode);
   if (!entry) co_return OkStatus();
+  // The call has the inode's lock, so no write is in progress.
+  if (entry->notification_count == 0) entry->max_raised_size = 0;
   // The kernel may discard the reply of this call too.
   const bool may_keep_sentinel = std::exchange(entry->has_discarded_reply, false);
   // A raise cannot displace an outdated smaller reply while the cached size is the sentinel.

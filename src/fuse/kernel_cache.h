@@ -84,6 +84,8 @@ class KernelCache {
   // For a successful call that makes the kernel raise the cached size to `end`, under the inode's
   // lock.
   void record_extension(InodeId inode, uint64_t end);
+  // For anything else that can raise the cached size to `end`.
+  void record_possible_extension(InodeId inode, uint64_t end);
 
   // Makes the cached size at least `size`.
   Task<> raise_size(InodeId inode, uint64_t size);

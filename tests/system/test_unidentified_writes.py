@@ -1,6 +1,7 @@
 """Writes whose flags the mount cannot read, while the kernel's cached size is a real size."""
 
 import contextlib
+import ctypes
 import errno
 import mmap
 import os
@@ -144,14 +145,28 @@ def test_append_does_not_overwrite_remote_data(file, state):
 
 
 @pytest.mark.parametrize("state", ["appender", "mapping"])
-def test_append_follows_a_remote_hole_or_truncate(file, state):
+def test_append_follows_a_remote_hole(file, state):
     file.enter_state(state)
     os.pwrite(file.remote, RECORD, MIB)
     file.write_after_refusal(b"one", 0, os.RWF_APPEND)
     assert file.read_contents() == HEADER.ljust(MIB, b"\0") + RECORD + b"one"
+
+
+@pytest.mark.parametrize("state", STATES)
+def test_append_follows_a_remote_truncate(file, state):
+    file.enter_state(state)
     os.ftruncate(file.remote, 1)
     file.write_after_refusal(b"two", 0, os.RWF_APPEND)
     assert file.read_contents() == HEADER[:1] + b"two"
+
+
+@pytest.mark.parametrize("state", STATES[:2])
+def test_rank_writes_beyond_the_end_after_a_remote_truncate_and_a_seek(file, state):
+    file.enter_state(state)
+    assert file.write_once(RECORD, len(HEADER)) == len(RECORD)
+    os.ftruncate(file.remote, 0)
+    os.lseek(file.local, 0, os.SEEK_END)
+    assert file.write_once(b"x", 100) == 1
 
 
 @pytest.mark.parametrize("state", STATES)
@@ -184,6 +199,20 @@ def test_overwrite_at_the_cached_size_succeeds_when_repeated(file, state):
     file.write_after_refusal(b"x", len(HEADER))
     assert file.write_once(b"y", 0) == 1
     assert file.read_contents() == b"y" + HEADER[1:] + b"x" + RECORD[1:]
+
+
+@pytest.mark.parametrize("length", [0, 5])
+def test_append_after_a_copy_or_fallocate_does_not_overwrite(file, length):
+    file.enter_state("appender")
+    with (file.mount.path / "source").open("w+b", buffering=0) as source:
+        source.write(bytes(length))
+        assert os.copy_file_range(source.fileno(), file.local, 10, 0, 100) == length
+    for _ in range(2):
+        os.pwrite(file.remote, RECORD, os.fstat(file.remote).st_size)
+        contents = file.read_contents()
+        file.write_after_refusal(b"appended", 0, os.RWF_APPEND)
+        assert file.read_contents() == contents + b"appended"
+        os.posix_fallocate(file.local, len(contents), 1000)
 
 
 def test_size_from_before_the_open_does_not_refuse_an_overwrite(file):
@@ -237,3 +266,26 @@ def test_concurrent_appends_and_seeks_of_two_nodes_lose_nothing(cluster, start_m
         expected = [line for lines in executor.map(list, appenders) for line in lines]
         lines = file.read_contents().splitlines(keepends=True)
     assert sorted(lines[1:], key=lambda line: line[0]) == expected
+
+
+@pytest.mark.parametrize("state", ["sentinel", "size_limit"])
+def test_checkpoint_with_seeks_needs_no_repeated_write(cluster, start_mount, state):
+    if os.geteuid() != 0:
+        pytest.skip("only root can start a mount with fewer capabilities")
+    rank_count, record_count = 6, 150
+    libc = ctypes.CDLL(None, use_errno=True)  # Unlike os.pwrite(), it repeats no call.
+    libc.pwrite.argtypes = [ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_int64]
+    records = [random.Random(index).randbytes(len(RECORD)) for index in range(record_count)]
+
+    def write_records(descriptor, rank):
+        for index in range(rank, record_count, rank_count):
+            os.lseek(descriptor, 0, os.SEEK_END)
+            offset = len(HEADER) + index * len(RECORD)
+            count = libc.pwrite(descriptor, records[index], len(RECORD), offset)
+            assert count == len(RECORD), os.strerror(ctypes.get_errno())
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(rank_count) as executor:
+        file = SharedFile(cluster, start_mount, stack, "pwritev2", WITHOUT_TRACING)
+        file.enter_state(state)
+        list(executor.map(write_records, [file.local, file.remote] * 3, range(rank_count)))
+        assert file.read_contents() == HEADER + b"".join(records)
