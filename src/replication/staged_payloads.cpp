@@ -3,6 +3,8 @@
 namespace ldfs {
 namespace {
 
+constexpr uint64_t kUncopiedCapacityDivisor = 16;
+
 uint64_t get_memory_size(const Payload& payload) {
   constexpr uint64_t kEntryOverheadBytes = 512;
   return payload.data.size() + kEntryOverheadBytes;
@@ -12,6 +14,9 @@ uint64_t get_memory_size(const Payload& payload) {
 
 void StagedPayloads::insert(const WriteId& write_id, Payload payload) {
   take(write_id);
+  // A slice can keep a receive buffer of several times its size, which only a short queue may do.
+  if (used_bytes_ > capacity_bytes_ / kUncopiedCapacityDivisor)
+    payload.data = Buffer::copy_from(payload.data.view());
   used_bytes_ += get_memory_size(payload);
   positions_[write_id] = entries_.emplace(entries_.end(), write_id, std::move(payload));
   while (used_bytes_ > capacity_bytes_) take(entries_.front().first);

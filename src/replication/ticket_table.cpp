@@ -48,6 +48,8 @@ bool TicketTable::issue(Ticket ticket) {
     });
   }
   if (retained_bytes_ + get_payload_size(ticket) > kMaxRetainedBytes) ticket.payload.reset();
+  // A slice would keep the buffer of a whole batch.
+  if (ticket.payload) ticket.payload->data = Buffer::copy_from(ticket.payload->data.view());
   retained_bytes_ += get_payload_size(ticket);
   return tickets_.emplace_back(std::move(ticket)).payload.has_value();
 }

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "transport/serve_request.h"
 
 namespace ldfs {
 namespace {
@@ -80,6 +81,7 @@ void Frontend::add_connection(const std::shared_ptr<Connection>& connection) {
       .on_message = [this, &peer](Frame frame) { handle_frame(peer, std::move(frame)); },
       .on_close = [this, id](const Status&) { close_connection(id); },
   });
+  if (!close_reason_.ok() && is_client(*connection)) connection->send_close_reason(close_reason_);
 }
 
 void Frontend::close_connection(uint64_t connection_id) {
@@ -96,10 +98,16 @@ void Frontend::close_connection(uint64_t connection_id) {
 }
 
 void Frontend::send_close_reason_to_clients(const Status& reason) {
-  for (const auto& [id, peer] : peers_) {
+  close_reason_ = reason;
+  for (auto& [id, peer] : peers_) {
     Connection& connection = *peer.shared->connection;
-    if (is_client(connection)) connection.send_close_reason(reason);
+    peer.is_lingering = is_client(connection);
+    if (peer.is_lingering) connection.send_close_reason(reason);
   }
+}
+
+bool Frontend::has_lingering_client() const {
+  return std::ranges::any_of(peers_, [](const auto& entry) { return entry.second.is_lingering; });
 }
 
 void Frontend::handle_frame(Peer& peer, Frame frame) {
@@ -123,13 +131,14 @@ Status Frontend::forward_frame(Peer& peer, LocalServer& server, Frame frame) {
   if (frame.type == SyncRevocationsRequest::kType) return sync_revocations(peer, frame);
   if (frame.type == RequestGrant::kType) return server.grants->handle_request(*peer.shared, frame);
   StatusOr<ShardRoute> route = route_frame(frame, server.shards.size());
-  if (!route.ok())
-    return make_refusal_status(Refusal::kCorruptPayload, get_message(route.status()));
+  if (!route.ok()) return make_decode_refusal(route.status());
   LDFS_RETURN_IF_ERROR(limit_held_bytes(server, frame));
   if (frame.type == MessageType::kWrite || frame.type == MessageType::kRead ||
       frame.type == MessageType::kAppend) {
     server.grants->handle_piece(peer.shared->id, frame);
   }
+  if (frame.type == MessageType::kWrite)
+    peer.shared->has_written.store(true, std::memory_order_relaxed);
   const bool is_split = route->parts.size() > 1 && frame.request_id != 0;
   if (is_split) {
     peer.split_requests[next_part_id_] = {frame.request_id, std::move(route->merge_replies),

@@ -29,7 +29,10 @@ class Frontend final : private SharedConnection::Owner {
   void add_server(ServerId server, std::vector<Shard*> shards);
   void remove_server(ServerId server);
   void revoke_credentials(const std::vector<uint64_t>& ids) { acceptor_->revoke_credentials(ids); }
+  // Clients that connect later get it too.
   void send_close_reason_to_clients(const Status& reason);
+  // Whether a client that was connected at that time has not closed its connection yet.
+  bool has_lingering_client() const;
   size_t get_connection_count() const { return peers_.size(); }
   // Thread-safe.
   size_t get_own_client_count() const { return own_client_count_; }
@@ -53,6 +56,7 @@ class Frontend final : private SharedConnection::Owner {
     ConnectionQuota::Permit permit;
     std::vector<Shard*> shards;  // Those that have a session for the connection.
     std::map<uint64_t, SplitRequest, std::greater<>> split_requests;  // By first part id.
+    bool is_lingering = false;
   };
 
   void add_connection(const std::shared_ptr<Connection>& connection);
@@ -77,6 +81,7 @@ class Frontend final : private SharedConnection::Owner {
   std::map<uint64_t, Peer> peers_;  // By connection id.
   uint64_t accepted_count_ = 0;
   uint64_t next_part_id_ = kFirstPartId;
+  Status close_reason_;
   Timer memory_timer_;
 };
 

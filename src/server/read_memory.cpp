@@ -10,6 +10,9 @@ namespace {
 constexpr uint64_t kMinShareBytes = kMiB;
 // Longer than two retransmissions of a lost packet.
 constexpr Duration kStallTimeout = 1s;
+// A close makes the connection's writes late, so it waits as long as the client does for
+// keepalives.
+constexpr Duration kWriterStallTimeout = 10s;
 // A connection does not announce that it has sent its replies.
 constexpr Duration kWaitingPollInterval = 1ms;
 constexpr Duration kIdlePollInterval = 100ms;
@@ -126,7 +129,9 @@ bool ReadMemory::grant_in_turns() {
 void ReadMemory::close_stalled_connections() {
   const TimePoint now = clock_.now();
   for (const auto& [session_id, account] : accounts_) {
-    if (account.reply_bytes == 0 || now - account.progress_time < kStallTimeout) continue;
+    const Duration timeout =
+        account.connection->has_written() ? kWriterStallTimeout : kStallTimeout;
+    if (account.reply_bytes == 0 || now - account.progress_time < timeout) continue;
     hit_probe<"server.stalled_reader_closed">();
     account.connection->close();
   }

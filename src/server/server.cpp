@@ -14,8 +14,9 @@ namespace {
 constexpr size_t kMaxPreferredClientCount = 4;  // For each loop without a shard.
 // A frontend counts a client only after its handshake, which normally takes less than this.
 constexpr Duration kHandshakeDuration = 20ms;
-// A reset would discard a close reason that has not left yet.
-constexpr Duration kCloseDelay = 50ms;
+// The exit's reset would discard a close reason that waits in a queue, so it waits for the clients.
+constexpr Duration kClosePollInterval = 50ms;
+constexpr Duration kCloseTimeout = 3s;
 
 // Adds each number in `part` to the same one in `total`.
 template <typename T>
@@ -70,7 +71,11 @@ class Server::Implementation final : private DiskServer::Host {
       frontend.send_close_reason_to_clients(
           make_refusal(Refusal::kServerStopped, "the server has stopped"));
     });
-    co_await sleep_for(loops_.get_runtime(0).clock, kCloseDelay);
+    Clock& clock = loops_.get_runtime(0).clock;
+    const TimePoint deadline = clock.now() + kCloseTimeout;
+    do {
+      co_await sleep_for(clock, kClosePollInterval);
+    } while (clock.now() < deadline && has_lingering_client());
     co_return OkStatus();
   }
 
@@ -94,6 +99,14 @@ class Server::Implementation final : private DiskServer::Host {
   }
 
  private:
+  bool has_lingering_client() const {
+    bool has_client = false;
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      loops_.run_and_wait(index, [&] { has_client |= frontends_[index].has_lingering_client(); });
+    }
+    return has_client;
+  }
+
   Task<Status> run_disk(DiskServer& disk) {
     const Status status = co_await disk.run();
     if (status.ok() || disks_.size() == 1) co_return status;

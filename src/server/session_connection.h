@@ -26,6 +26,7 @@ struct SharedConnection {
   const std::shared_ptr<Connection> connection;
   // The size of the frames that are on their way from other loops.
   std::atomic<size_t> queued_bytes = 0;
+  std::atomic<bool> has_written = false;  // The peer has sent a WriteRequest, to any shard.
 };
 
 // A shard's end of an accepted connection, which may belong to another loop. The methods are those
@@ -56,6 +57,7 @@ class SessionConnection {
   size_t get_unsent_bytes() const {
     return shared_->queued_bytes + shared_->connection->get_unsent_bytes();
   }
+  bool has_written() const { return shared_->has_written.load(std::memory_order_relaxed); }
   const Identity& get_peer_identity() const { return shared_->connection->get_peer_identity(); }
   const SessionId& get_session() const { return shared_->connection->get_session(); }
   std::string_view get_peer_name() const { return shared_->connection->get_peer_name(); }

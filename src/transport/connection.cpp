@@ -82,7 +82,8 @@ std::shared_ptr<Connection> Connection::accept(Clock& clock, std::unique_ptr<Str
 }
 
 void Connection::limit_requests(std::shared_ptr<RequestMemory> memory) {
-  throttle_.emplace(clock_, std::move(memory), reader_, static_cast<Owner&>(*this));
+  throttle_ = std::make_unique<RequestThrottle>(clock_, std::move(memory), reader_,
+                                                static_cast<Owner&>(*this));
 }
 
 void Connection::set_handlers(Handlers handlers) {
@@ -111,7 +112,7 @@ FrameWriter& Connection::get_send_queue() {
 void Connection::schedule_flush() {
   const size_t queued_size = get_send_queue().get_size();
   unsent_bytes_.store(queued_size, std::memory_order_relaxed);
-  if (!flush_delay_ || queued_size >= kMaxDelayedBytes) {
+  if (!flush_delay_ || flush_delay_->duration == 0s || queued_size >= kMaxDelayedBytes) {
     post_flush();
   } else if (!is_flush_pending_ && !has_delayed_frames()) {
     flush_delay_->timer.start(flush_delay_->duration, [this] { post_flush(); });
@@ -121,11 +122,10 @@ void Connection::schedule_flush() {
 void Connection::set_flush_delay(Duration max_delay) {
   if (max_delay == 0s) {
     flush_delayed_frames();
-    flush_delay_.reset();
-  } else if (!is_closed()) {
-    if (!flush_delay_) flush_delay_ = std::make_unique<FlushDelay>(clock_);
-    flush_delay_->duration = max_delay;
+  } else if (!flush_delay_ && !is_closed()) {
+    flush_delay_ = std::make_unique<FlushDelay>(clock_);
   }
+  if (flush_delay_) flush_delay_->duration = max_delay;
 }
 
 void Connection::flush_delayed_frames() {
@@ -244,7 +244,7 @@ size_t Connection::get_max_frame_size() const {
 }
 
 void Connection::dispatch_frame(Frame frame) {
-  if (throttle_) frame.reservation = throttle_->take_reservation(frame.body.size());
+  if (throttle_) frame.reservation = throttle_->take_reservation(frame.body);
   frame.arrival_time = receive_time_;
   if (frame.type == MessageType::kError && frame.request_id == 0) {
     fail(add_context(decode_error(frame.body), "rejected by the peer"));

@@ -201,11 +201,11 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   FrameReader reader_;
   FrameWriter writer_;
   CallTable calls_;
-  std::optional<RequestThrottle> throttle_;  // Set only if the peer is a client.
+  std::unique_ptr<RequestThrottle> throttle_;  // Set only if the peer is a client.
   Destination destination_;
   uint32_t read_quantum_;
   TimePoint receive_time_;
-  std::unique_ptr<FlushDelay> flush_delay_;  // Null while the delay is 0.
+  std::unique_ptr<FlushDelay> flush_delay_;  // Null until the first delay is set.
 
   std::atomic<size_t> unsent_bytes_ = 0;
   std::atomic<bool> is_closed_ = false;

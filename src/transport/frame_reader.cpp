@@ -1,6 +1,7 @@
 #include "transport/frame_reader.h"
 
 #include <cstring>
+#include <functional>
 
 namespace ldfs {
 namespace {
@@ -89,6 +90,13 @@ StatusOr<std::optional<Frame>> FrameReader::take_frame(size_t max_frame_size) {
     }
   }
   return Frame{header.type, header.request_id, std::move(body), nullptr, header.destination};
+}
+
+std::string_view FrameReader::find_shared_buffer(const Buffer& body) const {
+  const std::string_view buffer = buffer_.view();
+  const bool is_shared = !body.empty() && std::less_equal()(buffer.data(), body.data()) &&
+                         std::less()(body.data(), buffer.data() + buffer.size());
+  return is_shared ? buffer : std::string_view();
 }
 
 void FrameReader::reallocate_buffer(size_t size) {

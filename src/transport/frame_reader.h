@@ -23,6 +23,8 @@ class FrameReader {
 
   // 0 until the header of the next frame has arrived.
   size_t get_incomplete_frame_size() const { return frame_size_; }
+  // For the body of the frame that was just taken. Empty if it is a copy.
+  std::string_view find_shared_buffer(const Buffer& body) const;
   // Frees the memory beyond the bytes that have arrived.
   void shrink_buffer() { reallocate_buffer(end_ - begin_); }
 

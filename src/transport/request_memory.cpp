@@ -25,7 +25,17 @@ RequestMemory::Reservation::~Reservation() {
     memory_->waiters_.erase(*queue_position_);
     return;
   }
-  memory_->used_bytes_ -= size_;
+  release_bytes(size_);
+}
+
+void RequestMemory::Reservation::share_buffer(std::shared_ptr<Reservation> buffer_reservation) {
+  buffer_reservation_ = std::move(buffer_reservation);
+  release_bytes(size_ - kRequestOverhead);
+}
+
+void RequestMemory::Reservation::release_bytes(size_t size) {
+  size_ -= size;
+  memory_->used_bytes_ -= size;
   while (memory_->has_waiters() && !memory_->is_full()) {
     Reservation& waiter = *memory_->waiters_.front();
     memory_->waiters_.pop_front();

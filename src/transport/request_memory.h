@@ -16,19 +16,25 @@ class RequestMemory {
   class Reservation {
    public:
     // Without `on_grant` it is granted regardless of the limit. Otherwise `on_grant` runs if it had
-    // to wait, from the destructor of another reservation, and must not create or destroy one.
+    // to wait, when another reservation releases bytes, and must not create or destroy one.
     Reservation(std::shared_ptr<RequestMemory> memory, size_t frame_size, Callback on_grant = {});
     Reservation(const Reservation&) = delete;
     Reservation& operator=(const Reservation&) = delete;
     ~Reservation();
 
     bool is_granted() const { return !queue_position_; }
+    // For a granted reservation whose frame shares a buffer with others. From now on
+    // `buffer_reservation` counts instead of the frame's size, until the last of them is done.
+    void share_buffer(std::shared_ptr<Reservation> buffer_reservation);
 
    private:
+    void release_bytes(size_t size);
+
     std::shared_ptr<RequestMemory> memory_;
     size_t size_;
     Callback on_grant_;
     std::optional<std::list<Reservation*>::iterator> queue_position_;
+    std::shared_ptr<Reservation> buffer_reservation_;
   };
 
   RequestMemory(uint64_t limit_bytes, uint64_t small_frame_bytes)

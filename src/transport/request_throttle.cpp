@@ -7,7 +7,7 @@ namespace {
 
 // Frames up to this size carry no payload worth limiting, and may be what frees memory.
 constexpr size_t kMaxSmallFrameSize = kKiB;
-// Well below the silence after which a client replaces a connection, which makes its pieces late.
+// Well below the silence after which a client replaces a connection.
 constexpr Duration kPausedKeepaliveInterval = 100ms;
 // An incomplete frame that advances more slowly than this loses its reservation.
 constexpr Duration kStallCheckInterval = 50ms;
@@ -37,10 +37,20 @@ void RequestThrottle::finish_read(size_t size) {
   if (reservation_ && !timer_.is_pending()) start_stall_timer();
 }
 
-std::shared_ptr<void> RequestThrottle::take_reservation(size_t body_size) {
-  if (!reservation_) return std::make_shared<RequestMemory::Reservation>(memory_, body_size);
+std::shared_ptr<void> RequestThrottle::take_reservation(const Buffer& body) {
   timer_.cancel();
-  return std::exchange(reservation_, nullptr);
+  std::shared_ptr<RequestMemory::Reservation> reservation = std::exchange(reservation_, nullptr);
+  if (!reservation)
+    reservation = std::make_shared<RequestMemory::Reservation>(memory_, body.size());
+  const std::string_view buffer = reader_.find_shared_buffer(body);
+  if (buffer.empty()) return reservation;
+  std::shared_ptr<RequestMemory::Reservation> buffer_reservation = buffer_reservation_.lock();
+  if (std::exchange(buffer_address_, buffer.data()) != buffer.data() || !buffer_reservation) {
+    buffer_reservation = std::make_shared<RequestMemory::Reservation>(memory_, buffer.size());
+    buffer_reservation_ = buffer_reservation;
+  }
+  reservation->share_buffer(std::move(buffer_reservation));
+  return reservation;
 }
 
 void RequestThrottle::cancel_reservation() {
@@ -48,8 +58,14 @@ void RequestThrottle::cancel_reservation() {
   reservation_.reset();
 }
 
+// A series of short waits shares one interval, since the client's keepalive requests wait behind
+// all of its frames.
 void RequestThrottle::start_keepalive_timer() {
-  timer_.start(kPausedKeepaliveInterval, [this] {
+  const TimePoint now = clock_.now();
+  if (keepalive_time_ + kPausedKeepaliveInterval < now)
+    keepalive_time_ = now + kPausedKeepaliveInterval;
+  timer_.start(std::max(keepalive_time_ - now, Duration::zero()), [this] {
+    keepalive_time_ = clock_.now() + kPausedKeepaliveInterval;
     owner_.send_liveness_frame();
     start_keepalive_timer();
   });

@@ -22,15 +22,16 @@ class RequestThrottle {
 
   RequestThrottle(Clock& clock, std::shared_ptr<RequestMemory> memory, FrameReader& reader,
                   Owner& owner)
-      : memory_(std::move(memory)), reader_(reader), owner_(owner), timer_(clock) {}
+      : clock_(clock), memory_(std::move(memory)), reader_(reader), owner_(owner), timer_(clock) {}
 
   bool is_waiting() const { return reservation_ && !reservation_->is_granted(); }
   // Returns the destination of the next read, which is empty if that has to wait for memory.
   std::span<char> prepare_read();
   // Call it after a read, once the complete frames have been taken.
   void finish_read(size_t size);
-  // Returns the reservation of the frame that has just become complete.
-  std::shared_ptr<void> take_reservation(size_t body_size);
+  // Returns the reservation of the frame that has just become complete. It covers all memory that
+  // `body` keeps allocated.
+  std::shared_ptr<void> take_reservation(const Buffer& body);
   void cancel_reservation();
 
  private:
@@ -38,10 +39,15 @@ class RequestThrottle {
   void start_stall_timer();
   void check_for_stall();
 
+  Clock& clock_;
   std::shared_ptr<RequestMemory> memory_;
   FrameReader& reader_;
   Owner& owner_;
   std::shared_ptr<RequestMemory::Reservation> reservation_;  // For the next frame.
+  // For the buffer at `buffer_address_`, while any frame in it is in progress.
+  std::weak_ptr<RequestMemory::Reservation> buffer_reservation_;
+  const char* buffer_address_ = nullptr;
+  TimePoint keepalive_time_ = TimePoint::min();  // When the next one is due.
   size_t bytes_since_stall_check_ = 0;
   Timer timer_;  // The next keepalive or the next stall check.
 };

@@ -7,11 +7,15 @@
 namespace ldfs {
 
 // Decoding also verifies the checksum of a range table, so the sender should repeat the request.
+inline Status make_decode_refusal(const Status& decode_error) {
+  return make_refusal_status(Refusal::kCorruptPayload, get_message(decode_error));
+}
+
 template <typename Request>
 StatusOr<Request> decode_request(const Frame& frame) {
   StatusOr<Request> request = decode<Request>(frame.body);
   if (request.ok()) return request;
-  return make_refusal_status(Refusal::kCorruptPayload, get_message(request.status()));
+  return make_decode_refusal(request.status());
 }
 
 // Decodes `frame`, awaits `handle(request)`, and sends its reply or error on `connection`. The

@@ -147,6 +147,41 @@ TEST_P(ConnectionTest, FullMemoryPausesOnlyLargeClientFrames) {
   EXPECT_FALSE(acceptor->is_memory_exhausted());
 }
 
+TEST_P(PausedServerTest, SeriesOfShortWaitsForMemoryGetsKeepalives) {
+  start_server({.cluster_key = kClusterKey, .request_memory_bytes = 1});
+  const auto connection = connect();
+  for (int index = 0; index < 30; ++index)
+    connection->send(HeldRequest{make_filled_buffer(47'008)});
+  for (int index = 0; index < 20; ++index) {
+    simulator.run_for(60ms);
+    ASSERT_TRUE(acceptor->is_memory_exhausted());
+    ASSERT_LE(connection->get_idle_time(), 150ms);
+    held_frames.clear();
+  }
+}
+
+TEST_P(PausedServerTest, MemoryLimitCountsTheBufferThatOneFrameOfABatchKeeps) {
+  constexpr size_t kBatchBytes = 5 * 47'008;
+  constexpr size_t kLimitBytes = 8 * kBatchBytes;
+  start_server({.cluster_key = kClusterKey, .request_memory_bytes = kLimitBytes});
+  const auto connection = connect();
+  std::vector<Frame> kept_frames;
+  size_t shared_buffer_count = 0;
+  while (!acceptor->is_memory_exhausted()) {
+    for (int index = 0; index < 5; ++index)
+      connection->send(HeldRequest{make_filled_buffer(47'008)});
+    simulator.run_for(10ms);
+    if (held_frames.size() < 5) break;
+    const Buffer& first = held_frames.front().body;
+    const size_t distance = held_frames.back().body.data() - first.data();
+    if (distance > 4 * first.size() && distance < 5 * first.size()) ++shared_buffer_count;
+    kept_frames.push_back(std::move(held_frames.front()));
+    held_frames.clear();
+  }
+  EXPECT_GT(shared_buffer_count, 0);
+  EXPECT_LE(shared_buffer_count * kBatchBytes, kLimitBytes);
+}
+
 TEST_P(ConnectionTest, PausedConnectionDetectsReset) {
   start_server({.cluster_key = kClusterKey, .request_memory_bytes = 1});
   const auto paused = connect();
