@@ -1,17 +1,33 @@
 /* Two overlapping calls on one byte of one group, during handovers and failovers.
  *
  * Each epoch has its own primary and one backup. The model has the fences, the applied table,
- * tickets, uncommitted tails, refusals, lost attempts and lost replies. The first call is older.
+ * tickets, uncommitted tails, refusals, lost attempts and lost replies, and one replacement of a
+ * connection with its resend reservation. The first call is older.
  * Ages are exact here; tests/unit/replication checks the bounds that stand in for them.
  *
  * Each of these variants changes one rule, and must violate an assertion:
  * -DREFUSAL_IS_LATE   every redirection makes a piece late, as in release 0.2.0
  * -DNO_FAILOVER_CHECK no redirection makes a piece late
  * -DNO_END_INDEX      a former primary without the end index reports its tail as discarded
- * -DNO_CANCELLATION   an append leaves earlier tickets valid */
+ * -DNO_CANCELLATION   an append leaves earlier tickets valid
+ * -DNO_OVERLAP_CHECK  a resend is reserved although the younger call has passed it
+ * -DNO_RESERVATION    a reservation does not delay the younger call
+ * -DNO_EXPIRY_CHECK   a resend is not late after its reservation has expired */
 
 #ifndef MAX_EPOCH
 #define MAX_EPOCH 2 /* 3 takes 90 s and 5 GiB. */
+#endif
+/* By default a connection fails, and with -DREPLACEMENT it is replaced instead. -DBOTH_EVENTS takes
+ * 4 minutes and 10 GiB. */
+#if defined(REPLACEMENT) || defined(NO_OVERLAP_CHECK) || defined(NO_RESERVATION) || defined(NO_EXPIRY_CHECK)
+#define MAY_FAIL false
+#define MAY_REPLACE true
+#elif defined(BOTH_EVENTS)
+#define MAY_FAIL true
+#define MAY_REPLACE true
+#else
+#define MAY_FAIL true
+#define MAY_REPLACE false
 #endif
 #define MAX_CONFLICTS 2
 #define OLDER 0
@@ -27,8 +43,23 @@
 #else
 #define REPLY_WITHOUT_END_INDEX INTERRUPTED
 #endif
+#ifdef NO_OVERLAP_CHECK
+#define CHECKS_OVERLAP false
+#else
+#define CHECKS_OVERLAP true
+#endif
+#ifdef NO_RESERVATION
+#define DELAYS_APPENDS false
+#else
+#define DELAYS_APPENDS true
+#endif
+#ifdef NO_EXPIRY_CHECK
+#define CHECKS_EXPIRY false
+#else
+#define CHECKS_EXPIRY true
+#endif
 
-mtype = { NONE, PENDING, SUCCESS, CONFLICT, NOT_PRIMARY, INTERRUPTED };
+mtype = { NONE, PENDING, SUCCESS, CONFLICT, NOT_PRIMARY, INTERRUPTED, UNANSWERED };
 
 /* The log, without discarded records. A version is an index in it. An old record has version 0,
  * so a fence of -1 is stale. */
@@ -53,7 +84,12 @@ bool reply_has_younger[2], reply_has_failover[2];
 bool has_stray;
 byte stray_epoch, stray_ticket;
 
+/* The older call's reservation: in the primary, and as its client sees it. */
+bool is_reserved, has_asked, is_granted, is_resend_pending, has_expired;
+
 /* For the assertions. */
+bool is_resend_awaited;  /* From the grant until the resend is ordered or the epoch ends. */
+bool has_replaced, has_passed_resend;
 bool has_spanned_failover[2];
 bool has_failure[2];  /* The call has lost an attempt, or has spanned a failover. */
 /* Whether that happened to the older call before the younger one started, or was appended. */
@@ -67,9 +103,12 @@ inline append_record(id, number, is_waiting) {
   /* An abandoned attempt may hold a ticket from before the failure. */
   assert(id == YOUNGER || !is_applied(YOUNGER) ||
          !(is_waiting -> appended_after_failure : started_after_failure));
+  assert(id == YOUNGER || !is_applied(YOUNGER) || !(is_waiting && has_replaced && has_passed_resend));
   if
-  :: id == YOUNGER -> appended_after_failure = has_failure[OLDER]
-  :: else
+  :: id == YOUNGER ->
+     appended_after_failure = has_failure[OLDER];
+     has_passed_resend = is_resend_awaited && !is_applied(OLDER)
+  :: else -> is_reserved = false
   fi;
   writer[last_index] = id;
   last_index++;
@@ -86,8 +125,12 @@ inline order_attempt(id, number, is_waiting) {
   if
   :: is_applied(id) -> is_appended[id] = is_appended[id] || is_waiting
   :: !is_applied(id) && (last_index <= fence[id] || (number != 0 && number == ticket[id])) ->
-     append_record(id, number, is_waiting);
-     is_appended[id] = is_appended[id] || is_waiting
+     if
+     :: DELAYS_APPENDS && id == YOUNGER && is_reserved -> reply[id] = NOT_PRIMARY  /* kBusy */
+     :: else ->
+        append_record(id, number, is_waiting);
+        is_appended[id] = is_appended[id] || is_waiting
+     fi
   :: !is_applied(id) && (number == 0 || number != ticket[id]) &&
      (last_index > fence[id] || ticket[1 - id] != 0) ->
      last_ticket++;
@@ -117,6 +160,28 @@ inline finish_tail(id) {
   fi
 }
 
+/* The client's end of an attempt that has no answer. It waits for the expiry of its ticket. */
+inline abandon_attempt(id) {
+  has_stray = is_in_flight[id];
+  stray_epoch = route_epoch[id];
+  stray_ticket = held_ticket[id];
+  is_in_flight[id] = false;
+  is_appended[id] = false;
+  is_granted = false;
+  reply[id] = UNANSWERED;
+  held_ticket[id] == 0 || held_ticket[id] != ticket[id]
+}
+
+inline handle_answer(id) {
+  if
+  :: id == OLDER ->
+     has_lost_attempt[id] = has_lost_attempt[id] || (CHECKS_EXPIRY && is_resend_pending && has_expired);
+     is_resend_pending = false;
+     is_granted = false
+  :: else
+  fi
+}
+
 active proctype run_servers() {
 end:
   do
@@ -124,6 +189,13 @@ end:
   :: atomic { !is_primary_sealed && commit_index < backup_index -> commit_index++ }
   :: atomic { ticket[OLDER] != 0 -> ticket[OLDER] = 0 }  /* Expiry. */
   :: atomic { ticket[YOUNGER] != 0 -> ticket[YOUNGER] = 0 }
+  :: atomic {
+       (is_granted || is_resend_pending) && !has_expired ->
+       has_expired = true;
+       is_reserved = false;
+       has_failure[OLDER] = has_failure[OLDER] || is_resend_pending
+     }
+  :: atomic { is_reserved && !is_granted && !is_resend_pending -> is_reserved = false }
   :: atomic {
        has_stray && stray_epoch == epoch && !is_primary_sealed ->
        has_stray = false;
@@ -154,6 +226,8 @@ end:
        finish_tail(YOUNGER);
        ticket[OLDER] = 0;
        ticket[YOUNGER] = 0;
+       is_reserved = false;
+       is_resend_awaited = false;
        is_primary_sealed = false;
        is_backup_sealed = false
      }
@@ -182,6 +256,7 @@ end:
   :: atomic {
        is_in_flight[id] && route_epoch[id] == epoch && !is_primary_sealed ->
        is_in_flight[id] = false;
+       is_resend_awaited = is_resend_awaited && !(id == OLDER && is_resend_pending);
        order_attempt(id, held_ticket[id], true)
      }
   :: atomic {
@@ -194,21 +269,36 @@ end:
        is_appended[id] = false;
        reply[id] = SUCCESS
      }
-  :: atomic {  /* The connection fails. The client waits for the expiry of its ticket. */
-       id == OLDER && !has_lost_attempt[id] ->
-       has_stray = is_in_flight[id];
-       stray_epoch = route_epoch[id];
-       stray_ticket = held_ticket[id];
-       is_in_flight[id] = false;
-       is_appended[id] = false;
+  :: atomic {  /* The connection fails. */
+       MAY_FAIL && id == OLDER && !has_lost_attempt[id] ->
        has_lost_attempt[id] = true;
        has_failure[id] = true;
-       reply[id] = INTERRUPTED;
-       held_ticket[id] == 0 || held_ticket[id] != ticket[id]
+       is_resend_pending = false;
+       abandon_attempt(id)
+     }
+  :: atomic {  /* The present primary grants a reservation. */
+       MAY_REPLACE && id == OLDER && !has_lost_attempt[id] && !has_asked && !is_primary_sealed &&
+       (!CHECKS_OVERLAP || is_applied(OLDER) || !is_applied(YOUNGER)) ->
+       has_asked = true;
+       is_granted = true;
+       is_reserved = !is_applied(OLDER);
+       is_resend_awaited = true;
+       has_passed_resend = is_applied(YOUNGER) && !is_applied(OLDER)
+     }
+  :: atomic {  /* The client replaces the connection. */
+       id == OLDER && is_granted ->
+       has_replaced = true;
+       is_resend_pending = true;
+       has_failure[id] = has_failure[id] || has_expired;
+       abandon_attempt(id)
      }
   :: atomic {
-       reply[id] == NOT_PRIMARY || reply[id] == INTERRUPTED ->
-       has_unanswered_attempt[id] = has_unanswered_attempt[id] || reply[id] == INTERRUPTED;
+       reply[id] == NOT_PRIMARY || reply[id] == INTERRUPTED || reply[id] == UNANSWERED ->
+       if
+       :: reply[id] != UNANSWERED -> handle_answer(id)
+       :: else
+       fi;
+       has_unanswered_attempt[id] = has_unanswered_attempt[id] || reply[id] != NOT_PRIMARY;
        /* The expiry of write ids relies on this. */
        assert(has_unanswered_attempt[id] || !is_applied(id));
        is_redirected[id] = true;
@@ -219,6 +309,7 @@ end:
      }
   :: atomic {
        reply[id] == CONFLICT ->
+       handle_answer(id);
 #if defined(REFUSAL_IS_LATE)
        is_late = is_redirected[id];
 #elif defined(NO_FAILOVER_CHECK)

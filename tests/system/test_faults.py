@@ -2,7 +2,7 @@
 
 import pytest
 
-from faults.trial import run_trial
+from faults.trial import run_isolated, run_trial
 
 FAULT_COUNT = 24
 
@@ -13,3 +13,11 @@ def test_history_under_random_faults_keeps_every_promise(tmp_path, seed):
     result = run_trial(tmp_path / "trial", seed, FAULT_COUNT)
     assert not result["failures"], "\n".join(result["failures"])
     assert sum(result["faults"].values()) == FAULT_COUNT
+
+
+# The short queue drops packets, so that connections fall silent in TCP's retransmission backoff.
+def test_congested_server_fails_no_overlapping_write(tmp_path):
+    report = run_isolated("faults.congestion", tmp_path / "trial", "lists", "20mbit", "64kb", 15)
+    assert report["writes"] > 0
+    assert report["violations"] == []
+    assert report["errors"].keys() <= {"no result"}

@@ -60,6 +60,10 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
   if (options.mode == SwarmMode::kPlannedChanges) {
     enabled_faults_ = {&Self::add_server, &Self::drain_server, &Self::stop_server_once,
                        &Self::step_wall_clock};
+    for (const Fault fault :
+         {&Self::congest_server, &Self::congest_link, &Self::delay_retransmissions}) {
+      enabled_faults_.insert(enabled_faults_.end(), random_.draw_choice({0U, 0U, 2U}), fault);
+    }
   }
   log_epoch_changes(proxy_);
   observe_retries(proxy_, cluster.get_recorder());
@@ -277,10 +281,50 @@ void FaultInjector::slow_down_node(Node& node) {
 }
 
 void FaultInjector::slow_down_link(Node& node) {
+  limit_link_rate(node, random_.draw_element(kSlowRates));
+}
+
+void FaultInjector::limit_link_rate(Node& node, uint64_t bytes_per_second) {
   const ServerNode& server = random_.draw_element(cluster_.get_servers());
   log_info("slowing down {} -> {}", node.get_name(), server.get_name());
-  network_.set_link_rate(node.get_host(), server.get_host(), random_.draw_element(kSlowRates));
+  network_.set_link_rate(node.get_host(), server.get_host(), bytes_per_second);
   schedule_undo([&, this] { network_.set_link_rate(node.get_host(), server.get_host(), 0); });
+}
+
+// The largest calls of all workers together then take from a fraction of a second to seconds.
+uint64_t FaultInjector::draw_congested_rate() {
+  const WorkloadOptions& workload = options_.workload;
+  const uint64_t burst_bytes =
+      workload.max_file_size * workload.client_count * workload.workers_per_client;
+  return std::max(kSlowRates.front(), burst_bytes * random_.draw_choice({1U, 2U, 8U}));
+}
+
+void FaultInjector::congest_server(Node& node) {
+  SimulatedHost& host = select_server(node).get_host();
+  const uint64_t rate = draw_congested_rate();
+  log_info("congesting {} at {} bytes/s", host.get_name(), rate);
+  if (random_.draw_bool(0.7)) host.set_receive_rate(rate);
+  if (random_.draw_bool(0.7)) host.set_send_rate(rate);
+  schedule_undo([&host] {
+    host.set_receive_rate(0);
+    host.set_send_rate(0);
+  });
+}
+
+void FaultInjector::congest_link(Node& node) { limit_link_rate(node, draw_congested_rate()); }
+
+// A full queue has dropped a packet, and perhaps its first two retransmissions.
+void FaultInjector::delay_retransmissions(Node& node) {
+  for (const NetworkFlow& outgoing : select_server(node).get_host().list_flows()) {
+    for (const NetworkFlow& flow : {outgoing, outgoing.get_reverse()}) {
+      if (!random_.draw_bool(flow.get_undelivered_size() > 0 ? 0.5 : 0.05)) continue;
+      const auto delay = random_.draw_choice<Duration>({200ms, 200ms, 600ms, 1400ms});
+      log_info("delaying flow {} for {} ms: {} -> {}", flow.get_id(), delay / 1ms,
+               flow.get_source().get_name(), flow.get_destination().get_name());
+      flow.hold();
+      simulator_.get_events().schedule(delay, [flow] { flow.release(); });
+    }
+  }
 }
 
 void FaultInjector::break_link(Node& node) {

@@ -33,6 +33,8 @@ class FaultInjector {
   Node& draw_node();
   ServerNode& select_server(Node& preferred);
   void partition_nodes(const std::vector<const Node*>& nodes);
+  void limit_link_rate(Node& node, uint64_t bytes_per_second);
+  uint64_t draw_congested_rate();
 
   void kill_node(Node& node);
   void cut_power(Node& node);
@@ -49,6 +51,9 @@ class FaultInjector {
   void delay_packets(Node& node);
   void slow_down_node(Node& node);
   void slow_down_link(Node& node);
+  void congest_server(Node& node);
+  void congest_link(Node& node);
+  void delay_retransmissions(Node& node);
   void break_link(Node& node);
   void hold_flows(Node& node);
   void hold_writes(Node& node);

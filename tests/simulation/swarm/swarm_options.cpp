@@ -122,7 +122,6 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
       random.draw_bool(0.15)) {
     options.mode = SwarmMode::kPlannedChanges;
     options.workload.short_timeout_probability = 0;
-    options.workload.lock_probability = 0;  // Its pauses of seconds are failures of the clients.
     // A stop without a spare interrupts writes, whose ids must outlast it.
     options.cluster.server.store.max_applied_entries = StoreOptions{}.max_applied_entries;
     options.cluster.server.store.applied_entry_lifetime = StoreOptions{}.applied_entry_lifetime;

@@ -62,6 +62,12 @@ class Network:
         ]
         run_script(["/usr/sbin/nft", "-f", "-"], commands)
 
+    def limit_rate(self, name: str, rate: str, queue_size: str) -> None:
+        """Cap both directions of host `name`. Packets that exceed `queue_size` are dropped."""
+        for prefix, device in (([], name), (self.get_command_prefix(name), "eth0")):
+            command = f"qdisc replace dev {device} root tbf rate {rate} burst 16kb"
+            run_script([*prefix, "/usr/sbin/tc", "-batch", "-"], [f"{command} limit {queue_size}"])
+
     @staticmethod
     def remove_rule(rule_name: str) -> None:
         run_script(["/usr/sbin/nft", "-f", "-"], [f"delete table ip {rule_name}"])

@@ -32,21 +32,15 @@ def get_configuration(seed: int) -> Configuration:
     )
 
 
+def run_isolated(module: str, *arguments: object) -> Any:
+    """Run `module` in new namespaces, and return its JSON output."""
+    command = [*ISOLATION_COMMAND, sys.executable, "-m", module, *map(str, arguments)]
+    return json.loads(subprocess.check_output(command, cwd=Path(__file__).parents[1]))
+
+
 def run_trial(directory: Path, seed: int, fault_count: int, long_round_count: int = 0) -> Any:
     """Return the result of a trial in new namespaces. `directory` is kept only if it failed."""
-    command = [
-        sys.executable,
-        "-m",
-        "faults.trial",
-        directory.resolve(),
-        seed,
-        fault_count,
-        long_round_count,
-    ]
-    output = subprocess.check_output(
-        [*ISOLATION_COMMAND, *map(str, command)], cwd=Path(__file__).parents[1]
-    )
-    result = json.loads(output)
+    result = run_isolated("faults.trial", directory.resolve(), seed, fault_count, long_round_count)
     if not result["failures"]:
         shutil.rmtree(directory)
     return result

@@ -27,6 +27,66 @@ TEST_F(RoutingTest, SilentConnectionIsReplacedOnceANewOneAnswers) {
   EXPECT_LT(resent.elapsed, 3 * ClientOptions{}.stall_threshold);
 }
 
+// A ReserveResendRequest as a server decodes it.
+struct ReservationBody {
+  static constexpr MessageType kType = ReserveResendRequest::kType;
+  using Reply = ReserveResendReply;
+
+  WriteRequest write;
+};
+
+class ReservationTest : public ScriptedClusterTest {
+ public:
+  // Returns the reservation for a write whose connection is silent.
+  ReceivedRequest<ReservationBody> hold_write() {
+    primary.reserves_all = false;
+    client_process.get_host().list_flows_to(primary.process.get_host()).front().hold();
+    result = start_write();
+    return primary.wait_for_request<ReservationBody>();
+  }
+
+  Future<Status> result{client_process.get_clock()};
+};
+
+TEST_F(ReservationTest, ReservedResendIsNotLate) {
+  hold_write().send_reply({.age = 1h});
+  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  EXPECT_EQ(primary.wait_for_write().ticket, 7);
+}
+
+TEST_F(ReservationTest, ResendIsLateAfterItsReservationHasExpired) {
+  hold_write().send_reply();
+  const auto resent = primary.wait_for_write();
+  simulator.run_for(kResendReservationLifetime);
+  resent.send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  EXPECT_EQ(wait_for_errno(result), ESTALE);
+}
+
+TEST_F(ReservationTest, ResendIsLateIfThePrimarySaysSo) {
+  hold_write().send_reply({.is_late = true});
+  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  EXPECT_EQ(wait_for_errno(result), ESTALE);
+}
+
+TEST_F(ReservationTest, OverlappedWriteKeepsItsConnectionUntilTheKeepaliveTimeout) {
+  hold_write().send_refusal(Refusal::kConditionFailed);
+  const auto second = primary.wait_for_request<ReservationBody>();
+  second.send_reply({.age = second.write.elapsed});
+  EXPECT_GE(primary.wait_for_write().elapsed, ClientOptions{}.keepalive_timeout);
+  EXPECT_TRUE(second.connection->is_closed());
+}
+
+TEST_F(ReservationTest, OverlappedWriteWaitsLongerForAFormerPrimary) {
+  backup.reserves_all = false;
+  start_write();
+  const auto attempt = primary.wait_for_write();
+  hand_over();
+  backup.wait_for_request<ReservationBody>().send_refusal(Refusal::kConditionFailed);
+  simulator.run_for(10s);
+  attempt.send_refusal(Refusal::kNotPrimary);
+  EXPECT_FALSE(backup.wait_for_write().has_unanswered_attempt);
+}
+
 TEST_F(RoutingTest, PausedServerGetsAResendOnlyAfterTheKeepaliveTimeout) {
   for (const Duration excess : {-1s, 1s}) {
     primary.process.pause();

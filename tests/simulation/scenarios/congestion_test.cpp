@@ -1,0 +1,216 @@
+// Overlapping writers on connections that are only delayed. A held flow stands for TCP's loss
+// recovery. No call may fail.
+
+#include "protocol/layout.h"
+#include "simulation/scenarios/load_scenario.h"
+
+namespace ldfs {
+namespace {
+
+// Three retransmission timeouts.
+constexpr Duration kRecoveryTime = 1400ms;
+
+// Call B starts after call A, and covers the same bytes.
+class DelayedWriteTest : public RouteScenario {
+ protected:
+  void SetUp() override {
+    check_options_ = check::CheckOptions{.has_failures = false};
+    start_cluster();
+  }
+};
+LDFS_INSTANTIATE_ROUTES(DelayedWriteTest);
+
+TEST_P(DelayedWriteTest, OvertakenAttemptKeepsItsConnection) {
+  const ClientFile file_a = open_file();
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
+  const Mutation a = start_write(file_a);
+  wait_until_held(attempt);
+  write_range(open_file());
+  run_for(kRecoveryTime);
+  attempt.release();
+
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_GT(get_probe_count("server.resend_reservation_refused"), 0);
+  EXPECT_EQ(get_probe_count("client.connection_replaced"), 0);
+}
+
+TEST_P(DelayedWriteTest, YoungerCallWaitsForADelayedResend) {
+  const ClientFile file_a = open_file();
+  const ClientFile file_b = open_file();
+  HeldMessages& attempts = proxy_->hold_messages(match_attempts(file_a), 2);
+  const Mutation a = start_write(file_a);
+  wait_until_held(attempts, 2);
+  const Mutation b = start_write(file_b);
+  write_range(file_b, kNeighborRange);
+  run_for(kRecoveryTime);
+  EXPECT_FALSE(b.result->has_value());
+  attempts.release();
+
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_EQ(wait_for_result(b), 0);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(DelayedWriteTest, ReservationEndsWithItsClient) {
+  const ClientFile file_a = open_file();
+  HeldMessages& attempts = proxy_->hold_messages(match_attempts(file_a), 2);
+  start_write(file_a);
+  wait_until_held(attempts, 2);
+  ASSERT_EQ(get_probe_count("server.resend_reserved"), 1);
+  file_a.client->kill();
+  attempts.messages.back().flow.reset();
+
+  const Mutation b = start_write(open_file(), kRange, 100ms);
+  EXPECT_EQ(wait_for_result(b), 0);
+  attempts.release_without_reset();
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(DelayedWriteTest, OverlappingCallsOfOneClientBothSucceed) {
+  const ClientFile file = open_file();
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file));
+  const Mutation a = start_write(file);
+  wait_until_held(attempt);
+  const Mutation b = start_write(file);
+  run_for(kRecoveryTime);
+  attempt.release();
+
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_EQ(wait_for_result(b), 0);
+}
+
+TEST_P(DelayedWriteTest, HandoverBetweenTheReservationAndTheResendFailsNoWrite) {
+  const ClientFile file_a = open_file();
+  HeldMessages& attempts = proxy_->hold_messages(match_attempts(file_a), 2);
+  const Mutation a = start_write(file_a);
+  wait_until_held(attempts, 2);
+  const Mutation b = start_write(open_file());
+  const SetServerModeRequest drain{find_member(0).get_name(), ServerMode::kDraining};
+  require_ok(get_simulator().run_task(cluster_->call_manager(drain)).status());
+  EXPECT_EQ(wait_for_result(b), 0);
+  attempts.release();
+
+  EXPECT_EQ(wait_for_result(a), 0);
+}
+
+TEST_P(DelayedWriteTest, ShortageOfReadMemoryClosesNoDelayedWritersConnection) {
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.get_options().read_memory_bytes = kKiB;
+    server.restart();
+  }
+  require_ok(cluster_->wait_until_healthy());
+  get_network().get_options().buffer_size = 2 * kKiB;
+  constexpr ByteRange kStripe{0, kStripeSize};
+  const ClientFile file_a = open_file();
+  const ClientFile file_b = open_file();
+  write_range(file_a, kStripe);
+  HeldMessages& reply = proxy_->hold_messages(
+      {.type = MessageType::kRead, .is_reply = true, .destination = file_a.client});
+  std::vector<PendingResult<StatusOr<std::string>>> reads;
+  const auto start_read = [&](const ClientFile& file) {
+    reads.push_back(file.client->start_task(file.client->read_range(file, kStripe, kTimeout)));
+  };
+  start_read(file_a);
+  start_read(file_a);
+  wait_until_held(reply);
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
+  const Mutation a = start_write(file_a);
+  wait_until_held(attempt);
+  write_range(file_b);
+  start_read(file_b);
+  run_for(kRecoveryTime);
+  EXPECT_GT(get_probe_count("server.read_waits_for_memory"), 0);
+  reply.release();
+  attempt.release();
+
+  EXPECT_EQ(wait_for_result(a), 0);
+  for (const auto& read : reads) wait_until("a read ends", [&] { return read->has_value(); });
+}
+
+TEST_P(DelayedWriteTest, StoppingServerWaitsUntilItsCloseReasonHasArrived) {
+  get_network().get_options().discard_on_close_probability = 1;
+  const ClientFile file_a = open_file();
+  ServerNode& primary = find_member(0);
+  const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
+  const Mutation a = start_write(file_a);
+  wait_until_held(attempt);
+  write_range(open_file());
+  file_a.client->get_host().set_extra_latency(700ms);
+  primary.request_stop();
+  wait_until("the exit", [&] { return primary.get_exit_status().has_value(); });
+  file_a.client->get_host().set_extra_latency(0s);
+
+  EXPECT_EQ(wait_for_result(a), 0);
+}
+
+class RequestMemoryTest : public Scenario {
+ protected:
+  RequestMemoryTest() : Scenario(PayloadRoute::kDirect) {
+    check_options_ = check::CheckOptions{.has_failures = false};
+    options_.server.request_memory_bytes = 8 * kKiB;
+    options_.manager.groups_per_server = 4;
+  }
+
+  // Returns `count` stripes after the first, in whose groups `server` is the member at `index`.
+  std::vector<ByteRange> find_stripes(const ClientFile& file, ServerId server, size_t index,
+                                      size_t count) {
+    const ClusterMap map = cluster_->load_map();
+    std::vector<ByteRange> stripes;
+    for (uint64_t offset = kStripeSize; stripes.size() < count; offset += kStripeSize) {
+      const GroupEntry& group = map.get_groups().at(locate_group(file.get_layout(), offset));
+      if (group.members.at(index).server == server)
+        stripes.push_back({offset, offset + kStripeSize});
+    }
+    return stripes;
+  }
+};
+
+// Staged payloads have no replies. Each waits for the memory of one write of another client.
+TEST_F(RequestMemoryTest, SeriesOfShortWaitsFailsNoOverlappingWrite) {
+  start_cluster();
+  const ClientFile file_a = open_file();
+  const ClientFile other_file = open_file();
+  const ServerId server = load_group().members.front().server;
+  SimulatedDiskOptions& disk = find_member(0).get_disk().get_options();
+  disk.min_latency = disk.max_latency = 20ms;
+  std::vector<Mutation> writes;
+  for (const ByteRange& stripe : find_stripes(file_a, server, 0, 40))
+    writes.push_back(start_write(other_file, stripe));
+  run_for(5ms);
+  for (const ByteRange& stripe : find_stripes(file_a, server, 1, 40))
+    writes.push_back(start_write(file_a, stripe));
+  run_for(1ms);
+  writes.push_back(start_write(file_a));
+  run_for(1ms);
+  write_range(open_file());
+
+  for (const Mutation& write : writes) EXPECT_EQ(wait_for_result(write), 0);
+  EXPECT_GT(get_probe_count("transport.wait_for_memory"), 20);
+  EXPECT_EQ(get_probe_count("client.connection_replaced"), 0);
+  EXPECT_EQ(get_probe_count("server.resend_reservation_refused"), 0);
+}
+
+using CongestedLoadTest = LoadScenario;
+
+TEST_F(CongestedLoadTest, CappedNetworkThatDropsPacketsFailsNoOverlappingWrite) {
+  check_options_ = check::CheckOptions{.has_failures = false};
+  range_count_ = 64;
+  start_load(32, 0s, 4 * kMiB);
+  ServerNode& server = get_server(1);
+  server.get_host().set_receive_rate(kMiB);
+  server.get_host().set_send_rate(kMiB);
+  SeededRandom& random = get_simulator().get_random();
+  for (const ClientNode& client : cluster_->get_clients()) {
+    run_for(20ms);
+    for (const NetworkFlow& flow : client.get_host().list_flows_to(server.get_host())) {
+      const NetworkFlow delayed = random.draw_bool() ? flow : flow.get_reverse();
+      delayed.hold();
+      get_simulator().get_events().schedule(kRecoveryTime, [delayed] { delayed.release(); });
+    }
+  }
+  finish_load();
+  EXPECT_GT(get_probe_count("server.resend_reservation_refused"), 0);
+}
+
+}  // namespace
+}  // namespace ldfs
