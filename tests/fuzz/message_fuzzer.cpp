@@ -36,6 +36,7 @@ void run_input(const Buffer& input) {
                     PrepareRequest, DeleteInodesRequest, ScrubRequest>(input);
   check_round_trips<GetFencesRequest, GetRoutesRequest, WriteRequest, StagePayload, ReadRequest,
                     GetSizeRequest, ReadOverhangRequest>(input);
+  check_round_trips<ReserveResendReply>(input);
   check_round_trips<UpdateLeaseRequest, EndLeaseRequest, WatchLocksRequest, TestLockRequest,
                     ReportUnlinkedRequest>(input);
   check_round_trips<LookupRequest, ReadDirectoryRequest, OpenRequest, CreateEntryRequest,
