@@ -56,6 +56,7 @@ class BufferView {
   size_t size() const { return data_ ? size_ : 0; }
   bool empty() const { return size() == 0; }
   std::string_view view() const { return {data_.get(), size()}; }
+  bool is_borrowed() const { return data_.use_count() == 0; }
 
   // Releases the storage if no byte remains.
   void remove_prefix(size_t length);

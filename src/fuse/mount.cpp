@@ -11,6 +11,7 @@
 #include "fuse/file_system.h"
 #include "fuse/negotiation.h"
 #include "fuse/request_reader.h"
+#include "runtime/page_sender.h"
 #include "runtime/signal_watch.h"
 
 namespace ldfs {
@@ -82,6 +83,7 @@ Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const Cli
 }
 
 Status serve_session(fuse_session* session, const ClientConfig& config, SessionState& state) {
+  PageSender::enable_for_process();
   const auto created_loop = EventLoop::create();
   LDFS_RETURN_IF_ERROR(created_loop.status());
   EventLoop& loop = **created_loop;

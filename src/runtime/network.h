@@ -1,6 +1,7 @@
 // Non-blocking byte streams. An address is "HOST:PORT".
 #pragma once
 
+#include <bitset>
 #include <memory>
 #include <span>
 #include <string>
@@ -12,6 +13,9 @@
 #include "runtime/clock.h"
 
 namespace ldfs {
+
+inline constexpr size_t kMaxSourcesPerWrite = 256;
+using SourceSet = std::bitset<kMaxSourcesPerWrite>;
 
 // One end of a TCP connection. Destroying it resets the connection and discards unsent bytes, and
 // so does the death of its process. A handler may destroy the stream.
@@ -31,6 +35,12 @@ class Stream {
   virtual StatusOr<size_t> read(std::span<char> destination) = 0;
   // Returns the number of bytes accepted, which is 0 while the connection is being established.
   virtual StatusOr<size_t> write(std::span<const std::string_view> sources) = 0;
+  // As write(), but the peer may get later contents of the `borrowed` sources, until it has read
+  // them. Their memory may be freed at once.
+  virtual StatusOr<size_t> write_borrowed(std::span<const std::string_view> sources,
+                                          const SourceSet& /*borrowed*/) {
+    return write(sources);
+  }
   // Whether the peer's close or reset has arrived (POLLRDHUP), even with bytes left to read.
   virtual bool is_closed_by_peer() = 0;
   // A hint that the handlers of this established stream must not wait for other ready streams.

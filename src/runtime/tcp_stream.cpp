@@ -8,6 +8,8 @@
 #include <climits>
 #include <system_error>
 
+#include "runtime/page_sender.h"
+
 namespace ldfs {
 
 void TcpStream::attach_socket(StatusOr<FileDescriptor> socket) {
@@ -54,14 +56,27 @@ StatusOr<size_t> TcpStream::read(std::span<char> destination) {
 StatusOr<size_t> TcpStream::write(std::span<const std::string_view> sources) {
   if (!error_.ok()) return error_;
   absl::InlinedVector<iovec, 64> vectors;
-  size_t total_size = 0;
   for (const std::string_view source : sources) {
     vectors.push_back({const_cast<char*>(source.data()), source.size()});
-    total_size += source.size();
   }
   const msghdr message{.msg_iov = vectors.data(),
                        .msg_iovlen = std::min<size_t>(vectors.size(), IOV_MAX)};
-  const ssize_t result = watch_ ? sendmsg(socket_.get(), &message, MSG_NOSIGNAL) : 0;
+  return finish_write(sources, watch_ ? sendmsg(socket_.get(), &message, MSG_NOSIGNAL) : 0);
+}
+
+StatusOr<size_t> TcpStream::write_borrowed(std::span<const std::string_view> sources,
+                                           const SourceSet& borrowed) {
+  PageSender* const sender =
+      watch_ && error_.ok() && borrowed.any() ? PageSender::find_for_thread() : nullptr;
+  if (!sender) return write(sources);
+  if (!can_send_pages_) can_send_pages_ = PageSender::is_suitable(socket_.get());
+  const std::optional<ssize_t> result =
+      *can_send_pages_ ? sender->try_send(socket_.get(), sources, borrowed) : std::nullopt;
+  return result ? finish_write(sources, *result) : write(sources);
+}
+
+StatusOr<size_t> TcpStream::finish_write(std::span<const std::string_view> sources,
+                                         ssize_t result) {
   if (result < 0 && errno != EAGAIN) {
     const int error_number = errno == EPIPE ? ECONNRESET : errno;
     // Makes the socket readable even after an error that is not fatal to it, such as ENOMEM.
@@ -69,6 +84,8 @@ StatusOr<size_t> TcpStream::write(std::span<const std::string_view> sources) {
     return record_error(error_number);
   }
   const size_t size = std::max<ssize_t>(result, 0);
+  size_t total_size = 0;
+  for (const std::string_view source : sources) total_size += source.size();
   if (size < total_size) {
     is_waiting_to_write_ = true;
     update_events();

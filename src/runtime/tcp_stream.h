@@ -21,6 +21,8 @@ class TcpStream final : public Stream {
   void set_reading_enabled(bool is_enabled) override;
   StatusOr<size_t> read(std::span<char> destination) override;
   StatusOr<size_t> write(std::span<const std::string_view> sources) override;
+  StatusOr<size_t> write_borrowed(std::span<const std::string_view> sources,
+                                  const SourceSet& borrowed) override;
   bool is_closed_by_peer() override;
   void raise_priority() override;
   void detach() override;
@@ -31,6 +33,8 @@ class TcpStream final : public Stream {
     Callback on_writable;
   };
 
+  // `result` and errno are those of sendmsg().
+  StatusOr<size_t> finish_write(std::span<const std::string_view> sources, ssize_t result);
   uint32_t get_requested_events() const;
   void update_events();
   void handle_events(uint32_t events);
@@ -43,6 +47,7 @@ class TcpStream final : public Stream {
   std::shared_ptr<Handlers> handlers_;
   Status error_;
   std::optional<Timer> error_timer_;  // Reports an error that left the stream without a socket.
+  std::optional<bool> can_send_pages_;
   bool is_reading_enabled_ = true;
   bool is_waiting_to_write_ = false;
   std::shared_ptr<void> lifetime_token_ = std::make_shared<bool>();

@@ -10,7 +10,6 @@ constexpr size_t kMinReferencedSize = 2 * kKiB;
 static_assert(kMaxServerFrameSize / kMinReferencedSize <= UINT16_MAX);
 
 constexpr size_t kInitialCapacity = 480;
-constexpr size_t kMaxSourcesPerWrite = 256;
 
 }  // namespace
 
@@ -77,16 +76,22 @@ void FrameWriter::append_segment(Segment segment) {
 Status FrameWriter::write_to(Stream& stream) {
   while (size_ > 0) {
     absl::InlinedVector<std::string_view, kMaxSourcesPerWrite> sources;
+    // Only writes borrow their payloads, until the reply or a reset, and a checksum covers them.
+    SourceSet borrowed;
     size_t offered_size = 0;
     const char* copied = &copied_bytes_[copied_offset_];
     for (const Segment& segment : std::span(segments_).subspan(segment_index_)) {
       if (sources.size() + 2 > kMaxSourcesPerWrite) break;
       if (segment.copied_size > 0) sources.emplace_back(copied, segment.copied_size);
-      if (!segment.buffer.empty()) sources.push_back(segment.buffer.view());
+      if (!segment.buffer.empty()) {
+        borrowed[sources.size()] = segment.buffer.is_borrowed();
+        sources.push_back(segment.buffer.view());
+      }
       copied += segment.copied_size;
       offered_size += segment.copied_size + segment.buffer.size();
     }
-    const StatusOr<size_t> written_size = stream.write({sources.data(), sources.size()});
+    const StatusOr<size_t> written_size =
+        stream.write_borrowed({sources.data(), sources.size()}, borrowed);
     if (!written_size.ok()) return written_size.status();
     consume_bytes(*written_size);
     if (*written_size < offered_size) break;
