@@ -36,6 +36,7 @@ std::vector<ServerId> RouteTable::apply_delta(const RouteDelta& delta) {
     }
     entry.epoch = std::max(route.write_epoch, route.failover_epoch);
     entry.is_lost = route.is_lost;
+    entry.has_holders = route.has_holders;
     entry.member_count = std::min(route.servers.size(), entry.members.size());
     std::copy_n(route.servers.begin(), entry.member_count, entry.members.begin());
     if (const auto primary = find_primary(route.id); primary != old_primary) {

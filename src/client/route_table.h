@@ -18,6 +18,7 @@ class RouteTable {
   std::optional<ServerId> find_primary(GroupId group) const;
   std::span<const ServerId> get_backups(GroupId group) const;
   bool is_lost(GroupId group) const { return get_entry(group).is_lost; }
+  bool has_holders(GroupId group) const { return get_entry(group).has_holders; }
   // Whether the primary has sent the group's fence on the current connection.
   bool is_active(GroupId group) const { return get_entry(group).is_active; }
   Version get_fence(GroupId group) const { return get_entry(group).fence; }
@@ -40,6 +41,7 @@ class RouteTable {
     std::array<ServerId, kMaxReplicas + 1> members{};  // A moving group has an extra member.
     uint8_t member_count = 0;
     bool is_lost = false;
+    bool has_holders = false;
     bool is_active = false;
   };
 

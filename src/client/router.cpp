@@ -101,7 +101,8 @@ Task<> Router::wait_for_fences(absl::btree_set<ServerId> servers, TimePoint dead
 
 std::optional<ServerId> Router::select_backup(GroupId group) {
   const std::optional<ServerId> primary = get_routes().find_primary(group);
-  if (!primary) return std::nullopt;
+  // One refusal suspends the reads from the backups of all groups.
+  if (!primary || get_routes().has_holders(group)) return std::nullopt;
   const std::optional<ServerId> backup =
       replica_selector_.select_backup(*primary, get_routes().get_backups(group), clock_.now());
   if (!backup || !pool_.get_connection(*backup) ||

@@ -57,6 +57,7 @@ RouteDelta ClusterMap::get_routes(Revision base_revision) const {
     GroupRoute route{group.id, group.revision, group.write_epoch, group.is_lost};
     for (const Member& member : group.members) route.servers.push_back(member.server);
     route.failover_epoch = group.failover_epoch;
+    route.has_holders = !group.holders.empty();
     delta.groups.push_back(std::move(route));
   }
   return delta;

@@ -86,6 +86,7 @@ struct GroupRoute {
   bool is_lost = false;
   std::vector<ServerId> servers;  // The primary first.
   Epoch failover_epoch = 0;
+  bool has_holders = false;  // So a backup is probably incomplete, and would refuse a read.
 };
 
 // As MapDelta, for clients.

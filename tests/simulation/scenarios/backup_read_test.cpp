@@ -52,6 +52,17 @@ TEST_P(BackupReadTest, ReadsLeaveASlowPrimaryAndReturn) {
   EXPECT_LT(count_backup_reads(), 10);
 }
 
+// A refusal would suspend the client's reads from the backups of all groups.
+TEST_P(BackupReadTest, IncompleteSpareGetsNoReads) {
+  backup_->kill();
+  wait_for_failover(*backup_);
+  write_range(reader_);  // It learns the new route.
+  for (int index = 0; index < 100; ++index) {
+    require_ok(read_range(reader_, {0, kStripeSize}).status());
+  }
+  EXPECT_EQ(get_probe_count("server.read_on_backup_refused"), 0);
+}
+
 TEST_P(BackupReadTest, BackupThatLacksTheCommitNoticeReturnsNoOldData) {
   proxy_->hold_messages({.type = MessageType::kCommit, .source = primary_}, SIZE_MAX);
   const Mutation write = write_range(writer_);
