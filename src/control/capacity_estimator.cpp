@@ -1,7 +1,6 @@
 #include "control/capacity_estimator.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace ldfs {
@@ -11,20 +10,19 @@ namespace {
 // rounds.
 constexpr int kSaturationDelayRatio = 2;
 constexpr int kSaturationSampleCount = 3;
-// For each sample. A saturated server's rate is averaged over twice as many.
+// For each sample: of the mean rate, and of its maximum while a queue lasts.
 constexpr double kMeanRateDecay = 0.7;
+constexpr double kPeakRateDecay = 0.98;
 // The further rounds that are needed unless its links have twice that delay.
 constexpr int kBacklogRoundCount = 5;
 // A queue must also last this many times as long as those that have ended by themselves.
-constexpr int kTransientFactor = 4;
+constexpr int kTransientFactor = 5;
 // The headroom that a server is assumed to have, for each time that its delay fits into that of
 // the saturated servers, beyond three times the ratio of saturation.
 constexpr double kHeadroomPerDelayRatio = 0.05;
-constexpr double kMaxHeadroom = 0.5;
+constexpr double kMaxHeadroom = 0.25;
 // The headroom above a measured capacity grows with the square of its age, and is 1 at this age.
 constexpr Duration kMeasurementLifetime = 30s;
-// A single fall of the capacity may have been transient, and expires this many times as fast.
-constexpr double kRecoveryFactor = 10;
 
 }  // namespace
 
@@ -84,31 +82,24 @@ void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sampl
   }
   history.queued_sample_count = sample_count;
   // The first sample with a queue is left out: the server was idle or paused for a part of it.
-  if (sample_count == 2) history.mean_weight = 0;
-  history.mean_weight =
-      (history.mean_weight * (sample_count < 2 ? kMeanRateDecay : std::sqrt(kMeanRateDecay))) +
-      round_count;
+  if (sample_count == 2) history.mean_weight = history.peak_rate = 0;
+  history.mean_weight = (history.mean_weight * kMeanRateDecay) + round_count;
   history.mean_rate += (sample.rate - (history.mean_rate * round_count)) / history.mean_weight;
+  // A host's stalls both cause queues and lower the mean rate. The other servers are credited with
+  // their best moments, so against its mean every noisy server would look slow in turn.
+  history.peak_rate = std::max(history.peak_rate * kPeakRateDecay, history.mean_rate);
   history.queued_round_count = sample_count <= 1 ? 1 : history.queued_round_count + round_count;
-  // A host stalls now and then, and the backlog then takes a while to drain. So the further the
-  // rate is below the proven one, the longer the queue must last.
-  const double halving_count =
-      std::log2(std::max(estimate.proven_rate / (history.mean_rate + 1), 1.0));
   if (sample_count == 1) history.initial_delay = history.delay;
-  const bool is_draining = history.delay < history.initial_delay;
-  const double extra_round_count =
-      has_slow_links ? halving_count : kBacklogRoundCount * (1 + (2 * halving_count));
-  estimate.is_saturated =
-      sample_count >= kSaturationSampleCount && (has_slow_links || !is_draining) &&
-      history.queued_round_count + 1 > std::max(kSaturationSampleCount + extra_round_count,
-                                                kTransientFactor * transient_round_count_);
-  estimate.is_bottleneck = estimate.is_saturated && has_slow_links;
+  const bool has_lasting_backlog =
+      history.delay >= history.initial_delay &&
+      history.queued_round_count >= kSaturationSampleCount + kBacklogRoundCount;
+  estimate.is_saturated = sample_count >= kSaturationSampleCount &&
+                          (has_slow_links || has_lasting_backlog) &&
+                          history.queued_round_count >= kTransientFactor * transient_round_count_;
   if (estimate.is_saturated) {
-    if (std::exchange(history.unsaturated_time, {}) > 0s || !estimate.was_saturated) {
-      history.earlier_rate = estimate.proven_rate;
-    }
+    history.unsaturated_time = {};
     estimate.was_saturated = true;
-    estimate.proven_rate = history.mean_rate;
+    estimate.proven_rate = history.peak_rate;
   } else if (sample_count != 2) {
     estimate.proven_rate = std::max(estimate.proven_rate, history.mean_rate);
   }
@@ -123,12 +114,6 @@ void CapacityEstimator::update_optimistic_rates(std::span<const LoadSample> samp
     total_delay += std::max(histories_[server].delay, samples[server].mean_latency);
     ++saturated_count;
   }
-  // The more servers have reached their limits, the closer the others are to theirs.
-  const double max_headroom =
-      kMaxHeadroom *
-      static_cast<double>(std::ranges::count(estimates_, false, &CapacityEstimate::was_saturated) +
-                          1) /
-      static_cast<double>(estimates_.size());
   double total_rate = 0;
   double total_headroom = 0;
   for (ServerId server = 0; server < estimates_.size(); ++server) {
@@ -144,19 +129,17 @@ void CapacityEstimator::update_optimistic_rates(std::span<const LoadSample> samp
         convert_to_seconds(total_delay / saturated_count) / convert_to_seconds(history.delay);
     double rate = history.mean_rate *
                   (1 + std::clamp(kHeadroomPerDelayRatio * (ratio - (3 * kSaturationDelayRatio)),
-                                  0.0, max_headroom));
+                                  0.0, kMaxHeadroom));
     if (estimate.was_saturated) {
       const double age =
           convert_to_seconds(history.unsaturated_time) / convert_to_seconds(kMeasurementLifetime);
-      const double fall = std::max(history.earlier_rate - estimate.proven_rate, 0.0);
-      rate = std::min(rate, (estimate.proven_rate * (1 + (age * age))) +
-                                (fall * std::min(kRecoveryFactor * age, 1.0)));
+      rate = std::min(rate, estimate.proven_rate * (1 + (age * age)));
     }
     estimate.optimistic_rate = std::max(estimate.proven_rate, rate);
     total_headroom += std::max(rate - history.mean_rate, 0.0);
   }
-  cluster_rates_.peak_rate = std::max(cluster_rates_.peak_rate, total_rate);
-  cluster_rates_.optimistic_rate = std::max(cluster_rates_.peak_rate, total_rate + total_headroom);
+  peak_cluster_rate_ = std::max(peak_cluster_rate_, total_rate);
+  cluster_rate_ = std::max(peak_cluster_rate_, total_rate + total_headroom);
 }
 
 }  // namespace ldfs

@@ -3,8 +3,6 @@
 // change of leader, as well as an idle period.
 #pragma once
 
-#include <optional>
-
 #include "control/control_options.h"
 #include "control/load_meter.h"
 
@@ -12,19 +10,12 @@ namespace ldfs {
 
 // Rates are those of LoadSample.
 struct CapacityEstimate {
-  // Its rate when it was last saturated, or the highest one since.
+  // Its highest rate during or since its last saturation.
   double proven_rate = 0;
   // At least `proven_rate`: what its short queue suggests.
   double optimistic_rate = 0;
   bool was_saturated = false;  // Ever, so that `proven_rate` is more than a lower bound.
   bool is_saturated = false;
-  bool is_bottleneck = false;  // Moreover, its links have several times the others' delay.
-};
-
-// Of all servers together. Each server's peak includes its best moment, so their sum is too high.
-struct ClusterRates {
-  double peak_rate = 0;
-  double optimistic_rate = 0;  // At least `peak_rate`.
 };
 
 class CapacityEstimator {
@@ -39,7 +30,9 @@ class CapacityEstimator {
 
   // Indexed by ServerId.
   std::span<const CapacityEstimate> get_estimates() const { return estimates_; }
-  const ClusterRates& get_cluster_rates() const { return cluster_rates_; }
+  // The optimistic rate of all servers together. Each server's own includes its best moment, so
+  // their sum is too high.
+  double get_cluster_rate() const { return cluster_rate_; }
 
  private:
   struct History {
@@ -51,7 +44,7 @@ class CapacityEstimator {
     int queued_sample_count = 0;  // Consecutive ones with a long queue.
     int queued_round_count = 0;   // From the first of those.
     Duration initial_delay{};     // In the first of those.
-    double earlier_rate = 0;      // The proven one before it was last saturated.
+    double peak_rate = 0;         // A decaying maximum of `mean_rate` over those.
     TimePoint resume_time;
     // Since it was last saturated, counting only the time in which another server was.
     Duration unsaturated_time{};
@@ -67,7 +60,8 @@ class CapacityEstimator {
   TimePoint now_;
   std::vector<History> histories_;  // Indexed by ServerId.
   std::vector<CapacityEstimate> estimates_;
-  ClusterRates cluster_rates_;
+  double peak_cluster_rate_ = 0;
+  double cluster_rate_ = 0;
   // The mean duration of the long queues that ended without a move. It is high on noisy hosts.
   double transient_round_count_ = 0;
 };

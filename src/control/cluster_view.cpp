@@ -133,18 +133,18 @@ bool has_copy_without(const GroupEntry& group, const ClusterView& view, ServerId
   return has_current_epoch && uncovered.empty();
 }
 
-bool lacks_little(const GroupEntry& group, const ClusterView& view, ServerId server) {
-  constexpr uint64_t kMaxMissingBytes = 16 * kMiB;
+bool lacks_little(const GroupEntry& group, const ClusterView& view, ServerId server,
+                  uint64_t small_gap_bytes) {
   const GroupReport* report = view[server].find_report(group);
   return report != nullptr &&
-         report->live_bytes + kMaxMissingBytes >= estimate_group_bytes(group, view);
+         report->live_bytes + small_gap_bytes >= estimate_group_bytes(group, view);
 }
 
-bool is_merge_faster_than_waiting(const GroupEntry& group, const ClusterView& view,
-                                  ServerId server) {
+bool is_merge_faster_than_waiting(const GroupEntry& group, const ClusterView& view, ServerId server,
+                                  uint64_t small_gap_bytes) {
   return view[server].silent_round_count == 0 ||
          std::ranges::any_of(list_copy_servers(group), [&](ServerId other) {
-           return other != server && lacks_little(group, view, other);
+           return other != server && lacks_little(group, view, other, small_gap_bytes);
          });
 }
 

@@ -71,12 +71,13 @@ bool is_link_broken(const ClusterView& view, ServerId first, ServerId second);
 size_t count_copies(const GroupEntry& group, const ClusterView& view, bool needs_proof);
 // Whether the other servers durably have all records of `group`, even if only between them.
 bool has_copy_without(const GroupEntry& group, const ClusterView& view, ServerId excluded_server);
-// Whether `server` could copy what it lacks of `group` within moments.
-bool lacks_little(const GroupEntry& group, const ClusterView& view, ServerId server);
+// Whether `server` lacks at most `small_gap_bytes` of `group`.
+bool lacks_little(const GroupEntry& group, const ClusterView& view, ServerId server,
+                  uint64_t small_gap_bytes);
 // Whether to complete another copy of `group` without `server`. If that is only silent, it will
 // answer or be down within a second, and most such suspicions are wrong.
-bool is_merge_faster_than_waiting(const GroupEntry& group, const ClusterView& view,
-                                  ServerId server);
+bool is_merge_faster_than_waiting(const GroupEntry& group, const ClusterView& view, ServerId server,
+                                  uint64_t small_gap_bytes);
 // Returns the size of the largest reported copy of `group`.
 uint64_t estimate_group_bytes(const GroupEntry& group, const ClusterView& view);
 

@@ -18,21 +18,32 @@ Duration compute_lower_quartile(std::vector<Duration>& values) {
 
 void LoadMeter::add_reports(const ClusterView& view) {
   reporters_.resize(view.size());
+  late_countdowns_.resize(view.size());
   samples_.assign(view.size(), {});
-  client_rate_ = 0;
+  double total_rate = 0;
+  double waiting_bytes = 0;
   for (ServerId primary = 0; primary < view.size(); ++primary) {
     Reporter& reporter = reporters_[primary];
+    const bool is_late =
+        view[primary].is_answering() && view[primary].heartbeat.report_time == reporter.report_time;
+    int& countdown = late_countdowns_[primary];
+    countdown = is_late ? kLateRoundMemory : std::max(countdown - 1, 0);
+    samples_[primary].is_late = is_late;
+    samples_[primary].was_late = countdown > 0;
     add_report(reporter, view[primary]);
     samples_[primary].is_silent = view[primary].silent_round_count != 0;
     samples_[primary].rate += reporter.submit_rate + reporter.backfill_rate;
-    client_rate_ += reporter.read_rate + reporter.submit_rate;
+    total_rate += reporter.read_rate + reporter.submit_rate;
+    waiting_bytes += reporter.backlog_bytes;
     for (const Link& link : reporter.links) {
       samples_[primary].rate += link.bytes_per_second * kForwardingCost;
       samples_[link.backup].rate += link.bytes_per_second;
-      client_rate_ += link.bytes_per_second;
+      total_rate += link.bytes_per_second;
+      waiting_bytes += link.bytes_per_second * convert_to_seconds(link.latency);
     }
   }
-  client_rate_ /= static_cast<double>(std::max<size_t>(view.size(), 1));
+  client_rate_ = total_rate / static_cast<double>(std::max<size_t>(view.size(), 1));
+  client_delay_ = convert_to_duration(waiting_bytes / (total_rate + 1));
   for (LoadSample& sample : samples_) sample.is_silent &= !sample.has_progress;
   attribute_delays();
 }
@@ -101,34 +112,15 @@ void LoadMeter::attribute_delays() {
     LoadSample& sample = samples_[server];
     sample.delay = std::max(backup_delays[server], compute_lower_quartile(remainders));
   }
-  std::vector<double> backlog_bytes(samples_.size());
-  for (ServerId server = 0; server < samples_.size(); ++server) {
-    backlog_bytes[find_cause_of_backlog(server)] += reporters_[server].backlog_bytes;
-  }
   for (ServerId server = 0; server < samples_.size(); ++server) {
     LoadSample& sample = samples_[server];
     if (sample.delay == 0s) continue;
     sample.mean_latency = convert_to_duration(unacknowledged_counts[server] / record_rates[server]);
-    sample.backlog_delay = convert_to_duration(backlog_bytes[server] /
+    sample.backlog_delay = convert_to_duration(reporters_[server].backlog_bytes /
                                                (1 + sample.rate + reporters_[server].read_rate));
     sample.queue_length =
         record_rates[server] * convert_to_seconds(sample.delay + sample.backlog_delay);
   }
-}
-
-// The records for a much slower backup can fill the primary's window.
-ServerId LoadMeter::find_cause_of_backlog(ServerId primary) const {
-  const auto get_unacknowledged_bytes = [](const Link& link) {
-    return link.bytes_per_second * convert_to_seconds(link.latency);
-  };
-  const std::vector<Link>& links = reporters_[primary].links;
-  if (links.empty()) return primary;
-  double total_bytes = 0;
-  for (const Link& link : links) total_bytes += get_unacknowledged_bytes(link);
-  const Link& link = *std::ranges::max_element(links, {}, get_unacknowledged_bytes);
-  const bool is_blocking = 4 * get_unacknowledged_bytes(link) > total_bytes &&
-                           samples_[link.backup].delay > 4 * samples_[primary].delay;
-  return is_blocking ? link.backup : primary;
 }
 
 }  // namespace ldfs

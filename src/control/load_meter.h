@@ -11,6 +11,16 @@ namespace ldfs {
 // It is 0 for a server that its disk limits, and 0.35 to 1 for one that its CPU limits.
 inline constexpr double kForwardingCost = 0.5;
 
+inline constexpr int kLateRoundMemory = 20;
+
+inline Duration convert_to_duration(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+inline double convert_to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 struct LoadSample {
   // The bytes that it takes in a second, and those that it forwards times kForwardingCost.
   // It includes backfill, which after a checkpoint shows whether a slow server has recovered.
@@ -19,13 +29,16 @@ struct LoadSample {
   Duration delay{};
   // Of all its links. If its network drops packets, a few retransmission timeouts dominate it.
   Duration mean_latency{};
-  // The time that it needs for the bytes that wait in clients because of it.
+  // The time that it needs for the bytes that wait in clients for its grants.
   Duration backlog_delay{};
   double queue_length = 0;  // The mean number of records within both delays.
   // Whether it has answered another server since the previous round.
   bool has_progress = false;
   bool is_awaited = false;  // By another server.
-  bool is_silent = false;   // See ServerView::silent_round_count.
+  // Whether its heartbeat has missed this round, and one of the last kLateRoundMemory.
+  bool is_late = false;
+  bool was_late = false;
+  bool is_silent = false;  // See ServerView::silent_round_count.
 };
 
 class LoadMeter {
@@ -37,6 +50,8 @@ class LoadMeter {
   std::span<const LoadSample> get_samples() const { return samples_; }
   // What clients write and read, in bytes a second for the average server.
   double get_client_rate() const { return client_rate_; }
+  // The bytes that wait for a grant or a backup, divided by the rate of all servers.
+  Duration get_client_delay() const { return client_delay_; }
 
  private:
   // Between a primary's last two reports.
@@ -64,19 +79,13 @@ class LoadMeter {
 
   void add_report(Reporter& reporter, const ServerView& server);
   void attribute_delays();
-  ServerId find_cause_of_backlog(ServerId primary) const;
 
-  std::vector<Reporter> reporters_;  // Indexed by ServerId.
+  // These three are indexed by ServerId.
+  std::vector<Reporter> reporters_;
+  std::vector<int> late_countdowns_;  // The rounds for which `was_late` stays set.
   std::vector<LoadSample> samples_;
   double client_rate_ = 0;
+  Duration client_delay_{};
 };
-
-inline Duration convert_to_duration(double seconds) {
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
-}
-
-inline double convert_to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
 
 }  // namespace ldfs

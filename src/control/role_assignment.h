@@ -18,7 +18,8 @@ struct RoleAssignment {
   std::optional<Substitution> substitution;
   // Whether a substitute, or a relieved server that has returned, waits with its backfill.
   bool defers_backfill = false;
-  bool is_pending = false;  // The planner has not carried it out yet.
+  bool has_moved_membership = false;  // In this busy period, even if it has returned since.
+  bool is_pending = false;            // The planner has not carried it out yet.
 
   bool is_relieved(ServerId server) const {
     return substitution && substitution->relieved_server == server;

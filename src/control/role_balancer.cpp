@@ -11,10 +11,8 @@
 namespace ldfs {
 namespace {
 
-// Each move stalls a group and costs every client a query, and noisy hosts always offer another. So
-// a busy period has a budget, which a steady load refills at 0.5 moves for each server in 10 s.
-constexpr double kInitialMovesPerServer = 12;
-constexpr double kMovesPerServerAndRound = 0.005;
+// Once a substitute has this multiple of its limit, the borrowed bytes equal its available space.
+constexpr double kUrgentBorrowedFraction = 4;
 
 bool has_extra_copy(GroupPlacement placement, const GroupEntry& group) {
   return !group.holders.empty() || group.members.size() > placement.targets[group.id].size();
@@ -50,13 +48,9 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
         std::ranges::count_if(view_, &ServerView::is_healthy) > std::ssize(placement.targets[0])) {
       RoleMover mover(placement, view_, estimates, assignments_);
       if (mover.has_overloaded_server(meter_.get_samples()))
-        sources = mover.move_roles(estimator_.get_cluster_rates(), move_budget_);
+        sources = mover.move_roles(estimator_.get_cluster_rate());
     }
   }
-  const auto server_count = static_cast<double>(view_.size());
-  move_budget_ = std::clamp(
-      move_budget_ + (kMovesPerServerAndRound * server_count) - static_cast<double>(sources.size()),
-      0.0, kInitialMovesPerServer * server_count);
   std::map<ServerId, int> counts;
   for (const ServerId server : sources) ++counts[server];
   for (const auto [server, count] : counts) {
@@ -66,14 +60,12 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
              meter_.get_samples()[server].backlog_delay / 1ms);
     estimator_.suspend_measurement(server);
   }
-  suspend_measurements(placement);
   describe_servers(placement);
   return sources.size();
 }
 
 void RoleBalancer::start_busy_period(GroupPlacement placement, TimePoint now) {
   busy_period_start_ = now;
-  move_budget_ = kInitialMovesPerServer * static_cast<double>(view_.size());
   for (const GroupEntry& group : placement.groups) {
     assignments_[group.id].defers_backfill = has_extra_copy(placement, group);
   }
@@ -108,8 +100,10 @@ bool RoleBalancer::update_busy_period(GroupPlacement placement, TimePoint now) {
 }
 
 Duration RoleBalancer::get_max_deferral(const GroupEntry& group) const {
+  // A server that was relieved has no capacity to spare, even for a small gap.
+  if (assignments_[group.id].has_moved_membership) return options_.max_deferral;
   const bool is_small = std::ranges::all_of(group.members, [&](const Member& member) {
-    return lacks_little(group, view_, member.server);
+    return lacks_little(group, view_, member.server, options_.small_gap_bytes);
   });
   return is_small ? options_.short_deferral : options_.max_deferral;
 }
@@ -130,22 +124,8 @@ void RoleBalancer::keep_spare(const GroupEntry& group, std::span<const ServerId>
   }
 }
 
-void RoleBalancer::suspend_measurements(GroupPlacement placement) {
-  for (const GroupEntry& group : placement.groups) {
-    const RoleAssignment& assignment = assignments_[group.id];
-    if (!assignment.is_pending) continue;
-    for (const Member& member : group.members) {
-      const bool is_deposed = member == group.members[0] && assignment.primary != member.server;
-      if (is_deposed || assignment.is_relieved(member.server)) {
-        estimator_.suspend_measurement(member.server);
-      }
-    }
-  }
-}
-
-// The roles return one by one, and may move on to other substitutes. If the
-// space keeps shrinking, the relieved servers copy at once, so that the substitute can delete the
-// data.
+// The roles return one by one, and may move on to other substitutes. If the space keeps shrinking,
+// the relieved servers copy at once, so that the substitute can delete the data.
 void RoleBalancer::return_borrowed_space(GroupPlacement placement) {
   for (ServerId server = 0; server < view_.size(); ++server) {
     const double fraction = compute_borrowed_fraction(placement, view_, server);
@@ -162,7 +142,7 @@ void RoleBalancer::return_borrowed_space(GroupPlacement placement) {
         assignment.substitution.reset();
         assignment.is_pending = true;
       }
-      if (fraction >= 2) assignment = {};
+      if (fraction >= kUrgentBorrowedFraction) assignment = {};
     }
   }
 }
@@ -202,7 +182,8 @@ const RoleAssignment& RoleBalancer::get_assignment(GroupPlacement placement, Gro
   if (!is_target(relieved_server) || is_target(substitute) ||
       view_[substitute].mode != ServerMode::kActive ||
       (!view_[primary.server].is_healthy() &&
-       is_merge_faster_than_waiting(placement.groups[group], view_, primary.server)) ||
+       is_merge_faster_than_waiting(placement.groups[group], view_, primary.server,
+                                    options_.small_gap_bytes)) ||
       !view_[primary.server].is_running(primary)) {
     assignment = {.defers_backfill = assignment.defers_backfill};
   }

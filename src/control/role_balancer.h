@@ -30,7 +30,6 @@ class RoleBalancer {
   bool update_busy_period(GroupPlacement placement, TimePoint now);
   Duration get_max_deferral(const GroupEntry& group) const;
   void keep_spare(const GroupEntry& group, std::span<const ServerId> target);
-  void suspend_measurements(GroupPlacement placement);
   void return_borrowed_space(GroupPlacement placement);
   void describe_servers(GroupPlacement placement);
 
@@ -41,7 +40,6 @@ class RoleBalancer {
   std::vector<RoleAssignment> assignments_;  // Indexed by GroupId.
   TimePoint busy_period_end_ = TimePoint::min();
   TimePoint busy_period_start_;
-  double move_budget_ = 0;
 };
 
 }  // namespace ldfs

@@ -2,7 +2,6 @@
 
 #include <absl/algorithm/container.h>
 
-#include <numeric>
 #include <queue>
 
 #include "common/probe.h"
@@ -10,12 +9,12 @@
 namespace ldfs {
 namespace {
 
-// A server sheds roles once it has the first multiple of its share, and until it has the second. A
-// bottleneck starts halfway between them.
+// A server sheds roles once it has the first multiple of its share, and until it has the second.
 constexpr double kTriggerFactor = 1.15;
 constexpr double kSettledFactor = 1.05;
-// From this multiple on, a saturated server needs no budget.
-constexpr double kSevereFactor = 2;
+// Added to each server's load. A role too many on a slow server holds up all writers, and a role
+// too few costs almost nothing, so this leaves the slow servers the largest reserve.
+constexpr double kLoadMargin = 3;
 // Bounds the size of the map updates, and the time for which a sealed group waits for the leader.
 constexpr size_t kMaxPendingMoveCount = 512;
 // The limit on what a server stores for others, as a fraction of its available space.
@@ -78,6 +77,7 @@ RoleMover::RoleMover(GroupPlacement placement, const ClusterView& view,
       members_(placement.groups.size()) {
   for (const GroupEntry& group : placement.groups) add_group(group);
   for (ServerId id = 0; id < view.size(); ++id) {
+    servers_[id].load += kLoadMargin;
     // Below the limit, so that a new substitution lasts for a while.
     servers_[id].can_substitute =
         view[id].is_healthy() && view[id].mode == ServerMode::kActive &&
@@ -120,13 +120,13 @@ double RoleMover::get_load_ratio(ServerId server, double extra_load) const {
   return (servers_[server].load + extra_load) / std::max(estimates_[server].optimistic_rate, 1.0);
 }
 
-double RoleMover::compute_mean_ratio(double CapacityEstimate::* rate, double max_total_rate) const {
+double RoleMover::compute_mean_ratio(double max_total_rate) const {
   double total_load = 0;
   double total_rate = 1;
   for (ServerId server = 0; server < view_.size(); ++server) {
     if (!view_[server].is_healthy()) continue;
     total_load += servers_[server].load;
-    total_rate += estimates_[server].*rate;
+    total_rate += estimates_[server].optimistic_rate;
   }
   return total_load / std::min(total_rate, max_total_rate + 1);
 }
@@ -144,42 +144,26 @@ bool RoleMover::has_overloaded_server(std::span<const LoadSample> samples) const
   return max_ratio * total_rate > total_load * kTriggerFactor;
 }
 
-// The highest ratio limits the whole cluster, so it goes first. Only a saturated server sheds roles
-// on the assumption that the others have more capacity than they have shown.
-std::vector<ServerId> RoleMover::move_roles(const ClusterRates& rates, double move_budget) {
-  const double optimistic_ratio =
-      compute_mean_ratio(&CapacityEstimate::optimistic_rate, rates.optimistic_rate);
-  const double proven_ratio = compute_mean_ratio(&CapacityEstimate::proven_rate, rates.peak_rate);
-  const auto get_mean_ratio = [&](ServerId server) {
-    return estimates_[server].is_saturated ? optimistic_ratio : proven_ratio;
-  };
-  std::vector<bool> is_severe(view_.size());
+// The highest ratio limits the whole cluster, so it goes first.
+std::vector<ServerId> RoleMover::move_roles(double cluster_rate) {
+  const double mean_ratio = compute_mean_ratio(cluster_rate);
   std::priority_queue<std::pair<double, ServerId>> queue;
   for (ServerId server = 0; server < view_.size(); ++server) {
     const double ratio = get_load_ratio(server);
-    const double factor = estimates_[server].is_bottleneck
-                              ? std::midpoint(kTriggerFactor, kSettledFactor)
-                              : kTriggerFactor;
-    if (estimates_[server].was_saturated && ratio > get_mean_ratio(server) * factor) {
+    if (estimates_[server].was_saturated && ratio > mean_ratio * kTriggerFactor) {
       queue.emplace(ratio, server);
-      is_severe[server] =
-          estimates_[server].is_saturated && ratio > get_mean_ratio(server) * kSevereFactor;
     }
   }
+  const double share = mean_ratio * kSettledFactor;
   const size_t pending_count = std::ranges::count_if(assignments_, &RoleAssignment::is_pending);
   std::vector<ServerId> sources;
   while (!queue.empty() && pending_count + sources.size() < kMaxPendingMoveCount) {
     const ServerId server = queue.top().second;
     queue.pop();
     const double ratio = get_load_ratio(server);
-    const double share = get_mean_ratio(server) * kSettledFactor;
-    const bool has_budget = static_cast<double>(sources.size()) + 1 <= move_budget;
-    if (ratio <= share || (!has_budget && !is_severe[server])) continue;
-    // It would copy later what it misses, although it is no slower than the average server.
-    const bool keeps_own_groups =
-        estimates_[server].proven_rate * static_cast<double>(view_.size()) >= rates.peak_rate;
+    if (ratio <= share) continue;
     // A primary moves without any copying.
-    if (move_primary(server, share) || move_membership(server, share, keeps_own_groups) ||
+    if (move_primary(server, share) || move_membership(server, share) ||
         move_primary(server, ratio)) {
       sources.push_back(server);
       queue.emplace(get_load_ratio(server), server);
@@ -214,13 +198,12 @@ bool RoleMover::move_primary(ServerId server, double max_ratio) {
   return true;
 }
 
-bool RoleMover::move_membership(ServerId server, double max_ratio, bool keeps_own_groups) {
+bool RoleMover::move_membership(ServerId server, double max_ratio) {
   if (servers_[server].backup_count <= 1) return false;
   std::vector<GroupId> groups = servers_[server].movable_groups;
   std::erase_if(groups, [&](GroupId group) {
     const std::vector<ServerId>& members = members_[group];
     return !absl::c_linear_search(std::span(members).subspan(1), server) ||
-           (keeps_own_groups && absl::c_linear_search(placement_.targets[group], server)) ||
            std::ranges::any_of(members, [&](ServerId other) {
              return other != server && !absl::c_linear_search(placement_.targets[group], other);
            });
@@ -240,6 +223,7 @@ bool RoleMover::move_membership(ServerId server, double max_ratio, bool keeps_ow
     std::ranges::replace(members, server, *substitute);
     set_members(group, std::move(members));
     assignments_[group].defers_backfill = true;
+    assignments_[group].has_moved_membership = true;
     return true;
   }
   return false;

@@ -23,8 +23,8 @@ class RoleMover {
   // Whether a server is saturated, or is known to be too slow for its part of the present rate.
   bool has_overloaded_server(std::span<const LoadSample> samples) const;
   // Updates the assignments, and returns the server that each moved role was taken from.
-  // Beyond `move_budget` moves, only a severely overloaded server sheds roles.
-  std::vector<ServerId> move_roles(const ClusterRates& rates, double move_budget);
+  // `cluster_rate` is CapacityEstimator::get_cluster_rate().
+  std::vector<ServerId> move_roles(double cluster_rate);
 
  private:
   struct ServerRoles {
@@ -38,11 +38,11 @@ class RoleMover {
   void add_load(std::span<const ServerId> members, int sign);
   // Returns the ratio of load to capacity, after adding `extra_load`.
   double get_load_ratio(ServerId server, double extra_load = 0) const;
-  double compute_mean_ratio(double CapacityEstimate::* rate, double max_total_rate) const;
+  double compute_mean_ratio(double max_total_rate) const;
 
   // Each moves one role of `server` to another whose ratio stays below `max_ratio`, if it can.
   bool move_primary(ServerId server, double max_ratio);
-  bool move_membership(ServerId server, double max_ratio, bool keeps_own_groups);
+  bool move_membership(ServerId server, double max_ratio);
   std::optional<ServerId> find_substitute(GroupId group, ServerId server, double max_ratio) const;
   void set_members(GroupId group, std::vector<ServerId> members);
 

@@ -11,19 +11,23 @@ namespace {
 // A link has stalled after this part of the failure timeout without an answer, and this many times
 // the recent delay of its two servers. The balancer handles a server that is merely slow.
 constexpr double kLinkTimeoutFraction = 0.4;
+constexpr double kMaxLinkTimeoutFraction = 2;
 constexpr int kStallDelayRatio = 4;
 // With more at once, the manager is probably overloaded, and failovers would add to its load.
 constexpr size_t kMaxSilentCount = 4;
 
 }  // namespace
 
-Suspicions StallDetector::update_suspicions(ClusterView& view, std::span<const LoadSample> samples,
+Suspicions StallDetector::update_suspicions(ClusterView& view, const LoadMeter& meter,
                                             TimePoint now) {
+  const std::span<const LoadSample> samples = meter.get_samples();
   now_ = now;
   histories_.resize(view.size(), {.stall_base_time = now});
   for (ServerId id = 0; id < view.size(); ++id) {
-    refresh_history(view[id], histories_[id], samples[id]);
+    refresh_history(view[id], histories_[id], samples[id], meter.get_client_delay());
   }
+  are_hosts_noisy_ = std::cmp_greater(std::ranges::count_if(samples, &LoadSample::was_late),
+                                      std::max(kMaxSilentCount, view.size() / 8));
   Suspicions suspicions;
   const size_t silent_count = std::ranges::count_if(view, [](const ServerView& server) {
     return server.is_answering() && server.silent_round_count != 0;
@@ -54,8 +58,8 @@ Suspicions StallDetector::update_suspicions(ClusterView& view, std::span<const L
   return suspicions;
 }
 
-void StallDetector::refresh_history(ServerView& server, History& history,
-                                    const LoadSample& sample) {
+void StallDetector::refresh_history(ServerView& server, History& history, const LoadSample& sample,
+                                    Duration client_delay) {
   if (history.boot_id != server.heartbeat.sender.boot_id || !server.is_answering()) {
     history = {.boot_id = server.heartbeat.sender.boot_id, .stall_base_time = now_};
   }
@@ -69,11 +73,14 @@ void StallDetector::refresh_history(ServerView& server, History& history,
     history.usual_silence = std::max(history.usual_silence, last_count);
     history.usual_silence_expiry = now_ + options_.history_time;
   }
+  if (!sample.is_late) history.earliest_suspicion_time = now_ + kStallDelayRatio * client_delay;
   // The first report after a pause counts the pause as a stall of the partners.
   if (server.is_stalled || last_count + server.silent_round_count != 0) {
     history.stall_base_time = now_;
   }
   history.recent_delay = std::max(sample.delay, history.recent_delay * 9 / 10);
+  if (sample.delay > 0s) history.last_delay_time = now_;
+  history.is_receiving = sample.rate > 0;
   const bool is_stalled = history.is_suspected_for_silence || now_ < history.exclusion.end_time;
   if (std::exchange(server.is_stalled, is_stalled) && server.is_healthy()) {
     log_info("server {:?} is no longer suspected", server.name);
@@ -84,11 +91,28 @@ void StallDetector::refresh_history(ServerView& server, History& history,
 }
 
 // A failover could fail overlapping writes, so their server is replaced only once it is down.
+// Where many heartbeats are late, one round of silence is usually just a longer stall of the host.
 bool StallDetector::is_silent(const ClusterView& view, ServerId id,
                               const LoadSample& sample) const {
-  return view[id].silent_round_count > 2 * histories_[id].usual_silence && view[id].is_healthy() &&
-         sample.is_silent && !view[id].has_recent_conflict() &&
-         (sample.is_awaited || has_waiting_clients(view));
+  const History& history = histories_[id];
+  return view[id].silent_round_count >
+             std::max(2 * history.usual_silence, are_hosts_noisy_ ? 1U : 0U) &&
+         now_ >= history.earliest_suspicion_time && view[id].is_healthy() && sample.is_silent &&
+         !view[id].has_recent_conflict() && (sample.is_awaited || has_waiting_clients(view));
+}
+
+Duration StallDetector::get_link_timeout(const ServerView& server, const History& history,
+                                         bool is_disk) const {
+  // A burst of writes fills a slow server's network before it has acknowledged any record.
+  const bool has_unmeasured_queue =
+      !is_disk && history.is_receiving &&
+      now_ - history.last_delay_time >= kLinkTimeoutFraction * failure_timeout_;
+  const double fraction =
+      has_unmeasured_queue || server.has_recent_conflict()
+          ? kMaxLinkTimeoutFraction
+          : std::min(kLinkTimeoutFraction / server.relative_capacity, kMaxLinkTimeoutFraction);
+  return std::max(std::chrono::duration_cast<Duration>(fraction * failure_timeout_),
+                  kStallDelayRatio * history.recent_delay);
 }
 
 bool StallDetector::is_link_stalled(const ClusterView& view, ServerId primary,
@@ -99,10 +123,8 @@ bool StallDetector::is_link_stalled(const ClusterView& view, ServerId primary,
   }
   return std::ranges::all_of(std::array{primary, peer.server}, [&](ServerId id) {
     const History& history = histories_[id];
-    const Duration stall_time = std::min(peer.stall_time, now_ - history.stall_base_time);
-    return stall_time >= kStallDelayRatio * history.recent_delay &&
-           stall_time >=
-               (view[id].has_recent_conflict() ? 2 : kLinkTimeoutFraction) * failure_timeout_;
+    return std::min(peer.stall_time, now_ - history.stall_base_time) >=
+           get_link_timeout(view[id], history, peer.server == primary);
   });
 }
 

@@ -1,5 +1,5 @@
 // Suspects servers and links that hold up requests, long before a server counts as down. Each
-// timeout depends only on the history of the server or link in question.
+// timeout depends on the present load, and on the history of only the server or link in question.
 #pragma once
 
 #include <map>
@@ -19,11 +19,9 @@ class StallDetector {
   StallDetector(const ControlOptions& options, uint32_t replicas, Duration failure_timeout)
       : options_(options), replicas_(replicas), failure_timeout_(failure_timeout) {}
 
-  // Call it once in each heartbeat round. Updates
-  // ServerView::is_stalled and ServerView::unreachable_partners, and counts the new
-  // suspicions. `samples` is indexed by ServerId.
-  Suspicions update_suspicions(ClusterView& view, std::span<const LoadSample> samples,
-                               TimePoint now);
+  // Call it once in each heartbeat round, after the meter. Updates ServerView::is_stalled and
+  // ServerView::unreachable_partners, and counts the new suspicions.
+  Suspicions update_suspicions(ClusterView& view, const LoadMeter& meter, TimePoint now);
 
  private:
   // Only a retry shows whether a link or a disk works again, so the duration doubles each time.
@@ -38,8 +36,12 @@ class StallDetector {
     // The longest silence, in rounds, after which it has lately answered again.
     uint32_t usual_silence = 0;
     TimePoint usual_silence_expiry;
+    // Until then, its silence adds little to the time for which clients wait anyway.
+    TimePoint earliest_suspicion_time;
     bool is_suspected_for_silence = false;
-    Duration recent_delay{};  // A decaying maximum of LoadSample::delay.
+    Duration recent_delay{};    // A decaying maximum of LoadSample::delay.
+    TimePoint last_delay_time;  // When it last had such a delay, and so an acknowledged record.
+    bool is_receiving = false;  // It has a rate in this round.
     // A stall counts only from here: before, the server was silent, or its groups were moving.
     TimePoint stall_base_time;
     Exclusion exclusion;
@@ -49,8 +51,10 @@ class StallDetector {
   // For each server, the other ends of its stalled links, and itself if its disk has stalled.
   using StalledPartners = std::map<ServerId, std::vector<ServerId>>;
 
-  void refresh_history(ServerView& server, History& history, const LoadSample& sample);
+  void refresh_history(ServerView& server, History& history, const LoadSample& sample,
+                       Duration client_delay);
   bool is_silent(const ClusterView& view, ServerId id, const LoadSample& sample) const;
+  Duration get_link_timeout(const ServerView& server, const History& history, bool is_disk) const;
   bool is_link_stalled(const ClusterView& view, ServerId primary, const PeerReport& peer) const;
   StalledPartners find_stalled_links(const ClusterView& view) const;
   void exclude_disk(ServerView& server, History& history) const;
@@ -63,7 +67,8 @@ class StallDetector {
   Duration failure_timeout_;
   TimePoint now_;
   TimePoint overload_end_ = TimePoint::min();  // Nothing is suspected until then.
-  std::vector<History> histories_;             // Indexed by ServerId.
+  bool are_hosts_noisy_ = false;
+  std::vector<History> histories_;  // Indexed by ServerId.
 };
 
 }  // namespace ldfs

@@ -58,7 +58,8 @@ bool can_merge_without(const PlanningContext& context, ServerId server) {
     return context.view[holder].is_healthy() && absl::c_linear_search(context.target, holder);
   };
   return context.view[server].is_stalled && !context.group.holders.empty() &&
-         is_merge_faster_than_waiting(context.group, context.view, server) &&
+         is_merge_faster_than_waiting(context.group, context.view, server,
+                                      context.small_gap_bytes) &&
          std::ranges::any_of(list_copy_servers(context.group), is_healthy_target) &&
          count_copies(context.group, context.view, /*needs_proof=*/false) > 0;
 }

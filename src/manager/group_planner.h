@@ -5,6 +5,7 @@
 #include <span>
 
 #include "control/cluster_view.h"
+#include "control/control_options.h"
 #include "control/role_assignment.h"
 
 namespace ldfs {
@@ -28,6 +29,7 @@ struct PlanningContext {
   // Writable epochs keep failing, for example on full disks. A stopped group becomes read-only.
   bool is_backing_off = false;
   RoleAssignment assignment;
+  uint64_t small_gap_bytes = ControlOptions().small_gap_bytes;
 };
 
 struct EpochPlan {

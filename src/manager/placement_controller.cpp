@@ -35,8 +35,10 @@ PlacementController::PlacementController(const Dependencies& dependencies)
       epoch_changer_(clock_, store_, dependencies.monitor, dependencies.namespace_service,
                      options_),
       planning_timer_(clock_) {
-  balancer_.adopt_placement(get_placement(), clock_.now());
-  monitor_.set_round_handler([this] { handle_round(); });
+  if (options_.control.is_enabled) {
+    balancer_.adopt_placement(get_placement(), clock_.now());
+    monitor_.set_round_handler([this] { handle_round(); });
+  }
   schedule_planning();
 }
 
@@ -59,8 +61,7 @@ void PlacementController::accept_data_loss(GroupId group, TimePoint deadline) {
 
 void PlacementController::handle_round() {
   const TimePoint now = clock_.now();
-  const Suspicions suspicions =
-      stall_detector_.update_suspicions(view_, monitor_.get_meter().get_samples(), now);
+  const Suspicions suspicions = stall_detector_.update_suspicions(view_, monitor_.get_meter(), now);
   counters_.eviction_count += suspicions.server_count;
   counters_.link_exclusion_count += suspicions.link_count;
   if (suspicions.server_count != 0) epoch_changer_.abandon_stalled_servers();
@@ -128,7 +129,8 @@ PlanningContext PlacementController::make_context(const GroupEntry& group,
           .target = target,
           .replicas = options_.replicas,
           .grace_period_start = clock_.now() - options_.backfill_grace_period,
-          .assignment = balancer_.get_assignment(get_placement(), group.id)};
+          .assignment = balancer_.get_assignment(get_placement(), group.id),
+          .small_gap_bytes = options_.control.small_gap_bytes};
 }
 
 Task<> PlacementController::change_epoch(GroupEntry group, std::vector<ServerId> target,

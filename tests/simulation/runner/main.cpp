@@ -2,7 +2,33 @@
 
 #include "simulation/runner/seed_runner.h"
 #include "simulation/swarm/balancing_run.h"
+#include "simulation/swarm/saturation_run.h"
 #include "simulation/swarm/scale_run.h"
+
+namespace {
+
+void add_checkpoint_options(CLI::App& command, ldfs::CheckpointOptions& options) {
+  const auto add_option = [&]<typename T>(const char* name, T& value,
+                                          std::type_identity_t<T> minimum,
+                                          std::type_identity_t<T> maximum) {
+    command.add_option(name, value)->check(CLI::Range(minimum, maximum));
+  };
+  add_option("--servers", options.server_count, 3, 1024);
+  add_option("--clients", options.client_count, 1, 4096);
+  add_option("--writers", options.writer_count, 1, 65536);
+  add_option("--list-length", options.list_length, 1, 1024);
+  add_option("--record-size", options.record_size, 2000, 65536);
+  add_option("--records-per-second", options.records_per_second, 10, 100000);
+  add_option("--seconds", options.checkpoint_seconds, 6, 600);
+  add_option("--speed-spread", options.speed_spread, 0, 0.9);
+  add_option("--speed-drift", options.speed_drift, 0, 0.25);
+  add_option("--slow-server-interval", options.slow_server_interval, 8, 1024);
+  add_option("--slow-server-speed", options.slow_server_speed, 0.01, 1);
+  add_option("--stalls-per-second", options.stalls_per_second, 0, 5);
+  add_option("--manager-cpu-load", options.manager_cpu_load, 0, 0.9);
+}
+
+}  // namespace
 
 // NOLINTNEXTLINE(bugprone-exception-escape): CLI11 throws only on a malformed option definition.
 int main(int argc, char** argv) {
@@ -30,27 +56,24 @@ int main(int argc, char** argv) {
   scale_command.add_option("--records-per-writer", scale.records_per_writer)
       ->check(CLI::PositiveNumber);
 
-  ldfs::BalancingOptions balancing;
+  ldfs::CheckpointOptions balancing;
   CLI::App& balancing_command = *app.add_subcommand(
       "balancing", "Write and restore checkpoints on servers of differing, drifting speeds");
-  const auto add_option = [&](const char* name, uint32_t& value, uint32_t minimum,
-                              uint32_t maximum) {
-    balancing_command.add_option(name, value)->check(CLI::Range(minimum, maximum));
-  };
-  add_option("--servers", balancing.server_count, 3, 1024);
-  add_option("--clients", balancing.client_count, 1, 4096);
-  add_option("--writers", balancing.writer_count, 1, 65536);
-  add_option("--list-length", balancing.list_length, 1, 1024);
-  add_option("--record-size", balancing.record_size, 2000, 65536);
-  add_option("--records-per-second", balancing.records_per_second, 10, 100000);
-  add_option("--seconds", balancing.checkpoint_seconds, 6, 600);
+  add_checkpoint_options(balancing_command, balancing);
+  ldfs::CheckpointOptions saturation = ldfs::kSaturationDefaults;
+  add_checkpoint_options(
+      *app.add_subcommand("saturation", "Compare runs with and without control on noisy hosts"),
+      saturation);
   CLI11_PARSE(app, argc, argv);
 
   if (app.get_subcommands().empty()) return ldfs::run_seeds(options) ? EXIT_SUCCESS : EXIT_FAILURE;
-  scale.seed = balancing.seed = options.first_seed;
-  scale.is_verbose = balancing.is_verbose = options.is_verbose;
-  const ldfs::Status status =
-      scale_command.parsed() ? ldfs::run_scale_test(scale) : ldfs::run_balancing_test(balancing);
+  scale.seed = balancing.seed = saturation.seed = options.first_seed;
+  scale.is_verbose = balancing.is_verbose = saturation.is_verbose = options.is_verbose;
+  const ldfs::Status status = [&] {
+    if (scale_command.parsed()) return ldfs::run_scale_test(scale);
+    if (balancing_command.parsed()) return ldfs::run_balancing_test(balancing);
+    return ldfs::run_saturation_test(saturation);
+  }();
   fmt::print("{}\n", status.ok() ? "passed" : "FAILED: " + ldfs::get_message(status));
   return status.ok() ? EXIT_SUCCESS : EXIT_FAILURE;
 }

@@ -93,9 +93,31 @@ TEST(ConvergenceTest, HostsThatStallAllTheTimeCauseNoSteadyChurn) {
   options.link_latency = 15ms;
   QueueingModel model(options);
   model.run_load(80s);
-  // The budget of that time is 16 moves for each server.
   EXPECT_LE(model.get_epoch_change_count(), 32 * 20);
-  EXPECT_LE(model.get_substituted_fraction(), 1.0 / 3);
+  EXPECT_LE(model.get_substituted_fraction(), 1.0 / 5);
+}
+
+TEST(ConvergenceTest, ShortStallsOfEqualHostsMoveFewRolesOfSynchronousWriters) {
+  uint64_t epoch_change_count = 0;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    QueueingModelOptions options = make_cluster(1);
+    options.seed = seed;
+    options.stall_probability = 0.03;
+    QueueingModel model(options);
+    model.run_load(20s);
+    epoch_change_count += model.get_epoch_change_count();
+  }
+  // 0.5 for each server in 10 s.
+  EXPECT_LE(epoch_change_count, 4 * 32);
+}
+
+TEST(ConvergenceTest, RolesFollowTheSpeedsForMinutes) {
+  QueueingModelOptions options = make_uneven_cluster(1, 3000);
+  options.speeds.resize(64);
+  options.drift = 0.05;
+  QueueingModel model(options);
+  model.run_load(60s);
+  EXPECT_GE(model.run_load(60s), 0.9);
 }
 
 TEST(ConvergenceTest, RecoveredServerKeepsItsRolesInTheNextCheckpoint) {

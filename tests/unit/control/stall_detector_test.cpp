@@ -29,11 +29,15 @@ struct StallDetectorTest : testing::Test {
           continue;
         }
         view[id].silent_round_count = 0;
+        if (id < late_server_count) continue;
         view[id].heartbeat.report_time = now.time_since_epoch();
+        view[id].heartbeat.submitted_bytes += submitted_bytes_per_round;
+        view[id].heartbeat.backlog_byte_microseconds +=
+            submitted_bytes_per_round * (backlog_delay / 1us);
         for (PeerReport& peer : view[id].heartbeat.peers) advance_report(peer);
       }
       meter.add_reports(view);
-      const Suspicions suspicions = detector.update_suspicions(view, meter.get_samples(), now);
+      const Suspicions suspicions = detector.update_suspicions(view, meter, now);
       count += suspicions.server_count + suspicions.link_count;
     }
     return count;
@@ -62,7 +66,10 @@ struct StallDetectorTest : testing::Test {
   ControlOptions options;
   ClusterView view = make_view(256);
   std::set<ServerId> silent_servers;
+  ServerId late_server_count = 0;  // The first ones answer after the end of the round.
   Duration record_latency = 1ms;
+  uint64_t submitted_bytes_per_round = 0;
+  Duration backlog_delay{};
   TimePoint now;
   LoadMeter meter;
   StallDetector detector{options, 2, 1s};
@@ -96,6 +103,48 @@ TEST_F(StallDetectorTest, PauseRaisesOnlyThatServersTimeoutAndOnlyForAWhile) {
   EXPECT_EQ(pause_server(2, kRound), 1);
   run_for(options.history_time);
   EXPECT_EQ(pause_server(1, kRound), 1);
+}
+
+TEST_F(StallDetectorTest, ManyLateHeartbeatsAddOneRoundForTwoSeconds) {
+  const auto delay_heartbeats = [&](ServerId server_count) {
+    late_server_count = server_count;
+    run_for(kRound);
+    late_server_count = 0;
+    run_for(kRound);
+  };
+  delay_heartbeats(20);
+  EXPECT_EQ(pause_server(100, kRound), 1);
+  delay_heartbeats(40);
+  EXPECT_EQ(pause_server(101, kRound), 0);
+  EXPECT_EQ(pause_server(102, 2 * kRound), 1);
+  run_for(2s);
+  EXPECT_EQ(pause_server(103, kRound), 1);
+}
+
+TEST_F(StallDetectorTest, SilenceMustExceedFourTimesTheClientsDelay) {
+  submitted_bytes_per_round = kMiB;
+  backlog_delay = 140ms;
+  run_for(kRound);
+  EXPECT_EQ(pause_server(1, 500ms), 0);
+  EXPECT_EQ(pause_server(2, 600ms), 1);
+}
+
+TEST_F(StallDetectorTest, LinkToAServerThatReceivesWithoutAcknowledgingHasALongerTimeout) {
+  submitted_bytes_per_round = kMiB;
+  view[0].heartbeat.peers = {{.server = 3}};
+  view[5].heartbeat.peers = {{.server = 5}};
+  EXPECT_EQ(run_for(400ms), 1);
+  EXPECT_TRUE(view[5].is_stalled);
+  view[5].heartbeat.peers.clear();
+  EXPECT_EQ(run_for(1500ms), 0);
+  EXPECT_EQ(run_for(kRound), 1);
+}
+
+TEST_F(StallDetectorTest, LinkTimeoutIsInverseToAServersKnownCapacity) {
+  view[3].relative_capacity = 0.5;
+  view[0].heartbeat.peers = {{.server = 3}};
+  EXPECT_EQ(run_for(700ms), 0);
+  EXPECT_EQ(run_for(kRound), 1);
 }
 
 TEST_F(StallDetectorTest, StalledLinkIsExcludedForTwiceAsLongEachTime) {
