@@ -42,7 +42,7 @@ void PageSender::enable_for_process() {
 
 PageSender* PageSender::find_for_thread() {
   if (!is_enabled) return nullptr;
-  thread_local PageSender sender;
+  static thread_local PageSender sender;
   return &sender;
 }
 
