@@ -38,18 +38,20 @@ void ServerLink::handle_tick(uint32_t timeout_ticks, uint32_t max_ticks) {
 
 bool ServerLink::probe_server() {
   if (!has_connection_answered_ || !is_heartbeat_outstanding()) return false;
-  if (!probe_connection_ || probe_connection_->is_closed()) {
-    probe_connection_ = open_connection({});
-  }
   const TimePoint now = runtime_.clock.now();
-  const bool has_answered = probe_time_ && probe_connection_->is_established() &&
-                            probe_connection_->get_idle_time() < now - *probe_time_;
-  if (has_answered) record_sign_of_life();
-  if (has_answered || !probe_time_) {
-    probe_time_ = now;
-    probe_connection_->send_keepalive();
+  bool has_any_answered = false;
+  for (auto& [connection, send_time] : probes_) {
+    if (!connection || connection->is_closed()) connection = open_connection({});
+    const bool has_answered =
+        send_time && connection->is_established() && connection->get_idle_time() < now - *send_time;
+    has_any_answered |= has_answered;
+    if (has_answered || !send_time) {
+      send_time = now;
+      connection->send_keepalive();
+    }
   }
-  return has_answered;
+  if (has_any_answered) record_sign_of_life();
+  return has_any_answered;
 }
 
 std::shared_ptr<Connection> ServerLink::open_connection(Connection::Handlers handlers) {
@@ -80,7 +82,9 @@ void ServerLink::send_map_update(const UpdateMapRequest& request) {
 
 void ServerLink::close_connection() {
   if (connection_) connection_->close();
-  if (probe_connection_) probe_connection_->close();
+  for (const Probe& probe : probes_) {
+    if (probe.connection) probe.connection->close();
+  }
   has_connection_answered_ = false;
   map_revision_ = 0;
   map_update_ticks_.reset();
@@ -97,7 +101,7 @@ void ServerLink::send_heartbeat() {
   is_heartbeat_requested_ = false;
   ++sent_sequence_;
   heartbeat_ticks_ = 0;
-  probe_time_.reset();
+  for (Probe& probe : probes_) probe.send_time.reset();
   connection_->start_call(HeartbeatRequest{}, [this](StatusOr<HeartbeatReply> reply) {
     handle_reply(std::move(reply));
   });

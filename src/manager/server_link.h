@@ -1,6 +1,8 @@
 // A manager's connection to one server: heartbeats, map updates and other requests.
 #pragma once
 
+#include <array>
+
 #include "protocol/control_messages.h"
 #include "transport/connection.h"
 
@@ -40,7 +42,7 @@ class ServerLink {
   uint32_t get_silent_ticks() const { return silent_ticks_; }
   void record_sign_of_life() { silent_ticks_ = 0; }
   // For a late heartbeat, which may be queued behind a map update or a lost packet. Sends a
-  // keepalive on a second connection. Returns whether the previous one was answered, which is a
+  // keepalive on each probe connection. Returns whether a previous one was answered, which is a
   // sign of life.
   bool probe_server();
 
@@ -59,6 +61,11 @@ class ServerLink {
   }
 
  private:
+  struct Probe {
+    std::shared_ptr<Connection> connection;
+    std::optional<TimePoint> send_time;  // Of the unanswered keepalive.
+  };
+
   bool is_heartbeat_outstanding() const { return finished_sequence_ < sent_sequence_; }
   void close_connection();
   std::shared_ptr<Connection> open_connection(Connection::Handlers handlers);
@@ -72,8 +79,8 @@ class ServerLink {
   Observer& observer_;
   std::string address_;
   std::shared_ptr<Connection> connection_;
-  std::shared_ptr<Connection> probe_connection_;
-  std::optional<TimePoint> probe_time_;  // Of the unanswered keepalive.
+  // Two, because a lost packet silences one for longer than it takes to suspect the server.
+  std::array<Probe, 2> probes_;
   bool has_connection_answered_ = false;
   uint64_t sent_sequence_ = 0;
   uint64_t finished_sequence_ = 0;

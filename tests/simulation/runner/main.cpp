@@ -43,6 +43,8 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--repeat-every", options.repeat_interval,
                  "Run each Nth seed twice and compare the traces; 0 for none");
+  app.add_flag("--planned-changes", options.needs_planned_changes,
+               "Skip the seeds that inject failures");
   app.add_flag("--verbose", options.is_verbose, "Print logs, faults and calls on virtual time");
   app.add_flag("--probes", options.prints_probes, "Print the total of every probe");
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/probe.h"
+#include "simulation/swarm/swarm_options.h"
 #include "simulation/swarm/swarm_run.h"
 
 namespace ldfs {
@@ -93,9 +94,14 @@ bool run_seeds(const SeedRunnerOptions& options) {
   const std::shared_ptr<Totals> totals = map_shared_totals();
   std::map<pid_t, uint64_t> running_seeds;
   uint64_t failure_count = 0;
+  uint64_t next_seed = options.first_seed;
   for (uint64_t index = 0; index < options.seed_count || !running_seeds.empty();) {
     if (index < options.seed_count && running_seeds.size() < options.job_count) {
-      const uint64_t seed = options.first_seed + index++;
+      const uint64_t seed = next_seed++;
+      if (options.needs_planned_changes &&
+          draw_swarm_options(seed).mode != SwarmMode::kPlannedChanges)
+        continue;
+      ++index;
       running_seeds[start_child(seed, options, *totals)] = seed;
     } else if (!wait_for_child(running_seeds)) {
       ++failure_count;

@@ -9,6 +9,7 @@ struct SeedRunnerOptions {
   uint64_t seed_count = 1;
   uint32_t job_count = 1;
   uint32_t repeat_interval = 32;
+  bool needs_planned_changes = false;  // Seeds of the other modes are skipped, and do not count.
   bool is_verbose = false;
   bool prints_probes = false;
 };

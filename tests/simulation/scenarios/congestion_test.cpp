@@ -192,6 +192,28 @@ TEST_F(RequestMemoryTest, SeriesOfShortWaitsFailsNoOverlappingWrite) {
 
 using CongestedLoadTest = LoadScenario;
 
+TEST_F(CongestedLoadTest, LostPacketsOfAHeartbeatAndOfOneProbeCauseNoFailover) {
+  start_load();
+  const ServerNode& server = get_server(1);
+  const auto list_flows = [&] { return find_leader().get_host().list_flows_to(server.get_host()); };
+  const std::vector<NetworkFlow> initial_flows = list_flows();
+  HeldMessages& heartbeat =
+      proxy_->hold_messages({.type = MessageType::kHeartbeat, .destination = &server});
+  wait_until_held(heartbeat);
+  wait_until("a probe", [&] { return list_flows().size() > initial_flows.size(); });
+  list_flows().back().hold();
+  // No other server gets an acknowledgement from it either.
+  for (const ServerNode& other : cluster_->get_servers()) {
+    if (&other != &server) get_network().partition(other.get_host(), server.get_host());
+  }
+  run_for(350ms);
+  heartbeat.release();
+  get_network().heal_all();
+
+  finish_load();
+  EXPECT_EQ(get_probe_count("manager.silent_server_suspected"), 0);
+}
+
 TEST_F(CongestedLoadTest, CappedNetworkThatDropsPacketsFailsNoOverlappingWrite) {
   check_options_ = check::CheckOptions{.has_failures = false};
   range_count_ = 64;
