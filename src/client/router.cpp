@@ -158,12 +158,12 @@ void Router::check_requests() {
   schedule_check();
 }
 
-void Router::handle_disconnect(ServerId server, bool is_planned) {
+void Router::handle_disconnect(ServerId server, bool is_lost) {
   get_grant_queue(server).handle_disconnect();
   if (find_refusal(pool_.get_last_failure(server)) == Refusal::kServerStopped) return;
   for (PendingRequest& request : requests_) {
     if (request.server != server) continue;
-    if (!is_planned) {
+    if (is_lost) {
       request.disconnected_server = server;
     } else if (request.is_in_flight && request.resend_reservation != nullptr) {
       request.resend_reservation->handle_replacement();

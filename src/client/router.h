@@ -73,7 +73,7 @@ class Router {
   void add_request(PendingRequest& request);
   void schedule_check();
   void check_requests();
-  void handle_disconnect(ServerId server, bool is_planned);
+  void handle_disconnect(ServerId server, bool is_lost);
   bool is_write_on_connection(const PendingRequest& request, ServerId server) const;
   ServerPool::Reservations reserve_resends(ServerId server,
                                            const std::shared_ptr<Connection>& successor);

@@ -296,7 +296,7 @@ void ServerPool::reset_connection(ServerId server, const Status& reason, bool is
     link.has_fence_query = false;
     link.has_route_query = false;
     routes_.deactivate_server(id);
-    handlers_.on_disconnect(id, is_planned);
+    handlers_.on_disconnect(id, !is_planned && connection->is_established());
   }
   changed_.notify_all();
 }

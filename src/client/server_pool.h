@@ -19,8 +19,8 @@ class ServerPool {
   enum class Reservations : uint8_t { kGranted, kPending, kRefused };
 
   struct Handlers {
-    // `is_planned` means that the resends are reserved.
-    absl::AnyInvocable<void(ServerId, bool is_planned)> on_disconnect;
+    // `is_lost` is false if the resends are reserved, or if the connection never carried a frame.
+    absl::AnyInvocable<void(ServerId, bool is_lost)> on_disconnect;
     // Reserves the resends of the writes in flight on the connection to the server. `successor` is
     // the connection that would replace it, or null.
     absl::AnyInvocable<Reservations(ServerId, const std::shared_ptr<Connection>& successor)>
@@ -82,7 +82,7 @@ class ServerPool {
   Duration get_silent_time(ServerId server) const {
     return is_silent(server) ? links_[server].silent_time : 0s;
   }
-  // Affects all servers at the address of `server`.
+  // Affects all servers at the address of `server`. `is_planned` requires reserved resends.
   void reset_connection(ServerId server, const Status& reason, bool is_planned = false);
   // As reset_connection(), but does nothing if that would make a write late.
   void try_reset_connection(ServerId server, const Status& reason);

@@ -101,6 +101,21 @@ TEST_F(WriteTest, OrderlyRestartOfThePrimaryDoesNotMakeAPieceLate) {
   EXPECT_EQ(primary.wait_for_write().ticket, 7);
 }
 
+TEST_F(WriteTest, FailedConnectionAttemptAfterAnOrderlyStopDoesNotMakeAPieceLate) {
+  start_write();
+  primary.wait_for_write().connection->close_with_error(
+      make_refusal(Refusal::kServerStopped, "stopped"));
+  primary.process.pause();
+  simulator.run_for(50ms);
+  for (const NetworkFlow& flow :
+       client_process.get_host().list_flows_to(primary.process.get_host()))
+    flow.get_reverse().reset();
+  simulator.run_for(50ms);
+  primary.process.resume();
+  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  EXPECT_EQ(primary.wait_for_write().ticket, 7);
+}
+
 TEST_F(WriteTest, RefusalThatArrivesWithAnOrderlyStopDoesNotMakeAPieceLate) {
   start_write();
   const auto attempt = primary.wait_for_write();
