@@ -105,7 +105,6 @@ I had expected the size notification to matter; it does not. Only the last row r
 on the cores, that polling lost 15% and 33% against the same variant without it (medians of five noisy runs), and a compute node's cores are
 never free. Early outboxes would split the servers' batches of replies, which was not measured on a network.
 
-Not tried: a checksum computed by the rank while it copies, which removes one handover from each write, and receiving a read's payload
-straight into the shared region.
+[mount-handovers.md](mount-handovers.md) continues this.
 
 [experiments/mount-polling.patch](experiments/mount-polling.patch) has the switches of the polling variants.
