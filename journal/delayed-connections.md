@@ -48,6 +48,13 @@ Seeds with planned changes and congestion. Each row includes those above it.
 | A stopping server waits for its clients to close, since its exit discarded a queued close reason; the leader probes on two connections, since one lost packet caused a failover | 1 of 10,000 |
 | A failed connection attempt makes no piece late | See below |
 
+## Tunnels after a pause
+
+With real servers paused for 2.5 s, `ldfs check verify --max-delay 400ms` reported a stale retry in 2 of about 30 runs. The one that was examined had waited until
+the resume of a server that was no longer its primary. The likely cause: when a server resumed, a relayed probe sometimes answered first (in one of three
+traced runs), and that tunnel stayed. The relay's own pause then delayed a first attempt, whose reservation was refused. That order is allowed, but the delay
+was needless. A tunnel must now lead by 25 ms, and a silent one ends as a lost connection when its relay fails over.
+
 ## What remains
 
 - A server that is silent to the leader and its peers for 125 ms is failed over, unless writes have overlapped on it in the last 5 s. That silence

@@ -14,6 +14,8 @@ constexpr uint32_t kMaxChecksPerProbe = 16;
 // Single packets pass a congested link's queue. A request of several waits in it like the data of
 // the present connection, which therefore answers first if it is only slow.
 constexpr size_t kProbePaddingSize = 4 * kKiB;
+// A server that resumes answers on all connections at once, and a tunnel must not win that race.
+constexpr Duration kRelayDelay = 25ms;
 
 }  // namespace
 
@@ -35,11 +37,22 @@ void ConnectionProber::start_probe(std::shared_ptr<Connection>& probe, Path path
   probe->start_call(GetFencesRequest{std::string(kProbePaddingSize, '\0')},
                     [this, &probe, path](const StatusOr<GetFencesReply>& reply) {
                       if (!reply.ok()) return;
-                      close_candidate();
-                      candidate_ = {std::move(probe), path};
-                      // A copy, because the handler may destroy this object.
-                      std::function(handlers_.on_answer)();
+                      if (path == Path::kDirect) {
+                        offer_candidate(std::move(probe), path);
+                        return;
+                      }
+                      relay_timer_.start(kRelayDelay, [this, connection = std::move(probe)] {
+                        offer_candidate(connection, Path::kRelayed);
+                      });
                     });
+}
+
+void ConnectionProber::offer_candidate(std::shared_ptr<Connection> connection, Path path) {
+  if (path == Path::kRelayed && candidate_.connection && candidate_.path == Path::kDirect) return;
+  close_candidate();
+  candidate_ = {std::move(connection), path};
+  // A copy, because the handler may destroy this object.
+  std::function(handlers_.on_answer)();
 }
 
 }  // namespace ldfs

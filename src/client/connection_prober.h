@@ -25,7 +25,8 @@ class ConnectionProber {
     std::function<void()> on_answer;
   };
 
-  explicit ConnectionProber(Handlers handlers) : handlers_(std::move(handlers)) {}
+  ConnectionProber(Clock& clock, Handlers handlers)
+      : handlers_(std::move(handlers)), relay_timer_(clock) {}
   ConnectionProber(const ConnectionProber&) = delete;
   ConnectionProber& operator=(const ConnectionProber&) = delete;
 
@@ -38,12 +39,14 @@ class ConnectionProber {
 
  private:
   void start_probe(std::shared_ptr<Connection>& probe, Path path);
+  void offer_candidate(std::shared_ptr<Connection> connection, Path path);
 
   Handlers handlers_;
   uint32_t check_count_ = 0;
   std::shared_ptr<Connection> direct_probe_;
   std::shared_ptr<Connection> relayed_probe_;
   Candidate candidate_;
+  Timer relay_timer_;  // Holds a relayed connection that has answered.
 };
 
 }  // namespace ldfs

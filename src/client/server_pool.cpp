@@ -136,6 +136,7 @@ std::shared_ptr<Connection> ServerPool::open_probe(ServerId server, ConnectionPr
     const Link& link = links_[relay];
     if (link.connection && link.connection->is_established() && !is_silent(relay) &&
         link.address != links_[server].address) {
+      links_[server].probe_relay = {relay, routes_.get_failover_count(relay)};
       RelayNetwork network(runtime_.clock, open_connection(relay, runtime_.network), server);
       return open_connection(server, network);
     }
@@ -158,13 +159,13 @@ void ServerPool::try_replace_connection(ServerId server) {
   reset_connection(server, make_error(ETIMEDOUT, "a new connection answered first"),
                    /*is_planned=*/true);
   adopt_connection(server, successor);
-  link.is_relayed = path == ConnectionProber::Path::kRelayed;
+  if (path == ConnectionProber::Path::kRelayed) link.relay = link.probe_relay;
   query_fences(server);
 }
 
 bool ServerPool::is_connection_fresh(ServerId server) {
   if (links_[server].connection->get_idle_time() < kMaxIdleTime) return true;
-  if (links_[server].is_relayed) {
+  if (links_[server].relay) {
     try_reset_connection(server, make_error(ECONNRESET, "the direct link may work again"));
   }
   return false;
@@ -245,6 +246,10 @@ void ServerPool::check_liveness(ServerId server) {
   if (silent_time > options_.keepalive_timeout) {
     hit_probe<"client.dead_connection">();
     reset_connection(server, make_error(ETIMEDOUT, "no answer to keepalives"));
+  } else if (link.relay && is_silent(server) &&
+             routes_.get_failover_count(link.relay->server) != link.relay->failover_count) {
+    hit_probe<"client.relay_failed_over">();
+    reset_connection(server, make_error(ECONNRESET, "the relaying server has failed"));
   } else if (link.connection && link.connection->is_established() &&
              now - link.connection->get_idle_time() > previous_check_time) {
     link.round_trip = std::max(previous_silent_time, link.round_trip * 15 / 16);
@@ -255,9 +260,10 @@ void ServerPool::check_liveness(ServerId server) {
     return;
   }
   if (!link.prober) {
-    link.prober = std::make_unique<ConnectionProber>(ConnectionProber::Handlers{
-        std::bind_front(&ServerPool::open_probe, this, server),
-        std::bind_front(&ServerPool::try_replace_connection, this, server)});
+    link.prober = std::make_unique<ConnectionProber>(
+        runtime_.clock, ConnectionProber::Handlers{
+                            std::bind_front(&ServerPool::open_probe, this, server),
+                            std::bind_front(&ServerPool::try_replace_connection, this, server)});
   }
   link.prober->handle_failed_check();
   try_replace_connection(server);
@@ -292,7 +298,7 @@ void ServerPool::reset_connection(ServerId server, const Status& reason, bool is
     link.last_failure = reason;
     link.silence = {};
     link.silent_time = {};
-    link.is_relayed = false;
+    link.relay.reset();
     link.has_fence_query = false;
     link.has_route_query = false;
     routes_.deactivate_server(id);

@@ -90,6 +90,11 @@ class ServerPool {
   void try_replace_connection(ServerId server);
 
  private:
+  struct Relay {
+    ServerId server = 0;
+    uint32_t failover_count = 0;  // When the tunnel was opened.
+  };
+
   struct Link {
     std::string name;
     std::string address;
@@ -100,10 +105,11 @@ class ServerPool {
     SilenceDetector silence;
     std::unique_ptr<ConnectionProber> prober;  // While the server fails its liveness checks.
     TimePoint check_time = TimePoint::min();
-    Duration silent_time{};  // At `check_time`.
-    Duration round_trip{};   // The longest recent silence that ended with an answer.
-    TimePoint query_time;    // Since when a query has been unanswered.
-    bool is_relayed = false;
+    Duration silent_time{};      // At `check_time`.
+    Duration round_trip{};       // The longest recent silence that ended with an answer.
+    TimePoint query_time;        // Since when a query has been unanswered.
+    std::optional<Relay> relay;  // Set if `connection` is a tunnel.
+    Relay probe_relay;           // Of the last relayed probe.
     bool has_fence_query = false;
     bool has_route_query = false;
   };

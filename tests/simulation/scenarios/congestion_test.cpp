@@ -143,6 +143,52 @@ TEST_P(DelayedWriteTest, StoppingServerWaitsUntilItsCloseReasonHasArrived) {
   EXPECT_EQ(wait_for_result(a), 0);
 }
 
+using TunnelTest = LoadScenario;
+
+TEST_F(TunnelTest, ResumedServerGetsNoTunnel) {
+  options_.manager.replicas = 1;  // No other server can take over.
+  start_cluster();
+  const ClientFile file = open_file();
+  ServerNode& primary = find_member(0);
+  primary.pause();
+  const auto read = file.client->start_task(file.client->read_range(file, kRange, kTimeout));
+  run_for(600ms);
+  ASSERT_GT(get_probe_count("server.tunnel_opened"), 0);
+  const std::vector<NetworkFlow> flows = file.client->get_host().list_flows_to(primary.get_host());
+  for (const NetworkFlow& flow : flows) flow.get_reverse().hold();
+  primary.resume();
+  run_for(10ms);
+  for (const NetworkFlow& flow : flows) flow.get_reverse().release();
+
+  wait_until("the read ends", [&] { return read->has_value(); });
+  EXPECT_EQ(get_probe_count("client.connection_replaced"), 0);
+}
+
+TEST_F(TunnelTest, WriteIsLateOnceItsRelayHasFailedOver) {
+  start_cluster();
+  const ClientFile file_a = open_file();
+  const ClientFile file_b = open_file();
+  Node* relay = nullptr;
+  proxy_->add_observer({.type = MessageType::kOpenRelay}, [&](const ObservedMessage& message) {
+    for (ServerNode& server : cluster_->get_servers()) {
+      if (&server.get_host() == &message.flow.get_destination()) relay = &server;
+    }
+  });
+  // Only the two servers outside the group can relay.
+  for (const size_t index : {0, 1})
+    get_network().partition(file_a.client->get_host(), find_member(index).get_host());
+  write_range(file_a);
+  get_network().heal_all();
+  ASSERT_NE(relay, nullptr);
+  relay->pause();
+  const Mutation a = start_write(file_a, kRange, 5s);
+  run_for(50ms);
+  const Mutation b = write_range(file_b);
+
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
+}
+
 class RequestMemoryTest : public Scenario {
  protected:
   RequestMemoryTest() : Scenario(PayloadRoute::kDirect) {
