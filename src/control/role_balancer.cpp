@@ -14,8 +14,11 @@ namespace {
 // Once a substitute has this multiple of its limit, the borrowed bytes equal its available space.
 constexpr double kUrgentBorrowedFraction = 4;
 
+// Whether some server has a copy of `group` that it will delete once the targets are complete.
 bool has_extra_copy(GroupPlacement placement, const GroupEntry& group) {
-  return !group.holders.empty() || group.members.size() > placement.targets[group.id].size();
+  return !group.holders.empty() || std::ranges::any_of(group.members, [&](const Member& member) {
+    return !absl::c_linear_search(placement.targets[group.id], member.server);
+  });
 }
 
 }  // namespace

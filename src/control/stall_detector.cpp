@@ -11,8 +11,9 @@ namespace {
 // A link has stalled after this part of the failure timeout without an answer, and this many times
 // the recent delay of its two servers. The balancer handles a server that is merely slow.
 constexpr double kLinkTimeoutFraction = 0.4;
-constexpr double kMaxLinkTimeoutFraction = 2;
 constexpr int kStallDelayRatio = 4;
+// The timeout is inverse to the capacity of a server that is known to be slow, up to this limit.
+constexpr double kMaxLinkTimeoutFraction = 5;
 // With more at once, the manager is probably overloaded, and failovers would add to its load.
 constexpr size_t kMaxSilentCount = 4;
 
@@ -26,6 +27,7 @@ Suspicions StallDetector::update_suspicions(ClusterView& view, const LoadMeter& 
   for (ServerId id = 0; id < view.size(); ++id) {
     refresh_history(view[id], histories_[id], samples[id], meter.get_client_delay());
   }
+  mark_blocked_servers(view, samples);
   are_hosts_noisy_ = std::cmp_greater(std::ranges::count_if(samples, &LoadSample::was_late),
                                       std::max(kMaxSilentCount, view.size() / 8));
   Suspicions suspicions;
@@ -78,9 +80,10 @@ void StallDetector::refresh_history(ServerView& server, History& history, const 
   if (server.is_stalled || last_count + server.silent_round_count != 0) {
     history.stall_base_time = now_;
   }
-  history.recent_delay = std::max(sample.delay, history.recent_delay * 9 / 10);
-  if (sample.delay > 0s) history.last_delay_time = now_;
-  history.is_receiving = sample.rate > 0;
+  // While it is awaited without any answer, its queue has not become shorter.
+  if (sample.delay > 0s || !sample.is_awaited) {
+    history.recent_delay = std::max(sample.delay, history.recent_delay * 9 / 10);
+  }
   const bool is_stalled = history.is_suspected_for_silence || now_ < history.exclusion.end_time;
   if (std::exchange(server.is_stalled, is_stalled) && server.is_healthy()) {
     log_info("server {:?} is no longer suspected", server.name);
@@ -88,6 +91,25 @@ void StallDetector::refresh_history(ServerView& server, History& history, const 
   std::erase_if(server.unreachable_partners, [&](ServerId partner) {
     return now_ >= history.link_exclusions[partner].end_time;
   });
+}
+
+// A burst of writes can fill a slow server's network before any record has shown its delay.
+void StallDetector::mark_blocked_servers(const ClusterView& view,
+                                         std::span<const LoadSample> samples) {
+  std::vector<int> waiting_link_counts(view.size());
+  for (ServerId primary = 0; primary < view.size(); ++primary) {
+    for (const PeerReport& peer : view[primary].heartbeat.peers) {
+      if (peer.server >= view.size() ||
+          2 * peer.stall_time < kLinkTimeoutFraction * failure_timeout_)
+        continue;
+      ++waiting_link_counts[primary];
+      ++waiting_link_counts[peer.server];
+    }
+  }
+  for (ServerId id = 0; id < view.size(); ++id) {
+    // One broken link counts twice if each end is a primary of the other.
+    histories_[id].is_blocked = waiting_link_counts[id] > 2 && samples[id].delay == 0s;
+  }
 }
 
 // A failover could fail overlapping writes, so their server is replaced only once it is down.
@@ -103,14 +125,10 @@ bool StallDetector::is_silent(const ClusterView& view, ServerId id,
 
 Duration StallDetector::get_link_timeout(const ServerView& server, const History& history,
                                          bool is_disk) const {
-  // A burst of writes fills a slow server's network before it has acknowledged any record.
-  const bool has_unmeasured_queue =
-      !is_disk && history.is_receiving &&
-      now_ - history.last_delay_time >= kLinkTimeoutFraction * failure_timeout_;
+  const bool needs_long_timeout = (history.is_blocked && !is_disk) || server.has_recent_conflict();
   const double fraction =
-      has_unmeasured_queue || server.has_recent_conflict()
-          ? kMaxLinkTimeoutFraction
-          : std::min(kLinkTimeoutFraction / server.relative_capacity, kMaxLinkTimeoutFraction);
+      std::min((needs_long_timeout ? 2 : kLinkTimeoutFraction) / server.relative_capacity,
+               kMaxLinkTimeoutFraction);
   return std::max(std::chrono::duration_cast<Duration>(fraction * failure_timeout_),
                   kStallDelayRatio * history.recent_delay);
 }

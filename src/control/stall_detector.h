@@ -39,9 +39,9 @@ class StallDetector {
     // Until then, its silence adds little to the time for which clients wait anyway.
     TimePoint earliest_suspicion_time;
     bool is_suspected_for_silence = false;
-    Duration recent_delay{};    // A decaying maximum of LoadSample::delay.
-    TimePoint last_delay_time;  // When it last had such a delay, and so an acknowledged record.
-    bool is_receiving = false;  // It has a rate in this round.
+    Duration recent_delay{};  // A decaying maximum of LoadSample::delay.
+    // Several of its links wait, and none has a record acknowledged in this round.
+    bool is_blocked = false;
     // A stall counts only from here: before, the server was silent, or its groups were moving.
     TimePoint stall_base_time;
     Exclusion exclusion;
@@ -53,6 +53,7 @@ class StallDetector {
 
   void refresh_history(ServerView& server, History& history, const LoadSample& sample,
                        Duration client_delay);
+  void mark_blocked_servers(const ClusterView& view, std::span<const LoadSample> samples);
   bool is_silent(const ClusterView& view, ServerId id, const LoadSample& sample) const;
   Duration get_link_timeout(const ServerView& server, const History& history, bool is_disk) const;
   bool is_link_stalled(const ClusterView& view, ServerId primary, const PeerReport& peer) const;

@@ -11,7 +11,7 @@
 namespace ldfs {
 
 struct ServerLoad {
-  int member_count = 0;
+  int member_count = 0;  // With the groups of which it is only a target.
   int primary_count = 0;
 };
 

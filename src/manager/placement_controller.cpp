@@ -89,7 +89,12 @@ void PlacementController::plan_groups() {
   std::vector<ServerLoad> loads(view_.size());
   for (const GroupEntry& group : groups) {
     const std::vector<Member>& planned = progress_[group.id].planned_members;
-    add_load(loads, planned.empty() ? group.members : planned, 1);
+    const std::vector<Member>& members = planned.empty() ? group.members : planned;
+    add_load(loads, members, 1);
+    // Otherwise a server that was just relieved or evicted would be the spare of every group.
+    for (const ServerId target : state_.targets.groups[group.id]) {
+      if (!contains_server(members, target)) ++loads[target].member_count;
+    }
   }
   for (const GroupEntry& group : groups) plan_group(group, loads);
 }

@@ -13,7 +13,6 @@ constexpr uint64_t kMaxConcurrentPages = 4;
 // Heartbeats and client requests queue behind the pages in flight, so a page must take much less
 // time than the silence for which a server is evicted.
 constexpr Duration kTargetPageTime = 40ms;
-constexpr uint64_t kMinPageBytes = 128 * kKiB;
 // The store does not announce a loss of coverage.
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kRetryDelay = 250ms;
@@ -29,7 +28,7 @@ Backfiller::Backfiller(ServerContext& context, GroupTable& groups, PeerChannels&
       groups_(groups),
       channels_(channels),
       page_slots_(context.runtime.clock, kMaxConcurrentPages),
-      page_bytes_(kMinPageBytes),
+      page_bytes_(context.options.min_backfill_page_bytes),
       starting_(context.runtime.clock, [this] { start_backfills(); }),
       timer_(context.runtime.clock) {}
 
@@ -104,7 +103,8 @@ uint64_t Backfiller::compute_retained_bytes(GroupId group) const {
 void Backfiller::adjust_page_size(uint64_t requested_bytes, Duration page_time) {
   const uint64_t bytes =
       page_time > kTargetPageTime ? requested_bytes / 2 : requested_bytes * 5 / 4;
-  page_bytes_ = std::max(kMinPageBytes, std::min(bytes, context_.options.copy_page_bytes));
+  page_bytes_ = std::max(context_.options.min_backfill_page_bytes,
+                         std::min(bytes, context_.options.copy_page_bytes));
 }
 
 // The leader defers a running backfill when a checkpoint or a restore starts.

@@ -30,6 +30,8 @@ struct ServerOptions {
   uint64_t min_grant_window_bytes = 4 * kMiB;
   // The size of one page of a backfill, scrub or tail copy.
   uint64_t copy_page_bytes = 4 * kMiB;
+  // A backfill shrinks its pages down to this size if they arrive slowly.
+  uint64_t min_backfill_page_bytes = 128 * kKiB;
   // The time in which the background scrub visits every group once.
   Duration scrub_interval = 24h;
   // How long a stopping server waits for the handover of its groups.

@@ -32,6 +32,8 @@ ClusterOptions make_cluster_options(const CheckpointOptions& options) {
   };
   ControlOptions& control = cluster.manager.control;
   scale_bytes(cluster.server.min_grant_window_bytes);
+  scale_bytes(cluster.server.copy_page_bytes);
+  scale_bytes(cluster.server.min_backfill_page_bytes);
   scale_bytes(control.small_gap_bytes);
   control.busy_bytes_per_second = get_mean_speed(options) / 100;
   control.is_enabled = options.has_control;

@@ -22,6 +22,10 @@ struct Phases {
   Phase restore;
 };
 
+double divide_durations(Duration dividend, Duration divisor) {
+  return convert_to_seconds(dividend) / convert_to_seconds(divisor);
+}
+
 uint64_t count_records(const CheckpointOptions& options) {
   return static_cast<uint64_t>(1.0 * options.checkpoint_seconds * options.records_per_second *
                                options.server_count / CheckpointCluster::kWriteCost);
@@ -72,16 +76,6 @@ StatusOr<Phases> measure_without_control(CheckpointOptions options) {
   return phases;
 }
 
-void compare_phase(CheckpointCluster& cluster, const std::string& name, const Phase& phase,
-                   const Phase& baseline) {
-  cluster.check_limit(name + ": duration / duration without control",
-                      convert_to_seconds(phase.duration) / convert_to_seconds(baseline.duration),
-                      kMaxSlowdown);
-  // A server that stays down for its grace period is replaced in both runs.
-  cluster.check_limit(name + ": copied bytes / clients' bytes", phase.totals.get_copied_fraction(),
-                      baseline.totals.get_copied_fraction() + kMaxCopiedFraction);
-}
-
 }  // namespace
 
 Status run_saturation_test(CheckpointOptions options) {
@@ -95,8 +89,21 @@ Status run_saturation_test(CheckpointOptions options) {
   CheckpointCluster cluster(options);
   const StatusOr<Phases> phases = measure_phases(cluster, options);
   LDFS_RETURN_IF_ERROR(phases.status());
-  compare_phase(cluster, "write", phases->checkpoint, baseline->checkpoint);
-  compare_phase(cluster, "restore", phases->restore, baseline->restore);
+  const auto [checkpoint, restore] = *phases;
+  cluster.check_limit("the checkpoint's duration / that without control",
+                      divide_durations(checkpoint.duration, baseline->checkpoint.duration),
+                      kMaxSlowdown);
+  // A restore takes only seconds, so its own duration varies by 15%.
+  cluster.check_limit("the duration with the restore / that without control",
+                      divide_durations(checkpoint.duration + restore.duration,
+                                       baseline->checkpoint.duration + baseline->restore.duration),
+                      kMaxSlowdown);
+  // The killed server's share of the data lacks a copy, and does not wait.
+  const double max_copied_fraction = kMaxCopiedFraction + (2.0 / options.server_count);
+  cluster.check_limit("write: copied bytes / clients' bytes",
+                      checkpoint.totals.get_copied_fraction(), max_copied_fraction);
+  cluster.check_limit("restore: copied bytes / clients' bytes",
+                      restore.totals.get_copied_fraction(), max_copied_fraction);
   return cluster.check_results();
 }
 

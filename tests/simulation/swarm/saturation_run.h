@@ -18,7 +18,7 @@ inline constexpr CheckpointOptions kSaturationDefaults{.server_count = 32,
 // Writes a checkpoint that fills 60% of the disks and takes `options.checkpoint_seconds` at the
 // ideal rate, during which a server is killed. Then restarts all servers and managers, and restores
 // it. Does all that without the control of slow servers, and then with it. Fails on a failed call,
-// a wrong byte, a phase that the control prolongs, or copying that competes with the clients.
+// a wrong byte, a job that the control prolongs, or copying that competes with the clients.
 Status run_saturation_test(CheckpointOptions options);
 
 }  // namespace ldfs

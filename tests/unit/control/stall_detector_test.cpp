@@ -129,15 +129,14 @@ TEST_F(StallDetectorTest, SilenceMustExceedFourTimesTheClientsDelay) {
   EXPECT_EQ(pause_server(2, 600ms), 1);
 }
 
-TEST_F(StallDetectorTest, LinkToAServerThatReceivesWithoutAcknowledgingHasALongerTimeout) {
-  submitted_bytes_per_round = kMiB;
-  view[0].heartbeat.peers = {{.server = 3}};
-  view[5].heartbeat.peers = {{.server = 5}};
+TEST_F(StallDetectorTest, LinkToAServerThatAnswersNoneOfSeveralHasALongerTimeout) {
+  for (const ServerId primary : {0, 1, 2}) view[primary].heartbeat.peers = {{.server = 3}};
+  view[5].heartbeat.peers = {{.server = 5}, {.server = 6}, {.server = 7}};
   EXPECT_EQ(run_for(400ms), 1);
   EXPECT_TRUE(view[5].is_stalled);
   view[5].heartbeat.peers.clear();
   EXPECT_EQ(run_for(1500ms), 0);
-  EXPECT_EQ(run_for(kRound), 1);
+  EXPECT_EQ(run_for(kRound), 3);
 }
 
 TEST_F(StallDetectorTest, LinkTimeoutIsInverseToAServersKnownCapacity) {
@@ -174,6 +173,7 @@ TEST_F(StallDetectorTest, StalledLinksCountAgainstTheirCommonEndAndOnlyAStalledD
     view[3].heartbeat.peers.push_back({.server = partner});
     view[partner + 10].heartbeat.peers = {{.server = 4}};
   }
+  view[0].heartbeat.peers = {{.server = 3, .record_count = 1}, {.server = 4, .record_count = 1}};
   view[5].heartbeat.peers = {{.server = 5}};
   EXPECT_EQ(run_for(500ms), 21);
   for (const ServerId server : {3, 4}) {
