@@ -9,6 +9,14 @@ constexpr uint32_t kUid = 1001;
 constexpr Duration kTimeout = 300ms;
 constexpr int kSequencesPerRound = 8;
 
+// A ReserveResendRequest with any fields.
+struct AnyReservation {
+  static constexpr MessageType kType = ReserveResendRequest::kType;
+  using Reply = ReserveResendReply;
+
+  WriteRequest write;
+};
+
 }  // namespace
 
 DishonestClient::DishonestClient(SimulatedCluster& cluster, Duration round_duration)
@@ -96,6 +104,7 @@ Task<> DishonestClient::misuse_capability(LookupReply target) {
   capability.can_write |= random_.draw_bool();
   const WriteRequest request = draw_write(capability);
   co_await expect_refusal(get_primary(request.group), request);
+  co_await expect_refusal(get_primary(request.group), AnyReservation{request});
   const InodeId inode = capability.layout.inode;
   co_await expect_refusal(get_primary(request.group), DeleteInodesRequest{{{{inode, inode + 1}}}});
 }
@@ -112,6 +121,8 @@ Task<> DishonestClient::send_extreme_values() {
     WriteRequest request = draw_write(file->capability);
     std::tie(request.group, request.range, request.request_number, request.ticket) =
         std::tie(first.group, first.range, request_number, ticket);
+    if (random_.draw_bool(0.2))
+      std::ignore = co_await server.call(AnyReservation{request}, kTimeout);
     const auto reply = co_await server.call(request, kTimeout);
     ticket = reply.ok() && reply->conflict ? reply->conflict->ticket : draw_number();
     if (reply.ok() && !reply->conflict) request_number = draw_number();

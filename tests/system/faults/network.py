@@ -64,9 +64,12 @@ class Network:
 
     def limit_rate(self, name: str, rate: str, queue_size: str) -> None:
         """Cap both directions of host `name`. Packets that exceed `queue_size` are dropped."""
-        for prefix, device in (([], name), (self.get_command_prefix(name), "eth0")):
-            command = f"qdisc replace dev {device} root tbf rate {rate} burst 16kb"
-            run_script([*prefix, "/usr/sbin/tc", "-batch", "-"], [f"{command} limit {queue_size}"])
+        tc_command = ["/usr/sbin/tc", "-batch", "-"]
+        qdisc = f"root tbf rate {rate} burst 16kb limit {queue_size}"
+        run_script(tc_command, [f"qdisc replace dev {name} {qdisc}"])
+        run_script(
+            [*self.get_command_prefix(name), *tc_command], [f"qdisc replace dev eth0 {qdisc}"]
+        )
 
     @staticmethod
     def remove_rule(rule_name: str) -> None:
