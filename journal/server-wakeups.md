@@ -21,3 +21,12 @@ No shard or connection notices the move. The main loop measures each thread's bu
 | How does a loop change threads? | A pool whose threads take any ready loop; the sender runs the receiver; explicit moves | Moves. A pool must wake or poll to notice a backlog, and the second saves only two of eight wakeups. |
 | What about a job that starts on an idle server? | One interval for all cases; a shorter one after idleness | 2 ms after idleness. Under load, one batch can keep a thread busy for longer than that. |
 | Several disks? | | No sharing. On older kernels a submission to a frozen file system blocks, and would stall the other disks' shards. |
+
+## Commit notices
+
+Among many servers a link carries a record only every few tens of milliseconds, so each record had its own commit notice. With its
+wakeup, such a small message costs about a tenth of the record. The notice of a queued bulk record now waits for the link's next
+record. With 12 servers, the sends for each record fell from 2.64 to 2.18; a limit of 20 ms instead of 100 removed only 0.2.
+
+A backup that survives without a spare serves only the records whose notices it has. So small clusters, whose links are busy anyway,
+delay none.

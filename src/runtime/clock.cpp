@@ -1,5 +1,6 @@
 #include "runtime/clock.h"
 
+#include <bit>
 #include <utility>
 
 namespace ldfs {
@@ -14,6 +15,11 @@ void Timer::start(Duration delay, Callback callback) {
 
 void Timer::cancel() {
   if (const auto id = std::exchange(id_, std::nullopt)) clock_.cancel_timer(*id);
+}
+
+TimePoint get_aligned_deadline(TimePoint now, Duration max_delay) {
+  const Duration period(std::bit_floor<uint64_t>(max_delay.count()));
+  return now + period - (now.time_since_epoch() % period);
 }
 
 DeferredCall::DeferredCall(Clock& clock, Callback callback)

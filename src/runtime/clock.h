@@ -55,6 +55,10 @@ class Timer {
   std::optional<TimerId> id_;
 };
 
+// Returns the next multiple of the largest power of two that is at most `max_delay`, which is
+// positive. Timers with such deadlines expire together, and so share a wakeup.
+TimePoint get_aligned_deadline(TimePoint now, Duration max_delay);
+
 // Coalesces the schedule() calls of one loop iteration into one posted call of `callback`, which is
 // cancelled on destruction.
 class DeferredCall {

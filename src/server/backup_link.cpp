@@ -25,6 +25,7 @@ BackupLink::BackupLink(ServerContext& context, const GroupTable& groups, ServerI
       shard_index_(shard_index),
       handlers_(handlers),
       progress_time_(context.now()),
+      commit_timer_(context.runtime.clock),
       timer_(context.runtime.clock) {
   timer_.start(0s, [this] { connect(); });
 }
@@ -54,6 +55,8 @@ void BackupLink::disconnect() {
   credit_ = {};
   is_awaiting_acknowledge_ = false;
   announced_epochs_.clear();
+  delayed_commits_.clear();
+  commit_timer_.cancel();
   timer_.start(kReconnectDelay, [this] { connect(); });
 }
 
@@ -106,6 +109,7 @@ void BackupLink::send_record(const Record& record, Duration age, bool is_staged,
   if (!connection_) return;
   const bool is_busy = std::exchange(is_awaiting_acknowledge_, true);
   connection_->set_flush_delay(is_bulk && is_busy ? kMaxBulkDelay : 0s);
+  send_delayed_commits();
   const Epoch epoch = record.extent.version.epoch;
   if (std::exchange(announced_epochs_[record.group], epoch) != epoch) {
     connection_->send(AnnounceEpoch{groups_.get_entry(record.group)});
@@ -116,8 +120,23 @@ void BackupLink::send_record(const Record& record, Duration age, bool is_staged,
   connection_->send(message);
 }
 
-void BackupLink::send_commit(GroupId group, Version version) {
-  if (connection_) connection_->send(Commit{group, version});
+void BackupLink::send_commit(GroupId group, Version version, Duration max_delay) {
+  if (!connection_) return;
+  delayed_commits_.push_back({group, version});
+  // A link that awaits an acknowledgement may be about to send records. Without a spare, a backup
+  // that survives alone serves only the records whose notices it has.
+  if (max_delay == 0s || is_awaiting_acknowledge_ || !groups_.has_many_spares(group)) {
+    send_delayed_commits();
+  } else if (!commit_timer_.is_pending()) {
+    hit_probe<"server.commit_notice_delayed">();
+    commit_timer_.start(max_delay, [this] { send_delayed_commits(); });
+  }
+}
+
+void BackupLink::send_delayed_commits() {
+  commit_timer_.cancel();
+  for (const Commit& commit : delayed_commits_) connection_->send(commit);
+  delayed_commits_.clear();
 }
 
 }  // namespace ldfs

@@ -35,12 +35,14 @@ class BackupLink {
   // With `is_staged`, leaves out the payload's data. Records with `is_bulk` gather until the backup
   // has acknowledged earlier ones, so that the batches grow with the load.
   void send_record(const Record& record, Duration age, bool is_staged, bool is_bulk);
-  void send_commit(GroupId group, Version version);
+  // The notice waits for the next record or notice, for at most `max_delay`.
+  void send_commit(GroupId group, Version version, Duration max_delay);
 
  private:
   void connect();
   void disconnect();
   void check_liveness();
+  void send_delayed_commits();
   Status handle_frame(const Frame& frame);
 
   ServerContext& context_;
@@ -58,6 +60,8 @@ class BackupLink {
   std::optional<TimePoint> blocking_time_;
   bool is_awaiting_acknowledge_ = false;
   TimePoint next_full_keepalive_time_;
+  std::vector<Commit> delayed_commits_;
+  Timer commit_timer_;
   Timer timer_;
 };
 

@@ -41,9 +41,14 @@ GroupState& GroupTable::get_state(GroupId group) {
   return states_.try_emplace(group, context_.runtime.clock).first->second;
 }
 
+bool GroupTable::has_many_spares(GroupId group) const {
+  return failure_domains_.size() > 2 * get_entry(group).members.size();
+}
+
 void GroupTable::apply_delta(const MapDelta& delta) {
   const Revision old_revision = map_.get_revision();
   context_.recovery.record_servers(delta.servers);
+  for (const ServerEntry& server : delta.servers) failure_domains_.insert(server.failure_domain);
   for (const GroupId group : map_.apply_delta(delta)) {
     if (!is_in_shard(group)) continue;
     failover_clocks_.resize(map_.get_groups().size());

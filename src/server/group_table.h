@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include "replication/failover_clock.h"
@@ -65,6 +66,9 @@ class GroupTable {
   bool is_active(GroupId group, Epoch epoch) const;
   bool is_complete(GroupId group) const;
   VersionSet get_missing_versions(GroupId group) const;
+  // Whether the map has more than twice as many failure domains as the group has members. So a
+  // failover will almost certainly find a spare, although the map also lists absent servers.
+  bool has_many_spares(GroupId group) const;
   // The groups for which holds_copy() is true, in order.
   const absl::btree_set<GroupId>& get_held_groups() const { return held_groups_; }
 
@@ -81,6 +85,7 @@ class GroupTable {
   ServerContext& context_;
   ChangeHandler on_change_;
   ClusterMap map_;
+  absl::flat_hash_set<std::string> failure_domains_;
   Condition map_changed_;
   std::vector<FailoverClock> failover_clocks_;  // By group, since any server may become a primary.
   absl::node_hash_map<GroupId, GroupState> states_;

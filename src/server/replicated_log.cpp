@@ -115,6 +115,7 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
   LDFS_CHECK(replicated_index >= commit_index_, "a backup of group {} lacks a committed record",
              group_);
   std::vector<WriteAttempt> committed;
+  Duration notice_delay = Duration::max();
   while (commit_index_ < replicated_index &&
          uncommitted_.front().store_sequence <= durable_sequence) {
     UncommittedWrite& write = uncommitted_.front();
@@ -126,6 +127,9 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
     if (write.attempt.request.is_bulk) {
       bulk_window_.commit_record(write.record.extent.get_data_size(), context_.now());
     }
+    notice_delay = std::min(notice_delay, get_max_commit_notice_delay(
+                                              write.attempt.request.is_bulk,
+                                              write.order_time - write.attempt.get_start_time()));
     committed.push_back(std::move(write.attempt));
     uncommitted_.pop_front();
     ++commit_index_;
@@ -134,7 +138,9 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
     context_.store.commit(group_, {epoch_, commit_index_});
     // Queued before the replies, so that a backup that survives alone can normally serve all that
     // was acknowledged.
-    for (const Backup& backup : backups_) backup.link->send_commit(group_, {epoch_, commit_index_});
+    for (const Backup& backup : backups_) {
+      backup.link->send_commit(group_, {epoch_, commit_index_}, notice_delay);
+    }
   }
   return committed;
 }
@@ -160,7 +166,7 @@ void ReplicatedLog::acknowledge(const BackupLink& link, uint64_t index, PeerRepo
 void ReplicatedLog::resend_unacknowledged(BackupLink& link) {
   const Backup* backup = find_backup(link);
   if (backup == nullptr) return;
-  link.send_commit(group_, {epoch_, commit_index_});
+  link.send_commit(group_, {epoch_, commit_index_}, 0s);
   for (uint64_t index = backup->durable_index + 1; index <= get_last_version().index; ++index) {
     hit_probe<"server.record_resent">();
     resend_record(link, index);

@@ -65,7 +65,8 @@ Status GrantService::handle_request(const SharedConnection& connection, const Fr
 void GrantService::issue_grants() {
   scheduler_->issue_grants(loop_index_, clock_.now());
   if (waiting_count_ == 0 || timer_.is_pending()) return;
-  timer_.start(kExpiryCheckInterval, [this] {
+  const TimePoint now = clock_.now();
+  timer_.start(get_aligned_deadline(now, kExpiryCheckInterval) - now, [this] {
     announce_handover();
     issue_grants();
   });

@@ -1,7 +1,5 @@
 #include "storage/log/log_writer.h"
 
-#include <bit>
-
 #include "common/probe.h"
 #include "storage/store.h"
 
@@ -52,12 +50,11 @@ void LogWriter::cancel_delay() {
   submit_batches_.schedule();
 }
 
-// The deadline is a multiple of a power of two. So the shards of a disk write at the same time, and
-// share the file system's journal commit and the device's flush.
+// The shards of a disk write at the same time, and so share the file system's journal commit and
+// the device's flush.
 void LogWriter::limit_delay(Duration max_delay) {
-  const Duration period(std::bit_floor<uint64_t>(max_delay.count()));
   const TimePoint now = context_.clock.now();
-  const TimePoint deadline = now + period - (now.time_since_epoch() % period);
+  const TimePoint deadline = get_aligned_deadline(now, max_delay);
   const bool has_earlier_deadline = !delay_timer_.is_pending() || delay_deadline_ <= deadline;
   if (queue_.size() > 1 && has_earlier_deadline) return;
   hit_probe<"storage.batch_delayed">();
