@@ -30,3 +30,49 @@ record. With 12 servers, the sends for each record fell from 2.64 to 2.18; a lim
 
 A backup that survives without a spare serves only the records whose notices it has. So small clusters, whose links are busy anyway,
 delay none.
+
+## Measurements
+
+An idle virtual machine with 32 AMD EPYC cores and one virtio disk; the median and range of three runs in turn. CPU time is that of all
+servers in s/GiB; 1 s/GiB is 44 µs for each record. To imitate separate machines, `tc`'s token bucket limits the loopback of a network
+namespace. Two servers with 4 cores each then take the 280 µs of the real ones, and twelve take about 450.
+
+| 2 servers, 256 ranks in lists, 265 MiB/s; each row adds to the last | CPU |
+|---|--:|
+| Before | 6.08 (5.93-6.22) |
+| Delayed disk writes | 4.65 (4.43-4.85) |
+| Loops share threads | 3.77 (3.70-4.17) |
+| An idle thread sleeps until 1 ms after its last poll (dropped) | 3.42 (3.35-3.47) |
+
+| Synchronous writers on 2 servers | A thread for each loop | Shared threads |
+|---|--:|--:|
+| 1 on tmpfs: median, ms | 0.328 (0.307-0.352) | 0.311 (0.279-0.319) |
+| 1 on the disk: median, ms | 0.631 (0.614-0.729) | 0.631 (0.614-0.680) |
+| 8 on the disk: MiB/s; CPU | 218 (191-235); 8.8 | 210 (201-244); 6.5 |
+| 32 on the disk | 506 (450-574); 5.3 | 475 (464-527); 5.2 |
+| 8 on tmpfs | 503 (490-553); 8.0 | 533 (505-567); 6.9 |
+| 256 on tmpfs | 3,171 (2,706-3,253); 5.0 | 3,163 (3,145-3,279); 5.0 |
+
+## What failed
+
+- **Sleeping between iterations** saves a further 9%, but would delay lone writes too. [The patch](experiments/server-sleep-between-iterations.patch) has it.
+- **1.8 s/GiB for 256 synchronous writers on 4 servers** is out of reach. They take 3.21 with two threads each, 2.76 on one thread
+  that never splits, and 2.55 if that also sleeps for 0.5 ms. The copies and checksums alone take 0.9, and each reply has its own send.
+- **Link-time optimization** (ThinLTO) and **code in huge pages** changed nothing measurable. The former ran only on a busy machine.
+- **Huge pages on tmpfs** (`MADV_COLLAPSE`) cut a write's cost to a third, but their allocation took four times as long.
+
+Nothing raised the rate of 256 synchronous writers on tmpfs. The shards' threads are 75% busy in every variant that keeps their
+number, and wait for a core 7% of the time. So I no longer think that a few busy stripes are the limit; a short delay of any one loop probably
+collects all writers. [This patch](experiments/server-on-tmpfs.patch) has the switches.
+
+| Variant | MiB/s | CPU |
+|---|--:|--:|
+| No change | 3,180 (3,093-3,212) | 5.24 |
+| `ftruncate` instead of `fallocate`, which is 24% of the profile; another series | 3,179 (3,099-3,228) | 4.54 |
+| `fallocate` at idle priority | 3,140 (3,139-3,200) | 5.28 |
+| 8 events in an iteration instead of 64 | 3,036 (2,895-3,193) | 5.24 |
+| Client sockets only on 4 loops without a shard; on 8 | 3,043 (2,777-3,155); 3,033 (2,779-3,056) | 5.62; 5.75 |
+| 12 shards, with `ftruncate` | 3,056 (2,961-3,429) | 5.52 |
+| Loops pinned to cores | 3,149 (3,148-3,254) | 5.07 |
+| Each rank writes its own block of the file | 3,138 (3,077-3,510) | 5.24 |
+| The log is not written at all, as an upper bound | 3,985 (3,776-4,165) | 3.44 |
