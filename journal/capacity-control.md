@@ -5,6 +5,8 @@ excess load and says nothing about how much a server can carry, so on 336 server
 roles every 16 s: 19,154 epoch changes in one checkpoint. Its stall thresholds were shared, so one wrong suspicion
 slowed every later failover. With handovers a move no longer fails writes, which removed the need for pinned primaries.
 
+[control-on-noisy-hosts.md](control-on-noisy-hosts.md) continues this entry, and removes several of its rules.
+
 ## Design
 
 A server with a queue works at its capacity, so its rate then is the estimate. A false "saturated" is harmless if the

@@ -43,7 +43,8 @@ void LoadMeter::add_reports(const ClusterView& view) {
     }
   }
   client_rate_ = total_rate / static_cast<double>(std::max<size_t>(view.size(), 1));
-  client_delay_ = convert_to_duration(waiting_bytes / (total_rate + 1));
+  // Bounded, even if nothing has moved in this round.
+  client_delay_ = convert_to_duration(waiting_bytes / (total_rate + kMiB));
   for (LoadSample& sample : samples_) sample.is_silent &= !sample.has_progress;
   attribute_delays();
 }

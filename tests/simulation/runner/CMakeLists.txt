@@ -15,3 +15,13 @@ foreach(first_seed RANGE 0 700 100)
            COMMAND ldfs_simulate --seed ${first_seed} --seeds ${seeds_per_test})
 endforeach()
 add_test(NAME Swarm.SmallScaleRun COMMAND ldfs_simulate scale --servers 16 --clients 50)
+
+# Each takes half a minute, and several minutes under a sanitizer.
+if(NOT LDFS_SANITIZERS)
+  foreach(seed 1 2)
+    add_test(NAME Swarm.SmallBalancingRun${seed} COMMAND ldfs_simulate --seed ${seed} balancing
+             --servers 24 --clients 8 --writers 1150 --seconds 8)
+    add_test(NAME Swarm.SmallSaturationRun${seed} COMMAND ldfs_simulate --seed ${seed} saturation
+             --servers 16 --clients 8 --writers 192 --seconds 12)
+  endforeach()
+endif()

@@ -212,11 +212,11 @@ std::vector<ByteRange> CheckpointCluster::take_records() {
 }
 
 Task<Status> CheckpointCluster::write_records(ClientFile file) {
-  return write_list(cluster_.get_recorder(), file, take_records(), kTimeout);
+  return write_list(cluster_.get_recorder(), std::move(file), take_records(), kTimeout);
 }
 
 Task<Status> CheckpointCluster::read_records(ClientFile file) {
-  return read_list(file, take_records(), kTimeout);
+  return read_list(std::move(file), take_records(), kTimeout);
 }
 
 double CheckpointCluster::measure_second(std::string_view phase) {
