@@ -58,8 +58,10 @@ def start_checkpoint(cluster: Cluster, path: str, size: int, writers: int) -> It
 
 def remove_files(cluster: Cluster, path: str) -> None:
     """Remove `path`, which holds all of the cluster's data, and wait for the space."""
+    # The write ids of clients that have exited remain for an hour.
+    limit = 64 * MIB + int(cluster.get_status()["used_bytes"]) // 100
     cluster.run("rm", "-r", path)
-    wait_until(lambda: int(cluster.get_status()["used_bytes"]) < 64 * MIB, "the space is free")
+    wait_until(lambda: int(cluster.get_status()["used_bytes"]) < limit, "the space is free")
     os.sync()
 
 
