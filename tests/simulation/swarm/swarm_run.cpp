@@ -71,6 +71,9 @@ class SwarmRun {
     }
     if (options_.mode == SwarmMode::kFullCluster) return OkStatus();
     LDFS_RETURN_IF_ERROR(check_placement_settles());
+    // A rename could otherwise change which file an unlink below removes.
+    if (!simulator_.run_until([&] { return !workload.is_replacing_file(); }))
+      return make_error(ETIMEDOUT, "a replacement of a file has not ended");
     // The capacity is sized for the files in use, without those that failed replacements left
     // behind.
     LDFS_RETURN_IF_ERROR(unlink_files(cluster_.get_clients().front(), [&](const std::string& path) {

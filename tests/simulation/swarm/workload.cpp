@@ -1,5 +1,7 @@
 #include "simulation/swarm/workload.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "simulation/harness/list_calls.h"
 
 namespace ldfs {
@@ -116,6 +118,8 @@ void Workload::close_if_replaced(StatusOr<ClientFile>& file, const FileSlot& slo
 }
 
 Task<Status> Workload::replace_file(ClientNode& client, FileSlot& slot) {
+  ++replacement_count_;
+  const absl::Cleanup finish_replacement = [this] { --replacement_count_; };
   const std::string new_path = fmt::format("/file-{}", path_count_++);
   const auto file = co_await client.create_file(new_path, options_.stripe_size, kLongTimeout);
   if (!file.ok()) co_return file.status();

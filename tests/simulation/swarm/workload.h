@@ -22,6 +22,7 @@ class Workload {
   bool uses_path(const std::string& path) const {
     return std::ranges::count(slots_, path, &FileSlot::path) != 0;
   }
+  bool is_replacing_file() const { return replacement_count_ > 0; }
   // While disabled, workers start no further burst.
   void set_enabled(bool is_enabled) {
     is_enabled_ = is_enabled;
@@ -55,6 +56,7 @@ class Workload {
   SharedFileWorkload shared_files_{cluster_, options_, random_};
   std::vector<FileSlot> slots_;
   uint64_t path_count_ = 0;
+  size_t replacement_count_ = 0;  // In progress.
   bool is_enabled_ = false;
 };
 
