@@ -33,6 +33,17 @@ The third row changes both the run and the control; the run's change alone left 
 | A server that had just been evicted or relieved had the fewest groups. | It became the spare of a killed server's groups, with 1.5 times the load. | Targets count as groups. |
 | A group that was complete but off its targets was not deferred after a restart. | 4.7% copied in a restore | It is. |
 
+A peak that decayed by 2% in each sample overestimated a disk that acknowledges in bursts by 30%, and the scenario failed on 1 of 100 seeds. Its
+lowest rates, against a limit of 0.8 of the healthy one, and the model's epoch changes with heavy noise:
+
+| Variant | Lowest rates | Epoch changes |
+|---|---|--:|
+| 2% (48 seeds) | 0.789, 0.827 | 337 |
+| A margin of 5 roles (48) | 0.776, 0.876 | 310 |
+| No hysteresis for a saturated server (100) | 0.791, 0.809 | 402 |
+| 10% (48) | 0.834, 0.866 | 681 |
+| A decay over 20 times the duration of transient queues (100; kept) | 0.834, 0.871 | 333 |
+
 ## Wrong evictions
 
 Each costs 64 epoch changes and a catch-up. With a threshold for each server, every noisy host is evicted once a minute. A shared history is
@@ -65,7 +76,7 @@ which is 1.5 times its capacity, and no move can relieve it. Two of the 8 also m
 
 ## Ablations
 
-Each row removes one rule from the new estimator. *Uneven* is the model's rate in seconds 5 to 10, with 112 servers. *Noisy* is its epoch changes
+Each row removes one rule from the new estimator, when its peak still decayed by 2%. *Uneven* is the model's rate in seconds 5 to 10, with 112 servers. *Noisy* is its epoch changes
 for 32 equal servers with synchronous writers, and with lists and 7 times the stalls. *Saturation* is the simulator's checkpoint of 24 servers.
 These are single runs or means of up to five seeds; differences of 0.01, of a third of the changes or of 1 s are noise.
 

@@ -10,9 +10,10 @@ namespace {
 // rounds.
 constexpr int kSaturationDelayRatio = 2;
 constexpr int kSaturationSampleCount = 3;
-// For each sample: of the mean rate, and of its maximum while a queue lasts.
+// For each sample.
 constexpr double kMeanRateDecay = 0.7;
-constexpr double kPeakRateDecay = 0.98;
+// The peak rate during a queue decays over this many times the duration of a transient queue.
+constexpr double kPeakMemoryFactor = 20;
 // The further rounds that are needed unless its links have twice that delay.
 constexpr int kBacklogRoundCount = 5;
 // A queue must also last this many times as long as those that have ended by themselves.
@@ -87,7 +88,9 @@ void CapacityEstimator::update_estimate(ServerId server, const LoadSample& sampl
   history.mean_rate += (sample.rate - (history.mean_rate * round_count)) / history.mean_weight;
   // A host's stalls both cause queues and lower the mean rate. The other servers are credited with
   // their best moments, so against its mean every noisy server would look slow in turn.
-  history.peak_rate = std::max(history.peak_rate * kPeakRateDecay, history.mean_rate);
+  // On quiet hosts a peak is only a burst of acknowledgements.
+  const double peak_decay = 1 - (1 / (1 + (kPeakMemoryFactor * transient_round_count_)));
+  history.peak_rate = std::max(history.peak_rate * peak_decay, history.mean_rate);
   history.queued_round_count = sample_count <= 1 ? 1 : history.queued_round_count + round_count;
   if (sample_count == 1) history.initial_delay = history.delay;
   const bool has_lasting_backlog =
