@@ -93,7 +93,9 @@ Status plan_nodes(size_t count, uint16_t port_count, Random& random, std::vector
 
 // The servers divide half of the cores, which leaves the rest to the clients, and their one disk.
 uint32_t choose_local_thread_count(const fs::path& directory, uint32_t server_count) {
-  size_t total_count = get_core_count() / 2;
+  // Of a few cores they get all, since one thread each would be their limit.
+  const size_t core_count = get_core_count();
+  size_t total_count = std::max(core_count / 2, std::min<size_t>(core_count, 4));
   if (!is_on_tmpfs(directory)) total_count = std::min<size_t>(total_count, kDefaultThreadsPerDisk);
   const size_t share = total_count / server_count;
   // A server with the full number of shards also gets the default threads without a shard.

@@ -4,13 +4,17 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kMergeInterval = 200ms;
-// Of the sum of the separate loads. One thread needs about a fifth less for the same work.
-constexpr double kMaxMergedLoad = 0.7;
-constexpr Duration kSplitInterval = 20ms;
-constexpr double kSplitLoad = 0.85;
+constexpr double kMaxMergedLoad = 0.9;
+constexpr Duration kSplitInterval = 40ms;
+constexpr double kSplitLoad = 0.92;
 // Below this total load, a busy thread means that a job has started, and not a larger batch.
 constexpr double kIdleLoad = 0.1;
 constexpr Duration kIdleSplitInterval = 2ms;
+
+// The work that joins a busier thread gets about a fifth cheaper.
+double estimate_merged_load(double left, double right) {
+  return std::max(left, right) + (0.8 * std::min(left, right));
+}
 
 }  // namespace
 
@@ -74,11 +78,10 @@ void ThreadScaler::merge_threads(TimePoint now) {
   for (size_t source = 1; source < loads.size(); ++source) {
     if (group_.get_loop_count(source) == 0) continue;
     for (size_t target = 0; target < source; ++target) {
-      if (group_.get_loop_count(target) == 0 || loads[target] + loads[source] > kMaxMergedLoad) {
-        continue;
-      }
+      const double merged_load = estimate_merged_load(loads[target], loads[source]);
+      if (group_.get_loop_count(target) == 0 || merged_load > kMaxMergedLoad) continue;
       group_.merge_thread(source, target);
-      loads[target] += loads[source];
+      loads[target] = merged_load;
       break;
     }
   }
