@@ -25,7 +25,7 @@ and 6 ranks on one core, 16 servers on the others, and lists of 178 records. The
 | A, CUBIC | 2,080; 1,957; 1,973 | 2,544; 2,446; 2,492 | |
 
 Each part of A affects one column: the checksum gains 5 to 10%, the deferred copy 0 to 15%, and the plain mount 2 to 7%. Reading
-requests on the main loop gains 15 to 25%. These four are kept. The second series was disturbed:
+requests on the main loop gains 13 to 26%. These four are kept. The second series was disturbed:
 
 | Variant | Checkpoint | Restore | Plain |
 |---|--:|--:|--:|
@@ -46,7 +46,7 @@ requests on the main loop gains 15 to 25%. These four are kept. The second serie
   on the main loop, and so need the handover back.
 
 **What limits it now.** The checkpoint: the main loop is 81 to 85% busy, start-up included, at 18 µs a record. Its profile is flat: 12% reading
-requests, 8% wakeups, 7% the allocator, and at most 3% for each of 15 coroutine frames. Four frames were removed, which was not timed
+requests, 8% wakeups, 7% the allocator, and at most 3% for each coroutine frame. Four frames were removed, which was not timed
 by itself. The restore: the server's loop that owns the mount's one connection is 88% busy with `sendmsg`, whatever the mount does.
 
 ## Sends without a copy
@@ -71,6 +71,23 @@ In a microbenchmark, `sendfile` from the region needed two calls for each record
 cost, because loopback copies after all.
 
 The socket may read a slot after a failed write has returned. The connection has been reset by then, and the payload's checksum refuses changed bytes.
+
+## Result
+
+Three alternating runs, hardly disturbed. Commit 20c9fda also has changes to the servers and to grants.
+
+| Measure | 8a604ac | 20c9fda |
+|---|--:|--:|
+| 128 ranks, 4 GiB: checkpoint | 1,667; 1,672; 1,677 | 2,160; 2,248; 2,074 |
+| Restore | 2,124; 2,239; 2,115 | 2,500; 2,230; 2,326 |
+| Plain mount, 2 GiB | 1,297; 1,317; 1,348 | 1,390; 1,371; 1,384 |
+| Plain mount, 0.5 GiB | 866; 925; 891 | 997; 911; 918 |
+| One core, BBR: checkpoint | 1,129; 1,170; 1,251 | 1,173; 1,140; 1,136 |
+| Restore | 1,349; 1,307; 1,373 | 1,294; 1,315; 1,253 |
+
+The model was still warming up in these runs (2,466 to 3,857), which would flatter the ratios. Against its earlier 4,585, the checkpoint reaches 0.47
+and the restore 0.51; the targets are 0.5 and 0.6. The plain mount has 0.64 of `ldfs run` with 2 GiB and 0.44 with 0.5 GiB, against 0.7. About 0.1 s of
+each job is its 128 opens, which the kernel runs one at a time, and its closes. All three targets are missed, and one core gains nothing under BBR.
 
 ## Not built
 

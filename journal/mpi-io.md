@@ -129,7 +129,7 @@ client's batches and flow control changed in the same release, and are included.
 | `scattered` | 0.79-0.85; 0.58-0.64 | 0.60-0.89; 0.56-0.84 |
 | `blocks`, which has no exchange | 0.45-0.50; 0.29-0.34 | 0.55-0.58; 0.32-0.38 |
 
-The slower `blocks` is not explained. Its calls are one plain transfer of three or four pieces, which now wait for grants. On a busy
+The slower `blocks` is [explained below](#the-cost-of-grants). Its calls are one plain transfer of three or four pieces, which now wait for grants. On a busy
 machine both releases took 0.36 s for half the size, and 0.33 s without grants for such calls (medians of 11).
 
 The point-to-point all-to-all first had radix 2. BTIO's read on a busy machine was then slower in five of seven pairs of runs, so it now has radix 16.
@@ -142,3 +142,33 @@ With radix 16, on a machine with a load average near 30: Open MPI, 8 or 9 ranks 
 | FLASH-IO | 0.26 (0.24-0.28) | 0.24 (0.21-0.30) |
 | BTIO, write | 0.52 (0.33-0.55) | 0.32 (0.29-0.46) |
 | BTIO, read | 0.38 (0.29-0.48) | 0.35 (0.30-0.45) |
+
+## The cost of grants
+
+`mpi_patterns`, 16 ranks, 1 GiB, one mount, 4 servers on tmpfs, an otherwise idle machine; seconds, median and range. `blocks` has nine runs and `scattered` three.
+Only the rows of one series alternated.
+
+| Series | Variant | `blocks`, write | `blocks`, read | `scattered`, write | `scattered`, read |
+|---|---|--:|--:|--:|--:|
+| 1 | Release 0.2.0 | 0.53 (0.50-0.62) | 0.36 (0.33-0.44) | 0.86 (0.85-1.08) | 0.60 (0.59-0.65) |
+| 1 | c1e1820 | 0.60 (0.58-0.64) | 0.39 (0.36-0.49) | 0.80 (0.75-0.82) | 0.77 (0.76-0.83) |
+| 1 | Its pieces are not bulk pieces | 0.53 (0.49-0.58) | 0.39 (0.34-0.48) | | |
+| 2 | 20c9fda | 0.57 (0.54-0.60) | 0.39 (0.35-0.46) | 0.71 (0.65-0.73) | 0.70 (0.67-0.72) |
+| 2 | Bulk pieces that need no grant | 0.51 (0.50-0.61) | 0.38 (0.34-0.47) | 0.63 (0.62-0.76) | 0.63 (0.59-0.72) |
+| 2 | Grants, but the servers delay no record or reply | 0.60 (0.55-0.64) | 0.41 (0.34-0.45) | | |
+
+So the loss is real, about 10% for the writes of `blocks` and probably for the reads of `scattered`, and the wait for grants causes it. I had
+suspected the delayed replies. A collective call starts on empty queues, so that wait is on its critical path. It is not fixed: a larger fixed allowance
+without a grant would be multiplied by thousands of clients. Not tried: an allowance in the `Grant`, which the server derives from its number of recent clients.
+
+The public benchmarks at 20c9fda, on a machine with a load average near 20: Open MPI, 8 or 9 ranks on one mount, nine alternating runs, in seconds.
+
+| Program | Release 0.2.0 | 20c9fda |
+|---|--:|--:|
+| WRF-IO, 262 MiB, write | 0.31 (0.29-0.33) | 0.30 (0.28-0.35) |
+| The same, read | 0.29 (0.24-0.31) | 0.30 (0.27-0.32) |
+| FLASH-IO, 73 MiB | 0.24 (0.19-0.28) | 0.26 (0.22-0.32) |
+| BTIO, 400 MiB, write | 0.44 (0.39-0.45) | 0.45 (0.40-0.47) |
+| The same, read | 0.38 (0.37-0.42) | 0.40 (0.38-0.44) |
+
+Each median is within the old range, but four of five are 2 to 8% higher. In an earlier series of seven, the reads were 14 and 23% higher.
