@@ -46,7 +46,7 @@ Seeds with planned changes and congestion. Each row includes those above it.
 | Reservations; a replacement leaves unsent pieces timely | 1 of 1,000 |
 | A server short of read memory closes a writer's stalled connection after 10 s instead of 1 s; one keepalive interval for a series of waits | 4 of 6,000 |
 | A stopping server waits for its clients to close, since its exit discarded a queued close reason; the leader probes on two connections, since one lost packet caused a failover | 1 of 10,000 |
-| A failed connection attempt makes no piece late | See below |
+| A failed connection attempt makes no piece late | 0 of 6,000 |
 
 ## Tunnels after a pause
 
@@ -54,6 +54,16 @@ With real servers paused for 2.5 s, `ldfs check verify --max-delay 400ms` report
 the resume of a server that was no longer its primary. The likely cause: when a server resumed, a relayed probe sometimes answered first (in one of three
 traced runs), and that tunnel stayed. The relay's own pause then delayed a first attempt, whose reservation was refused. That order is allowed, but the delay
 was needless. A tunnel must now lead by 25 ms, and a silent one ends as a lost connection when its relay fails over.
+
+## Checks
+
+- The real cluster gave no error in six runs of 15 s at 10, 20 and 200 Mbit/s. Twelve pauses of 200 ms failed no overlapping write.
+- With the bug of `eb8f961` put back, 4 of 800 seeds fail, and `ldfs check verify --max-delay` reports it in 3 of 3 runs. That needs clients with short
+  timeouts beside the others: if all clients wait for the paused server, no younger write starts.
+- Of seeds 0 to 29,999 at 8ef00a8, two failed. In 9991 the simulator's cleanup raced with a rename, which is fixed.
+
+**Seed 17567 is not fixed**, and has no `ESTALE`. A disk of 1 MiB has about 50 index segments of 16 KiB, with 300 KB of garbage. Each compaction round copies one
+segment's live bytes, and its snapshot makes as much new garbage. The disk stays full, so a repair is never stored, and each scrub still counts it as repaired.
 
 ## What remains
 
