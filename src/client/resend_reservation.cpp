@@ -7,6 +7,7 @@ namespace {
 
 // An older answer is not used, so that most of a reservation's lifetime remains for the resend.
 constexpr Duration kMaxAnswerAge = kResendReservationLifetime / 5;
+constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
@@ -14,7 +15,7 @@ std::optional<bool> ResendReservation::poll_reservation(
     const std::shared_ptr<Connection>& connection, ServerId primary, DeferredCall& on_reply) {
   const TimePoint now = clock_.now();
   if (query_ && query_->connection.lock() == connection && query_->primary == primary &&
-      (!query_->is_granted || now - query_->send_time <= kMaxAnswerAge)) {
+      now <= query_->renewal_time) {
     return query_->is_granted;
   }
   query_ = std::make_shared<Query>(connection, primary, now);
@@ -30,6 +31,12 @@ std::optional<bool> ResendReservation::poll_reservation(
        weak_query = std::weak_ptr(query_)](const StatusOr<ReserveResendReply>& reply) {
         const std::shared_ptr<Query> query = weak_query.lock();
         if (!query) return;  // This object may be gone too.
+        if (!reply.ok() && find_refusal(reply.status()) != Refusal::kConditionFailed) {
+          // A moving group says nothing about overlaps, so the new connection is kept.
+          query->renewal_time = query->send_time + kRetryDelay;
+          return;
+        }
+        query->renewal_time = query->send_time + kMaxAnswerAge;
         query->is_granted =
             reply.ok() &&
             (!reply->age || is_provably_older(*reply->age, clock_.now() - call_start_time_));

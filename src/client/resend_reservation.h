@@ -44,6 +44,7 @@ class ResendReservation {
     std::weak_ptr<Connection> connection;
     ServerId primary = 0;
     TimePoint send_time;
+    TimePoint renewal_time = TimePoint::max();  // After it, the query is repeated.
     std::optional<bool> is_granted;
     bool is_late = false;
     bool is_used = false;

@@ -62,6 +62,15 @@ TEST_F(ReservationTest, ResendIsLateAfterItsReservationHasExpired) {
   EXPECT_EQ(wait_for_errno(result), ESTALE);
 }
 
+TEST_F(ReservationTest, RedirectedReservationIsRepeatedOnTheSameConnection) {
+  const auto first = hold_write();
+  first.send_refusal(Refusal::kNotPrimary);
+  const auto second = primary.wait_for_request<ReservationBody>();
+  EXPECT_EQ(second.connection, first.connection);
+  second.send_reply();
+  EXPECT_LT(primary.wait_for_write().elapsed, 450ms);
+}
+
 TEST_F(ReservationTest, ResendIsLateIfThePrimarySaysSo) {
   hold_write().send_reply({.is_late = true});
   primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
