@@ -68,6 +68,8 @@ segment's live bytes, and its snapshot makes as much new garbage. The disk stays
 ## What remains
 
 - A server that is silent to the leader and its peers for 125 ms is failed over, unless writes have overlapped on it in the last 5 s. That silence
-  cannot be told from a failure, and the first overlap cannot be predicted.
+  cannot be told from a failure, and the first overlap cannot be predicted. Seed 203610 at e847e96, one of 1,900 with planned changes, fails that way.
+- The reservations add a round trip on a lossy path to each replacement, and wait while a piece's group is sealed. With one lossy network among 32 servers the longest
+  write was 2.6 to 5.3 s, against 1.5 s before. Whether they are the cause was not established.
 - A write that times out resets its connection, which makes the other pieces on it late.
 - A connection whose first write the server has not read yet still has the reader's timeout of 1 s.
