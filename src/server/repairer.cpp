@@ -60,12 +60,18 @@ Task<RepairResult> Repairer::repair_extents(GroupId group, std::span<const Exten
     std::ranges::move(reply->extents, std::back_inserter(parts));
   }
   std::ranges::sort(parts, {}, &Extent::get_first_key);
-  if (!parts.empty() && groups_.holds_copy(group) &&
-      (co_await context_.store.install(group, parts, context_.credit_pool.granted_bytes)).ok()) {
-    hit_probe<"server.extent_repaired">();
-    for (const Extent& part : parts) context_.metrics.repaired_bytes += part.range.size();
+  Status install_status;
+  if (!parts.empty() && groups_.holds_copy(group)) {
+    install_status =
+        co_await context_.store.install(group, parts, context_.credit_pool.granted_bytes);
+    if (install_status.ok()) {
+      hit_probe<"server.extent_repaired">();
+      for (const Extent& part : parts) context_.metrics.repaired_bytes += part.range.size();
+    }
   }
-  if (missing.empty()) co_return RepairResult{std::move(parts)};
+  if (missing.empty()) {
+    co_return RepairResult{.parts = std::move(parts), .install_status = install_status};
+  }
   // An overwrite or truncate during the repair also removes the version from the other servers.
   const uint64_t damaged_bytes = co_await count_damaged_bytes(group, missing);
   const std::string message = fmt::format("no reachable server has a valid copy of [{}, {})",
@@ -73,7 +79,8 @@ Task<RepairResult> Repairer::repair_extents(GroupId group, std::span<const Exten
   co_return RepairResult{std::move(parts), damaged_bytes,
                          have_all_answered && damaged_bytes > 0
                              ? make_status(EIO, message)
-                             : make_refusal_status(Refusal::kBusy, message)};
+                             : make_refusal_status(Refusal::kBusy, message),
+                         install_status};
 }
 
 Task<uint64_t> Repairer::count_damaged_bytes(GroupId group, std::span<const Extent> damaged) {
@@ -111,7 +118,11 @@ Task<StatusOr<ScrubReply>> Repairer::scrub_group(GroupId group, ScrubMode mode) 
       context_.metrics.scrubbed_bytes += extent.range.size();
     }
     const RepairResult repair = co_await repair_extents(group, page->extents);
-    for (const Extent& part : repair.parts) reply.repaired_bytes += part.range.size();
+    if (repair.install_status.ok()) {
+      for (const Extent& part : repair.parts) reply.repaired_bytes += part.range.size();
+    } else if (mode == ScrubMode::kRequested) {
+      co_return add_context(repair.install_status, "cannot store a repaired extent");
+    }
     reply.unrecoverable_bytes += repair.still_damaged_bytes;
     cursor = page->next_cursor;
     if (mode == ScrubMode::kRequested) {

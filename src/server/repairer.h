@@ -14,6 +14,7 @@ struct RepairResult {
   // EIO if some bytes have no valid copy, and Refusal::kBusy if the caller should read them again
   // later.
   Status status;
+  Status install_status;  // Of the attempt to store `parts` here.
 };
 
 // Finds damaged extents and replaces them with valid copies from other servers.
