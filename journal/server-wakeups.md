@@ -27,6 +27,8 @@ No shard or connection notices the move. The main loop measures each thread's bu
 Among many servers a link carries a record only every few tens of milliseconds, so each record had its own commit notice. With its
 wakeup, such a small message costs about a tenth of the record. The notice of a queued bulk record now waits for the link's next
 record. With 12 servers, the sends for each record fell from 2.64 to 2.18; a limit of 20 ms instead of 100 removed only 0.2.
+I expected 6% less CPU time, and measured none: 11.9 s/GiB (10.2-12.1) against 11.0 (10.0-12.3). It stays for the packets that it saves.
+The aligned timer of the grants was not timed by itself.
 
 A backup that survives without a spare serves only the records whose notices it has. So small clusters, whose links are busy anyway,
 delay none.
@@ -76,3 +78,28 @@ collects all writers. [This patch](experiments/server-on-tmpfs.patch) has the sw
 | Loops pinned to cores | 3,149 (3,148-3,254) | 5.07 |
 | Each rank writes its own block of the file | 3,138 (3,077-3,510) | 5.24 |
 | The log is not written at all, as an upper bound | 3,985 (3,776-4,165) | 3.44 |
+
+## Against the releases
+
+Commit 4d540f4, three runs in turn; the host took CPU time from the third. MiB/s, with 256 synchronous writers unless noted.
+
+| Measure | 0.2.0 | 4d540f4 | Ratio; target |
+|---|--:|--:|--:|
+| tmpfs checkpoint, against the traffic model | 3,129 (2,586-3,430) | 3,234 (2,573-3,251) | 0.74 (0.72-0.76); 0.75 |
+| Restore | 5,257 (3,590-5,558) | 5,572 (3,449-5,669) | 1.29 (0.97-1.31); 1.0 |
+| 4,700-byte records | 773 (438-822) | 795 (474-819) | 0.56 (0.42-0.62); 0.6 |
+| 1 MiB writes | 3,844 (3,714-3,908) | 3,754 (3,651-3,931) | |
+| Lists, against 1 MiB writes | | 3,048 (2,970-3,245) | 0.83 (0.83-0.87); 0.9 |
+| 4,000 writers, 6 GiB with their connection setup | | 2,359 (1,575-2,393) | 0.73 (0.48-0.93); 0.8 |
+| One writer's median, ms | 0.328 (0.303-0.377) | 0.315 (0.274-0.356) | |
+| Disk checkpoint | 986 (978-1,170) | 1,032 (1,012-1,211) | |
+| Its CPU time, s/GiB | 3.65 (3.25-3.70) | 3.45 (3.18-3.63) | target 1.8 |
+| Cold restore, against one fio job type | 1,800 (1,767-2,349) | 2,272 (2,125-2,285) | 1.15 (0.95-1.36); 0.85 |
+
+The checkpoint's ratio rose only because the model was slower than before. With the whole cluster on 1, 2 and 4 cores, the rate was 0.99
+(0.97-1.01), 0.98 (0.93-1.06) and 0.91 (0.90-0.97) of 0.1.0's.
+
+Two changes followed. Threads merged up to a summed load of 0.7; with 1.0, the disk checkpoint took 3.29 (2.74-3.40) s/GiB at the same rate,
+and 4 writers on tmpfs got 386 MiB/s instead of 345. The final rule equals that for two equal loads, and leaves a saturated thread alone.
+Two local servers on 4 cores now get two threads each. The host took so much CPU time from the run of both changes that its rates varied
+by a factor of two: 4 cores gave 0.99 (0.92-1.05) of 0.1.0, and 8 and 32 writers on tmpfs gave no usable comparison.
