@@ -69,10 +69,14 @@ A server at a tenth of the speed needs 480 ms for the first burst of its clients
 | The same, with none for 400 ms | Bytes arrive in batches, so a round without any still gave 10 exclusions (1 of 8 seeds). |
 | Three of its links wait, and none has an acknowledgement | Kept. A server that is cut off from all others, but not from the leader, now also takes 2 s. |
 
-In the next checkpoint its roles move before it has any delay, so the timeout also grows with its known slowness.
+In the next checkpoint its roles move before it has any delay, so the timeout also grows with its known slowness. That first applied to
+a server with working links too. On 32 real servers, with one network at half that drops packets, the longest write was then 2.6 to 5.3 s, after 1.5 s
+at 92c144d. The rule had doubled the wait for a link in retransmission backoff, so it now needs all links to be silent. That explains at most 0.5 s; the
+slow server also shed its roles in 4 or 5 steps over 2 s. The simulator drops no packets, and has 0.8 s.
 
 With 12 servers, 3 of 8 seeds still have one or two exclusions after the kill. The slow server then has the only complete copy of four groups,
-which is 1.5 times its capacity, and no move can relieve it. Two of the 8 also miss the rate. With 24 servers, 7 of 7 seeds pass.
+which is 1.5 times its capacity, and no move can relieve it. Two of the 8 also miss the rate. With 24 servers, 7 of 8 seeds pass at 3400c15, and seed 4 reaches 0.849
+of the ideal. A trigger of 1.1 for a saturated server gained 0.01 in the model, and was not run there.
 
 ## Ablations
 
@@ -115,10 +119,18 @@ queues faster (uneven 0.85), and letting it decay.
 The options for delays and queues that are too small to matter, the busy period, the space limit, the detector's cap and a new leader's takeover were not
 removed in turn.
 
+## Further checks
+
+- At 3400c15, eleven scenarios of recovery, oscillation, copying and fill passed on seeds 1 to 100.
+- With one server in eight at 70%, 32 simulated servers reach 0.94 to 0.96 of the ideal, as with one at half.
+- 1,024 simulated servers, 64 writers: a paused server's longest write was 129, 143 and 59 ms, and after 120 pauses of others in a minute 123, 152 and 230 ms.
+- 1,024 idle disks in 128 real processes on a loaded machine: the leader took 0.45 to 0.48 of a core, and 0.50 to 0.65 while groups still moved and the machine was overloaded.
+
 ## What remains
 
 - **The size.** There are 9 mechanisms and 31 named constants and options, against targets of 7 and 17. Ten rules are gone, but most had no
   constant of their own, and the faults above added six.
 - **Equal hosts gain nothing.** With 16 servers on six seeds, the checkpoint took 16.5 s with control and 16.7 s without, and the restore 3.6 s and 3.3 s. A substituted
   group has one server to read from. In the model, with stalls in 20% or 35% of all rounds, control costs 3% and about 10%.
+- **The first second of the next checkpoint** has 0.75 of the ideal on 336 servers, because it starts from the target table and needs 2,700 epoch changes.
 - **A server that recovers** keeps its few roles until another one saturates, or the checkpoint ends.

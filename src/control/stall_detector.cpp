@@ -107,8 +107,9 @@ void StallDetector::mark_blocked_servers(const ClusterView& view,
     }
   }
   for (ServerId id = 0; id < view.size(); ++id) {
+    histories_[id].has_delay = samples[id].delay > 0s;
     // One broken link counts twice if each end is a primary of the other.
-    histories_[id].is_blocked = waiting_link_counts[id] > 2 && samples[id].delay == 0s;
+    histories_[id].is_blocked = waiting_link_counts[id] > 2 && !histories_[id].has_delay;
   }
 }
 
@@ -125,10 +126,11 @@ bool StallDetector::is_silent(const ClusterView& view, ServerId id,
 
 Duration StallDetector::get_link_timeout(const ServerView& server, const History& history,
                                          bool is_disk) const {
+  // If its other links answer, its network drops packets, and this link waits for a retransmission.
+  const double capacity = history.has_delay ? 1 : server.relative_capacity;
   const bool needs_long_timeout = (history.is_blocked && !is_disk) || server.has_recent_conflict();
   const double fraction =
-      std::min((needs_long_timeout ? 2 : kLinkTimeoutFraction) / server.relative_capacity,
-               kMaxLinkTimeoutFraction);
+      std::min((needs_long_timeout ? 2 : kLinkTimeoutFraction) / capacity, kMaxLinkTimeoutFraction);
   return std::max(std::chrono::duration_cast<Duration>(fraction * failure_timeout_),
                   kStallDelayRatio * history.recent_delay);
 }

@@ -40,6 +40,7 @@ class StallDetector {
     TimePoint earliest_suspicion_time;
     bool is_suspected_for_silence = false;
     Duration recent_delay{};  // A decaying maximum of LoadSample::delay.
+    bool has_delay = false;   // Some record was acknowledged in this round.
     // Several of its links wait, and none has a record acknowledged in this round.
     bool is_blocked = false;
     // A stall counts only from here: before, the server was silent, or its groups were moving.

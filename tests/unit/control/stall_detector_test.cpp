@@ -146,6 +146,13 @@ TEST_F(StallDetectorTest, LinkTimeoutIsInverseToAServersKnownCapacity) {
   EXPECT_EQ(run_for(kRound), 1);
 }
 
+TEST_F(StallDetectorTest, SlowServerWhoseOtherLinksAnswerHasTheUsualLinkTimeout) {
+  view[3].relative_capacity = 0.5;
+  view[1].heartbeat.peers = {{.server = 3, .record_count = 1}};
+  view[0].heartbeat.peers = {{.server = 3}};
+  EXPECT_EQ(run_for(400ms), 1);
+}
+
 TEST_F(StallDetectorTest, StalledLinkIsExcludedForTwiceAsLongEachTime) {
   for (const Duration duration : {2s, 4s, 8s}) {
     view[0].heartbeat.peers = {{.server = 3}};
