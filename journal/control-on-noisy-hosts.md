@@ -134,3 +134,23 @@ removed in turn.
   group has one server to read from. In the model, with stalls in 20% or 35% of all rounds, control costs 3% and about 10%.
 - **The first second of the next checkpoint** has 0.75 of the ideal on 336 servers, because it starts from the target table and needs 2,700 epoch changes.
 - **A server that recovers** keeps its few roles until another one saturates, or the checkpoint ends.
+
+## On separate machines
+
+[The manual](../docs/performance.md#failures) has the figures of 32 servers at 2e7a2eb. Healthy runs had 0 to 21 epoch changes in 30 s and no eviction, but only 0.75
+of the model's rate. Four servers at 70% kept 0.94 of the ideal. The failover of 32 groups took 0.4 to 1.0 s after the suspicion.
+
+**Long writes behind a network that drops packets are open.** They took 2.6 to 5.3 s there. With 12 servers and one network at half, in runs of 7 to 9 s:
+
+| Commit | Machines | MiB/s | Longest write, s |
+|---|---|--:|--:|
+| 0.2.0 | First set | 645-681 | 1.4-1.5 |
+| 8a604ac | First set | 677-695 | 1.3-2.6 |
+| fd4d321 | First set | 379; 582; 635 | 7.2; 1.4; 1.3 |
+| 8a604ac | Second set | 675-776 | 0.8-1.6 |
+| ac853ab; e04e389; ea89a82 | Second set | 632-714 | 1.3-2.3 |
+| fd4d321, 13 runs | Second set | 647-726 | 1.0-2.2 |
+
+The first set looked like a regression, but the bisection on the second found no commit, and the 7.2 s did not recur. I had given the first machines back without
+their logs. In that run about as many writes were slow as there were writers, so one group probably stayed sealed. A guess that fits: its tail copy was in TCP's backoff,
+and waited for its timeout of 4.5 s. A second fetch on a new connection after some silence is untried.

@@ -84,11 +84,10 @@ only 1.54 TB to restore.
 
 ## Not tried
 
-- A client that sends the payloads for many servers through one, so that each host has few peers and large batches.
-- Files whose consecutive stripes stay on few servers for a while, which has the same effect without a second hop.
+[replication-window.md](replication-window.md) has the later attempts at fewer peers and larger batches.
+
 - Activating a new primary from the route alone, which saves a fence query for each client and move.
 - Choosing a read's replica when its grant comes, and not when it enters the window.
-- Connecting to all servers when a mount starts.
 
 ## A connection that waits for memory
 

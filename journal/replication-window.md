@@ -77,3 +77,28 @@ That was not timed by itself.
 
 The benchmark spreads a call's bytes over its duration. A list that waits 5 s in a queue and is then sent at once thus counts too early,
 and the middle of a run of two lists looks slow: 996 MiB/s where the servers counted 1,235. The cluster job now also reports their count.
+
+## The result against 0.2.0
+
+Commit 0c7e642, 12 servers and 12 clients with 2 cores, three alternating runs. [The manual](../docs/performance.md#smaller-clusters) has the whole-run rates.
+These rates are the servers' own count in mid-run.
+
+| Measure | 0.2.0 | 0c7e642 | Target |
+|---|--:|--:|--:|
+| 1 MiB writes on mounts, MiB/s | 1,191 (1,113-1,246) | 1,286 (1,267-1,298) | |
+| 750 ranks in lists, against those | 0.98 (0.96-0.99) | 0.94 (0.92-0.99) | 0.95 |
+| 144 ranks | 0.89 (0.81-0.90) | 0.92 (0.88-0.96) | 0.95 |
+| 750 ranks through the C API | | 0.79 (0.75-0.80) | 0.95 |
+| Packets for each record: mounts; C API | 5.2 | 4.3; 6.7 | 5 |
+| Longest call against the median: 750 ranks; 144 | 2.0; 2.3 | 1.6; 2.3 | 1.5 |
+| Evictions in a checkpoint | 0 to 4 | 0 | 0 |
+| A killed server, against the share of the others | | 1.04 (0.94-1.06) | 0.97 |
+
+750 ranks in lists take as long as with 0.2.0, although a record costs 5% less. The balancer made 123 to 182 epoch changes in each of these healthy runs, where
+the earlier control made 30 to 64 on other machines; whether they cost the gain was not tested. Of a server's 640 µs for a record, 475 are the tunnel's.
+CUBIC on all hosts, with the mount's zero-copy send, gave the right bytes and no gain (one run with a killed server: 943 MiB/s).
+
+Connecting to all servers when a mount starts was not built. It would shorten only the first checkpoint of a mount's life.
+
+**Not tried.** An allowance without a grant that an idle server sets, which would recover the 10% that small MPI-IO jobs lose
+([mount-handovers.md](mount-handovers.md)).
