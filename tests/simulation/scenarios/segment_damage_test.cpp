@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace ldfs {
@@ -75,6 +77,41 @@ TEST_P(SegmentDamageTest, R12_DamagedSegmentIsRepaired) {
   EXPECT_TRUE(are_replicas_equal());
   intact.kill();
   EXPECT_TRUE(is_stored(v));
+}
+
+using ScrubTest = RouteScenario;
+LDFS_INSTANTIATE_ROUTES(ScrubTest);
+
+TEST_P(ScrubTest, RepairThatCannotBeStoredIsNotCounted) {
+  options_.server_count = 2;
+  start_cluster();
+  ServerNode& damaged = find_member(1);
+  ServerNode& intact = find_member(0);
+  const ClientFile file = open_file();
+  const Mutation write = write_range(file, kRange);
+  write_range(file, {kStripeSize, kStripeSize + kMiB});
+  run_for(5 * options_.server.store.snapshot_interval);
+  damaged.kill();
+  ASSERT_TRUE(damage_payload(damaged.get_disk(), make_content(write.tag, write.range),
+                             Damage::kFlippedBit));
+  // The stored data exceeds this capacity, so Store::install() fails with ENOSPC.
+  damaged.get_options().store.capacity_bytes = kMiB;
+  damaged.start();
+
+  const Status status = cluster_->scrub_servers().status();
+  EXPECT_EQ(get_errno(status), ENOSPC);
+  EXPECT_THAT(get_message(status), testing::HasSubstr("cannot store a repaired extent"));
+  EXPECT_EQ(get_probe_count("server.extent_repaired"), 0);
+  EXPECT_TRUE(is_stored(write));
+
+  damaged.get_options().store.capacity_bytes = options_.server.store.capacity_bytes;
+  damaged.restart();
+  require_ok(cluster_->wait_until_healthy());
+  require_ok(cluster_->scrub_servers().status());
+  EXPECT_EQ(get_probe_count("server.extent_repaired"), 1);
+  EXPECT_TRUE(are_replicas_equal());
+  intact.kill();
+  EXPECT_TRUE(is_stored(write));
 }
 
 }  // namespace
