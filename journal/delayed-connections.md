@@ -62,7 +62,7 @@ was needless. A tunnel must now lead by 25 ms, and a silent one ends as a lost c
   timeouts beside the others: if all clients wait for the paused server, no younger write starts.
 - Of seeds 0 to 29,999 at 8ef00a8, two failed. In 9991 the simulator's cleanup raced with a rename, which is fixed.
 
-**Seed 17567 is not fixed**, and has no `ESTALE`. A disk of 1 MiB has about 50 index segments of 16 KiB, with 300 KB of garbage. Each compaction round copies one
+**Seed 17567** is fixed in [index-compaction.md](index-compaction.md), and has no `ESTALE`. A disk of 1 MiB has about 50 index segments of 16 KiB, with 300 KB of garbage. Each compaction round copies one
 segment's live bytes, and its snapshot makes as much new garbage. The disk stays full, so a repair is never stored, and each scrub still counts it as repaired.
 
 ## What remains

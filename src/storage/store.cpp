@@ -351,7 +351,7 @@ class LogStore final : public Store {
   StoreContext context_;
   GroupMap groups_;
   GroupStore empty_group_{context_};
-  Installer installer_{context_};
+  Installer installer_{context_, [this] { return compactor_->is_active(); }};
   InodeDeleter deleter_{context_, groups_};
   Condition log_progress_{context_.clock};
   // Both are null until recovery has ended.

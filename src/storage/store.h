@@ -189,7 +189,7 @@ class Store {
                                         uint64_t max_cost) = 0;
   // Merges committed extents from another server. At equal versions kData replaces kDamaged; an
   // extent that changes nothing takes no space. Fails with ENOSPC if they would leave less than
-  // `retained_bytes` available.
+  // `retained_bytes` available, after up to 500 ms for a compaction that is under way.
   virtual Task<Status> install(GroupId group, std::vector<Extent> extents,
                                uint64_t retained_bytes) = 0;
   // Whether `group` has an extent that is known to be kDamaged. Cheap.

@@ -7,6 +7,7 @@ bool has_enough_garbage(SegmentKind kind, const Segment& segment, CompactionLeve
   if (level == CompactionLevel::kNone) return false;
   if (kind == SegmentKind::kIndex) {
     if (!segment.is_sealed) return false;
+    if (level == CompactionLevel::kCritical) return segment.live_bytes <= segment.size * 2 / 3;
     level = std::min(level, CompactionLevel::kLowSpace);
   }
   // A restart seals partly written segments. Their unwritten space matters only if space is short.
@@ -26,7 +27,7 @@ bool has_enough_garbage(SegmentKind kind, const Segment& segment, CompactionLeve
 
 }  // namespace
 
-SegmentSet select_victims(const SegmentTable& segments, const SpaceLimits& limits,
+SegmentSet select_victims(const SegmentTable& segments, uint64_t max_live_bytes,
                           CompactionLevel level, bool includes_index) {
   std::vector<std::pair<uint64_t, SegmentId>> candidates;
   for (const auto& [id, segment] : segments.get_segments()) {
@@ -42,7 +43,7 @@ SegmentSet select_victims(const SegmentTable& segments, const SpaceLimits& limit
   uint64_t copied_bytes = 0;
   for (const auto& [live_bytes, id] : candidates) {
     copied_bytes += live_bytes;
-    if (!victims.empty() && copied_bytes > limits.compaction_round_bytes) break;
+    if (!victims.empty() && copied_bytes > max_live_bytes) break;
     victims.insert(id);
   }
   return victims;

@@ -10,11 +10,11 @@ enum class CompactionLevel : uint8_t {
   kIdle,       // 40% of the written bytes.
   kLowSpace,   // 40% of the size, if the segment is sealed.
   kAfterDrop,  // 1/16 of the size. A dropped group leaves a little garbage in every segment.
-  kCritical,   // More than the padding that compaction itself adds.
+  kCritical,   // More than the padding that compaction itself adds; 1/3 of an index segment.
 };
 
-// Returns the segments with the fewest live bytes, as many as one round can copy.
-SegmentSet select_victims(const SegmentTable& segments, const SpaceLimits& limits,
+// Returns the segments with the fewest live bytes, up to `max_live_bytes` in all but at least one.
+SegmentSet select_victims(const SegmentTable& segments, uint64_t max_live_bytes,
                           CompactionLevel level, bool includes_index);
 
 }  // namespace ldfs::storage

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kPagesPerSlice = 256;
 // Each snapshot pads its pages to a block, so moving them one at a time would free no space.
 constexpr size_t kPagesPerMove = 32;
+// The rounds that may ignore a pause of index compaction; see journal/index-compaction.md.
+constexpr size_t kMaxIndexRetries = 8;
 
 }  // namespace
 
@@ -47,25 +49,45 @@ CompactionLevel Compactor::get_level() const {
   return is_idle() ? CompactionLevel::kIdle : CompactionLevel::kNone;
 }
 
+bool Compactor::is_index_paused() const {
+  return context_.schedule.get_durable_generation() < min_index_generation_;
+}
+
 bool Compactor::needs_selection() const {
   const CompactionLevel level = get_level();
   return level > selection_level_ ||
          (level != CompactionLevel::kNone &&
-          context_.segments.get_change_count() != selection_change_count_);
+          (context_.segments.get_change_count() != selection_change_count_ ||
+           (was_index_paused_ && !is_index_paused())));
+}
+
+SegmentSet Compactor::select_next_victims(CompactionLevel level) {
+  const uint64_t round_bytes = context_.limits.compaction_round_bytes;
+  SegmentSet victims = select_victims(context_.segments, round_bytes, level, !is_index_paused());
+  if (!victims.empty() || !is_index_paused() || level != CompactionLevel::kCritical ||
+      index_retry_count_ >= kMaxIndexRetries) {
+    return victims;
+  }
+  // A full store starts no snapshot that would end the pause. A small round can make as much
+  // garbage in directory blocks as it frees, so a retry takes what the disk has room for: a third
+  // each for the two copies of the pages and for the directory blocks.
+  ++index_retry_count_;
+  const uint64_t retry_bytes = std::max(round_bytes, context_.segments.get_unallocated_bytes() / 3);
+  return select_victims(context_.segments, retry_bytes, level, true);
 }
 
 Task<> Compactor::run_rounds() {
   while (context_.health.get_status().ok()) {
     const CompactionLevel level = get_level();
-    const SegmentSet victims =
-        select_victims(context_.segments, context_.limits, level,
-                       context_.schedule.get_durable_generation() >= min_index_generation_);
+    const SegmentSet victims = select_next_victims(level);
     is_compacting_ = !victims.empty();
     if (victims.empty()) {
       if (level >= CompactionLevel::kAfterDrop) has_dropped_group_ = false;
       selection_level_ = level;
       selection_change_count_ = context_.segments.get_change_count();
+      was_index_paused_ = is_index_paused();
       co_await check_requested_.wait();
+      if (!is_index_paused()) index_retry_count_ = 0;
       continue;
     }
     hit_probe<"storage.compaction_round">();
@@ -76,9 +98,10 @@ Task<> Compactor::run_rounds() {
     }
     context_.schedule.request_snapshot();
     co_await context_.schedule.flush_mutations();
-    if (context_.segments.get_segments().size() >= segment_count &&
-        std::ranges::all_of(
+    if (!std::ranges::all_of(
             victims, [](SegmentId id) { return get_segment_kind(id) == SegmentKind::kIndex; })) {
+      index_retry_count_ = 0;
+    } else if (context_.segments.get_segments().size() >= segment_count) {
       min_index_generation_ = context_.schedule.get_durable_generation() + 1;
     }
   }

@@ -28,7 +28,9 @@ class Compactor {
 
  private:
   CompactionLevel get_level() const;
+  bool is_index_paused() const;
   bool needs_selection() const;
+  SegmentSet select_next_victims(CompactionLevel level);
   Task<> run_rounds();
   Task<Status> evacuate_segments(SegmentSet victims);
   Task<Status> evacuate_index(ExtentIndex& index, const SegmentSet& victims);
@@ -48,10 +50,13 @@ class Compactor {
   // The conditions under which the last selection found no victim.
   uint64_t selection_change_count_ = 0;
   CompactionLevel selection_level_ = CompactionLevel::kNone;
+  bool was_index_paused_ = false;
   // Evacuating index segments creates index garbage. So that this cannot go on forever, after a
   // round that gained no segment they are victims only from this snapshot on, which another cause
   // must start.
   uint64_t min_index_generation_ = 0;
+  // The rounds that ignored that pause, since the last such snapshot or round with other segments.
+  size_t index_retry_count_ = 0;
   Condition check_requested_{context_.clock};
   TaskGroup tasks_;
 };

@@ -5,6 +5,10 @@
 namespace ldfs::storage {
 namespace {
 
+// A compaction round allocates segments before it frees its victims, so a shortage may end with it.
+constexpr Duration kCompactionTimeout = 500ms;
+constexpr Duration kCompactionPollInterval = 10ms;
+
 Status validate_extent(const Extent& extent) {
   const bool has_valid_payload =
       extent.kind != ExtentKind::kData ||
@@ -65,18 +69,22 @@ Task<Status> Installer::run_install(GroupStore& group, std::vector<Extent> exten
   for (const Extent& extent : extents) {
     key_ranges.push_back(make_key_range(extent.inode, extent.range));
   }
-  LDFS_CO_RETURN_IF_ERROR(co_await group.get_index().load_pages(std::move(key_ranges)));
-
-  const std::vector<Extent> parts = select_new_parts(group.get_index(), extents);
-  uint64_t cost = 0;
-  for (const Extent& part : parts) {
-    if (part.kind == ExtentKind::kData) cost += get_record_cost(part.range.size());
-  }
-  const uint64_t available_bytes =
-      subtract_saturating(context_.segments.get_available_bytes(), retained_bytes);
-  if (cost > available_bytes) {
-    co_return make_error(ENOSPC, "the extents need {} bytes, and {} are available", cost,
-                         available_bytes);
+  std::vector<Extent> parts;
+  for (const TimePoint deadline = context_.clock.now() + kCompactionTimeout;;) {
+    LDFS_CO_RETURN_IF_ERROR(co_await group.get_index().load_pages(key_ranges));
+    parts = select_new_parts(group.get_index(), extents);
+    uint64_t cost = 0;
+    for (const Extent& part : parts) {
+      if (part.kind == ExtentKind::kData) cost += get_record_cost(part.range.size());
+    }
+    const uint64_t available_bytes =
+        subtract_saturating(context_.segments.get_available_bytes(), retained_bytes);
+    if (cost <= available_bytes) break;
+    if (!is_compacting_() || context_.clock.now() >= deadline) {
+      co_return make_error(ENOSPC, "the extents need {} bytes, and {} are available", cost,
+                           available_bytes);
+    }
+    co_await sleep_for(context_.clock, kCompactionPollInterval);
   }
   const std::vector<IndexEntry> entries = writer_.append_extents(parts);
   const Status status = co_await writer_.flush();

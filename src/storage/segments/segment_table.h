@@ -85,6 +85,10 @@ class SegmentTable {
   uint64_t get_file_bytes() const { return totals_.file_bytes + files_.get_free_file_bytes(); }
   // The capacity, lowered to what the file system and the disk's other stores leave.
   uint64_t get_usable_bytes() const;
+  // The usable bytes outside all segments, the reserves included.
+  uint64_t get_unallocated_bytes() const {
+    return subtract_saturating(get_usable_bytes(), totals_.file_bytes);
+  }
   uint64_t get_used_bytes() const { return totals_.used_bytes; }
   // What the log can still take, its reserve included.
   uint64_t get_writable_bytes() const;

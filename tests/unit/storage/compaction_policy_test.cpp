@@ -15,9 +15,11 @@ TEST_F(CompactionPolicyTest, PaddingAloneDoesNotSelectADataSegment) {
   const SegmentId id = segments.allocate_segment(SegmentKind::kData);
   segments.advance_segment(id, limits.segment_bytes);
   segments.add_live_bytes(id, limits.segment_bytes - 4502);
-  EXPECT_TRUE(select_victims(segments, limits, CompactionLevel::kCritical, true).empty());
+  EXPECT_TRUE(
+      select_victims(segments, limits.segment_bytes, CompactionLevel::kCritical, true).empty());
   segments.remove_live_bytes(id, 1);
-  EXPECT_EQ(select_victims(segments, limits, CompactionLevel::kCritical, true), SegmentSet{id});
+  EXPECT_EQ(select_victims(segments, limits.segment_bytes, CompactionLevel::kCritical, true),
+            SegmentSet{id});
 }
 
 }  // namespace

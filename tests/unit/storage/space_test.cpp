@@ -51,6 +51,54 @@ TEST_F(SpaceTest, IndexGarbageDoesNotTakeTheReserveForTombstones) {
   EXPECT_EQ(count_intact_bytes(kInode, {0, file_size}), file_size);
 }
 
+// Its index takes about half of the capacity, in pages that are smaller than a directory block.
+class FragmentedIndexTest : public StoreFixture, public testing::WithParamInterface<uint64_t> {
+ public:
+  // Consecutive values of `number` are in distant pages.
+  static ByteRange get_scattered_range(uint64_t number) {
+    return get_record_range(number * 7919 % GetParam(), 16);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(RecordCounts, FragmentedIndexTest, testing::Values(3100, 3400, 3500));
+
+TEST_P(FragmentedIndexTest, CompactionFreesSpaceForARepairAndEnds) {
+  options.capacity_bytes = kMiB;
+  options.segment_bytes = 16 * kKiB;
+  options.max_page_extents = 4;
+  open_store();
+  const uint64_t record_count = GetParam();
+  for (uint64_t number = 0; number < record_count; ++number) {
+    ASSERT_TRUE(append_when_space_allows(kInode, get_scattered_range(number))) << number;
+  }
+  commit_all();
+  simulator.run_for(5s);
+  for (uint64_t step = 0; step < 50; ++step) {
+    const ByteRange range = get_scattered_range(simulator.get_random().draw_below(record_count));
+    const Status status =
+        install_extents(kGroup, {make_data_extent(kInode, range, {1, ++last_index})});
+    ASSERT_TRUE(status.ok()) << "step " << step << ": " << get_message(status);
+    simulator.run_for(5s);
+    const uint64_t write_count = disk.get_statistics().write_count;
+    simulator.run_for(2s);
+    ASSERT_EQ(disk.get_statistics().write_count, write_count) << step;
+  }
+  EXPECT_EQ(count_intact_bytes(kInode, {0, kMiB}), record_count * 16);
+}
+
+TEST_F(SpaceTest, InstallWaitsForARunningCompaction) {
+  options.capacity_bytes = 16 * kMiB;
+  open_store();
+  uint64_t record_count = 0;
+  while (
+      append_when_space_allows(kInode + (record_count % 2), get_record_range(record_count / 2))) {
+    ++record_count;
+  }
+  delete_file(kInode + 1);
+  ASSERT_LT(store->get_space().available_bytes, kMiB);
+  EXPECT_TRUE(install_extents(kGroup, {make_data_extent(1, {0, kMiB}, {2, 1})}).ok());
+  EXPECT_EQ(count_intact_bytes(1, {0, kMiB}), kMiB);
+}
+
 TEST_F(SpaceTest, CapacityZeroStopsBeforeTheFileSystemIsFull) {
   options.capacity_bytes = 0;
   disk.get_options().capacity = 32 * kMiB;
