@@ -174,7 +174,8 @@ TEST_P(PausedServerTest, MemoryLimitCountsTheBufferThatOneFrameOfABatchKeeps) {
     if (held_frames.size() < 5) break;
     const Buffer& first = held_frames.front().body;
     const size_t distance = held_frames.back().body.data() - first.data();
-    if (distance > 4 * first.size() && distance < 5 * first.size()) ++shared_buffer_count;
+    // In one buffer only frame headers lie between the bodies. Separate blocks may be near too.
+    if (distance > 4 * first.size() && distance <= 4 * (first.size() + 64)) ++shared_buffer_count;
     kept_frames.push_back(std::move(held_frames.front()));
     held_frames.clear();
   }
