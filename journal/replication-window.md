@@ -102,3 +102,17 @@ Connecting to all servers when a mount starts was not built. It would shorten on
 
 **Not tried.** An allowance without a grant that an idle server sets, which would recover the 10% that small MPI-IO jobs lose
 ([mount-handovers.md](mount-handovers.md)).
+
+## One machine
+
+Commit 616ad1b, three alternating runs on tmpfs.
+
+| Measure | 0.2.0 | 616ad1b | Target |
+|---|--:|--:|--:|
+| 32 servers that each pause for 200 ms every 10 s, against healthy | 0.92 (0.92-0.95) | 0.94 (0.94-0.94) | 0.9 |
+| 64 servers, one rank for each client: client CPU for a written record, µs | 62 (61-65) | 67 (67-69) | 41 |
+| 8 synchronous writers on 2 servers, MiB/s | 619 (554-644) | 644 (641-646) | |
+| 32 such writers | 1,894 (1,888-1,895) | 1,719 (1,635-1,733) | No loss |
+
+The last row is a loss of 9%, probably from [loops that share threads](server-wakeups.md); it was not isolated. The pause suite had never ended, because
+it waited for the space of stored write ids, which remain for an hour.
