@@ -2,7 +2,65 @@
 
 For each release, a model that wrote none of the code made this check and wrote this record.
 
-## Release 0.3.0
+## Release 0.3.0, second check
+
+No call returned a wrong byte, and none got `ESTALE` without a failure. **One write timed out although its group was available; that is not fixed.**
+The recorders and checkers are those of the [first check](#method), whose control with rolled-back disks again gave violations in both.
+
+### Runs
+
+| Machines | Commit | Events | Calls of `ldfs check` | Calls of the second recorder | Result |
+|---|---|---|--:|--:|---|
+| 20, `bench/run_cluster_job.py` | `fd4d321` | A server, the leading manager and a client each lose power, pause and are cut off | 1,042,756 | | No violation; only the calls in flight at the client's power loss have no result |
+| 20, planned | `fd4d321` | 3 `SIGTERM`s, 2 drains, 3 servers in turn at 200 Mbit/s | 278,851 | 3,218 | No error; the longest call took 13.2 s |
+| 20, congestion | `fd4d321` | A server and a client at 100 Mbit/s, a server at 50 | 168,574 | 1,476 | **1 list with `ETIMEDOUT`** |
+| 20, failures | `fd4d321` | 9 power losses (3 of all servers), 4 partitions, 2 pauses, a lossy server, a drain | 296,380 | 7,367 | No violation |
+| One, 3 runs | `0c7e642` | 48 kills, pauses, wiped disks and handovers; two and three copies | 850,606 | 14,786 | No violation; no error in the run with only handovers |
+| One, 4 runs | `0c7e642` | A server at 20 to 200 Mbit/s | 625,071 | | No error |
+| One, 2 runs | `0c7e642`, `ab9ac59` | 27 kills and disk faults on ext4: shutdown of one or all, no space, corrupt blocks, failing sectors | 331,527 | 14,785 | No violation; nothing unrecoverable |
+| One | `0c7e642` | 12 kills, and `manager recover` twice under load | 151,193 | 5,573 | No violation; all 70 new files whole, 31 of them in `/lost+found` |
+
+The 20 machines were 3 managers, 8 servers and 9 clients with one core each. Six clients used CUBIC, so their mounts sent without a copy; so did most
+runs on one machine, with Reno. The job left out the client that had been cut off from a server, and restored 8 GB without a wrong byte after a kill and a restart.
+
+These ran on one machine, on `0c7e642`, while one to four servers were killed or paused:
+
+| Promise | Workload | Result |
+|---|---|---|
+| MPI-IO | 1,572 strided writes under Open MPI: collective, independent, nonblocking and split | 23 failed, blocking collectives on all ranks, and again at close. No gap changed. |
+| Fortran | 1,854 runs with direct access, under flang and three linkings of gfortran | 71 failed, and no error was hidden. No neighbouring record changed. |
+| P10 on mounts | 11,362 appends through `O_APPEND`, `pwritev2` and io_uring | Each is there once, whole and in order. The 971 others with `EINTR` wrote nothing. |
+
+The first check's 12 trials of P11 and 16 of P4 passed again.
+
+### The timeout
+
+Nothing had failed. A list of 178 records through the C API started 6.7 s before the limit of 100 Mbit/s on one server ended, and returned after its
+timeout of 30 s, with `ETIMEDOUT` for five adjacent records. From 9.5 s after its start, other processes' writes of those records mostly took 1 to 3 s, and
+the same process's next calls succeeded. No read saw its bytes in those records.
+
+The cause is not established, and the error's message was not recorded. On one machine, 18 such limits under 3,660 calls did not reproduce it.
+
+### Review of the changed tests
+
+All changes to the tests of `8a604ac` up to `ab9ac59` were read. None loosens an asserted limit or removes a case. These change a test's input or expectation:
+
+| Change | Verdict |
+|---|---|
+| The common ends of stalled links got a working link | The former input is now suspected after 2 s instead of 0.4 s. That is documented, and has its own test. |
+| The balancing run scales four byte limits of the product with its speeds, and draws the speeds from another generator | The limits are the same, but a seed's results cannot be compared with earlier ones. |
+| The etcd log is extended by 1,050 entries instead of 10,500 | Justified: snapshots are ten times as frequent, and one is still required. |
+| Two grant tests expect a grant for every piece after a slow reply | Justified by that change of behaviour. |
+| The simulator's cleanup waits for a file's replacement | Justified: the wait has a timeout. |
+| Frames count as sharing a buffer only within 64 bytes of each other | Justified: the frames of one buffer still count, and at least one batch must. |
+
+### Not checked
+
+- MPICH, netCDF, HDF5, upgrades, access control, a full cluster, the direct payload route and congested request memory.
+- On separate machines: MPI-IO, Fortran, `manager recover`, three copies, lost disks, more than 20 hosts, and `116e1f8`.
+- The `ESTALE` after 125 ms of silence, which the guarantees list as a known fault, did not occur.
+
+## Release 0.3.0, first check
 
 No call returned a wrong byte. **One promise was broken, and is not fixed: a slow server gave `ESTALE`.**
 
