@@ -114,3 +114,9 @@ nothing.
 | Checkpoint | 512,000 | 2 ms | 0 | 1,032,628 |
 | Overwrite with shifted ranks; one server loses power | 512,000 | 1,045 ms | 0 | 1,030,550 |
 | Restore | 4,000 | 201 ms | 0 | 1,034,598 |
+
+## Seed 71013
+
+Of seeds 0 to 99,999 at ab9ac59, this one fails: an empty file "that was not unlinked is missing". Its trace has two successful unlinks of inode 25. By reading, the
+run's cleanup unlinked a log's path, waiting openers created it again as inode 131075, and a worker's concurrent unlink of that path removed the new file, but was
+recorded for the old one. That order is legal, so the harness is wrong, as in seed 9991. It is not fixed, and nobody else has checked this reading.
