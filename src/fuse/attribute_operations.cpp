@@ -4,11 +4,12 @@
 
 #include "common/log.h"
 #include "fuse/caller.h"
+#include "fuse/file_operations.h"
 
 namespace ldfs {
 namespace {
 
-Task<uint64_t> query_entry_size(FileSystem& file_system, const LookupReply& entry) {
+Task<StatusOr<uint64_t>> query_entry_size(FileSystem& file_system, const LookupReply& entry) {
   if (!entry.attributes.is_regular_file()) co_return entry.attributes.link_target.size();
   co_return co_await file_system.get_sizes().query_size_for_cache(entry.capability);
 }
@@ -37,7 +38,7 @@ Task<Status> truncate_descriptor(FileSystem& file_system, FuseRequest& request,
                                  std::shared_ptr<OpenFile> file, uint64_t size, bool is_announced) {
   const Attributes& attributes = file->get_inode().attributes;
   const SystemCall call =
-      co_await read_system_call(file_system.get_clock(), request.get_thread_id());
+      co_await file_system.get_callers().read_system_call(request.get_thread_id());
   if (call.number == SYS_io_submit || (call.number != SYS_ftruncate && !is_announced)) {
     log_warning("inode {}: refused the kernel's truncate to {} bytes after a failed write",
                 attributes.layout.inode, size);
@@ -75,7 +76,9 @@ Task<Status> change_attributes(FileSystem& file_system, FuseRequest& request, In
     // cp -p and tar set the time before they close the file, and closing must not replace it.
     if (changes.modification_time) open_inode->marked_change_count = open_inode->change_count;
   }
-  request.reply_attributes(*attributes, co_await query_entry_size(file_system, *entry));
+  const StatusOr<uint64_t> size = co_await query_entry_size(file_system, *entry);
+  request.reply_attributes(*attributes,
+                           size.value_or(file_system.get_kernel_cache().get_last_size(inode)));
   co_return OkStatus();
 }
 
@@ -98,26 +101,25 @@ Status request_new_lookup_if_deleted(const Status& status) {
 }
 
 Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Location location) {
-  RecentLookups& recent = file_system.get_recent_lookups();
-  std::optional<Attributes> known =
-      co_await recent.guess_attributes(location, request.get_thread_id());
   if (OpenGrants::is_grant(location.path)) {
     const User user = file_system.make_context(request).user.value_or(User{request.get_uid()});
     const StatusOr<Attributes> granted =
         file_system.get_open_grants().present_grant(location.path, request.get_thread_id(), user);
     LDFS_CO_RETURN_IF_ERROR(granted.status());
     file_system.get_namespace().add_token(*granted);
-    known = *granted;
-  }
-  if (known) {
-    request.reply_entry(*known, file_system.get_kernel_cache().get_last_size(known->layout.inode));
+    request.reply_entry(*granted,
+                        file_system.get_kernel_cache().get_last_size(granted->layout.inode));
     co_return OkStatus();
   }
   const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
       file_system.make_context(request), location, /*follows_last_link=*/false);
   LDFS_CO_RETURN_IF_ERROR(entry.status());
-  request.reply_entry(entry->attributes, co_await query_entry_size(file_system, *entry));
-  recent.add_entry(std::move(location), *entry);
+  const InodeId inode = entry->attributes.layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  const StatusOr<uint64_t> size = co_await query_entry_size(file_system, *entry);
+  request.reply_entry(entry->attributes, size.value_or(cache.get_last_size(inode)));
+  if (!size.ok()) cache.record_unknown_size(inode);
+  file_system.get_recent_lookups().add_entry(std::move(location), *entry);
   co_return OkStatus();
 }
 
@@ -153,6 +155,7 @@ Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeI
     co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(), size.status());
   }
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(size.status()));
+  if (!is_size_query) co_await file_system.get_kernel_cache().refresh_size(inode);
   request.reply_attributes(entry->attributes, *size);
   co_return OkStatus();
 }
@@ -165,6 +168,7 @@ Task<Status> serve_setattr(FileSystem& file_system, FuseRequest& request, InodeI
       open_inode && open_inode->truncate_guard.consume_announcement(request.get_thread_id());
   // chown(path, -1, -1) changes nothing, so it needs no permission.
   if (field_mask == 0) {
+    if (open_inode) co_return co_await serve_own_setattr(file_system, request, inode);
     co_return co_await serve_getattr(file_system, request, inode, /*is_size_query=*/false);
   }
   if ((field_mask & FUSE_SET_ATTR_SIZE) == 0) {

@@ -8,7 +8,6 @@
 
 #include <bit>
 #include <climits>
-#include <filesystem>
 #include <utility>
 
 #include "common/local_file.h"
@@ -20,6 +19,8 @@ namespace {
 
 constexpr Duration kMinPollInterval = 10us;
 constexpr Duration kMaxPollInterval = 5s;
+constexpr Duration kReadTimeout = 5s;
+constexpr size_t kMaxCallReaderCount = 64;
 constexpr size_t kMaxControlBlocks = 65536;  // The default of fs.aio-max-nr.
 
 // Returns the number of bytes read, which is short at an unreadable page.
@@ -74,6 +75,16 @@ std::optional<CallerWrite> find_submitted_write(pid_t thread_id, const SystemCal
   return append && (append->flags & RWF_APPEND) != 0 ? std::nullopt : covering_write;
 }
 
+SystemCall parse_system_call(const std::string& text) {
+  char* position = nullptr;
+  SystemCall call{.number = std::strtol(text.c_str(), &position, 10), .is_identified = true};
+  if (call.number >= 0) {
+    for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
+  }
+  // A worker of io_uring has no stack pointer, and shows the call during which it was started.
+  return std::strtoull(position, nullptr, 16) == 0 ? SystemCall{} : call;
+}
+
 uint64_t parse_field(const std::string& status, std::string_view label, int base = 16) {
   const size_t position = status.find(label);
   if (position == std::string::npos) return 0;
@@ -86,20 +97,21 @@ std::string read_thread_file(pid_t thread_id, std::string_view name) {
   return read_local_file(fmt::format("/proc/{}/{}", thread_id, name)).value_or("");
 }
 
-Task<SystemCall> read_system_call(Clock& clock, pid_t thread_id) {
-  std::string text = read_thread_file(thread_id, "syscall");
-  // The request can arrive before its thread has gone to sleep.
-  for (Duration delay = kMinPollInterval; text == "running\n" && delay < kMaxPollInterval;
-       delay *= 2) {
-    co_await sleep_for(clock, delay);
-    text = read_thread_file(thread_id, "syscall");
+CallerReader::CallerReader(EventLoop& loop, int device)
+    : clock_(loop.get_runtime().clock),
+      call_readers_(loop, kMaxCallReaderCount),
+      memory_reader_(loop, device) {}
+
+Task<SystemCall> CallerReader::read_system_call(pid_t thread_id) {
+  const auto read_text = [thread_id] { return read_thread_file(thread_id, "syscall"); };
+  for (Duration delay = kMinPollInterval; delay < kMaxPollInterval; delay *= 2) {
+    const std::string text =
+        co_await run_with_timeout(clock_, call_readers_.run(read_text), kReadTimeout, "");
+    // The request can arrive before its thread has gone to sleep.
+    if (text != "running\n") co_return parse_system_call(text);
+    co_await sleep_for(clock_, delay);
   }
-  char* position = nullptr;
-  SystemCall call{std::strtol(text.c_str(), &position, 10)};
-  if (position == text.c_str()) co_return SystemCall{};
-  for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
-  // A worker of io_uring has no stack pointer, and shows the call during which it was started.
-  co_return std::strtoull(position, nullptr, 16) == 0 ? SystemCall{} : call;
+  co_return SystemCall{};
 }
 
 size_t CallerWrite::count_bytes() const {
@@ -108,23 +120,33 @@ size_t CallerWrite::count_bytes() const {
   return count;
 }
 
-Task<std::optional<CallerWrite>> read_write_call(Clock& clock, pid_t thread_id, uint64_t offset) {
-  const SystemCall call = co_await read_system_call(clock, thread_id);
-  const auto& [number, arguments] = call;
-  if (number == SYS_io_submit) co_return find_submitted_write(thread_id, call, offset);
-  const bool is_vectored = number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2;
-  if (!is_vectored && number != SYS_write && number != SYS_pwrite64) co_return std::nullopt;
-  co_return CallerWrite{.flags = number == SYS_pwritev2 ? static_cast<int>(arguments[5]) : 0,
-                        .vectors = read_vectors(thread_id, arguments[1], arguments[2], is_vectored),
-                        .uses_file_offset = number == SYS_write || number == SYS_writev ||
-                                            (number == SYS_pwritev2 && arguments[3] == UINT64_MAX)};
+Task<std::optional<CallerWrite>> CallerReader::read_write_call(pid_t thread_id, uint64_t offset) {
+  const SystemCall call = co_await read_system_call(thread_id);
+  const bool is_vectored =
+      call.number == SYS_writev || call.number == SYS_pwritev || call.number == SYS_pwritev2;
+  const auto read_write = [=]() -> std::optional<CallerWrite> {
+    if (call.number == SYS_io_submit) return find_submitted_write(thread_id, call, offset);
+    return CallerWrite{
+        .flags = call.number == SYS_pwritev2 ? static_cast<int>(call.arguments[5]) : 0,
+        .vectors = read_vectors(thread_id, call.arguments[1], call.arguments[2], is_vectored),
+        .uses_file_offset = call.number == SYS_write || call.number == SYS_writev ||
+                            (call.number == SYS_pwritev2 && call.arguments[3] == UINT64_MAX)};
+  };
+  // These have all arguments in registers.
+  if (call.number == SYS_write || call.number == SYS_pwrite64) co_return read_write();
+  if (!is_vectored && call.number != SYS_io_submit) co_return std::nullopt;
+  co_return co_await run_with_timeout(clock_, memory_reader_.run(read_write), kReadTimeout,
+                                      std::nullopt);
 }
 
-size_t read_thread_memory(pid_t thread_id, std::span<const iovec> sources,
-                          std::span<char> destination) {
-  const iovec vector{destination.data(), destination.size()};
-  return std::max<ssize_t>(
-      process_vm_readv(thread_id, &vector, 1, sources.data(), sources.size(), 0), 0);
+Task<Buffer> CallerReader::read_data(pid_t thread_id, std::vector<iovec> vectors, size_t length) {
+  return memory_reader_.run([thread_id, vectors = std::move(vectors), length] {
+    Buffer buffer = Buffer::allocate(length);
+    const iovec destination{buffer.data(), length};
+    const ssize_t count =
+        process_vm_readv(thread_id, &destination, 1, vectors.data(), vectors.size(), 0);
+    return buffer.slice(0, std::max<ssize_t>(count, 0));
+  });
 }
 
 int read_status_flags(pid_t thread_id, int descriptor) {
@@ -137,24 +159,15 @@ bool has_file_size_limit(pid_t thread_id) {
   return prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
 }
 
-Task<bool> is_opening_with_create(Clock& clock, pid_t thread_id, std::string name) {
-  const SystemCall call = co_await read_system_call(clock, thread_id);
-  const uint64_t flags = call.arguments[2] & (O_CREAT | O_EXCL | O_PATH | O_DIRECTORY);
-  if (call.number != SYS_openat || flags != O_CREAT) co_return false;
-  std::array<char, PATH_MAX + 1> text{};
-  read_bytes(thread_id, call.arguments[1], {text.data(), PATH_MAX});
-  const std::filesystem::path path(text.data());
-  co_return std::ranges::count(path, path.filename()) == 1 && path.filename() == name;
-}
-
 uint32_t read_process_id(pid_t thread_id) {
   return parse_field(read_thread_file(thread_id, "status"), "\nTgid:", 10);
 }
 
-uint64_t read_pending_signals(pid_t thread_id) {
+SignalMasks read_signal_masks(pid_t thread_id) {
   const std::string status = read_thread_file(thread_id, "status");
-  return (parse_field(status, "\nSigPnd:") | parse_field(status, "\nShdPnd:")) &
-         ~parse_field(status, "\nSigBlk:");
+  return {.pending = (parse_field(status, "\nSigPnd:") | parse_field(status, "\nShdPnd:")) &
+                     ~parse_field(status, "\nSigBlk:"),
+          .caught_or_ignored = parse_field(status, "\nSigCgt:") | parse_field(status, "\nSigIgn:")};
 }
 
 }  // namespace ldfs

@@ -6,22 +6,19 @@
 
 #include <array>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
-#include "runtime/clock.h"
-#include "runtime/task.h"
+#include "common/buffer.h"
+#include "fuse/client_thread.h"
 
 namespace ldfs {
 
 struct SystemCall {
   long number = -1;  // A SYS_* constant, or -1 in a page fault or if it is unknown.
   std::array<uint64_t, 6> arguments{};
+  bool is_identified = false;  // Also true in a page fault.
 };
-
-// The call is unknown if the thread is in another pid namespace, or this process may not trace it.
-Task<SystemCall> read_system_call(Clock& clock, pid_t thread_id);
 
 // What the kernel does not pass on about a write.
 struct CallerWrite {
@@ -32,25 +29,41 @@ struct CallerWrite {
   size_t count_bytes() const;
 };
 
-// Returns the call that has sent a WRITE request for `offset`, unless it is unknown.
-Task<std::optional<CallerWrite>> read_write_call(Clock& clock, pid_t thread_id, uint64_t offset);
+// Reads a thread's call and memory. Both can wait for this mount, for a page or for a lock of that
+// thread's process, so they run on other threads than the event loop's.
+class CallerReader {
+ public:
+  // `device` is the descriptor of /dev/fuse.
+  CallerReader(EventLoop& loop, int device);
 
-// Returns the byte count. It waits for the pages of mapped files.
-size_t read_thread_memory(pid_t thread_id, std::span<const iovec> sources,
-                          std::span<char> destination);
+  // The call is unknown if the thread is in another pid namespace, if this process may not trace
+  // it, and after a timeout.
+  Task<SystemCall> read_system_call(pid_t thread_id);
+  // Returns the call that has sent a WRITE request for `offset`, unless it is unknown.
+  Task<std::optional<CallerWrite>> read_write_call(pid_t thread_id, uint64_t offset);
+  // Returns the first `length` bytes of `vectors`, or fewer if a page is unreadable.
+  Task<Buffer> read_data(pid_t thread_id, std::vector<iovec> vectors, size_t length);
+
+ private:
+  Clock& clock_;
+  // Separate, because a page fault of `memory_reader_` needs read_system_call().
+  WorkerPool call_readers_;
+  ClientThread memory_reader_;
+};
 
 // These three return "", 0 or false if /proc does not show the thread.
 std::string read_thread_file(pid_t thread_id, std::string_view name);
 int read_status_flags(pid_t thread_id, int descriptor);
 bool has_file_size_limit(pid_t thread_id);
 
-// Whether the thread opens a path that ends in `name`, with O_CREAT and without O_EXCL.
-Task<bool> is_opening_with_create(Clock& clock, pid_t thread_id, std::string name);
-
 constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
-// Returns the bits of the signals that the thread will receive when its call returns. The kernel
-// turns a fatal signal without a core dump into SIGKILL.
-uint64_t read_pending_signals(pid_t thread_id);
+struct SignalMasks {
+  // Those that the thread will receive when its call returns. The kernel turns a fatal signal
+  // without a core dump into SIGKILL.
+  uint64_t pending = 0;
+  uint64_t caught_or_ignored = 0;
+};
+SignalMasks read_signal_masks(pid_t thread_id);
 // Returns 0 for a thread in another pid namespace.
 uint32_t read_process_id(pid_t thread_id);
 

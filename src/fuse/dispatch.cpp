@@ -34,19 +34,21 @@ void start_operation(fuse_req_t request, Arguments... arguments) {
       run_operation<kOperation>(request, std::move(arguments)...));
 }
 
-// Answers an OPEN or OPENDIR request if the SpliceGuard made it.
-bool try_open_for_guard(fuse_req_t request) {
-  if (!get_file_system(request).get_splice_guard().is_own_thread(fuse_req_ctx(request)->pid))
+bool is_from_kernel_cache(fuse_req_t request) {
+  return get_file_system(request).get_kernel_cache().is_own_thread(fuse_req_ctx(request)->pid);
+}
+
+// Answers an OPEN or OPENDIR request if the SpliceGuard or the KernelCache made it.
+bool try_open_for_own_thread(fuse_req_t request) {
+  if (!get_file_system(request).get_splice_guard().is_own_thread(fuse_req_ctx(request)->pid) &&
+      !is_from_kernel_cache(request)) {
     return false;
+  }
   fuse_file_info file{};
   file.fh = SpliceGuard::kOwnHandle;
   file.direct_io = 1;
   fuse_reply_open(request, &file);
   return true;
-}
-
-bool is_from_kernel_cache(fuse_req_t request) {
-  return get_file_system(request).get_kernel_cache().is_own_thread(fuse_req_ctx(request)->pid);
 }
 
 template <int kErrorNumber, typename... Arguments>
@@ -112,7 +114,7 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
                                   flags);
   };
   operations.opendir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
-    if (!try_open_for_guard(request)) start_operation<serve_opendir>(request, inode);
+    if (!try_open_for_own_thread(request)) start_operation<serve_opendir>(request, inode);
   };
   operations.readdir = [](fuse_req_t request, fuse_ino_t, size_t max_size, off_t offset,
                           fuse_file_info* directory) {
@@ -126,7 +128,7 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    if (!try_open_for_guard(request)) start_operation<serve_open>(request, inode, file->flags);
+    if (!try_open_for_own_thread(request)) start_operation<serve_open>(request, inode, file->flags);
   };
   operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                          fuse_file_info* file) {

@@ -17,33 +17,11 @@ constexpr size_t kMaxCopyLength = 256 * kMiB;
 Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
                                                std::shared_ptr<OpenFile> file, int flags) {
   if ((flags & O_TRUNC) == 0) {
-    co_return co_await file_system.get_sizes().query_size_for_cache(file->get_capability());
+    co_return (co_await file_system.get_sizes().query_size_for_cache(file->get_capability()))
+        .value_or(0);
   }
   LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(0));
   co_return 0;
-}
-
-// Completes a lookup that RecentLookups answered.
-Task<StatusOr<OpenResult>> open_guessed_file(FileSystem& file_system, FuseRequest& request,
-                                             Location location, InodeId inode,
-                                             OpenParameters parameters, bool appends) {
-  parameters.follows_last_link = false;
-  const auto opened =
-      co_await file_system.open_file(request, std::move(location), parameters, appends);
-  if (get_errno(opened.status()) == ETIMEDOUT) co_return opened;
-  absl::Cleanup remove_file = [&] {
-    if (opened.ok()) file_system.remove_file(opened->handle);
-  };
-  if (!opened.ok() || opened->attributes.layout.inode != inode) {
-    file_system.get_recent_lookups().report_wrong_guess();
-    co_return make_error(ESTALE, "the name may have changed since its last lookup");
-  }
-  if (parameters.can_read) {
-    const uint64_t size = co_await file_system.get_sizes().query_size_for_cache(opened->capability);
-    co_await file_system.get_kernel_cache().raise_size(inode, size);
-  }
-  std::move(remove_file).Cancel();
-  co_return opened;
 }
 
 }  // namespace
@@ -56,14 +34,17 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   }
   const StatusOr<OpenParameters> parameters = make_open_parameters(flags & O_ACCMODE, 0);
   LDFS_CO_RETURN_IF_ERROR(parameters.status());
-  const auto location = file_system.get_recent_lookups().take_guess(request.get_thread_id(), inode);
-  const bool appends = (flags & O_APPEND) != 0;
-  const auto opened = co_await (
-      location ? open_guessed_file(file_system, request, *location, inode, *parameters, appends)
-               : file_system.open_file(request, {.base = inode}, *parameters, appends));
+  const auto opened = co_await file_system.open_file(request, {.base = inode}, *parameters,
+                                                     (flags & O_APPEND) != 0);
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
   absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
-  co_await file_system.get_kernel_cache().prepare_handle(
+  KernelCache& cache = file_system.get_kernel_cache();
+  // The kernel would end a reader's copies and mappings at an outdated size.
+  if (parameters->can_read && cache.is_size_unknown(inode) && !cache.should_use_sentinel(inode)) {
+    LDFS_CO_RETURN_IF_ERROR(
+        (co_await file_system.get_sizes().query_size(opened->capability)).status());
+  }
+  co_await cache.prepare_handle(
       inode, opened->handle, file_system.get_file(opened->handle)->get_inode().handle_count == 1);
   if (request.reply_open(opened->handle, /*has_direct_io=*/true)) std::move(remove_file).Cancel();
   co_return OkStatus();
@@ -131,12 +112,16 @@ Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request
   const std::shared_ptr<OpenFile> source_file = file_system.get_file(source.handle);
   const std::shared_ptr<OpenFile> target_file = file_system.get_file(target.handle);
   target_file->get_inode().truncate_guard.consume_announcement(request.get_thread_id());
-  length = std::min(length, kMaxCopyLength);
+  // A copy within one file can extend its own source.
+  const StatusOr<uint64_t> size =
+      co_await file_system.get_sizes().query_size(source_file->get_capability());
+  LDFS_CO_RETURN_IF_ERROR(size.status());
+  length = std::min({length, kMaxCopyLength, *size - std::min<uint64_t>(*size, source.offset)});
   Buffer buffer = Buffer::allocate(std::min(length, kCopyBufferSize));
   size_t copied = 0;
   while (copied < length) {
-    const StatusOr<size_t> count = co_await source_file->read(
-        buffer.span().first(std::min(length - copied, buffer.size())), source.offset + copied);
+    const std::span<char> chunk = buffer.span().first(std::min(length - copied, buffer.size()));
+    const StatusOr<size_t> count = co_await source_file->read(chunk, source.offset + copied);
     LDFS_CO_RETURN_IF_ERROR(count.status());
     if (*count == 0) break;
     LDFS_CO_RETURN_IF_ERROR(
@@ -144,9 +129,6 @@ Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request
     copied += *count;
   }
   // The kernel cuts `length` at its cached size, where the next call would see the end of the file.
-  const StatusOr<uint64_t> size =
-      co_await file_system.get_sizes().query_size(source_file->get_capability());
-  LDFS_CO_RETURN_IF_ERROR(size.status());
   if (*size > source.offset + copied) {
     co_await file_system.get_kernel_cache().raise_size(source_file->get_capability().layout.inode,
                                                        *size);

@@ -18,12 +18,13 @@ FileSystem::FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& c
                        std::string mount_point)
     : clock_(loop.get_runtime().clock),
       io_loops_(io_loops),
+      device_(device),
       role_(config.credential.identity.role),
       timeout_(config.timeout),
-      kernel_cache_(loop, device, mount_point),
-      memory_reader_(loop, device),
+      callers_(loop, device),
+      kernel_cache_(loop, callers_, device, mount_point),
       fortran_guard_(loop, device),
-      splice_guard_(loop, std::move(mount_point)),
+      splice_guard_(loop, device, std::move(mount_point)),
       client_(loop.get_runtime(), {config, &io_loops}),
       sizes_(clock_, client_, kernel_cache_, timeout_),
       space_cache_(clock_, get_namespace().get_channel()),
@@ -33,6 +34,13 @@ FileSystem::FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& c
 CallContext FileSystem::make_context(const FuseRequest& request) const {
   if (role_ == Role::kUser) return {timeout_};
   return {timeout_, request.read_user()};
+}
+
+Task<> FileSystem::shut_down() {
+  operations_.cancel_all();
+  preload_regions_.detach_processes();
+  co_await get_leases().end_lease();
+  co_await kernel_cache_.stop_notifications();
 }
 
 Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Location location,
@@ -73,13 +81,16 @@ Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint star
   if (!inode) inode = std::make_shared<OpenInode>(opened.attributes, opened.capability);
   ++inode->handle_count;
   inode->is_created = opened.is_created;
-  files_.emplace(next_handle_, std::make_shared<OpenFile>(client_, *file, timeout_, inode));
+  files_.emplace(next_handle_,
+                 std::make_shared<OpenFile>(MountContext{client_, kernel_cache_, device_, timeout_},
+                                            *file, inode));
   co_return OpenResult{std::move(opened), next_handle_++};
 }
 
 uint64_t FileSystem::add_mapping_handle(uint64_t handle) {
   const std::shared_ptr<OpenFile> file = get_file(handle);
   ++file->get_inode().handle_count;
+  mapped_handles_.insert(handle);
   return files_.emplace(kMappingHandleBase + next_handle_++, file).first->first;
 }
 
@@ -87,6 +98,7 @@ void FileSystem::remove_file(uint64_t handle) {
   OpenInode& inode = get_file(handle)->get_inode();
   std::erase_if(inode.announced_mappings,
                 [&](const auto& entry) { return entry.second == handle; });
+  if (mapped_handles_.erase(handle) != 0) get_file(handle)->retire_lock_owners();
   if (--inode.handle_count == 0) {
     kernel_cache_.record_last_release(inode.attributes.layout.inode);
     splice_guard_.remove_inode(inode.attributes.layout.inode);

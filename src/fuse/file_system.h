@@ -32,7 +32,7 @@ class FileSystem {
   Clock& get_clock() { return clock_; }
   IoLoops& get_io_loops() { return io_loops_; }
   KernelCache& get_kernel_cache() { return kernel_cache_; }
-  ClientThread& get_memory_reader() { return memory_reader_; }
+  CallerReader& get_callers() { return callers_; }
   StaticFortranGuard& get_fortran_guard() { return fortran_guard_; }
   SizeReporter& get_sizes() { return sizes_; }
   OpenGrants& get_open_grants() { return open_grants_; }
@@ -43,6 +43,8 @@ class FileSystem {
   // Acts for the caller of `request`, unless the credential is a user's.
   CallContext make_context(const FuseRequest& request) const;
   void spawn_operation(Task<> operation) { operations_.spawn(std::move(operation)); }
+  // Fails all operations, and then ends the lease. The caller rejects new requests meanwhile.
+  Task<> shut_down();
 
   Task<StatusOr<OpenResult>> open_file(const FuseRequest& request, Location location,
                                        OpenParameters parameters, bool appends = false);
@@ -76,10 +78,11 @@ class FileSystem {
 
   Clock& clock_;
   IoLoops& io_loops_;
+  int device_;
   Role role_;
   Duration timeout_;
+  CallerReader callers_;
   KernelCache kernel_cache_;
-  ClientThread memory_reader_;
   StaticFortranGuard fortran_guard_;
   SpliceGuard splice_guard_;
   Client client_;
@@ -89,9 +92,10 @@ class FileSystem {
   OpenGrants open_grants_;
   uint64_t next_handle_ = 1;
   absl::flat_hash_map<uint64_t, std::shared_ptr<OpenFile>> files_;
+  absl::flat_hash_set<uint64_t> mapped_handles_;  // The arguments of add_mapping_handle().
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> open_inodes_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<DirectoryStream>> directories_;
-  RecentLookups recent_lookups_{clock_};
+  RecentLookups recent_lookups_;
   TimePoint managers_presumed_down_until_ = TimePoint::min();
   TimePoint next_refusal_log_time_ = TimePoint::min();
   TaskGroup operations_;

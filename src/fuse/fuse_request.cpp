@@ -117,7 +117,7 @@ void FuseRequest::reply_entry(const Attributes& attributes, uint64_t size) {
 void FuseRequest::reply_attributes(const Attributes& attributes, uint64_t size) {
   const InodeId inode = attributes.layout.inode;
   if (Attributes* directory = cache_.find_directory(inode)) *directory = attributes;
-  if (is_setattr_) size = cache_.choose_changed_size(inode, size);
+  if (is_setattr_) size = cache_.choose_changed_size(inode, size, get_thread_id());
   if (is_setattr_ || !cache_.try_discard_reply(inode, size))
     cache_.record_reported_size(inode, size);
   send_struct(take_request(), fuse_attr_out{.attr = convert_attributes(attributes, size)});

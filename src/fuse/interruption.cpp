@@ -10,6 +10,11 @@ namespace {
 
 constexpr uint64_t kInterruptingSignals = get_signal_bit(SIGKILL) | get_signal_bit(SIGINT) |
                                           get_signal_bit(SIGQUIT) | get_signal_bit(SIGABRT);
+// The default action of every other signal ends the process.
+constexpr uint64_t kNonfatalSignals = get_signal_bit(SIGCHLD) | get_signal_bit(SIGCONT) |
+                                      get_signal_bit(SIGURG) | get_signal_bit(SIGWINCH) |
+                                      get_signal_bit(SIGSTOP) | get_signal_bit(SIGTSTP) |
+                                      get_signal_bit(SIGTTIN) | get_signal_bit(SIGTTOU);
 constexpr Duration kPollInterval = 100ms;
 // Cancelling a write resets its connection, which the node's other writers share.
 constexpr Duration kCancellationDelay = 1s;
@@ -20,8 +25,9 @@ Status Interruption::Awaiter::await_resume() {
   interruption_.timer_.cancel();
   // The operation is destroyed before the reply, which lets its caller continue.
   Task<Status> operation = std::move(operation_);
-  return interruption_.is_cancelled_ ? make_error(EINTR, "the caller got a signal")
-                                     : operation.await_resume();
+  return interruption_.is_cancelled_
+             ? make_error(interruption_.error_number_, "the caller got a signal")
+             : operation.await_resume();
 }
 
 void Interruption::cancel_operation() {
@@ -39,9 +45,9 @@ void Interruption::check_signals() {
     timer_.start(0s, [this] { cancel_operation(); });
     return;
   }
-  const uint64_t signals = read_pending_signals(thread_id_);
-  is_caller_killed_ = (signals & get_signal_bit(SIGKILL)) != 0;
-  if ((signals & kInterruptingSignals) == 0) {
+  const auto [pending, caught_or_ignored] = read_signal_masks(thread_id_);
+  is_caller_killed_ = (pending & ~caught_or_ignored & ~kNonfatalSignals) != 0;
+  if (!is_caller_killed_ && (pending & kInterruptingSignals) == 0) {
     timer_.start(kPollInterval, [this] { check_signals(); });
     return;
   }

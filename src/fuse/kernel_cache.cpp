@@ -1,28 +1,30 @@
 #include "fuse/kernel_cache.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
-#include <climits>
 #include <cstring>
-
-#include "fuse/caller.h"
 
 namespace ldfs {
 namespace {
 
 // Sentinels start between this and 1.5 times this.
 constexpr uint64_t kMinSentinel = uint64_t{1} << 62U;
-// The threads' calls can wait for the lock of the root directory, whose holder can wait for the
-// call that waits for them.
-constexpr Duration kOwnCallTimeout = 5s;
+// A notification that waits for a page must not delay those of other files.
+constexpr size_t kMaxNotifierCount = 64;
+constexpr Duration kPollInterval = 1ms;
+
+// FIONREAD returns the low 32 bits of the cached size minus the file offset. Below 1 GiB these make
+// it negative, on which libstdc++ uses fstat.
+uint64_t generate_sentinel(Random& random) {
+  return ((kMinSentinel + (random.generate_uint64() % (kMinSentinel / 2))) >> 32U << 32U) |
+         0xc0000000;
+}
 
 // No notification sets the size alone. A store of the last byte raises it before it copies that
 // byte, so a null source raises the size, fails with EFAULT and leaves no data in the page cache.
@@ -35,12 +37,12 @@ ssize_t send_size_notification(int device, InodeId inode, uint64_t size) {
   return writev(device, parts.data(), parts.size());
 }
 
-// It drops the pages from `offset` on. If that is negative it drops none, and never blocks.
-ssize_t send_invalidation(int device, InodeId inode, int64_t offset) {
+// It drops no pages, and so never blocks.
+ssize_t send_invalidation(int device, InodeId inode) {
   const struct {
     fuse_out_header header;
     fuse_notify_inval_inode_out range;
-  } message{{sizeof(message), FUSE_NOTIFY_INVAL_INODE}, {inode, offset}};
+  } message{{sizeof(message), FUSE_NOTIFY_INVAL_INODE}, {.ino = inode, .off = -1}};
   return write(device, &message, sizeof(message));
 }
 
@@ -53,17 +55,16 @@ bool does_invalidation_discard_replies() {
 
 }  // namespace
 
-KernelCache::KernelCache(EventLoop& loop, int device, std::string mount_point)
+KernelCache::KernelCache(EventLoop& loop, CallerReader& callers, int device,
+                         std::string mount_point)
     : clock_(loop.get_runtime().clock),
+      callers_(callers),
       device_(device),
-      mount_point_(std::move(mount_point)),
-      first_sentinel_(kMinSentinel +
-                      (loop.get_runtime().random.generate_uint64() % (kMinSentinel / 2))),
+      first_sentinel_(generate_sentinel(loop.get_runtime().random)),
       can_discard_replies_(does_invalidation_discard_replies()),
       size_adjusted_(clock_),
-      notifier_(loop, /*max_thread_count=*/1),
-      adjustment_thread_(loop, device),
-      stat_thread_(loop, device) {}
+      notifier_(loop, kMaxNotifierCount),
+      own_calls_(loop, device, std::move(mount_point)) {}
 
 void KernelCache::add_reference(const Attributes& attributes) {
   const InodeId inode = attributes.layout.inode;
@@ -94,6 +95,7 @@ Attributes* KernelCache::find_directory(InodeId inode) {
 void KernelCache::record_open(InodeId inode, uint64_t handle, HandleUse use) {
   OpenState& state = open_states_[inode];
   state.is_readable |= use.can_read;
+  state.has_reader_without_size |= use.can_read && is_size_unknown(inode);
   if (!use.can_write) return;
   state.is_writable = true;
   // Under RLIMIT_FSIZE, the kernel would answer an append at the sentinel with SIGXFSZ.
@@ -119,8 +121,12 @@ void KernelCache::record_last_release(InodeId inode) {
 Task<> KernelCache::prepare_handle(InodeId inode, uint64_t handle, bool is_only_handle) {
   Entry* entry = find_entry(inode);
   if (!entry) co_return;
-  const auto& writing_handles = open_states_.at(inode).writing_handles;
-  const bool is_only_writer = writing_handles.size() == 1 && writing_handles.contains(handle);
+  const OpenState& state = open_states_.at(inode);
+  const bool is_only_writer =
+      state.writing_handles.size() == 1 && state.writing_handles.contains(handle);
+  // Of the writers, only the first waits for a raise, because no write can delay it.
+  const bool waits_for_raise =
+      is_only_writer || (state.has_reader_without_size && entry->is_size_unknown);
   // Without another handle, no lseek is running and no page is being read.
   if (is_only_handle && should_use_sentinel(inode) && needs_adjustment(inode)) {
     const uint64_t sentinel = ++entry->sentinel;
@@ -129,22 +135,22 @@ Task<> KernelCache::prepare_handle(InodeId inode, uint64_t handle, bool is_only_
   } else if (is_only_handle && is_only_writer && can_discard_replies_ &&
              entry->append_offsets.get_min() < entry->last_size) {
     // No write has found one of the earlier sizes.
-    send_invalidation(device_, inode, -1);
+    send_invalidation(device_, inode);
     send_size_notification(device_, inode, entry->last_size);
     entry->append_offsets.raise_to(entry->last_size);
   }
   start_adjustment(inode);
-  const TimePoint deadline = clock_.now() + kOwnCallTimeout;
-  // Only the first writer waits for a raise, because no write can delay it.
+  const TimePoint deadline = clock_.now() + OwnCalls::kTimeout;
   const auto must_wait = [&, adjustment_count = entry->adjustment_count] {
     entry = find_entry(inode);
     return entry != nullptr && entry->is_adjusting &&
            (!should_use_sentinel(inode) ||
-            (is_only_writer && entry->adjustment_count == adjustment_count));
+            (waits_for_raise && entry->adjustment_count == adjustment_count));
   };
   while (must_wait() && clock_.now() < deadline) {
     co_await size_adjusted_.wait_for(deadline - clock_.now());
   }
+  co_await refresh_size(inode);
 }
 
 void KernelCache::require_exact_size(InodeId inode) {
@@ -162,11 +168,12 @@ uint64_t KernelCache::choose_created_size(InodeId inode, uint64_t size) {
                                                                                  : size;
 }
 
-uint64_t KernelCache::choose_changed_size(InodeId inode, uint64_t size) {
+uint64_t KernelCache::choose_changed_size(InodeId inode, uint64_t size, pid_t thread_id) {
   Entry* entry = find_entry(inode);
   if (!entry) return size;
   entry->last_size = size;
   entry->may_be_raised = should_use_sentinel(inode);
+  entry->is_lowering = own_calls_.is_changing_attributes(thread_id) && !entry->may_be_raised;
   entry->is_size_too_large = false;
   if (entry->notification_count == 0) entry->max_raised_size = 0;
   entry->append_offsets = {};  // record_reported_size() follows.
@@ -174,14 +181,9 @@ uint64_t KernelCache::choose_changed_size(InodeId inode, uint64_t size) {
 }
 
 bool KernelCache::try_discard_reply(InodeId inode, uint64_t size) {
-  Entry* entry = find_entry(inode);
-  if (entry == nullptr || !entry->is_raised() || size >= kMinSentinel || !can_discard_replies_ ||
-      !should_use_sentinel(inode) || send_invalidation(device_, inode, -1) < 0) {
-    return false;
-  }
-  entry->last_size = size;
-  entry->has_discarded_reply = true;
-  return true;
+  const Entry* entry = find_entry(inode);
+  return entry != nullptr && entry->is_raised() && size < kMinSentinel && can_discard_replies_ &&
+         should_use_sentinel(inode) && send_invalidation(device_, inode) >= 0;
 }
 
 void KernelCache::record_reported_size(InodeId inode, uint64_t size) {
@@ -191,19 +193,51 @@ void KernelCache::record_reported_size(InodeId inode, uint64_t size) {
   if (size == entry->sentinel) {
     entry->min_size = size;
     entry->append_offsets.assign(size);
-    entry->record_raise();
+    entry->may_be_raised = true;
     return;
   }
-  entry->last_size = size;
+  if (entry->report_count == 1) entry->last_size = size;
   entry->min_size = std::min(entry->min_size, size);
   entry->append_offsets.add(size, std::max(size, entry->max_raised_size));
-  entry->min_reported_size = std::min(entry->min_reported_size, size);
-  entry->max_reported_size = std::max(entry->max_reported_size, size);
   start_adjustment(inode);
 }
 
 void KernelCache::record_min_file_size(InodeId inode, uint64_t size) {
   if (Entry* entry = find_entry(inode)) entry->last_size = std::max(entry->last_size, size);
+  for (auto [query, end] = concurrent_write_ends_.equal_range(inode); query != end; ++query) {
+    query->second = std::max(query->second, size);
+  }
+}
+
+Task<StatusOr<uint64_t>> KernelCache::run_size_query(InodeId inode,
+                                                     Task<StatusOr<uint64_t>> query) {
+  const auto write_end = concurrent_write_ends_.emplace(inode, 0);
+  const absl::Cleanup finish_query = [&] { concurrent_write_ends_.erase(write_end); };
+  const StatusOr<uint64_t> size = co_await query;
+  if (Entry* entry = find_entry(inode); entry != nullptr && size.ok()) {
+    entry->last_size = std::max(*size, write_end->second);
+    entry->is_size_unknown = false;
+  }
+  co_return size;
+}
+
+void KernelCache::record_unknown_size(InodeId inode) {
+  if (Entry* entry = find_entry(inode)) entry->is_size_unknown = true;
+}
+
+bool KernelCache::is_size_unknown(InodeId inode) {
+  const Entry* entry = find_entry(inode);
+  return entry != nullptr && entry->is_size_unknown;
+}
+
+bool KernelCache::may_exceed(InodeId inode, uint64_t size) {
+  const Entry* entry = find_entry(inode);
+  return entry != nullptr && (entry->may_be_raised || entry->append_offsets.get_max() > size);
+}
+
+bool KernelCache::is_sentinel(InodeId inode, uint64_t offset) {
+  const Entry* entry = offset >= first_sentinel_ ? find_entry(inode) : nullptr;
+  return entry != nullptr && offset <= entry->sentinel;
 }
 
 uint64_t KernelCache::get_last_size(InodeId inode) {
@@ -215,7 +249,7 @@ WriteKind KernelCache::classify_write(InodeId inode, uint64_t offset) {
   const Entry* entry = find_entry(inode);
   if (!entry) return WriteKind::kUnknown;
   if (offset == entry->sentinel) return WriteKind::kAppend;
-  if (offset >= first_sentinel_ && offset < entry->sentinel) return WriteKind::kInvalid;
+  if (is_sentinel(inode, offset)) return WriteKind::kInvalid;
   return entry->append_offsets.contains(offset) ? WriteKind::kUnknown : WriteKind::kPositional;
 }
 
@@ -224,7 +258,7 @@ Task<> KernelCache::finish_write(InodeId inode, uint64_t end, size_t length, boo
   if (!entry) co_return;
   if (end - length == entry->sentinel) {
     entry->sentinel = end;
-    entry->record_raise();
+    entry->may_be_raised = true;
   }
   record_extension(inode, end);
   // After a possible append, only an adjustment shows that the call has ended.
@@ -241,7 +275,6 @@ Task<bool> KernelCache::correct_size(InodeId inode, uint64_t size, uint64_t offs
   if (should_use_sentinel(inode)) {
     co_await raise_to_sentinel(inode);
   } else if (size > offset) {
-    send_invalidation(device_, inode, -1);  // The notification may not raise the size.
     co_await raise_under_lock(inode, size);
   } else {
     entry->is_size_too_large = true;
@@ -268,7 +301,7 @@ void KernelCache::record_possible_extension(InodeId inode, uint64_t end) {
 
 Task<> KernelCache::raise_to_sentinel(InodeId inode) {
   Entry* entry = find_entry(inode);
-  entry->record_raise();
+  entry->may_be_raised = true;
   // Only a notification that raises the size makes the kernel discard the earlier replies.
   return raise_under_lock(inode, ++entry->sentinel);
 }
@@ -284,6 +317,18 @@ Task<> KernelCache::raise_size(InodeId inode, uint64_t size) {
   return notify_size(inode, size);
 }
 
+Task<> KernelCache::refresh_size(InodeId inode) {
+  if (!is_readable(inode)) co_return;
+  const Entry* entry = find_entry(inode);
+  for (; entry != nullptr && entry->is_lowering; entry = find_entry(inode)) {
+    co_await size_adjusted_.wait();
+  }
+  if (entry == nullptr || entry->min_size >= entry->last_size) co_return;
+  // The page at the former end has zeros where the file now has data.
+  co_await drop_pages(inode);
+  co_await notify_size(inode, get_last_size(inode));
+}
+
 Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
   Entry* entry = find_entry(inode);
   if (!entry || entry->min_size >= size) co_return;
@@ -294,15 +339,21 @@ Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
     entry = find_entry(inode);
     if (entry && entry->notification_count > 0) --entry->notification_count;
   };
-  if (const auto state = open_states_.find(inode);
-      state != open_states_.end() && state->second.is_readable) {
-    co_await notifier_.run(std::bind_front(send_size_notification, device_, inode, size));
+  // An earlier reply could lower the size after a notification that did not have to raise it.
+  send_invalidation(device_, inode);
+  const bool is_lowering = entry->is_lowering;
+  if (is_readable(inode)) {
+    ++running_notification_count_;
+    co_await notifier_.run([this, inode, size] {
+      send_size_notification(device_, inode, size);
+      return --running_notification_count_;
+    });
   } else {
     send_size_notification(device_, inode, size);
   }
   // A reply in the meantime may have lowered the size again.
   entry = find_entry(inode);
-  if (entry && entry->report_count == report_count)
+  if (entry && entry->report_count == report_count && !is_lowering)
     entry->min_size = std::max(entry->min_size, size);
 }
 
@@ -311,47 +362,52 @@ Task<Status> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id
   if (!entry) co_return OkStatus();
   // The call has the inode's lock, so no write is in progress.
   if (entry->notification_count == 0) entry->max_raised_size = 0;
-  // The kernel may discard the reply of this call too.
-  const bool may_keep_sentinel = std::exchange(entry->has_discarded_reply, false);
-  // A raise cannot displace an outdated smaller reply while the cached size is the sentinel.
-  const bool has_outdated_reply =
-      entry->max_reported_size > size || (entry->was_raised && entry->min_reported_size < size);
-  entry->min_reported_size = entry->max_reported_size = size;
-  entry->was_raised = false;
-  if (may_keep_sentinel || has_outdated_reply || should_use_sentinel(inode)) {
+  const bool may_be_too_large = may_exceed(inode, size);
+  if (may_be_too_large || should_use_sentinel(inode)) {
     record_reported_size(inode, size);  // Ends the discarding of replies.
-    const SystemCall call = co_await read_system_call(clock_, thread_id);
+    const SystemCall call = co_await callers_.read_system_call(thread_id);
     const int descriptor = call.number == SYS_lseek ? static_cast<int>(call.arguments[0]) : -1;
     // fdopen() sets O_APPEND on an open descriptor, and then seeks.
     if (should_use_sentinel(inode) && (read_status_flags(thread_id, descriptor) & O_APPEND) != 0)
       require_exact_size(inode);
-    const std::string path = descriptor < 0 ? make_own_path(inode)
-                                            : fmt::format("/proc/{}/fd/{}", thread_id, descriptor);
-    if ((may_keep_sentinel || has_outdated_reply) && !co_await apply_last_size(path) &&
-        may_keep_sentinel) {
-      require_exact_size(inode);
-      co_return make_error(EIO, "cannot lower the cached size of inode {}", inode);
+    // The kernel may discard the reply of this call too. dup2() may have replaced the descriptor.
+    const OwnCalls::Target target{inode, fmt::format("/proc/{}/fd/{}", thread_id, descriptor)};
+    if (may_be_too_large && (descriptor < 0 || !(co_await lower_size(target)).ok())) {
+      LDFS_CO_RETURN_IF_ERROR(co_await lower_size({inode}));
     }
   }
-  co_await raise_size(inode, size);
+  co_await notify_size(inode, size);
   co_return OkStatus();
 }
 
-// Only a reply can lower the size. If the kernel discards the first reply for an outdated one, it
-// discards all other outdated ones too.
-Task<bool> KernelCache::apply_last_size(std::string path) {
-  const auto query_twice = [path = std::move(path)] {
-    struct stat status{};
-    stat(path.c_str(), &status);
-    return stat(path.c_str(), &status);
-  };
-  co_return co_await run_with_timeout(clock_, stat_thread_.run(query_twice), kOwnCallTimeout, -1) ==
-      0;
+// On a kernel that discards no replies, sendfile and splice bypass the page cache.
+Task<Status> KernelCache::lower_size_for_page_read(InodeId inode) {
+  if (!can_discard_replies_) co_return OkStatus();
+  co_return co_await lower_size({inode});
+}
+
+// Only a reply can lower the size, and the kernel does not say whether it has taken one.
+Task<Status> KernelCache::lower_size(OwnCalls::Target target) {
+  send_invalidation(device_, target.inode);  // No earlier reply can raise the size afterwards.
+  const TimePoint start_time = clock_.now();
+  for (Duration elapsed{}; elapsed < OwnCalls::kTimeout; elapsed = clock_.now() - start_time) {
+    co_await own_calls_.query_attributes(target, kPollInterval + elapsed);
+    const std::optional<uint64_t> cached_size = co_await own_calls_.read_cached_size(target);
+    if (!cached_size) break;
+    if (*cached_size <= get_last_size(target.inode)) co_return OkStatus();
+  }
+  co_return make_error(EIO, "cannot lower the cached size of inode {}", target.inode);
+}
+
+bool KernelCache::is_readable(InodeId inode) const {
+  const auto state = open_states_.find(inode);
+  return state != open_states_.end() && state->second.is_readable;
 }
 
 bool KernelCache::should_use_sentinel(InodeId inode) {
   const auto state = open_states_.find(inode);
-  return state != open_states_.end() && state->second.is_writable &&
+  return state != open_states_.end() &&
+         (state->second.is_writable || state->second.has_reader_without_size) &&
          !state->second.needs_exact_size() && get_last_size(inode) < kMinSentinel;
 }
 
@@ -369,11 +425,13 @@ void KernelCache::start_adjustment(InodeId inode) {
   }
 }
 
-// chown(path, -1, -1) changes nothing. It takes the inode's lock, and the size in its reply.
 Task<> KernelCache::adjust_size(InodeId inode) {
-  const auto send_request = [path = make_own_path(inode)] { return chown(path.c_str(), -1, -1); };
-  while (needs_adjustment(inode) && co_await adjustment_thread_.run(send_request) == 0) {
-    if (Entry* entry = find_entry(inode)) ++entry->adjustment_count;
+  for (bool is_changed = true; is_changed && needs_adjustment(inode);) {
+    is_changed = co_await own_calls_.change_attributes(inode);
+    if (Entry* entry = find_entry(inode)) {
+      ++entry->adjustment_count;
+      entry->is_lowering = false;
+    }
     size_adjusted_.notify_all();
   }
   if (Entry* entry = find_entry(inode)) {
@@ -381,24 +439,17 @@ Task<> KernelCache::adjust_size(InodeId inode) {
     entry->has_failed_adjustment = needs_adjustment(inode);
   }
   size_adjusted_.notify_all();
-}
-
-bool KernelCache::is_own_thread(pid_t thread_id) const {
-  return thread_id == adjustment_thread_.get_thread_id() ||
-         thread_id == stat_thread_.get_thread_id();
-}
-
-// The name is too long for any file.
-std::string KernelCache::make_own_path(InodeId inode) const {
-  return fmt::format("{}/{:0{}}", mount_point_, inode, NAME_MAX + 1);
+  co_await refresh_size(inode);  // A write of the preload library takes no lock of the inode.
 }
 
 std::optional<InodeId> KernelCache::resolve_own_name(pid_t thread_id, const char* name) {
-  InodeId inode = 0;
-  if (!absl::SimpleAtoi(name, &inode)) return std::nullopt;
+  const std::optional<InodeId> inode = OwnCalls::parse_name(name);
+  if (!inode || own_calls_.is_querying_attributes(thread_id)) return inode;
   // The reply would lower the size that a write has raised meanwhile.
-  if (thread_id == adjustment_thread_.get_thread_id() && !needs_adjustment(inode))
-    return std::nullopt;
+  if (own_calls_.is_changing_attributes(thread_id)) {
+    return needs_adjustment(*inode) ? inode : std::nullopt;
+  }
+  send_invalidation(device_, *inode);
   return inode;
 }
 
@@ -412,7 +463,12 @@ void KernelCache::record_page_read(InodeId inode, std::optional<uint64_t> file_s
 Task<> KernelCache::drop_pages(InodeId inode) {
   Entry* entry = find_entry(inode);
   if (entry == nullptr || !std::exchange(entry->has_pages, false)) co_return;
-  co_await notifier_.run(std::bind_front(send_invalidation, device_, inode, 0));
+  co_await own_calls_.reopen_file(inode);
+}
+
+Task<> KernelCache::stop_notifications() {
+  tasks_.cancel_all();
+  while (running_notification_count_ > 0) co_await sleep_for(clock_, kPollInterval);
 }
 
 KernelCache::Entry* KernelCache::find_entry(InodeId inode) {

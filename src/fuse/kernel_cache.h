@@ -3,7 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "fuse/client_thread.h"
+#include <atomic>
+#include <map>
+
+#include "fuse/caller.h"
+#include "fuse/own_calls.h"
 #include "fuse/size_set.h"
 #include "protocol/namespace_messages.h"
 
@@ -39,7 +43,7 @@ struct HandleUse {
 class KernelCache {
  public:
   // `device` is the descriptor of /dev/fuse.
-  KernelCache(EventLoop& loop, int device, std::string mount_point);
+  KernelCache(EventLoop& loop, CallerReader& callers, int device, std::string mount_point);
 
   // Each reply with an entry adds a reference to its inode, until a FORGET request removes it.
   void add_reference(const Attributes& attributes);
@@ -65,14 +69,25 @@ class KernelCache {
   // Returns the size for the reply to a CREATE request, given the real `size`.
   uint64_t choose_created_size(InodeId inode, uint64_t size);
   // The same for a SETATTR request, whose size the kernel always takes, under the inode's lock.
-  uint64_t choose_changed_size(InodeId inode, uint64_t size);
+  uint64_t choose_changed_size(InodeId inode, uint64_t size, pid_t thread_id);
   // To be called before the reply to a LOOKUP or GETATTR request. Returns true if the cached size
   // will stay the sentinel. Each other reply needs record_reported_size().
   bool try_discard_reply(InodeId inode, uint64_t size);
   void record_reported_size(InodeId inode, uint64_t size);
   void record_min_file_size(InodeId inode, uint64_t size);
-  // The file's size as of the last reply or local write.
+  // Records and returns the result of `query`, which asks the servers for the file's size.
+  Task<StatusOr<uint64_t>> run_size_query(InodeId inode, Task<StatusOr<uint64_t>> query);
+  // After the reply to a lookup whose size query has failed.
+  void record_unknown_size(InodeId inode);
+  // Whether no query has succeeded since.
+  bool is_size_unknown(InodeId inode);
+  // The file's size as of the last query or local change.
   uint64_t get_last_size(InodeId inode);
+  bool should_use_sentinel(InodeId inode);
+  // Whether the cached size may be above `size`.
+  bool may_exceed(InodeId inode, uint64_t size);
+  // Whether `offset` is or was the sentinel.
+  bool is_sentinel(InodeId inode, uint64_t offset);
 
   WriteKind classify_write(InodeId inode, uint64_t offset);
   // For a successful write of the kernel, before the reply. `end` is that of the request's range.
@@ -89,11 +104,16 @@ class KernelCache {
 
   // Makes the cached size at least `size`.
   Task<> raise_size(InodeId inode, uint64_t size);
+  // Makes the cached size of a readable file at least get_last_size(), whichever replies the kernel
+  // takes.
+  Task<> refresh_size(InodeId inode);
+  // Makes the cached size at most get_last_size(), while a page read waits for its reply.
+  Task<Status> lower_size_for_page_read(InodeId inode);
   // Makes the cached size `size`, or that of a later reply, while `thread_id` waits in lseek.
   Task<Status> set_size(InodeId inode, uint64_t size, pid_t thread_id);
 
   // Whether this object has sent a request. Answer it at once with get_last_size().
-  bool is_own_thread(pid_t thread_id) const;
+  bool is_own_thread(pid_t thread_id) const { return own_calls_.is_own_thread(thread_id); }
   // Returns the inode that the `name` of such a LOOKUP stands for.
   std::optional<InodeId> resolve_own_name(pid_t thread_id, const char* name);
 
@@ -101,6 +121,9 @@ class KernelCache {
   void record_page_read(InodeId inode, std::optional<uint64_t> file_size);
   // Removes the pages that mappings have read from the page cache, where sendfile could find them.
   Task<> drop_pages(InodeId inode);
+
+  // Waits for the running notifications, each of which keeps the connection open.
+  Task<> stop_notifications();
 
  private:
   struct Entry {
@@ -114,20 +137,17 @@ class KernelCache {
     uint64_t max_raised_size = 0;
     uint32_t notification_count = 0;  // Of those in progress.
     uint64_t adjustment_count = 0;
-    // Of the replies that the kernel may still take.
-    uint64_t min_reported_size = UINT64_MAX;
-    uint64_t max_reported_size = 0;
     uint64_t report_count = 0;
-    uint64_t sentinel = 0;       // Each append there advances it.
-    bool was_raised = false;     // To the sentinel, since the last lseek.
-    bool may_be_raised = false;  // The same, since the last adjustment that lowered the size.
-    bool is_adjusting = false;   // adjust_size() runs.
+    uint64_t sentinel = 0;  // Each append there advances it.
+    bool may_be_raised =
+        false;                  // To the sentinel, since the last adjustment that lowered the size.
+    bool is_adjusting = false;  // adjust_size() runs.
     bool has_failed_adjustment = false;  // The last one.
-    bool is_size_too_large = false;    // A refused write has shown that, since the last adjustment.
-    bool has_discarded_reply = false;  // Since the last lseek.
+    bool is_size_too_large = false;  // A refused write has shown that, since the last adjustment.
+    bool is_lowering = false;  // The kernel may have yet to take the real size from an adjustment.
+    bool is_size_unknown = false;
     bool has_pages = false;
 
-    void record_raise() { was_raised = may_be_raised = true; }
     bool is_raised() const { return append_offsets.get_min() >= sentinel; }
   };
 
@@ -141,6 +161,7 @@ class KernelCache {
     // for a readable inode need another thread.
     bool is_readable = false;
     bool is_writable = false;
+    bool has_reader_without_size = false;
     bool has_size_limit = false;
     bool is_size_pinned = false;  // By require_exact_size().
     absl::flat_hash_set<uint64_t> writing_handles;
@@ -152,7 +173,7 @@ class KernelCache {
 
   // Returns null unless the kernel has a reference to `inode`.
   Entry* find_entry(InodeId inode);
-  bool should_use_sentinel(InodeId inode);
+  bool is_readable(InodeId inode) const;
   bool needs_adjustment(InodeId inode);
   void start_adjustment(InodeId inode);
   Task<> adjust_size(InodeId inode);
@@ -160,22 +181,22 @@ class KernelCache {
   Task<> raise_under_lock(InodeId inode, uint64_t size);
   Task<> raise_to_sentinel(InodeId inode);
   Task<> notify_size(InodeId inode, uint64_t size);
-  Task<bool> apply_last_size(std::string path);
-  std::string make_own_path(InodeId inode) const;
+  Task<Status> lower_size(OwnCalls::Target target);
 
   Clock& clock_;
+  CallerReader& callers_;
   int device_;
-  std::string mount_point_;
   uint64_t first_sentinel_;
   bool can_discard_replies_;
   absl::flat_hash_map<InodeId, Entry> entries_;
   absl::flat_hash_map<InodeId, Directory> directories_;
   absl::flat_hash_map<InodeId, OpenState> open_states_;
+  // For each running size query, the highest end of the local writes that have finished meanwhile.
+  std::multimap<InodeId, uint64_t> concurrent_write_ends_;
   Condition size_adjusted_;
+  std::atomic<size_t> running_notification_count_ = 0;
   WorkerPool notifier_;
-  // Separate, because an adjustment waits for the lock of an lseek that waits for a stat.
-  ClientThread adjustment_thread_;
-  ClientThread stat_thread_;
+  OwnCalls own_calls_;
   TaskGroup tasks_;
 };
 

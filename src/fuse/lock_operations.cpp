@@ -21,6 +21,10 @@ StatusOr<LockMode> convert_lock(FileSystem& file_system, const FuseRequest& requ
   return lock.l_type == F_RDLCK ? LockMode::kShared : LockMode::kExclusive;
 }
 
+uint64_t get_lock_owner(const FileSystem& file_system, const fuse_file_info& file) {
+  return file_system.get_file(file.fh)->resolve_lock_owner(file.lock_owner);
+}
+
 Task<Status> set_lock(FileSystem& file_system, FuseRequest& request, uint64_t handle,
                       LockRequest lock) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
@@ -43,7 +47,8 @@ Task<Status> serve_setlk(FileSystem& file_system, FuseRequest& request, fuse_fil
                          struct flock lock, bool waits) {
   const StatusOr<LockMode> mode = convert_lock(file_system, request, lock);
   LDFS_CO_RETURN_IF_ERROR(mode.status());
-  co_return co_await set_lock(file_system, request, file.fh, {*mode, waits, file.lock_owner});
+  co_return co_await set_lock(file_system, request, file.fh,
+                              {*mode, waits, get_lock_owner(file_system, file)});
 }
 
 Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_file_info file,
@@ -52,7 +57,7 @@ Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_fil
   LDFS_CO_RETURN_IF_ERROR(mode.status());
   const InodeId inode = file_system.get_file(file.fh)->get_capability().layout.inode;
   const StatusOr<LockMode> other_mode = co_await file_system.get_leases().test_lock(
-      {inode, LockKind::kFcntl, file.lock_owner}, file_system.get_timeout());
+      {inode, LockKind::kFcntl, get_lock_owner(file_system, file)}, file_system.get_timeout());
   LDFS_CO_RETURN_IF_ERROR(other_mode.status());
   lock.l_pid = 0;  // The holder may be on another node.
   lock.l_type = *other_mode == LockMode::kShared ? F_RDLCK : F_WRLCK;
@@ -64,7 +69,8 @@ Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_fil
 Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file) {
   const Status status = co_await serve_flush(file_system, request, file.fh);
   co_await file_system.get_leases().prepare_close(file_system.get_file(file.fh)->get_description(),
-                                                  file.lock_owner, file_system.get_timeout());
+                                                  get_lock_owner(file_system, file),
+                                                  file_system.get_timeout());
   co_return status;
 }
 

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "common/log.h"
+#include "fuse/connection.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_system.h"
 #include "fuse/negotiation.h"
@@ -57,8 +58,13 @@ Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const Cli
   state.file_system.emplace(loop, io_loops, config, device, state.mount_point);
   Status status;
   bool is_initialized = false;
+  bool is_stopping = false;
   RequestReader reader(group, io_loops, device, [&](StatusOr<Buffer> request) {
-    status.Update(request.status());
+    if (is_stopping || !status.ok()) {
+      if (request.ok()) reject_request(device, request->view());
+      return;
+    }
+    status = request.status();
     if (status.ok() && !std::exchange(is_initialized, true)) {
       status = answer_init_request(device, request->view());
     }
@@ -72,8 +78,9 @@ Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const Cli
   });
   loop.run();
 
+  is_stopping = true;
+  loop.run_task(state.file_system->shut_down());
   reader.stop();
-  loop.run_task(state.file_system->get_leases().end_lease());
   io_loops.wait_for_work();
   // This releases the threads of the file system that wait for the kernel.
   fuse_session_unmount(session);

@@ -5,6 +5,8 @@
 
 #include <array>
 
+#include "preload/kernel_io.h"
+
 namespace ldfs {
 namespace {
 
@@ -18,8 +20,6 @@ constexpr uint32_t kFlags = FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS | FUSE_PARALLEL_
                             FUSE_HANDLE_KILLPRIV | FUSE_BIG_WRITES | FUSE_AUTO_INVAL_DATA |
                             kMaxPagesFlag;
 constexpr uint32_t kMinorVersion = 31;
-// What libfuse allows for.
-constexpr uint16_t kMaxRequestPages = 256;
 
 struct InitRequest {
   fuse_in_header header;
@@ -46,7 +46,7 @@ Status answer_init_request(int device, std::string_view request) {
                         .max_readahead = offer.max_readahead,
                         .flags = offer.flags & kFlags,
                         .max_write = kMaxFuseWriteSize,
-                        .max_pages = kMaxRequestPages};
+                        .max_pages = preload::kMaxRequestPages};
   return write(device, &reply, sizeof(reply)) < 0 ? make_system_error("write /dev/fuse")
                                                   : OkStatus();
 }

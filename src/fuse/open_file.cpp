@@ -1,6 +1,9 @@
 #include "fuse/open_file.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/log.h"
+#include "fuse/connection.h"
 
 namespace ldfs {
 
@@ -17,10 +20,47 @@ void OpenFile::set_read_failure(pid_t thread_id, preload::ReadFailure failure) {
   }
 }
 
+uint64_t OpenFile::resolve_lock_owner(uint64_t kernel_owner) const {
+  // The kernel's owners are encrypted addresses, so the sum is no other owner.
+  const auto found = inode_->lock_owner_generations.find(kernel_owner);
+  return kernel_owner + (found == inode_->lock_owner_generations.end() ? 0 : found->second);
+}
+
+void OpenFile::retire_lock_owners() {
+  auto& generations = inode_->lock_owner_generations;
+  for (const LockKey& key : file_.description->lock_keys) {
+    if (key.kind != LockKind::kFcntl) continue;
+    const auto found = std::ranges::find_if(
+        generations, [&](const auto& entry) { return entry.first + entry.second == key.owner; });
+    ++generations[found == generations.end() ? key.owner : found->first];
+  }
+}
+
+template <typename Result>
+Task<Result> OpenFile::run_change(ChangeKind kind, Task<Result> change) {
+  std::optional<Status> status;
+  const absl::Cleanup record_outcome = [&] {
+    ++inode_->change_count;
+    if (!status) {
+      status = report_failure(
+          make_error(EIO, "inode {}: a change was cancelled", file_.capability.layout.inode));
+    }
+    if (kind == ChangeKind::kWrite) write_error_.Update(*status);
+  };
+  Result result = co_await change;
+  if constexpr (std::is_same_v<Result, Status>) {
+    status = report_failure(result);
+  } else {
+    status = report_failure(result.status());
+  }
+  LDFS_CO_RETURN_IF_ERROR(*status);
+  co_return result;
+}
+
 Task<StatusOr<size_t>> OpenFile::read(std::span<char> destination, uint64_t offset,
                                       std::vector<DeferredCopy>* deferred_copies) {
-  const StatusOr<size_t> count = co_await client_.read(
-      file_, destination, offset, {.timeout = timeout_, .deferred_copies = deferred_copies});
+  const StatusOr<size_t> count = co_await mount_.client.read(
+      file_, destination, offset, {.timeout = mount_.timeout, .deferred_copies = deferred_copies});
   LDFS_CO_RETURN_IF_ERROR(report_failure(count.status()));
   co_return count;
 }
@@ -28,68 +68,96 @@ Task<StatusOr<size_t>> OpenFile::read(std::span<char> destination, uint64_t offs
 Task<Status> OpenFile::write(std::string_view data, uint64_t offset,
                              std::function<bool()> is_caller_alive,
                              std::optional<uint32_t> checksum) {
-  co_return finish_write(co_await client_.write(
-      file_, data, offset,
-      {.timeout = timeout_, .is_caller_alive = std::move(is_caller_alive), .checksum = checksum}));
+  const IoRange range = make_write_range(data, offset);
+  co_return co_await write_list(
+      {&range, 1}, {.is_caller_alive = std::move(is_caller_alive), .checksum = checksum});
 }
 
 Task<StatusOr<uint64_t>> OpenFile::append(std::string_view data,
                                           std::function<bool()> is_caller_alive) {
+  const IoOptions options = complete_options({.is_caller_alive = std::move(is_caller_alive)});
   const StatusOr<uint64_t> end_offset =
-      co_await client_.append(file_, data, {timeout_, std::move(is_caller_alive)});
-  LDFS_CO_RETURN_IF_ERROR(finish_write(end_offset.status()));
+      co_await run_change(ChangeKind::kWrite, mount_.client.append(file_, data, options));
+  if (end_offset.ok()) record_min_size(*end_offset);
   co_return end_offset;
 }
 
 Task<StatusOr<WriteAtEndResult>> OpenFile::write_at_end(std::string_view data, uint64_t offset,
                                                         HolePolicy hole_policy,
                                                         std::function<bool()> is_caller_alive) {
-  const StatusOr<WriteAtEndResult> result = co_await client_.write_at_end(
-      file_, data, offset, hole_policy, {timeout_, std::move(is_caller_alive)});
-  LDFS_CO_RETURN_IF_ERROR(finish_write(result.status()));
+  const IoOptions options = complete_options({.is_caller_alive = std::move(is_caller_alive)});
+  const StatusOr<WriteAtEndResult> result = co_await run_change(
+      ChangeKind::kWrite, mount_.client.write_at_end(file_, data, offset, hole_policy, options));
+  if (result.ok()) record_min_size(result->file_size);
   co_return result;
 }
 
 Task<StatusOr<uint64_t>> OpenFile::read_list(std::span<const IoRange> ranges, IoOptions options) {
-  options.timeout = timeout_;
+  options.timeout = mount_.timeout;
   StatusOr<uint64_t> end_offset;
   if (ranges.size() == 1) {
     end_offset =
-        co_await client_.read(file_, ranges[0].bytes, ranges[0].offset, std::move(options));
+        co_await mount_.client.read(file_, ranges[0].bytes, ranges[0].offset, std::move(options));
     if (end_offset.ok()) *end_offset += ranges[0].offset;
   } else {
-    end_offset = co_await client_.read_list(file_, ranges, std::move(options));
+    end_offset = co_await mount_.client.read_list(file_, ranges, std::move(options));
   }
   LDFS_CO_RETURN_IF_ERROR(report_failure(end_offset.status()));
   co_return end_offset;
 }
 
 Task<Status> OpenFile::write_list(std::span<const IoRange> ranges, IoOptions options) {
-  options.timeout = timeout_;
-  if (ranges.size() != 1) {
-    co_return finish_write(co_await client_.write_list(file_, ranges, std::move(options)));
+  uint64_t end_offset = 0;
+  for (const IoRange& range : ranges) {
+    if (const Status status = check_offset(range.offset); !status.ok()) {
+      write_error_.Update(status);
+      co_return status;
+    }
+    if (!range.bytes.empty()) end_offset = std::max(end_offset, range.get_range().end);
   }
-  const std::string_view data(ranges[0].bytes.data(), ranges[0].bytes.size());
-  co_return finish_write(co_await client_.write(file_, data, ranges[0].offset, std::move(options)));
+  options = complete_options(std::move(options));
+  Task<Status> change =
+      ranges.size() == 1
+          ? mount_.client.write(file_, {ranges[0].bytes.data(), ranges[0].bytes.size()},
+                                ranges[0].offset, std::move(options))
+          : mount_.client.write_list(file_, ranges, std::move(options));
+  LDFS_CO_RETURN_IF_ERROR(co_await run_change(ChangeKind::kWrite, std::move(change)));
+  record_min_size(end_offset);
+  co_return OkStatus();
 }
 
 Task<Status> OpenFile::truncate(uint64_t size) {
-  co_return finish_change(co_await client_.truncate(file_, size, {timeout_}));
+  LDFS_CO_RETURN_IF_ERROR(check_offset(size));
+  co_return co_await run_change(ChangeKind::kResize,
+                                mount_.client.truncate(file_, size, complete_options({})));
 }
 
 Task<Status> OpenFile::extend(uint64_t size) {
-  co_return finish_change(co_await client_.extend(file_, size, {timeout_}));
+  LDFS_CO_RETURN_IF_ERROR(check_offset(size));
+  LDFS_CO_RETURN_IF_ERROR(co_await run_change(
+      ChangeKind::kResize, mount_.client.extend(file_, size, complete_options({}))));
+  record_min_size(size);
+  co_return OkStatus();
 }
 
-Status OpenFile::finish_write(const Status& status) {
-  Status result = finish_change(status);
-  write_error_.Update(result);
-  return result;
+IoOptions OpenFile::complete_options(IoOptions options) const {
+  options.timeout = mount_.timeout;
+  options.is_caller_alive = [device = mount_.device,
+                             is_alive = std::move(options.is_caller_alive)] {
+    return (!is_alive || is_alive()) && !is_connection_aborted(device);
+  };
+  return options;
 }
 
-Status OpenFile::finish_change(const Status& status) {
-  ++inode_->change_count;
-  return report_failure(status);
+Status OpenFile::check_offset(uint64_t offset) const {
+  const InodeId inode = file_.capability.layout.inode;
+  if (!mount_.cache.is_sentinel(inode, offset)) return OkStatus();
+  return report_failure(make_error(
+      EFBIG, "inode {}: offset {} is a file offset that an append has left", inode, offset));
+}
+
+void OpenFile::record_min_size(uint64_t size) const {
+  mount_.cache.record_min_file_size(file_.capability.layout.inode, size);
 }
 
 // Some middleware drops I/O errors, so the log keeps them. On ESTALE the kernel may repeat a call.

@@ -6,6 +6,7 @@
 
 #include "client/client.h"
 #include "common/buffer.h"
+#include "fuse/kernel_cache.h"
 #include "fuse/truncate_guard.h"
 #include "preload/protocol.h"
 
@@ -33,22 +34,38 @@ struct OpenInode {
   SplitAppend split_append;
   // The handles that a user's thread is about to map. Threads of other pid namespaces share id 0.
   std::multimap<std::pair<uid_t, pid_t>, uint64_t> announced_mappings;
+  // For each of the kernel's lock owners, how many closed descriptions have kept a lock under it.
+  absl::flat_hash_map<uint64_t, uint64_t> lock_owner_generations;
+};
+
+// What the open files of one mount share.
+struct MountContext {
+  Client& client;
+  KernelCache& cache;
+  int device = -1;  // The descriptor of /dev/fuse.
+  Duration timeout{};
 };
 
 // An open file description. Errors are those that the application gets.
 class OpenFile {
  public:
-  OpenFile(Client& client, FileHandle file, Duration timeout, std::shared_ptr<OpenInode> inode)
-      : client_(client), file_(std::move(file)), timeout_(timeout), inode_(std::move(inode)) {}
+  OpenFile(MountContext mount, FileHandle file, std::shared_ptr<OpenInode> inode)
+      : mount_(mount), file_(std::move(file)), inode_(std::move(inode)) {}
 
   OpenInode& get_inode() const { return *inode_; }
   const Capability& get_capability() const { return file_.capability; }
   FileDescription& get_description() const { return *file_.description; }
-  // The first failed write, which fsync and close report again.
+  // The first failed or cancelled write, which fsync and close report again.
   const Status& get_write_error() const { return write_error_; }
   // Why the last READ request of `thread_id` that returned less than its length did so.
   preload::ReadFailure get_read_failure(pid_t thread_id) const;
   void set_read_failure(pid_t thread_id, preload::ReadFailure failure);
+
+  // Converts the kernel's owner of an fcntl lock to that of LockRequest.
+  uint64_t resolve_lock_owner(uint64_t kernel_owner) const;
+  // Call it if a mapping keeps this description after the kernel has freed its own. The kernel's
+  // owner of an F_OFD_SETLK lock is that address, which another description can now get.
+  void retire_lock_owners();
 
   // As those of Client. The caller keeps this object alive.
   Task<StatusOr<size_t>> read(std::span<char> destination, uint64_t offset,
@@ -67,13 +84,20 @@ class OpenFile {
   Task<Status> extend(uint64_t size);
 
  private:
-  Status finish_write(const Status& status);
-  Status finish_change(const Status& status);
+  enum class ChangeKind : uint8_t { kWrite, kResize };
+
+  // Adds the timeout, and stops a change once the connection has been aborted.
+  IoOptions complete_options(IoOptions options) const;
+  // Refuses an offset or size that comes from the sentinel.
+  Status check_offset(uint64_t offset) const;
+  // Records the outcome of `change`, also if it is cancelled.
+  template <typename Result>
+  Task<Result> run_change(ChangeKind kind, Task<Result> change);
+  void record_min_size(uint64_t size) const;
   static Status report_failure(const Status& status);
 
-  Client& client_;
+  MountContext mount_;
   FileHandle file_;
-  Duration timeout_;
   std::shared_ptr<OpenInode> inode_;
   Status write_error_;
   absl::flat_hash_map<pid_t, preload::ReadFailure> read_failures_;

@@ -10,20 +10,35 @@ namespace ldfs {
 Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
                              size_t length) {
   const SystemCall call =
-      co_await read_system_call(file_system.get_clock(), request.get_thread_id());
+      co_await file_system.get_callers().read_system_call(request.get_thread_id());
   if (call.number == SYS_sendfile || call.number == SYS_splice) {
     // On EINVAL, their callers fall back to read.
     co_return file_system.refuse_request(
         request, EINVAL, "sendfile or splice: the page cache would return outdated bytes");
   }
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
-  co_await file_system.get_splice_guard().add_inode(file->get_capability().layout.inode);
+  const Capability& capability = file->get_capability();
+  const InodeId inode = capability.layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  SizeReporter& sizes = file_system.get_sizes();
+  co_await file_system.get_splice_guard().add_inode(inode);
+  // The last size is about to replace the sentinel.
+  if (cache.should_use_sentinel(inode) && !(co_await sizes.query_size_for_cache(capability)).ok() &&
+      cache.is_size_unknown(inode)) {
+    LDFS_CO_RETURN_IF_ERROR((co_await sizes.query_size(capability)).status());
+  }
   Buffer buffer = Buffer::allocate(length);
   const StatusOr<size_t> count = co_await file->read(buffer.span(), position.offset);
   LDFS_CO_RETURN_IF_ERROR(count.status());
-  file_system.get_kernel_cache().record_page_read(
-      file->get_capability().layout.inode,
-      *count < length ? std::optional(position.offset + *count) : std::nullopt);
+  const uint64_t end = position.offset + *count;
+  cache.record_page_read(inode, *count < length ? std::optional(end) : std::nullopt);
+  // The kernel pads a short reply with zeros, which sendfile would return up to the cached size.
+  if (!call.is_identified && *count < length && cache.may_exceed(inode, end)) {
+    if (cache.get_last_size(inode) > end) {
+      LDFS_CO_RETURN_IF_ERROR((co_await sizes.query_size(capability)).status());
+    }
+    LDFS_CO_RETURN_IF_ERROR(co_await cache.lower_size_for_page_read(inode));
+  }
   request.reply_data(buffer.slice(0, *count));
   co_return OkStatus();
 }

@@ -14,19 +14,23 @@ void reply_struct(FuseRequest& request, const auto& output) {
                       Buffer::copy_from({reinterpret_cast<const char*>(&output), sizeof(output)}));
 }
 
-StatusOr<std::shared_ptr<PreloadRegion>> find_region(FileSystem& file_system, const auto& message) {
+StatusOr<std::shared_ptr<PreloadRegion>> find_region(FileSystem& file_system, const OpenFile& file,
+                                                     const auto& message) {
   std::shared_ptr<PreloadRegion> region =
       file_system.get_preload_regions().find_region(message.token);
   if (!region) return make_error(ENXIO, "unknown region token");
   if (message.slot_index >= preload::kSlotCount || message.operation > preload::Operation::kWrite) {
     return make_error(EINVAL, "invalid slot_index or operation");
   }
+  if (message.inode != file.get_capability().layout.inode) {
+    return make_error(EXDEV, "the descriptor no longer refers to inode {}", message.inode);
+  }
   return region;
 }
 
 Task<Status> serve_window_step(FileSystem& file_system, FuseRequest& request,
                                std::shared_ptr<OpenFile> file, preload::WindowStep step) {
-  const auto region = find_region(file_system, step);
+  const auto region = find_region(file_system, *file, step);
   LDFS_CO_RETURN_IF_ERROR(region.status());
   PreloadWindow& window = (*region)->get_window(step.slot_index);
   const StatusOr<preload::WindowProgress> progress =
@@ -93,6 +97,7 @@ Task<Status> serve_range_write(FileSystem& file_system, FuseRequest& request,
   const auto is_caller_alive = [&request] { return request.is_caller_alive(); };
   StatusOr<uint64_t> end_offset = transfer.offset + data.size();
   if (transfer.offset >= preload::kAppendOffset) {
+    request.mark_as_unrepeatable();
     end_offset = co_await file.append(data, is_caller_alive);
     LDFS_CO_RETURN_IF_ERROR(end_offset.status());
     std::memcpy(bytes.data(), &*end_offset, sizeof(*end_offset));
@@ -146,7 +151,7 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
     preload::Transfer transfer;
     std::memcpy(&transfer, input.data(), sizeof(transfer));
     const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
-    const auto region = find_region(file_system, transfer);
+    const auto region = find_region(file_system, *file, transfer);
     LDFS_CO_RETURN_IF_ERROR(region.status());
     co_return co_await serve_transfer(file_system, request, **region, *file, transfer);
   }

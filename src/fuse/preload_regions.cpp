@@ -113,6 +113,11 @@ void PreloadRegions::detach_process(pid_t pid) {
   if (const auto process = processes_.extract(pid)) regions_.erase(process.mapped());
 }
 
+void PreloadRegions::detach_processes() {
+  processes_.clear();
+  regions_.clear();
+}
+
 void PreloadRegions::schedule_exit_check() {
   exit_check_timer_.start(kExitCheckInterval, [this] {
     for (auto position = processes_.begin(); position != processes_.end();) {

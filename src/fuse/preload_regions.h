@@ -38,6 +38,8 @@ class PreloadRegions {
   StatusOr<preload::Endpoint> open_endpoint();
   // Returns null for an unknown token. The region stays mapped while the pointer exists.
   std::shared_ptr<PreloadRegion> find_region(const preload::RegionToken& token) const;
+  // Drops all regions, which cancels the transfers of their windows.
+  void detach_processes();
 
  private:
   void accept_connection();

@@ -11,7 +11,7 @@ constexpr Duration kOptionalSizeTimeout = 500ms;
 
 Task<StatusOr<uint64_t>> SizeReporter::query_size(Capability capability, Duration max_timeout) {
   const Duration timeout = std::min(timeout_, max_timeout);
-  const StatusOr<uint64_t> size = co_await client_.get_size({capability}, {timeout});
+  const StatusOr<uint64_t> size = co_await query_servers(capability, timeout);
   const auto found = seeks_.find(capability.layout.inode);
   if (!size.ok() || found == seeks_.end()) co_return size;
   // This reply would displace that of a later seek, so it must carry the same size.
@@ -20,9 +20,15 @@ Task<StatusOr<uint64_t>> SizeReporter::query_size(Capability capability, Duratio
   co_return seek->size.value_or(*size);
 }
 
-Task<uint64_t> SizeReporter::query_size_for_cache(Capability capability) {
+Task<StatusOr<uint64_t>> SizeReporter::query_size_for_cache(Capability capability) {
   const StatusOr<uint64_t> size = co_await query_size(capability, kOptionalSizeTimeout);
-  co_return size.value_or(cache_.get_last_size(capability.layout.inode));
+  LDFS_CO_RETURN_IF_ERROR(size.status());
+  co_return std::max(*size, cache_.get_last_size(capability.layout.inode));
+}
+
+Task<StatusOr<uint64_t>> SizeReporter::query_servers(Capability capability, Duration timeout) {
+  co_return co_await cache_.run_size_query(capability.layout.inode,
+                                           client_.get_size({capability}, {timeout}));
 }
 
 Task<StatusOr<uint64_t>> SizeReporter::query_size_for_seek(Capability capability, pid_t thread_id) {
@@ -40,7 +46,7 @@ Task<StatusOr<uint64_t>> SizeReporter::run_seek_query(Capability capability) {
     seeks_.erase(capability.layout.inode);
     seek->finished.notify_all();
   };
-  const StatusOr<uint64_t> size = co_await client_.get_size({capability}, {timeout_});
+  const StatusOr<uint64_t> size = co_await query_servers(capability, timeout_);
   if (size.ok()) seek->size = *size;
   co_return size;
 }

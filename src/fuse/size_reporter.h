@@ -5,8 +5,7 @@
 
 namespace ldfs {
 
-// Finds the size of a regular file for a reply to the kernel. Send the reply without waiting again,
-// so that replies carry sizes in the order of their queries.
+// Finds the size of a regular file for a reply to the kernel.
 class SizeReporter {
  public:
   SizeReporter(Clock& clock, Client& client, KernelCache& cache, Duration timeout)
@@ -15,8 +14,8 @@ class SizeReporter {
   Task<StatusOr<uint64_t>> query_size(Capability capability,
                                       Duration max_timeout = Duration::max());
   // For replies other than that of getattr, whose size only updates the kernel's cache. Opening and
-  // removing a file must work while its servers are down, so it falls back to the last known size.
-  Task<uint64_t> query_size_for_cache(Capability capability);
+  // removing a file must work while its servers are down, so it fails after a short time.
+  Task<StatusOr<uint64_t>> query_size_for_cache(Capability capability);
   // For lseek(SEEK_END), which returns the cached size even if the kernel discards the reply.
   Task<StatusOr<uint64_t>> query_size_for_seek(Capability capability, pid_t thread_id);
 
@@ -26,6 +25,7 @@ class SizeReporter {
     std::optional<uint64_t> size;
   };
 
+  Task<StatusOr<uint64_t>> query_servers(Capability capability, Duration timeout);
   Task<StatusOr<uint64_t>> run_seek_query(Capability capability);
 
   Clock& clock_;

@@ -13,6 +13,11 @@ class SizeSet {
   // Returns UINT64_MAX if the set is empty.
   uint64_t get_min() const { return intervals_.empty() ? UINT64_MAX : intervals_.front().min; }
 
+  // Returns 0 if the set is empty.
+  uint64_t get_max() const {
+    return intervals_.empty() ? 0 : std::ranges::max(intervals_, {}, &Interval::max).max;
+  }
+
   bool contains(uint64_t size) const {
     return std::ranges::any_of(intervals_, [size](const Interval& interval) {
       return interval.min <= size && size <= interval.max;

@@ -4,7 +4,6 @@
 #include <sys/epoll.h>
 #include <sys/fanotify.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include "common/log.h"
 
@@ -32,12 +31,12 @@ FileDescriptor create_group() {
 
 }  // namespace
 
-SpliceGuard::SpliceGuard(EventLoop& loop, std::string mount_point)
+SpliceGuard::SpliceGuard(EventLoop& loop, int device, std::string mount_point)
     : mount_point_(std::move(mount_point)),
       enabling_group_(create_group()),
       event_group_(create_group()),
-      mark_thread_(loop, /*max_thread_count=*/1),
-      event_thread_(loop, /*max_thread_count=*/1) {
+      mark_thread_(loop, device),
+      event_thread_(loop, device) {
   // From Linux 6.14, a file has permission events only if a mark covered it when it was opened.
   // This mark covers all files, and ignores their events.
   for (const unsigned flags : {FAN_MARK_IGNORED_MASK | FAN_MARK_IGNORED_SURV_MODIFY, 0}) {
@@ -70,7 +69,6 @@ Task<> SpliceGuard::serve_events() {
 }
 
 Status SpliceGuard::mark_inode(InodeId inode) {
-  mark_thread_id_ = static_cast<pid_t>(syscall(SYS_gettid));
   const FileDescriptor root(open(mount_point_.c_str(), O_DIRECTORY | O_CLOEXEC));
   FuseFileHandle handle{.inode_high = static_cast<uint32_t>(inode >> 32U),
                         .inode_low = static_cast<uint32_t>(inode)};
@@ -79,7 +77,7 @@ Status SpliceGuard::mark_inode(InodeId inode) {
   const std::lock_guard lock(mutex_);
   inodes_.insert(inode);
   if (!file.is_open()) return make_system_error("open_by_handle_at");
-  const std::string path = fmt::format("/proc/self/fd/{}", file.get());
+  const std::string path = fmt::format("/proc/thread-self/fd/{}", file.get());
   const int result = fanotify_mark(event_group_.get(), FAN_MARK_ADD | kMarkEvictable,
                                    FAN_ACCESS_PERM, AT_FDCWD, path.c_str());
   // Linux before 5.19 has no evictable marks, and its sendfile bypasses the page cache.
@@ -87,7 +85,6 @@ Status SpliceGuard::mark_inode(InodeId inode) {
 }
 
 bool SpliceGuard::answer_event() {
-  event_thread_id_ = static_cast<pid_t>(syscall(SYS_gettid));
   fanotify_event_metadata event{};
   if (read(event_group_.get(), &event, sizeof(event)) <= 0) return false;
   const FileDescriptor file(event.fd);

@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <atomic>
+#include <mutex>
 
 #include "common/file_descriptor.h"
-#include "runtime/worker_pool.h"
+#include "fuse/client_thread.h"
 
 namespace ldfs {
 
@@ -19,14 +19,15 @@ class SpliceGuard {
   // The handle for the OPEN and OPENDIR requests of its own threads.
   static constexpr uint64_t kOwnHandle = 0;
 
-  SpliceGuard(EventLoop& loop, std::string mount_point);
+  // `device` is the descriptor of /dev/fuse.
+  SpliceGuard(EventLoop& loop, int device, std::string mount_point);
 
   // Call it before the kernel gets a page of `inode`.
   Task<> add_inode(InodeId inode);
   // Call it once `inode` is no longer open.
   void remove_inode(InodeId inode);
   bool is_own_thread(pid_t thread_id) const {
-    return thread_id == mark_thread_id_ || thread_id == event_thread_id_;
+    return thread_id == mark_thread_.get_thread_id() || thread_id == event_thread_.get_thread_id();
   }
 
  private:
@@ -39,13 +40,11 @@ class SpliceGuard {
   FileDescriptor enabling_group_;
   FileDescriptor event_group_;
   std::unique_ptr<Watch> watch_;  // Null if fanotify is unavailable.
-  std::atomic<pid_t> mark_thread_id_ = -1;
-  std::atomic<pid_t> event_thread_id_ = -1;
   std::mutex mutex_;
   absl::flat_hash_set<InodeId> inodes_;  // Guarded by `mutex_`. Each has a mark.
   // Separate, because an open waits for the page whose read waits for its mark.
-  WorkerPool mark_thread_;
-  WorkerPool event_thread_;
+  ClientThread mark_thread_;
+  ClientThread event_thread_;
   TaskGroup tasks_;
 };
 

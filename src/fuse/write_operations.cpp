@@ -17,12 +17,8 @@ Task<Buffer> read_whole_record(FileSystem& file_system, pid_t thread_id, const C
                                Buffer data, size_t max_length) {
   const size_t length = call.count_bytes();
   if (length <= data.size() || length > max_length) co_return data;
-  // The memory can be a mapping of a file on this mount.
   const Buffer record =
-      co_await file_system.get_memory_reader().run([thread_id, vectors = call.vectors, length] {
-        Buffer buffer = Buffer::allocate(length);
-        return buffer.slice(0, read_thread_memory(thread_id, vectors, buffer.span()));
-      });
+      co_await file_system.get_callers().read_data(thread_id, call.vectors, length);
   co_return record.size() == length&& record.view().starts_with(data.view()) ? record : data;
 }
 
@@ -50,10 +46,10 @@ Task<Status> append_data(FileSystem& file_system, FuseRequest& request, OpenFile
   Buffer record = data;
   if (call)
     record = co_await read_whole_record(file_system, thread_id, *call, data, layout.stripe_size);
+  request.mark_as_unrepeatable();
   const StatusOr<uint64_t> end_offset =
       co_await file.append(record.view(), [&request] { return request.is_caller_alive(); });
   LDFS_CO_RETURN_IF_ERROR(end_offset.status());
-  file_system.get_kernel_cache().record_min_file_size(layout.inode, *end_offset);
   if (record.size() > data.size()) {
     split_append = {thread_id, offset + data.size(),
                     record.slice(data.size(), record.size() - data.size())};
@@ -71,13 +67,11 @@ Task<StatusOr<WriteOutcome>> write_ambiguous_data(FileSystem& file_system, FuseR
   // A checkpoint's rank writes at the cached size while other nodes extend the file.
   const HolePolicy hole_policy =
       cache.is_appended_or_mapped(inode) ? HolePolicy::kRefuse : HolePolicy::kFill;
+  request.mark_as_unrepeatable();
   const StatusOr<WriteAtEndResult> result = co_await file.write_at_end(
       data.view(), offset, hole_policy, [&request] { return request.is_caller_alive(); });
   LDFS_CO_RETURN_IF_ERROR(result.status());
-  if (result->byte_count > 0) {
-    cache.record_min_file_size(inode, result->file_size);
-    co_return WriteOutcome{result->byte_count, /*may_append=*/true};
-  }
+  if (result->byte_count > 0) co_return WriteOutcome{result->byte_count, /*may_append=*/true};
   const bool is_repeatable = co_await cache.correct_size(inode, result->file_size, offset);
   co_return file_system.refuse_request(
       request, is_repeatable ? EINTR : EIO,
@@ -93,7 +87,7 @@ Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseReques
   const WriteKind kind = cache.classify_write(inode, offset);
   std::optional<CallerWrite> call;
   if (kind != WriteKind::kPositional) {
-    call = co_await read_write_call(file_system.get_clock(), request.get_thread_id(), offset);
+    call = co_await file_system.get_callers().read_write_call(request.get_thread_id(), offset);
   }
   if ((flags & O_APPEND) != 0) cache.require_exact_size(inode);
   if (kind == WriteKind::kAppend ||
@@ -113,7 +107,6 @@ Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseReques
   }
   LDFS_CO_RETURN_IF_ERROR(
       co_await file.write(data.view(), offset, [&request] { return request.is_caller_alive(); }));
-  cache.record_min_file_size(inode, offset + data.size());
   co_return WriteOutcome{data.size(), /*may_append=*/false};
 }
 

@@ -17,6 +17,7 @@ inline constexpr size_t kMaxCallLength = 0x7ffff000;
 // otherwise what the mount asks for. Each vector starts a new page.
 inline constexpr size_t kPageSize = 4096;
 inline constexpr size_t kMinRequestPages = 32;
+inline constexpr size_t kMaxRequestPages = 256;  // What libfuse allows for.
 
 // Whether the kernel can have started another request after `count` bytes. A request has at least
 // kMinRequestPages pages or vectors, and ends where one of those does.

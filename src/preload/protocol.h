@@ -19,8 +19,8 @@
 
 namespace ldfs::preload {
 
-// Changes with the protocol. Its bytes spell "ldfspre3".
-inline constexpr uint64_t kProtocolId = 0x336572707366646c;
+// Changes with the protocol. Its bytes spell "ldfspre4".
+inline constexpr uint64_t kProtocolId = 0x346572707366646c;
 
 // A region has one slot for each concurrent call. Only the pages that are used take memory.
 inline constexpr size_t kSlotSize = size_t{8} << 20U;
@@ -64,6 +64,7 @@ struct Transfer {
   uint64_t range_count = 0;
   uint32_t flags = 0;
   uint32_t checksum = 0;
+  uint64_t inode = 0;  // Of the descriptor at the start of the call.
 };
 
 // `checksum` is the CRC32C of all bytes of a write. The servers verify it.
@@ -75,7 +76,7 @@ inline constexpr uint32_t kMayDeferVerification = 1U << 1U;
 inline constexpr unsigned kGetEndpoint = _IOR(0xd7, 0x6c, Endpoint);
 // Returns the byte count, as pread and pwrite do. A call that exceeds the slot is cut at a stripe
 // boundary, so that its pieces stay atomic, and the result then also has kIsIncomplete set. Fails
-// with ENXIO if the token is unknown.
+// with ENXIO if the token is unknown, and with EXDEV if the descriptor now has another inode.
 inline constexpr unsigned kTransfer = _IOW(0xd7, 0x6d, Transfer);
 inline constexpr size_t kIsIncomplete = size_t{1} << 30U;
 
@@ -103,6 +104,7 @@ struct WindowStep {
   RegionToken token{};
   uint32_t slot_index = 0;
   Operation operation{};
+  uint64_t inode = 0;   // As in Transfer.
   TransferSet started;  // With those that are running, they have at most kMaxTransferRanges ranges.
   uint64_t min_finished_count = 0;
 };

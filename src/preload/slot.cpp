@@ -37,28 +37,34 @@ int run_transfer(int descriptor, Transfer transfer) {
   return ioctl(descriptor, kTransfer, &transfer);
 }
 
-}  // namespace
-
-Attachment* find_attachment(Operation operation, int descriptor, int& status_flags) {
+// Returns nothing for a descriptor that cannot be a file on a mount.
+std::optional<DescriptorState> read_descriptor_state(int descriptor) {
   // This reads cached attributes, and sends no request to any file system. FUSE has major number 0.
   struct statx status;
-  if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0 ||
+  if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) !=
+          0 ||
       !S_ISREG(status.stx_mode) || status.stx_dev_major != 0) {
-    return nullptr;
+    return std::nullopt;
   }
-  status_flags = fcntl(descriptor, F_GETFL);
+  return DescriptorState{status.stx_dev_minor, status.stx_ino, fcntl(descriptor, F_GETFL)};
+}
+
+}  // namespace
+
+Attachment* find_attachment(Operation operation, int descriptor, DescriptorState& state) {
+  state = read_descriptor_state(descriptor).value_or(DescriptorState{.status_flags = -1});
   const int excluded_mode = operation == Operation::kWrite ? O_RDONLY : O_WRONLY;
-  if (status_flags < 0 || (status_flags & O_PATH) != 0 ||
-      (status_flags & O_ACCMODE) == excluded_mode) {
+  if (state.status_flags < 0 || (state.status_flags & O_PATH) != 0 ||
+      (state.status_flags & O_ACCMODE) == excluded_mode) {
     return nullptr;
   }
-  return Attachment::find_or_create(descriptor, status.stx_dev_minor);
+  return Attachment::find_or_create(descriptor, state.device);
 }
 
 Slot::Slot(Operation operation, int descriptor)
     : operation_(operation),
       descriptor_(descriptor),
-      attachment_(find_attachment(operation, descriptor, status_flags_)) {
+      attachment_(find_attachment(operation, descriptor, state_)) {
   const std::optional<uint32_t> index = attachment_ ? attachment_->acquire_slot() : std::nullopt;
   index_ = index.value_or(0);
   if (!index) attachment_ = nullptr;
@@ -66,6 +72,13 @@ Slot::Slot(Operation operation, int descriptor)
 
 Slot::~Slot() {
   if (attachment_ && !is_abandoned_) attachment_->release_slot(index_);
+}
+
+bool Slot::is_descriptor_unchanged() const {
+  const int saved_errno = errno;
+  const bool is_unchanged = read_descriptor_state(descriptor_) == state_;
+  errno = saved_errno;
+  return is_unchanged;
 }
 
 uint64_t Slot::get_append_end() const {
@@ -77,10 +90,11 @@ uint64_t Slot::get_append_end() const {
 std::optional<ssize_t> Slot::try_window(std::span<const ListRange> ranges,
                                         MemoryCursor memory) const {
   if (!Window::is_suitable(ranges)) return std::nullopt;
-  Window window(descriptor_, {attachment_->get_token(), index_, operation_},
+  Window window(descriptor_, {attachment_->get_token(), index_, operation_, state_.inode},
                 attachment_->get_slot(index_), ranges, memory);
   if (!window.is_usable()) return std::nullopt;
   const ssize_t result = window.run_call();
+  has_transferred_ |= window.has_started_transfers();
   is_abandoned_ = window.has_running_transfers();
   return result;
 }
@@ -94,6 +108,7 @@ ssize_t Slot::transfer_range(ListRange range, MemoryCursor memory) const {
     const size_t remaining_length = range.length - position;
     Transfer transfer{attachment_->get_token(), range.offset + position, remaining_length, index_,
                       operation_};
+    transfer.inode = state_.inode;
     if (operation_ == Operation::kWrite) {
       MemoryCursor(memory).gather_bytes(slot, std::min(remaining_length, kSlotSize));
       add_checksum(transfer, slot);
@@ -102,6 +117,7 @@ ssize_t Slot::transfer_range(ListRange range, MemoryCursor memory) const {
     }
     const int result = run_transfer(descriptor_, transfer);
     if (result < 0) return -1;
+    has_transferred_ = true;
     const size_t count = result & ~kIsIncomplete;
     if (operation_ == Operation::kRead) MemoryCursor(memory).scatter_bytes(slot, count);
     position += count;
@@ -144,8 +160,10 @@ ssize_t Slot::transfer_batch(std::span<const ListRange> ranges, size_t length,
   const Transfer transfer{.token = attachment_->get_token(),
                           .slot_index = index_,
                           .operation = operation_,
-                          .range_count = ranges.size()};
+                          .range_count = ranges.size(),
+                          .inode = state_.inode};
   const int result = ioctl(descriptor_, kTransfer, &transfer);
+  has_transferred_ |= result >= 0;
   if (result < 0 || operation_ == Operation::kWrite) return result;
   const auto* read_range = reinterpret_cast<const ListRange*>(slot);
   for (const char* input = data; const ListRange& range : ranges) {
@@ -159,9 +177,13 @@ ssize_t Slot::transfer_batch(std::span<const ListRange> ranges, size_t length,
 
 bool Slot::should_use_kernel() {
   const bool is_other_mount = errno == ENXIO || errno == ENOTTY;
+  if (errno == EXDEV || (is_other_mount && (has_transferred_ || !is_descriptor_unchanged()))) {
+    errno = EBADF;
+    return !has_transferred_;
+  }
   if (is_other_mount) attachment_->invalidate();
   // The kernel refuses ioctls, but not I/O, to a process that inherited another user's descriptor.
-  return is_other_mount || errno == EACCES;
+  return is_other_mount || (errno == EACCES && !has_transferred_);
 }
 
 }  // namespace ldfs::preload

@@ -5,9 +5,18 @@
 
 namespace ldfs::preload {
 
+// What a descriptor refers to. Another thread's dup2() can change that between two system calls.
+struct DescriptorState {
+  uint32_t device = 0;
+  uint64_t inode = 0;
+  int status_flags = 0;
+
+  bool operator==(const DescriptorState&) const = default;
+};
+
 // Returns null unless `descriptor` is a file on a mount, open for `operation`. Otherwise it also
-// stores the descriptor's status flags in `status_flags`.
-Attachment* find_attachment(Operation operation, int descriptor, int& status_flags);
+// sets `state`.
+Attachment* find_attachment(Operation operation, int descriptor, DescriptorState& state);
 
 // Holds a slot of the shared memory region for the duration of one call.
 class Slot {
@@ -20,14 +29,17 @@ class Slot {
   // If false, the call is for the kernel.
   bool is_acquired() const { return attachment_ != nullptr; }
   // Those of the descriptor, such as O_APPEND, which the transfers ignore.
-  int get_status_flags() const { return status_flags_; }
+  int get_status_flags() const { return state_.status_flags; }
+  // Whether the descriptor has the file and flags that it had at the start. Leaves errno alone.
+  bool is_descriptor_unchanged() const;
   // After a transfer to kAppendOffset, returns the offset after its last byte.
   uint64_t get_append_end() const;
   // Has the result and errno of pread or pwrite.
   ssize_t transfer_range(ListRange range, MemoryCursor memory) const;
   // As ldfs_preload_transfer_list().
   ssize_t transfer_list(std::span<const ListRange> ranges, MemoryCursor memory) const;
-  // After a failed transfer, returns whether the kernel should run the call instead.
+  // After a failed transfer, returns whether the kernel should run the call instead. Sets errno
+  // to EBADF if the descriptor was replaced after a part of the call.
   bool should_use_kernel();
 
  private:
@@ -41,9 +53,10 @@ class Slot {
 
   Operation operation_;
   int descriptor_;
-  int status_flags_ = 0;
+  DescriptorState state_;
   Attachment* attachment_;
   uint32_t index_ = 0;
+  mutable bool has_transferred_ = false;
   mutable bool is_abandoned_ = false;  // The mount may still access it, so it is never reused.
 };
 

@@ -2,10 +2,12 @@
 
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <climits>
+#include <cstring>
 #include <span>
 
 #include "preload/kernel_io.h"
@@ -33,6 +35,18 @@ size_t compute_total_length(std::span<const iovec> vectors) {
   return length;
 }
 
+bool fits_one_request(std::span<const iovec> vectors) {
+  size_t page_count = 0;
+  for (const auto& [base, size] : vectors) {
+    page_count +=
+        (reinterpret_cast<uintptr_t>(base) % kPageSize + size + kPageSize - 1) / kPageSize;
+  }
+  if (page_count <= kMinRequestPages) return true;
+  utsname system{};
+  return page_count <= kMaxRequestPages && uname(&system) == 0 &&
+         strverscmp(system.release, "4.20") >= 0;
+}
+
 // Undoes a call that has advanced the file offset by `length` to `end`. If another call has taken
 // the next range, the offset stays, because going back would use that range twice.
 void restore_file_offset(int descriptor, off_t end, off_t length) {
@@ -43,32 +57,40 @@ void restore_file_offset(int descriptor, off_t end, off_t length) {
 }
 
 // One relative lseek reserves the range, so writers that share the offset never overlap.
-ssize_t write_at_file_offset(const Slot& slot, int descriptor, MemoryCursor memory, size_t size) {
+std::optional<ssize_t> write_at_file_offset(Slot& slot, int descriptor, MemoryCursor memory,
+                                            size_t size) {
   const auto length = static_cast<off_t>(size);
   const off_t end = lseek(descriptor, length, SEEK_CUR);
-  if (end < 0) return -1;
+  if (end < 0) return std::nullopt;
   const ssize_t result = slot.transfer_range({end - size, size}, memory);
-  if (result < 0) restore_file_offset(descriptor, end, length);
-  return result;
-}
-
-ssize_t transfer_bytes(const Slot& slot, const IoCall& call, MemoryCursor memory, size_t length) {
-  if (call.operation == Operation::kWrite && is_append(slot.get_status_flags(), call.flags)) {
-    const ssize_t result = slot.transfer_range({kAppendOffset, length}, memory);
-    if (result > 0 && !call.offset) {
-      lseek(call.descriptor, static_cast<off_t>(slot.get_append_end()), SEEK_SET);
-    }
-    return result;
+  if (result >= 0) return result;
+  const bool uses_kernel = slot.should_use_kernel();
+  if (!slot.is_descriptor_unchanged()) {
+    if (uses_kernel) errno = EBADF;
+    return -1;
   }
-  if (!call.offset) return write_at_file_offset(slot, call.descriptor, memory, length);
-  return slot.transfer_range({static_cast<uint64_t>(*call.offset), length}, memory);
+  restore_file_offset(descriptor, end, length);
+  return uses_kernel ? std::nullopt : std::optional(result);
 }
 
 std::optional<ssize_t> run_call(const IoCall& call) {
   Slot slot(call.operation, call.descriptor);
   const size_t length = slot.is_acquired() ? compute_total_length(get_vectors(call)) : 0;
   if (length == 0) return std::nullopt;
-  const ssize_t result = transfer_bytes(slot, call, MemoryCursor(get_vectors(call)), length);
+  const MemoryCursor memory(get_vectors(call));
+  const bool appends =
+      call.operation == Operation::kWrite && is_append(slot.get_status_flags(), call.flags);
+  if (!appends && !call.offset) {
+    // Only the kernel writes and advances the offset in one step, but it would split the pieces of
+    // a longer call.
+    if (fits_one_request(get_vectors(call))) return std::nullopt;
+    return write_at_file_offset(slot, call.descriptor, memory, length);
+  }
+  const uint64_t offset = appends ? kAppendOffset : call.offset.value_or(0);
+  const ssize_t result = slot.transfer_range({offset, length}, memory);
+  if (result > 0 && !call.offset && slot.is_descriptor_unchanged()) {
+    lseek(call.descriptor, static_cast<off_t>(slot.get_append_end()), SEEK_SET);
+  }
   return result < 0 && slot.should_use_kernel() ? std::nullopt : std::optional(result);
 }
 
@@ -117,8 +139,8 @@ ssize_t check_short_read(const IoCall& call, ssize_t count) {
 
 bool is_on_mount(Operation operation, int descriptor) {
   const int saved_errno = errno;
-  int status_flags = 0;
-  const bool is_attached = find_attachment(operation, descriptor, status_flags) != nullptr;
+  DescriptorState state;
+  const bool is_attached = find_attachment(operation, descriptor, state) != nullptr;
   errno = saved_errno;
   return is_attached;
 }

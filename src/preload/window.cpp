@@ -182,8 +182,6 @@ bool Window::advance() {
   step_.started.reset();
   if (ioctl(descriptor_, kAdvanceWindow, &message) != 0) {
     if (errno == EINTR) running_.reset();
-    // The other errors would make the caller repeat a call whose transfers are still running.
-    if (running_.any() && errno != EBADF && errno != ENOTCONN && errno != ECONNABORTED) errno = EIO;
     return false;
   }
   const WindowProgress& progress = message.progress;

@@ -132,8 +132,8 @@ def test_run_passes_arguments_and_exit_status_and_keeps_user_hints(tmp_path):
 
 def test_data_calls_use_shared_memory_and_the_kernel_offset(mounts):
     source = """
-        assert os.write(descriptor, b"one") == 3 and is_in_region(b"one")
-        assert os.writev(os.dup(descriptor), [b"t", b"", b"wo"]) == 3 and is_in_region(b"two")
+        assert os.write(descriptor, b"one") == 3 and not is_in_region(b"one")
+        assert os.writev(os.dup(descriptor), [b"t", b"", b"wo"]) == 3 and not is_in_region(b"two")
         assert os.pwrite(descriptor, b"four", 11) == 4 and is_in_region(b"four")
         assert os.pwritev(descriptor, [b"th", b"ree"], 6) == 5 and is_in_region(b"three")
         assert os.lseek(descriptor, 0, os.SEEK_CUR) == 6
@@ -144,9 +144,11 @@ def test_data_calls_use_shared_memory_and_the_kernel_offset(mounts):
         assert is_in_region(b"four")
         assert os.pread(descriptor, 1, 15) == b""
         assert get_error_number(os.pwrite, descriptor, b"x", -1) == errno.EINVAL
+        assert os.writev(descriptor, [b"5"] * 300) == 300 and is_in_region(b"5" * 300)
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == 315
     """
     run_rank(source, mounts[0] / "file")
-    assert (mounts[1] / "file").read_bytes() == b"onetwothreefour"
+    assert (mounts[1] / "file").read_bytes() == b"onetwothreefour" + b"5" * 300
 
 
 def test_read_repeats_a_payload_that_the_network_has_corrupted(cluster, start_mount, tmp_path):
@@ -176,8 +178,9 @@ def test_write_with_a_wrong_checksum_fails_and_changes_nothing(mounts):
         token = connection.recv(16)
 
         def write_zeros(checksum):
-            transfer = token + struct.pack("=QQIIQII", 0, 32, 0, 1, 0, 1, checksum)
-            fcntl.ioctl(descriptor, 0x4038D76D, transfer)
+            inode = os.fstat(descriptor).st_ino
+            transfer = token + struct.pack("=QQIIQIIQ", 0, 32, 0, 1, 0, 1, checksum, inode)
+            fcntl.ioctl(descriptor, 0x4040D76D, transfer)
 
         assert get_error_number(write_zeros, 0x8A9136AB) == errno.EIO
         assert os.read(descriptor, 100) == b"intact"
@@ -206,7 +209,9 @@ def test_threads_and_children_that_share_an_offset_never_overlap(mounts):
 
         def write_records(value):
             for _ in range(10):
-                os.write(descriptor, bytes([value]) * 4700)
+                # With this many vectors, a call goes through shared memory.
+                vector_count = 470 if value % 4 else 1
+                os.writev(descriptor, [bytes([value]) * (4700 // vector_count)] * vector_count)
 
         values = range(41, 81) if is_child else range(1, 41)
         threads = [threading.Thread(target=write_records, args=[value]) for value in values]
@@ -272,7 +277,7 @@ def test_descriptor_number_reused_without_close(mounts, tmp_path):
             libc.fclose(ctypes.c_void_p(libc.fdopen(descriptor, b"w")))
             assert os.open(target, os.O_WRONLY | os.O_CREAT) == descriptor
             os.closerange(descriptor + 1, 1000)
-            os.write(descriptor, target.encode())
+            os.pwrite(descriptor, target.encode(), 0)
             assert is_in_region(target.encode()) != target.endswith("local")
     """
     paths = [mounts[0] / "first", tmp_path / "local", mounts[1] / "second", mounts[0] / "third"]
@@ -309,7 +314,7 @@ def test_failed_write_keeps_the_offset_and_shows_in_fsync_and_close(
     set_config_value(cluster.config_path, "timeout", "3s")
     source = """
         input("\\n")
-        assert get_error_number(os.write, descriptor, b"data") == errno.ETIMEDOUT
+        assert get_error_number(os.writev, descriptor, [b"data"] * 300) == errno.ETIMEDOUT
         assert is_in_region(b"data") and os.lseek(descriptor, 0, os.SEEK_CUR) == 0
         assert get_error_number(os.fsync, descriptor) == errno.ETIMEDOUT
         assert get_error_number(os.close, descriptor) == errno.ETIMEDOUT
@@ -324,10 +329,11 @@ def test_killed_mount_fails_calls_and_its_replacement_is_attached(cluster, start
         os.write(descriptor, b"old")
         input("\\n")
         assert get_error_number(os.write, descriptor, b"x") == errno.ENOTCONN
+        assert get_error_number(os.pwrite, descriptor, b"x", 0) == errno.ENOTCONN
         get_error_number(os.close, descriptor)
         descriptor = os.open(input("\\n"), os.O_WRONLY)
-        os.write(descriptor, b"n")
-        os.write(descriptor, b"ew")
+        os.pwrite(descriptor, b"n", 0)
+        os.pwrite(descriptor, b"ew", 1)
         assert is_in_region(b"ew")
     """
     mount = start_mount(cluster.config_path)

@@ -1,0 +1,24 @@
+#include "fuse/connection.h"
+
+#include <linux/fuse.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <tuple>
+
+namespace ldfs {
+
+bool is_connection_aborted(int device) {
+  pollfd entry{.fd = device};
+  return TEMP_FAILURE_RETRY(poll(&entry, 1, /*timeout=*/0)) != 0;
+}
+
+void reject_request(int device, std::string_view request) {
+  fuse_in_header header{};
+  request.copy(reinterpret_cast<char*>(&header), sizeof(header));
+  const fuse_out_header reply{sizeof(reply), -ENOTCONN, header.unique};
+  std::ignore = write(device, &reply, sizeof(reply));  // It fails if the request takes no reply.
+}
+
+}  // namespace ldfs

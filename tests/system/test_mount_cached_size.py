@@ -1,0 +1,83 @@
+"""The kernel's cached size hides no data, and its sentinel shows in no result."""
+
+import contextlib
+import os
+import subprocess
+
+import pytest
+
+from harness.mount import WITHOUT_TRACING, build_application
+from harness.mount_scripts import run_script, start_script
+from harness.mpi import LDFS_RUN
+from harness.process import DEFAULT_TIMEOUT
+
+
+def check_cached_size(mounts, prefix, *arguments):
+    paths = [mount / "file" for mount in mounts]
+    command = [*prefix, build_application("cached_size"), *arguments, *paths]
+    subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT)
+    paths[0].unlink(missing_ok=True)
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("call", ["mmap", "copy_file_range", "libaio", "sendfile"])
+def test_fstat_refreshes_the_size_during_stat(mounts, call):
+    check_cached_size(mounts, [], "remote_extension+fstat+concurrent_stat", call)
+
+
+def test_preload_library_refreshes_the_size_during_stat(mounts):
+    for call in ("mmap", "copy_file_range", "libaio", "sendfile"):
+        check_cached_size(mounts, LDFS_RUN, "remote_extension+concurrent_stat", call)
+
+
+def test_mapping_includes_the_extension_by_its_descriptor(mounts):
+    for call in ("fallocate", "copy_file_range"):
+        check_cached_size(mounts, [], "own_extension", call)
+
+
+def test_seek_during_the_close_of_a_mapped_file_returns_no_sentinel(mounts):
+    check_cached_size(mounts, [], "seek_end", "concurrent")
+
+
+def test_file_that_was_opened_without_its_size_is_not_empty(cluster, mounts):
+    (mounts[0] / "file").write_bytes(b"data")
+    cluster.pause(*cluster.get_node_names("server"))
+    descriptor = os.open(mounts[1] / "file", os.O_RDONLY)
+    cluster.resume(*cluster.get_node_names("server"))
+    with (mounts[1] / "copy").open("wb") as copy:
+        assert os.copy_file_range(descriptor, copy.fileno(), 100) == 4
+    os.close(descriptor)
+
+
+def test_preloaded_call_at_the_file_offset_of_an_append_follows_it_or_fails(descriptors):
+    local, remote = descriptors
+    os.pwritev(local, [b"first\n"], -1, os.RWF_APPEND)
+    subprocess.run([*LDFS_RUN, "dash", "-c", "echo second"], stdout=local, check=True)
+    source = """
+        descriptor, offset = os.open(sys.argv[1], os.O_WRONLY), int(sys.argv[2])
+        assert get_error_number(os.pwrite, descriptor, b"x", offset) == errno.EFBIG
+        assert get_error_number(os.pwrite, descriptor, bytes(9 << 20), offset) == errno.EFBIG
+        assert get_error_number(os.ftruncate, descriptor, offset) == errno.EFBIG
+    """
+    run_script(LDFS_RUN, source, f"/proc/{os.getpid()}/fd/{local}", os.lseek(local, 0, os.SEEK_CUR))
+    assert os.pread(remote, 100, 0) == b"first\nsecond\n"
+
+
+@pytest.mark.sanitizer
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability of a mount")
+def test_untraceable_sendfile_during_stat_stops_at_the_end_of_the_file(cluster, start_mount):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_PATH)
+        print()
+        while True:
+            os.fstat(descriptor)
+    """
+    path = start_mount(cluster.config_path, prefix=WITHOUT_TRACING).path / "file"
+    path.write_bytes(b"x" * 1000)
+    with contextlib.ExitStack() as stack:
+        for _ in range(2):
+            stack.enter_context(start_script([], source, path))
+        copy = stack.enter_context(os.fdopen(os.memfd_create("copy"), "wb"))
+        for _ in range(50):
+            with path.open("r+b", buffering=0) as file:
+                assert os.sendfile(copy.fileno(), file.fileno(), 0, 1 << 20) == 1000
