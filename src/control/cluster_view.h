@@ -13,14 +13,16 @@ namespace ldfs {
 struct ServerView {
   std::string name;
   std::string failure_domain;
+  std::string address;  // The disks of a host share it.
   ServerMode mode = ServerMode::kActive;
 
   ServerState liveness = ServerState::kUnknown;  // kUnknown, kUp or kDown.
   // The heartbeat intervals that it has let pass without answering this manager or another server.
   uint32_t silent_round_count = 0;
-  // These four are set only on the leader.
+  // These five are set only on the leader.
   double relative_capacity = 1;  // Below 1 if it is known to be slower than the average server.
   bool is_stalled = false;
+  bool is_isolated = false;  // No other server reaches it. It implies `is_stalled`.
   bool is_slow = false;
   // It leaves the groups of these servers, because its link to them has stalled.
   std::vector<ServerId> unreachable_partners;

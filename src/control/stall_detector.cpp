@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <set>
+
 #include "common/log.h"
 #include "common/probe.h"
 
@@ -14,6 +16,8 @@ constexpr double kLinkTimeoutFraction = 0.4;
 constexpr int kStallDelayRatio = 4;
 // The timeout is inverse to the capacity of a server that is known to be slow, up to this limit.
 constexpr double kMaxLinkTimeoutFraction = 5;
+// No overload and no earlier delay excuses a link that has had no answer for this long.
+constexpr int kMaxStallFailureTimeouts = 10;
 // With more at once, the manager is probably overloaded, and failovers would add to its load.
 constexpr size_t kMaxSilentCount = 4;
 
@@ -45,8 +49,10 @@ Suspicions StallDetector::update_suspicions(ClusterView& view, const LoadMeter& 
     view[id].is_stalled = histories_[id].is_suspected_for_silence = true;
     ++suspicions.server_count;
   }
-  const StalledPartners stalled = find_stalled_links(view);
-  if (stalled.size() > get_minority_size(view)) return suspicions;
+  StalledPartners stalled = find_stalled_links(view, 0s);
+  if (is_overload(view, stalled)) {
+    stalled = find_stalled_links(view, kMaxStallFailureTimeouts * failure_timeout_);
+  }
   for (const auto& [id, partners] : stalled) {
     if (!can_suspect_another(view)) break;
     if (absl::c_linear_search(partners, id)) {
@@ -84,7 +90,8 @@ void StallDetector::refresh_history(ServerView& server, History& history, const 
   if (sample.delay > 0s || !sample.is_awaited) {
     history.recent_delay = std::max(sample.delay, history.recent_delay * 9 / 10);
   }
-  const bool is_stalled = history.is_suspected_for_silence || now_ < history.exclusion.end_time;
+  const bool is_stalled =
+      server.is_isolated || history.is_suspected_for_silence || now_ < history.exclusion.end_time;
   if (std::exchange(server.is_stalled, is_stalled) && server.is_healthy()) {
     log_info("server {:?} is no longer suspected", server.name);
   }
@@ -132,7 +139,8 @@ Duration StallDetector::get_link_timeout(const ServerView& server, const History
   const double fraction =
       std::min((needs_long_timeout ? 2 : kLinkTimeoutFraction) / capacity, kMaxLinkTimeoutFraction);
   return std::max(std::chrono::duration_cast<Duration>(fraction * failure_timeout_),
-                  kStallDelayRatio * history.recent_delay);
+                  std::min(kStallDelayRatio * history.recent_delay,
+                           kMaxStallFailureTimeouts * failure_timeout_));
 }
 
 bool StallDetector::is_link_stalled(const ClusterView& view, ServerId primary,
@@ -148,9 +156,35 @@ bool StallDetector::is_link_stalled(const ClusterView& view, ServerId primary,
   });
 }
 
+// Stalls at many servers mean an overload, unless the fault of one host explains them all.
+bool StallDetector::is_overload(const ClusterView& view, const StalledPartners& stalled) {
+  if (stalled.size() <= get_minority_size(view)) return false;
+  std::map<std::string_view, size_t> link_counts;  // By host.
+  size_t total_count = 0;
+  for (const auto& [id, partners] : stalled) {
+    for (const ServerId partner : partners) {
+      ++total_count;
+      ++link_counts[view[id].address];
+      if (view[partner].address != view[id].address) ++link_counts[view[partner].address];
+    }
+  }
+  return std::ranges::none_of(link_counts,
+                              [&](const auto& entry) { return entry.second == total_count; });
+}
+
+TimePoint StallDetector::get_exclusion_start(ServerId id, ServerId partner) const {
+  const auto found = histories_[id].link_exclusions.find(partner);
+  return found == histories_[id].link_exclusions.end()
+             ? TimePoint::min()
+             : found->second.end_time - found->second.duration;
+}
+
 // Each link counts against the end that has more stalled or excluded links. A tie goes to the
-// backup, since a hung disk looks like a broken link from the primary.
-StallDetector::StalledPartners StallDetector::find_stalled_links(const ClusterView& view) const {
+// backup, since a hung disk looks like a broken link from the primary. If a stall has outlasted an
+// exclusion, no spare could replace that end, so the other one is tried.
+StallDetector::StalledPartners StallDetector::find_stalled_links(const ClusterView& view,
+                                                                 Duration min_stall_time) const {
+  std::set<std::pair<ServerId, ServerId>> ineffective_exclusions;
   std::vector<std::pair<ServerId, ServerId>> links;
   std::vector<size_t> counts(view.size());
   for (ServerId primary = 0; primary < view.size(); ++primary) {
@@ -159,7 +193,14 @@ StallDetector::StalledPartners StallDetector::find_stalled_links(const ClusterVi
       ++counts[partner];
     }
     for (const PeerReport& peer : view[primary].heartbeat.peers) {
-      if (!is_link_stalled(view, primary, peer)) continue;
+      if (peer.stall_time < min_stall_time || !is_link_stalled(view, primary, peer)) continue;
+      for (const auto [id, partner] :
+           {std::pair(primary, peer.server), std::pair(peer.server, primary)}) {
+        if (get_exclusion_start(id, partner) >
+            std::max(get_exclusion_start(partner, id), now_ - peer.stall_time)) {
+          ineffective_exclusions.emplace(id, partner);
+        }
+      }
       links.emplace_back(primary, peer.server);
       ++counts[primary];
       ++counts[peer.server];
@@ -172,6 +213,7 @@ StallDetector::StalledPartners StallDetector::find_stalled_links(const ClusterVi
          absl::c_linear_search(links, std::pair(suspect, partner)))) {
       std::swap(partner, suspect);
     }
+    if (ineffective_exclusions.contains({suspect, partner})) std::swap(partner, suspect);
     if (!absl::c_linear_search(stalled[suspect], partner)) stalled[suspect].push_back(partner);
   }
   return stalled;

@@ -22,6 +22,8 @@ class StallDetector {
   // Call it once in each heartbeat round, after the meter. Updates ServerView::is_stalled and
   // ServerView::unreachable_partners, and counts the new suspicions.
   Suspicions update_suspicions(ClusterView& view, const LoadMeter& meter, TimePoint now);
+  // Server `id` leaves the groups of `partner` for a while.
+  void exclude_link(ClusterView& view, ServerId id, ServerId partner);
 
  private:
   // Only a retry shows whether a link or a disk works again, so the duration doubles each time.
@@ -58,9 +60,10 @@ class StallDetector {
   bool is_silent(const ClusterView& view, ServerId id, const LoadSample& sample) const;
   Duration get_link_timeout(const ServerView& server, const History& history, bool is_disk) const;
   bool is_link_stalled(const ClusterView& view, ServerId primary, const PeerReport& peer) const;
-  StalledPartners find_stalled_links(const ClusterView& view) const;
+  TimePoint get_exclusion_start(ServerId id, ServerId partner) const;
+  StalledPartners find_stalled_links(const ClusterView& view, Duration min_stall_time) const;
+  static bool is_overload(const ClusterView& view, const StalledPartners& stalled);
   void exclude_disk(ServerView& server, History& history) const;
-  void exclude_link(ClusterView& view, ServerId id, ServerId partner);
   void start_exclusion(Exclusion& exclusion) const;
   bool can_suspect_another(const ClusterView& view) const;
 

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include <set>
 #include <tuple>
 
 #include "manager/epoch_rules.h"
@@ -20,8 +21,10 @@ enum class Rank : uint8_t {
   kDraining,
   kFullMember,
   kSuspectedMember,
-  kFullSpare,
   kSuspectedSpare,
+  kStalledMember,
+  kFullSpare,
+  kStalledSpare,
   kIneligible,
 };
 
@@ -45,10 +48,14 @@ bool has_broken_link(const PlanningContext& context, ServerId server) {
   });
 }
 
+bool is_avoided(const PlanningContext& context, ServerId server) {
+  return context.assignment.is_relieved(server) ||
+         absl::c_linear_search(context.avoided_servers, server);
+}
+
 bool is_trusted(const PlanningContext& context, ServerId server) {
-  return context.view[server].is_healthy() && !context.assignment.is_relieved(server) &&
-         !has_broken_link(context, server) &&
-         !absl::c_linear_search(context.avoided_servers, server);
+  return context.view[server].is_healthy() && !is_avoided(context, server) &&
+         !has_broken_link(context, server);
 }
 
 // Whether `server` has stalled, and a holder can become complete without it. That takes a copy of
@@ -121,16 +128,41 @@ class MemberSelector {
   }
 
   bool add_spare() {
-    std::optional<std::tuple<Rank, double, uint64_t, ServerId>> best;
+    std::optional<std::tuple<Rank, ptrdiff_t, bool, double, uint64_t, ServerId>> best;
+    const std::span<const ServerId> avoided = context_.avoided_servers;
+    const std::set<std::string_view> suspected_domains = list_suspected_domains();
     for (ServerId server = 0; server < view_.size(); ++server) {
+      const auto failure = std::ranges::find(avoided, server);
       const std::tuple key(get_rank(server),
+                           failure == avoided.end() ? -1 : failure - avoided.begin(),
+                           suspected_domains.contains(view_[server].failure_domain),
                            (loads_[server].member_count + 1) / view_[server].relative_capacity,
                            ~view_[server].heartbeat.available_bytes, server);
       if (std::get<Rank>(key) == Rank::kIneligible || !has_new_domain(server)) continue;
       if (!best || key < *best) best = key;
     }
-    if (best) selected_.push_back(std::get<3>(*best));
+    if (best) selected_.push_back(std::get<5>(*best));
     return best.has_value();
+  }
+
+  // A link usually breaks for all disks of a host, and may for all hosts of a failure domain.
+  std::set<std::string_view> list_suspected_domains() const {
+    std::set<std::string_view> domains;
+    for (const ServerId server : context_.avoided_servers) {
+      domains.insert(view_[server].failure_domain);
+    }
+    for (const ServerId server : candidates_) {
+      if (view_[server].is_isolated || !reaches_selected(server)) {
+        domains.insert(view_[server].failure_domain);
+      }
+    }
+    return domains;
+  }
+
+  bool reaches_selected(ServerId server) const {
+    return std::ranges::none_of(selected_, [&](ServerId other) {
+      return view_[other].is_healthy() && is_link_broken(view_, server, other);
+    });
   }
 
   // A move adds one target at a time, and drops a member only once that target is complete.
@@ -144,12 +176,15 @@ class MemberSelector {
   }
 
   Rank get_rank(ServerId server) const {
-    if (!is_ready(context_, server) || view_[server].heartbeat.is_stopping) {
+    if (!is_ready(context_, server) || view_[server].heartbeat.is_stopping ||
+        view_[server].is_isolated) {
       return Rank::kIneligible;
     }
     const bool is_target =
         absl::c_linear_search(context_.target, server) || context_.assignment.is_substitute(server);
+    const bool is_stalled = !view_[server].is_healthy() || !reaches_selected(server);
     if (is_member(server)) {
+      if (is_stalled) return Rank::kStalledMember;
       if (!is_trusted(context_, server)) return Rank::kSuspectedMember;
       if (view_[server].heartbeat.is_full) return Rank::kFullMember;
       if (is_complete(server)) return is_target ? Rank::kCompleteTarget : Rank::kCompleteMember;
@@ -157,8 +192,9 @@ class MemberSelector {
     }
     // The disk of a removed server counts as lost whenever its process is down.
     if (view_[server].mode == ServerMode::kRemoved) return Rank::kIneligible;
-    if (!is_trusted(context_, server)) return Rank::kSuspectedSpare;
+    if (is_stalled) return Rank::kStalledSpare;
     if (view_[server].heartbeat.is_full || !has_space(server)) return Rank::kFullSpare;
+    if (is_avoided(context_, server)) return Rank::kSuspectedSpare;
     if (is_target) return Rank::kNewTarget;
     return view_[server].mode == ServerMode::kActive ? Rank::kSpare : Rank::kDraining;
   }

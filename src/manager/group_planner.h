@@ -22,7 +22,8 @@ struct PlanningContext {
   uint32_t replicas = 0;
   // A server that was last healthy after this time is still in its grace period.
   TimePoint grace_period_start;
-  // Servers that failed a recent change of this group. They rank as if they were evicted.
+  // Servers that failed a recent change of this group, the latest last. They rank behind all
+  // others that can work.
   std::span<const ServerId> avoided_servers;
   // An administrator asked to restart the group if its data is lost.
   bool accepts_data_loss = false;

@@ -28,6 +28,14 @@ PlacementController::PlacementController(const Dependencies& dependencies)
       election_(dependencies.election),
       counters_(dependencies.counters),
       stall_detector_(options_.control, options_.replicas, options_.failure_timeout),
+      link_prober_(clock_, monitor_, options_.failure_timeout,
+                   {.on_isolation = [this](ServerId server) { handle_isolation(server); },
+                    .on_broken_link =
+                        [this](ServerId server, ServerId source) {
+                          if (is_link_broken(view_, server, source)) return;
+                          stall_detector_.exclude_link(view_, server, source);
+                          ++counters_.link_exclusion_count;
+                        }}),
       balancer_(options_.control, monitor_.get_meter(), monitor_.get_estimator(), view_),
       planning_call_(clock_, [this] { plan_groups(); }),
       deletions_(clock_, dependencies.key_value_store, dependencies.monitor,
@@ -45,7 +53,7 @@ PlacementController::PlacementController(const Dependencies& dependencies)
 PlacementController::~PlacementController() {
   monitor_.set_round_handler(nullptr);
   for (ServerView& server : view_) {
-    server.is_stalled = server.is_slow = false;
+    server.is_stalled = server.is_isolated = server.is_slow = false;
     server.relative_capacity = 1;
     server.unreachable_partners.clear();
     server.boot_id_with_deletions.reset();
@@ -65,7 +73,20 @@ void PlacementController::handle_round() {
   counters_.eviction_count += suspicions.server_count;
   counters_.link_exclusion_count += suspicions.link_count;
   if (suspicions.server_count != 0) epoch_changer_.abandon_stalled_servers();
+  link_prober_.start_probes();
   counters_.moved_role_count += balancer_.update_assignments(get_placement(), now);
+  schedule_planning();
+}
+
+void PlacementController::handle_isolation(ServerId server) {
+  ++counters_.eviction_count;
+  epoch_changer_.abandon_stalled_servers();
+  // The spares of its groups have failed only because they could not reach it.
+  for (GroupId group = 0; group < progress_.size(); ++group) {
+    if (contains_server(state_.map.get_groups()[group].members, server)) {
+      progress_[group].avoided_servers.clear();
+    }
+  }
   schedule_planning();
 }
 
@@ -174,8 +195,9 @@ void PlacementController::record_failure(GroupProgress& progress,
   }
   progress.failure_count = std::min(progress.failure_count + 1, kMaxBackoffFactor);
   for (const ServerId server : outcome.failed_servers) {
-    if (std::ranges::count(progress.avoided_servers, server) != 0) continue;
+    const bool was_avoided = std::erase(progress.avoided_servers, server) != 0;
     progress.avoided_servers.push_back(server);
+    if (was_avoided) continue;
     progress.avoidance_end = clock_.now() + progress.failure_count * options_.request_timeout;
   }
 }

@@ -6,6 +6,7 @@
 #include "manager/deletion_distributor.h"
 #include "manager/epoch_changer.h"
 #include "manager/leader_election.h"
+#include "manager/link_prober.h"
 #include "manager/manager_metrics.h"
 
 namespace ldfs {
@@ -56,6 +57,7 @@ class PlacementController {
 
   GroupPlacement get_placement() const { return {state_.map.get_groups(), state_.targets.groups}; }
   void handle_round();
+  void handle_isolation(ServerId server);
   void plan_groups();
   void plan_group(const GroupEntry& group, std::vector<ServerLoad>& loads);
   PlanningContext make_context(const GroupEntry& group, std::span<const ServerId> target);
@@ -83,6 +85,7 @@ class PlacementController {
   bool is_storing_targets_ = false;
   bool has_stored_targets_ = false;
   StallDetector stall_detector_;
+  LinkProber link_prober_;
   RoleBalancer balancer_;
   DeferredCall planning_call_;
   DeletionDistributor deletions_;

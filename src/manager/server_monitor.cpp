@@ -35,6 +35,7 @@ void ServerMonitor::handle_state_change() {
       view_.push_back({.name = entry.name, .last_healthy_time = runtime_.clock.now()});
     }
     view_[entry.id].failure_domain = entry.failure_domain;
+    view_[entry.id].address = entry.address;
     view_[entry.id].mode = mode;
     servers_[entry.id].link.set_address(entry.address);
   }

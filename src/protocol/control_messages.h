@@ -68,6 +68,8 @@ struct PeerReport {
   uint64_t confirmation_count = 0;  // Answered ConfirmEpochsRequests.
   // How long the primary has been waiting for the peer without any answer; 0 if it is not waiting.
   Duration stall_time{};
+  // A client has lately asked for a tunnel to the peer, which has not answered in it.
+  bool has_unanswered_tunnel = false;
 };
 
 struct HeartbeatReply {

@@ -176,6 +176,8 @@ Task<StatusOr<HeartbeatReply>> Dispatcher::handle(HeartbeatRequest request) {
   reply->waiting_client_count = waiting_client_count_;
   PeerReports reports = writes_.get_peer_reports();
   confirmer_.report_stalls(reports);
+  context_.recovery.get_files().report_stalls(reports);
+  relays_.report_tunnels(reports);
   for (auto& [server, report] : reports) {
     report.server = server;
     reply->peers.push_back(report);

@@ -13,6 +13,7 @@ constexpr uint64_t kMaxTunnelCount = 5464;
 constexpr uint64_t kConnectionsPerTunnel = 5;
 // Unwritten bytes hold request memory, so a tunnel whose server stops reading ends.
 constexpr Duration kWriteTimeout = 2s;
+constexpr Duration kReportDuration = 1s;
 
 }  // namespace
 
@@ -55,6 +56,15 @@ void RelayService::handle_close(const Session& session) {
   if (tunnels_.erase(session.id) != 0) quota_.release(credential_id);
 }
 
+void RelayService::report_tunnels(std::map<ServerId, PeerReport>& reports) {
+  std::erase_if(unanswered_open_times_, [this](const auto& entry) {
+    return entry.second + kReportDuration < context_.now();
+  });
+  for (const auto& [server, time] : unanswered_open_times_) {
+    reports[server].has_unanswered_tunnel = true;
+  }
+}
+
 Status RelayService::open_tunnel(const std::shared_ptr<Session>& session, const Frame& frame) {
   const StatusOr<OpenRelayRequest> request = decode<OpenRelayRequest>(frame.body);
   if (!request.ok()) return request.status();
@@ -69,6 +79,8 @@ Status RelayService::open_tunnel(const std::shared_ptr<Session>& session, const 
   hit_probe<"server.tunnel_opened">();
   Tunnel& tunnel = tunnels_.try_emplace(session->id, context_.runtime.clock).first->second;
   tunnel.session = session;
+  tunnel.server = request->server;
+  unanswered_open_times_[tunnel.server] = context_.now();
   tunnel.stream = context_.runtime.network.connect(address);
   tunnel.stream->set_reading_enabled(false);
   tunnel.stream->set_handlers([this, &tunnel] { answer_read(tunnel); },
@@ -109,6 +121,7 @@ void RelayService::answer_read(Tunnel& tunnel) {
   if (!size.ok()) {
     close_tunnel(tunnel, size.status());
   } else if (*size > 0) {
+    unanswered_open_times_.erase(tunnel.server);
     tunnel.session->connection->send_reply(tunnel.read_request_ids.front(),
                                            ReadRelayReply{bytes.slice(0, *size)});
     tunnel.read_request_ids.pop_front();

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "protocol/control_messages.h"
 #include "protocol/credential_quota.h"
 #include "server/group_table.h"
 #include "server/session.h"
@@ -16,12 +17,15 @@ class RelayService {
 
   Status handle_frame(const std::shared_ptr<Session>& session, Frame frame);
   void handle_close(const Session& session);
+  // Sets PeerReport::has_unanswered_tunnel.
+  void report_tunnels(std::map<ServerId, PeerReport>& reports);
 
  private:
   struct Tunnel {
     explicit Tunnel(Clock& clock) : write_timer(clock) {}
 
     std::shared_ptr<Session> session;
+    ServerId server = 0;
     std::unique_ptr<Stream> stream;
     std::deque<Frame> writes;  // Each body has the bytes that are still to be written.
     std::deque<uint64_t> read_request_ids;
@@ -37,7 +41,8 @@ class RelayService {
   ServerContext& context_;
   const GroupTable& groups_;
   CredentialQuota quota_;
-  std::map<uint64_t, Tunnel> tunnels_;  // By session id.
+  std::map<uint64_t, Tunnel> tunnels_;                   // By session id.
+  std::map<ServerId, TimePoint> unanswered_open_times_;  // Of the last tunnel to each server.
 };
 
 }  // namespace ldfs

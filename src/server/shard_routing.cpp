@@ -58,6 +58,7 @@ void merge_peer_report(std::vector<PeerReport>& reports, const PeerReport& part)
   total->total_latency += part.total_latency;
   total->confirmation_count += part.confirmation_count;
   total->stall_time = std::max(total->stall_time, part.stall_time);
+  total->has_unanswered_tunnel |= part.has_unanswered_tunnel;
 }
 
 void merge_reply(HeartbeatReply& total, const HeartbeatReply& part) {

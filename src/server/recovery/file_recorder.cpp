@@ -30,7 +30,11 @@ Status FileRecorder::record_file(const Capability& capability, GroupId group) {
     return make_refusal(Refusal::kBusy,
                         "the managers have not started since `ldfs manager recover` began");
   }
-  if (recent_files_.size() >= kMaxRecentFiles) recent_files_.clear();
+  if (recent_files_.size() + unrecorded_files_.size() >= kMaxRecentFiles) {
+    recent_files_.clear();
+    unrecorded_files_.clear();
+  }
+  unrecorded_files_.erase(inode);
   recent_files_[inode] = capability.owner;
   waiters_.try_emplace(inode);
   GroupQueue& queue = queues_[group];
@@ -45,39 +49,75 @@ void FileRecorder::handle_group_change(GroupId group) {
   const auto queue = queues_.find(group);
   if (queue == queues_.end()) return;
   queue->second.task.cancel_all();
-  queue->second.task.spawn(replicate_files(group, queue->second));
+  queue->second.wait_start_times.clear();
+  if (std::ranges::any_of(journal_.get_state().groups.at(group).members,
+                          [this](const StoredMember& member) { return is_self(member.server); })) {
+    queue->second.task.spawn(replicate_files(group, queue->second));
+    return;
+  }
+  // This server may have left because it cannot reach the members.
+  for (const StoredFile& file : std::exchange(queue->second.files, {})) {
+    hit_probe<"server.file_recording_cancelled">();
+    recent_files_.erase(file.layout.inode);
+    unrecorded_files_.insert(file.layout.inode);
+    release_waiters(file.layout.inode);
+  }
+}
+
+bool FileRecorder::is_self(ServerId id) const {
+  const auto& servers = journal_.get_state().servers;
+  return servers.contains(id) && servers.at(id).name == server_name_;
+}
+
+void FileRecorder::release_waiters(InodeId inode) {
+  if (auto waiters = waiters_.extract(inode)) {
+    for (Callback& waiter : waiters.mapped()) waiter();
+  }
+}
+
+// The sync of a journal takes longer than a record, so only the time after a timeout is a stall.
+void FileRecorder::report_stalls(std::map<ServerId, PeerReport>& reports) const {
+  for (const auto& [group, queue] : queues_) {
+    for (const auto& [server, start_time] : queue.wait_start_times) {
+      const Duration stall_time = runtime_.clock.now() - start_time - kRequestTimeout;
+      if (stall_time <= 0s) continue;
+      reports[server].stall_time = std::max(reports[server].stall_time, stall_time);
+    }
+  }
 }
 
 Task<> FileRecorder::replicate_files(GroupId group, GroupQueue& queue) {
-  // On a full file system the store may still have free segments. The journal retries its write.
-  const auto is_finished = [](const Status& status) {
-    return status.ok() || get_errno(status) == ENOSPC;
-  };
   while (!queue.files.empty()) {
     const RecoveryRecord record{.files = queue.files};
     std::vector<Task<Status>> calls;
-    for (const StoredMember& member : journal_.get_state().groups.at(group).members) {
-      calls.push_back(store_on_server(member.server, record));
+    const std::vector<StoredMember> members = journal_.get_state().groups.at(group).members;
+    calls.reserve(members.size());
+    for (const StoredMember& member : members) {
+      calls.push_back(store_on_member(queue, member.server, record));
     }
-    if (!std::ranges::all_of(co_await wait_for_all(runtime_.clock, std::move(calls)),
-                             is_finished)) {
+    co_await wait_for_all(runtime_.clock, std::move(calls));
+    if (!queue.wait_start_times.empty()) {
       co_await sleep_for(runtime_.clock, kRetryDelay);
       continue;
     }
     queue.files.erase(queue.files.begin(), queue.files.begin() + std::ssize(record.files));
-    for (const StoredFile& file : record.files) {
-      if (auto waiters = waiters_.extract(file.layout.inode)) {
-        for (Callback& waiter : waiters.mapped()) waiter();
-      }
-    }
+    for (const StoredFile& file : record.files) release_waiters(file.layout.inode);
   }
+}
+
+Task<Status> FileRecorder::store_on_member(GroupQueue& queue, ServerId id, RecoveryRecord record) {
+  queue.wait_start_times.try_emplace(id, runtime_.clock.now());
+  const Status status = co_await store_on_server(id, std::move(record));
+  // On a full file system the store may still have free segments. The journal retries its write.
+  if (status.ok() || get_errno(status) == ENOSPC) queue.wait_start_times.erase(id);
+  co_return status;
 }
 
 Task<Status> FileRecorder::store_on_server(ServerId id, RecoveryRecord record) {
   const auto& servers = journal_.get_state().servers;
   if (!servers.contains(id)) co_return make_error(EAGAIN, "server {} is not in the map", id);
   const StoredServer& server = servers.at(id);
-  if (server.name == server_name_) co_return co_await journal_.sync();
+  if (is_self(id)) co_return co_await journal_.sync();
   if (channels_.contains(id) && channels_.at(id).get_address() != server.address) {
     channels_.erase(id);
   }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include "protocol/control_messages.h"
 #include "server/recovery/recovery_journal.h"
 #include "transport/channel.h"
 
@@ -24,22 +26,34 @@ class FileRecorder {
   // Call it when the journal has a new entry of `group`.
   void handle_group_change(GroupId group);
 
-  // Sends `reply` once `inode` is recorded.
+  // Sends `reply` once `inode` is recorded. If this server leaves the group before that, it sends
+  // Refusal::kInterrupted instead, and the resent write records the file in another group.
   void send_reply(InodeId inode, const auto& connection, uint64_t request_id, const auto& reply) {
     if (const auto waiters = waiters_.find(inode); waiters != waiters_.end()) {
-      waiters->second.emplace_back([=] { connection->send_reply(request_id, reply); });
+      waiters->second.emplace_back([=, this] { send_reply(inode, connection, request_id, reply); });
+    } else if (unrecorded_files_.contains(inode)) {
+      connection->send_error(
+          request_id, make_refusal(Refusal::kInterrupted,
+                                   "the server has left the group that records inode {}", inode));
     } else {
       connection->send_reply(request_id, reply);
     }
   }
 
+  // Reports the members for which replies wait. The group's records may all be committed.
+  void report_stalls(std::map<ServerId, PeerReport>& reports) const;
+
  private:
   struct GroupQueue {
     std::vector<StoredFile> files;
+    std::map<ServerId, TimePoint> wait_start_times;  // Of the members that have not answered.
     TaskGroup task;
   };
 
+  bool is_self(ServerId id) const;
+  void release_waiters(InodeId inode);
   Task<> replicate_files(GroupId group, GroupQueue& queue);
+  Task<Status> store_on_member(GroupQueue& queue, ServerId id, RecoveryRecord record);
   Task<Status> store_on_server(ServerId id, RecoveryRecord record);
 
   Runtime runtime_;
@@ -49,6 +63,7 @@ class FileRecorder {
   bool is_frozen_ = false;
   absl::flat_hash_map<InodeId, FileOwner> recent_files_;         // Recorded, or being recorded.
   absl::flat_hash_map<InodeId, std::vector<Callback>> waiters_;  // Of the files being recorded.
+  absl::flat_hash_set<InodeId> unrecorded_files_;                // Their recording was cancelled.
   std::map<ServerId, Channel> channels_;
   std::map<GroupId, GroupQueue> queues_;
 };

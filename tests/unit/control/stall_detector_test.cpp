@@ -205,5 +205,28 @@ TEST_F(StallDetectorTest, StalledLinksOfOverAQuarterOfTheServersCauseNoSuspicion
   EXPECT_EQ(run_for(2s), 0);
 }
 
+TEST_F(StallDetectorTest, OverloadExcusesStalledLinksForOnlyTenSeconds) {
+  for (ServerId server = 0; server < 65; ++server) {
+    view[server].heartbeat.peers = {{.server = 100 + server}};
+  }
+  EXPECT_EQ(run_for(10s), 65);
+}
+
+TEST_F(StallDetectorTest, EarlierDelayExcusesAStalledLinkForOnlyTenSeconds) {
+  record_latency = 30s;
+  view[1].heartbeat.peers = {{.server = 3, .record_count = 1}};
+  view[0].heartbeat.peers = {{.server = 3}};
+  EXPECT_EQ(run_for(10s), 1);
+}
+
+TEST_F(StallDetectorTest, OtherEndLeavesIfAStallOutlastsItsExclusion) {
+  view[0].heartbeat.peers = {{.server = 3}};
+  run_for(1s);
+  EXPECT_EQ(view[3].unreachable_partners, std::vector<ServerId>{0});
+  run_for(2s);
+  EXPECT_TRUE(view[3].unreachable_partners.empty());
+  EXPECT_EQ(view[0].unreachable_partners, std::vector<ServerId>{3});
+}
+
 }  // namespace
 }  // namespace ldfs

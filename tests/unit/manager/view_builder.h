@@ -14,6 +14,7 @@ inline ClusterView make_view(ServerId server_count) {
     const std::string name = "server-" + std::to_string(id);
     view.push_back({.name = name,
                     .failure_domain = name,
+                    .address = name,
                     .liveness = ServerState::kUp,
                     .has_answered = true,
                     .heartbeat = {.sender = make_member(id), .available_bytes = kGiB},

@@ -1,0 +1,137 @@
+#include "manager/link_prober.h"
+
+#include "common/log.h"
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+constexpr size_t kMaxPeerCount = 3;
+// One peer cannot tell an isolated server from a broken link.
+constexpr size_t kMinPeerCount = 2;
+
+}  // namespace
+
+LinkProber::LinkProber(Clock& clock, ServerMonitor& monitor, Duration timeout, Handlers handlers)
+    : clock_(clock),
+      monitor_(monitor),
+      view_(monitor.get_view()),
+      timeout_(timeout),
+      handlers_(std::move(handlers)) {}
+
+void LinkProber::start_probes() {
+  progress_.resize(view_.size());
+  for (ServerId id = 0; id < view_.size(); ++id) {
+    const LoadSample& sample = monitor_.get_meter().get_samples()[id];
+    if (sample.has_progress || sample.delay > 0s) progress_[id].last_answer_time = clock_.now();
+    if (view_[id].silent_round_count > 1 || !view_[id].is_answering()) {
+      progress_[id].last_silence_time = clock_.now();
+    }
+    if (!view_[id].is_answering()) view_[id].is_isolated = false;
+    if (view_[id].is_healthy()) start_backfill_probes(id);
+  }
+  for (const ServerId id : find_suspects()) {
+    if (id < view_.size() && view_[id].is_answering() &&
+        !std::exchange(progress_[id].is_probing, true)) {
+      tasks_.spawn(check_isolation(id));
+    }
+  }
+}
+
+void LinkProber::start_backfill_probes(ServerId server) {
+  for (const GroupReport& report : view_[server].heartbeat.groups) {
+    if (!report.is_backfill_blocked) continue;
+    for (const ServerId source : report.failed_sources) {
+      if (source < view_.size() && view_[source].is_healthy() &&
+          probed_backfill_links_.emplace(server, source).second) {
+        tasks_.spawn(check_backfill_link(server, source));
+      }
+    }
+  }
+}
+
+std::set<ServerId> LinkProber::find_suspects() const {
+  std::set<ServerId> suspects;
+  for (ServerId id = 0; id < view_.size(); ++id) {
+    const ServerView& server = view_[id];
+    if (!server.is_answering()) continue;
+    if (server.is_isolated) suspects.insert(id);
+    for (const ServerId partner : server.unreachable_partners) suspects.insert({id, partner});
+    for (const PeerReport& peer : server.heartbeat.peers) {
+      if (peer.has_unanswered_tunnel) suspects.insert(peer.server);
+      if (peer.stall_time >= timeout_) suspects.insert({id, peer.server});
+    }
+  }
+  return suspects;
+}
+
+// Returns healthy servers of different hosts, outside the failure domain of `server`.
+std::vector<ServerId> LinkProber::select_peers(ServerId server,
+                                               std::string_view excluded_address) const {
+  std::vector<ServerId> peers;
+  std::set<std::string_view> addresses{excluded_address};
+  for (size_t count = 0; count < view_.size() && peers.size() < kMaxPeerCount; ++count) {
+    const ServerId id = (server + progress_[server].peer_offset + count) % progress_.size();
+    if (view_[id].is_healthy() && view_[id].failure_domain != view_[server].failure_domain &&
+        addresses.insert(view_[id].address).second) {
+      peers.push_back(id);
+    }
+  }
+  return peers;
+}
+
+Task<bool> LinkProber::probe_link(ServerId caller, ServerId target) {
+  SealRequest request{.needs_sync = false, .probed_peers = {target}};
+  const auto reply = co_await run_with_timeout(clock_, monitor_.call(caller, std::move(request)),
+                                               timeout_, make_error(ETIMEDOUT, "no answer"));
+  co_return reply.ok();
+}
+
+// A server is isolated if it answers none of several peers, each of which reaches another server.
+Task<> LinkProber::check_isolation(ServerId server) {
+  const TimePoint start_time = clock_.now();
+  std::vector<Task<bool>> probes;
+  for (const ServerId peer : select_peers(server, view_[server].address)) {
+    const std::vector<ServerId> others = select_peers(peer, view_[server].address);
+    probes.push_back(probe_link(peer, server));
+    probes.push_back(probe_link(peer, others.empty() ? server : others.front()));
+  }
+  const std::vector<bool> answers = co_await wait_for_all(clock_, std::move(probes));
+  bool is_reachable = false;
+  size_t connected_peer_count = 0;
+  for (size_t index = 0; index < answers.size(); index += 2) {
+    is_reachable |= answers[index];
+    if (answers[index + 1]) ++connected_peer_count;
+  }
+  if (connected_peer_count < kMinPeerCount) progress_[server].peer_offset += kMaxPeerCount;
+  if ((is_reachable || answers.empty()) && std::exchange(view_[server].is_isolated, false)) {
+    log_info("server {:?} is no longer isolated", view_[server].name);
+  }
+  // A refused connection fails a probe at once, before the heartbeats can show a restart.
+  co_await sleep_for(clock_, std::max<Duration>(start_time + timeout_ - clock_.now(), 0s));
+  ServerProgress& progress = progress_[server];
+  progress.is_probing = false;
+  if (is_reachable || connected_peer_count < kMinPeerCount || view_[server].is_isolated ||
+      std::max(progress.last_answer_time, progress.last_silence_time) >= start_time ||
+      2 * (std::ranges::count_if(view_, &ServerView::is_isolated) + 1) > std::ssize(view_)) {
+    co_return;
+  }
+  hit_probe<"manager.isolated_server_evicted">();
+  log_warning("avoiding server {:?}: no other server reaches it", view_[server].name);
+  view_[server].is_isolated = view_[server].is_stalled = true;
+  handlers_.on_isolation(server);
+}
+
+Task<> LinkProber::check_backfill_link(ServerId server, ServerId source) {
+  const TimePoint start_time = clock_.now();
+  const bool is_reachable = co_await probe_link(server, source);
+  co_await sleep_for(clock_, timeout_);
+  probed_backfill_links_.erase({server, source});
+  if (!is_reachable && std::max(progress_[server].last_silence_time,
+                                progress_[source].last_silence_time) < start_time) {
+    hit_probe<"manager.backfill_link_broken">();
+    handlers_.on_broken_link(server, source);
+  }
+}
+
+}  // namespace ldfs

@@ -1,0 +1,52 @@
+// Asks servers to call each other, where waiting records do not show which server is at fault. It
+// sends nothing while no link has stalled, no client uses a tunnel and no backfill is blocked.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "manager/server_monitor.h"
+
+namespace ldfs {
+
+class LinkProber {
+ public:
+  struct Handlers {
+    // ServerView::is_isolated has been set.
+    absl::AnyInvocable<void(ServerId)> on_isolation;
+    // `server` cannot reach the `source` of its backfill.
+    absl::AnyInvocable<void(ServerId server, ServerId source)> on_broken_link;
+  };
+
+  LinkProber(Clock& clock, ServerMonitor& monitor, Duration timeout, Handlers handlers);
+
+  // Call it once in each heartbeat round. Updates ServerView::is_isolated.
+  void start_probes();
+
+ private:
+  struct ServerProgress {
+    bool is_probing = false;
+    size_t peer_offset = 0;
+    TimePoint last_answer_time;   // To or from another server.
+    TimePoint last_silence_time;  // Towards this manager.
+  };
+
+  void start_backfill_probes(ServerId server);
+  std::set<ServerId> find_suspects() const;
+  std::vector<ServerId> select_peers(ServerId server, std::string_view excluded_address) const;
+  // Returns whether `target` has answered `caller`.
+  Task<bool> probe_link(ServerId caller, ServerId target);
+  Task<> check_isolation(ServerId server);
+  Task<> check_backfill_link(ServerId server, ServerId source);
+
+  Clock& clock_;
+  ServerMonitor& monitor_;
+  ClusterView& view_;
+  Duration timeout_;
+  Handlers handlers_;
+  std::vector<ServerProgress> progress_;  // Indexed by ServerId.
+  std::set<std::pair<ServerId, ServerId>> probed_backfill_links_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs
