@@ -18,11 +18,10 @@ constexpr uint64_t kMaxUngrantedBytes = 320 * kKiB;
 
 }  // namespace
 
-GrantQueue::GrantQueue(Clock& clock, ServerPool& pool, ServerId server)
-    : clock_(clock),
-      pool_(pool),
-      server_(server),
-      requesting_(clock, [this] { request_grant(); }) {}
+GrantQueue::GrantQueue(Clock& clock, ServerPool& pool, ServerId server, bool is_read)
+    : clock_(clock), pool_(pool), server_(server), is_read_(is_read), requesting_(clock, [this] {
+        request_grant();
+      }) {}
 
 GrantQueue::Permit GrantQueue::try_acquire_permit(uint64_t byte_count) {
   const bool is_latency_known = clock_.now() < latency_expiry_time_;
@@ -49,7 +48,7 @@ Task<GrantQueue::Permit> GrantQueue::wait_for_permit(uint64_t byte_count, TimePo
 
 void GrantQueue::request_grant() {
   if (request_time_ || waiters_.empty()) return;
-  RequestGrant request;
+  RequestGrant request{.is_read = is_read_};
   for (const Waiter& waiter : waiters_) {
     request.byte_count += waiter.byte_count;
     if (++request.piece_count == kMaxAnnouncedPieces) break;

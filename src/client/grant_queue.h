@@ -7,13 +7,14 @@
 
 namespace ldfs {
 
-// A session's pieces that wait, unsent and in order, until one server grants their transmission.
+// A session's read pieces, or written pieces, that wait, unsent and in order, until one server
+// grants their transmission.
 class GrantQueue {
  public:
   // A piece counts as in flight for as long as it holds one.
   using Permit = std::shared_ptr<void>;
 
-  GrantQueue(Clock& clock, ServerPool& pool, ServerId server);
+  GrantQueue(Clock& clock, ServerPool& pool, ServerId server, bool is_read);
 
   // Returns null if the piece needs a grant. It needs none if the session has only a few in flight
   // to a server that had no queue a moment ago, or none to a server whose state is unknown.
@@ -48,6 +49,7 @@ class GrantQueue {
   Clock& clock_;
   ServerPool& pool_;
   ServerId server_;
+  bool is_read_;
   Permit permit_ = std::make_shared<bool>();
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
   std::optional<TimePoint> request_time_;  // Of the unanswered RequestGrant.

@@ -50,7 +50,7 @@ Task<Status> RoutedRequest::wait_for_primary() {
 }
 
 Task<bool> RoutedRequest::wait_for_grant(uint64_t byte_count) {
-  GrantQueue& queue = router_.get_grant_queue(get_server());
+  GrantQueue& queue = router_.get_grant_queue(get_server(), /*is_read=*/state_.may_use_backup);
   Clock& clock = router_.clock_;
   permit_request_time_ = clock.now();
   state_.is_bulk = true;
@@ -90,7 +90,8 @@ void RoutedRequest::finish_attempt() {
   state_.is_in_flight = false;
   if (std::exchange(permit_, nullptr)) {
     const TimePoint now = router_.clock_.now();
-    router_.get_grant_queue(get_server()).record_latency(now - permit_request_time_);
+    router_.get_grant_queue(get_server(), /*is_read=*/state_.may_use_backup)
+        .record_latency(now - permit_request_time_);
     router_.record_bulk_duration(now - state_.start_time);
   }
   if (!state_.is_write || is_answered_ || connection_->is_closed()) return;

@@ -113,11 +113,11 @@ std::optional<ServerId> Router::select_backup(GroupId group) {
   return backup;
 }
 
-GrantQueue& Router::get_grant_queue(ServerId server) {
-  while (grant_queues_.size() <= server) {
-    grant_queues_.emplace_back(clock_, pool_, grant_queues_.size());
+GrantQueue& Router::get_grant_queue(ServerId server, bool is_read) {
+  for (size_t index = grant_queues_.size(); index / 2 <= server; ++index) {
+    grant_queues_.emplace_back(clock_, pool_, index / 2, index % 2 == 1);
   }
-  return grant_queues_[server];
+  return grant_queues_[(2 * server) + (is_read ? 1 : 0)];
 }
 
 void Router::record_bulk_duration(Duration duration) {
@@ -139,9 +139,9 @@ void Router::check_requests() {
   const TimePoint now = clock_.now();
   const Duration bulk_threshold =
       std::max(options_.stall_threshold, kStallDurationRatio * mean_bulk_duration_);
-  for (ServerId server = 0; server < grant_queues_.size(); ++server) {
-    if (!grant_queues_[server].is_grant_overdue(options_.stall_threshold + bulk_threshold))
-      continue;
+  for (size_t index = 0; index < grant_queues_.size(); ++index) {
+    const auto server = static_cast<ServerId>(index / 2);
+    if (!grant_queues_[index].is_grant_overdue(options_.stall_threshold + bulk_threshold)) continue;
     // A server that answers the keepalive is only busy.
     if (pool_.is_silent(server)) poller_.request_polling(0s);
     pool_.check_liveness(server);
@@ -159,7 +159,7 @@ void Router::check_requests() {
 }
 
 void Router::handle_disconnect(ServerId server, bool is_lost) {
-  get_grant_queue(server).handle_disconnect();
+  for (const bool is_read : {false, true}) get_grant_queue(server, is_read).handle_disconnect();
   if (find_refusal(pool_.get_last_failure(server)) == Refusal::kServerStopped) return;
   for (PendingRequest& request : requests_) {
     if (request.server != server) continue;

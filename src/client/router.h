@@ -66,7 +66,7 @@ class Router {
   Task<> wait_for_fences(absl::btree_set<ServerId> servers, TimePoint deadline);
   // Returns a backup of `group` that should serve the next read, and has a working connection.
   std::optional<ServerId> select_backup(GroupId group);
-  GrantQueue& get_grant_queue(ServerId server);
+  GrantQueue& get_grant_queue(ServerId server, bool is_read);
   // `duration` is the time from the transmission of a bulk piece to its reply.
   void record_bulk_duration(Duration duration);
   bool has_moved(const PendingRequest& request);
@@ -85,7 +85,7 @@ class Router {
   const ClientOptions& options_;
   boost::intrusive::list<PendingRequest, boost::intrusive::constant_time_size<false>> requests_;
   ServerPool pool_;
-  std::deque<GrantQueue> grant_queues_;  // By server.
+  std::deque<GrantQueue> grant_queues_;  // For each server, of writes and of reads.
   RoutePoller poller_;
   ReplicaSelector replica_selector_;
   Timer check_timer_;

@@ -10,8 +10,8 @@
 namespace ldfs {
 
 struct Grant {
-  // Covers the connection's next read and write requests to that server. At least 1. It may
-  // exceed the announced count, for the pieces that have come meanwhile.
+  // Covers the connection's next read requests, or write requests, to that server. It may exceed
+  // the announced count, for the pieces that have come meanwhile. After 0, the client asks again.
   uint32_t piece_count = 0;
   // Of the last map that took a primary role from the server. A client with older routes updates
   // them first, because a batch that the server refuses still occupies its network.
@@ -26,7 +26,8 @@ struct HandoverNotice {
   Revision handover_revision = 0;
 };
 
-// Ends the connection's previous grant from that server. At most one may be unanswered.
+// Ends the connection's previous grant of that kind from that server. At most one of each kind may
+// be unanswered.
 struct RequestGrant {
   static constexpr MessageType kType = MessageType::kRequestGrant;
   using Reply = Grant;
@@ -34,6 +35,7 @@ struct RequestGrant {
   // Of all waiting pieces.
   uint32_t piece_count = 0;
   uint64_t byte_count = 0;
+  bool is_read = false;
 
   bool is_valid() const { return piece_count > 0; }
 };

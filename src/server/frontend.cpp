@@ -46,15 +46,18 @@ void Frontend::add_stream(std::unique_ptr<Stream> stream, const FrameHeader& fir
 }
 
 void Frontend::add_server(ServerId server, std::vector<Shard*> shards) {
-  auto grants =
-      std::make_shared<GrantService>(loops_, loop_index_, shards.front()->get_grant_scheduler());
-  servers_[server] = {std::move(shards), std::move(grants)};
+  const auto make_grants = [&, scheduler = shards.front()->get_grant_scheduler()](bool is_read) {
+    return std::make_shared<GrantService>(loops_, loop_index_, scheduler, is_read);
+  };
+  servers_[server] = {std::move(shards), {make_grants(false), make_grants(true)}};
   poll_memory();
 }
 
 void Frontend::remove_server(ServerId server) {
   if (const auto removed = servers_.extract(server)) {
-    removed.mapped().grants->fail_requests(make_unavailable_error(MessageType::kRequestGrant));
+    for (const auto& grants : removed.mapped().grants) {
+      grants->fail_requests(make_unavailable_error(MessageType::kRequestGrant));
+    }
   }
 }
 
@@ -90,7 +93,9 @@ void Frontend::close_connection(uint64_t connection_id) {
   Connection& connection = *peer.mapped().shared->connection;
   connection.close();
   if (is_client(connection)) --own_client_count_;
-  for (const auto& [id, server] : servers_) server.grants->handle_close(connection_id);
+  for (const auto& [id, server] : servers_) {
+    for (const auto& grants : server.grants) grants->handle_close(connection_id);
+  }
   for (Shard* shard : peer.mapped().shards) {
     loops_.send(loop_index_, shard->get_loop_index(),
                 [shard, connection_id] { shard->close_session(connection_id); });
@@ -129,13 +134,21 @@ void Frontend::handle_frame(Peer& peer, Frame frame) {
 
 Status Frontend::forward_frame(Peer& peer, LocalServer& server, Frame frame) {
   if (frame.type == SyncRevocationsRequest::kType) return sync_revocations(peer, frame);
-  if (frame.type == RequestGrant::kType) return server.grants->handle_request(*peer.shared, frame);
+  if (frame.type == RequestGrant::kType) {
+    const StatusOr<RequestGrant> request = decode<RequestGrant>(frame.body);
+    if (!request.ok()) return request.status();
+    return server.get_grants(request->is_read)
+        .handle_request(*peer.shared, frame.request_id, *request);
+  }
   StatusOr<ShardRoute> route = route_frame(frame, server.shards.size());
   if (!route.ok()) return make_decode_refusal(route.status());
   LDFS_RETURN_IF_ERROR(limit_held_bytes(server, frame));
   if (frame.type == MessageType::kWrite || frame.type == MessageType::kRead ||
       frame.type == MessageType::kAppend) {
-    server.grants->handle_piece(peer.shared->id, frame);
+    // The service of the piece's own kind comes last, since each sets the connection's flush delay.
+    const bool is_read = frame.type == MessageType::kRead;
+    server.get_grants(!is_read).handle_piece(peer.shared->id, frame);
+    server.get_grants(is_read).handle_piece(peer.shared->id, frame);
   }
   if (frame.type == MessageType::kWrite)
     peer.shared->has_written.store(true, std::memory_order_relaxed);

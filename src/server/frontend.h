@@ -40,9 +40,11 @@ class Frontend final : private SharedConnection::Owner {
  private:
   struct LocalServer {
     std::vector<Shard*> shards;
-    std::shared_ptr<GrantService> grants;
+    std::array<std::shared_ptr<GrantService>, 2> grants;  // Of writes, and of reads.
     // The size of this loop's client requests that the shards hold.
     std::shared_ptr<uint64_t> held_bytes = std::make_shared<uint64_t>();
+
+    GrantService& get_grants(bool is_read) const { return *grants[is_read ? 1 : 0]; }
   };
   // A request whose parts have consecutive ids.
   struct SplitRequest {

@@ -1,110 +1,39 @@
 #pragma once
 
-#include <atomic>
-#include <deque>
-#include <mutex>
-#include <vector>
-
-#include "protocol/grant_messages.h"
-#include "runtime/clock.h"
-#include "server/grants/expiring_sum.h"
-#include "server/server_options.h"
+#include "server/grants/grant_window.h"
 
 namespace ldfs {
 
-// What a server's clients have kept waiting. The counters run from the start of the process.
-struct Backlog {
-  uint64_t waiting_bytes = 0;
-  // The time in which some client waited for a grant.
-  Duration total_time{};
-  // The integral of `waiting_bytes` over time. It wraps around.
-  uint64_t byte_microseconds = 0;
-};
-
-// Decides when each client may send a batch to one disk. Clients take turns, and the pieces in
-// transit and in progress stay within a window of about 100 ms of work. All loops of the process
-// share it, so it is thread-safe. journal/pipeline.md and journal/grant-window.md have the reasons
-// for its rules.
+// The flow control of one disk. Reads have their own window, because they must work while writes
+// wait for a server or for space. All loops of the process share it, so it is thread-safe.
 class GrantScheduler {
  public:
-  struct Batch {
-    uint32_t piece_count = 0;
-    uint64_t piece_cost = 0;  // The mean, in bytes.
-    TimePoint grant_time;
-    // Further pieces that the client may send, if they have come since its request. They count
-    // only from their arrival.
-    uint32_t extra_count = 0;
+  explicit GrantScheduler(uint64_t min_window_bytes)
+      : reads_(min_window_bytes), writes_(min_window_bytes) {}
 
-    bool has_pieces() const { return piece_count + extra_count > 0; }
-  };
-  // A granted piece that has arrived.
-  struct Piece {
-    uint64_t cost = 0;
-    TimePoint grant_time;
-    TimePoint arrival_time;
-  };
-  // Runs inside issue_grants(), whose `loop_index` it gets. It may call this object.
-  using GrantHandler = absl::AnyInvocable<void(size_t loop_index, const Batch&)>;
+  GrantWindow& get_window(bool is_read) { return is_read ? reads_ : writes_; }
+  // Of the writes.
+  Duration get_window_time() const { return writes_.get_window_time(); }
 
-  explicit GrantScheduler(uint64_t min_window_bytes = ServerOptions().min_grant_window_bytes)
-      : min_window_bytes_(min_window_bytes) {}
-
-  void add_request(const RequestGrant& request, GrantHandler on_grant, TimePoint now);
-  // Call it after any change, and every few milliseconds while a request waits.
-  void issue_grants(size_t loop_index, TimePoint now);
-
-  // Each takes pieces out of `batch`.
-  Piece start_piece(Batch& batch, TimePoint now);
-  void cancel_pieces(Batch& batch);
-
-  void finish_piece(const Piece& piece, TimePoint now);
-  // Of a request that needs no grant, but shares the network with those that do.
-  void record_arrival(TimePoint now);
-
-  Backlog get_backlog(TimePoint now);
-  // The time in which the server finishes a full window.
-  Duration get_window_time() const;
+  Backlog get_backlog(TimePoint now) {
+    const Backlog reads = reads_.get_backlog(now);
+    const Backlog writes = writes_.get_backlog(now);
+    return {reads.waiting_bytes + writes.waiting_bytes, reads.total_time + writes.total_time,
+            reads.byte_microseconds + writes.byte_microseconds};
+  }
 
   // See Grant::handover_revision.
-  void record_handover(Revision revision);
+  void record_handover(Revision revision) {
+    const std::lock_guard lock(mutex_);
+    handover_revision_ = std::max(handover_revision_.load(), revision);
+  }
   Revision get_handover_revision() const { return handover_revision_; }
 
  private:
-  struct Request {
-    uint32_t piece_count = 0;
-    uint64_t piece_cost = 0;
-    GrantHandler on_grant;
-  };
-
-  TimePoint get_min_grant_time(TimePoint now) const;
-  uint64_t get_window_bytes() const;
-  void update_base_latency(Duration min_latency);
-  void advance_time(TimePoint now);
-
+  GrantWindow reads_;
+  GrantWindow writes_;
+  std::mutex mutex_;
   std::atomic<Revision> handover_revision_ = 0;
-  std::atomic<TimePoint> last_arrival_time_;
-  // The shortest time from the grant of a piece to its reply.
-  std::atomic<Duration> base_latency_{};
-
-  const uint64_t min_window_bytes_;
-  std::mutex mutex_;  // Guards the members below.
-  std::deque<Request> requests_;
-  ExpiringSum bytes_in_transit_;
-  ExpiringSum bytes_in_progress_;
-  Backlog backlog_;
-  TimePoint time_;
-  TimePoint newest_arrived_grant_time_;
-
-  // Initially 100 MB/s, with the default minimum.
-  double bytes_per_second_ = 100e6 * static_cast<double>(min_window_bytes_) / (4 * kMiB);
-  // The shortest latency of each recent measurement that had the smallest window.
-  std::vector<Duration> slow_latencies_;
-  // The present measurement of `bytes_per_second_`.
-  TimePoint sample_start_time_;
-  Duration sample_start_backlog_time_{};
-  uint64_t sample_bytes_ = 0;
-  Duration sample_idle_transit_time_{};
-  Duration sample_min_latency_ = Duration::max();
 };
 
 }  // namespace ldfs

@@ -15,7 +15,7 @@ constexpr size_t kMaxDelayedReplies = 32;
 class GrantService::RunningPiece {
  public:
   RunningPiece(std::weak_ptr<GrantService> service, uint64_t connection_id,
-               GrantScheduler::Piece piece, std::shared_ptr<void> reservation)
+               GrantWindow::Piece piece, std::shared_ptr<void> reservation)
       : service_(std::move(service)),
         connection_id_(connection_id),
         piece_(piece),
@@ -29,41 +29,42 @@ class GrantService::RunningPiece {
  private:
   std::weak_ptr<GrantService> service_;
   uint64_t connection_id_;
-  GrantScheduler::Piece piece_;
+  GrantWindow::Piece piece_;
   std::shared_ptr<void> reservation_;
 };
 
 GrantService::GrantService(LoopGroup& loops, size_t loop_index,
-                           std::shared_ptr<GrantScheduler> scheduler)
+                           std::shared_ptr<GrantScheduler> scheduler, bool is_read)
     : loops_(loops),
       loop_index_(loop_index),
       clock_(loops.get_runtime(loop_index).clock),
       scheduler_(std::move(scheduler)),
+      window_(scheduler_->get_window(is_read)),
+      is_read_(is_read),
       issuing_(clock_, [this] { issue_grants(); }),
       timer_(clock_) {}
 
-Status GrantService::handle_request(const SharedConnection& connection, const Frame& frame) {
-  const StatusOr<RequestGrant> request = decode<RequestGrant>(frame.body);
-  if (!request.ok()) return request.status();
+Status GrantService::handle_request(const SharedConnection& connection, uint64_t request_id,
+                                    const RequestGrant& request) {
   Account& account = accounts_[connection.id];
   if (account.request_id) return make_error(EINVAL, "an earlier RequestGrant is unanswered");
   account.connection = connection.connection;
-  account.request_id = frame.request_id;
-  scheduler_->cancel_pieces(account.batch);
+  account.request_id = request_id;
+  window_.cancel_pieces(account.batch);
   auto on_grant = [&loops = loops_, own_loop = loop_index_, weak_self = weak_from_this(),
-                   id = connection.id](size_t loop_index, const GrantScheduler::Batch& batch) {
+                   id = connection.id](size_t loop_index, const GrantWindow::Batch& batch) {
     loops.send(loop_index, own_loop, [weak_self, id, batch] {
       if (const auto self = weak_self.lock()) self->send_grant(id, batch);
     });
   };
-  scheduler_->add_request(*request, std::move(on_grant), clock_.now());
+  window_.add_request(request, std::move(on_grant), clock_.now());
   ++waiting_count_;
   issuing_.schedule();
   return OkStatus();
 }
 
 void GrantService::issue_grants() {
-  scheduler_->issue_grants(loop_index_, clock_.now());
+  window_.issue_grants(loop_index_, clock_.now());
   if (waiting_count_ == 0 || timer_.is_pending()) return;
   const TimePoint now = clock_.now();
   timer_.start(get_aligned_deadline(now, kExpiryCheckInterval) - now, [this] {
@@ -82,11 +83,11 @@ void GrantService::announce_handover() {
   }
 }
 
-void GrantService::send_grant(uint64_t connection_id, GrantScheduler::Batch batch) {
+void GrantService::send_grant(uint64_t connection_id, GrantWindow::Batch batch) {
   if (--waiting_count_ == 0) timer_.cancel();
   const auto found = accounts_.find(connection_id);
   if (found == accounts_.end()) {
-    scheduler_->cancel_pieces(batch);
+    window_.cancel_pieces(batch);
     issuing_.schedule();
     return;
   }
@@ -101,23 +102,24 @@ void GrantService::send_grant(uint64_t connection_id, GrantScheduler::Batch batc
 
 void GrantService::handle_piece(uint64_t connection_id, Frame& frame) {
   const auto found = accounts_.find(connection_id);
-  const bool is_granted = found != accounts_.end() && found->second.batch.has_pieces();
+  const bool is_granted = found != accounts_.end() && found->second.batch.has_pieces() &&
+                          (frame.type == MessageType::kRead) == is_read_;
   if (found != accounts_.end()) {
     found->second.connection->set_flush_delay(is_granted ? kMaxReplyDelay : 0s);
   }
   if (!is_granted) {
-    scheduler_->record_arrival(frame.arrival_time);
+    window_.record_arrival(frame.arrival_time);
     return;
   }
   Account& account = found->second;
   ++account.running_count;
   frame.reservation = std::make_shared<RunningPiece>(
-      weak_from_this(), connection_id, scheduler_->start_piece(account.batch, frame.arrival_time),
+      weak_from_this(), connection_id, window_.start_piece(account.batch, frame.arrival_time),
       std::move(frame.reservation));
 }
 
-void GrantService::finish_piece(uint64_t connection_id, const GrantScheduler::Piece& piece) {
-  scheduler_->finish_piece(piece, clock_.now());
+void GrantService::finish_piece(uint64_t connection_id, const GrantWindow::Piece& piece) {
+  window_.finish_piece(piece, clock_.now());
   issuing_.schedule();
   const auto found = accounts_.find(connection_id);
   if (found == accounts_.end()) return;
@@ -141,7 +143,7 @@ void GrantService::fail_requests(const Status& error) {
 
 void GrantService::handle_close(uint64_t connection_id) {
   if (auto account = accounts_.extract(connection_id)) {
-    scheduler_->cancel_pieces(account.mapped().batch);
+    window_.cancel_pieces(account.mapped().batch);
   }
 }
 

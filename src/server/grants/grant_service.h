@@ -7,15 +7,19 @@
 
 namespace ldfs {
 
-// One loop's side of a disk's flow control. Answers the RequestGrant of its connections, follows
-// the granted pieces until they are answered, and sends their replies together.
+// One loop's side of a disk's flow control of reads, or of writes. Answers the RequestGrant of its
+// connections, follows the granted pieces until they are answered, and sends their replies
+// together.
 class GrantService : public std::enable_shared_from_this<GrantService> {
  public:
-  GrantService(LoopGroup& loops, size_t loop_index, std::shared_ptr<GrantScheduler> scheduler);
+  GrantService(LoopGroup& loops, size_t loop_index, std::shared_ptr<GrantScheduler> scheduler,
+               bool is_read);
 
   // After an error the caller answers with it.
-  Status handle_request(const SharedConnection& connection, const Frame& frame);
-  // Call it for each read and write request. A granted one ends with its `frame.reservation`.
+  Status handle_request(const SharedConnection& connection, uint64_t request_id,
+                        const RequestGrant& request);
+  // Call it for each read and write request, of either kind. A granted one ends with its
+  // `frame.reservation`.
   void handle_piece(uint64_t connection_id, Frame& frame);
   void handle_close(uint64_t connection_id);
   // Answers the waiting requests with `error`. Call it only directly before the destruction.
@@ -25,14 +29,14 @@ class GrantService : public std::enable_shared_from_this<GrantService> {
   struct Account {
     std::shared_ptr<Connection> connection;
     std::optional<uint64_t> request_id;  // Of the unanswered RequestGrant.
-    GrantScheduler::Batch batch;         // The pieces that have not arrived.
+    GrantWindow::Batch batch;            // The pieces that have not arrived.
     size_t running_count = 0;
     size_t finished_count = 0;
   };
   class RunningPiece;
 
-  void send_grant(uint64_t connection_id, GrantScheduler::Batch batch);
-  void finish_piece(uint64_t connection_id, const GrantScheduler::Piece& piece);
+  void send_grant(uint64_t connection_id, GrantWindow::Batch batch);
+  void finish_piece(uint64_t connection_id, const GrantWindow::Piece& piece);
   void issue_grants();
   void announce_handover();
 
@@ -40,6 +44,8 @@ class GrantService : public std::enable_shared_from_this<GrantService> {
   size_t loop_index_;
   Clock& clock_;
   std::shared_ptr<GrantScheduler> scheduler_;
+  GrantWindow& window_;
+  bool is_read_;
   absl::btree_map<uint64_t, Account> accounts_;  // By connection id.
   size_t waiting_count_ = 0;
   Revision announced_revision_ = 0;

@@ -1,4 +1,4 @@
-#include "server/grants/grant_scheduler.h"
+#include "server/grants/grant_window.h"
 
 namespace ldfs {
 namespace {
@@ -18,25 +18,31 @@ constexpr int kMaxWindowTimesInProgress = 3;
 constexpr int kMaxWindowTimesInTransit = 5;
 // The base latency rises after this many measurements with the smallest window.
 constexpr size_t kSlowSampleCount = 4;
+constexpr Duration kUsageCheckInterval = 500ms;
 
 }  // namespace
 
-void GrantScheduler::add_request(const RequestGrant& request, GrantHandler on_grant,
-                                 TimePoint now) {
+void GrantWindow::add_request(const RequestGrant& request, GrantHandler on_grant, TimePoint now) {
   const uint64_t piece_cost =
       std::min<uint64_t>(request.byte_count / request.piece_count, kMaxStripeSize) +
       kPieceOverheadBytes;
   const std::lock_guard lock(mutex_);
   advance_time(now);
+  if (requests_.empty()) {
+    usage_start_time_ = now;
+    arrived_bytes_ = expired_bytes_ = 0;
+  }
   requests_.push_back({request.piece_count, piece_cost, std::move(on_grant)});
   backlog_.waiting_bytes += request.piece_count * piece_cost;
 }
 
-void GrantScheduler::issue_grants(size_t loop_index, TimePoint now) {
+void GrantWindow::issue_grants(size_t loop_index, TimePoint now) {
   std::vector<std::pair<GrantHandler, Batch>> grants;
   std::unique_lock lock(mutex_);
   advance_time(now);
+  const uint64_t granted_bytes = bytes_in_transit_.get_total();
   bytes_in_transit_.expire_amounts(get_min_grant_time(now));
+  expired_bytes_ += granted_bytes - bytes_in_transit_.get_total();
   bytes_in_progress_.expire_amounts(now - kMaxWindowTimesInProgress * get_window_time());
   const uint64_t window_bytes = get_window_bytes();
   while (!requests_.empty()) {
@@ -54,11 +60,18 @@ void GrantScheduler::issue_grants(size_t loop_index, TimePoint now) {
                         Batch{piece_count, request.piece_cost, now, extra_count});
     requests_.pop_front();
   }
+  // Each stopped client in the queue would idle the disk in its turn. Only the others ask again.
+  if (check_unused_grants(now)) {
+    for (Request& request : std::exchange(requests_, {})) {
+      grants.emplace_back(std::move(request.on_grant), Batch{});
+    }
+    backlog_.waiting_bytes = 0;
+  }
   lock.unlock();
   for (auto& [on_grant, batch] : grants) on_grant(loop_index, batch);
 }
 
-GrantScheduler::Piece GrantScheduler::start_piece(Batch& batch, TimePoint now) {
+GrantWindow::Piece GrantWindow::start_piece(Batch& batch, TimePoint now) {
   const bool is_extra = batch.piece_count == 0;
   --(is_extra ? batch.extra_count : batch.piece_count);
   const std::lock_guard lock(mutex_);
@@ -74,43 +87,47 @@ GrantScheduler::Piece GrantScheduler::start_piece(Batch& batch, TimePoint now) {
   newest_arrived_grant_time_ = std::max(newest_arrived_grant_time_, batch.grant_time);
   if (!is_extra) bytes_in_transit_.remove_amount(batch.grant_time, piece.cost);
   bytes_in_progress_.add_amount(now, piece.cost);
+  arrived_bytes_ += piece.cost;
   return piece;
 }
 
-void GrantScheduler::cancel_pieces(Batch& batch) {
+void GrantWindow::cancel_pieces(Batch& batch) {
   batch.extra_count = 0;
   const std::lock_guard lock(mutex_);
   bytes_in_transit_.remove_amount(batch.grant_time,
                                   std::exchange(batch.piece_count, 0) * batch.piece_cost);
 }
 
-void GrantScheduler::finish_piece(const Piece& piece, TimePoint now) {
+void GrantWindow::finish_piece(const Piece& piece, TimePoint now) {
   const std::lock_guard lock(mutex_);
   bytes_in_progress_.remove_amount(piece.arrival_time, piece.cost);
   sample_bytes_ += piece.cost;
   sample_min_latency_ = std::min(sample_min_latency_, now - piece.grant_time);
 }
 
-void GrantScheduler::record_arrival(TimePoint now) {
+void GrantWindow::record_arrival(TimePoint now) {
   // The loops share this cache line, so most calls only read it.
   if (now > last_arrival_time_.load() + kArrivalTimeResolution) last_arrival_time_ = now;
 }
 
-void GrantScheduler::record_handover(Revision revision) {
-  const std::lock_guard lock(mutex_);
-  handover_revision_ = std::max(handover_revision_.load(), revision);
-}
-
-Backlog GrantScheduler::get_backlog(TimePoint now) {
+Backlog GrantWindow::get_backlog(TimePoint now) {
   const std::lock_guard lock(mutex_);
   advance_time(now);
   return backlog_;
 }
 
+// Returns true at the end of an interval in which most grants have stayed unused.
+bool GrantWindow::check_unused_grants(TimePoint now) {
+  if (now < usage_start_time_ + kUsageCheckInterval) return false;
+  const bool is_idle = arrived_bytes_ == 0 && bytes_in_progress_.get_total() == 0;
+  usage_start_time_ = now;
+  return std::exchange(expired_bytes_, 0) > std::exchange(arrived_bytes_, 0) || is_idle;
+}
+
 // A late client gives up its part of the window early, so that it does not idle the server. It is
 // late if a later grant's pieces have overtaken its own, or if nothing arrives at all. Otherwise
 // its pieces are in a queue of this server's network, which further grants would only lengthen.
-TimePoint GrantScheduler::get_min_grant_time(TimePoint now) const {
+TimePoint GrantWindow::get_min_grant_time(TimePoint now) const {
   const Duration window_time = get_window_time();
   if (last_arrival_time_.load() < now - window_time / 2) return now - window_time / 2;
   return std::max(newest_arrived_grant_time_ - window_time / 4,
@@ -118,11 +135,11 @@ TimePoint GrantScheduler::get_min_grant_time(TimePoint now) const {
 }
 
 // A slow disk or a distant backup needs a longer window to stay busy.
-Duration GrantScheduler::get_window_time() const {
+Duration GrantWindow::get_window_time() const {
   return std::clamp<Duration>(2 * base_latency_.load(), kMinWindowTime, 3s);
 }
 
-uint64_t GrantScheduler::get_window_bytes() const {
+uint64_t GrantWindow::get_window_bytes() const {
   const std::chrono::duration<double> window_time = get_window_time();
   return std::clamp(static_cast<uint64_t>(bytes_per_second_ * window_time.count()),
                     min_window_bytes_, kMaxWindowBytes);
@@ -131,7 +148,7 @@ uint64_t GrantScheduler::get_window_bytes() const {
 // A queue, here or at a backup, must not widen the window that causes it. So the base latency rises
 // only if the server was idle while it waited for its clients, or when the window cannot shrink any
 // further, and then not for a single stall.
-void GrantScheduler::update_base_latency(Duration min_latency) {
+void GrantWindow::update_base_latency(Duration min_latency) {
   if (min_latency == Duration::max()) return;
   const Duration idle_transit_time = std::exchange(sample_idle_transit_time_, {});
   if (get_window_bytes() > min_window_bytes_) {
@@ -144,7 +161,7 @@ void GrantScheduler::update_base_latency(Duration min_latency) {
   base_latency_ = std::ranges::min(std::exchange(slow_latencies_, {}));
 }
 
-void GrantScheduler::advance_time(TimePoint now) {
+void GrantWindow::advance_time(TimePoint now) {
   if (now <= time_) return;  // Another loop has read the clock later.
   const Duration step = now - std::exchange(time_, now);
   if (!requests_.empty()) {

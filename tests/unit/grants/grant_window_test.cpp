@@ -1,4 +1,4 @@
-#include "server/grants/grant_scheduler.h"
+#include "server/grants/grant_window.h"
 
 #include <gtest/gtest.h>
 
@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kRecordSize = 47'008;
 
 // Clients that always have more to send, and a server with one queue and a fixed latency.
-class GrantSchedulerTest : public testing::Test {
+class GrantWindowTest : public testing::Test {
  protected:
   void add_clients(size_t count) {
     while (count-- > 0) {
@@ -26,12 +26,12 @@ class GrantSchedulerTest : public testing::Test {
       while (!events_.empty() && events_.begin()->first <= now_) {
         events_.extract(events_.begin()).mapped()();
       }
-      scheduler_.issue_grants(0, now_);
+      window_.issue_grants(0, now_);
     }
     return std::chrono::duration<double>(busy_time_) / duration;
   }
 
-  GrantScheduler scheduler_;
+  GrantWindow window_;
   TimePoint now_{1s};
   Duration record_time_ = 400us;
   Duration server_latency_ = 2ms;
@@ -45,7 +45,7 @@ class GrantSchedulerTest : public testing::Test {
 
  private:
   void request_grant(size_t client) {
-    const auto on_grant = [this, client](size_t, const GrantScheduler::Batch& batch) {
+    const auto on_grant = [this, client](size_t, const GrantWindow::Batch& batch) {
       if (client < stopped_client_count_) return;
       const TimePoint first_time = std::max(network_end_time_, now_) + network_time_;
       network_end_time_ = first_time + (batch.piece_count - 1) * network_time_;
@@ -54,15 +54,15 @@ class GrantSchedulerTest : public testing::Test {
           client < late_client_count_ ? 200ms : min_delay_ + delay_spread_ * (client % 11) / 10;
       events_.emplace(first_time + delay, [=, this] { receive_piece(client, batch); });
     };
-    scheduler_.add_request({178, 178 * kRecordSize}, on_grant, now_);
+    window_.add_request({178, 178 * kRecordSize}, on_grant, now_);
   }
 
-  void receive_piece(size_t client, GrantScheduler::Batch batch) {
-    const GrantScheduler::Piece piece = scheduler_.start_piece(batch, now_);
+  void receive_piece(size_t client, GrantWindow::Batch batch) {
+    const GrantWindow::Piece piece = window_.start_piece(batch, now_);
     queue_end_time_ = std::max(queue_end_time_, now_) + record_time_;
     longest_queue_ = std::max(longest_queue_, queue_end_time_ - now_);
     events_.emplace(queue_end_time_ + server_latency_, [=, this] {
-      scheduler_.finish_piece(piece, now_);
+      window_.finish_piece(piece, now_);
       busy_time_ += record_time_;
       ++finished_counts_[client];
     });
@@ -79,7 +79,7 @@ class GrantSchedulerTest : public testing::Test {
   Duration busy_time_{};
 };
 
-TEST_F(GrantSchedulerTest, QueueStaysShortAndClientsGetEqualShares) {
+TEST_F(GrantWindowTest, QueueStaysShortAndClientsGetEqualShares) {
   add_clients(100);
   run_for(1s);
   EXPECT_GT(run_for(20s), 0.98);
@@ -87,7 +87,7 @@ TEST_F(GrantSchedulerTest, QueueStaysShortAndClientsGetEqualShares) {
   EXPECT_LT(std::ranges::max(finished_counts_), std::ranges::min(finished_counts_) * 3 / 2);
 }
 
-TEST_F(GrantSchedulerTest, WindowFollowsTheServersSpeed) {
+TEST_F(GrantWindowTest, WindowFollowsTheServersSpeed) {
   add_clients(100);
   run_for(1s);
   record_time_ *= 4;
@@ -99,28 +99,28 @@ TEST_F(GrantSchedulerTest, WindowFollowsTheServersSpeed) {
   EXPECT_GT(run_for(1s), 0.98);
 }
 
-TEST_F(GrantSchedulerTest, SlowDiskStaysBusy) {
+TEST_F(GrantWindowTest, SlowDiskStaysBusy) {
   server_latency_ = 300ms;
   add_clients(100);
   run_for(15s);
   EXPECT_GT(run_for(5s), 0.95);
 }
 
-TEST_F(GrantSchedulerTest, LateClientsDoNotIdleTheServer) {
+TEST_F(GrantWindowTest, LateClientsDoNotIdleTheServer) {
   late_client_count_ = 20;
   add_clients(100);
   run_for(2s);
   EXPECT_GT(run_for(5s), 0.9);
 }
 
-TEST_F(GrantSchedulerTest, ClientsThatAreAllLateDoNotIdleTheServer) {
+TEST_F(GrantWindowTest, ClientsThatAreAllLateDoNotIdleTheServer) {
   min_delay_ = 150ms;
   add_clients(100);
   run_for(2s);
   EXPECT_GT(run_for(10s), 0.95);
 }
 
-TEST_F(GrantSchedulerTest, ClientsWithUnequalDelaysDoNotIdleTheServer) {
+TEST_F(GrantWindowTest, ClientsWithUnequalDelaysDoNotIdleTheServer) {
   min_delay_ = 50ms;
   delay_spread_ = 100ms;
   add_clients(100);
@@ -128,7 +128,7 @@ TEST_F(GrantSchedulerTest, ClientsWithUnequalDelaysDoNotIdleTheServer) {
   EXPECT_GT(run_for(10s), 0.95);
 }
 
-TEST_F(GrantSchedulerTest, QueueInTheServersNetworkStaysShort) {
+TEST_F(GrantWindowTest, QueueInTheServersNetworkStaysShort) {
   network_time_ = 1ms;
   record_time_ = 10us;
   add_clients(500);
@@ -137,7 +137,7 @@ TEST_F(GrantSchedulerTest, QueueInTheServersNetworkStaysShort) {
   EXPECT_LT(longest_queue_, 200ms);
 }
 
-TEST_F(GrantSchedulerTest, StoppedClientsHoldNoGrantForLong) {
+TEST_F(GrantWindowTest, StoppedClientsHoldNoGrantForLong) {
   stopped_client_count_ = 20;
   add_clients(30);
   run_for(400ms);
@@ -146,30 +146,30 @@ TEST_F(GrantSchedulerTest, StoppedClientsHoldNoGrantForLong) {
   EXPECT_GT(run_for(1s), 0.98);
 }
 
-TEST_F(GrantSchedulerTest, GrantCoversLaterPiecesWithoutReservingThem) {
-  std::vector<GrantScheduler::Batch> batches;
+TEST_F(GrantWindowTest, GrantCoversLaterPiecesWithoutReservingThem) {
+  std::vector<GrantWindow::Batch> batches;
   for (int count = 0; count < 100; ++count) {
-    scheduler_.add_request(
+    window_.add_request(
         {1, kRecordSize}, [&](size_t, const auto& batch) { batches.push_back(batch); }, now_);
   }
-  scheduler_.issue_grants(0, now_);
+  window_.issue_grants(0, now_);
   ASSERT_EQ(batches.size(), 100);
   EXPECT_EQ(batches.front().piece_count, 1);
   EXPECT_EQ(batches.front().extra_count, 16);
 
   // Once they have arrived they fill the window.
-  for (GrantScheduler::Batch& batch : batches) {
-    while (batch.has_pieces()) scheduler_.start_piece(batch, now_);
+  for (GrantWindow::Batch& batch : batches) {
+    while (batch.has_pieces()) window_.start_piece(batch, now_);
   }
-  scheduler_.add_request({1, kRecordSize}, [](size_t, const auto&) { ADD_FAILURE(); }, now_);
-  scheduler_.issue_grants(0, now_);
+  window_.add_request({1, kRecordSize}, [](size_t, const auto&) { ADD_FAILURE(); }, now_);
+  window_.issue_grants(0, now_);
 }
 
-TEST_F(GrantSchedulerTest, BacklogCountsTheWaitingBytes) {
-  EXPECT_EQ(scheduler_.get_backlog(now_).total_time, 0s);
+TEST_F(GrantWindowTest, BacklogCountsTheWaitingBytes) {
+  EXPECT_EQ(window_.get_backlog(now_).total_time, 0s);
   add_clients(100);
   run_for(1s);
-  const Backlog backlog = scheduler_.get_backlog(now_);
+  const Backlog backlog = window_.get_backlog(now_);
   EXPECT_EQ(backlog.total_time, 1s);
   EXPECT_GT(backlog.waiting_bytes, kRecordSize * 178 * 90);
   EXPECT_NEAR(static_cast<double>(backlog.byte_microseconds) / backlog.waiting_bytes, 1e6, 1e5);
