@@ -5,7 +5,7 @@
 
 namespace ldfs {
 
-inline constexpr uint16_t kWireFormatVersion = 3;
+inline constexpr uint16_t kWireFormatVersion = 4;
 
 enum class MessageType : uint16_t {
   // Values below 100 belong to the transport.
