@@ -106,7 +106,15 @@ def test_clients_past_the_descriptor_limit_are_refused(start_cluster):
             arguments = ["bench", "checkpoint", "/state", "--writers=140", "--size=256MiB"]
             result = cluster.run(*arguments, expected_status=None)
             assert "No space" not in result.stderr
+            # The credential's share is 60 connections, so ten writers wait until others finish.
+            set_config_value(cluster.config_path, "timeout", "60s")
             cluster.run("bench", "checkpoint", "/next", "--writers=70", "--size=256MiB")
+            files = [cluster.connect().open("/held") for _ in range(60)]
+            for index, file in enumerate(files):
+                file.pwrite(b"x", index)
+            set_config_value(cluster.config_path, "timeout", "5s")
+            result = cluster.run("get", "/held", "-", expected_status=1)
+            assert "has its share of 60 connections" in result.stderr
             assert scrape_metrics(directory)["ldfs_server_no_space_errors_total"] == 0
             assert cluster.get_status()["failover_count"] == failover_count
         finally:
