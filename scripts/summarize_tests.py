@@ -1,5 +1,6 @@
 """Prints the logs of the failed stages of test.sh and the totals of its JUnit reports."""
 
+import os
 import re
 import sys
 from collections import Counter
@@ -14,6 +15,8 @@ def get_outcome(test_case: ElementTree.Element) -> str:
     tags = {child.tag for child in test_case}
     if tags & {"failure", "error"}:
         return "failed"
+    if test_case.find("skipped[@type='pytest.xfail']") is not None:
+        return "expected_failure"
     return "skipped" if "skipped" in tags else "passed"
 
 
@@ -33,6 +36,11 @@ def main() -> int:
         counts["failed"] = max(counts["failed"], 1)
 
     totals: Counter[str] = sum(counts_by_stage.values(), Counter())
+    if totals["expected_failure"]:
+        print(f"Tests of known issues that failed as expected: {totals['expected_failure']}")
+    if totals["skipped"] and os.environ.get("CI") == "true":
+        print(f"With CI=true, skipped tests count as failed; see the logs in {results_directory}")
+        totals["failed"] += totals.pop("skipped")
     skipped = f", {totals['skipped']} skipped" if totals["skipped"] else ""
     print(f"{totals['passed']} passed, {totals['failed']} failed{skipped}")
     return 1 if totals["failed"] else 0
