@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
 
+#include <array>
 #include <climits>
 
 #include "common/log.h"
@@ -20,6 +21,18 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 template <typename T>
 bool set_option(const FileDescriptor& socket, int level, int name, T value) {
   return setsockopt(socket.get(), level, name, &value, sizeof(value)) == 0;
+}
+
+// BBR takes heavy loss for a policer, and then sends a few KB/s until long after the loss has
+// ended. Reno is the one algorithm that the kernel permits to every process. A route can select BBR
+// too, so call this after connect() or accept().
+void replace_bbr(const FileDescriptor& socket) {
+  std::array<char, 16> name{};
+  socklen_t size = name.size() - 1;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  if (!std::string_view(name.data()).starts_with("bbr")) return;
+  if (!set_option(socket, IPPROTO_TCP, TCP_CONGESTION, std::to_array("cubic")))
+    set_option(socket, IPPROTO_TCP, TCP_CONGESTION, std::to_array("reno"));
 }
 
 // Accepted sockets inherit these options from their listener. A zero linger time makes close(), and
@@ -44,6 +57,7 @@ StatusOr<FileDescriptor> start_connecting(SocketAddress address) {
       errno != EINPROGRESS) {
     return make_system_error("cannot connect");
   }
+  if (socket.ok()) replace_bbr(*socket);
   return socket;
 }
 
@@ -89,6 +103,7 @@ class TcpListener final : public Listener {
                     accept_limit_);
         continue;
       }
+      replace_bbr(socket);
       auto stream = std::make_unique<TcpStream>(loop_);
       stream->attach_socket(std::move(socket));
       (*on_accept.lock())(std::move(stream));
