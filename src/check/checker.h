@@ -18,7 +18,7 @@ enum class ViolationKind : uint8_t {
   kForeignData,       // P2: bytes of another file.
   kStaleRead,         // P3: bytes that an acknowledged write had replaced.
   kResurrectedData,   // P3: truncated bytes, or an unlinked file.
-  kStaleRetry,        // P3: a retry replaced a write that started after a failure had delayed it.
+  kStaleRetry,        // P3: a retry replaced a write that started after a failure or a long delay.
   kNeedlessEstale,    // P4: ESTALE although nothing failed.
   kRejectedWrite,     // P4: bytes of a write whose error promises that nothing was written.
   kTimeoutExceeded,   // P4: a call that outlasted its timeout.
@@ -40,7 +40,8 @@ struct Violation {
 struct CheckOptions {
   // Whether more than `replicas - 1` disks of a group may have failed, so that EIO is correct.
   bool is_eio_allowed = false;
-  // If false, the cluster had at most planned changes, and no call may fail with ESTALE.
+  // If false, the cluster had at most planned changes, and only a call that was delayed and
+  // overtaken may fail with ESTALE.
   bool has_failures = true;
   // If set, no client or link to a client delayed a call for longer, and servers failed one at a
   // time. A write that waits longer while a younger one passes it is then a retry.

@@ -66,10 +66,10 @@ struct Operation {
   uint64_t get_content_end() const;
 };
 
-// A piece that was sent before a failover of its group, and again after it.
+// A piece that was resent after a failover of its group, or after a conflict and a long delay.
 struct RetriedPiece {
   ByteRange range;
-  Duration failover_time{};  // An upper bound.
+  Duration failover_time{};  // An upper bound on the time of that event.
 };
 
 // Every file starts empty, and `operations` has all of its mutations, in any order.

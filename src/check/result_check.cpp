@@ -4,6 +4,8 @@
 
 #include <cerrno>
 
+#include "protocol/data_messages.h"
+
 namespace ldfs::check {
 namespace {
 
@@ -26,6 +28,32 @@ Interval<Duration> find_unlink_interval(const std::vector<const Operation*>& ope
   return interval;
 }
 
+bool are_concurrent(const Operation& left, const Operation& right) {
+  return left.start <= right.end && right.start <= left.end;
+}
+
+// Whether `call` may have been delayed while another call modified its bytes.
+bool may_be_overtaken(const Operation& call, const std::vector<const Operation*>& operations) {
+  if (call.end - call.start < kTicketLifetime * 99 / 100) return false;
+  const auto get_range = [](const Operation& operation) {
+    return operation.kind == OperationKind::kTruncate ? ByteRange{operation.size, kMaxFileSize}
+                                                      : operation.range;
+  };
+  // The ranges of a list share their result.
+  for (const Operation* part : operations) {
+    if (part->client != call.client || part->error != ESTALE || !are_concurrent(*part, call))
+      continue;
+    for (const Operation* other : operations) {
+      if (other != part && are_concurrent(*other, *part) &&
+          (other->kind == OperationKind::kAppend ||
+           (other->is_mutation() && get_range(*other).overlaps(get_range(*part))))) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void check_results(const std::vector<const Operation*>& operations, const CheckOptions& options,
@@ -44,7 +72,8 @@ void check_results(const std::vector<const Operation*>& operations, const CheckO
                     fmt::format("a call with a timeout of {} ms ran for {} ms",
                                 operation->timeout / 1ms, operation->elapsed / 1ms));
     }
-    if (operation->is_mutation() && operation->error == ESTALE && !options.has_failures) {
+    if (operation->is_mutation() && operation->error == ESTALE && !options.has_failures &&
+        !may_be_overtaken(*operation, operations)) {
       add_violation(ViolationKind::kNeedlessEstale, "a write or truncate was refused as a retry");
     }
     if (operation->is_read() && operation->error == EIO && !options.is_eio_allowed) {

@@ -12,6 +12,11 @@ constexpr uint32_t kMaxOpenComparisons = 4;
 // A backup with more unsent bytes gets its payloads from the primary.
 constexpr size_t kMaxStagedBytes = 8 * kMiB;
 
+std::optional<Duration> select_younger(std::optional<Duration> left,
+                                       std::optional<Duration> right) {
+  return left && right ? std::min(left, right) : std::max(left, right);
+}
+
 }  // namespace
 
 Status WriteCall::check_caller() const {
@@ -33,13 +38,15 @@ PieceWriter::PieceWriter(Router& router, const WriteCall& call, WriteRequestView
 Task<Status> PieceWriter::write_piece() {
   while (true) {
     LDFS_CO_RETURN_IF_ERROR(co_await route_.wait_for_primary());
-    // A ticket or a reservation would expire in the queue.
+    // A reservation would expire in the queue, and so would a ticket that the attempt depends on.
+    const bool needs_ticket = ticket_ && request_.fence < first_conflict_fence_;
     const bool needs_grant =
-        request_.is_bulk && request_.conflict_count == 0 && !reservation_.is_resend_pending();
+        request_.is_bulk && needs_payload() && !needs_ticket && !reservation_.is_resend_pending();
     if (needs_grant && !co_await route_.wait_for_grant(request_.payload.data.size())) continue;
+    if (first_send_time_ == TimePoint::max()) record_first_transmission();
     LDFS_CO_RETURN_IF_ERROR(call_.check_caller());
     WriteRequestView attempt = prepare_attempt();
-    const Duration elapsed_at_send = attempt.elapsed;
+    const TimePoint send_time = clock_.now();
     const StatusOr<WriteReply> reply = co_await route_.send_attempt(std::move(attempt));
     if (!reply.ok()) {
       LDFS_CO_RETURN_IF_ERROR(co_await handle_failure(reply.status()));
@@ -49,8 +56,19 @@ Task<Status> PieceWriter::write_piece() {
     router_.get_pool().record_fences(route_.get_server(), reply->map_revision, reply->fences);
     append_offset_ = reply->append_offset;
     if (!reply->conflict) co_return OkStatus();
-    const Status status = handle_conflict(*reply->conflict, elapsed_at_send);
+    const Status status = handle_conflict(*reply->conflict, send_time);
     if (!status.ok()) co_return route_.describe_error(status);
+  }
+}
+
+// A first transmission that is not late would use its ticket against every record so far. The
+// newest fence has the same effect without a conflict, after which the payload might be sent twice.
+void PieceWriter::record_first_transmission() {
+  first_send_time_ = clock_.now();
+  const Version fence = router_.get_routes().get_fence(request_.group);
+  if (!request_.is_conditional && fence.epoch == request_.fence.epoch &&
+      !route_.has_seen_disconnect()) {
+    request_.fence = fence;
   }
 }
 
@@ -62,12 +80,10 @@ WriteRequestView PieceWriter::prepare_attempt() {
   WriteRequestView attempt = request_;
   attempt.low_water_mark = call_.low_water_mark;
   attempt.elapsed = clock_.now() - call_.start_time;
-  if (ticket_) {
-    attempt.ticket = ticket_->number;
-    if (ticket_->is_payload_retained) {
-      attempt.payload_source = PayloadSource::kTicket;
-      attempt.payload = {};
-    }
+  if (ticket_) attempt.ticket = ticket_->number;
+  if (!needs_payload()) {
+    attempt.payload_source = PayloadSource::kTicket;
+    attempt.payload = {};
   } else if (!is_resent_ && request_.conflict_count == 0 && stage_payload()) {
     attempt.payload_source = PayloadSource::kStaged;
   }
@@ -100,37 +116,62 @@ bool PieceWriter::stage_payload() {
   return true;
 }
 
-Status PieceWriter::handle_conflict(const Conflict& conflict, Duration elapsed_at_send) {
+// The primary measured each age at some time between `send_time` and now.
+Status PieceWriter::handle_conflict(const Conflict& conflict, TimePoint send_time) {
   const TimePoint now = clock_.now();
-  ++request_.conflict_count;
+  if (++request_.conflict_count == 1) first_conflict_fence_ = conflict.fence;
   ticket_.reset();
+  is_comparison_pending_ = false;
   conflict_connection_ = route_.get_connection();
   if (request_.is_conditional)
     return make_refusal(Refusal::kConditionFailed, "the range has been written");
 
-  // The primary measured the age at some time between the attempt and its reply.
-  const std::optional<Duration> age = get_limiting_age(conflict);
-  if (age && !is_provably_older(*age, now - call_.start_time)) {
-    if (*age > elapsed_at_send && ++open_comparison_count_ < kMaxOpenComparisons) {
-      hit_probe<"client.age_comparison_repeated">();
-      return OkStatus();
+  if (const std::optional<Duration> age = get_limiting_age(conflict);
+      age && !is_provably_older(*age, now - call_.start_time)) {
+    return repeat_comparison(*age > send_time - call_.start_time);
+  }
+  const bool is_delayed = now - first_send_time_ >= kTicketLifetime;
+  if (is_delayed) {
+    const std::optional<Duration> age = select_younger(conflict.age, conflict.recovered_age);
+    if (age && !is_provably_older(*age, now - first_send_time_)) {
+      return handle_delayed_conflict(conflict, send_time);
     }
-    hit_probe<"client.stale_write_refused">();
-    return make_error(ESTALE, "a retry found a write that may have started after this one");
+    hit_probe<"client.fence_raised">();
+    request_.fence = std::max(request_.fence, conflict.fence);
   }
 
   const TimePoint expiry_time = now + kTicketWait;
-  if (expiry_time > deadline_ && call_.options.timeout >= kMinStrictTimeout) {
+  if (expiry_time <= deadline_ || call_.options.timeout < kMinStrictTimeout) {
+    ticket_ = HeldTicket{conflict.ticket, conflict.is_payload_retained, expiry_time};
+  } else if (!is_delayed) {
     return make_error(ETIMEDOUT, "timed out after {} conflicts", request_.conflict_count);
   }
-  ticket_ = HeldTicket{conflict.ticket, conflict.is_payload_retained, expiry_time};
   return OkStatus();
 }
 
+// On a slow link, a call that returned just before this one, such as an open with O_TRUNC, is not
+// provably older. It precedes the first conflict, and no comparison shows it to be younger.
+Status PieceWriter::handle_delayed_conflict(const Conflict& conflict, TimePoint send_time) {
+  const bool is_overtaken =
+      is_provably_older(send_time - first_send_time_, conflict.max_age.value_or(0s));
+  if (is_overtaken || open_comparison_count_ == 0 || request_.fence >= first_conflict_fence_)
+    return repeat_comparison(!is_overtaken);
+  hit_probe<"client.fence_raised_to_first_conflict">();
+  request_.fence = first_conflict_fence_;
+  return OkStatus();
+}
+
+Status PieceWriter::repeat_comparison(bool is_open) {
+  if (is_open && ++open_comparison_count_ < kMaxOpenComparisons) {
+    hit_probe<"client.age_comparison_repeated">();
+    is_comparison_pending_ = true;
+    return OkStatus();
+  }
+  hit_probe<"client.stale_write_refused">();
+  return make_error(ESTALE, "a retry found a write that may have started after this one");
+}
+
 std::optional<Duration> PieceWriter::get_limiting_age(const Conflict& conflict) const {
-  const auto select_younger = [](std::optional<Duration> left, std::optional<Duration> right) {
-    return left && right ? std::min(left, right) : std::max(left, right);
-  };
   // A first transmission may replace recovered records, so that an overwrite survives an outage.
   std::optional<Duration> age =
       is_resent_ ? select_younger(conflict.age, conflict.recovered_age) : conflict.age;

@@ -66,6 +66,10 @@ struct Conflict {
   // Since the last record whose write id has expired was ordered. Empty unless the request has an
   // unanswered attempt, which may have appended such a record.
   std::optional<Duration> expired_age;
+  Version fence;  // The group's last version when the ages were measured.
+  // The lowest upper bound on the time since a conflicting record or ticket was ordered. So some
+  // conflicting call had not returned that long ago. Empty if there is none.
+  std::optional<Duration> max_age;
 };
 
 struct WriteReply {

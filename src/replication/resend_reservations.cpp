@@ -25,7 +25,7 @@ void ResendReservations::remove_if(Predicate predicate) {
 }
 
 bool ResendReservations::try_reserve(uint64_t connection_id, const WriteId& write_id,
-                                     FileRange target, TimePoint now) {
+                                     FileRange target, TimePoint now, TimePoint start_time) {
   remove_expired(now);
   const auto prevents_reservation = [&](const Entry& entry) {
     return entry.write_id == write_id ? entry.has_delayed_write : entry.target.overlaps(target);
@@ -36,8 +36,16 @@ bool ResendReservations::try_reserve(uint64_t connection_id, const WriteId& writ
   target.copy_range_table();
   used_bytes_ += count_entry_bytes(target);
   entries_.push_back(
-      {connection_id, write_id, std::move(target), now + kResendReservationLifetime});
+      {connection_id, write_id, std::move(target), now + kResendReservationLifetime, start_time});
   return true;
+}
+
+TimePoint ResendReservations::get_start_time(const WriteId& write_id) const {
+  TimePoint start_time = TimePoint::max();
+  for (const Entry& entry : entries_) {
+    if (entry.write_id == write_id) start_time = std::min(start_time, entry.start_time);
+  }
+  return start_time;
 }
 
 bool ResendReservations::admit_append(const WriteId& write_id, const FileRange& target,

@@ -14,8 +14,11 @@ class ResendReservations {
 
   // Fails if the table is full, if `target` overlaps the reservation of another write id, or if an
   // earlier reservation of `write_id` has already delayed a write.
-  bool try_reserve(uint64_t connection_id, const WriteId& write_id, FileRange target,
-                   TimePoint now);
+  bool try_reserve(uint64_t connection_id, const WriteId& write_id, FileRange target, TimePoint now,
+                   TimePoint start_time = TimePoint::max());
+  // Returns the lowest `start_time` of the reservations of `write_id`: an upper bound on the start
+  // of its call.
+  TimePoint get_start_time(const WriteId& write_id) const;
   // Returns false if `target` overlaps the reservation of another write id.
   bool admit_append(const WriteId& write_id, const FileRange& target, TimePoint now);
   void remove_write(const WriteId& write_id);
@@ -27,6 +30,7 @@ class ResendReservations {
     WriteId write_id;
     FileRange target;
     TimePoint expiry_time;
+    TimePoint start_time;
     bool has_delayed_write = false;
   };
 

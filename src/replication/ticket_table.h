@@ -1,6 +1,9 @@
 #pragma once
 
-#include <list>
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <map>
 #include <optional>
 
 #include "protocol/data_messages.h"
@@ -18,6 +21,10 @@ struct FileRange {
   bool overlaps(const FileRange& other) const {
     return inode == other.inode && range.overlaps(other.range) &&
            get_ranges().overlaps(other.get_ranges());
+  }
+  // Equal truncates have the same result in either order.
+  bool is_same_truncate(const FileRange& other) const {
+    return range.end == kMaxFileSize && *this == other;
   }
   // The decoded table is a slice of the whole request, and would keep its buffer.
   void copy_range_table() {
@@ -56,9 +63,9 @@ class TicketTable {
   const Ticket* find(uint64_t number, uint64_t connection_id, const WriteId& write_id,
                      const FileRange& target) const;
   // Returns the priority deadline of an overlapping ticket that precedes `ticket` and still has
-  // priority. Every ticket precedes a null `ticket`.
+  // priority. Every ticket precedes a null `ticket`. This and merge_into() ignore equal truncates.
   std::optional<TimePoint> find_priority_deadline(const FileRange& target, const Ticket* ticket,
-                                                  TimePoint now) const;
+                                                  TimePoint now);
   // Merges the ages of the overlapping tickets, except those of `caller` and its earlier calls.
   void merge_into(Conflict& conflict, const FileRange& target, const WriteId& caller,
                   TimePoint now) const;
@@ -66,10 +73,26 @@ class TicketTable {
   void consume(const FileRange& target, const Ticket* ticket);
 
  private:
-  template <typename Predicate>
-  size_t remove_if(Predicate predicate);
+  // The tickets with one target, so that thousands of them take one step of a search for overlaps.
+  struct TargetTickets {
+    FileRange target;
+    absl::btree_set<uint64_t> numbers;
+    absl::btree_map<uint64_t, TimePoint> priority_deadlines;      // By number. May omit past ones.
+    absl::btree_set<std::pair<TimePoint, uint64_t>> start_times;  // With the number.
+  };
+  // By the inode and the end of the range.
+  using TargetMap = std::multimap<std::pair<InodeId, uint64_t>, TargetTickets>;
 
-  std::list<Ticket> tickets_;  // In issue order.
+  struct Entry {
+    Ticket ticket;
+    TargetMap::iterator target;
+  };
+
+  void remove_ticket(uint64_t number);
+
+  std::map<uint64_t, Entry> tickets_;  // By number, which is the issue order.
+  absl::btree_map<WriteId, uint64_t> numbers_;
+  TargetMap targets_;
   size_t retained_bytes_ = 0;
   size_t table_bytes_ = 0;
 };

@@ -37,6 +37,7 @@ void WriteAges::add_coarse_entry(const ExactEntry& entry) {
   coarse_entries_.back().last_receive_time = entry.receive_time;
   if (coarse_entries_.size() > kMaxCoarseEntries) {
     coarse_entries_[1].first = coarse_entries_[0].first;
+    coarse_entries_[1].first_receive_time = coarse_entries_[0].first_receive_time;
     coarse_entries_.pop_front();
   }
 }
@@ -95,14 +96,19 @@ void WriteAges::merge_into(Conflict& conflict, Version version, const WriteId& c
   if (exact != exact_entries_.end() && exact->version == version) {
     const bool is_own_earlier_call = exact->write_id.session == caller.session &&
                                      exact->write_id.request_number < caller.request_number;
-    if (!is_own_earlier_call) merge_age(conflict.age, now - exact->start_time);
+    if (is_own_earlier_call) return;
+    merge_age(conflict.age, now - exact->start_time);
+    merge_age(conflict.max_age, now - exact->start_time);
     return;
   }
   const auto coarse = std::ranges::lower_bound(coarse_entries_, version, {}, &CoarseEntry::last);
   if (coarse != coarse_entries_.end() && coarse->first <= version) {
     merge_age(conflict.age, now - coarse->last_receive_time);
+    merge_age(conflict.max_age, now - coarse->first_receive_time);
   } else {
-    merge_age(conflict.recovered_age, get_order_age(version, now));
+    const Duration age = get_order_age(version, now);
+    merge_age(conflict.recovered_age, age);
+    merge_age(conflict.max_age, (age * 5 / 4) + kCoarseResolution);  // See list_bounds().
   }
 }
 

@@ -1,5 +1,7 @@
 #include "server/write_orderer.h"
 
+#include <ranges>
+
 #include "common/probe.h"
 #include "replication/epoch_history.h"
 
@@ -40,13 +42,13 @@ Version WriteOrderer::get_fence() const {
 }
 
 void WriteOrderer::submit(WriteAttempt attempt) {
-  if (const Ticket* ticket = tickets_.find(attempt.request.ticket, attempt.session->id,
-                                           attempt.write_id, attempt.target)) {
+  if (const Ticket* ticket = find_ticket(attempt)) {
     ticket_round_trip_ += (context_.now() - ticket->issue_time - ticket_round_trip_) / 8;
   }
   // A ticket or a reservation would expire in the bulk queue.
   const WriteRequest& request = attempt.request;
-  const bool needs_window = request.is_bulk && request.conflict_count == 0 &&
+  const bool needs_window = request.is_bulk && request.ticket == 0 &&
+                            request.payload_source != PayloadSource::kTicket &&
                             !request.has_unanswered_attempt && !attempt.is_resend_reservation;
   if (needs_window && (has_waiting_attempts() || !is_active_ || !log_->has_bulk_room())) {
     hit_probe<"server.bulk_write_queued">();
@@ -54,7 +56,13 @@ void WriteOrderer::submit(WriteAttempt attempt) {
   } else {
     const bool may_pass = waiting_.empty() || attempt.is_resend_reservation;
     if (may_pass && try_order(attempt) == Outcome::kDone) return;
-    waiting_.push_back(std::move(attempt));
+    // In the order of their tickets, one pass appends all attempts that wait for each other.
+    auto position = waiting_.end();
+    while (request.ticket != 0 && position != waiting_.begin() &&
+           std::prev(position)->request.ticket > request.ticket) {
+      --position;
+    }
+    waiting_.insert(position, std::move(attempt));
   }
   processing_.schedule();
 }
@@ -179,6 +187,10 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
   if (const auto condition = attempt.request.size_condition)
     return try_order_at_end(attempt, *condition);
 
+  context_.metrics.refused_stale_write_count += tickets_.remove_expired(context_.now());
+  if (const Ticket* ticket = find_ticket(attempt);
+      ticket && wait_for_priority(attempt.target, ticket))
+    return Outcome::kDeferred;
   const std::optional<NewerRecords> newer = find_newer_records(attempt);
   if (!newer) {
     tasks_.spawn(load_index(std::move(attempt)));
@@ -189,8 +201,9 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
     return Outcome::kDone;
   }
   if (newer->has_own_uncommitted) return Outcome::kDeferred;
-  // A record's version is above its own fence, so an attempt without newer records is no duplicate.
-  if (!newer->versions.empty() && answer_resend(attempt)) return Outcome::kDone;
+  // A record's version is above its own fence, so a piece without newer records is no duplicate.
+  if ((attempt.request.is_truncate || !newer->versions.empty()) && answer_resend(attempt))
+    return Outcome::kDone;
   if (!attempt.request.is_conditional) return resolve_tickets(attempt, newer->versions);
   if (newer->versions.empty()) return try_append_conditionally(attempt);
   owner_.send_reply(attempt, Conflict{});
@@ -214,8 +227,30 @@ bool WriteOrderer::may_have_expired(const WriteRequest& request) const {
   return true;
 }
 
+bool WriteOrderer::has_uncommitted_record(const WriteId& write_id) const {
+  return std::ranges::any_of(log_->get_uncommitted(), [&](const UncommittedWrite& write) {
+    return write.record.write_id == write_id;
+  });
+}
+
+std::optional<bool> WriteOrderer::is_truncated_already(const FileRange& target) {
+  for (const UncommittedWrite& write : std::views::reverse(log_->get_uncommitted())) {
+    if (write.attempt.target.overlaps(target))
+      return write.attempt.request.is_truncate && write.attempt.target == target;
+  }
+  const std::optional<FileSize> file = context_.store.find_file_size(group_, target.inode);
+  if (!file) return std::nullopt;
+  return file->size == target.range.begin && file->truncated_size == target.range.begin;
+}
+
 std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_newer_records(
     const WriteAttempt& attempt) {
+  if (attempt.request.is_truncate) {
+    const std::optional<bool> is_repeated = is_truncated_already(attempt.target);
+    if (!is_repeated) return std::nullopt;
+    // It replaces nothing, but the delayed pieces of earlier calls must conflict with its record.
+    if (*is_repeated) return NewerRecords{{}, has_uncommitted_record(attempt.write_id)};
+  }
   const Version fence = attempt.request.fence;
   auto committed = context_.store.find_newer_versions(group_, attempt.target.inode,
                                                       attempt.target.get_ranges(), fence);
@@ -231,36 +266,33 @@ std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_newer_records(
 
 WriteOrderer::Outcome WriteOrderer::resolve_tickets(WriteAttempt& attempt,
                                                     const std::vector<Version>& newer_versions) {
-  const TimePoint now = context_.now();
-  context_.metrics.refused_stale_write_count += tickets_.remove_expired(now);
   WriteRequest& request = attempt.request;
-  const Ticket* ticket =
-      tickets_.find(request.ticket, attempt.session->id, attempt.write_id, attempt.target);
+  const Ticket* ticket = find_ticket(attempt);
   // The ticket of a truncate has no payload, and its range may also be that of a piece.
   if (request.payload_source == PayloadSource::kTicket && ticket != nullptr && ticket->payload &&
       ticket->payload->data.size() == attempt.target.get_ranges().count_bytes()) {
     request.payload = *ticket->payload;
     request.payload_source = PayloadSource::kRequest;
   }
-  const std::optional<TimePoint> priority_deadline =
-      tickets_.find_priority_deadline(attempt.target, ticket, now);
-  const bool needs_ticket = !newer_versions.empty() || priority_deadline;
-  if (request.payload_source == PayloadSource::kTicket || (needs_ticket && ticket == nullptr)) {
+  const bool lacks_ticket = ticket == nullptr && (!newer_versions.empty() ||
+                                                  tickets_.find_priority_deadline(
+                                                      attempt.target, nullptr, context_.now()));
+  if (request.payload_source == PayloadSource::kTicket || lacks_ticket) {
     send_conflict(attempt, newer_versions);
     return Outcome::kDone;
-  }
-  if (priority_deadline) {
-    schedule_timer(*priority_deadline);
-    return Outcome::kDeferred;
   }
   return try_append(attempt, ticket);
 }
 
+bool WriteOrderer::wait_for_priority(const FileRange& target, const Ticket* ticket) {
+  const auto deadline = tickets_.find_priority_deadline(target, ticket, context_.now());
+  if (deadline) schedule_timer(*deadline);
+  return deadline.has_value();
+}
+
 WriteOrderer::Outcome WriteOrderer::try_append_conditionally(WriteAttempt& attempt) {
-  const auto deadline = tickets_.find_priority_deadline(attempt.target, nullptr, context_.now());
-  if (!deadline) return try_append(attempt, nullptr);
-  schedule_timer(*deadline);
-  return Outcome::kDeferred;
+  return wait_for_priority(attempt.target, nullptr) ? Outcome::kDeferred
+                                                    : try_append(attempt, nullptr);
 }
 
 WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Ticket* ticket) {
@@ -279,8 +311,11 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
              "group {} orders a record outside its active epoch", group_);
   tickets_.consume(attempt.target, ticket);
   const WriteId write_id = attempt.write_id;
+  // A delay of the resend must not make it look younger than the calls that have waited for it.
+  const TimePoint start_time =
+      std::min(attempt.get_start_time(), reservations_.get_start_time(write_id));
+  attempt.request.elapsed = attempt.arrival_time - start_time;
   reservations_.remove_write(write_id);
-  const TimePoint start_time = attempt.get_start_time();
   log_->append(std::move(attempt));
   groups_.get_state(group_).ages.add_record(log_->get_last_version(), write_id, start_time,
                                             context_.now());
@@ -306,7 +341,7 @@ void WriteOrderer::reserve_resend(const WriteAttempt& attempt, const NewerRecord
     }
     if ((reply.age && *reply.age <= attempt.request.elapsed) ||
         !reservations_.try_reserve(attempt.session->id, attempt.write_id, attempt.target,
-                                   context_.now())) {
+                                   context_.now(), attempt.get_start_time())) {
       hit_probe<"server.resend_reservation_refused">();
       attempt.send_error(
           make_refusal(Refusal::kConditionFailed, "another call overlaps the piece"));
@@ -338,6 +373,7 @@ void WriteOrderer::send_conflict(const WriteAttempt& attempt,
   const TimePoint now = context_.now();
   Conflict conflict = find_record_ages(attempt, newer_versions);
   conflict.ticket = ++last_ticket_number_;
+  conflict.fence = get_fence();
   tickets_.merge_into(conflict, attempt.target, attempt.write_id, now);
 
   const WriteRequest& request = attempt.request;
@@ -370,6 +406,8 @@ Task<> WriteOrderer::load_index(WriteAttempt attempt) {
     }
   } else {
     status = co_await context_.store.load_index(group_, inode, attempt.target.get_ranges());
+    if (status.ok() && attempt.request.is_truncate)
+      status = (co_await context_.store.get_file_size(group_, inode)).status();
   }
   // An unreadable index shrinks the coverage, and the attempt then waits for the backfill.
   if (!status.ok()) co_await sleep_for(context_.runtime.clock, kPollInterval);

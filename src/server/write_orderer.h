@@ -16,7 +16,8 @@ namespace ldfs {
 // Orders the writes of one group on its primary, without locks. It decides about an attempt at the
 // moment at which it could append it:
 // 1. The write id is in the log already: success, once that record is committed.
-// 2. No byte in the range has a version above the attempt's fence: append.
+// 2. No byte in the range has a version above the attempt's fence, or it repeats the last truncate
+//    and cuts nothing: append.
 // 3. The attempt holds a valid ticket: append.
 // 4. Otherwise: a conflict, with a new ticket.
 // write_orderer_appends.cpp has the rules for O_APPEND.
@@ -77,7 +78,17 @@ class WriteOrderer {
   bool answer_resend(const WriteAttempt& attempt);
   // Whether an earlier attempt may have appended a record whose write id has expired since.
   bool may_have_expired(const WriteRequest& request) const;
+  bool has_uncommitted_record(const WriteId& write_id) const;
+  // These two return nothing if they need a part of the index that is on disk.
   std::optional<NewerRecords> find_newer_records(const WriteAttempt& attempt);
+  // Whether a tombstone with the range of `target` is the newest record in all of that range.
+  std::optional<bool> is_truncated_already(const FileRange& target);
+  // Returns true if an overlapping ticket has priority over `ticket`, which may be null.
+  bool wait_for_priority(const FileRange& target, const Ticket* ticket);
+  const Ticket* find_ticket(const WriteAttempt& attempt) const {
+    return tickets_.find(attempt.request.ticket, attempt.session->id, attempt.write_id,
+                         attempt.target);
+  }
   Outcome resolve_tickets(WriteAttempt& attempt, const std::vector<Version>& newer_versions);
   Outcome try_append_conditionally(WriteAttempt& attempt);
   Outcome try_append(WriteAttempt& attempt, const Ticket* ticket);

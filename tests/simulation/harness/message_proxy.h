@@ -17,6 +17,7 @@ struct ObservedMessage {
   bool is_reply = false;
   // Changes reach the receiver, provided that the network has no short writes.
   Buffer body;
+  uint64_t request_id = 0;
 
   template <typename Message>
   Message decode_body() const {

@@ -9,6 +9,8 @@ namespace {
 
 // A shorter payload may match the content of another write.
 constexpr size_t kMinPayloadSize = 8;
+// The last ticket of a piece that is not delayed expires within this time of its first attempt.
+constexpr Duration kMaxTimelyDelay = (2 * kTicketLifetime) + 2ms;
 
 class RetryObserver {
  public:
@@ -36,15 +38,22 @@ class RetryObserver {
 
   void handle_write(const ObservedMessage& message) {
     const StatusOr<WriteRequest> request = decode<WriteRequest>(message.body);
-    if (!request.ok() || request->conflict_count != 0 || !request->range_table.empty() ||
+    if (!request.ok() || !request->range_table.empty() ||
         request->payload.data.size() < kMinPayloadSize) {
       return;
     }
     const Duration now = recorder_.take_timestamp();
     const std::string_view prefix = request->payload.data.view().substr(0, kMinPayloadSize);
     const uint64_t pattern = check::summarize_content(request->range.begin, prefix).front().pattern;
+    if (request->conflict_count != 0) {
+      const auto node = first_conflicts_.extract(std::pair(pattern, request->range.begin));
+      if (!node.empty()) recorder_.add_retried_piece(pattern, node.mapped());
+      return;
+    }
     const auto [first_attempt, is_first] =
         first_attempt_times_.try_emplace({pattern, request->range.begin}, now);
+    unanswered_pieces_[{message.flow.get_reverse().get_id(), message.request_id}] = {
+        pattern, {request->range, first_attempt->second + kMaxTimelyDelay}};
     if (is_first) return;
     for (const auto [start, end] : failovers_[request->group]) {
       if (start < first_attempt->second) continue;
@@ -52,6 +61,15 @@ class RetryObserver {
       recorder_.add_retried_piece(pattern, {request->range, end});
       return;
     }
+  }
+
+  // A delayed piece replaces no younger call that follows its first conflict.
+  void handle_write_reply(const ObservedMessage& message) {
+    auto node = unanswered_pieces_.extract(std::pair(message.flow.get_id(), message.request_id));
+    if (node.empty() || !message.decode_body<WriteReply>().conflict) return;
+    auto& [pattern, piece] = node.mapped();
+    piece.failover_time = std::max(piece.failover_time, recorder_.take_timestamp());
+    first_conflicts_[{pattern, piece.range.begin}] = piece;
   }
 
  private:
@@ -67,6 +85,11 @@ class RetryObserver {
   std::map<GroupId, std::vector<Interval<Duration>>> failovers_;
   // By the pattern and offset of the piece.
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Duration> first_attempt_times_;
+  // The same key. An entry is replaced if its conflict reply does not arrive.
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, check::RetriedPiece> first_conflicts_;
+  // With their patterns, by the id of the reply's flow and the request id.
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, std::pair<uint64_t, check::RetriedPiece>>
+      unanswered_pieces_;
 };
 
 }  // namespace
@@ -77,6 +100,8 @@ void observe_retries(MessageProxy& proxy, HistoryRecorder& recorder) {
                      std::bind_front(&RetryObserver::handle_seal, observer));
   proxy.add_observer({.type = MessageType::kWrite},
                      std::bind_front(&RetryObserver::handle_write, observer));
+  proxy.add_observer({.type = MessageType::kWrite, .is_reply = true},
+                     std::bind_front(&RetryObserver::handle_write_reply, observer));
   proxy.add_observer({.type = MessageType::kUpdateMap}, [=](const ObservedMessage& message) {
     observer->handle_map(message.decode_body<UpdateMapRequest>().delta);
   });

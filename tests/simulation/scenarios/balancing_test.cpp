@@ -86,7 +86,8 @@ TEST_P(BalancingTest, NearlyEqualServersCopyLittle) {
             sum_metric(&ServerMetrics::written_bytes) / 50);
 }
 
-TEST_P(BalancingTest, SlowServerFailsNoOverlappingWrite) {
+TEST_P(BalancingTest, SlowServerFailsOnlyOvertakenWrites) {
+  check_options_ = check::CheckOptions{.has_failures = false};
   range_count_ = 256;
   start_saturating_load(25);
   run_for(3s);

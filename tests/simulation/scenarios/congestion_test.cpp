@@ -1,5 +1,5 @@
 // Overlapping writers on connections that are only delayed. A held flow stands for TCP's loss
-// recovery. No call may fail.
+// recovery. Only a delayed call that another one has overtaken may fail.
 
 #include "protocol/layout.h"
 #include "simulation/scenarios/load_scenario.h"
@@ -25,11 +25,13 @@ TEST_P(DelayedWriteTest, OvertakenAttemptKeepsItsConnection) {
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
   const Mutation a = start_write(file_a);
   wait_until_held(attempt);
-  write_range(open_file());
+  run_for(10ms);
+  const Mutation b = write_range(open_file());
   run_for(kRecoveryTime);
   attempt.release();
 
-  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
   EXPECT_GT(get_probe_count("server.resend_reservation_refused"), 0);
   EXPECT_EQ(get_probe_count("client.connection_replaced"), 0);
 }
@@ -212,7 +214,7 @@ class RequestMemoryTest : public Scenario {
 };
 
 // Staged payloads have no replies. Each waits for the memory of one write of another client.
-TEST_F(RequestMemoryTest, SeriesOfShortWaitsFailsNoOverlappingWrite) {
+TEST_F(RequestMemoryTest, SeriesOfShortWaitsFailsOnlyTheOvertakenWrite) {
   start_cluster();
   const ClientFile file_a = open_file();
   const ClientFile other_file = open_file();
@@ -226,11 +228,13 @@ TEST_F(RequestMemoryTest, SeriesOfShortWaitsFailsNoOverlappingWrite) {
   for (const ByteRange& stripe : find_stripes(file_a, server, 1, 40))
     writes.push_back(start_write(file_a, stripe));
   run_for(1ms);
-  writes.push_back(start_write(file_a));
+  const Mutation a = start_write(file_a);
   run_for(1ms);
-  write_range(open_file());
+  const Mutation b = write_range(open_file());
 
   for (const Mutation& write : writes) EXPECT_EQ(wait_for_result(write), 0);
+  const int result = wait_for_result(a);
+  EXPECT_TRUE(result == 0 || (result == ESTALE && is_stored(b))) << result;
   EXPECT_GT(get_probe_count("transport.wait_for_memory"), 20);
   EXPECT_EQ(get_probe_count("client.connection_replaced"), 0);
   EXPECT_EQ(get_probe_count("server.resend_reservation_refused"), 0);
@@ -260,7 +264,7 @@ TEST_F(CongestedLoadTest, LostPacketsOfAHeartbeatAndOfOneProbeCauseNoFailover) {
   EXPECT_EQ(get_probe_count("manager.silent_server_suspected"), 0);
 }
 
-TEST_F(CongestedLoadTest, CappedNetworkThatDropsPacketsFailsNoOverlappingWrite) {
+TEST_F(CongestedLoadTest, CappedNetworkThatDropsPacketsFailsOnlyOvertakenWrites) {
   check_options_ = check::CheckOptions{.has_failures = false};
   range_count_ = 64;
   start_load(32, 0s, 4 * kMiB);

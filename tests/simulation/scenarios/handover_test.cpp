@@ -16,6 +16,8 @@ class HandoverTest : public LoadScenario, public testing::WithParamInterface<boo
       start_load(16, 10ms);
       return;
     }
+    // A write that these queues delay may be overtaken.
+    check_options_ = check::CheckOptions{.has_failures = false};
     start_load(128, 0s, 2 * kMiB);
     for (const ServerNode& server : cluster_->get_servers()) {
       server.get_disk().get_options().bytes_per_second = kGiB;

@@ -93,9 +93,13 @@ class LoadScenario : public Scenario {
   Task<Status> write_records(ClientFile file, Duration interval) {
     while (!is_stopping_) {
       const Duration start = get_simulator().now();
-      LDFS_CO_RETURN_IF_ERROR(
+      const Status status =
           co_await file.client->write_range(file, get_record_range(record_count_++ % range_count_),
-                                            cluster_->get_recorder().allocate_tag(), kTimeout));
+                                            cluster_->get_recorder().allocate_tag(), kTimeout);
+      // The check of the history then requires that the write was delayed and overtaken.
+      const bool is_checked =
+          get_errno(status) == ESTALE && check_options_ && !check_options_->has_failures;
+      if (!status.ok() && !is_checked) co_return status;
       longest_write_ms_ = std::max(longest_write_ms_, (get_simulator().now() - start) / 1ms);
       co_await sleep_for(file.client->get_clock(), interval);
     }

@@ -123,6 +123,36 @@ class PlantedBugTest : public VariantScenario<PlantedBug> {
 LDFS_INSTANTIATE_VARIANTS(PlantedBugTest, testing::Values(PlantedBug{{"Planted"}, true},
                                                           PlantedBug{{"Control"}, false}));
 
+// The planted bug is that a piece which has lost no attempt always uses its ticket.
+TEST_P(PlantedBugTest, PausedWriterReplacesAYoungerWrite) {
+  start_cluster();
+  rewrite_conflicts_if_planted([](Conflict& conflict) {
+    if (conflict.age) conflict.age = 1h;
+  });
+  const ClientFile file_a = open_file();
+  const ClientFile file_b = open_file();
+  write_range(file_b);
+  HeldMessages& conflict = proxy_->hold_messages(match_write_replies(file_a));
+  const Mutation a = start_write(file_a);
+  wait_until_held(conflict);
+  file_a.client->pause();
+  conflict.release();
+  run_for(2s);
+  write_range(file_b);
+  run_for(5s);
+  file_a.client->resume();
+  EXPECT_EQ(wait_for_result(a), variant_.is_planted ? 0 : ESTALE);
+  require_ok(read_range(file_b).status());
+  expect_violation_if_planted(check::ViolationKind::kStaleRetry);
+
+  // What `ldfs check verify --max-delay 1s` has.
+  check::History history = cluster_->get_recorder().get_history();
+  history.retried_pieces.clear();
+  for (check::Operation& call : history.operations) call.elapsed = call.end - call.start;
+  check_options_ = check::CheckOptions{.max_delay = 1s};
+  expect_violation_if_planted(check::ViolationKind::kStaleRetry, history);
+}
+
 TEST_P(PlantedBugTest, AcknowledgementBeforeSync) {
   options_.decorate_disk = [this](Disk& disk) {
     return std::make_unique<SyncSkippingDisk>(disk, skips_syncs_);

@@ -162,7 +162,8 @@ TEST_F(StallTest, ShortPausesOfOtherServersDelayNoFailover) {
   EXPECT_LE(longest_write_ms_, 300);
 }
 
-TEST_F(StallTest, PausesBelowTheFailureTimeoutFailNoOverlappingWrite) {
+TEST_F(StallTest, PausesBelowTheFailureTimeoutFailOnlyOvertakenWrites) {
+  check_options_ = check::CheckOptions{.has_failures = false};
   range_count_ = 16;
   start_load(32);
   size_t index = 0;

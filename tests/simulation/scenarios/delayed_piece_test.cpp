@@ -1,0 +1,103 @@
+// Pieces whose round trips take longer than a ticket's lifetime, without any failure.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kQueueTime = 700ms;
+
+class DelayedPieceTest : public RouteScenario {
+ protected:
+  void SetUp() override {
+    check_options_ = check::CheckOptions{.has_failures = false};
+    start_cluster();
+    file_a_ = open_file();
+    file_b_ = open_file();
+  }
+
+  ClientFile file_a_;
+  ClientFile file_b_;
+};
+LDFS_INSTANTIATE_ROUTES(DelayedPieceTest);
+
+TEST_P(DelayedPieceTest, SoleWriterOverwritesAnOldRecordBehindALongQueue) {
+  write_range(file_b_);
+  file_a_.client->pause();  // It does not learn the new fence.
+  run_for(10s);
+  file_a_.client->get_host().set_extra_latency(kQueueTime);
+  file_a_.client->resume();
+  EXPECT_TRUE(is_stored(write_range(file_a_)));
+  EXPECT_GT(get_probe_count("client.fence_raised"), 0);
+}
+
+TEST_P(DelayedPieceTest, SoleWriterDirectlyAfterATruncateSucceedsBehindALongQueue) {
+  ASSERT_EQ(wait_for_result(start_truncate(file_b_, 0, kTimeout)), 0);
+  file_a_.client->get_host().set_extra_latency(kQueueTime);
+  const Mutation a = start_write(file_a_);
+  // The truncate loses its exact entry in WriteAges.
+  for (int count = 0; count < 1100; ++count) start_write(file_b_, {2000U + count, 2001U + count});
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_TRUE(is_stored(a));
+  EXPECT_GT(get_probe_count("client.fence_raised_to_first_conflict"), 0);
+}
+
+TEST_P(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {
+  write_range(file_b_);
+  file_a_.client->get_host().set_extra_latency(kQueueTime);
+  MessageFilter filter = match_attempts(file_a_);
+  filter.predicate = [this](const ObservedMessage& /*message*/) {
+    return get_probe_count("client.fence_raised_to_first_conflict") > 0;
+  };
+  HeldMessages& resend = proxy_->hold_messages(filter);
+  start_write(file_a_);
+  wait_until_held(resend);
+  file_a_.client->lose_power();
+  const Mutation b = write_range(file_b_);
+  resend.release_without_reset();
+  run_for(2s);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(DelayedPieceTest, PausedTruncateCutsNoYoungerWrite) {
+  write_range(file_b_);
+  MessageFilter filter = match_write_replies(file_a_);
+  filter.predicate = [](const ObservedMessage& message) {
+    return message.decode_body<WriteReply>().conflict.has_value();
+  };
+  HeldMessages& conflict = proxy_->hold_messages(filter);
+  const Mutation truncate = start_truncate(file_a_, 0, kTimeout);
+  wait_until_held(conflict);
+  file_a_.client->pause();
+  conflict.release();
+  run_for(1s);
+  const Mutation b = write_range(file_b_);
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(truncate), ESTALE);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(DelayedPieceTest, EqualTruncatesDoNotConflict) {
+  std::vector<Mutation> truncates;
+  for (int count = 0; count < 100; ++count) {
+    truncates.push_back(start_truncate(file_a_, kMiB, kTimeout));
+    truncates.push_back(start_truncate(file_b_, kMiB, kTimeout));
+  }
+  for (const Mutation& truncate : truncates) EXPECT_EQ(wait_for_result(truncate), 0);
+  EXPECT_EQ(get_probe_count("server.conflict"), 0);
+}
+
+TEST_P(DelayedPieceTest, RepeatedTruncateStopsThePieceOfADeadWriter) {
+  ASSERT_EQ(wait_for_result(start_truncate(file_a_, 0, kTimeout)), 0);
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+  start_write(file_a_);
+  wait_until_held(attempt);
+  file_a_.client->lose_power();
+  ASSERT_EQ(wait_for_result(start_truncate(file_b_, 0, kTimeout)), 0);
+  attempt.release_without_reset();
+  run_for(1s);
+  EXPECT_EQ(read_range(file_b_).value(), "");
+}
+
+}  // namespace
+}  // namespace ldfs
