@@ -11,10 +11,11 @@ constexpr Duration kCloseTimeout = 1s;
 Task<Status> close_file(Client& session, ldfs_file& file, Duration timeout) {
   Status status;
   if (file.is_modified && file.file.capability.can_write) {
-    status =
-        (co_await session.get_namespace().mark_modified(file.file.capability, timeout)).status();
+    status = (co_await session.get_modifications().mark_modified(file.file.capability, timeout))
+                 .status();
   }
   file.file = {};
+  if (get_errno(status) == ETIMEDOUT) file.state.lock()->lease_keeper.notify_pending_times();
   if (get_errno(status) != ETIMEDOUT) co_await session.get_leases().flush_changes(timeout);
   co_return status;
 }

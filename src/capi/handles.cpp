@@ -8,6 +8,11 @@ namespace {
 thread_local std::string last_error;
 std::atomic<uint64_t> fork_count = 0;
 
+void delete_state(ClientState* state) {
+  const ThreadCancellationGuard guard;
+  delete state;
+}
+
 }  // namespace
 
 uint64_t get_fork_count() {
@@ -42,11 +47,13 @@ const char* ldfs_get_last_error() { return last_error.c_str(); }
 int ldfs_connect(const char* config_path, ldfs_client** client) {
   if (!client) return report_null_argument("client");
   *client = nullptr;
+  const ThreadCancellationGuard guard;
   const StatusOr<ClientConfig> config = load_client_config(config_path ? config_path : "");
   if (!config.ok()) return report_status(config.status());
   auto loop = EventLoop::create();
   if (!loop.ok()) return report_status(loop.status());
-  const auto state = std::make_shared<ClientState>(*std::move(loop), *config);
+  const std::shared_ptr<ClientState> state(new ClientState(*std::move(loop), *config),
+                                           delete_state);
   *client = new ldfs_client{{state}, state};
   return 0;
 }

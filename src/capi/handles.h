@@ -19,7 +19,7 @@ struct ClientState {
   std::unique_ptr<EventLoop> event_loop;
   Client client;  // For the tasks of `loop` only.
   SharedLoop loop;
-  LeaseKeeper lease_keeper{loop, client.get_leases()};
+  LeaseKeeper lease_keeper{loop, client};
   std::atomic<Duration> timeout;
 };
 

@@ -1,7 +1,9 @@
 #include "capi/handles.h"
+#include "client/path_status.h"
 
 struct ldfs_directory : ldfs::capi::Handle {
-  std::string path;
+  std::string path;  // For error messages.
+  ldfs::InodeId inode = 0;
   ldfs::ReadDirectoryReply page;
   size_t next_index = 0;
 };
@@ -9,42 +11,62 @@ struct ldfs_directory : ldfs::capi::Handle {
 namespace ldfs::capi {
 namespace {
 
+constexpr Duration kOptionalLookupTimeout = 3s;
+
 static_assert(sizeof(ldfs_directory_entry::name) == kMaxNameLength + 1);
 
 int report_path_status(const Status& status, std::string_view verb, std::string_view path) {
   return report_status(add_context(status, fmt::format("cannot {} {:?}", verb, path)));
 }
 
-Task<StatusOr<ldfs_attributes>> read_attributes(Client& session, Duration timeout,
-                                                Location location, bool follows_last_link) {
-  const auto start_time = std::chrono::steady_clock::now();
-  const auto reply =
-      co_await session.get_namespace().look_up({timeout}, std::move(location), follows_last_link);
-  LDFS_CO_RETURN_IF_ERROR(reply.status());
-  const Attributes& attributes = reply->attributes;
-  StatusOr<uint64_t> size = attributes.link_target.size();
-  if (attributes.is_regular_file()) {
-    timeout -= std::chrono::steady_clock::now() - start_time;
-    size = co_await session.get_size({reply->capability}, {timeout});
-    LDFS_CO_RETURN_IF_ERROR(size.status());
-  }
-  co_return ldfs_attributes{
-      .inode = attributes.layout.inode,
-      .size = *size,
-      .mode = attributes.mode,
-      .uid = attributes.uid,
-      .gid = attributes.gid,
-      .stripe_size = attributes.is_regular_file() ? attributes.layout.stripe_size : 0,
-      .access_time_ns = attributes.access_time.count(),
-      .modification_time_ns = attributes.modification_time.count(),
-      .change_time_ns = attributes.change_time.count()};
+ldfs_attributes convert_status(const Attributes& attributes, uint64_t size) {
+  return {.inode = attributes.layout.inode,
+          .size = size,
+          .mode = attributes.mode,
+          .uid = attributes.uid,
+          .gid = attributes.gid,
+          .stripe_size = attributes.is_regular_file() ? attributes.layout.stripe_size : 0,
+          .access_time_ns = attributes.access_time.count(),
+          .modification_time_ns = attributes.modification_time.count(),
+          .change_time_ns = attributes.change_time.count()};
+}
+
+Task<StatusOr<ldfs_attributes>> read_path_attributes(Client& session, Duration timeout,
+                                                     std::string path, bool follows_last_link) {
+  const auto status =
+      co_await query_path_status(session, {timeout}, std::move(path), follows_last_link);
+  LDFS_CO_RETURN_IF_ERROR(status.status());
+  LDFS_CO_RETURN_IF_ERROR(status->size.status());
+  co_return convert_status(status->attributes, *status->size);
+}
+
+// An open file needs neither a manager nor access to its path, so this falls back to the last
+// known attributes.
+Task<StatusOr<ldfs_attributes>> read_file_attributes(Client& session, Duration timeout,
+                                                     FileHandle& file) {
+  const TimePoint deadline = session.get_clock().now() + timeout;
+  const auto entry = co_await session.get_namespace().look_up(
+      {std::min(timeout / 2, kOptionalLookupTimeout)}, {.base = file.capability.layout.inode});
+  if (entry.ok()) file.attributes = entry->attributes;
+  const auto size =
+      co_await session.get_size({file.capability}, {deadline - session.get_clock().now()});
+  LDFS_CO_RETURN_IF_ERROR(size.status());
+  co_return convert_status(file.attributes, *size);
+}
+
+Task<Status> change_mode(Client& session, Duration timeout, std::string path, mode_t mode) {
+  const TimePoint deadline = session.get_clock().now() + timeout;
+  LDFS_CO_RETURN_IF_ERROR(co_await session.get_modifications().wait_for_updates(timeout));
+  co_return (co_await session.get_namespace().set_attributes({deadline - session.get_clock().now()},
+                                                             {path}, {.mode = mode}))
+      .status();
 }
 
 int stat_path(ldfs_client* client, const char* path, ldfs_attributes* attributes,
               bool follows_last_link) {
   if (!path || !attributes) return report_null_argument("path and attributes");
   const auto result = run_call(client, [&](Client& session, Duration timeout) {
-    return read_attributes(session, timeout, {path}, follows_last_link);
+    return read_path_attributes(session, timeout, path, follows_last_link);
   });
   if (result.ok()) *attributes = *result;
   return report_path_status(result.status(), "stat", path);
@@ -53,7 +75,7 @@ int stat_path(ldfs_client* client, const char* path, ldfs_attributes* attributes
 Status read_next_page(ldfs_directory& directory) {
   const std::vector<DirectoryEntry>& entries = directory.page.entries;
   auto page = run_call(&directory, [&](Client& session, Duration timeout) {
-    return session.get_namespace().read_directory({timeout}, {directory.path},
+    return session.get_namespace().read_directory({timeout}, {.base = directory.inode},
                                                   entries.empty() ? "" : entries.back().name);
   });
   LDFS_RETURN_IF_ERROR(page.status());
@@ -77,8 +99,7 @@ int ldfs_lstat(ldfs_client* client, const char* path, ldfs_attributes* attribute
 int ldfs_fstat(ldfs_file* file, ldfs_attributes* attributes) {
   if (!attributes) return report_null_argument("attributes");
   const auto result = run_call(file, [&](Client& session, Duration timeout) {
-    return read_attributes(session, timeout, {.base = file->file.capability.layout.inode},
-                           /*follows_last_link=*/false);
+    return read_file_attributes(session, timeout, file->file);
   });
   if (result.ok()) *attributes = *result;
   return report_path_status(result.status(), "stat", file ? file->file.path : "");
@@ -87,9 +108,9 @@ int ldfs_fstat(ldfs_file* file, ldfs_attributes* attributes) {
 int ldfs_chmod(ldfs_client* client, const char* path, mode_t mode) {
   if (!path) return report_null_argument("path");
   const auto result = run_call(client, [&](Client& session, Duration timeout) {
-    return session.get_namespace().set_attributes({timeout}, {path}, {.mode = mode});
+    return change_mode(session, timeout, path, mode);
   });
-  return report_path_status(result.status(), "change the mode of", path);
+  return report_path_status(result, "change the mode of", path);
 }
 
 int ldfs_unlink(ldfs_client* client, const char* path) {
@@ -128,9 +149,12 @@ int ldfs_rmdir(ldfs_client* client, const char* path) {
 int ldfs_opendir(ldfs_client* client, const char* path, ldfs_directory** directory) {
   if (!path || !directory) return report_null_argument("path and directory");
   *directory = nullptr;
-  const auto state = get_state(client);
-  if (!state.ok()) return report_status(state.status());
-  auto opened = std::make_unique<ldfs_directory>(Handle{*state}, path);
+  const auto entry = run_call(client, [&](Client& session, Duration timeout) {
+    return session.get_namespace().look_up({timeout}, {path});
+  });
+  if (!entry.ok()) return report_path_status(entry.status(), "open directory", path);
+  auto opened =
+      std::make_unique<ldfs_directory>(Handle{client->state}, path, entry->attributes.layout.inode);
   const Status status = read_next_page(*opened);
   if (status.ok()) *directory = opened.release();
   return report_path_status(status, "open directory", path);

@@ -47,6 +47,7 @@ Task<> SharedLoop::execute_job(Job& job) {
 }
 
 void SharedLoop::run_job(Job& job) {
+  const ThreadCancellationGuard guard;
   std::unique_lock lock(mutex_);
   if (has_driver_) {
     loop_.submit(make_starter(job));
@@ -57,6 +58,7 @@ void SharedLoop::run_job(Job& job) {
 }
 
 Status SharedLoop::start_job(Job& job) {
+  const ThreadCancellationGuard guard;
   const std::lock_guard lock(mutex_);
   if (!background_thread_.joinable()) {
     LDFS_RETURN_IF_ERROR(
@@ -70,6 +72,7 @@ Status SharedLoop::start_job(Job& job) {
 }
 
 void SharedLoop::wait_for_job(Job& job) {
+  const ThreadCancellationGuard guard;
   std::unique_lock lock(mutex_);
   drive_until_complete(job, lock);
 }
@@ -80,10 +83,6 @@ bool SharedLoop::is_complete(const Job& job) {
 }
 
 void SharedLoop::drive_until_complete(Job& job, std::unique_lock<std::mutex>& lock) {
-  // A thread that was cancelled here would leave the loop without a driver, and `job` dangling.
-  int cancel_state = 0;
-  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state);
-  const absl::Cleanup restore = [&] { pthread_setcancelstate(cancel_state, nullptr); };
   awaited_jobs_.push_back(&job);
   job.state_changed_.wait(lock, [&] { return job.is_complete_ || !has_driver_; });
   std::erase(awaited_jobs_, &job);

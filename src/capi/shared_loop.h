@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "common/thread_cancellation.h"
 #include "runtime/event_loop.h"
 
 namespace ldfs {
@@ -35,6 +36,7 @@ class SharedLoop {
   // Cancels the incomplete jobs.
   ~SharedLoop();
 
+  // These are no cancellation points: the loop would lose its driver, and `job` would dangle.
   void run_job(Job& job);
   // Fails with EAGAIN if no thread can be created.
   Status start_job(Job& job);

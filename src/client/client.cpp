@@ -83,6 +83,7 @@ struct Client::Components {
   Clock& clock;
   ClientOptions options;
   NamespaceClient names;
+  ModificationMarker modifications{clock, names};
   Router router;
   SizeQuerier sizes{router};
   LeaseClient leases{clock, names.get_channel(), sizes};
@@ -96,6 +97,10 @@ Client::Client(Runtime runtime, ClientOptions options)
 Client::~Client() = default;
 
 NamespaceClient& Client::get_namespace() { return components_->names; }
+
+Clock& Client::get_clock() { return components_->clock; }
+
+ModificationMarker& Client::get_modifications() { return components_->modifications; }
 
 LeaseClient& Client::get_leases() { return components_->leases; }
 
@@ -162,7 +167,9 @@ Task<StatusOr<FileHandle>> Client::finish_open(OpenReply opened, TimePoint start
   get_namespace().add_token(opened.attributes);
   LDFS_CO_RETURN_IF_ERROR(
       co_await get_leases().wait_until_registered(*(*description)->file, start_time, deadline));
-  co_return FileHandle{.capability = opened.capability, .description = *description};
+  co_return FileHandle{.capability = opened.capability,
+                       .description = *description,
+                       .attributes = std::move(opened.attributes)};
 }
 
 Task<Status> Client::prepare_file(const Capability& capability, bool is_created,

@@ -7,6 +7,7 @@
 #include "client/client_options.h"
 #include "client/file_handle.h"
 #include "client/lease_client.h"
+#include "client/modification_marker.h"
 #include "client/namespace_client.h"
 #include "client/write_at_end.h"
 
@@ -22,7 +23,9 @@ class Client {
   Client(Runtime runtime, ClientOptions options);
   ~Client();
 
+  Clock& get_clock();
   NamespaceClient& get_namespace();
+  ModificationMarker& get_modifications();
   LeaseClient& get_leases();
 
   // NamespaceClient::open_file(), finish_open() and O_TRUNC.

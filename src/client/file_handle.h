@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/credential.h"
+#include "protocol/namespace_messages.h"
 
 namespace ldfs {
 
@@ -19,7 +19,8 @@ struct FileHandle {
   Capability capability;
   std::string path;  // For error messages, which name the inode if it is empty.
   std::shared_ptr<FileDescription> description;  // Null in a handle that only has a capability.
-  bool appends = false;  // Client::write() ignores its offset, as pwrite(2) does with O_APPEND.
+  bool appends = false;   // Client::write() ignores its offset, as pwrite(2) does with O_APPEND.
+  Attributes attributes;  // As of the open.
 };
 
 // One element of a list call. A write does not modify `bytes`.

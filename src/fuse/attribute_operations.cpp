@@ -1,5 +1,6 @@
 #include "fuse/attribute_operations.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/syscall.h>
 
 #include "common/log.h"
@@ -56,7 +57,9 @@ Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, Inode
   const auto opened = co_await file_system.open_file(request, {.base = inode}, {.can_write = true});
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
   const std::shared_ptr<OpenFile> file = file_system.get_file(opened->handle);
-  file_system.remove_file(opened->handle);
+  absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
+  LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_write_exclusion(file->get_inode()));
+  std::move(remove_file).Invoke();
   LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(size));
   co_await file_system.try_update_modification_time(file);
   request.reply_attributes(file->get_inode().attributes, size);
@@ -67,6 +70,8 @@ Task<Status> change_attributes(FileSystem& file_system, FuseRequest& request, In
                                AttributeChanges changes) {
   NamespaceClient& names = file_system.get_namespace();
   const CallContext context = file_system.make_context(request);
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await file_system.get_modifications().wait_for_updates(context.timeout, inode));
   const StatusOr<LookupReply> entry = co_await names.look_up(context, {.base = inode});
   LDFS_CO_RETURN_IF_ERROR(entry.status());
   const auto attributes = co_await names.set_attributes(context, {.base = inode}, changes);
@@ -114,6 +119,12 @@ Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Locatio
   const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
       file_system.make_context(request), location, /*follows_last_link=*/false);
   LDFS_CO_RETURN_IF_ERROR(entry.status());
+  const uint64_t alias = co_await file_system.get_node_aliases().choose_alias(
+      request.get_thread_id(), location, entry->attributes);
+  if (alias != 0) {
+    request.reply_alias(entry->attributes, alias);
+    co_return OkStatus();
+  }
   const InodeId inode = entry->attributes.layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
   const StatusOr<uint64_t> size = co_await query_entry_size(file_system, *entry);
@@ -155,6 +166,7 @@ Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeI
     co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(), size.status());
   }
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(size.status()));
+  // The kernel may discard this reply, and during a fallocate even return its cached size instead.
   if (!is_size_query) co_await file_system.get_kernel_cache().refresh_size(inode);
   request.reply_attributes(entry->attributes, *size);
   co_return OkStatus();

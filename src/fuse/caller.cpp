@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <bit>
 #include <climits>
@@ -61,6 +62,7 @@ std::optional<CallerWrite> find_submitted_write(pid_t thread_id, const SystemCal
     if (!is_vectored && block->aio_lio_opcode != IOCB_CMD_PWRITE) continue;
     CallerWrite write{static_cast<int>(block->aio_rw_flags),
                       read_vectors(thread_id, block->aio_buf, block->aio_nbytes, is_vectored)};
+    write.offset = block->aio_offset;
     const bool covers_offset = offset - block->aio_offset < write.count_bytes();
     // The request does not show which of several writes it belongs to.
     if (call.arguments[1] > 1) write.vectors.clear();
@@ -130,7 +132,9 @@ Task<std::optional<CallerWrite>> CallerReader::read_write_call(pid_t thread_id, 
         .flags = call.number == SYS_pwritev2 ? static_cast<int>(call.arguments[5]) : 0,
         .vectors = read_vectors(thread_id, call.arguments[1], call.arguments[2], is_vectored),
         .uses_file_offset = call.number == SYS_write || call.number == SYS_writev ||
-                            (call.number == SYS_pwritev2 && call.arguments[3] == UINT64_MAX)};
+                            (call.number == SYS_pwritev2 && call.arguments[3] == UINT64_MAX),
+        .descriptor = static_cast<int>(call.arguments[0]),
+        .offset = call.arguments[3]};
   };
   // These have all arguments in registers.
   if (call.number == SYS_write || call.number == SYS_pwrite64) co_return read_write();
@@ -139,14 +143,21 @@ Task<std::optional<CallerWrite>> CallerReader::read_write_call(pid_t thread_id, 
                                       std::nullopt);
 }
 
-Task<Buffer> CallerReader::read_data(pid_t thread_id, std::vector<iovec> vectors, size_t length) {
-  return memory_reader_.run([thread_id, vectors = std::move(vectors), length] {
-    Buffer buffer = Buffer::allocate(length);
-    const iovec destination{buffer.data(), length};
-    const ssize_t count =
-        process_vm_readv(thread_id, &destination, 1, vectors.data(), vectors.size(), 0);
-    return buffer.slice(0, std::max<ssize_t>(count, 0));
-  });
+Task<Buffer> CallerReader::read_data(pid_t thread_id, std::vector<iovec> vectors, ByteRange range) {
+  for (size_t skip_count = range.begin; auto& [base, size] : vectors) {
+    const size_t count = std::min(size, skip_count);
+    base = static_cast<char*>(base) + count;
+    size -= count;
+    skip_count -= count;
+  }
+  return memory_reader_.run(
+      [thread_id, vectors = std::move(vectors), length = range.end - range.begin] {
+        Buffer buffer = Buffer::allocate(length);
+        const iovec destination{buffer.data(), length};
+        const ssize_t count =
+            process_vm_readv(thread_id, &destination, 1, vectors.data(), vectors.size(), 0);
+        return buffer.slice(0, std::max<ssize_t>(count, 0));
+      });
 }
 
 int read_status_flags(pid_t thread_id, int descriptor) {
@@ -154,9 +165,25 @@ int read_status_flags(pid_t thread_id, int descriptor) {
   return static_cast<int>(parse_field(text, "\nflags:", 8));
 }
 
+std::optional<uint64_t> read_file_offset(pid_t thread_id, int descriptor, uint64_t inode) {
+  const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
+  const uint64_t shown_inode = parse_field(text, "\nino:", 10);  // Since Linux 5.14.
+  if (text.empty() || (shown_inode != 0 && shown_inode != inode)) return std::nullopt;
+  return parse_field(text, "pos:", 10);
+}
+
 bool has_file_size_limit(pid_t thread_id) {
   rlimit limit{};
   return prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
+}
+
+bool is_io_uring_worker(pid_t thread_id) {
+  return read_thread_file(thread_id, "comm").starts_with("iou-");
+}
+
+bool is_program_visible(pid_t thread_id) {
+  char character = 0;
+  return readlink(fmt::format("/proc/{}/exe", thread_id).c_str(), &character, 1) == 1;
 }
 
 uint32_t read_process_id(pid_t thread_id) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/buffer.h"
+#include "common/types.h"
 #include "fuse/client_thread.h"
 
 namespace ldfs {
@@ -25,6 +26,8 @@ struct CallerWrite {
   int flags = 0;               // Those of pwritev2().
   std::vector<iovec> vectors;  // In the caller's memory. Empty if they are unknown.
   bool uses_file_offset = false;
+  int descriptor = -1;
+  uint64_t offset = 0;  // Unless it uses the file offset.
 
   size_t count_bytes() const;
 };
@@ -41,8 +44,8 @@ class CallerReader {
   Task<SystemCall> read_system_call(pid_t thread_id);
   // Returns the call that has sent a WRITE request for `offset`, unless it is unknown.
   Task<std::optional<CallerWrite>> read_write_call(pid_t thread_id, uint64_t offset);
-  // Returns the first `length` bytes of `vectors`, or fewer if a page is unreadable.
-  Task<Buffer> read_data(pid_t thread_id, std::vector<iovec> vectors, size_t length);
+  // Returns `range` of the bytes of `vectors`, or fewer if a page is unreadable.
+  Task<Buffer> read_data(pid_t thread_id, std::vector<iovec> vectors, ByteRange range);
 
  private:
   Clock& clock_;
@@ -51,10 +54,15 @@ class CallerReader {
   ClientThread memory_reader_;
 };
 
-// These three return "", 0 or false if /proc does not show the thread.
+// These five return "", 0 or false if /proc does not show the thread.
 std::string read_thread_file(pid_t thread_id, std::string_view name);
 int read_status_flags(pid_t thread_id, int descriptor);
 bool has_file_size_limit(pid_t thread_id);
+bool is_io_uring_worker(pid_t thread_id);
+bool is_program_visible(pid_t thread_id);
+
+// Returns the file offset, which a running call has not advanced yet, if `descriptor` has `inode`.
+std::optional<uint64_t> read_file_offset(pid_t thread_id, int descriptor, uint64_t inode);
 
 constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
 struct SignalMasks {

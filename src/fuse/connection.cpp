@@ -14,10 +14,10 @@ bool is_connection_aborted(int device) {
   return TEMP_FAILURE_RETRY(poll(&entry, 1, /*timeout=*/0)) != 0;
 }
 
-void reject_request(int device, std::string_view request) {
+void reject_request(int device, std::string_view request, int error_number) {
   fuse_in_header header{};
   request.copy(reinterpret_cast<char*>(&header), sizeof(header));
-  const fuse_out_header reply{sizeof(reply), -ENOTCONN, header.unique};
+  const fuse_out_header reply{sizeof(reply), -error_number, header.unique};
   std::ignore = write(device, &reply, sizeof(reply));  // It fails if the request takes no reply.
 }
 

@@ -8,7 +8,7 @@ namespace ldfs {
 // If it is true, the kernel has failed all requests, and their callers may have continued.
 bool is_connection_aborted(int device);
 
-// Answers `request` with ENOTCONN, as the kernel does once the connection has ended.
-void reject_request(int device, std::string_view request);
+// Answers `request` without libfuse.
+void reject_request(int device, std::string_view request, int error_number);
 
 }  // namespace ldfs

@@ -7,9 +7,11 @@ namespace ldfs {
 Task<Status> serve_mkdir(FileSystem& file_system, FuseRequest& request, Location location,
                          mode_t mode) {
   const StatusOr<Attributes> attributes = co_await file_system.get_namespace().make_directory(
-      file_system.make_context(request), std::move(location), mode);
-  if (attributes.ok()) request.reply_entry(*attributes, /*size=*/0);
-  co_return attributes.status();
+      file_system.make_context(request), location, mode);
+  LDFS_CO_RETURN_IF_ERROR(attributes.status());
+  file_system.get_node_aliases().add_directory(attributes->layout.inode, location.base);
+  request.reply_entry(*attributes, /*size=*/0);
+  co_return OkStatus();
 }
 
 Task<Status> serve_symlink(FileSystem& file_system, FuseRequest& request, Location location,
@@ -36,8 +38,10 @@ Task<Status> serve_rename(FileSystem& file_system, FuseRequest& request, Locatio
   if (flags != 0 && flags != RENAME_NOREPLACE) {
     co_return make_error(EINVAL, "rename flags {:#x} are not supported", flags);
   }
-  co_return co_await file_system.get_namespace().rename_entry(
-      file_system.make_context(request), std::move(source), std::move(target), flags == 0);
+  LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_namespace().rename_entry(
+      file_system.make_context(request), source, target, flags == 0));
+  file_system.get_node_aliases().record_rename(request.get_thread_id(), source, target);
+  co_return OkStatus();
 }
 
 Task<Status> serve_opendir(FileSystem& file_system, FuseRequest& request, InodeId inode) {

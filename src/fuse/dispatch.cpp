@@ -1,6 +1,11 @@
 #include "fuse/dispatch.h"
 
+#include <linux/fuse.h>
+
+#include <cstring>
+
 #include "fuse/attribute_operations.h"
+#include "fuse/connection.h"
 #include "fuse/directory_operations.h"
 #include "fuse/file_operations.h"
 #include "fuse/lock_operations.h"
@@ -68,7 +73,11 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     }
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t inode, uint64_t count) {
-    get_file_system(request).get_kernel_cache().remove_references(inode, count);
+    FileSystem& file_system = get_file_system(request);
+    file_system.get_kernel_cache().remove_references(inode, count);
+    if (!file_system.get_kernel_cache().find_directory(inode)) {
+      file_system.get_node_aliases().remove_directory(inode);
+    }
     fuse_reply_none(request);
   };
   operations.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
@@ -110,7 +119,8 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
   };
   operations.rename = [](fuse_req_t request, fuse_ino_t parent, const char* name,
                          fuse_ino_t new_parent, const char* new_name, unsigned flags) {
-    start_operation<serve_rename>(request, Location{name, parent}, Location{new_name, new_parent},
+    start_operation<serve_rename>(request, Location{name, parent},
+                                  Location{new_name, new_parent & ~NodeAliases::kRenameAlias},
                                   flags);
   };
   operations.opendir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
@@ -207,6 +217,24 @@ void add_refused_operations(fuse_lowlevel_ops& operations) {
 }
 
 }  // namespace
+
+void process_request(fuse_session* session, SessionState& state, Buffer request) {
+  fuse_in_header header{};
+  std::memcpy(&header, request.data(), sizeof(header));
+  // The references to an alias are not counted, so its FORGET request keeps the node id.
+  if (header.opcode != FUSE_FORGET) {
+    if ((header.nodeid & NodeAliases::kStaleAlias) != 0) {
+      state.file_system->get_node_aliases().record_refusal(static_cast<pid_t>(header.pid));
+      reject_request(fuse_session_fd(session), request.view(), ESTALE);
+      return;
+    }
+    header.nodeid &= ~NodeAliases::kRenameAlias;
+    std::memcpy(request.data(), &header, sizeof(header));
+  }
+  state.request = std::move(request);
+  const fuse_buf buffer{.size = state.request.size(), .mem = state.request.data()};
+  fuse_session_process_buf(session, &buffer);
+}
 
 fuse_lowlevel_ops make_fuse_operations() {
   fuse_lowlevel_ops operations{.init = clear_capabilities};

@@ -12,5 +12,7 @@ struct SessionState {
 };
 
 fuse_lowlevel_ops make_fuse_operations();
+// Passes a request of the kernel to those operations.
+void process_request(fuse_session* session, SessionState& state, Buffer request);
 
 }  // namespace ldfs

@@ -28,8 +28,9 @@ Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
 
 Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags) {
   if (try_open_for_mapping(file_system, request, inode, flags)) co_return OkStatus();
+  const bool executes = (flags & kExecuteFlag) != 0;
   // The kernel only checks that somebody may execute the file.
-  if ((flags & kExecuteFlag) != 0) {
+  if (executes) {
     LDFS_CO_RETURN_IF_ERROR(co_await serve_access(file_system, request, inode, X_OK));
   }
   const StatusOr<OpenParameters> parameters = make_open_parameters(flags & O_ACCMODE, 0);
@@ -38,7 +39,18 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
                                                      (flags & O_APPEND) != 0);
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
   absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
+  OpenInode& open_inode = file_system.get_file(opened->handle)->get_inode();
+  if (executes) open_inode.executing_handles.insert(opened->handle);
+  if (executes || parameters->can_write) {
+    LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_write_exclusion(open_inode));
+  }
   KernelCache& cache = file_system.get_kernel_cache();
+  // For any other reader, lseek(SEEK_END) could fail, and sendfile could not be refused.
+  if (!executes && !parameters->can_write &&
+      (co_await file_system.get_callers().read_system_call(request.get_thread_id()))
+          .is_identified) {
+    cache.request_sentinel(inode);
+  }
   // The kernel would end a reader's copies and mappings at an outdated size.
   if (parameters->can_read && cache.is_size_unknown(inode) && !cache.should_use_sentinel(inode)) {
     LDFS_CO_RETURN_IF_ERROR(

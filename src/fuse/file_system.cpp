@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kOptionalCallTimeout = 3s;
 constexpr Duration kOptionalCallTimeoutInOutage = 100ms;
 constexpr Duration kOutageDuration = 30s;
+// The kernel releases a handle in the background, after close() or exit().
+constexpr Duration kMaxReleaseDelay = 500ms;
 
 }  // namespace
 
@@ -40,6 +42,9 @@ Task<> FileSystem::shut_down() {
   operations_.cancel_all();
   preload_regions_.detach_processes();
   co_await get_leases().end_lease();
+  const Status status =
+      co_await get_modifications().wait_for_updates(ModificationMarker::kFinalTimeout);
+  if (!status.ok()) log_warning("{}", get_message(status));
   co_await kernel_cache_.stop_notifications();
 }
 
@@ -87,6 +92,17 @@ Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint star
   co_return OpenResult{std::move(opened), next_handle_++};
 }
 
+Task<Status> FileSystem::check_write_exclusion(const OpenInode& inode) {
+  const InodeId number = inode.attributes.layout.inode;
+  for (Duration delay = 1ms; !inode.executing_handles.empty() && kernel_cache_.has_writer(number);
+       delay *= 2) {
+    if (delay > kMaxReleaseDelay)
+      co_return make_error(ETXTBSY, "inode {} would be both executed and written", number);
+    co_await sleep_for(clock_, delay);
+  }
+  co_return OkStatus();
+}
+
 uint64_t FileSystem::add_mapping_handle(uint64_t handle) {
   const std::shared_ptr<OpenFile> file = get_file(handle);
   ++file->get_inode().handle_count;
@@ -98,6 +114,7 @@ void FileSystem::remove_file(uint64_t handle) {
   OpenInode& inode = get_file(handle)->get_inode();
   std::erase_if(inode.announced_mappings,
                 [&](const auto& entry) { return entry.second == handle; });
+  inode.executing_handles.erase(handle);
   if (mapped_handles_.erase(handle) != 0) get_file(handle)->retire_lock_owners();
   if (--inode.handle_count == 0) {
     kernel_cache_.record_last_release(inode.attributes.layout.inode);
@@ -131,11 +148,14 @@ Task<> FileSystem::try_update_modification_time(std::shared_ptr<OpenFile> file) 
   OpenInode& inode = file->get_inode();
   const uint64_t change_count = inode.change_count;
   if (change_count == inode.marked_change_count || !file->get_capability().can_write) co_return;
-  const StatusOr<Attributes> attributes = co_await get_namespace().mark_modified(
+  const StatusOr<Attributes> attributes = co_await get_modifications().mark_modified(
       file->get_capability(), get_optional_call_timeout(), inode.has_unprivileged_writer);
   record_optional_call(attributes.status());
-  if (!attributes.ok()) co_return;
-  inode.attributes = *attributes;
+  if (attributes.ok()) {
+    inode.attributes = *attributes;
+  } else if (get_errno(attributes.status()) != ETIMEDOUT) {
+    co_return;
+  }
   inode.marked_change_count = std::max(inode.marked_change_count, change_count);
 }
 

@@ -4,6 +4,7 @@
 
 #include "fuse/directory_stream.h"
 #include "fuse/fuse_request.h"
+#include "fuse/node_aliases.h"
 #include "fuse/open_file.h"
 #include "fuse/open_grants.h"
 #include "fuse/preload_regions.h"
@@ -19,7 +20,7 @@ struct OpenResult : OpenReply {
   uint64_t handle = 0;
 };
 
-// The state of one mount. A FUSE node id is the inode number.
+// The state of one mount. A FUSE node id is the inode number, except for NodeAliases.
 class FileSystem {
  public:
   // `device` is the descriptor of /dev/fuse.
@@ -28,6 +29,7 @@ class FileSystem {
 
   NamespaceClient& get_namespace() { return client_.get_namespace(); }
   LeaseClient& get_leases() { return client_.get_leases(); }
+  ModificationMarker& get_modifications() { return client_.get_modifications(); }
   Duration get_timeout() const { return timeout_; }
   Clock& get_clock() { return clock_; }
   IoLoops& get_io_loops() { return io_loops_; }
@@ -37,6 +39,7 @@ class FileSystem {
   SizeReporter& get_sizes() { return sizes_; }
   OpenGrants& get_open_grants() { return open_grants_; }
   RecentLookups& get_recent_lookups() { return recent_lookups_; }
+  NodeAliases& get_node_aliases() { return node_aliases_; }
   SpliceGuard& get_splice_guard() { return splice_guard_; }
   SpaceCache& get_space_cache() { return space_cache_; }
   PreloadRegions& get_preload_regions() { return preload_regions_; }
@@ -51,6 +54,9 @@ class FileSystem {
   // The kernel passes only handles that it has not released.
   std::shared_ptr<OpenFile> get_file(uint64_t handle) const { return files_.at(handle); }
   void remove_file(uint64_t handle);
+  // Fails with ETXTBSY if this mount has `inode` open both for writing and for execution. The
+  // kernel omits that check while the SpliceGuard watches the mount.
+  Task<Status> check_write_exclusion(const OpenInode& inode);
   // Returns another handle of the same file, which serves only page reads.
   uint64_t add_mapping_handle(uint64_t handle);
   static bool is_mapping_handle(uint64_t handle) { return handle >= kMappingHandleBase; }
@@ -96,6 +102,7 @@ class FileSystem {
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> open_inodes_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<DirectoryStream>> directories_;
   RecentLookups recent_lookups_;
+  NodeAliases node_aliases_{callers_};
   TimePoint managers_presumed_down_until_ = TimePoint::min();
   TimePoint next_refusal_log_time_ = TimePoint::min();
   TaskGroup operations_;

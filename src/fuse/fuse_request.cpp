@@ -114,6 +114,12 @@ void FuseRequest::reply_entry(const Attributes& attributes, uint64_t size) {
   }
 }
 
+void FuseRequest::reply_alias(const Attributes& attributes, uint64_t alias) {
+  fuse_entry_out entry = convert_entry(attributes, attributes.link_target.size());
+  entry.nodeid |= alias;
+  send_struct(take_request(), entry);
+}
+
 void FuseRequest::reply_attributes(const Attributes& attributes, uint64_t size) {
   const InodeId inode = attributes.layout.inode;
   if (Attributes* directory = cache_.find_directory(inode)) *directory = attributes;

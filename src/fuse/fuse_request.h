@@ -44,6 +44,8 @@ class FuseRequest {
 
   // The kernel may cache nothing from these replies.
   void reply_entry(const Attributes& attributes, uint64_t size);
+  // `alias` is a result of NodeAliases::choose_alias().
+  void reply_alias(const Attributes& attributes, uint64_t alias);
   void reply_attributes(const Attributes& attributes, uint64_t size);
   // These two return false if the kernel did not take `handle`, and so will never release it.
   [[nodiscard]] bool reply_open(uint64_t handle, bool has_direct_io);

@@ -95,7 +95,7 @@ Attributes* KernelCache::find_directory(InodeId inode) {
 void KernelCache::record_open(InodeId inode, uint64_t handle, HandleUse use) {
   OpenState& state = open_states_[inode];
   state.is_readable |= use.can_read;
-  state.has_reader_without_size |= use.can_read && is_size_unknown(inode);
+  state.is_sentinel_requested |= use.can_read && is_size_unknown(inode);
   if (!use.can_write) return;
   state.is_writable = true;
   // Under RLIMIT_FSIZE, the kernel would answer an append at the sentinel with SIGXFSZ.
@@ -126,7 +126,7 @@ Task<> KernelCache::prepare_handle(InodeId inode, uint64_t handle, bool is_only_
       state.writing_handles.size() == 1 && state.writing_handles.contains(handle);
   // Of the writers, only the first waits for a raise, because no write can delay it.
   const bool waits_for_raise =
-      is_only_writer || (state.has_reader_without_size && entry->is_size_unknown);
+      is_only_writer || (state.is_sentinel_requested && entry->is_size_unknown);
   // Without another handle, no lseek is running and no page is being read.
   if (is_only_handle && should_use_sentinel(inode) && needs_adjustment(inode)) {
     const uint64_t sentinel = ++entry->sentinel;
@@ -318,7 +318,7 @@ Task<> KernelCache::raise_size(InodeId inode, uint64_t size) {
 }
 
 Task<> KernelCache::refresh_size(InodeId inode) {
-  if (!is_readable(inode)) co_return;
+  if (!open_states_.contains(inode)) co_return;
   const Entry* entry = find_entry(inode);
   for (; entry != nullptr && entry->is_lowering; entry = find_entry(inode)) {
     co_await size_adjusted_.wait();
@@ -407,7 +407,7 @@ bool KernelCache::is_readable(InodeId inode) const {
 bool KernelCache::should_use_sentinel(InodeId inode) {
   const auto state = open_states_.find(inode);
   return state != open_states_.end() &&
-         (state->second.is_writable || state->second.has_reader_without_size) &&
+         (state->second.is_writable || state->second.is_sentinel_requested) &&
          !state->second.needs_exact_size() && get_last_size(inode) < kMinSentinel;
 }
 

@@ -53,6 +53,8 @@ class KernelCache {
 
   // Call it before the kernel gets a handle.
   void record_open(InodeId inode, uint64_t handle, HandleUse use);
+  // Gives a reader the sentinel too, so that the kernel finds no end of the file without a request.
+  void request_sentinel(InodeId inode) { open_states_.at(inode).is_sentinel_requested = true; }
   // Call it next. It adjusts the cached size for the new handle, unless a reply with an entry
   // follows.
   Task<> prepare_handle(InodeId inode, uint64_t handle, bool is_only_handle);
@@ -64,6 +66,7 @@ class KernelCache {
 
   // Whether the node appends to the file or maps it. The cached size can then be of any age.
   bool is_appended_or_mapped(InodeId inode) const;
+  bool has_writer(InodeId inode) const { return !open_states_.at(inode).writing_handles.empty(); }
   bool has_reference(InodeId inode) const { return entries_.contains(inode); }
 
   // Returns the size for the reply to a CREATE request, given the real `size`.
@@ -104,7 +107,7 @@ class KernelCache {
 
   // Makes the cached size at least `size`.
   Task<> raise_size(InodeId inode, uint64_t size);
-  // Makes the cached size of a readable file at least get_last_size(), whichever replies the kernel
+  // Makes the cached size of an open file at least get_last_size(), whichever replies the kernel
   // takes.
   Task<> refresh_size(InodeId inode);
   // Makes the cached size at most get_last_size(), while a page read waits for its reply.
@@ -161,7 +164,7 @@ class KernelCache {
     // for a readable inode need another thread.
     bool is_readable = false;
     bool is_writable = false;
-    bool has_reader_without_size = false;
+    bool is_sentinel_requested = false;
     bool has_size_limit = false;
     bool is_size_pinned = false;  // By require_exact_size().
     absl::flat_hash_set<uint64_t> writing_handles;

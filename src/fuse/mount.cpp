@@ -61,7 +61,7 @@ Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const Cli
   bool is_stopping = false;
   RequestReader reader(group, io_loops, device, [&](StatusOr<Buffer> request) {
     if (is_stopping || !status.ok()) {
-      if (request.ok()) reject_request(device, request->view());
+      if (request.ok()) reject_request(device, request->view(), ENOTCONN);
       return;
     }
     status = request.status();
@@ -72,9 +72,7 @@ Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const Cli
       loop.stop();
       return;
     }
-    state.request = *std::move(request);
-    const fuse_buf buffer{.size = state.request.size(), .mem = state.request.data()};
-    fuse_session_process_buf(session, &buffer);
+    process_request(session, state, *std::move(request));
   });
   loop.run();
 

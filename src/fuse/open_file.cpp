@@ -20,6 +20,15 @@ void OpenFile::set_read_failure(pid_t thread_id, preload::ReadFailure failure) {
   }
 }
 
+void OpenFile::set_write_remainder(pid_t thread_id, Buffer remainder) {
+  if (!remainder.empty()) write_remainders_[thread_id] = std::move(remainder);
+}
+
+Buffer OpenFile::take_write_remainder(pid_t thread_id) {
+  const auto entry = write_remainders_.extract(thread_id);
+  return entry ? entry.mapped() : Buffer();
+}
+
 uint64_t OpenFile::resolve_lock_owner(uint64_t kernel_owner) const {
   // The kernel's owners are encrypted addresses, so the sum is no other owner.
   const auto found = inode_->lock_owner_generations.find(kernel_owner);
@@ -127,6 +136,7 @@ Task<Status> OpenFile::write_list(std::span<const IoRange> ranges, IoOptions opt
 }
 
 Task<Status> OpenFile::truncate(uint64_t size) {
+  LDFS_CO_RETURN_IF_ERROR(report_failure(write_guard_.check_range({size, kMaxFileSize})));
   LDFS_CO_RETURN_IF_ERROR(check_offset(size));
   co_return co_await run_change(ChangeKind::kResize,
                                 mount_.client.truncate(file_, size, complete_options({})));

@@ -6,6 +6,7 @@
 
 #include "client/client.h"
 #include "common/buffer.h"
+#include "fuse/failed_write_guard.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/truncate_guard.h"
 #include "preload/protocol.h"
@@ -30,6 +31,7 @@ struct OpenInode {
   uint64_t marked_change_count = 0;
   bool is_created = false;  // By its last open.
   bool has_unprivileged_writer = false;
+  absl::flat_hash_set<uint64_t> executing_handles;
   TruncateGuard truncate_guard;
   SplitAppend split_append;
   // The handles that a user's thread is about to map. Threads of other pid namespaces share id 0.
@@ -60,6 +62,15 @@ class OpenFile {
   // Why the last READ request of `thread_id` that returned less than its length did so.
   preload::ReadFailure get_read_failure(pid_t thread_id) const;
   void set_read_failure(pid_t thread_id, preload::ReadFailure failure);
+
+  // The bytes of the thread's call that have been written, although the kernel has yet to send
+  // them.
+  void set_write_remainder(pid_t thread_id, Buffer remainder);
+  Buffer take_write_remainder(pid_t thread_id);
+  FailedWriteGuard& get_write_guard() { return write_guard_; }
+  // See preload::kTakeWriteRefusal.
+  void record_write_refusal(pid_t thread_id) { refused_writers_.insert(thread_id); }
+  bool take_write_refusal(pid_t thread_id) { return refused_writers_.erase(thread_id) != 0; }
 
   // Converts the kernel's owner of an fcntl lock to that of LockRequest.
   uint64_t resolve_lock_owner(uint64_t kernel_owner) const;
@@ -101,6 +112,9 @@ class OpenFile {
   std::shared_ptr<OpenInode> inode_;
   Status write_error_;
   absl::flat_hash_map<pid_t, preload::ReadFailure> read_failures_;
+  absl::flat_hash_set<pid_t> refused_writers_;
+  absl::flat_hash_map<pid_t, Buffer> write_remainders_;
+  FailedWriteGuard write_guard_;
 };
 
 }  // namespace ldfs

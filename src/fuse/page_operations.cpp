@@ -16,6 +16,10 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
     co_return file_system.refuse_request(
         request, EINVAL, "sendfile or splice: the page cache would return outdated bytes");
   }
+  // These calls ignore the error. Their pages would stay in the cache for sendfile to find.
+  if (call.number == SYS_fadvise64 || call.number == SYS_readahead) {
+    co_return make_error(EINVAL, "readahead is not supported");
+  }
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
   const Capability& capability = file->get_capability();
   const InodeId inode = capability.layout.inode;

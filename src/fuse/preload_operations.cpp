@@ -164,6 +164,11 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
   if (command == preload::kGetOpenGrant) {
     co_return reply_open_grant(file_system, request, *file_system.get_file(handle));
   }
+  if (command == preload::kTakeWriteRefusal) {
+    request.reply_ioctl(
+        file_system.get_file(handle)->take_write_refusal(request.get_thread_id()) ? 1 : 0);
+    co_return OkStatus();
+  }
   if (command == preload::kGetReadFailure) {
     reply_struct(request, file_system.get_file(handle)->get_read_failure(request.get_thread_id()));
     co_return OkStatus();

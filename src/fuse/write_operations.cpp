@@ -11,15 +11,55 @@ struct WriteOutcome {
   bool may_append = false;
 };
 
-// The kernel splits a call with many vectors or pages into several requests. For the first one of a
-// record, this returns the whole record from the caller's memory, and otherwise `data`.
-Task<Buffer> read_whole_record(FileSystem& file_system, pid_t thread_id, const CallerWrite& call,
-                               Buffer data, size_t max_length) {
-  const size_t length = call.count_bytes();
-  if (length <= data.size() || length > max_length) co_return data;
-  const Buffer record =
-      co_await file_system.get_callers().read_data(thread_id, call.vectors, length);
-  co_return record.size() == length&& record.view().starts_with(data.view()) ? record : data;
+// The kernel splits a call with many vectors or pages into several requests. Given the `data` of
+// one at the start of `range`, this returns that range of the call's bytes, or else `data`.
+Task<Buffer> complete_data(FileSystem& file_system, pid_t thread_id, const CallerWrite& call,
+                           Buffer data, ByteRange range) {
+  const size_t length = range.end - range.begin;
+  if (length <= data.size()) co_return data;
+  const Buffer bytes = co_await file_system.get_callers().read_data(thread_id, call.vectors, range);
+  const bool is_valid = bytes.size() == length && bytes.view().starts_with(data.view());
+  co_return is_valid ? bytes : data;
+}
+
+// Extends `data` to the end of its last stripe, or of the call, so that this piece stays atomic.
+Task<Status> write_whole_pieces(FileSystem& file_system, FuseRequest& request, OpenFile& file,
+                                uint64_t offset, Buffer data, std::optional<CallerWrite> call) {
+  const pid_t thread_id = request.get_thread_id();
+  const FileLayout& layout = file.get_capability().layout;
+  const uint64_t end = offset + data.size();
+  const uint64_t stripe_end = ((end - 1) / layout.stripe_size + 1) * layout.stripe_size;
+  const Buffer remainder = file.take_write_remainder(thread_id);
+  if (!call &&
+      (!remainder.empty() || (data.size() >= preload::kMinRequestPages && end < stripe_end))) {
+    call = co_await file_system.get_callers().read_write_call(thread_id, offset);
+  }
+  const size_t call_length = call ? call->count_bytes() : 0;
+  std::optional<uint64_t> call_offset;
+  // RLIMIT_FSIZE can shorten a call.
+  if (call && call_length > data.size() && !has_file_size_limit(thread_id)) {
+    call_offset = call->uses_file_offset
+                      ? read_file_offset(thread_id, call->descriptor, layout.inode)
+                      : call->offset;
+  }
+  if (call && call_offset && *call_offset <= offset && end <= *call_offset + call_length) {
+    const size_t written_count = std::min(remainder.size(), data.size());
+    if (*call_offset < offset &&
+        data.view().starts_with(remainder.view().substr(0, written_count))) {
+      file.set_write_remainder(thread_id,
+                               remainder.slice(written_count, remainder.size() - written_count));
+      if (written_count == data.size()) co_return OkStatus();
+      data = data.slice(written_count, data.size() - written_count);
+      offset += written_count;
+    }
+    data = co_await complete_data(
+        file_system, thread_id, *call, data,
+        {offset - *call_offset, std::min(stripe_end - *call_offset, call_length)});
+  }
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await file.write(data.view(), offset, [&request] { return request.is_caller_alive(); }));
+  file.set_write_remainder(thread_id, data.slice(end - offset, offset + data.size() - end));
+  co_return OkStatus();
 }
 
 // Acknowledges a later request of a record that has been appended whole.
@@ -44,8 +84,9 @@ Task<Status> append_data(FileSystem& file_system, FuseRequest& request, OpenFile
   split_append = {};
   const FileLayout& layout = file.get_capability().layout;
   Buffer record = data;
-  if (call)
-    record = co_await read_whole_record(file_system, thread_id, *call, data, layout.stripe_size);
+  if (call && call->count_bytes() <= layout.stripe_size) {
+    record = co_await complete_data(file_system, thread_id, *call, data, {0, call->count_bytes()});
+  }
   request.mark_as_unrepeatable();
   const StatusOr<uint64_t> end_offset =
       co_await file.append(record.view(), [&request] { return request.is_caller_alive(); });
@@ -64,15 +105,19 @@ Task<StatusOr<WriteOutcome>> write_ambiguous_data(FileSystem& file_system, FuseR
                                                   OpenFile& file, uint64_t offset, Buffer data) {
   const InodeId inode = file.get_capability().layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
-  // A checkpoint's rank writes at the cached size while other nodes extend the file.
+  // An untraceable rank of a checkpoint writes at the cached size while other nodes extend the
+  // file.
   const HolePolicy hole_policy =
-      cache.is_appended_or_mapped(inode) ? HolePolicy::kRefuse : HolePolicy::kFill;
+      cache.is_appended_or_mapped(inode) || is_io_uring_worker(request.get_thread_id())
+          ? HolePolicy::kRefuse
+          : HolePolicy::kFill;
   request.mark_as_unrepeatable();
   const StatusOr<WriteAtEndResult> result = co_await file.write_at_end(
       data.view(), offset, hole_policy, [&request] { return request.is_caller_alive(); });
   LDFS_CO_RETURN_IF_ERROR(result.status());
   if (result->byte_count > 0) co_return WriteOutcome{result->byte_count, /*may_append=*/true};
   const bool is_repeatable = co_await cache.correct_size(inode, result->file_size, offset);
+  if (is_repeatable) file.record_write_refusal(request.get_thread_id());
   co_return file_system.refuse_request(
       request, is_repeatable ? EINTR : EIO,
       fmt::format("a write that may be an append at offset {} of inode {}, which has {} bytes",
@@ -102,12 +147,27 @@ Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseReques
         request, EFBIG,
         fmt::format("a write at the file offset {}, which an append has left", offset));
   }
-  if (kind == WriteKind::kUnknown && !call) {
-    co_return co_await write_ambiguous_data(file_system, request, file, offset, data);
+  FailedWriteGuard& guard = file.get_write_guard();
+  const ByteRange range{offset, offset + data.size()};
+  if (const Status status = guard.check_range(range); !status.ok()) {
+    co_return file_system.refuse_request(request, EIO, get_message(status));
   }
-  LDFS_CO_RETURN_IF_ERROR(
-      co_await file.write(data.view(), offset, [&request] { return request.is_caller_alive(); }));
-  co_return WriteOutcome{data.size(), /*may_append=*/false};
+  StatusOr<WriteOutcome> outcome = WriteOutcome{data.size(), /*may_append=*/false};
+  if (kind == WriteKind::kUnknown && !call) {
+    outcome = co_await write_ambiguous_data(file_system, request, file, offset, data);
+  } else if (const Status status = co_await write_whole_pieces(file_system, request, file, offset,
+                                                               data, std::move(call));
+             !status.ok()) {
+    outcome = status;
+  }
+  const int error_number = get_errno(outcome.status());
+  if (outcome.ok()) {
+    guard.record_success({offset, offset + outcome->byte_count});
+  } else if (error_number != EINTR && error_number != EFBIG &&
+             !is_program_visible(request.get_thread_id())) {
+    guard.record_failure(range);  // StaticFortranGuard cannot examine this program.
+  }
+  co_return outcome;
 }
 
 }  // namespace
@@ -116,6 +176,7 @@ Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosi
                          Buffer data, int flags) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
   OpenInode& inode = file->get_inode();
+  file->take_write_refusal(request.get_thread_id());
   const StatusOr<WriteOutcome> outcome =
       co_await write_or_append(file_system, request, *file, position.offset, data, flags);
   if (!outcome.ok()) {

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "common/file_descriptor.h"
+#include "common/thread_cancellation.h"
 
 namespace ldfs::preload {
 namespace {
@@ -45,6 +46,7 @@ FileDescriptor receive_region(const Endpoint& endpoint, RegionToken& token) {
 }
 
 char* attach_to_mount(int descriptor, RegionToken& token) {
+  const ThreadCancellationGuard guard;
   Endpoint endpoint;
   if (ioctl(descriptor, kGetEndpoint, &endpoint) != 0 || endpoint.protocol_id != kProtocolId) {
     return nullptr;

@@ -11,6 +11,7 @@
 #include <cstdio>
 
 #include "common/file_descriptor.h"
+#include "common/thread_cancellation.h"
 #include "preload/fortran_guard.h"
 #include "preload/kernel_io.h"
 #include "preload/mapping_protocol.h"
@@ -34,9 +35,13 @@ static_assert(sizeof(off_t) == sizeof(off64_t), "the functions named *64 are ali
 // `kInterposer` hides, with the descriptor and `arguments`.
 template <auto kInterposer>
 ssize_t run_io_call(const char* name, const void* caller, const IoCall& call, auto... arguments) {
+  pthread_testcancel();  // POSIX makes these calls cancellation points, but not ioctl().
   std::optional<ssize_t> count = try_transfer(call);
   if (!count) {
-    count = get_next_function<kInterposer>(name)(call.descriptor, arguments...);
+    do {
+      count = get_next_function<kInterposer>(name)(call.descriptor, arguments...);
+    } while (count == -1 && call.operation == Operation::kWrite &&
+             should_repeat_write(call.descriptor));
     if (call.operation == Operation::kRead) count = check_short_read(call, *count);
   }
   if (*count < 0) exit_if_fortran_call(name, call.descriptor, caller);
@@ -273,6 +278,7 @@ void* mmap(void* address, size_t length, int protection, int flags, int descript
   if (!refresh_cached_size(descriptor)) return MAP_FAILED;
   void* result = next(address, length, protection, flags, descriptor, offset);
   if (result != MAP_FAILED || errno != ENODEV || (protection & PROT_WRITE) != 0) return result;
+  const ldfs::ThreadCancellationGuard guard;
   const ldfs::FileDescriptor file = ldfs::preload::reopen_for_mapping(descriptor);
   if (file.is_open()) return next(address, length, protection, flags, file.get(), offset);
   errno = ENODEV;

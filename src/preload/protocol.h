@@ -141,6 +141,10 @@ struct ReadFailure {
 
 inline constexpr unsigned kGetReadFailure = _IOR(0xd7, 0x6a, ReadFailure);
 
+// Returns 1, once, if the mount has refused the calling thread's last write through the kernel with
+// EINTR because it could have been an append, and otherwise 0.
+inline constexpr unsigned kTakeWriteRefusal = _IO(0xd7, 0x6b);
+
 // The message with which the mount process answers a connection.
 class AttachMessage {
  public:

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 
@@ -27,6 +28,17 @@ void add_checksum(Transfer& transfer, const char* slot) {
     transfer.flags |= kHasChecksum;
     transfer.checksum = *checksum;
   }
+}
+
+// Refuses a call before its first transfer, so that EFBIG leaves the file unchanged.
+bool check_size_limit(Operation operation, std::span<const ListRange> ranges) {
+  const auto is_too_large = [](const ListRange& range) {
+    return range.length > 0 && range.offset < kAppendOffset &&
+           range.offset + range.length >= kMaxFileSize;
+  };
+  if (operation == Operation::kRead || std::ranges::none_of(ranges, is_too_large)) return true;
+  errno = EFBIG;
+  return false;
 }
 
 int run_transfer(int descriptor, Transfer transfer) {
@@ -101,6 +113,7 @@ std::optional<ssize_t> Slot::try_window(std::span<const ListRange> ranges,
 
 ssize_t Slot::transfer_range(ListRange range, MemoryCursor memory) const {
   if (range.length > kSlotSize) {
+    if (!check_size_limit(operation_, {&range, 1})) return -1;
     if (const std::optional<ssize_t> result = try_window({&range, 1}, memory)) return *result;
   }
   char* const slot = attachment_->get_slot(index_);
@@ -138,6 +151,7 @@ ssize_t Slot::transfer_list(std::span<const ListRange> ranges, MemoryCursor memo
       length += ranges[range_count++].length;
     }
     if (is_first_batch && range_count < ranges.size()) {
+      if (!check_size_limit(operation_, ranges)) return -1;
       if (const std::optional<ssize_t> result = try_window(ranges, memory)) return *result;
     }
     const ssize_t count = range_count > 0

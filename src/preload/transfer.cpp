@@ -137,6 +137,13 @@ ssize_t check_short_read(const IoCall& call, ssize_t count) {
   return -1;
 }
 
+bool should_repeat_write(int descriptor) {
+  if (errno != EINTR || !is_on_mount(Operation::kWrite, descriptor)) return false;
+  const bool is_refused = ioctl(descriptor, kTakeWriteRefusal) == 1;
+  errno = EINTR;
+  return is_refused;
+}
+
 bool is_on_mount(Operation operation, int descriptor) {
   const int saved_errno = errno;
   DescriptorState state;

@@ -27,6 +27,10 @@ std::optional<ssize_t> try_transfer(const IoCall& call);
 // mount, restores the file offset and returns -1 with that error. Otherwise returns `count`.
 ssize_t check_short_read(const IoCall& call, ssize_t count);
 
+// After the kernel has failed a write, returns whether the mount asks for its repetition. Leaves
+// errno alone.
+bool should_repeat_write(int descriptor);
+
 // Whether `descriptor` is a file on a mount, open for `operation`. Leaves errno alone.
 bool is_on_mount(Operation operation, int descriptor);
 

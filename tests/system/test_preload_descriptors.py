@@ -41,3 +41,13 @@ def test_lock_of_a_mapped_description_excludes_later_descriptions(mounts):
             os.close(remote)
     """
     run_script(LDFS_RUN, source, *(mount / "file" for mount in mounts))
+
+
+def test_long_write_past_the_largest_size_changes_nothing(mounts):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+        offset = (1 << 63) - (11 << 20)
+        assert get_error_number(os.pwrite, descriptor, bytes(12 << 20), offset) == errno.EFBIG
+    """
+    run_script(LDFS_RUN, source, mounts[0] / "file")
+    assert (mounts[1] / "file").stat().st_size == 0

@@ -50,3 +50,19 @@ def test_mpi_job_on_the_mount_checkpoints_and_restores(mounts):
             timeout=DEFAULT_TIMEOUT,
         )
         assert "wrong_bytes=0 " in output
+
+
+def test_running_program_can_be_replaced_but_not_overwritten(mounts):
+    program = mounts[0] / "cat"
+    shutil.copy("/bin/cat", program)
+    with subprocess.Popen([program], stdin=subprocess.PIPE) as process:
+        with pytest.raises(OSError, match="Text file busy"):
+            program.write_bytes(b"new")
+        with pytest.raises(OSError, match="Text file busy"):
+            os.truncate(program, 0)
+        program.unlink()
+        shutil.copy("/bin/true", program)
+    assert process.returncode == 0
+    with program.open("r+b"), pytest.raises(OSError, match="Text file busy"):
+        subprocess.call([program])
+    assert subprocess.call([program]) == 0

@@ -23,6 +23,7 @@ from harness.mount import (
     is_size_raised,
     wait_until_size_is_raised,
 )
+from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
 MIB = 1 << 20
@@ -188,7 +189,10 @@ def test_rank_writes_at_the_cached_size_below_remote_records(file, state, is_pre
     os.pwrite(file.remote, RECORD, len(HEADER + data))
     if is_presized:
         os.ftruncate(file.remote, len(HEADER + data + RECORD))
-    assert file.write_once(data, len(HEADER)) == len(data)
+    if file.interface == "io_uring":
+        file.write_after_refusal(data, len(HEADER))
+    else:
+        assert file.write_once(data, len(HEADER)) == len(data)
     assert file.read_contents() == HEADER + data + RECORD
 
 
@@ -289,3 +293,17 @@ def test_checkpoint_with_seeks_needs_no_repeated_write(cluster, start_mount, sta
         file.enter_state(state)
         list(executor.map(write_records, [file.local, file.remote] * 3, range(rank_count)))
         assert file.read_contents() == HEADER + b"".join(records)
+
+
+def test_preload_library_repeats_a_refused_write(cluster, start_mount):
+    if os.geteuid() != 0:
+        pytest.skip("only root can start a mount with fewer capabilities")
+    with contextlib.ExitStack() as stack:
+        file = SharedFile(cluster, start_mount, stack, "pwritev2", WITHOUT_TRACING)
+        file.enter_state("appender")
+        os.lseek(file.local, len(HEADER), os.SEEK_SET)
+        os.pwrite(file.remote, b"remote", len(HEADER))
+        source = f"import ctypes; assert ctypes.CDLL(None).write({file.local}, b'x', 1) == 1"
+        subprocess.run([*LDFS_RUN, sys.executable, "-c", source], pass_fds=[file.local], check=True)
+        assert "refused a write" in file.mount.read_log()
+        assert file.read_contents() == HEADER + b"xemote"

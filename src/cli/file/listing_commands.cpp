@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/file/file_session.h"
 #include "cli/json_output.h"
+#include "client/path_status.h"
 #include "common/units.h"
 
 namespace ldfs::cli {
@@ -76,16 +77,12 @@ void print_entry(const Entry& entry, bool is_long) {
 
 // Sets the attributes and the size of `entry`.
 Task<Status> fetch_details(const FileSession& session, std::string path, Entry& entry) {
-  const auto found =
-      co_await session.names.look_up(session.context, {path}, /*follows_last_link=*/false);
+  const auto found = co_await query_path_status(session.client, session.context, path,
+                                                /*follows_last_link=*/false);
   if (!found.ok()) co_return add_path_context(found.status(), path);
   entry.attributes = found->attributes;
-  StatusOr<uint64_t> size = entry.attributes.link_target.size();
-  if (entry.attributes.is_regular_file()) {
-    size = co_await session.client.get_size({found->capability, path}, session.io_options);
-  }
-  if (size.ok()) entry.size = *size;
-  co_return size.status();
+  if (found->size.ok()) entry.size = *found->size;
+  co_return found->size.status();
 }
 
 Task<Status> print_attributes(const FileSession& session, const ListingArguments& arguments) {
@@ -129,8 +126,9 @@ Task<Status> list_entries(const FileSession& session, const ListingArguments& ar
   std::vector<Entry> entries;
   std::string prefix;
   if (found->attributes.is_directory()) {
-    const auto children = co_await read_whole_directory(session, {arguments.path});
-    if (!children.ok()) co_return children.status();
+    const auto children =
+        co_await read_whole_directory(session, {.base = found->attributes.layout.inode});
+    if (!children.ok()) co_return add_path_context(children.status(), arguments.path);
     for (const DirectoryEntry& child : *children)
       entries.emplace_back(child.name, child.attributes);
     prefix = arguments.path.ends_with('/') ? arguments.path : arguments.path + "/";

@@ -1,0 +1,155 @@
+"""Calls that the kernel splits, or answers from its cache. The expected failures remain open."""
+
+import errno
+import mmap
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness.mount import build_application
+from harness.mount_scripts import start_script
+from harness.process import DEFAULT_TIMEOUT, wait_for_exit, wait_until
+
+MIB = 1 << 20
+RWF_NOAPPEND = 0x20
+# Makes a mount by root behave as one without CAP_SYS_ADMIN.
+NO_FANOTIFY_SOURCE = "int fanotify_init(unsigned flags, unsigned event_flags) { return -1; }"
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(reason=reason, strict=True)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "io_uring",
+        "libaio",
+        "copy_file_range",
+        "sendfile",
+        pytest.param("mmap", marks=expect_failure("N44: mmap sends no request")),
+    ],
+)
+def test_reader_finds_a_remote_extension_without_fstat(mounts, call):
+    paths = [mount / "file" for mount in mounts]
+    command = [build_application("cached_size"), "remote_extension", call, *paths]
+    subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT)
+
+
+@pytest.mark.parametrize(
+    "call", ["fadvise", pytest.param("mmap", marks=expect_failure("N44: pages of a mapping"))]
+)
+def test_sendfile_without_fanotify_returns_no_old_pages(cluster, start_mount, tmp_path, call):
+    library = tmp_path / "no_fanotify.so"
+    command = ["clang-19", "-shared", "-fPIC", "-xc", "-o", library, "-"]
+    subprocess.run(command, input=NO_FANOTIFY_SOURCE, text=True, check=True)
+    remote = cluster.connect().open("/file")
+    remote.pwrite(b"old", 0)
+    path = start_mount(cluster.config_path, prefix=["env", f"LD_PRELOAD={library}"]).path / "file"
+    with path.open("rb") as file, (tmp_path / "copy").open("w+b") as copy:
+        with path.open("ab"), mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:
+            if call == "mmap":
+                mapping.read_byte()
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_WILLNEED)
+            remote.pwrite(b"new", 0)
+            try:
+                os.sendfile(copy.fileno(), file.fileno(), 0, 3)
+            except OSError as error:
+                assert error.errno == errno.EINVAL
+        assert os.pread(copy.fileno(), 3, 0) in {b"", b"new"}
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize(("vector_count", "vector_length"), [(600, 1), (1, 3 * MIB // 2)])
+def test_piece_of_a_split_call_is_atomic(descriptors, vector_count, vector_length):
+    def write_alternately():
+        for _ in range(40):
+            os.pwritev(local, [b"a" * vector_length] * vector_count, offset)
+            os.lseek(local, offset, os.SEEK_SET)
+            os.writev(local, [b"b" * vector_length] * vector_count)
+
+    local, remote = descriptors
+    offset = 2 * MIB - vector_count * vector_length - 1
+    with ThreadPoolExecutor(1) as executor:
+        writer = executor.submit(write_alternately)
+        while not writer.done():
+            piece = os.pread(remote, MIB // 2, max(offset, 5 * MIB // 4))  # One request.
+            assert piece[:1] == piece[-1:]
+        writer.result()
+    assert os.pread(remote, 3 * MIB, 0) == bytes(offset) + b"b" * vector_count * vector_length
+
+
+def test_copy_within_a_file_stops_at_the_end_of_its_source(descriptors):
+    os.write(descriptors[0], b"x" * 100)
+    assert os.copy_file_range(descriptors[0], descriptors[0], 1000, 0, 1000) == 100
+
+
+def test_fstat_is_current_during_fallocate(cluster, mounts):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_PATH)
+        wait_for_test()
+        assert os.fstat(descriptor).st_size == 100
+    """
+    remote = cluster.connect().open("/file")
+    with (mounts[0] / "file").open("ab") as local, start_script([], source, local.name) as script:
+        remote.pwrite(b"x" * 100, 0)
+        cluster.pause("manager-0")
+        script.resume()
+        wait_until(lambda: script.poll() is not None or script.count_blocked_threads(), "it runs")
+        os.posix_fallocate(local.fileno(), 0, 50)
+        cluster.resume("manager-0")
+        assert script.wait(DEFAULT_TIMEOUT) == 0
+
+
+@expect_failure("N44: the request equals that of an append")
+def test_io_uring_rwf_noappend_at_the_cached_size_writes_at_its_offset(mounts):
+    with (mounts[0] / "file").open("ab") as file:
+        (mounts[1] / "file").write_bytes(b"remote")
+        arguments = map(str, ["io_uring", file.fileno(), 0, RWF_NOAPPEND])
+        command = [build_application("flagged_write"), *arguments]
+        subprocess.run(command, input=b"x", pass_fds=[file.fileno()], check=True)
+    assert (mounts[1] / "file").read_bytes() == b"xemote"
+
+
+@expect_failure("N44: the kernel returns the bytes of a call's earlier requests")
+def test_long_read_is_short_only_at_the_end(start_cluster, start_mount):
+    cluster = start_cluster(servers=2, replicas=1)
+    path = start_mount(cluster.config_path, "--timeout=3s").path / "file"
+    cluster.connect().open("/file").pwrite(b"x" * 32 * MIB, 0)
+    with path.open("rb") as file:
+        cluster.kill("server-0")
+        with ThreadPoolExecutor(16) as executor:
+            reads = [
+                executor.submit(os.pread, file.fileno(), 16 * MIB, index * MIB)
+                for index in range(16)
+            ]
+    assert all(read.exception() or len(read.result()) == 16 * MIB for read in reads)
+
+
+@expect_failure("N44: the kernel computes the offset from its cached size")
+def test_file_offset_after_an_append_is_the_end_of_its_record(mounts):
+    with (mounts[0] / "file").open("ab", buffering=0) as file:
+        (mounts[1] / "file").write_bytes(b"remote")
+        file.write(b"local")
+        assert file.tell() == len(b"remotelocal")
+
+
+@expect_failure("N45: the wait for the inode's lock is uninterruptible")
+def test_sigkill_ends_an_append_that_waits_for_another(cluster, start_mount):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        wait_for_test()
+        os.write(descriptor, b"line")
+    """
+    path = start_mount(cluster.config_path, "--timeout=600s").path / "file"
+    with start_script([], source, path) as first, start_script([], source, path) as second:
+        cluster.pause(*cluster.get_node_names("server"))
+        first.resume_until_blocked()
+        second.resume()
+        status = Path(f"/proc/{second.pid}/status")
+        wait_until(lambda: "disk sleep" in status.read_text(), "the second append waits")
+        second.kill()
+        assert wait_for_exit(second.pid, 3)

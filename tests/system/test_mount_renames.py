@@ -1,0 +1,77 @@
+"""Renames of files and directories that another node renames too."""
+
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.mount import WITHOUT_TRACING
+
+
+@pytest.fixture(params=[(), WITHOUT_TRACING], ids=["traceable", "untraceable"])
+def mount_paths(request, cluster, start_mount):
+    if request.param and os.geteuid() != 0:
+        pytest.skip("only root can start a mount with fewer capabilities")
+    return [start_mount(cluster.config_path, prefix=request.param).path for _ in range(2)]
+
+
+def test_only_one_of_two_equal_renames_succeeds(mount_paths):
+    def claim_entries(root):
+        for index in range(60):
+            # The second rename starts with a name that the last lookup may have just missed.
+            for source, target in (("queued", "claimed"), ("claimed", "done")):
+                barrier.wait()
+                try:
+                    (root / f"{source}-{index}").rename(root / f"{target}-{index}")
+                    yield 1
+                except FileNotFoundError:
+                    yield 0
+                except OSError:
+                    barrier.abort()
+                    raise
+
+    for index in range(60):
+        path = mount_paths[0] / f"queued-{index}"
+        (path.mkdir if index % 2 else path.touch)()
+    barrier = threading.Barrier(2)
+    with ThreadPoolExecutor(2) as executor:
+        results = list(executor.map(list, map(claim_entries, mount_paths)))
+    assert set(map(sum, zip(*results, strict=True))) == {1}
+
+
+def test_entry_is_usable_just_after_a_remote_rename(mount_paths):
+    local, remote = mount_paths
+    (local / "old").write_bytes(b"data")
+    for source, target in (("old", "new"), ("new", "old")):
+        inode = (local / source).stat().st_ino
+        (remote / source).rename(remote / target)
+        assert (local / target).read_bytes() == b"data"
+        assert (local / target).stat().st_ino == inode
+    (local / "first").mkdir()
+    (local / "first").stat()
+    (remote / "first").rename(remote / "second")
+    (local / "second/file").touch()
+    assert (remote / "second/file").exists()
+
+
+@pytest.mark.sanitizer
+def test_directory_that_another_node_has_moved_can_be_renamed(mounts):
+    names = ["queued", "running", "done", "archived"]
+    for name in [*names, "queued/job", "queued/job/output"]:
+        (mounts[0] / name).mkdir()
+    for index in range(3):
+        root = mounts[(index + 1) % 2]
+        (root / names[index] / "job").rename(root / names[index + 1] / "job")
+    (mounts[0] / "archived/job/output").rename(mounts[0] / "archived/job/result")
+    assert all((root / "archived/job/result").is_dir() for root in mounts)
+
+
+@pytest.mark.xfail(reason="N40: the kernel resolves '..' without a request", strict=True)
+def test_parent_follows_a_move_by_another_node(request, mounts):
+    for name in ("first", "second", "first/work"):
+        (mounts[0] / name).mkdir()
+    descriptor = os.open(mounts[0] / "first/work", os.O_RDONLY)
+    request.addfinalizer(lambda: os.close(descriptor))
+    (mounts[1] / "first/work").rename(mounts[1] / "second/work")
+    assert os.lstat("..", dir_fd=descriptor).st_ino == (mounts[1] / "second").stat().st_ino
