@@ -100,6 +100,7 @@ Connection& ServerPool::connect(ServerId server) {
       links_, [&](const Link& other) { return other.connection && other.address == link.address; });
   if (sibling != links_.end()) {
     link.connection = sibling->connection;
+    link.relay = sibling->relay;
   } else {
     adopt_connection(server, open_connection(server, runtime_.network));
     link.connection->set_io_loops(options_.io_loops);
@@ -260,6 +261,12 @@ void ServerPool::check_liveness(ServerId server) {
     return;
   }
   if (!link.prober) {
+    // A piece has one reservation, so the candidates of two probers would cancel each other's.
+    for (Link& sibling : links_) {
+      if (!sibling.prober || sibling.address != link.address) continue;
+      if (now <= sibling.check_time + 2 * get_check_interval()) return;
+      sibling.prober.reset();
+    }
     link.prober = std::make_unique<ConnectionProber>(
         runtime_.clock, ConnectionProber::Handlers{
                             std::bind_front(&ServerPool::open_probe, this, server),

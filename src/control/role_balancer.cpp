@@ -68,7 +68,7 @@ size_t RoleBalancer::update_assignments(GroupPlacement placement, TimePoint now)
 }
 
 void RoleBalancer::start_busy_period(GroupPlacement placement, TimePoint now) {
-  busy_period_start_ = now;
+  busy_period_start_ = last_queue_time_ = now;
   for (const GroupEntry& group : placement.groups) {
     assignments_[group.id].defers_backfill = has_extra_copy(placement, group);
   }
@@ -99,7 +99,22 @@ bool RoleBalancer::update_busy_period(GroupPlacement placement, TimePoint now) {
     assignment.defers_backfill |= std::ranges::any_of(placement.targets[group.id], is_down);
     if (has_queues) keep_spare(group, placement.targets[group.id]);
   }
+  if (has_queues) last_queue_time_ = now;
+  if (now >= last_queue_time_ + options_.short_deferral) return_unneeded_roles(placement);
   return true;
+}
+
+// adopt_placement() and keep_spare() only guess that a target is overloaded. In a busy period that
+// does not end, nothing else corrects them.
+void RoleBalancer::return_unneeded_roles(GroupPlacement placement) {
+  const auto was_saturated = [this](ServerId server) {
+    return estimator_.get_estimates()[server].was_saturated;
+  };
+  for (GroupId group = 0; group < assignments_.size(); ++group) {
+    if (std::ranges::none_of(placement.targets[group], was_saturated)) {
+      assignments_[group] = {.defers_backfill = assignments_[group].defers_backfill};
+    }
+  }
 }
 
 Duration RoleBalancer::get_max_deferral(const GroupEntry& group) const {
@@ -181,8 +196,12 @@ const RoleAssignment& RoleBalancer::get_assignment(GroupPlacement placement, Gro
   if (!assignment.substitution) return assignment;
   const auto [relieved_server, substitute] = *assignment.substitution;
   const Member& primary = placement.groups[group].members.front();
+  const auto shares_domain = [&](ServerId target) {
+    return target != relieved_server &&
+           view_[target].failure_domain == view_[substitute].failure_domain;
+  };
   // If the primary fails, the relieved server and its substitute have one copy between them.
-  if (!is_target(relieved_server) || is_target(substitute) ||
+  if (!is_target(relieved_server) || std::ranges::any_of(placement.targets[group], shares_domain) ||
       view_[substitute].mode != ServerMode::kActive ||
       (!view_[primary.server].is_healthy() &&
        is_merge_faster_than_waiting(placement.groups[group], view_, primary.server,

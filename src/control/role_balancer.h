@@ -30,6 +30,7 @@ class RoleBalancer {
   bool update_busy_period(GroupPlacement placement, TimePoint now);
   Duration get_max_deferral(const GroupEntry& group) const;
   void keep_spare(const GroupEntry& group, std::span<const ServerId> target);
+  void return_unneeded_roles(GroupPlacement placement);
   void return_borrowed_space(GroupPlacement placement);
   void describe_servers(GroupPlacement placement);
 
@@ -40,6 +41,7 @@ class RoleBalancer {
   std::vector<RoleAssignment> assignments_;  // Indexed by GroupId.
   TimePoint busy_period_end_ = TimePoint::min();
   TimePoint busy_period_start_;
+  TimePoint last_queue_time_;  // When the cluster last had queues, or the busy period started.
 };
 
 }  // namespace ldfs

@@ -38,6 +38,12 @@ Task<StatusOr<typename Request::Reply>> EpochChanger::call_server(ServerId serve
 }
 
 Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, EpochPlan plan) {
+  // Only a successor in etcd ends a seal, and the leader's last renewal may precede a loss of the
+  // quorum.
+  if (!plan.is_failover && context.group.epoch != 0) {
+    const Status status = co_await store_.refresh();
+    if (!status.ok()) co_return Outcome{.status = status, .has_sent_seals = false};
+  }
   // A working group is sealed only for new members that are likely to prepare quickly.
   for (const Member& member : plan.members) {
     if (plan.is_failover || context.group.epoch == 0) break;
@@ -140,14 +146,17 @@ Task<Status> EpochChanger::seal_epoch(Change& change) {
 
 Task<Status> EpochChanger::start_read_only_epoch(Change& change) {
   const GroupEntry& group = change.context.group;
-  const std::optional<Member> member =
-      choose_read_only_member(group, change.seals, change.context.view);
-  if (!member) {
+  std::vector<Member> members = list_read_only_candidates(group, change.seals, change.context.view);
+  if (members.empty()) {
     co_return make_error(EHOSTDOWN, "no member of epoch {} is complete and provably current",
                          group.write_epoch);
   }
+  // A second member can end the epoch if the first fails. It must confirm each read, so it is left
+  // out after a read-only epoch, whose link may have stalled.
+  const size_t max_count = group.is_writable() && change.context.replicas > 2 ? 2 : 1;
+  members.resize(std::min(members.size(), max_count));
   hit_probe<"manager.read_only_epoch">();
-  co_return co_await commit_successor(change, make_read_only_successor(group, *member));
+  co_return co_await commit_successor(change, make_read_only_successor(group, members));
 }
 
 Task<Status> EpochChanger::start_writable_epoch(Change& change) {

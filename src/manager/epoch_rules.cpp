@@ -77,21 +77,22 @@ TailCopy choose_tail(const GroupEntry& group, const std::vector<SealAnswer>& ans
   return tail;
 }
 
-std::optional<Member> choose_read_only_member(const GroupEntry& group,
+std::vector<Member> list_read_only_candidates(const GroupEntry& group,
                                               const std::vector<SealAnswer>& answers,
                                               const ClusterView& view) {
   const bool has_all_answers =
       covers_remaining_disks(group.write_members, list_senders(answers), view);
   const uint64_t end_index = choose_tail(group, answers).end_index;
+  std::vector<Member> candidates;
   for (const auto& [sender, result] : answers) {
     if (!result.is_complete || !contains_disk(group.write_members, sender)) continue;
     if (absl::c_linear_search(group.write_members, sender) ||
         absl::c_linear_search(group.members, sender) ||
         (has_all_answers && get_end_index(result) == end_index)) {
-      return sender;
+      candidates.push_back(sender);
     }
   }
-  return std::nullopt;
+  return candidates;
 }
 
 std::vector<Member> list_senders(const std::vector<SealAnswer>& answers) {
@@ -100,8 +101,8 @@ std::vector<Member> list_senders(const std::vector<SealAnswer>& answers) {
   return senders;
 }
 
-GroupEntry make_read_only_successor(GroupEntry group, const Member& member) {
-  start_next_epoch(group, {member});
+GroupEntry make_read_only_successor(GroupEntry group, const std::vector<Member>& members) {
+  start_next_epoch(group, members);
   return group;
 }
 

@@ -20,15 +20,15 @@ bool can_fix_end_index(const GroupEntry& group, const std::vector<Member>& sende
 // Returns the end index of `group.write_epoch` and the records that the new members must copy.
 // Answers from other disks than those of `group.write_members` do not count.
 TailCopy choose_tail(const GroupEntry& group, const std::vector<SealAnswer>& answers);
-// Returns the first sender that is complete and provably has every committed record.
-std::optional<Member> choose_read_only_member(const GroupEntry& group,
+// Returns the senders that are complete and provably have every committed record.
+std::vector<Member> list_read_only_candidates(const GroupEntry& group,
                                               const std::vector<SealAnswer>& answers,
                                               const ClusterView& view);
 
 std::vector<Member> list_senders(const std::vector<SealAnswer>& answers);
 
 // Both keep `group.revision`, on which the change is conditional.
-GroupEntry make_read_only_successor(GroupEntry group, const Member& member);
+GroupEntry make_read_only_successor(GroupEntry group, const std::vector<Member>& members);
 GroupEntry make_writable_successor(GroupEntry group, const std::vector<Member>& members,
                                    uint64_t end_index);
 

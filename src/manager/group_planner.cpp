@@ -10,10 +10,13 @@
 namespace ldfs {
 namespace {
 
+constexpr Duration kMaxReadOnlyStallTime = 1s;
+
 // The order in which servers become members. Every rank before kDraining is healthy.
 enum class Rank : uint8_t {
   kCompleteTarget,
   kCompleteMember,
+  kDrainingMember,
   kIncompleteTarget,
   kNewTarget,
   kIncompleteMember,
@@ -127,7 +130,7 @@ class MemberSelector {
     }
   }
 
-  bool add_spare() {
+  bool add_spare(Rank min_rank = {}) {
     std::optional<std::tuple<Rank, ptrdiff_t, bool, double, uint64_t, ServerId>> best;
     const std::span<const ServerId> avoided = context_.avoided_servers;
     const std::set<std::string_view> suspected_domains = list_suspected_domains();
@@ -138,7 +141,8 @@ class MemberSelector {
                            suspected_domains.contains(view_[server].failure_domain),
                            (loads_[server].member_count + 1) / view_[server].relative_capacity,
                            ~view_[server].heartbeat.available_bytes, server);
-      if (std::get<Rank>(key) == Rank::kIneligible || !has_new_domain(server)) continue;
+      const Rank rank = std::get<Rank>(key);
+      if (rank < min_rank || rank == Rank::kIneligible || !has_new_domain(server)) continue;
       if (!best || key < *best) best = key;
     }
     if (best) selected_.push_back(std::get<5>(*best));
@@ -172,7 +176,26 @@ class MemberSelector {
       return (rank == Rank::kIncompleteTarget || rank == Rank::kNewTarget) &&
              !absl::c_linear_search(selected_, server);
     });
-    if (found != candidates_.end()) selected_.push_back(*found);
+    if (found != candidates_.end()) {
+      selected_.push_back(*found);
+    } else {
+      add_incoming_spare();
+    }
+  }
+
+  // A drain does not wait for a target that cannot join, as behind a broken link.
+  void add_incoming_spare() {
+    const auto has_failed = [&](ServerId target) {
+      return absl::c_linear_search(context_.avoided_servers, target);
+    };
+    const auto draining = std::ranges::find(selected_, Rank::kDrainingMember,
+                                            [&](ServerId server) { return get_rank(server); });
+    if (draining == selected_.end() || std::ranges::none_of(context_.target, has_failed)) return;
+    const ServerId draining_server = *draining;
+    selected_.erase(draining);
+    if (add_spare(Rank::kIncompleteMember) && get_rank(selected_.back()) > Rank::kSpare)
+      selected_.pop_back();
+    selected_.push_back(draining_server);
   }
 
   Rank get_rank(ServerId server) const {
@@ -183,13 +206,8 @@ class MemberSelector {
     const bool is_target =
         absl::c_linear_search(context_.target, server) || context_.assignment.is_substitute(server);
     const bool is_stalled = !view_[server].is_healthy() || !reaches_selected(server);
-    if (is_member(server)) {
-      if (is_stalled) return Rank::kStalledMember;
-      if (!is_trusted(context_, server)) return Rank::kSuspectedMember;
-      if (view_[server].heartbeat.is_full) return Rank::kFullMember;
-      if (is_complete(server)) return is_target ? Rank::kCompleteTarget : Rank::kCompleteMember;
-      return is_target ? Rank::kIncompleteTarget : Rank::kIncompleteMember;
-    }
+    if (is_member(server))
+      return is_stalled ? Rank::kStalledMember : get_member_rank(server, is_target);
     // The disk of a removed server counts as lost whenever its process is down.
     if (view_[server].mode == ServerMode::kRemoved) return Rank::kIneligible;
     if (is_stalled) return Rank::kStalledSpare;
@@ -197,6 +215,15 @@ class MemberSelector {
     if (is_avoided(context_, server)) return Rank::kSuspectedSpare;
     if (is_target) return Rank::kNewTarget;
     return view_[server].mode == ServerMode::kActive ? Rank::kSpare : Rank::kDraining;
+  }
+
+  Rank get_member_rank(ServerId server, bool is_target) const {
+    if (!is_trusted(context_, server)) return Rank::kSuspectedMember;
+    if (view_[server].heartbeat.is_full) return Rank::kFullMember;
+    if (!is_complete(server)) return is_target ? Rank::kIncompleteTarget : Rank::kIncompleteMember;
+    if (is_target) return Rank::kCompleteTarget;
+    return view_[server].mode == ServerMode::kActive ? Rank::kCompleteMember
+                                                     : Rank::kDrainingMember;
   }
 
   bool has_space(ServerId server) const {
@@ -281,9 +308,21 @@ bool needs_writable_epoch(const PlanningContext& context, const std::vector<Memb
          !std::ranges::is_permutation(members, group.members);
 }
 
+// The StallDetector excludes no link while there is no spare.
+bool has_stalled_member(const GroupEntry& group, const ClusterView& view) {
+  const ServerId primary = group.members.front().server;
+  return std::ranges::any_of(view[primary].heartbeat.peers, [&](const PeerReport& peer) {
+    return peer.stall_time >= kMaxReadOnlyStallTime && peer.server != primary &&
+           contains_server(group.members, peer.server);
+  });
+}
+
 bool needs_read_only_epoch(const PlanningContext& context) {
   const GroupEntry& group = context.group;
-  if (!group.is_writable() && is_epoch_running(group, context.view)) return false;
+  if (!group.is_writable() && is_epoch_running(group, context.view) &&
+      (group.members.empty() || !has_stalled_member(group, context.view))) {
+    return false;
+  }
   return std::ranges::any_of(group.write_members, [&](const Member& member) {
     const ServerView& server = context.view[member.server];
     return is_ready(context, member.server) && server.has_disk(member) &&
@@ -313,7 +352,7 @@ bool choose_servers_to_seal(const PlanningContext& context, EpochPlan& plan) {
       expected_answers.push_back({sender, {.is_complete = view[sender.server].is_complete(group)}});
     }
     const bool has_successor =
-        plan.members.empty() ? choose_read_only_member(group, expected_answers, view).has_value()
+        plan.members.empty() ? !list_read_only_candidates(group, expected_answers, view).empty()
                              : plan.discards_data || can_fix_end_index(group, senders, view);
     if (has_successor && is_epoch_sealed(group, senders, view)) return true;
   }

@@ -35,7 +35,7 @@ struct PlanningContext {
 
 struct EpochPlan {
   // The members of a writable epoch, in order of preference as the primary. Empty for a read-only
-  // epoch, whose member follows from the answers to the seals.
+  // epoch, whose members follow from the answers to the seals.
   std::vector<Member> members;
   std::vector<Member> servers_to_seal;
   bool is_failover = false;

@@ -67,10 +67,30 @@ Task<Status> set_mode(AdminSession& session, SetServerModeRequest request) {
   }
 }
 
+Task<> restore_modes(AdminSession& session, std::vector<SetServerModeRequest> requests) {
+  for (const SetServerModeRequest& request : requests) {
+    if ((co_await set_mode(session, request)).ok()) {
+      fmt::print("server {} is {}\n", request.name, get_name(request.mode));
+    }
+  }
+}
+
 Task<Status> set_modes(AdminSession& session, const ModeArguments& arguments) {
+  std::vector<ServerStatus> servers;
+  if (arguments.mode == ServerMode::kDraining && arguments.names.size() > 1) {
+    servers = (co_await session.fetch_report()).status.servers;
+  }
+  std::vector<SetServerModeRequest> undo_requests;  // A refused drain drains none of its servers.
   for (const std::string& name : arguments.names) {
     const SetServerModeRequest request{name, arguments.mode, arguments.accepts_data_loss};
-    LDFS_CO_RETURN_IF_ERROR(co_await set_mode(session, request));
+    if (const Status status = co_await set_mode(session, request); !status.ok()) {
+      co_await restore_modes(session, std::move(undo_requests));
+      co_return status;
+    }
+    const auto server = std::ranges::find(servers, name, &ServerStatus::name);
+    if (server != servers.end() && server->mode == ServerMode::kActive) {
+      undo_requests.push_back({name, ServerMode::kActive});
+    }
     fmt::print("server {} is {}\n", name, get_name(arguments.mode));
   }
   if (arguments.accepts_data_loss) {

@@ -57,14 +57,14 @@ TEST_F(EpochRulesTest, EndIndexIsNeverBelowACommitIndex) {
 TEST_F(EpochRulesTest, ReadOnlyMemberMustBeProvablyCurrent) {
   const SealAnswer shorter = make_answer(restart_server(view[0]), 1, 1);
   SealAnswer longer = make_answer(restart_server(view[1]), 1, 2);
-  EXPECT_EQ(choose_read_only_member(group, {shorter}, view), std::nullopt);
-  EXPECT_EQ(choose_read_only_member(group, {shorter, longer}, view), longer.sender);
+  EXPECT_EQ(list_read_only_candidates(group, {shorter}, view), std::vector<Member>{});
+  EXPECT_EQ(list_read_only_candidates(group, {shorter, longer}, view), std::vector{longer.sender});
   longer.result.is_complete = false;
-  EXPECT_EQ(choose_read_only_member(group, {shorter, longer}, view), std::nullopt);
+  EXPECT_EQ(list_read_only_candidates(group, {shorter, longer}, view), std::vector<Member>{});
 }
 
 TEST_F(EpochRulesTest, ReadOnlyEpochLeavesTheEndIndexOpen) {
-  const GroupEntry read_only = make_read_only_successor(group, make_member(1));
+  const GroupEntry read_only = make_read_only_successor(group, {make_member(1)});
   EXPECT_FALSE(read_only.is_writable());
   EXPECT_EQ(read_only.write_members, group.members);
   EXPECT_TRUE(read_only.epoch_ends.empty());
