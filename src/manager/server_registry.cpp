@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/log.h"
+#include "manager/space_policy.h"
 
 namespace ldfs {
 namespace {
@@ -42,25 +43,40 @@ bool may_hold_only_copy(const GroupEntry& group, const ClusterView& view, Server
          !has_copy_without(group, view, server);
 }
 
+// Returns how much file data, the stored included, fits on the live servers except `server`.
+uint64_t compute_capacity_without(ClusterView view, ServerId server, uint32_t replicas) {
+  view[server].mode = ServerMode::kDraining;
+  for (ServerView& other : view) {
+    // Backfill starts no new copy in the last sixteenth of a disk.
+    uint64_t& bytes = other.heartbeat.available_bytes;
+    bytes = bytes - std::min(bytes, other.heartbeat.capacity_bytes / 16) + other.get_live_bytes();
+  }
+  return compute_writable_bytes(view, replicas);
+}
+
 Status check_drain(const PlacementState& state, const ClusterView& view, ServerId server) {
   std::set<std::string_view> domains;
-  uint64_t available_bytes = 0;
-  uint64_t moving_bytes = 0;
   for (ServerId id = 0; id < view.size(); ++id) {
-    if (id != server && view[id].mode == ServerMode::kActive) {
+    if (id != server && view[id].mode == ServerMode::kActive)
       domains.insert(view[id].failure_domain);
-      available_bytes += view[id].heartbeat.available_bytes;
-    } else if (view[id].is_answering()) {
-      moving_bytes += view[id].get_live_bytes();
-    }
   }
   if (domains.size() < state.targets.parameters.replicas) {
     return make_error(EBUSY, "without server {:?}, {} failure domains remain for {} replicas",
                       view[server].name, domains.size(), state.targets.parameters.replicas);
   }
-  if (moving_bytes > available_bytes) {
-    return make_error(EBUSY, "draining server {:?} needs {} bytes; the other servers have {} free",
-                      view[server].name, moving_bytes, available_bytes);
+  uint64_t data_bytes = 0;
+  bool has_copy = false;
+  for (const GroupEntry& group : state.map.get_groups()) {
+    data_bytes += estimate_group_bytes(group, view);
+    has_copy |= absl::c_linear_search(list_copy_servers(group), server);
+  }
+  const uint64_t capacity_bytes =
+      compute_capacity_without(view, server, state.targets.parameters.replicas);
+  if (has_copy && data_bytes > capacity_bytes) {
+    return make_error(EBUSY,
+                      "draining server {:?} needs space for {} bytes of file data; the failure "
+                      "domains of the other running servers can store {}",
+                      view[server].name, data_bytes, capacity_bytes);
   }
   return OkStatus();
 }
