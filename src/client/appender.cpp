@@ -6,59 +6,60 @@
 namespace ldfs {
 namespace {
 
-// Longer than a truncate takes to reach all groups of a healthy cluster.
-constexpr Duration kTruncateDelay = 50ms;
 constexpr int kOverhangDelayFactor = 8;
 constexpr int kRemainingTimeDivisor = 32;
+// A longer step has waited for an outage, and says nothing about contention.
+constexpr Duration kMaxStepTime = 100ms;
+
+bool has_condition_failed(const Status& status) {
+  return find_refusal(status) == Refusal::kConditionFailed;
+}
 
 }  // namespace
 
 Task<StatusOr<uint64_t>> Appender::append(const Capability& capability, std::string_view data,
                                           IoOptions options) {
-  const TimePoint deadline = router_.get_clock().now() + options.timeout;
-  Call call{capability, std::move(options), deadline};
+  Call call{capability, std::move(options)};
   const size_t stripe_size = capability.layout.stripe_size;
   StatusOr<uint64_t> end_offset = 0;
   for (size_t position = 0; end_offset.ok() && position < data.size(); position += stripe_size) {
-    end_offset = co_await append_record(
-        call, make_payload_view(BufferView::borrow(data.substr(position, stripe_size))));
+    call.deadline = router_.get_clock().now() + call.options.timeout;
+    end_offset = co_await append_record(call, data.substr(position));
+    // Another call has extended the file meanwhile. EFBIG would promise that nothing was written.
+    if (position > 0 && get_errno(end_offset.status()) == EFBIG)
+      co_return make_status(EIO, get_message(end_offset.status()));
   }
   co_return end_offset;
 }
 
-Task<StatusOr<uint64_t>> Appender::append_record(Call& call, PayloadView record) {
+Task<StatusOr<uint64_t>> Appender::append_record(Call& call, std::string_view data) {
   const FileLayout& layout = call.capability.layout;
+  const PayloadView record =
+      make_payload_view(BufferView::borrow(data.substr(0, layout.stripe_size)));
+  const uint64_t last_record_position = get_stripe(layout, data.size() - 1).begin;
   Clock& clock = router_.get_clock();
   if (const Duration delay = pacer_.get_delay(layout.inode, clock.now()); delay > 0s) {
     hit_probe<"client.append_paced">();
     co_await wait_randomly(call, std::min(2 * delay, (call.deadline - clock.now()) / 2));
   }
-  // One refusal is normal at the end of a stripe.
-  std::optional<TimePoint> second_refusal_time;
+  Duration retry_time{};
   const TimePoint start_time = clock.now();
-  for (bool is_repeated = false;; is_repeated = true) {
+  TimePoint attempt_end_time = start_time;
+  for (int refusal_count = 0;; ++refusal_count) {
     const auto snapshot = co_await find_end(call);
     LDFS_CO_RETURN_IF_ERROR(snapshot.status());
     const uint64_t size = (*snapshot)->size;
-    if (size > kMaxAppendOffset) co_return make_error(EFBIG, "the file has {} bytes", size);
-    const GroupId group = locate_group(layout, size);
-    const uint64_t stripe_end = get_stripe(layout, size).end;
-    const auto offset = co_await send_record(call, **snapshot, record, stripe_end - 1);
-    if (offset.ok()) {
-      const TimePoint now = clock.now();
-      pacer_.record_append(layout.inode, now - second_refusal_time.value_or(now), now);
-      // The offset is unknown if a resend found the record replaced. Assume an overhang then.
-      const uint64_t end = offset->value_or(stripe_end) + record.data.size();
-      last_record_end_ = {layout.inode, end};
-      if (end > stripe_end && locate_group(layout, stripe_end) != group) {
-        LDFS_CO_RETURN_IF_ERROR(co_await move_overhang(call, stripe_end, *snapshot));
-      }
-      co_return offset->value_or(size) + record.data.size();
-    }
-    if (find_refusal(offset.status()) != Refusal::kConditionFailed) co_return offset.status();
-    hit_probe<"client.append_repeated">();
+    if (size + last_record_position > kMaxAppendOffset)
+      co_return make_error(EFBIG, "the file has {} bytes", size);
+    const auto end =
+        co_await try_append(call, **snapshot, record, get_stripe(layout, size).end - 1);
     const TimePoint now = clock.now();
-    if (is_repeated && !second_refusal_time) second_refusal_time = now;
+    const Duration attempt_time = now - std::exchange(attempt_end_time, now);
+    // One refusal is normal at the end of a stripe.
+    if (refusal_count >= 2) retry_time += std::min(attempt_time, kMaxStepTime);
+    if (end.ok()) pacer_.record_append(layout.inode, retry_time, now);
+    if (!has_condition_failed(end.status())) co_return end;
+    hit_probe<"client.append_repeated">();
     // The delays grow with the contention, and shrink again as the deadline approaches.
     co_await wait_randomly(
         call, std::min((now - start_time) / 2, (call.deadline - now) / kRemainingTimeDivisor));
@@ -83,12 +84,20 @@ Task<StatusOr<WriteAtEndResult>> Appender::write_at_end(const Capability& capabi
     const std::string_view part = data.substr(
         result.byte_count, is_at_end ? capability.layout.stripe_size
                                      : get_stripe(capability.layout, position).end - position);
-    const Status status = co_await (is_at_end ? append_at_size(call, *snapshot, part)
-                                              : fill_hole(call, *snapshot, part, position));
+    Status status;
+    if (!is_at_end) {
+      status = co_await fill_hole(call, *snapshot, part, position);
+    } else if (offset + data.size() > kMaxAppendOffset) {
+      status = make_error(EFBIG, "the file has {} bytes", position);
+    } else {
+      const PayloadView record = make_payload_view(BufferView::borrow(part));
+      status = (co_await try_append(call, **snapshot, record, position)).status();
+    }
     if (status.ok()) {
+      call.deadline = clock.now() + call.options.timeout;
       result.byte_count += part.size();
       result.file_size = std::max(result.file_size, position + part.size());
-    } else if (find_refusal(status) != Refusal::kConditionFailed) {
+    } else if (!has_condition_failed(status)) {
       co_return status;
     } else if (is_at_end) {
       co_await wait_for(call, backoff.record_attempt(clock.now()));
@@ -99,36 +108,93 @@ Task<StatusOr<WriteAtEndResult>> Appender::write_at_end(const Capability& capabi
   co_return result;
 }
 
-Task<StatusOr<std::optional<uint64_t>>> Appender::send_record(Call& call,
-                                                              const SizeSnapshot& snapshot,
-                                                              const PayloadView& record,
-                                                              uint64_t max_offset) {
-  const GroupId group = locate_group(call.capability.layout, snapshot.size);
-  return send_write(call,
-                    {.group = group,
-                     .range = {snapshot.size, snapshot.size + record.data.size()},
-                     .fence = router_.get_routes().get_fence(group),
-                     .size_condition = {{max_offset, snapshot.groups[group].newest_tombstone}},
-                     .payload = record});
+Task<Status> Appender::extend(const Capability& capability, uint64_t size, IoOptions options) {
+  Clock& clock = router_.get_clock();
+  const TimePoint deadline = clock.now() + options.timeout;
+  Call call{capability, std::move(options), deadline};
+  const GroupId group = locate_group(capability.layout, size - 1);
+  for (Backoff backoff;; co_await wait_for(call, backoff.record_attempt(clock.now()))) {
+    const auto snapshot = co_await find_end(call, size);
+    if (!snapshot.ok() || (*snapshot)->size >= size) co_return snapshot.status();
+    const auto result = co_await send_tombstone(
+        call, group, size, {size, (*snapshot)->groups[group].newest_tombstone});
+    if (!has_condition_failed(result.status())) co_return result.status();
+  }
 }
 
-Task<Status> Appender::append_at_size(Call& call, Snapshot snapshot, std::string_view record) {
-  const FileLayout& layout = call.capability.layout;
-  const uint64_t size = snapshot->size;
-  if (size > kMaxAppendOffset) co_return make_error(EFBIG, "the file has {} bytes", size);
-  const auto offset =
-      co_await send_record(call, *snapshot, make_payload_view(BufferView::borrow(record)), size);
-  const uint64_t stripe_end = get_stripe(layout, size).end;
-  if (!offset.ok() || size + record.size() <= stripe_end ||
-      locate_group(layout, stripe_end) == locate_group(layout, size)) {
-    co_return offset.status();
+// The tombstones hide the overhangs below `size` from other appenders.
+Task<Status> Appender::truncate(const Capability& capability, uint64_t size, IoOptions options) {
+  const FileLayout& layout = capability.layout;
+  Call call{capability, options, router_.get_clock().now() + options.timeout};
+  absl::btree_set<uint64_t> offsets;
+  if (size > layout.stripe_size) {
+    const auto snapshot = co_await sizes_.query_size(capability, call.deadline);
+    LDFS_CO_RETURN_IF_ERROR(snapshot.status());
+    if ((*snapshot)->overhang_offset) offsets.insert(*(*snapshot)->overhang_offset);
+    offsets.insert(get_stripe(layout, (*snapshot)->size).end);  // Of an append in flight.
+    options.timeout = call.deadline - router_.get_clock().now();
   }
-  LDFS_CO_RETURN_IF_ERROR(co_await move_overhang(call, stripe_end, snapshot));
-  // The move skips the overhang after a concurrent extension of the file, which a write must
-  // survive.
-  const IoRange overhang = make_write_range(record.substr(stripe_end - size), stripe_end);
-  call.options.timeout = call.deadline - router_.get_clock().now();
-  co_return co_await writer_.write(call.capability, {&overhang, 1}, call.options);
+  LDFS_CO_RETURN_IF_ERROR(co_await writer_.truncate(capability, size, std::move(options)));
+  for (const uint64_t offset : offsets) {
+    if (offset >= size) break;
+    const Status status = co_await move_overhang(call, offset, {});
+    // A truncate must work on a full cluster.
+    if (!status.ok() && get_errno(status) != ENOSPC) co_return status;
+  }
+  co_return OkStatus();
+}
+
+Task<StatusOr<uint64_t>> Appender::try_append(Call& call, SizeSnapshot snapshot, PayloadView record,
+                                              uint64_t max_offset) {
+  const FileLayout& layout = call.capability.layout;
+  const ByteRange range{snapshot.size, snapshot.size + record.data.size()};
+  const uint64_t stripe_end = get_stripe(layout, range.begin).end;
+  const GroupId group = locate_group(layout, range.begin);
+  const GroupId next_group = locate_group(layout, stripe_end);
+  LDFS_CO_RETURN_IF_ERROR(co_await close_previous_stripe(call, snapshot));
+  if (next_group != group && range.end > stripe_end) {
+    // The copy yields to any data, which therefore must not come from a call that failed earlier.
+    LDFS_CO_RETURN_IF_ERROR(co_await write_barrier(call, snapshot, next_group));
+  } else if (next_group != group) {
+    max_offset = std::min(max_offset, stripe_end - range.size());
+  }
+  const auto result = co_await send_write(
+      call, {.group = group,
+             .range = range,
+             .fence = router_.get_routes().get_fence(group),
+             .size_condition = {{max_offset, snapshot.groups[group].newest_tombstone}},
+             .payload = record});
+  LDFS_CO_RETURN_IF_ERROR(result.status());
+  // The offset is unknown if a resend found the record replaced.
+  const uint64_t max_end = result->append_offset.value_or(max_offset) + range.size();
+  if (max_end > stripe_end) {
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await move_overhang(call, stripe_end, snapshot.groups[next_group].newest_tombstone));
+  }
+  co_return result->append_offset.value_or(range.begin) + range.size();
+}
+
+// After an extension, the previous stripe can still accept a delayed append, whose overhang would
+// share its range with the next record.
+Task<Status> Appender::close_previous_stripe(Call& call, SizeSnapshot& snapshot) {
+  const FileLayout& layout = call.capability.layout;
+  const uint64_t begin = get_stripe(layout, snapshot.size).begin;
+  const GroupId previous_group = locate_group(layout, begin - 1);
+  const std::tuple stripe{layout.inode, begin,
+                          snapshot.groups[locate_group(layout, begin)].newest_tombstone};
+  if (snapshot.groups[previous_group].size >= begin || closed_stripe_ == stripe)
+    co_return OkStatus();
+  LDFS_CO_RETURN_IF_ERROR(co_await write_barrier(call, snapshot, previous_group));
+  closed_stripe_ = stripe;
+  co_return OkStatus();
+}
+
+Task<Status> Appender::write_barrier(Call& call, SizeSnapshot& snapshot, GroupId group) {
+  FileSize& file = snapshot.groups[group];
+  const auto result =
+      co_await send_tombstone(call, group, file.size, {file.size, file.newest_tombstone});
+  if (result.ok()) file.newest_tombstone = result->record_version;
+  co_return result.status();
 }
 
 Task<Status> Appender::fill_hole(Call& call, Snapshot snapshot, std::string_view piece,
@@ -144,71 +210,90 @@ Task<Status> Appender::fill_hole(Call& call, Snapshot snapshot, std::string_view
       .status();
 }
 
-Task<SizeQuerier::Result> Appender::find_end(Call& call) {
+Task<SizeQuerier::Result> Appender::find_end(Call& call, uint64_t sufficient_size) {
   const FileLayout& layout = call.capability.layout;
   std::optional<uint64_t> awaited_overhang;
-  for (std::pair confirmed_end = last_record_end_;;) {
+  for (std::optional<std::pair<GroupId, Version>> awaited_tombstone;;) {
     const TimePoint start_time = router_.get_clock().now();
     const auto snapshot = co_await sizes_.query_size(call.capability, call.deadline);
     LDFS_CO_RETURN_IF_ERROR(snapshot.status());
     const auto& [size, groups, overhang_offset] = **snapshot;
+    if (size >= sufficient_size) co_return snapshot;
     if (overhang_offset && std::exchange(awaited_overhang, overhang_offset) != overhang_offset) {
       // Its writer moves it in three round trips, unless it has failed.
-      co_await wait_randomly(call, kOverhangDelayFactor * (router_.get_clock().now() - start_time));
+      co_await wait_randomly(
+          call,
+          kOverhangDelayFactor * std::min(router_.get_clock().now() - start_time, kMaxStepTime));
       continue;
     }
     if (overhang_offset) {
       hit_probe<"client.other_overhang_found">();
-      LDFS_CO_RETURN_IF_ERROR(co_await move_overhang(call, *overhang_offset, *snapshot));
+      const GroupId target_group = locate_group(layout, *overhang_offset);
+      LDFS_CO_RETURN_IF_ERROR(co_await wait_for_truncates(call, target_group));
+      LDFS_CO_RETURN_IF_ERROR(
+          co_await move_overhang(call, *overhang_offset, groups[target_group].newest_tombstone));
       continue;
     }
-    // A size from another group may be what a running truncate has yet to cut.
-    const std::pair end{layout.inode, size};
-    if (groups[locate_group(layout, size)].size == size ||
-        std::exchange(confirmed_end, end) == end) {
+    // If the size is from another group, a running truncate may have reached only one of the two.
+    const GroupId group = locate_group(layout, size);
+    const std::pair tombstone{group, groups[group].newest_tombstone};
+    if (groups[group].size == size || std::exchange(awaited_tombstone, tombstone) == tombstone)
+      co_return snapshot;
+    const auto source = std::ranges::find(groups, size, &FileSize::truncated_size);
+    if (source != groups.end()) {
+      LDFS_CO_RETURN_IF_ERROR(co_await wait_for_truncates(call, source - groups.begin()));
+    } else if (tombstone.second == Version{}) {
       co_return snapshot;
     }
-    if (groups[locate_group(layout, size)].newest_tombstone == Version{}) co_return snapshot;
-    co_await wait_for(call, kTruncateDelay);
+    LDFS_CO_RETURN_IF_ERROR(co_await wait_for_truncates(call, group));
   }
 }
 
-// The snapshot precedes the read, so a truncate that follows the read makes the copy conflict.
-Task<Status> Appender::move_overhang(Call& call, uint64_t offset, Snapshot snapshot) {
+Task<Status> Appender::wait_for_truncates(Call& call, GroupId group) {
+  co_return (co_await send_write(call, {.group = group,
+                                        .range = {kMaxFileSize - 1, kMaxFileSize},
+                                        .is_truncate = true,
+                                        .truncate_signal = TruncateSignal::kWait}))
+      .status();
+}
+
+// The fence precedes the read, so a truncate that follows the read makes the copy conflict.
+Task<Status> Appender::move_overhang(Call& call, uint64_t offset, Version fence) {
   const GroupId source_group = locate_group(call.capability.layout, offset - 1);
   const GroupId target_group = locate_group(call.capability.layout, offset);
-  for (bool has_conflicted = false;; has_conflicted = true) {
+  if (source_group == target_group) co_return OkStatus();
+  while (true) {
     const auto overhang = co_await read_overhang(call, {call.capability, source_group, offset});
     if (!overhang.ok() || overhang->payload.data.empty()) co_return overhang.status();
     const ByteRange range{offset, offset + overhang->payload.data.size()};
-    const FileSize& target = snapshot->groups[target_group];
-    Status status;
-    // With this fence the copy conflicts with any data, such as another appender's copy.
-    if ((has_conflicted ? target.size : target.truncated_size) <= offset) {
-      status =
-          (co_await send_write(
-               call, {.group = target_group,
-                      .range = range,
-                      .fence = target.newest_tombstone,
-                      .seal = overhang->seal,
-                      .payload = {overhang->payload.checksum, BufferView(overhang->payload.data)}}))
-              .status();
+    // The copy fills only holes.
+    const auto copy = co_await send_write(
+        call, {.group = target_group,
+               .range = range,
+               .fence = fence,
+               .seal = overhang->seal,
+               .payload = {overhang->payload.checksum, BufferView(overhang->payload.data)}});
+    if (copy.ok() && copy->append_offset) {
+      const auto removal = co_await send_tombstone(call, source_group, offset,
+                                                   {range.end, overhang->newest_tombstone});
+      co_return has_condition_failed(removal.status()) ? OkStatus() : removal.status();
     }
-    if (status.ok()) {
-      status =
-          (co_await send_write(call, {.group = source_group,
-                                      .range = {offset, kMaxFileSize},
-                                      .is_truncate = true,
-                                      .size_condition = {{range.end, overhang->newest_tombstone}}}))
-              .status();
-      co_return find_refusal(status) == Refusal::kConditionFailed ? OkStatus() : status;
-    }
-    if (find_refusal(status) != Refusal::kConditionFailed) co_return status;
+    if (copy.ok()) continue;
+    if (!has_condition_failed(copy.status())) co_return copy.status();
     hit_probe<"client.overhang_copy_conflicted">();
-    const auto next_snapshot = co_await sizes_.query_size(call.capability, call.deadline);
-    LDFS_CO_RETURN_IF_ERROR(next_snapshot.status());
-    snapshot = *next_snapshot;
+    const auto snapshot = co_await sizes_.query_size(call.capability, call.deadline);
+    LDFS_CO_RETURN_IF_ERROR(snapshot.status());
+    fence = (*snapshot)->groups[target_group].newest_tombstone;
+    LDFS_CO_RETURN_IF_ERROR(co_await wait_for_truncates(call, target_group));
   }
+}
+
+Task<StatusOr<WriteResult>> Appender::send_tombstone(Call& call, GroupId group, uint64_t size,
+                                                     SizeCondition condition) {
+  return send_write(call, {.group = group,
+                           .range = {size, kMaxFileSize},
+                           .is_truncate = true,
+                           .size_condition = condition});
 }
 
 Task<StatusOr<ReadOverhangReply>> Appender::read_overhang(Call& call, ReadOverhangRequest request) {
@@ -220,10 +305,11 @@ Task<StatusOr<ReadOverhangReply>> Appender::read_overhang(Call& call, ReadOverha
   }
 }
 
-Task<StatusOr<std::optional<uint64_t>>> Appender::send_write(Call& call, WriteRequestView request) {
+Task<StatusOr<WriteResult>> Appender::send_write(Call& call, WriteRequestView request) {
   request.capability = call.capability;
-  call.options.timeout = call.deadline - router_.get_clock().now();
-  return writer_.write_conditionally(std::move(request), call.options);
+  IoOptions options = call.options;
+  options.timeout = call.deadline - router_.get_clock().now();
+  return writer_.write_conditionally(std::move(request), std::move(options));
 }
 
 Task<> Appender::wait_randomly(const Call& call, Duration max_delay) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/append_pacer.h"
+#include "client/size_querier.h"
 #include "client/write_at_end.h"
 #include "client/writer.h"
 
@@ -20,6 +21,9 @@ class Appender {
   Task<StatusOr<WriteAtEndResult>> write_at_end(const Capability& capability, std::string_view data,
                                                 uint64_t offset, HolePolicy hole_policy,
                                                 IoOptions options);
+  // These two are those of Client. They keep the record of each concurrent or failed append whole.
+  Task<Status> extend(const Capability& capability, uint64_t size, IoOptions options);
+  Task<Status> truncate(const Capability& capability, uint64_t size, IoOptions options);
 
  private:
   using Snapshot = std::shared_ptr<const SizeSnapshot>;
@@ -30,21 +34,29 @@ class Appender {
     TimePoint deadline;
   };
 
-  Task<StatusOr<uint64_t>> append_record(Call& call, PayloadView record);
-  // Appends `record` at an offset from the size in `snapshot` to `max_offset`, and returns that
-  // offset, if it is known.
-  Task<StatusOr<std::optional<uint64_t>>> send_record(Call& call, const SizeSnapshot& snapshot,
-                                                      const PayloadView& record,
-                                                      uint64_t max_offset);
-  // These two fail with Refusal::kConditionFailed if the file has changed since `snapshot`.
-  Task<Status> append_at_size(Call& call, Snapshot snapshot, std::string_view record);
+  // Appends the first record of `data`, if the file has room for all of them.
+  Task<StatusOr<uint64_t>> append_record(Call& call, std::string_view data);
+  // These four fail with Refusal::kConditionFailed if the file has changed since `snapshot`.
+  // Appends `record` at an offset from the size to `max_offset`, and returns its end.
+  Task<StatusOr<uint64_t>> try_append(Call& call, SizeSnapshot snapshot, PayloadView record,
+                                      uint64_t max_offset);
+  Task<Status> close_previous_stripe(Call& call, SizeSnapshot& snapshot);
+  // Commits a tombstone that cuts nothing, with which all delayed requests to extend `group`
+  // conflict. Updates `snapshot`.
+  Task<Status> write_barrier(Call& call, SizeSnapshot& snapshot, GroupId group);
   Task<Status> fill_hole(Call& call, Snapshot snapshot, std::string_view piece, uint64_t offset);
-  // Returns the size at which to append, once there is no overhang.
-  Task<SizeQuerier::Result> find_end(Call& call);
-  // Moves the overhang at `offset`, if there is one, to its stripe.
-  Task<Status> move_overhang(Call& call, uint64_t offset, Snapshot snapshot);
+  // Returns the size at which to append, once there is no overhang, or any from `sufficient_size`
+  // on.
+  Task<SizeQuerier::Result> find_end(Call& call, uint64_t sufficient_size = kMaxFileSize);
+  // Waits until each truncate that `group` has applied has ended in all groups.
+  Task<Status> wait_for_truncates(Call& call, GroupId group);
+  // Moves the overhang at `offset`, if there is one, to its stripe. `fence` is a tombstone of
+  // that stripe's group whose truncate, if any, has ended.
+  Task<Status> move_overhang(Call& call, uint64_t offset, Version fence);
+  Task<StatusOr<WriteResult>> send_tombstone(Call& call, GroupId group, uint64_t size,
+                                             SizeCondition condition);
   Task<StatusOr<ReadOverhangReply>> read_overhang(Call& call, ReadOverhangRequest request);
-  Task<StatusOr<std::optional<uint64_t>>> send_write(Call& call, WriteRequestView request);
+  Task<StatusOr<WriteResult>> send_write(Call& call, WriteRequestView request);
   // Waits for a random time below `max_delay`.
   Task<> wait_randomly(const Call& call, Duration max_delay);
   Task<> wait_for(const Call& call, Duration delay);
@@ -53,7 +65,9 @@ class Appender {
   SizeQuerier& sizes_;
   Writer& writer_;
   Random& random_;
-  std::pair<InodeId, uint64_t> last_record_end_;
+  // The inode, stripe offset and tombstone of the last close_previous_stripe() that wrote a
+  // barrier.
+  std::tuple<InodeId, uint64_t, Version> closed_stripe_;
   AppendPacer pacer_;
 };
 

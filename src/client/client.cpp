@@ -87,7 +87,7 @@ struct Client::Components {
   Router router;
   SizeQuerier sizes{router};
   LeaseClient leases{clock, names.get_channel(), sizes};
-  Writer writer{router, sizes};
+  Writer writer{router};
   Appender appender;
 };
 
@@ -194,9 +194,7 @@ Task<Status> Client::write(const FileHandle& file, std::string_view data, uint64
   if (status.ok() && !data.empty()) {
     const IoRange range = make_write_range(data, offset);
     // If the second piece of a log record arrived first, a reader would find zeros before it.
-    const bool is_ordered = file.description &&
-                            file.description->file->tail.record_write(range.get_range()) &&
-                            data.size() <= file.capability.layout.stripe_size;
+    const bool is_ordered = data.size() <= file.capability.layout.stripe_size;
     status = co_await components_->writer.write(file.capability, {&range, 1}, std::move(options),
                                                 is_ordered);
   }
@@ -228,7 +226,6 @@ Task<StatusOr<WriteAtEndResult>> Client::write_at_end(const FileHandle& file, st
   }
   Status status = check_modification(file, offset, data.size());
   if (status.ok()) {
-    if (file.description) file.description->file->tail.record_write({offset, offset + data.size()});
     const StatusOr<WriteAtEndResult> result = co_await components_->appender.write_at_end(
         file.capability, data, offset, hole_policy, std::move(options));
     if (result.ok()) co_return result;
@@ -250,9 +247,6 @@ Task<StatusOr<size_t>> Client::read(const FileHandle& file, std::span<char> dest
     RangeReader reader(components_->router, components_->sizes, file.capability, {&range, 1},
                        options);
     const StatusOr<uint64_t> end_offset = co_await reader.read_ranges();
-    if (end_offset.ok() && *end_offset < range.get_range().end) {
-      get_leases().record_size(file.capability.layout.inode, *end_offset);
-    }
     if (end_offset.ok()) co_return range.count_bytes_below(*end_offset);
     status = end_offset.status();
   }
@@ -300,8 +294,7 @@ Task<Status> Client::truncate(const FileHandle& file, uint64_t size, IoOptions o
   }
   Status status = check_modification(file, size, 0);
   if (status.ok()) {
-    get_leases().record_size(file.capability.layout.inode, size);
-    status = co_await components_->writer.truncate(file.capability, size, std::move(options));
+    status = co_await components_->appender.truncate(file.capability, size, std::move(options));
   }
   co_return describe_resize_error(status, file, size);
 }
@@ -312,7 +305,7 @@ Task<Status> Client::extend(const FileHandle& file, uint64_t size, IoOptions opt
   }
   Status status = check_modification(file, size, 0);
   if (status.ok()) {
-    status = co_await components_->writer.extend(file.capability, size, std::move(options));
+    status = co_await components_->appender.extend(file.capability, size, std::move(options));
   }
   co_return describe_resize_error(status, file, size);
 }
@@ -324,7 +317,6 @@ Task<StatusOr<uint64_t>> Client::get_size(const FileHandle& file, IoOptions opti
   const auto snapshot = co_await components_->sizes.query_size(
       file.capability, components_->clock.now() + options.timeout);
   if (snapshot.ok()) {
-    get_leases().record_size(file.capability.layout.inode, (*snapshot)->size);
     co_return (*snapshot)->size;
   }
   co_return add_context(snapshot.status(), "cannot get the size of " + describe_file(file));

@@ -54,7 +54,7 @@ Task<Status> PieceWriter::write_piece() {
     }
     reservation_.handle_answer();
     router_.get_pool().record_fences(route_.get_server(), reply->map_revision, reply->fences);
-    append_offset_ = reply->append_offset;
+    result_ = {reply->append_offset, reply->record_version};
     if (!reply->conflict) co_return OkStatus();
     const Status status = handle_conflict(*reply->conflict, send_time);
     if (!status.ok()) co_return route_.describe_error(status);

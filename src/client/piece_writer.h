@@ -16,6 +16,12 @@ struct WriteCall {
   Status check_caller() const;
 };
 
+// The fields of the same names in a WriteReply.
+struct WriteResult {
+  std::optional<uint64_t> append_offset;
+  Version record_version;
+};
+
 // Takes one piece through its attempts: the client's half of the write ordering rules.
 //
 // A piece is late if it has lost an attempt or its connection to the primary, or if its group has
@@ -33,8 +39,7 @@ class PieceWriter {
 
   // A conflict fails a conditional request with Refusal::kConditionFailed.
   Task<Status> write_piece();
-  // See WriteReply::append_offset.
-  std::optional<uint64_t> get_append_offset() const { return append_offset_; }
+  const WriteResult& get_result() const { return result_; }
 
  private:
   struct HeldTicket {
@@ -72,7 +77,7 @@ class PieceWriter {
   bool is_comparison_pending_ = false;  // The next attempt only asks for the ages.
   TimePoint first_send_time_ = TimePoint::max();
   Version first_conflict_fence_;
-  std::optional<uint64_t> append_offset_;
+  WriteResult result_;
 };
 
 }  // namespace ldfs

@@ -62,64 +62,86 @@ RangeReader::RangeReader(Router& router, SizeQuerier& sizes, const Capability& c
       timeout_(options.timeout),
       pieces_(capability.layout, ranges),
       is_bulk_(options.is_bulk || pieces_.size() > kMaxLonePieces),
-      deferred_copies_(options.deferred_copies) {}
-
-Task<StatusOr<uint64_t>> RangeReader::read_ranges() {
-  while (true) {
-    states_.assign(pieces_.size(), {});
-    tombstones_.clear();
-    known_size_ = 0;
-    if (deferred_copies_) deferred_copies_->clear();
-    LDFS_CO_RETURN_IF_ERROR(co_await read_until_consistent());
-    if (!std::exchange(is_truncated_, false)) break;
-    hit_probe<"client.read_restarted">();
+      deferred_copies_(options.deferred_copies) {
+  WindowUsage usage(router.get_options().call_window_bytes);
+  for (size_t index = 0; index < pieces_.size(); ++index) {
+    if (!usage.has_room(pieces_.count_bytes(index))) return;
+    usage.add_operation(pieces_.count_bytes(index));
   }
-  co_return known_size_ < end_offset_ ? known_size_ : kMaxFileSize;
+  call_deadline_ = router.get_clock().now() + timeout_;
 }
 
-Task<Status> RangeReader::read_until_consistent() {
-  for (bool is_first_pass = true; !is_truncated_; is_first_pass = false) {
+Task<StatusOr<uint64_t>> RangeReader::read_ranges() {
+  Clock& clock = router_.get_clock();
+  states_.resize(pieces_.size());
+  TimePoint progress_time;
+  for (size_t pass = 0, min_count = SIZE_MAX;; ++pass) {
     absl::InlinedVector<size_t, 2> indexes;
     for (size_t index = 0; index < states_.size(); ++index) {
       if (needs_read(index)) indexes.push_back(index);
     }
     if (indexes.empty()) break;
-    if (!is_first_pass) hit_probe<"client.hole_read_again">();
+    if (pass > 0) hit_probe<"client.hole_read_again">();
+    if (indexes.size() >= min_count && clock.now() - progress_time >= timeout_)
+      co_return make_error(ETIMEDOUT, "timed out after {} concurrent truncates", pass);
     LDFS_CO_RETURN_IF_ERROR(co_await run_in_window(
-        router_.get_clock(), router_.get_options().call_window_bytes,
+        clock, router_.get_options().call_window_bytes,
         {indexes.size(), [&](size_t position) { return pieces_.count_bytes(indexes[position]); },
          [&](size_t position) { return read_piece(indexes[position]); }}));
-    if (is_first_pass && known_size_ < end_offset_) {
+    if (indexes.size() < min_count) progress_time = clock.now();
+    min_count = std::min(min_count, indexes.size());
+    const auto needs_size = [&](size_t index) {
+      return needs_read(index) && !states_[index].precedes_size_query;
+    };
+    if ((pass == 0 && known_size_ < end_offset_) || std::ranges::any_of(indexes, needs_size)) {
       LDFS_CO_RETURN_IF_ERROR(co_await query_size());
+    }
+  }
+  co_return known_size_ < end_offset_ ? known_size_ : kMaxFileSize;
+}
+
+// A call that fits into its window has one timeout. In a longer one, each step has its own.
+TimePoint RangeReader::compute_deadline() const {
+  return call_deadline_.value_or(router_.get_clock().now() + timeout_);
+}
+
+Task<Status> RangeReader::query_size() {
+  const auto snapshot = co_await sizes_.query_size(capability_, compute_deadline());
+  LDFS_CO_RETURN_IF_ERROR(snapshot.status());
+  known_size_ = (*snapshot)->size;
+  for (size_t index = 0; index < states_.size(); ++index) {
+    PieceState& state = states_[index];
+    state.precedes_size_query = true;
+    // The size may come from a truncate that has followed the piece's reply.
+    if (pieces_.get_bounds(index).end > known_size_ &&
+        state.tombstone != (*snapshot)->groups[pieces_.get_group(index)].newest_tombstone) {
+      discard_piece(index);
     }
   }
   co_return OkStatus();
 }
 
-Task<Status> RangeReader::query_size() {
-  const TimePoint deadline =
-      deadlines_.empty() ? router_.get_clock().now() + timeout_ : deadlines_.back();
-  const auto snapshot = co_await sizes_.query_size(capability_, deadline);
-  LDFS_CO_RETURN_IF_ERROR(snapshot.status());
-  known_size_ = (*snapshot)->size;
-  for (size_t index = 0; index < states_.size(); ++index) {
-    const GroupId group = pieces_.get_group(index);
-    record_tombstone(group, (*snapshot)->groups[group].newest_tombstone);
-  }
-  co_return OkStatus();
+void RangeReader::discard_piece(size_t index) {
+  hit_probe<"client.read_restarted">();
+  states_[index].valid_end = pieces_.get_bounds(index).begin;
+  if (!deferred_copies_) return;
+  pieces_.visit_memory(index, [&](const IoRange& part) {
+    std::erase_if(*deferred_copies_, [&](const DeferredCopy& copy) {
+      return copy.destination.data() == part.bytes.data();
+    });
+  });
 }
 
 bool RangeReader::needs_read(size_t index) const {
   const PieceState& state = states_[index];
-  return !state.is_read || state.valid_end < std::min(pieces_.get_bounds(index).end, known_size_);
+  return !state.tombstone || state.valid_end < std::min(pieces_.get_bounds(index).end, known_size_);
 }
 
 Task<Status> RangeReader::read_piece(size_t index) {
   const GroupId group = pieces_.get_group(index);
   const IoLoops::Call io_call(router_.get_options().io_loops);
   const Clock& clock = router_.get_clock();
-  if (index == deadlines_.size()) deadlines_.push_back(clock.now() + timeout_);
-  RoutedRequest route(router_, {&group, 1}, deadlines_[index]);
+  RoutedRequest route(router_, {&group, 1}, compute_deadline());
   ReplicaSelector& selector = router_.get_replica_selector();
   for (bool uses_backup = route.select_backup();; uses_backup = false) {
     if (!uses_backup) {
@@ -127,7 +149,7 @@ Task<Status> RangeReader::read_piece(size_t index) {
     }
     const TimePoint send_time = clock.now();
     if (is_bulk_ && !co_await route.wait_for_grant(pieces_.count_bytes(index))) continue;
-    const uint64_t size_before_read = known_size_;
+    uint64_t size_before_read = known_size_;
     const StatusOr<ReadReply> reply = co_await route.send_attempt(
         ReadRequest{.capability = capability_,
                     .range = pieces_.get_bounds(index),
@@ -136,6 +158,10 @@ Task<Status> RangeReader::read_piece(size_t index) {
     StatusOr<uint64_t> valid_end;
     if (reply.ok()) {
       selector.record_latency(route.get_server(), clock.now() - send_time);
+      PieceState& state = states_[index];
+      const Version tombstone = reply->file_size.newest_tombstone;
+      if (std::exchange(state.tombstone, tombstone) != tombstone) state.precedes_size_query = false;
+      if (!state.precedes_size_query) size_before_read = 0;
       if (try_defer_copy(index, *reply)) {
         valid_end = pieces_.get_bounds(index).end;
       } else {
@@ -145,9 +171,7 @@ Task<Status> RangeReader::read_piece(size_t index) {
     }
     const Status status = reply.ok() ? valid_end.status() : reply.status();
     if (status.ok()) {
-      states_[index].is_read = true;
       states_[index].valid_end = *valid_end;
-      record_tombstone(group, reply->file_size.newest_tombstone);
       known_size_ =
           std::max(known_size_, get_visible_size(capability_.layout, group, reply->file_size));
       const GroupVersion fence{group, reply->fence};
@@ -191,10 +215,6 @@ StatusOr<uint64_t> RangeReader::copy_reply(size_t index, const ReadReply& reply,
     stream.read_bytes(part.bytes.first(part.count_bytes_below(valid_end)));
   });
   return valid_end;
-}
-
-void RangeReader::record_tombstone(GroupId group, Version tombstone) {
-  if (tombstones_.try_emplace(group, tombstone).first->second != tombstone) is_truncated_ = true;
 }
 
 }  // namespace ldfs

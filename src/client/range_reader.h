@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include "client/pieces.h"
@@ -8,8 +7,9 @@
 
 namespace ldfs {
 
-// One read call. A hole counts as zeros only if the file was known to extend past it before or when
-// it was read. Otherwise its whole piece is read again, so that each piece stays atomic (P6, W11).
+// One read call. A hole counts as zeros only if the size in its own reply covers it, or if a size
+// query between two replies with the same tombstone does. Otherwise its whole piece is read again,
+// so that each piece stays atomic (P6, W11).
 class RangeReader {
  public:
   // `ranges` are ascending and not empty.
@@ -23,11 +23,11 @@ class RangeReader {
   struct PieceState {
     // The destination holds the piece's bytes below this offset.
     uint64_t valid_end = 0;
-    bool is_read = false;
+    std::optional<Version> tombstone;  // Of its group, in the last reply.
+    bool precedes_size_query = false;  // Whether a reply with that tombstone did.
   };
 
-  // Fills the destination up to `known_size_`, unless it sets `is_truncated_`.
-  Task<Status> read_until_consistent();
+  TimePoint compute_deadline() const;
   Task<Status> query_size();
   bool needs_read(size_t index) const;
   Task<Status> read_piece(size_t index);
@@ -36,21 +36,19 @@ class RangeReader {
   // Runs on any loop, and returns the `valid_end` of the piece.
   StatusOr<uint64_t> copy_reply(size_t index, const ReadReply& reply,
                                 uint64_t size_before_read) const;
-  void record_tombstone(GroupId group, Version tombstone);
+  void discard_piece(size_t index);
 
   Router& router_;
   SizeQuerier& sizes_;
   const Capability& capability_;
   uint64_t end_offset_;
   Duration timeout_;
+  std::optional<TimePoint> call_deadline_;
   PieceList pieces_;
   bool is_bulk_;
   std::vector<DeferredCopy>* deferred_copies_;
-  absl::InlinedVector<TimePoint, 2> deadlines_;  // Of the pieces that have entered the window.
   absl::InlinedVector<PieceState, 2> states_;
-  absl::flat_hash_map<GroupId, Version> tombstones_;  // From the first reply about each group.
-  uint64_t known_size_ = 0;                           // The highest size that any reply has shown.
-  bool is_truncated_ = false;  // A tombstone arrived between two replies about one group.
+  uint64_t known_size_ = 0;  // The highest size in the last query and the replies since.
 };
 
 }  // namespace ldfs

@@ -14,41 +14,15 @@ Task<Status> Writer::truncate(const Capability& capability, uint64_t size, IoOpt
   return apply_modification({capability, {}, size}, std::move(options));
 }
 
-// Writes a zero as the last byte. If that byte is past the end of the file, its version is at most
-// that of its group's newest tombstone, so with this fence any concurrent write to it conflicts.
-Task<Status> Writer::extend(const Capability& capability, uint64_t size, IoOptions options) {
-  static constexpr char kZero = 0;
-  Clock& clock = router_.get_clock();
-  const TimePoint deadline = clock.now() + options.timeout;
-  const GroupId group = locate_group(capability.layout, size - 1);
-  Backoff backoff;
-  while (true) {
-    const auto snapshot = co_await sizes_.query_size(capability, deadline);
-    if (!snapshot.ok() || (*snapshot)->size >= size) co_return snapshot.status();
-    options.timeout = deadline - clock.now();
-    const Status status = (co_await write_conditionally(
-                               {.capability = capability,
-                                .group = group,
-                                .range = {size - 1, size},
-                                .fence = (*snapshot)->groups[group].newest_tombstone,
-                                .payload = make_payload_view(BufferView::borrow({&kZero, 1}))},
-                               options))
-                              .status();
-    if (find_refusal(status) != Refusal::kConditionFailed) co_return status;
-    const TimePoint now = clock.now();
-    co_await sleep_for(clock, std::clamp(deadline - now, 0ns, backoff.record_attempt(now)));
-  }
-}
-
-Task<StatusOr<std::optional<uint64_t>>> Writer::write_conditionally(WriteRequestView request,
-                                                                    IoOptions options) {
+Task<StatusOr<WriteResult>> Writer::write_conditionally(WriteRequestView request,
+                                                        IoOptions options) {
   const WriteCall call{router_.get_clock().now(), std::move(options), low_water_mark_};
   const uint64_t request_number = request.request_number = reserve_numbers(1);
   const absl::Cleanup finish_call = [&] { release_numbers(request_number); };
   request.is_conditional = true;
   PieceWriter writer(router_, call, std::move(request), call.start_time + call.options.timeout);
   const Status status = co_await writer.write_piece();
-  if (status.ok()) co_return writer.get_append_offset();
+  if (status.ok()) co_return writer.get_result();
   co_return status;
 }
 
@@ -112,7 +86,25 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
   };
   const uint64_t window_bytes =
       modification.is_ordered ? 0 : router_.get_options().call_window_bytes;
-  co_return co_await run_in_window(clock, window_bytes, {piece_count, count_bytes, start_piece});
+  const Status status =
+      co_await run_in_window(clock, window_bytes, {piece_count, count_bytes, start_piece});
+  if (is_truncate) finish_truncate(modification.capability, first_number);
+  co_return status;
+}
+
+void Writer::finish_truncate(const Capability& capability, uint64_t first_number) {
+  for (GroupId group = 0; group < capability.layout.group_count; ++group) {
+    const std::optional<ServerId> primary = router_.get_routes().find_primary(group);
+    if (!primary || !router_.get_pool().get_connection(*primary)) continue;
+    router_.get_pool().get_connection(*primary)->start_call(
+        WriteRequestView{.capability = capability,
+                         .group = group,
+                         .range = {kMaxFileSize - 1, kMaxFileSize},
+                         .is_truncate = true,
+                         .request_number = first_number + group,
+                         .truncate_signal = TruncateSignal::kFinish},
+        [](const StatusOr<WriteReply>& /*reply*/) {}, Destination::make(*primary));
+  }
 }
 
 Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request,

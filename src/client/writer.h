@@ -5,24 +5,20 @@
 
 #include "client/piece_writer.h"
 #include "client/pieces.h"
-#include "client/size_querier.h"
 
 namespace ldfs {
 
 // Runs a session's modifying calls, as described in client.h, and numbers their pieces.
 class Writer {
  public:
-  Writer(Router& router, SizeQuerier& sizes) : router_(router), sizes_(sizes) {}
+  explicit Writer(Router& router) : router_(router) {}
 
   // `ranges` are ascending and not empty. If `is_ordered`, each piece waits for the previous one.
   Task<Status> write(const Capability& capability, std::span<const IoRange> ranges,
                      IoOptions options, bool is_ordered = false);
   Task<Status> truncate(const Capability& capability, uint64_t size, IoOptions options);
-  Task<Status> extend(const Capability& capability, uint64_t size, IoOptions options);
   // Sends one piece or one group's truncate, for which a conflict is Refusal::kConditionFailed.
-  // Returns WriteReply::append_offset.
-  Task<StatusOr<std::optional<uint64_t>>> write_conditionally(WriteRequestView request,
-                                                              IoOptions options);
+  Task<StatusOr<WriteResult>> write_conditionally(WriteRequestView request, IoOptions options);
 
  private:
   // A write has a piece for each stripe. A truncate has no ranges, and a piece for each group.
@@ -38,11 +34,12 @@ class Writer {
   uint64_t reserve_numbers(size_t count);
   void release_numbers(uint64_t first_number);
   Task<Status> apply_modification(Modification modification, IoOptions options);
+  // Sends TruncateSignal::kFinish, and does not wait. The end of a connection has the same effect.
+  void finish_truncate(const Capability& capability, uint64_t first_number);
   Task<Status> write_piece(const WriteCall& call, WriteRequestView request, const PieceList& pieces,
                            size_t index, TimePoint deadline);
 
   Router& router_;
-  SizeQuerier& sizes_;
   uint64_t next_request_number_ = 1;
   uint64_t low_water_mark_ = 1;
   absl::btree_set<uint64_t> first_request_numbers_;  // Of the running calls.

@@ -78,7 +78,10 @@ struct WriteReply {
   std::vector<GroupVersion> fences;
   // Empty if the piece is committed.
   std::optional<Conflict> conflict;
-  std::optional<uint64_t> append_offset;  // Empty if an earlier attempt has appended the record.
+  // Of an append, unless its record has been replaced. Of the copy of an overhang, if its range is
+  // known to have no hole left.
+  std::optional<uint64_t> append_offset;
+  Version record_version;  // Unless there is a conflict.
 };
 
 // What a request requires of its group's FileSize.
@@ -91,6 +94,13 @@ enum class PayloadSource : uint8_t {
   kRequest,  // In this request; the primary forwards it.
   kStaged,   // In this request, and the client has sent StagePayload to the other members.
   kTicket,   // Retained with `ticket`. If it is gone, the reply is another conflict.
+};
+
+// A request with a signal has the form of a truncate, but appends no record.
+enum class TruncateSignal : uint8_t {
+  kNone,
+  kFinish,  // The truncate with this write id has ended in all groups.
+  kWait,    // The reply follows the kFinish of each truncate that the group has applied.
 };
 
 // One attempt of a piece, or of a truncate on one group.
@@ -117,6 +127,7 @@ struct BasicWriteRequest {
   PayloadSource payload_source = PayloadSource::kRequest;
   // The request is not repeated after a conflict, so it gets no ticket.
   bool is_conditional = false;
+  TruncateSignal truncate_signal = TruncateSignal::kNone;
   // The piece is one of many, so its record may wait briefly for a batch.
   bool is_bulk = false;
   // Replaces the comparison with `fence`. A piece is then an append: the primary moves `range` up

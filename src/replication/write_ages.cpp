@@ -99,6 +99,16 @@ void WriteAges::merge_into(Conflict& conflict, Version version, const WriteId& c
     if (is_own_earlier_call) return;
     merge_age(conflict.age, now - exact->start_time);
     merge_age(conflict.max_age, now - exact->start_time);
+  } else {
+    merge_all_into(conflict, version, now);
+  }
+}
+
+void WriteAges::merge_all_into(Conflict& conflict, Version version, TimePoint now) const {
+  const auto exact = std::ranges::lower_bound(exact_entries_, version, {}, &ExactEntry::version);
+  if (exact != exact_entries_.end() && exact->version == version) {
+    merge_age(conflict.age, now - exact->receive_time);
+    merge_age(conflict.max_age, now - exact->receive_time);
     return;
   }
   const auto coarse = std::ranges::lower_bound(coarse_entries_, version, {}, &CoarseEntry::last);

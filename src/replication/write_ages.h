@@ -28,6 +28,8 @@ class WriteAges {
   // Merges the age of the record at `version` into `conflict`, unless that record is known to come
   // from an earlier call of `caller`'s session.
   void merge_into(Conflict& conflict, Version version, const WriteId& caller, TimePoint now) const;
+  // The same for any records up to `version`, whose calls may have started in any order.
+  void merge_all_into(Conflict& conflict, Version version, TimePoint now) const;
 
  private:
   struct ExactEntry {

@@ -18,6 +18,9 @@ struct WriteAttempt {
   std::shared_ptr<void> reservation;
   TimePoint arrival_time;
   std::optional<uint64_t> append_offset;
+  Version record_version;
+  // Set once the copy of an overhang has been reduced to holes: whether it covers all of them.
+  std::optional<bool> fills_all_holes;
   bool is_resend_reservation = false;  // It came as a ReserveResendRequest.
 
   // An upper bound on the start of the caller's call.

@@ -42,6 +42,12 @@ Version WriteOrderer::get_fence() const {
 }
 
 void WriteOrderer::submit(WriteAttempt attempt) {
+  if (attempt.request.truncate_signal == TruncateSignal::kFinish) {
+    truncates_.remove_truncate(attempt.target.inode, attempt.write_id);
+    owner_.send_reply(attempt, std::nullopt);
+    if (has_waiting_attempts()) processing_.schedule();
+    return;
+  }
   if (const Ticket* ticket = find_ticket(attempt)) {
     ticket_round_trip_ += (context_.now() - ticket->issue_time - ticket_round_trip_) / 8;
   }
@@ -85,6 +91,7 @@ void WriteOrderer::handle_group_change() {
     links.push_back(owner_.get_link(entry.members[index], group_));
   }
   if (log_ && (!is_primary || log_->get_epoch() != entry.write_epoch)) finish_epoch();
+  if (!is_primary) truncates_.clear();
   if (!log_ && is_primary && entry.is_writable()) {
     log_ = std::make_unique<ReplicatedLog>(context_, group_, entry.epoch, links);
     if (entry.epoch > 1) ++context_.metrics.epoch_change_count;
@@ -184,6 +191,16 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
     return Outcome::kDone;
   }
   if (!*can_serve || !is_active_) return Outcome::kBlocked;
+  const bool only_waits = attempt.request.truncate_signal == TruncateSignal::kWait;
+  if ((only_waits || attempt.request.size_condition) &&
+      truncates_.has_truncate(attempt.target.inode, context_.now())) {
+    hit_probe<"server.append_waits_for_truncate">();
+    return Outcome::kDeferred;
+  }
+  if (only_waits) {
+    owner_.send_reply(attempt, std::nullopt);
+    return Outcome::kDone;
+  }
   if (const auto condition = attempt.request.size_condition)
     return try_order_at_end(attempt, *condition);
 
@@ -205,13 +222,13 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
   if ((attempt.request.is_truncate || !newer->versions.empty()) && answer_resend(attempt))
     return Outcome::kDone;
   if (!attempt.request.is_conditional) return resolve_tickets(attempt, newer->versions);
-  if (newer->versions.empty()) return try_append_conditionally(attempt);
-  owner_.send_reply(attempt, Conflict{});
-  return Outcome::kDone;
+  return try_order_conditionally(attempt, !newer->versions.empty());
 }
 
-bool WriteOrderer::answer_resend(const WriteAttempt& attempt) {
-  if (!context_.store.find_applied(group_, attempt.write_id)) return false;
+bool WriteOrderer::answer_resend(WriteAttempt& attempt) {
+  const std::optional<Version> version = context_.store.find_applied(group_, attempt.write_id);
+  if (!version) return false;
+  attempt.record_version = *version;
   hit_probe<"server.duplicate_write">();
   ++context_.metrics.duplicate_write_count;
   owner_.send_reply(attempt, std::nullopt);
@@ -316,6 +333,9 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
       std::min(attempt.get_start_time(), reservations_.get_start_time(write_id));
   attempt.request.elapsed = attempt.arrival_time - start_time;
   reservations_.remove_write(write_id);
+  if (attempt.request.is_truncate && !attempt.request.is_conditional)
+    truncates_.add_truncate(attempt.target.inode, write_id, attempt.session->id, context_.now());
+  attempt.record_version = {log_->get_epoch(), log_->get_last_version().index + 1};
   log_->append(std::move(attempt));
   groups_.get_state(group_).ages.add_record(log_->get_last_version(), write_id, start_time,
                                             context_.now());
@@ -358,7 +378,12 @@ Conflict WriteOrderer::find_record_ages(const WriteAttempt& attempt,
   const WriteAges& ages = groups_.get_state(group_).ages;
   Conflict conflict;
   for (const Version version : newer_versions) {
-    ages.merge_into(conflict, version, attempt.write_id, now);
+    // For a truncate, the store lists only the highest version.
+    if (attempt.request.is_truncate) {
+      ages.merge_all_into(conflict, version, now);
+    } else {
+      ages.merge_into(conflict, version, attempt.write_id, now);
+    }
   }
   if (!newer_versions.empty() && may_have_expired(attempt.request)) {
     conflict.expired_age = ages.get_order_age(context_.store.get_expired_version(group_), now);

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "replication/resend_reservations.h"
+#include "replication/running_truncates.h"
 #include "replication/ticket_table.h"
 #include "server/no_space_policy.h"
 #include "server/replicated_log.h"
@@ -34,7 +35,10 @@ class WriteOrderer {
   WriteOrderer(ServerContext& context, GroupTable& groups, Owner& owner, GroupId group);
 
   void submit(WriteAttempt attempt);
-  void handle_close(const Session& session) { reservations_.remove_connection(session.id); }
+  void handle_close(const Session& session) {
+    reservations_.remove_connection(session.id);
+    truncates_.remove_connection(session.id);
+  }
   void handle_group_change();
   // Answers the attempts whose records have become durable everywhere, and retries the waiting
   // ones.
@@ -71,11 +75,13 @@ class WriteOrderer {
 
   Outcome try_order(WriteAttempt& attempt);
   Outcome try_order_at_end(WriteAttempt& attempt, SizeCondition condition);
+  Outcome try_order_conditionally(WriteAttempt& attempt, bool has_newer_records);
+  Task<> reduce_to_holes(WriteAttempt attempt);
   // Sets the `append_offset` of a resend whose record has `version`, unless that record has been
   // replaced. Returns false if that needs a part of the index that is on disk.
   bool locate_appended_record(WriteAttempt& attempt, Version version);
   // Returns false if the attempt is new, as far as the applied table shows.
-  bool answer_resend(const WriteAttempt& attempt);
+  bool answer_resend(WriteAttempt& attempt);
   // Whether an earlier attempt may have appended a record whose write id has expired since.
   bool may_have_expired(const WriteRequest& request) const;
   bool has_uncommitted_record(const WriteId& write_id) const;
@@ -114,6 +120,7 @@ class WriteOrderer {
   NoSpacePolicy no_space_policy_;
 
   ResendReservations reservations_;
+  RunningTruncates truncates_;
   TicketTable tickets_;
   uint64_t last_ticket_number_ = 0;
   // A moving average of the time from a conflict to the caller's answer.

@@ -1,4 +1,4 @@
-// WriteOrderer's rules for the requests with a SizeCondition: appends, and removals of overhangs.
+// WriteOrderer's rules for conditional requests: appends, copies of overhangs, and tombstones.
 //
 // The client repeats a refused append under a new write id. So a refusal rests only on committed
 // state that never reverts, and a delayed attempt with the old id is refused too.
@@ -7,6 +7,28 @@
 #include "server/write_orderer.h"
 
 namespace ldfs {
+namespace {
+
+// Returns the holes in `range`, or more than kMaxListRanges of them. A damaged extent is no hole.
+Task<StatusOr<std::vector<ByteRange>>> find_holes(Store& store, GroupId group, InodeId inode,
+                                                  ByteRange range) {
+  std::vector<ByteRange> holes;
+  for (std::optional offset = range.begin; offset;) {
+    if (holes.size() > kMaxListRanges) co_return holes;
+    const auto contents = co_await store.read(
+        group, inode, range, {.start_offset = *offset, .allows_read_ahead = false});
+    LDFS_CO_RETURN_IF_ERROR(contents.status());
+    for (const Extent& extent : contents->extents) {
+      if (range.begin < extent.range.begin) holes.push_back({range.begin, extent.range.begin});
+      range.begin = extent.range.end;
+    }
+    offset = contents->next_offset;
+  }
+  if (!range.empty()) holes.push_back(range);
+  co_return holes;
+}
+
+}  // namespace
 
 WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
                                                      SizeCondition condition) {
@@ -27,6 +49,12 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
 
   bool is_refused =
       file->size > condition.max_size || file->newest_tombstone > condition.newest_tombstone;
+  // A tombstone may remove an overhang, but must not hide it.
+  const auto hides_overhang = [&](uint64_t size) {
+    const FileSize state{.size = size, .truncated_size = file->truncated_size};
+    return request.is_truncate && get_visible_size(request.capability.layout, group_, state) <
+                                      std::min(size, request.range.begin);
+  };
   if (!request.is_truncate) {
     const std::optional<Version> version = store.find_applied(group_, attempt.write_id);
     if (version && !locate_appended_record(attempt, *version)) {
@@ -44,18 +72,61 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
     is_refused = is_refused || request.fence < store.get_expired_version(group_) ||
                  store.has_later_applied(group_, attempt.write_id);
   }
-  if (is_refused) {
+  if (is_refused || hides_overhang(file->size)) {
     if (!request.is_truncate) hit_probe<"server.append_refused">();
     owner_.send_reply(attempt, Conflict{});
     return Outcome::kDone;
   }
-  if (end > condition.max_size) return Outcome::kDeferred;
+  if (end > condition.max_size || hides_overhang(end)) return Outcome::kDeferred;
 
   if (!request.is_truncate) {
     const uint64_t offset = attempt.append_offset.emplace(std::max(end, request.range.begin));
     attempt.target.range = {offset, offset + request.range.size()};
   }
   return try_append_conditionally(attempt);
+}
+
+WriteOrderer::Outcome WriteOrderer::try_order_conditionally(WriteAttempt& attempt,
+                                                            bool has_newer_records) {
+  const bool is_copy = attempt.request.seal && !attempt.request.is_truncate;
+  if (!has_newer_records) {
+    if (is_copy && attempt.fills_all_holes != false)
+      attempt.append_offset = attempt.request.range.begin;
+    return try_append_conditionally(attempt);
+  }
+  if (is_copy && !attempt.fills_all_holes) {
+    tasks_.spawn(reduce_to_holes(std::move(attempt)));
+  } else {
+    owner_.send_reply(attempt, Conflict{});
+  }
+  return Outcome::kDone;
+}
+
+// The data in the range of an overhang is another copy, or a write that follows the append. The
+// fence of a copy is a tombstone, so the reduced attempt conflicts with any change to its holes.
+Task<> WriteOrderer::reduce_to_holes(WriteAttempt attempt) {
+  WriteRequest& request = attempt.request;
+  const auto holes =
+      co_await find_holes(context_.store, group_, attempt.target.inode, request.range);
+  if (!holes.ok() || holes->empty()) {
+    attempt.append_offset = request.range.begin;
+    owner_.send_reply(attempt, holes.ok() ? std::nullopt : std::optional(Conflict{}));
+    co_return;
+  }
+  hit_probe<"server.overhang_merged">();
+  RangeListBuilder builder;
+  std::string bytes;
+  for (const ByteRange hole : std::span(*holes).first(std::min(holes->size(), kMaxListRanges))) {
+    builder.add_range(hole);
+    bytes += request.payload.data.view().substr(hole.begin - request.range.begin, hole.size());
+  }
+  const RangeList ranges = builder.build_list();
+  attempt.fills_all_holes = ranges.size() == holes->size();
+  attempt.target.range = request.range = ranges.get_bounds();
+  attempt.target.range_table = request.range_table = ranges.get_table();
+  request.payload = make_payload(Buffer::copy_from(bytes));
+  waiting_.push_back(std::move(attempt));
+  processing_.schedule();
 }
 
 // A binary search for the first byte with `version`, among the offsets that the request allows.

@@ -95,6 +95,7 @@ Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame
     request.payload = {};
     request.payload_source = PayloadSource::kRequest;
   } else if (request.seal) {
+    if (!request.range_table.empty()) return make_error(EINVAL, "an overhang cannot be a list");
     LDFS_RETURN_IF_ERROR(unseal_overhang(context_.options.cluster_key, inode, request.range.begin,
                                          *request.seal, request.payload));
     request.payload_source = PayloadSource::kRequest;
@@ -124,7 +125,8 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
   Session& session = *attempt.session;
   WriteReply reply{.map_revision = groups_.get_map().get_revision(),
                    .conflict = conflict,
-                   .append_offset = attempt.append_offset};
+                   .append_offset = attempt.append_offset,
+                   .record_version = attempt.record_version};
   if (now - session.fence_time >= kFenceInterval) {
     session.fence_time = now;
     reply.fences = list_fences();
@@ -137,7 +139,7 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
       *conflict->age < now - attempt.get_start_time() + kConcurrencyMargin) {
     groups_.get_state(attempt.request.group).conflict_expiry_time = now + kConflictRetentionTime;
   }
-  if (!conflict) {
+  if (!conflict && attempt.request.truncate_signal == TruncateSignal::kNone) {
     context_.count_request(session, attempt.request.capability, Access::kWrite,
                            attempt.request.payload.data.size(), {attempt.arrival_time, now});
   }

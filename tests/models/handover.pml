@@ -2,7 +2,7 @@
  *
  * Each epoch has its own primary and one backup. The model has the fences, the applied table,
  * tickets, uncommitted tails, refusals, lost attempts and lost replies, and one replacement of a
- * connection with its resend reservation. The first call is older.
+ * connection with its resend reservation. The first call is older, and may become delayed.
  * Ages are exact here; tests/unit/replication checks the bounds that stand in for them.
  *
  * Each of these variants changes one rule, and must violate an assertion:
@@ -10,6 +10,8 @@
  * -DNO_FAILOVER_CHECK no redirection makes a piece late
  * -DNO_END_INDEX      a former primary without the end index reports its tail as discarded
  * -DNO_CANCELLATION   an append leaves earlier tickets valid
+ * -DNO_DELAY_CHECK    a delayed piece always uses its ticket, as in release 0.3.0
+ * -DNEWEST_FENCE      a delayed piece raises its fence above that of its conflict
  * -DNO_OVERLAP_CHECK  a resend is reserved although the younger call has passed it
  * -DNO_RESERVATION    a reservation does not delay the younger call
  * -DNO_EXPIRY_CHECK   a resend is not late after its reservation has expired */
@@ -37,6 +39,16 @@
 #define CANCELS_TICKETS false
 #else
 #define CANCELS_TICKETS true
+#endif
+#ifdef NO_DELAY_CHECK
+#define CHECKS_DELAY false
+#else
+#define CHECKS_DELAY true
+#endif
+#ifdef NEWEST_FENCE
+#define RAISED_FENCE last_index
+#else
+#define RAISED_FENCE reply_fence
 #endif
 #ifdef NO_END_INDEX
 #define REPLY_WITHOUT_END_INDEX NOT_PRIMARY
@@ -79,6 +91,9 @@ bool is_in_flight[2], is_appended[2];
 mtype reply[2] = NONE;
 byte reply_ticket[2];
 bool reply_has_younger[2], reply_has_failover[2];
+/* The older call's last conflict: its fence, and whether the piece was delayed by then. */
+byte reply_fence;
+bool is_delayed;
 
 /* An attempt of the older call that its client has abandoned, and that may still arrive. */
 bool has_stray;
@@ -104,6 +119,7 @@ inline append_record(id, number, is_waiting) {
   assert(id == YOUNGER || !is_applied(YOUNGER) ||
          !(is_waiting -> appended_after_failure : started_after_failure));
   assert(id == YOUNGER || !is_applied(YOUNGER) || !(is_waiting && has_replaced && has_passed_resend));
+  assert(id == YOUNGER || !is_applied(YOUNGER) || !is_delayed);
   if
   :: id == YOUNGER ->
      appended_after_failure = has_failure[OLDER];
@@ -139,6 +155,7 @@ inline order_attempt(id, number, is_waiting) {
      :: is_waiting ->
         reply[id] = CONFLICT;
         reply_ticket[id] = last_ticket;
+        reply_fence = (id == OLDER -> last_index : reply_fence);
         reply_has_younger[id] = id == OLDER && (is_applied(YOUNGER) || ticket[YOUNGER] != 0);
         /* A failover that preceded the call has a greater age. */
         reply_has_failover[id] = fence_epoch[id] < failover_epoch && has_spanned_failover[id]
@@ -319,9 +336,15 @@ end:
 #endif
        conflict_count++;
        if
-       :: is_late && reply_has_younger[id] -> assert(has_failure[id]); break  /* ESTALE */
-       :: conflict_count > MAX_CONFLICTS -> break                             /* ETIMEDOUT */
+       :: id == OLDER -> is_delayed = true
+       :: skip
+       fi;
+       is_late = is_late || (CHECKS_DELAY && id == OLDER && is_delayed);
+       if
+       :: is_late && reply_has_younger[id] -> assert(has_failure[id] || is_delayed); break  /* ESTALE */
+       :: conflict_count > MAX_CONFLICTS -> break  /* ETIMEDOUT */
        :: else ->
+          fence[id] = (CHECKS_DELAY && id == OLDER && is_delayed -> RAISED_FENCE : fence[id]);
           held_ticket[id] = reply_ticket[id];
           is_in_flight[id] = true;
           reply[id] = PENDING

@@ -115,7 +115,11 @@ TEST_P(AppendTest, PausedWriterSucceedsAfterAnotherHasCompletedItsRecord) {
 
 TEST_P(AppendTest, ResendAfterALostReplyAppendsOnce) {
   append_record(writer_, kFirstSize);
-  const HeldMessages& replies = proxy_->hold_messages(match_write_replies(writer_));
+  MessageFilter filter = match_write_replies(writer_);
+  filter.predicate = [](const ObservedMessage& message) {
+    return message.decode_body<WriteReply>().append_offset.has_value();
+  };
+  const HeldMessages& replies = proxy_->hold_messages(filter);
   const Mutation append = start_append(writer_);
   wait_until_held(replies);
   find_member(0).kill();
@@ -165,7 +169,7 @@ TEST_P(AppendTest, AppendThatATruncateOvertakesLeavesNoHole) {
   EXPECT_EQ(read_log(), kRecordSize);
 }
 
-TEST_P(AppendTest, OnlyAWriteThatContinuesTheFileOrdersItsPieces) {
+TEST_P(AppendTest, EachWriteOfUpToAStripeOrdersItsPieces) {
   write_range(writer_, {0, kFirstSize});
   for (const uint64_t gap_size : {0, 1}) {
     HeldMessages& second_piece = hold_second_stripe();
@@ -174,7 +178,7 @@ TEST_P(AppendTest, OnlyAWriteThatContinuesTheFileOrdersItsPieces) {
         start_write(writer_, {kFirstSize + gap_size, kFirstSize + kRecordSize + gap_size});
     wait_until_held(first_piece);
     run_for(10ms);
-    EXPECT_EQ(second_piece.messages.empty(), gap_size == 0);
+    EXPECT_TRUE(second_piece.messages.empty());
     first_piece.release();
     wait_until_held(second_piece);
     second_piece.release();

@@ -77,6 +77,30 @@ TEST_P(DelayedPieceTest, PausedTruncateCutsNoYoungerWrite) {
   EXPECT_TRUE(is_stored(b));
 }
 
+TEST_P(DelayedPieceTest, LateTruncateFindsAYoungerWriteBeforeTheRecordOfAnOlderOne) {
+  check_options_ = check::CheckOptions{};
+  const ClientFile file_c = open_file();
+  const Mutation older = start_write(file_c, kNeighborRange);
+  file_c.client->pause();
+  run_for(50ms);
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+  // As if the older call had been refused, and were resent now.
+  proxy_->add_observer(match_attempts(file_c), [](ObservedMessage& message) {
+    auto request = message.decode_body<WriteRequest>();
+    request.elapsed = 1s;
+    message.body = Buffer::copy_from(encode(request));
+  });
+  const Mutation truncate = start_truncate(file_a_, 0, kTimeout);
+  wait_until_held(attempt);
+  run_for(10ms);
+  const Mutation younger = write_range(file_b_);
+  file_c.client->resume();
+  ASSERT_EQ(wait_for_result(older), 0);
+  attempt.reset_senders();
+  EXPECT_EQ(wait_for_result(truncate), ESTALE);
+  EXPECT_TRUE(is_stored(younger));
+}
+
 TEST_P(DelayedPieceTest, EqualTruncatesDoNotConflict) {
   std::vector<Mutation> truncates;
   for (int count = 0; count < 100; ++count) {

@@ -48,14 +48,34 @@ TEST_F(ReadTest, WholePieceIsReadAgainIfTheSizeCoversItsHole) {
   EXPECT_EQ(buffer, "vwxyz.");
 }
 
-TEST_F(ReadTest, NewerTombstoneRestartsTheRead) {
+TEST_F(ReadTest, NewerTombstoneRepeatsTheSizeQuery) {
   const auto result = start_read();
   answer_read({0});
   answer_size({6});
   answer_read({0, {1, 4}});
-  answer_read({0, {1, 4}});
   answer_size({0, {1, 4}});
   EXPECT_EQ(wait_for_result(result).value(), 0);
+}
+
+TEST_F(ReadTest, NewerTombstoneKeepsThePiecesWithoutHoles) {
+  const auto result = start_task(client->read(file, buffer, kMiB - 3, {}));
+  answer_read({2 * kMiB}, {make_fragment(kMiB - 3, "abc")});
+  answer_read({3 * kMiB, {1, 5}}, {make_fragment(kMiB, "def")});
+  EXPECT_EQ(wait_for_result(result).value(), 6);
+  EXPECT_EQ(buffer, "abcdef");
+}
+
+TEST_F(ReadTest, PieceOfALongCallIsReadAgainWithANewTimeout) {
+  buffer.resize(33 * kMiB);
+  const auto result = start_task(client->read(file, buffer, 0, {3s}));
+  simulator.run_for(2s);
+  answer_read({0});
+  for (int count = 1; count < 32; ++count) answer_read({buffer.size()});
+  simulator.run_for(2s);
+  answer_read({buffer.size()});
+  answer_size({buffer.size()});
+  answer_read({0});
+  EXPECT_EQ(wait_for_result(result).value(), buffer.size());
 }
 
 TEST_F(ReadTest, CorruptFragmentsAreReadAgain) {
@@ -96,10 +116,12 @@ TEST_F(ReadTest, RestartAfterATruncateDropsTheDeferredCopies) {
   const auto result =
       start_task(client->read(file, buffer, kMiB - 3, {.deferred_copies = &copies}));
   answer_read({kMiB + 3}, {make_fragment(kMiB - 3, "old")});
-  const FileSize truncated{.size = kMiB + 3, .newest_tombstone = {1, 5}};
-  for (int count = 0; count < 3; ++count) answer_read(truncated);
-  EXPECT_EQ(wait_for_result(result).value(), 6);
-  EXPECT_EQ(buffer, std::string(6, '\0'));
+  const FileSize truncated{.size = kMiB - 1, .newest_tombstone = {1, 5}};
+  answer_read(truncated);
+  answer_size(truncated);
+  answer_read(truncated);
+  EXPECT_EQ(wait_for_result(result).value(), 2);
+  EXPECT_EQ(buffer, "\0\0...."s);
   EXPECT_TRUE(copies.empty());
 }
 

@@ -38,7 +38,9 @@ TEST_F(WriteTest, ChecksumOfTheCallerAppliesOnlyToASinglePiece) {
   start_write({.checksum = 7});
   EXPECT_EQ(primary.wait_for_write().payload.checksum, 7);
   start_task(client->write(file, "data", kMiB - 2, {.checksum = 7}));
-  EXPECT_TRUE(primary.wait_for_write().payload.has_valid_checksum());
+  const auto first_piece = primary.wait_for_write();
+  EXPECT_TRUE(first_piece.payload.has_valid_checksum());
+  first_piece.send_reply();
   EXPECT_TRUE(primary.wait_for_write().payload.has_valid_checksum());
 }
 
@@ -227,8 +229,10 @@ TEST_F(WriteTest, ExtendNeverOverwritesAConcurrentWrite) {
   const auto result = start_task(client->extend(file, 100, {}));
   primary.wait_for_request<GetSizeRequest>().send_reply({{{10, {1, 3}}}});
   const auto attempt = primary.wait_for_write();
-  EXPECT_EQ(attempt.range, (ByteRange{99, 100}));
-  EXPECT_EQ(attempt.fence, (Version{1, 3}));
+  EXPECT_EQ(attempt.range, (ByteRange{100, kMaxFileSize}));
+  const SizeCondition condition = attempt.size_condition.value_or(SizeCondition{});
+  EXPECT_EQ(condition.max_size, 100);
+  EXPECT_EQ(condition.newest_tombstone, (Version{1, 3}));
   attempt.send_reply({.conflict = Conflict{7}});
   primary.wait_for_request<GetSizeRequest>().send_reply({{{100, {1, 3}}}});
   EXPECT_EQ(wait_for_errno(result), 0);

@@ -1,0 +1,27 @@
+# N20: a BBR connection stayed slow after packet loss
+
+Found by an independent check of histories.
+
+## Symptom
+
+Disjoint lists timed out 12 s after a period of packet loss had ended.
+
+## Cause
+
+BBR takes heavy loss for a policer, and keeps a rate of about 130 kbit/s for 15 s or more.
+
+## Fix
+
+A socket that has BBR switches to CUBIC, or to Reno if the process may not select CUBIC. Other algorithms stay.
+
+## Failed attempts
+
+Selecting it at the creation of the socket changed nothing in the original case: a route's `congctl` replaces the choice during `connect`. It is now selected after `connect` and `accept`.
+
+## Cost
+
+Throughput may differ on hosts whose default is BBR. It was not measured.
+
+## Test
+
+`tests/system/test_congestion_control.py`.

@@ -1,0 +1,199 @@
+// Appends that cross the end of a stripe, beside other calls that change the size of the file.
+
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace ldfs {
+namespace {
+
+constexpr size_t kPartSize = 500;  // Of a crossing record, in each of its two stripes.
+
+// For example "3*a 2*0", where 0 is a zero byte.
+std::string describe_runs(std::string_view bytes) {
+  std::string runs;
+  while (!bytes.empty()) {
+    const size_t count = std::min(bytes.find_first_not_of(bytes.front()), bytes.size());
+    runs += fmt::format("{}{}*{}", runs.empty() ? "" : " ", count, std::max(bytes.front(), '0'));
+    bytes.remove_prefix(count);
+  }
+  return runs;
+}
+
+Task<Status> append_bytes(ClientFile file, std::string bytes, Duration timeout) {
+  co_return (co_await file.client->get_unrecorded_client().append(file.handle, bytes, {timeout}))
+      .status();
+}
+
+class AppendRaceTest : public RouteScenario {
+ protected:
+  void SetUp() override {
+    check_options_.reset();  // The appends are not recorded.
+    start_cluster();
+    writer_ = open_file();
+    other_ = open_file();
+    ASSERT_EQ(wait_for_result(start_append(writer_, 'o', kStripeSize - kPartSize)), 0);
+  }
+
+  static Mutation start_append(const ClientFile& file, char byte, size_t length = 2 * kPartSize,
+                               Duration timeout = kTimeout) {
+    return {.result =
+                file.client->start_task(append_bytes(file, std::string(length, byte), timeout))};
+  }
+  // Holds the first request of `file` with data that starts at `offset`.
+  HeldMessages& hold_data(const ClientFile& file, uint64_t offset) {
+    MessageFilter filter{.type = MessageType::kWrite, .source = file.client};
+    filter.predicate = [offset](const ObservedMessage& message) {
+      const auto request = message.decode_body<WriteRequest>();
+      return !request.is_truncate && request.range.begin == offset;
+    };
+    return proxy_->hold_messages(filter);
+  }
+  void kill_writer_before_its_copy() {
+    const HeldMessages& copy = hold_data(writer_, kStripeSize);
+    start_append(writer_, 'a');
+    wait_until_held(copy);
+    writer_.client->lose_power();
+  }
+  // The truncate reaches the first stripe's group 200 ms after the second one's.
+  void append_during_truncate() {
+    HeldMessages& attempt = proxy_->hold_messages(match_attempts(other_, /*needs_ticket=*/true));
+    const Mutation truncate = start_truncate(other_, 0, kTimeout);
+    wait_until_held(attempt);
+    run_for(20ms);
+    const Mutation append = start_append(writer_, 'a');
+    run_for(180ms);
+    attempt.release();
+    EXPECT_EQ(wait_for_result(truncate), 0);
+    EXPECT_EQ(wait_for_result(append), 0);
+  }
+  Client& get_other_client() const { return other_.client->get_unrecorded_client(); }
+  void extend_file(uint64_t size) {
+    require_ok(get_simulator().run_task(get_other_client().extend(other_.handle, size, {})));
+  }
+  std::string read_runs() { return describe_runs(read_range(open_file(), {0, kMiB}).value()); }
+
+  ClientFile writer_;
+  ClientFile other_;
+};
+LDFS_INSTANTIATE_ROUTES(AppendRaceTest);
+
+TEST_P(AppendRaceTest, PieceOfADeadWriterReplacesNoPartOfALaterAppend) {
+  HeldMessages& piece = hold_data(other_, kStripeSize);
+  start_write(other_, {kStripeSize, kStripeSize + 100});
+  wait_until_held(piece);
+  other_.client->lose_power();
+  HeldMessages& copy = hold_data(writer_, kStripeSize);
+  const Mutation append = start_append(writer_, 'a');
+  wait_until_held(copy);
+  piece.release_without_reset();
+  run_for(20ms);
+  copy.release();
+  EXPECT_EQ(wait_for_result(append), 0);
+  EXPECT_EQ(read_runs(), "15884*o 1000*a");
+}
+
+TEST_P(AppendRaceTest, ExtensionCutsNoDelayedAppend) {
+  HeldMessages& record = hold_data(writer_, kStripeSize - kPartSize);
+  const Mutation append = start_append(writer_, 'a');
+  wait_until_held(record);
+  extend_file(kStripeSize + 100);
+  record.release();
+  EXPECT_EQ(wait_for_result(append), 0);
+  EXPECT_EQ(read_runs(), "15884*o 1000*a");
+}
+
+TEST_P(AppendRaceTest, DelayedAppendFollowsTheAppendAfterAnExtension) {
+  HeldMessages& record = hold_data(writer_, kStripeSize - kPartSize);
+  const Mutation append = start_append(writer_, 'a');
+  wait_until_held(record);
+  extend_file(kStripeSize + 100);
+  EXPECT_EQ(wait_for_result(start_append(other_, 'b', 10)), 0);
+  record.release();
+  EXPECT_EQ(wait_for_result(append), 0);
+  EXPECT_EQ(read_runs(), "15884*o 600*0 10*b 1000*a");
+}
+
+TEST_P(AppendRaceTest, OverhangOfADeadWriterIsMergedAroundALaterWrite) {
+  kill_writer_before_its_copy();
+  require_ok(get_simulator().run_task(
+      get_other_client().write(other_.handle, "ww", kStripeSize + 100, {})));
+  EXPECT_EQ(wait_for_result(start_append(other_, 'b', 10)), 0);
+  EXPECT_EQ(read_runs(), "15884*o 600*a 2*w 398*a 10*b");
+}
+
+TEST_P(AppendRaceTest, ExtendingTruncateKeepsTheRecordOfADeadWriterWhole) {
+  kill_writer_before_its_copy();
+  EXPECT_EQ(wait_for_result(start_truncate(other_, kStripeSize + 700, kTimeout)), 0);
+  EXPECT_EQ(read_runs(), "15884*o 1000*a 200*0");
+}
+
+TEST_P(AppendRaceTest, ExtensionKeepsTheRecordOfADeadWriterWhole) {
+  kill_writer_before_its_copy();
+  extend_file(kStripeSize + 700);
+  EXPECT_EQ(read_runs(), "15884*o 1000*a 200*0");
+}
+
+TEST_P(AppendRaceTest, CrossingAppendWaitsForAPartlyAppliedTruncate) {
+  append_during_truncate();
+  EXPECT_THAT(read_runs(), testing::AnyOf("", "1000*a"));
+}
+
+TEST_P(AppendRaceTest, AppendAtAStripeBoundaryWaitsForAPartlyAppliedTruncate) {
+  ASSERT_EQ(wait_for_result(start_append(writer_, 'o', kPartSize)), 0);
+  append_during_truncate();
+  EXPECT_THAT(read_runs(), testing::AnyOf("", "1000*a"));
+}
+
+// An expected failure of P10, which docs/guarantees.md describes. A fix must reverse the last
+// check.
+TEST_P(AppendRaceTest, KnownFailureTruncateThatIsPausedFor30SecondsLeavesAHole) {
+  ASSERT_EQ(wait_for_result(start_append(writer_, 'o', kPartSize)), 0);
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(other_, /*needs_ticket=*/true));
+  const Mutation truncate = start_truncate(other_, 0, kTimeout);
+  wait_until_held(attempt);
+  other_.client->pause();
+  const Mutation append = start_append(writer_, 'a');
+  run_for(30s);
+  attempt.release();
+  other_.client->resume();
+  EXPECT_EQ(wait_for_result(truncate), 0);
+  EXPECT_EQ(wait_for_result(append), 0);
+  EXPECT_EQ(read_runs(), "16384*0 1000*a");
+}
+
+TEST_P(AppendRaceTest, AppenderOfWholeStripesDoesNotBlockOthers) {
+  ASSERT_EQ(wait_for_result(start_truncate(other_, 0, kTimeout)), 0);
+  ASSERT_EQ(wait_for_result(start_append(writer_, 'a', kStripeSize)), 0);
+  const Mutation append = start_append(other_, 'b', 9, 1s);
+  while (!append.result->has_value()) {
+    run_for(20ms);
+    ASSERT_EQ(wait_for_result(start_append(writer_, 'a', kStripeSize)), 0);
+  }
+  EXPECT_EQ(wait_for_result(append), 0);
+}
+
+TEST_P(AppendRaceTest, TimeoutAppliesToEachRecord) {
+  const Duration start_time = get_simulator().now();
+  EXPECT_EQ(wait_for_result(start_append(writer_, 'a', size_t{200} * kStripeSize, 100ms)), 0);
+  EXPECT_GT(get_simulator().now() - start_time, 100ms);
+}
+
+TEST_P(AppendRaceTest, OutageDoesNotLengthenTheWaitForAnOverhang) {
+  kill_writer_before_its_copy();
+  const Mutation append = start_append(other_, 'b', 10, 12s);
+  other_.client->pause();
+  run_for(10s);
+  other_.client->resume();
+  EXPECT_EQ(wait_for_result(append), 0);
+}
+
+TEST_P(AppendRaceTest, AppendThatGetsEfbigChangesNothing) {
+  constexpr uint64_t kSize = kMaxAppendOffset - kStripeSize;
+  ASSERT_EQ(wait_for_result(start_truncate(other_, kSize, kTimeout)), 0);
+  EXPECT_EQ(wait_for_result(start_append(writer_, 'a', size_t{4} * kStripeSize)), EFBIG);
+  EXPECT_EQ(get_simulator().run_task(other_.client->get_size(other_, kTimeout)).value(), kSize);
+}
+
+}  // namespace
+}  // namespace ldfs
