@@ -33,6 +33,7 @@ struct GetFencesReply {
   Revision map_revision = 0;
   // One for each group of which the server is the active primary.
   std::vector<GroupVersion> fences;
+  Duration server_time{};  // On its monotonic clock.
 };
 
 struct GetFencesRequest {
@@ -70,6 +71,7 @@ struct Conflict {
   // The lowest upper bound on the time since a conflicting record or ticket was ordered. So some
   // conflicting call had not returned that long ago. Empty if there is none.
   std::optional<Duration> max_age;
+  Duration server_time{};  // When the ages were measured, as in GetFencesReply.
 };
 
 struct WriteReply {
