@@ -65,10 +65,12 @@ Status recover_managers(EventLoop& loop, const GlobalOptions& options,
       loop.get_runtime(), {manager.cluster_key,
                            manager.listen_address,
                            {arguments.omitted_servers.begin(), arguments.omitted_servers.end()},
-                           arguments.timeout}));
+                           arguments.timeout,
+                           manager.replicas}));
   LDFS_RETURN_IF_ERROR(state.status());
-  LDFS_RETURN_IF_ERROR(loop.run_task(etcd::create_cluster(
-      loop, config->launcher, *directory, std::move(state->names.contents), state->map_revision)));
+  LDFS_RETURN_IF_ERROR(loop.run_task(etcd::create_cluster(loop, config->launcher, *directory,
+                                                          std::move(state->names.contents),
+                                                          state->map_revision, state->ballot)));
   print_summary(*state, options.is_json);
   return OkStatus();
 }

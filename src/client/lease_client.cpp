@@ -70,9 +70,7 @@ StatusOr<std::shared_ptr<FileDescription>> LeaseClient::add_description(
 }
 
 void LeaseClient::remove_description(FileDescription& description) {
-  while (!description.lock_keys.empty()) {
-    locks_.release_lock(*description.lock_keys.begin());
-  }
+  locks_.release_description(description.lock_keys);
   if (--description.file->description_count > 0) return;
   const InodeId inode = description.file->capability.layout.inode;
   files_.erase(inode);
@@ -271,7 +269,8 @@ void LeaseClient::apply_reply(const UpdateLeaseRequest& request, const UpdateLea
                               TimePoint send_time) {
   lease_ = reply.lease;
   term_ = reply.term;
-  expiry_marker_ = reply.expiry_marker;
+  // A new leader has not read the marker yet. The previous value remains a proof until it changes.
+  if (reply.expiry_marker || !locks_.has_locks()) expiry_marker_ = reply.expiry_marker;
   renewal_interval_ = reply.renewal_interval;
   renewal_time_ = send_time + reply.renewal_interval;
   overdue_time_ = renewal_time_ + reply.renewal_interval;

@@ -111,6 +111,15 @@ void LockClient::release_lock(LockKey key) {
   changed_.notify_all();
 }
 
+// The kernel reuses the owner id of a description's lock before the mount learns of its close.
+void LockClient::release_description(LockKeySet& description) {
+  for (const LockKey& key : std::exchange(description, {})) {
+    std::vector<LockKeySet*>& descriptions = locks_.at(key).descriptions;
+    std::erase(descriptions, &description);
+    if (descriptions.empty()) release_lock(key);
+  }
+}
+
 void LockClient::start_closing(const LockKey& key, TimePoint end_time) {
   const auto found = locks_.find(key);
   if (found != locks_.end() && !std::exchange(found->second.closing_end_time, end_time)) {

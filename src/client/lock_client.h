@@ -24,9 +24,12 @@ class LockClient {
   Task<Status> acquire_lock(LockKeySet& description, LockKey key, LockMode mode, bool waits,
                             TimePoint deadline);
   void release_lock(LockKey key);
+  // Releases the locks of `description`, except those that another description has acquired too.
+  void release_description(LockKeySet& description);
   // Reports the lock as LockUpdate::is_closing, until a call of end_closing() after `end_time`.
   void start_closing(const LockKey& key, TimePoint end_time);
   void end_closing(const LockKey& key);
+  bool has_locks() const { return !locks_.empty(); }
   bool has_lock(const LockKey& key) const { return locks_.contains(key); }
 
   // Whether no other client can have a conflicting lock now.

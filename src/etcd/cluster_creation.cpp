@@ -8,7 +8,7 @@ namespace ldfs::etcd {
 
 Task<Status> create_cluster(EventLoop& loop, const LauncherOptions& options,
                             DataDirectory& directory, std::vector<Transaction::Put> contents,
-                            uint32_t generation) {
+                            uint32_t generation, uint64_t ballot) {
   LDFS_CO_RETURN_IF_ERROR(check_etcd_version());
   const uint64_t first_number = uint64_t{generation} << 32U;  // Of revisions and of raft terms.
   const StatusOr<std::filesystem::path> path = directory.prepare_next_member();
@@ -23,7 +23,7 @@ Task<Status> create_cluster(EventLoop& loop, const LauncherOptions& options,
   LDFS_CO_RETURN_IF_ERROR((co_await member.get_contents().verify_records()).status());
   member.kill_process();
   LDFS_CO_RETURN_IF_ERROR(prepare_forced_start(*path, first_number));
-  co_return directory.commit_next_member();
+  co_return directory.commit_next_member({loop.get_runtime().random.generate_uint64(), ballot});
 }
 
 }  // namespace ldfs::etcd

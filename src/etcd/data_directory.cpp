@@ -11,8 +11,10 @@ namespace ldfs::etcd {
 
 namespace fs = std::filesystem;
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DataOrigin, start_id, ballot, is_confirmed, confirmed_end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DataDirectory::State, format, cluster_id, name, member_number,
-                                   removed_managers)
+                                   removed_managers, origin)
 
 namespace {
 
@@ -38,6 +40,7 @@ std::optional<DataDirectory::State> parse_state(const std::string& text) {
     }
     const uint32_t format = object.at("format");
     if (format > DataDirectory::State().format) return DataDirectory::State{.format = format};
+    if (format < 3) object["origin"] = DataOrigin();
     return object.get<DataDirectory::State>();
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
@@ -96,7 +99,7 @@ StatusOr<DataDirectory> DataDirectory::open(const fs::path& path, ClusterId clus
   StatusOr<State> state =
       load_state(path / kStateFileName, {.cluster_id = cluster_id, .name = name});
   if (!state.ok()) return state.status();
-  // From here on a program that reads only etcd format 1 refuses the directory.
+  // From here on an older release refuses the directory.
   LDFS_RETURN_IF_ERROR(write_private_file(path / kStateFileName, format_state(*state)));
   return DataDirectory(path, std::move(*lock), std::move(*state));
 }
@@ -111,8 +114,9 @@ StatusOr<fs::path> DataDirectory::prepare_next_member() const {
   return get_member_path(state_.member_number + 1);
 }
 
-Status DataDirectory::commit_next_member() {
+Status DataDirectory::commit_next_member(DataOrigin origin) {
   State state = state_;
+  state.origin = origin;
   // etcd syncs neither copied files nor the directories that it creates above its log.
   const fs::path member_path = get_member_path(++state.member_number);
   LDFS_RETURN_IF_ERROR(sync_path(member_path));
@@ -125,6 +129,13 @@ Status DataDirectory::commit_next_member() {
     return make_error(error.value(), "list {:?}: {}", member_path.string(), error.message());
   LDFS_RETURN_IF_ERROR(save_state(std::move(state)));
   return delete_other_members();
+}
+
+Status DataDirectory::set_origin(DataOrigin origin) {
+  if (origin == state_.origin) return OkStatus();
+  State state = state_;
+  state.origin = origin;
+  return save_state(std::move(state));
 }
 
 Status DataDirectory::set_removed(const std::string& name, bool is_removed) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/local_file.h"
+#include "etcd/data_origin.h"
 
 namespace ldfs::etcd {
 
@@ -12,7 +13,7 @@ namespace ldfs::etcd {
 class DataDirectory {
  public:
   // Creates and locks the directory. Fails if it is in use or belongs to another manager.
-  // Rebuilds a damaged or missing `state.json`, without the names of removed managers.
+  // Rebuilds a damaged or missing `state.json`, without the origin and the removed managers.
   static StatusOr<DataDirectory> open(const std::filesystem::path& path, ClusterId cluster_id,
                                       const std::string& name);
 
@@ -23,7 +24,10 @@ class DataDirectory {
   // Returns a path that does not exist.
   StatusOr<std::filesystem::path> prepare_next_member() const;
   // Makes the member at prepare_next_member() current, and deletes the previous one.
-  Status commit_next_member();
+  Status commit_next_member(DataOrigin origin);
+  Status delete_other_members() const;
+  const DataOrigin& get_origin() const { return state_.origin; }
+  Status set_origin(DataOrigin origin);
 
   const std::set<std::string>& get_removed_names() const { return state_.removed_managers; }
   Status set_removed(const std::string& name, bool is_removed);
@@ -32,11 +36,12 @@ class DataDirectory {
   Status repair_state_file();
 
   struct State {
-    uint32_t format = 2;
+    uint32_t format = 3;
     ClusterId cluster_id = 0;
     std::string name;
     uint64_t member_number = 0;  // Of the current member; 0 if there is none.
     std::set<std::string> removed_managers;
+    DataOrigin origin;  // Of the current member.
   };
 
  private:
@@ -44,7 +49,6 @@ class DataDirectory {
       : path_(std::move(path)), lock_(std::move(lock)), state_(std::move(state)) {}
 
   std::filesystem::path get_member_path(uint64_t member_number) const;
-  Status delete_other_members() const;
   Status save_state(State state);
 
   std::filesystem::path path_;

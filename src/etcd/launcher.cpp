@@ -54,11 +54,12 @@ std::string format_initial_cluster(const std::vector<MemberEntry>& members,
 }  // namespace
 
 Launcher::Launcher(EventLoop& loop, LauncherOptions options, DataDirectory directory,
-                   ReadinessHandler on_readiness_change)
+                   ReadinessHandler on_readiness_change, StartHandler on_start)
     : runtime_(loop.get_runtime()),
       options_(std::move(options)),
       directory_(std::move(directory)),
       on_readiness_change_(std::move(on_readiness_change)),
+      on_start_(std::move(on_start)),
       member_(loop, options_, directory_,
               [this] { return phase_ == Phase::kStarting || allows_single_voter(); }),
       peers_(runtime_, options_.cluster_key, options_.peers) {}
@@ -82,10 +83,18 @@ Task<Status> Launcher::run() {
       wait_reason_ = make_error(EAGAIN, "the member needs a second voter, or is being verified");
       status = co_await supervise_member();
     }
+    const bool is_full = get_errno(status) == ENOSPC || get_errno(status) == EDQUOT;
+    if (is_full) {
+      status = make_error(EAGAIN, "free space for a second copy of the data directory of {}: {}",
+                          options_.local.name, get_message(status));
+    }
     if (get_errno(status) != EAGAIN) co_return status;
     if (status != wait_reason_) log_warning("waiting for etcd: {}", get_message(status));
     wait_reason_ = status;
     stop_member();
+    if (!is_full) continue;
+    LDFS_CO_RETURN_IF_ERROR(directory_.delete_other_members());
+    co_await sleep_for(runtime_.clock, kDelayAfterStall);
   }
 }
 
@@ -94,15 +103,20 @@ Task<> Launcher::shut_down() {
   co_await member_.shut_down();
 }
 
+Status Launcher::record_ballot(uint64_t ballot) {
+  return directory_.set_origin({directory_.get_origin().start_id, ballot});
+}
+
 Task<Status> Launcher::start_member() {
   const Reports reports = co_await collect_reports();
   for (const ManagerEndpoints& peer : options_.peers) {
     const auto report = std::ranges::find(reports, peer.name, &LauncherReport::name);
     if (report == reports.end() || report->phase != Phase::kRunning) continue;
+    if (!check_not_outranked(reports, peer.name).ok()) continue;
     if (!(co_await membership_.check_quorum(peer.get_client_url())).ok()) continue;
     LDFS_CO_RETURN_IF_ERROR(check_may_join(reports));
     co_await sleep_for(runtime_.clock, get_join_delay(reports));
-    co_return co_await join_cluster(peer.get_client_url());
+    co_return co_await join_cluster(peer.get_client_url(), *report);
   }
   co_return co_await recover_cluster(reports);
 }
@@ -137,9 +151,14 @@ Task<Status> Launcher::start_first_member() {
   } else {
     log_info("creating the etcd cluster");
   }
+  DataOrigin origin = directory_.get_origin();
+  origin.start_id = runtime_.random.generate_uint64();
+  if (std::exchange(origin.is_confirmed, false) || log_.end < origin.confirmed_end)
+    origin.confirmed_end = log_.end;
   if (has_data && options_.peers.empty()) {
+    LDFS_CO_RETURN_IF_ERROR(directory_.set_origin(origin));
     LDFS_CO_RETURN_IF_ERROR(member_.start_process(current_path));
-    co_return co_await member_.verify_first_member(current_path, log_.revision);
+    co_return co_await verify_first_member(current_path);
   }
   const StatusOr<std::filesystem::path> path = directory_.prepare_next_member();
   if (!path.ok()) co_return path.status();
@@ -151,11 +170,17 @@ Task<Status> Launcher::start_first_member() {
     flags = {"--force-new-cluster"};
   }
   LDFS_CO_RETURN_IF_ERROR(member_.start_process(*path, flags));
-  LDFS_CO_RETURN_IF_ERROR(co_await member_.verify_first_member(*path, log_.revision));
-  co_return directory_.commit_next_member();
+  LDFS_CO_RETURN_IF_ERROR(co_await verify_first_member(*path));
+  co_return directory_.commit_next_member(origin);
 }
 
-Task<Status> Launcher::join_cluster(std::string url) {
+Task<Status> Launcher::verify_first_member(std::filesystem::path member_directory) {
+  LDFS_CO_RETURN_IF_ERROR(co_await member_.verify_first_member(member_directory, log_.revision));
+  const Status status = co_await on_start_(get_store());
+  co_return get_errno(status) == EPROTO ? status : make_retryable(status);
+}
+
+Task<Status> Launcher::join_cluster(std::string url, LauncherReport source) {
   LDFS_CO_RETURN_IF_ERROR(make_retryable(co_await remove_obsolete_members(url)));
   set_phase(Phase::kJoining);
   const StatusOr<std::filesystem::path> path = directory_.prepare_next_member();
@@ -169,7 +194,7 @@ Task<Status> Launcher::join_cluster(std::string url) {
 
   const Future<Status> result(runtime_.clock);
   TaskGroup tasks;
-  tasks.spawn(forward_result(catch_up_and_promote(url, *path), result));
+  tasks.spawn(forward_result(catch_up_and_promote(url, std::move(source), *path), result));
   tasks.spawn(forward_result(wait_for_quorum_loss(url), result));
   tasks.spawn(forward_result(wait_for_learner_stall(*path), result));
   const Status status = co_await result;
@@ -186,6 +211,7 @@ Task<Status> Launcher::join_cluster(std::string url) {
     stalled_join_count_ = 0;
     co_await damaged_leader_.remove_former_leader(options_.local.get_client_url());
   } else if (get_errno(status) == kDamageErrno || member_.has_failed_on_data()) {
+    if (!member_.is_running()) LDFS_CO_RETURN_IF_ERROR(check_free_space(*path));
     std::ignore = co_await damaged_leader_.move_leadership(url);  // The next attempt repeats it.
     co_return make_retryable(status);
   }
@@ -214,7 +240,7 @@ Task<Status> Launcher::remove_obsolete_members(std::string url) {
   co_return OkStatus();
 }
 
-Task<Status> Launcher::catch_up_and_promote(std::string url,
+Task<Status> Launcher::catch_up_and_promote(std::string url, LauncherReport source_report,
                                             std::filesystem::path member_directory) {
   const StatusOr<MemberStatus> source = co_await membership_.get_status(url);
   if (!source.ok()) co_return make_retryable(source.status());
@@ -239,7 +265,14 @@ Task<Status> Launcher::catch_up_and_promote(std::string url,
   if (!status.ok()) co_return status.status();
   log_info("verifying the etcd learner, which has applied index {}", status->applied_index);
   LDFS_CO_RETURN_IF_ERROR(co_await verify_learner(source->commit_index));
-  LDFS_CO_RETURN_IF_ERROR(directory_.commit_next_member());
+  // A source that has restarted since its report may have sent other data.
+  const Reports reports = co_await collect_reports();
+  const auto report = std::ranges::find(reports, source_report.name, &LauncherReport::name);
+  if (report == reports.end() || report->phase_id != source_report.phase_id) {
+    co_return make_error(EAGAIN, "{} stopped during the join", source_report.name);
+  }
+  LDFS_CO_RETURN_IF_ERROR(directory_.commit_next_member(report->origin));
+  log_ = {};
   is_damaged_ = false;
   log_info("promoting the etcd learner");
   while (status.ok() && status->is_learner) {
@@ -312,6 +345,7 @@ Task<Status> Launcher::watch_membership() {
       set_ready(count_voters(*members) >= 2 || allows_single_voter());
     }
     const Reports reports = co_await collect_reports();
+    LDFS_CO_RETURN_IF_ERROR(check_not_outranked(reports, options_.local.name));
     if (members.ok()) {
       co_await update_membership(*members);
       quorum_time = clock.now();
@@ -414,7 +448,8 @@ LauncherReport Launcher::make_report() const {
                         .may_bootstrap = !directory_.get_current_member() &&
                                          access(options_.bootstrap_path.c_str(), F_OK) == 0,
                         .manager_names = {options_.local.name},
-                        .removed_names = {removed_names.begin(), removed_names.end()}};
+                        .removed_names = {removed_names.begin(), removed_names.end()},
+                        .origin = directory_.get_origin()};
   for (const ManagerEndpoints& peer : options_.peers) report.manager_names.push_back(peer.name);
   std::ranges::sort(report.manager_names);
   return report;

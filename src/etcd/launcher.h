@@ -21,9 +21,11 @@ class Launcher {
   // The member is ready while it votes in a cluster that commits to at least two disks, or to one
   // if it has no peers other than removed ones. The manager must use etcd only during that time.
   using ReadinessHandler = absl::AnyInvocable<void(bool is_ready)>;
+  // Runs when the member has started a cluster alone, before any manager uses or copies its data.
+  using StartHandler = absl::AnyInvocable<Task<Status>(KeyValueStore&)>;
 
   Launcher(EventLoop& loop, LauncherOptions options, DataDirectory directory,
-           ReadinessHandler on_readiness_change);
+           ReadinessHandler on_readiness_change, StartHandler on_start);
 
   // Returns only if the launcher cannot listen or start etcd, if its disk fails, or if it has
   // neither usable data nor peers.
@@ -31,6 +33,8 @@ class Launcher {
   // Lets the member transfer its leadership and exit. Cancel the task of run() first.
   Task<> shut_down();
   KeyValueStore& get_store() { return member_.get_store(); }
+  // Records that a server quorum has accepted the data of the ready member with `ballot`.
+  Status record_ballot(uint64_t ballot);
   // Why the member is not ready.
   const Status& get_wait_reason() const { return wait_reason_; }
 
@@ -42,9 +46,11 @@ class Launcher {
   Task<Status> start_member();
   Task<Status> recover_cluster(Reports reports);
   Task<Status> start_first_member();
-  Task<Status> join_cluster(std::string url);
+  Task<Status> verify_first_member(std::filesystem::path member_directory);
+  Task<Status> join_cluster(std::string url, LauncherReport source);
   Task<Status> remove_obsolete_members(std::string url);
-  Task<Status> catch_up_and_promote(std::string url, std::filesystem::path member_directory);
+  Task<Status> catch_up_and_promote(std::string url, LauncherReport source_report,
+                                    std::filesystem::path member_directory);
   Task<Status> wait_for_quorum_loss(std::string url);
   Task<Status> wait_for_learner_stall(std::filesystem::path member_directory);
   Task<Status> verify_learner(uint64_t commit_index);
@@ -69,6 +75,7 @@ class Launcher {
   LauncherOptions options_;
   DataDirectory directory_;
   ReadinessHandler on_readiness_change_;
+  StartHandler on_start_;
   LocalMember member_;
   Membership& membership_ = member_.get_membership();
   DamagedLeaderHandler damaged_leader_{runtime_.clock, membership_};

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "etcd/raft_log.h"
+#include "etcd/data_origin.h"
 #include "protocol/message_type.h"
 
 namespace ldfs::etcd {
@@ -25,6 +25,7 @@ struct LauncherReport {
   bool may_bootstrap = false;
   std::vector<std::string> manager_names;  // Of all configured managers, sorted.
   std::vector<std::string> removed_names;  // Of those that an administrator has declared lost.
+  DataOrigin origin;
 
   bool operator==(const LauncherReport&) const = default;
 };

@@ -73,7 +73,7 @@ Task<StatusOr<MemberStatus>> LocalMember::wait_until_serving() {
 }
 
 Task<Status> LocalMember::verify_first_member(fs::path member_directory, Revision min_revision) {
-  const Duration timeout = compute_start_timeout(member_directory);
+  const Duration timeout = compute_start_timeout(member_directory) + 2 * options_.election_timeout;
   Status status = co_await run_with_timeout(
       runtime_.clock, wait_until_applying(), timeout,
       make_error(kDamageErrno, "etcd applied no log entry within {} s of its start", timeout / 1s));
@@ -91,6 +91,7 @@ Task<Status> LocalMember::verify_first_member(fs::path member_directory, Revisio
     co_return status;
   }
   if (is_running()) co_await sleep_for(runtime_.clock, kRestartDelay);  // It may be exiting.
+  if (!is_running()) LDFS_CO_RETURN_IF_ERROR(check_free_space(member_directory));
   co_return has_failed_on_data() ? make_error(kDamageErrno, "etcd fails to load its files")
                                  : make_status(EAGAIN, get_message(status));
 }

@@ -1,5 +1,9 @@
 #include "etcd/member_files.h"
 
+#include <fcntl.h>
+#include <sys/sendfile.h>
+#include <unistd.h>
+
 #include "common/checksum.h"
 #include "common/local_file.h"
 #include "etcd/protobuf_fields.h"
@@ -13,6 +17,8 @@ namespace fs = std::filesystem;
 // Field numbers of snappb.Snapshot.
 constexpr uint32_t kSnapshotChecksum = 1;
 constexpr uint32_t kSnapshotData = 2;
+// etcd preallocates two log files of 64 MB.
+constexpr uint64_t kLogReserveBytes = 128 * kMiB;
 
 bool has_valid_checksum(const std::string& snapshot) {
   try {
@@ -25,17 +31,31 @@ bool has_valid_checksum(const std::string& snapshot) {
   }
 }
 
+// fs::copy_file reports a full file system as EIO.
+Status copy_contents(const fs::path& source, const fs::path& destination) {
+  const StatusOr<FileDescriptor> input = open_local_file(source, O_RDONLY);
+  LDFS_RETURN_IF_ERROR(input.status());
+  const StatusOr<FileDescriptor> output = open_local_file(destination, O_WRONLY | O_CREAT | O_EXCL);
+  LDFS_RETURN_IF_ERROR(output.status());
+  while (const ssize_t size = sendfile(output->get(), input->get(), nullptr, kGiB)) {
+    if (size < 0 && errno != EINTR)
+      return make_system_error(fmt::format("copy {:?}", source.string()));
+  }
+  return OkStatus();
+}
+
 Status copy_directory(const fs::path& source, const fs::path& destination) {
   LDFS_RETURN_IF_ERROR(create_private_directory(destination));
   std::error_code error;
+  Status status;
   for (const fs::path& path : fs::directory_iterator(source, error)) {
     if (path.extension() == ".tmp") continue;  // Preallocated for the log.
-    if (!fs::copy_file(path, destination / path.filename(), error)) break;
+    status = copy_contents(path, destination / path.filename());
+    if (!status.ok()) break;
   }
-  if (!error) return OkStatus();
-  const bool is_damage = error.value() == ENOENT || error.value() == EIO;
-  return make_error(is_damage ? kDamageErrno : error.value(), "copy {:?} to {:?}: {}",
-                    source.string(), destination.string(), error.message());
+  if (error) status = make_error(error.value(), "list {:?}: {}", source.string(), error.message());
+  const bool is_damage = get_errno(status) == ENOENT || get_errno(status) == EIO;
+  return is_damage ? make_status(kDamageErrno, get_message(status)) : status;
 }
 
 }  // namespace
@@ -61,6 +81,17 @@ Status verify_snapshot_file(const fs::path& member_directory, LogPosition positi
   const StatusOr<std::string> snapshot = read_local_file(path);
   if (!snapshot.ok() || has_valid_checksum(*snapshot)) return snapshot.status();
   return make_error(kDamageErrno, "{:?} has a wrong checksum", path.string());
+}
+
+Status check_free_space(const fs::path& member_directory) {
+  const fs::path path = member_directory.parent_path() / "etcd-space-probe";
+  const StatusOr<FileDescriptor> file = open_local_file(path, O_WRONLY | O_CREAT);
+  LDFS_RETURN_IF_ERROR(file.status());
+  unlink(path.c_str());
+  const uint64_t size = kLogReserveBytes + read_database_activity(member_directory).byte_count;
+  const int error_number = posix_fallocate(file->get(), 0, static_cast<off_t>(size));
+  if (error_number != ENOSPC && error_number != EDQUOT) return OkStatus();
+  return make_error(error_number, "etcd has exited with less than {} MiB free", size / kMiB);
 }
 
 Status copy_member_files(const fs::path& source, const fs::path& destination) {

@@ -20,6 +20,10 @@ DatabaseActivity read_database_activity(const std::filesystem::path& member_dire
 // Verifies the checksum of the raft snapshot at `position`. Index 0 needs no snapshot.
 Status verify_snapshot_file(const std::filesystem::path& member_directory, LogPosition position);
 
+// Fails with ENOSPC or EDQUOT if etcd may have exited for lack of space in `member_directory`. Its
+// exit status does not tell that from damage.
+Status check_free_space(const std::filesystem::path& member_directory);
+
 // Copies the files of a stopped member to the new directory `destination`.
 Status copy_member_files(const std::filesystem::path& source,
                          const std::filesystem::path& destination);

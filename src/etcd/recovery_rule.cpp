@@ -33,6 +33,32 @@ Status check_all_present(std::span<const LauncherReport> reports) {
   return OkStatus();
 }
 
+// A member records a ballot a moment after its cluster has it, so the others' records count too.
+DataOrigin merge_origins(std::span<const LauncherReport> reports, DataOrigin origin) {
+  for (const LauncherReport& report : reports) {
+    if (report.origin.start_id == origin.start_id && report.origin.ballot > origin.ballot) {
+      origin = report.origin;
+    }
+  }
+  return origin;
+}
+
+// Orders the entry at `position` of the log of `report` among those of all raft clusters. Outdated
+// data cannot raise its rank, because no server quorum accepts it.
+auto compute_rank(std::span<const LauncherReport> reports, const LauncherReport& report,
+                  LogPosition position) {
+  const DataOrigin origin =
+      position.index == 0 ? DataOrigin() : merge_origins(reports, report.origin);
+  return std::pair(origin.ballot,
+                   origin.is_confirmed ? position : std::min(position, origin.confirmed_end));
+}
+
+auto compute_rank(std::span<const LauncherReport> reports, const LauncherReport& report) {
+  const bool is_growing = report.phase == Phase::kRunning;
+  return compute_rank(reports, report,
+                      is_growing ? LogPosition{UINT64_MAX, UINT64_MAX} : report.log.end);
+}
+
 }  // namespace
 
 StatusOr<std::string> choose_recovery_source(std::span<const LauncherReport> reports) {
@@ -45,12 +71,14 @@ StatusOr<std::string> choose_recovery_source(std::span<const LauncherReport> rep
     }
   }
   const LauncherReport& source =
-      *absl::c_max_element(reports, [](const auto& left, const auto& right) {
-        return std::tie(right.is_damaged, left.log.end, right.name) <
-               std::tie(left.is_damaged, right.log.end, left.name);
+      *absl::c_max_element(reports, [&](const auto& left, const auto& right) {
+        return std::tuple(right.is_damaged, compute_rank(reports, left), left.log.end, right.name) <
+               std::tuple(left.is_damaged, compute_rank(reports, right), right.log.end, left.name);
       });
   for (const LauncherReport& report : reports) {
-    if (report.is_damaged && (source.is_damaged || source.log.end < report.log.committed_write)) {
+    if (report.is_damaged &&
+        (source.is_damaged || compute_rank(reports, source) <
+                                  compute_rank(reports, report, report.log.committed_write))) {
       return make_error(ENODATA,
                         "the data of {} is damaged, and no other manager has all of it; "
                         "stop all managers and run `ldfs manager recover`",
@@ -65,6 +93,17 @@ StatusOr<std::string> choose_recovery_source(std::span<const LauncherReport> rep
                       "lost, stop all managers and run `ldfs manager recover`");
   }
   return source.name;
+}
+
+Status check_not_outranked(std::span<const LauncherReport> reports, const std::string& name) {
+  const LauncherReport& running = *std::ranges::find(reports, name, &LauncherReport::name);
+  for (const LauncherReport& report : reports) {
+    if (!report.is_damaged && report.origin.start_id != running.origin.start_id &&
+        compute_rank(reports, report) > compute_rank(reports, running)) {
+      return make_error(EAGAIN, "{} has newer data than {}", report.name, name);
+    }
+  }
+  return OkStatus();
 }
 
 Status check_may_join(std::span<const LauncherReport> reports) {

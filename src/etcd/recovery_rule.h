@@ -12,6 +12,10 @@ namespace ldfs::etcd {
 // wait.
 StatusOr<std::string> choose_recovery_source(std::span<const LauncherReport> reports);
 
+// Fails if an undamaged manager has data of another raft cluster that is newer than that of the
+// running manager `name`. Then `name` must stop, and no manager may replace its own data with it.
+Status check_not_outranked(std::span<const LauncherReport> reports, const std::string& name);
+
 // Fails unless every later recovery will wait for the local manager, as it must for a voter.
 Status check_may_join(std::span<const LauncherReport> reports);
 

@@ -11,12 +11,14 @@ constexpr Duration kRetryDelay = 1s;
 }  // namespace
 
 ExpiryMarker::ExpiryMarker(Runtime runtime, const ClusterKey& cluster_key,
-                           std::vector<std::string> manager_addresses)
+                           std::vector<std::string> manager_addresses,
+                           std::function<bool()> is_discarded)
     : runtime_(runtime),
       client_options_{
           {std::move(manager_addresses), issue_credential(cluster_key, {.role = Role::kNode})}},
       file_{sign_capability(cluster_key, client_options_.config.credential.identity,
-                            {.layout = kLayout, .can_write = true})} {}
+                            {.layout = kLayout, .can_write = true})},
+      is_discarded_(std::move(is_discarded)) {}
 
 Task<> ExpiryMarker::read_value() { return update_value(std::nullopt); }
 
@@ -29,7 +31,8 @@ Task<> ExpiryMarker::update_value(std::optional<uint64_t> new_value) {
   while (true) {
     const StatusOr<uint64_t> value = co_await access_file(new_value);
     if (value.ok()) value_ = *value;
-    if (value.ok() || get_errno(value.status()) == EIO) co_return;
+    if (value.ok() || (get_errno(value.status()) == EIO && (!new_value || is_discarded_())))
+      co_return;
     if (new_value) {
       log_warning("the locks of expired leases stay until group 0 is writable: {}",
                   get_message(value.status()));

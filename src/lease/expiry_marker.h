@@ -12,13 +12,15 @@ class ExpiryMarker {
   // The root directory has no data of its own, and is never deleted.
   static constexpr FileLayout kLayout{.inode = kRootInode, .group_count = 1};
 
+  // `is_discarded` returns whether an administrator has accepted the loss of the marker's group.
   ExpiryMarker(Runtime runtime, const ClusterKey& cluster_key,
-               std::vector<std::string> manager_addresses);
+               std::vector<std::string> manager_addresses, std::function<bool()> is_discarded);
 
   // Empty until it has been read, and during a change.
   std::optional<uint64_t> get_value() const { return value_; }
-  // Both retry until they succeed, or until the marker's group has lost its data.
+  // Retries until it succeeds, or until the marker's group has lost its data.
   Task<> read_value();
+  // Retries until it succeeds or the marker is discarded. A lost group's disks may return before.
   Task<> change_value();
 
  private:
@@ -29,6 +31,7 @@ class ExpiryMarker {
   Runtime runtime_;
   ClientOptions client_options_;
   FileHandle file_;
+  std::function<bool()> is_discarded_;
   std::optional<uint64_t> value_;
 };
 

@@ -57,7 +57,7 @@ LeaseAuthority::LeaseAuthority(Runtime runtime, KeyValueStore& store, const Leas
         lease.lock_event.notify_all();
       }),
       deletion_due_(runtime.clock),
-      marker_(runtime, options.cluster_key, list_addresses(options)),
+      marker_(runtime, options.cluster_key, list_addresses(options), options.is_marker_discarded),
       marker_change_due_(runtime.clock) {
   tasks_.spawn(run_term());
 }
@@ -78,6 +78,7 @@ Task<> LeaseAuthority::run_term() {
     leases_.emplace(id, Lease{duration > 0s ? duration : lease_duration_, serving_time_,
                               Condition(runtime_.clock)});
     unreclaimed_leases_.insert(id);
+    shortest_duration_ = std::min(shortest_duration_, leases_.at(id).duration);
   }
   // The previous term could delete files until now.
   open_files_ = OpenFileTable(runtime_.clock.now());
@@ -89,7 +90,7 @@ Task<> LeaseAuthority::run_term() {
 }
 
 Task<> LeaseAuthority::expire_leases() {
-  const Duration interval = lease_duration_ / kExpiryChecksPerLease;
+  const Duration interval = shortest_duration_ / kExpiryChecksPerLease;
   while (true) {
     co_await sleep_for(runtime_.clock, interval);
     if (leases_.empty() || !(co_await store_.confirm_term()).ok()) continue;
@@ -287,7 +288,7 @@ Task<StatusOr<UpdateLeaseReply>> LeaseAuthority::handle_request(const UpdateLeas
                                request.lease, store_.get_term()};
   }
   if (runtime_.clock.now() - store_.get_confirmation_time() >
-      lease_duration_ / kMinConfirmationsPerLease) {
+      lease->duration / kMinConfirmationsPerLease) {
     co_return make_error(EAGAIN, "the leader has not reached etcd recently");
   }
   if (request.sequence_number < lease->sequence_number) {

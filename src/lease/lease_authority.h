@@ -19,6 +19,7 @@ struct LeaseOptions {
   // How long a request waits for a leader before its client is sent to another manager.
   Duration leader_timeout{};
   LeaseLimits limits;
+  std::function<bool()> is_marker_discarded;  // See ExpiryMarker.
 };
 
 struct DeletionHooks {
@@ -97,6 +98,7 @@ class LeaseAuthority {
 
   Runtime runtime_;
   Duration lease_duration_;
+  Duration shortest_duration_ = lease_duration_;  // Leases of earlier terms keep their durations.
   DeletionHooks hooks_;
   LeaseStore store_;
   bool is_serving_ = false;

@@ -7,6 +7,9 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kRetryDelay = 50ms;
+// A manager that is partitioned from the leader must leave its client time to renew through
+// another.
+constexpr int kRenewalTimeoutsPerLease = 8;
 
 // Any other error is that of a connection, or of a manager that does not lead.
 bool is_final(const Status& status) {
@@ -55,15 +58,19 @@ Task<StatusOr<typename Request::Reply>> LeaseService::call_authority(const Reque
 
 template <typename Request>
 Task<StatusOr<typename Request::Reply>> LeaseService::call_leader(const Request& request) {
-  const Duration timeout =
-      options_.leader_timeout +
-      (std::is_same_v<Request, WatchLocksRequest> ? kMaxLockWatchTime : Duration());
+  Duration timeout = options_.leader_timeout;
+  if constexpr (std::is_same_v<Request, WatchLocksRequest>) timeout += kMaxLockWatchTime;
+  if constexpr (std::is_same_v<Request, UpdateLeaseRequest>) {
+    if (request.lease != 0)
+      timeout = std::min(timeout, options_.lease_duration / kRenewalTimeoutsPerLease);
+  }
   for (const TimePoint deadline = runtime_.clock.now() + timeout;;) {
     if (leader_channel_) hit_probe<"lease.request_forwarded">();
-    StatusOr<typename Request::Reply> reply = co_await (
-        leader_channel_ ? leader_channel_->call(request, timeout) : call_authority(request));
+    StatusOr<typename Request::Reply> reply =
+        co_await (leader_channel_ ? leader_channel_->call(request, deadline - runtime_.clock.now())
+                                  : call_authority(request));
     if (is_final(reply.status())) co_return reply;
-    if (runtime_.clock.now() >= deadline) {
+    if (runtime_.clock.now() + kRetryDelay >= deadline) {
       co_return make_error(EAGAIN, "the leading manager is unavailable: {}",
                            get_message(reply.status()));
     }

@@ -6,7 +6,8 @@
 #include "lease/lease_service.h"
 #include "manager/placement_controller.h"
 #include "manager/recovery/allocation_check.h"
-#include "manager/recovery/namespace_copier.h"
+#include "manager/recovery/copy_flusher.h"
+#include "manager/recovery/history_guard.h"
 #include "manager/revocation_service.h"
 #include "manager/server_registry.h"
 #include "manager/status_report.h"
@@ -20,13 +21,16 @@ namespace ldfs {
 
 class Manager::Implementation {
  public:
-  Implementation(Runtime runtime, KeyValueStore& store, ManagerOptions options)
+  Implementation(Runtime runtime, KeyValueStore& store, ManagerOptions options,
+                 BallotHandler on_ballot)
       : runtime_(runtime),
         options_(std::move(options)),
+        on_ballot_(std::move(on_ballot)),
         key_value_store_(store),
         store_(runtime.clock, store, options_.cluster_key.cluster_id,
                [this] { monitor_.handle_state_change(); }),
         monitor_(runtime, options_, store_.get_state(), [this] { schedule_planning(); }),
+        history_guard_(runtime, options_, store_, monitor_),
         registry_(store_, monitor_),
         allocation_guard_(runtime, store, store_, monitor_),
         revocations_(runtime.clock, store, monitor_,
@@ -36,10 +40,14 @@ class Manager::Implementation {
         election_(runtime.clock, store, options_),
         lease_service_(runtime, store,
                        {options_.cluster_key, options_.manager_addresses, options_.lease_duration,
-                        2 * options_.leader_timeout, options_.lease_limits},
+                        2 * options_.leader_timeout, options_.lease_limits,
+                        [this] { return is_marker_discarded(); }},
                        make_deletion_hooks()),
         namespace_service_(runtime, store, options_.cluster_key, make_namespace_hooks(),
-                           options_.namespace_service) {}
+                           options_.namespace_service) {
+    monitor_.set_position_handler(
+        std::bind_front(&HistoryGuard::handle_positions, &history_guard_));
+  }
 
   Task<Status> run() {
     auto acceptor =
@@ -60,12 +68,13 @@ class Manager::Implementation {
         co_await verification_finished.wait();
       }
       if (get_errno(store_status_) == EPROTO) co_return store_status_;
-      if (store_status_.ok()) {
+      if (store_status_.ok() && is_serving()) {
         co_await election_.run_round(
             std::ranges::count_if(monitor_.get_view(), &ServerView::is_answering));
       }
       update_role();
-      co_await sleep_for(runtime_.clock, election_.get_round_interval());
+      const bool awaits_servers = store_status_.ok() && !is_serving();
+      co_await sleep_for(runtime_.clock, election_.get_round_interval() / (awaits_servers ? 5 : 1));
     }
   }
 
@@ -76,14 +85,21 @@ class Manager::Implementation {
 
  private:
   NamespaceHooks make_namespace_hooks() {
-    return {.get_group_count = [this] { return store_.get_state().get_started_group_count(); },
-            .on_files_unlinked =
-                std::bind_front(&LeaseService::report_unlinked_files, &lease_service_)};
+    return {
+        .get_group_count = [this] { return store_.get_state().get_started_group_count(); },
+        .on_files_unlinked = std::bind_front(&LeaseService::report_unlinked_files, &lease_service_),
+        .flush_changes = std::bind_front(&CopyFlusher::flush_changes, &flusher_)};
+  }
+
+  bool is_marker_discarded() const {
+    const std::vector<GroupEntry>& groups = store_.get_state().map.get_groups();
+    return !groups.empty() && groups.front().first_inode > ExpiryMarker::kLayout.inode;
   }
 
   // Only the leader calls them.
   DeletionHooks make_deletion_hooks() {
-    return {.flush_namespace_copy = [this] { return copier_.value().flush_changes(); },
+    return {.flush_namespace_copy =
+                [this] { return copier_.value().flush_changes(FlushLevel::kReplicatedUnlessFull); },
             .announce_deletions =
                 [this](InodeSet inodes) {
                   return announce_deletions(runtime_.clock, monitor_, std::move(inodes),
@@ -91,16 +107,26 @@ class Manager::Implementation {
                 }};
   }
 
-  // Nothing is served until the known servers have had the chance to show a newer map (P8).
+  bool is_serving() const {
+    const PlacementState& state = store_.get_state();
+    return state.is_current() && state.lineage.history.ballot == serving_ballot_;
+  }
+
+  // Nothing is served until a server quorum has confirmed that the data is current (P8).
   Task<Status> verify_store() {
-    if (!is_serving_) {
+    if (!has_started_) {
       LDFS_CO_RETURN_IF_ERROR(co_await store_.refresh());
       co_await monitor_.poll_all_servers();
       LDFS_CO_RETURN_IF_ERROR(co_await allocation_guard_.start());
       LDFS_CO_RETURN_IF_ERROR(co_await revocations_.sync_lists());
+      has_started_ = true;
     }
-    LDFS_CO_RETURN_IF_ERROR(co_await store_.verify_revision(monitor_.get_highest_revision()));
-    is_serving_ = true;
+    LDFS_CO_RETURN_IF_ERROR(co_await history_guard_.verify_history());
+    if (!store_.get_state().is_current() || is_serving()) co_return OkStatus();
+    const Ballot ballot = store_.get_state().lineage.history.ballot;
+    if (on_ballot_) LDFS_CO_RETURN_IF_ERROR(on_ballot_(ballot));
+    co_await monitor_.poll_all_servers();  // The heartbeats tell the servers the ballot.
+    serving_ballot_ = ballot;
     co_return OkStatus();
   }
 
@@ -110,7 +136,7 @@ class Manager::Implementation {
   }
 
   void update_role() {
-    const bool should_lead = election_.is_leader() && !store_.get_state().is_rolled_back;
+    const bool should_lead = election_.is_leader() && is_serving();
     if (should_lead && !controller_) {
       log_info("manager {:?} leads placement", options_.name);
       controller_.emplace(
@@ -120,8 +146,10 @@ class Manager::Implementation {
     } else if (!should_lead && controller_) {
       log_info("manager {:?} no longer leads placement", options_.name);
       controller_.reset();
+      flusher_.set_leader("", nullptr);
       copier_.reset();
     }
+    flusher_.set_leader(election_.get_leader_name(), copier_ ? &*copier_ : nullptr);
     if (should_lead) {
       lease_service_.take_lead();
     } else {
@@ -144,6 +172,8 @@ class Manager::Implementation {
       namespace_service_.handle_frame(connection, frame);
     } else if (!try_serve<GetRoutesRequest>(connection, frame) &&
                !try_serve<RegisterServerRequest>(connection, frame) &&
+               !try_serve<FlushNamespaceCopyRequest>(connection, frame) &&
+               !try_serve<AdmitServerRequest>(connection, frame) &&
                !try_serve<GetStatusRequest>(connection, frame) &&
                !try_serve<RevokeCredentialRequest>(connection, frame) &&
                !try_serve<SyncRevocationsRequest>(connection, frame) &&
@@ -157,10 +187,14 @@ class Manager::Implementation {
 
   Status check_request(Role role, MessageType type) const {
     if (type == MessageType::kGetStatus) return OkStatus();
-    if ((type == MessageType::kRegisterServer || type == MessageType::kSyncRevocations) &&
+    if ((type == MessageType::kAdmitServer || type == MessageType::kRegisterServer ||
+         type == MessageType::kSyncRevocations) &&
         role != Role::kServer) {
       return make_error(EPERM,
                         "only a server credential may register a server or sync revocations");
+    }
+    if (type == MessageType::kFlushNamespaceCopy && role != Role::kServer) {
+      return make_error(EPERM, "only a manager may flush the copy of the namespace");
     }
     if ((type == MessageType::kSetServerMode || type == MessageType::kAcceptDataLoss ||
          type == MessageType::kRevokeCredential) &&
@@ -168,7 +202,14 @@ class Manager::Implementation {
       return make_error(EPERM, "only an admin credential may change the cluster");
     }
     if (store_.get_state().is_rolled_back) return make_rollback_error();
-    return is_serving_ ? OkStatus() : make_error(EAGAIN, "manager {:?} is starting", options_.name);
+    // An admission or a removal can complete a server quorum.
+    if (is_serving() || (has_started_ && (type == MessageType::kAdmitServer ||
+                                          type == MessageType::kSetServerMode))) {
+      return OkStatus();
+    }
+    return make_error(
+        EAGAIN, "manager {:?} {}", options_.name,
+        has_started_ ? "waits for a server quorum; see `ldfs status`" : "is starting");
   }
 
   template <typename Request>
@@ -184,12 +225,25 @@ class Manager::Implementation {
     co_return store_.get_state().map.get_routes(request.known_revision);
   }
 
+  Task<StatusOr<AdmitServerReply>> handle_request(AdmitServerRequest request) {
+    return history_guard_.admit_server(std::move(request));
+  }
+
   Task<StatusOr<RegisterServerReply>> handle_request(RegisterServerRequest request) {
     return registry_.register_server(std::move(request));
   }
 
   Task<StatusOr<EmptyReply>> handle_request(SetServerModeRequest request) {
-    return registry_.set_server_mode(std::move(request));
+    LDFS_CO_RETURN_IF_ERROR((co_await registry_.set_server_mode(std::move(request))).status());
+    // A recovery takes the modes from the copy. They must also change while no server can store it.
+    if (is_serving()) (co_await flusher_.flush_changes(FlushLevel::kAnyServer)).IgnoreError();
+    co_return EmptyReply{};
+  }
+
+  Task<StatusOr<EmptyReply>> handle_request(FlushNamespaceCopyRequest request) {
+    // The sender has changed the mode of a server.
+    if (request.level == FlushLevel::kAnyServer) LDFS_CO_RETURN_IF_ERROR(co_await store_.refresh());
+    co_return co_await flusher_.handle_request(request);
   }
 
   Task<StatusOr<RevokeCredentialReply>> handle_request(RevokeCredentialRequest request) {
@@ -205,7 +259,7 @@ class Manager::Implementation {
     Status store_status =
         co_await run_with_timeout(runtime_.clock, store_.refresh(), timeout,
                                   make_error(ETIMEDOUT, "no reply in {} ms", timeout / 1ms));
-    if (!is_serving_) store_status.Update(store_status_);
+    if (!is_serving()) store_status.Update(store_status_);
     // A copy, so that the heartbeats are at least as new as the entries that they are held against.
     const PlacementState state = store_.get_state();
     co_await monitor_.poll_all_servers();
@@ -247,25 +301,38 @@ class Manager::Implementation {
     add_store_health(key_value_store_.get_health(), status);
     status.is_leader = controller_.has_value() && store_status.ok();
     status.failover_count = counters_.failover_count;
+    // `ldfs server drain` waits until the server holds nothing. Only the leader knows the holders.
+    for (ServerId id = 0; id < status.servers.size(); ++id) {
+      if (status.servers[id].mode == ServerMode::kDraining &&
+          monitor_.get_view()[id].is_answering() && (!copier_ || copier_->may_need_server(id))) {
+        ++status.servers[id].holder_count;
+      }
+    }
     if (auto problem = copier_ ? copier_->find_problem() : std::nullopt) {
       status.problems.push_back(*std::move(problem));
     }
+    if (auto problem = history_guard_.find_problem())
+      status.problems.push_back(*std::move(problem));
     return status;
   }
 
   Runtime runtime_;
   ManagerOptions options_;
+  BallotHandler on_ballot_;
   KeyValueStore& key_value_store_;
   PlacementCounters counters_;
   uint64_t request_count_ = 0;
-  bool is_serving_ = false;
+  bool has_started_ = false;
+  Ballot serving_ballot_ = 0;
   Status store_status_ = make_error(EAGAIN, "the manager is starting");
   PlacementStore store_;
   ServerMonitor monitor_;
+  HistoryGuard history_guard_;
   ServerRegistry registry_;
   AllocationGuard allocation_guard_;
   RevocationService revocations_;
   LeaderElection election_;
+  CopyFlusher flusher_{runtime_, options_};
   LeaseService lease_service_;
   NamespaceService namespace_service_;
   std::optional<PlacementController> controller_;
@@ -276,8 +343,10 @@ class Manager::Implementation {
   TaskGroup tasks_;
 };
 
-Manager::Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options)
-    : implementation_(std::make_unique<Implementation>(runtime, store, std::move(options))) {}
+Manager::Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options,
+                 BallotHandler on_ballot)
+    : implementation_(std::make_unique<Implementation>(runtime, store, std::move(options),
+                                                       std::move(on_ballot))) {}
 
 Manager::~Manager() = default;
 

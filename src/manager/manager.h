@@ -1,10 +1,12 @@
 // A manager: serves the namespace and the cluster map, and places groups while it is the leader.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "manager/manager_metrics.h"
 #include "manager/manager_options.h"
+#include "protocol/manager_history.h"
 #include "runtime/key_value_store.h"
 #include "runtime/runtime.h"
 
@@ -12,7 +14,12 @@ namespace ldfs {
 
 class Manager {
  public:
-  Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options);
+  // Runs before the manager serves with a ballot that a server quorum has accepted.
+  // The manager waits while it fails.
+  using BallotHandler = std::function<Status(Ballot)>;
+
+  Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options,
+          BallotHandler on_ballot = nullptr);
   // Equivalent to a crash of the process. Cancel the task of run() first.
   ~Manager();
 

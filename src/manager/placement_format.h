@@ -6,13 +6,14 @@
 #include <string>
 #include <vector>
 
+#include "protocol/manager_history.h"
 #include "protocol/stored_structs.h"
 
 namespace ldfs {
 
-inline constexpr uint32_t kPlacementFormatVersion = 2;
-// Version 1 differs only in its groups, which are a bare StoredGroup. Each keeps that form until it
-// changes.
+inline constexpr uint32_t kPlacementFormatVersion = 3;
+// Version 2 lacks the history. Version 1 also differs in its groups, which are a bare StoredGroup.
+// Each keeps that form until it changes.
 inline constexpr uint32_t kOldestPlacementFormatVersion = 1;
 
 struct StoredPlacementHead {
@@ -20,6 +21,20 @@ struct StoredPlacementHead {
   ClusterId cluster_id = 0;
   Revision map_revision = 0;
   bool is_rolled_back = false;
+};
+
+enum class RunPhase : uint8_t {
+  kEnded,     // The managers have restarted from this data, which may be an old copy.
+  kProposed,  // A server quorum had no change that the data lacks.
+  kAccepted,  // A server quorum obeys only the history's ballot.
+};
+
+struct StoredHistory {
+  Revision revision = 0;
+  RunPhase phase = RunPhase::kEnded;  // Of the last run.
+  ManagerHistory history;
+
+  bool is_valid() const { return phase <= RunPhase::kAccepted; }
 };
 
 struct StoredPlacementGroup {

@@ -5,7 +5,6 @@
 #include "common/codec.h"
 #include "common/log.h"
 #include "common/probe.h"
-#include "manager/placement_format.h"
 
 namespace ldfs {
 namespace {
@@ -13,6 +12,7 @@ namespace {
 constexpr const char* kHeadKey = "placement/head";
 constexpr const char* kTargetsKey = "placement/targets";
 constexpr const char* kWeightsKey = "placement/weights";
+constexpr const char* kHistoryKey = "placement/history";
 constexpr const char* kServerDirectory = "placement/servers";
 constexpr const char* kGroupDirectory = "placement/groups";
 
@@ -87,6 +87,9 @@ StatusOr<StoredPlacementHead> decode_head(const std::vector<KeyValue>& pairs,
 }
 
 void apply_to_map(PlacementState& state, MapDelta delta) {
+  for (GroupEntry& group : delta.groups) {
+    group.run_id = state.lineage.history.find_run({.map_revision = group.revision});
+  }
   // An entry of revision 0 only extends the map.
   if (!state.targets.groups.empty()) {
     delta.groups.push_back({.id = state.targets.group_counts.back() - 1});
@@ -97,6 +100,7 @@ void apply_to_map(PlacementState& state, MapDelta delta) {
 StateChange assign_revision(StateChange change, Revision revision, ServerId& next_server) {
   if (change.group) change.group->revision = revision;
   if (change.targets) change.targets->revision = revision;
+  if (change.lineage) change.lineage->revision = revision;
   if (change.server && std::exchange(change.server->entry.revision, revision) == 0) {
     change.server->entry.id = next_server++;
   }
@@ -118,6 +122,7 @@ std::vector<Transaction::Put> make_puts(const StateChange& change) {
     puts.push_back({kTargetsKey, encode(convert_to_stored(*change.targets))});
     puts.push_back({kWeightsKey, encode(list_weights(*change.targets))});
   }
+  if (change.lineage) puts.push_back({kHistoryKey, encode(*change.lineage)});
   return puts;
 }
 
@@ -126,12 +131,14 @@ struct ChangedEntries {
   std::set<std::string> server_names;
   std::set<GroupId> groups;
   bool has_targets = false;
+  bool has_lineage = false;
 
   bool try_insert(const StateChange& change) {
     if (change.servers_unchanged_since && !server_names.empty()) return false;
     return (!change.server || server_names.insert(change.server->entry.name).second) &&
            (!change.group || groups.insert(change.group->id).second) &&
-           (!change.targets || !std::exchange(has_targets, true));
+           (!change.targets || !std::exchange(has_targets, true)) &&
+           (!change.lineage || !std::exchange(has_lineage, true));
   }
 };
 
@@ -158,7 +165,8 @@ Status make_rollback_error() {
 }
 
 std::vector<Transaction::Put> encode_placement(const PlacementState& state, ClusterId cluster_id) {
-  std::vector<Transaction::Put> puts = make_puts({.targets = state.targets});
+  std::vector<Transaction::Put> puts =
+      make_puts({.targets = state.targets, .lineage = state.lineage});
   puts.push_back({kHeadKey, encode(StoredPlacementHead{.cluster_id = cluster_id,
                                                        .map_revision = state.map.get_revision()})});
   for (const ServerRecord& server : state.servers) {
@@ -224,6 +232,7 @@ Task<> PlacementStore::process_requests() {
 Task<Status> PlacementStore::load_if_changed() {
   const StatusOr<TransactionResult> head = co_await store_.execute({.reads = {{kHeadKey}}});
   if (!head.ok()) co_return head.status();
+  store_revision_ = head->revision;
   if (head_revision_ == (head->reads[0].empty() ? 0 : head->reads[0][0].revision)) {
     co_return OkStatus();
   }
@@ -232,7 +241,8 @@ Task<Status> PlacementStore::load_if_changed() {
                                          {kTargetsKey},
                                          make_directory_read(kServerDirectory),
                                          make_directory_read(kGroupDirectory),
-                                         {kWeightsKey}}});
+                                         {kWeightsKey},
+                                         {kHistoryKey}}});
   co_return snapshot.ok() ? adopt_snapshot(*snapshot) : snapshot.status();
 }
 
@@ -249,6 +259,9 @@ Status PlacementStore::adopt_snapshot(const TransactionResult& snapshot) {
   }
   LDFS_RETURN_IF_ERROR(decode_values<StoredServer>(snapshot.reads[2], servers));
   LDFS_RETURN_IF_ERROR(decode_groups(snapshot.reads[3], delta.groups));
+  StatusOr<StoredHistory> lineage = StoredHistory{};
+  if (!snapshot.reads[5].empty()) lineage = decode_value<StoredHistory>(snapshot.reads[5].front());
+  LDFS_RETURN_IF_ERROR(lineage.status());
 
   head_revision_ = snapshot.reads[0].empty() ? 0 : snapshot.reads[0][0].revision;
   is_rollback_stored_ = head->is_rolled_back;
@@ -258,6 +271,7 @@ Status PlacementStore::adopt_snapshot(const TransactionResult& snapshot) {
   if (!is_older) {
     for (const ServerRecord& server : servers) delta.servers.push_back(server.entry);
     state_.servers = std::move(servers);
+    state_.lineage = *std::move(lineage);
     if (!tables.empty()) state_.targets = std::move(tables.front());
     apply_to_map(state_, std::move(delta));
   }
@@ -334,6 +348,7 @@ bool PlacementStore::is_current(const StateChange& change) const {
       change.group->revision != state_.map.get_groups()[change.group->id].revision) {
     return false;
   }
+  if (change.lineage && change.lineage->revision != state_.lineage.revision) return false;
   return !change.targets || change.targets->revision == state_.targets.revision;
 }
 
@@ -343,6 +358,7 @@ void PlacementStore::apply_batch(const std::vector<PendingChange>& batch) {
     const StateChange& change = pending.written;
     if (change.group) delta.groups.push_back(*change.group);
     if (change.targets) state_.targets = *change.targets;
+    if (change.lineage) state_.lineage = *change.lineage;
     if (!change.server) continue;
     const ServerEntry& entry = delta.servers.emplace_back(change.server->entry);
     if (entry.id == state_.servers.size()) state_.servers.emplace_back();

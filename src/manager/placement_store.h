@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "manager/placement_format.h"
 #include "manager/target_table.h"
 #include "protocol/admin_messages.h"
 #include "protocol/cluster_map.h"
@@ -21,9 +22,12 @@ struct PlacementState {
   ClusterMap map;  // Has an entry, at first of epoch 0, for each group of `targets`.
   std::vector<ServerRecord> servers;  // Indexed by ServerId.
   TargetTable targets;
-  // A server has seen a newer map than the stored one. Nothing may be served or changed.
+  // A server has a change that the store lacks. Nothing may be served or changed.
   bool is_rolled_back = false;
+  StoredHistory lineage;
 
+  // Whether the servers have confirmed that this is the newest data.
+  bool is_current() const { return lineage.phase == RunPhase::kAccepted && !is_rolled_back; }
   const ServerRecord* find_server(const std::string& name) const;
   // Returns the largest of `targets.group_counts` whose groups all have members, or 0.
   uint32_t get_started_group_count() const;
@@ -35,6 +39,7 @@ struct StateChange {
   std::optional<ServerRecord> server;
   std::optional<GroupEntry> group;
   std::optional<TargetTable> targets;
+  std::optional<StoredHistory> lineage;
   // If set, the change also needs every other server record to be unchanged since this revision.
   std::optional<Revision> servers_unchanged_since;
 };
@@ -51,6 +56,8 @@ class PlacementStore {
   PlacementStore(Clock& clock, KeyValueStore& store, ClusterId cluster_id, Callback on_change);
 
   const PlacementState& get_state() const { return state_; }
+  // The store's revision is that of the last refresh().
+  Revisions get_revisions() const { return {state_.map.get_revision(), store_revision_}; }
 
   // Adds every change that was committed before the call. Fails with EPROTO if the store is of
   // another cluster or format.
@@ -87,6 +94,7 @@ class PlacementStore {
   Callback on_change_;
   PlacementState state_;
   Revision head_revision_ = 0;  // The store's revision of the head key.
+  Revision store_revision_ = 0;
   bool is_rollback_stored_ = false;
   std::deque<PendingChange> pending_changes_;
   std::vector<Future<Status>> pending_refreshes_;

@@ -4,6 +4,8 @@
 
 namespace ldfs {
 
+constexpr uint64_t kHeartbeatsPerPositionRequest = 4;
+
 void ServerLink::set_address(const std::string& address) {
   if (connection_ && address == address_) return;
   address_ = address;
@@ -97,6 +99,13 @@ void ServerLink::send_heartbeat() {
       if (has_connection_answered_) reconnect();
     };
     connection_ = open_connection({.on_close = on_close});
+  }
+  const Ballot ballot = observer_.get_ballot();
+  if (std::exchange(sent_ballot_, ballot) != ballot || !has_connection_answered_ ||
+      is_heartbeat_requested_ || sent_sequence_ % kHeartbeatsPerPositionRequest == 0) {
+    connection_->start_call(GetPositionsRequest{ballot}, [this](StatusOr<DiskReport> report) {
+      if (report.ok()) observer_.handle_positions(server_, *std::move(report));
+    });
   }
   is_heartbeat_requested_ = false;
   ++sent_sequence_;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "protocol/control_messages.h"
+#include "protocol/recovery_messages.h"
 #include "transport/connection.h"
 
 namespace ldfs {
@@ -14,6 +15,8 @@ class ServerLink {
    public:
     virtual ~Observer() = default;
 
+    virtual Ballot get_ballot() const = 0;
+    virtual void handle_positions(ServerId server, DiskReport report) = 0;
     virtual void handle_heartbeat(ServerId server, HeartbeatReply heartbeat) = 0;
     virtual void handle_map_reply(ServerId server) = 0;
     // The server refuses connections, has not registered, or was silent for too long.
@@ -82,6 +85,7 @@ class ServerLink {
   // Two, because a lost packet silences one for longer than it takes to suspect the server.
   std::array<Probe, 2> probes_;
   bool has_connection_answered_ = false;
+  Ballot sent_ballot_ = 0;
   uint64_t sent_sequence_ = 0;
   uint64_t finished_sequence_ = 0;
   bool is_heartbeat_requested_ = false;

@@ -60,7 +60,7 @@ Task<> ServerMonitor::poll_all_servers() {
     }
   }
   const auto has_older_map = [&](const ServerView& view) {
-    return view.is_healthy() && view.heartbeat.map_revision < revision && !state_.is_rolled_back;
+    return view.is_healthy() && view.heartbeat.map_revision < revision && state_.is_current();
   };
   while (runtime_.clock.now() < deadline && std::ranges::any_of(view_, has_older_map)) {
     co_await heartbeat_finished_.wait_for(deadline - runtime_.clock.now());
@@ -68,6 +68,10 @@ Task<> ServerMonitor::poll_all_servers() {
 }
 
 void ServerMonitor::handle_heartbeat(ServerId server, HeartbeatReply heartbeat) {
+  if (const Status status = servers_[server].position_status; !status.ok()) {
+    handle_failure(server, status);
+    return;
+  }
   ServerView& view = view_[server];
   MonitoredServer& monitored = servers_[server];
   const bool is_same_process = view.has_answered && view.heartbeat.sender == heartbeat.sender;
@@ -166,7 +170,7 @@ void ServerMonitor::retry_silent_servers() {
 void ServerMonitor::update_map(ServerId server) {
   ServerLink& link = servers_[server].link;
   const Revision revision = std::max(view_[server].heartbeat.map_revision, link.get_map_revision());
-  if (!view_[server].is_answering() || state_.is_rolled_back ||
+  if (!view_[server].is_answering() || !state_.is_current() ||
       revision >= state_.map.get_revision() || link.is_map_update_outstanding()) {
     return;
   }

@@ -25,6 +25,12 @@ class ServerMonitor : private ServerLink::Observer {
   // `on_round` runs once in each heartbeat interval, when the answers are due, and after the
   // meter and the estimator have taken the reports. It may be null.
   void set_round_handler(Callback on_round) { on_round_ = std::move(on_round); }
+  // A server counts as down while `on_positions` fails for it.
+  using PositionHandler = absl::AnyInvocable<Status(ServerId, const DiskReport&)>;
+  void set_position_handler(PositionHandler on_positions) {
+    on_positions_ = std::move(on_positions);
+  }
+  void request_heartbeat(ServerId server) { servers_[server].link.request_heartbeat(); }
   // The highest map revision that any server has reported.
   Revision get_highest_revision() const { return highest_revision_; }
 
@@ -47,8 +53,15 @@ class ServerMonitor : private ServerLink::Observer {
     ServerLink link;
     bool is_silent = false;  // It is down for not answering, as opposed to refusing.
     bool was_retried = false;
+    Status position_status;
   };
 
+  Ballot get_ballot() const override {
+    return state_.is_current() ? state_.lineage.history.ballot : 0;
+  }
+  void handle_positions(ServerId server, DiskReport report) override {
+    if (on_positions_) servers_[server].position_status = on_positions_(server, report);
+  }
   void handle_heartbeat(ServerId server, HeartbeatReply heartbeat) override;
   void handle_map_reply(ServerId server) override { update_map(server); }
   void handle_failure(ServerId server, const Status& error) override;
@@ -64,6 +77,7 @@ class ServerMonitor : private ServerLink::Observer {
   const PlacementState& state_;
   Callback on_change_;
   Callback on_round_;
+  PositionHandler on_positions_;
   Credential credential_;
   ClusterView view_;
   std::deque<MonitoredServer> servers_;  // Indexed by ServerId.

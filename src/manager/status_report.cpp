@@ -26,11 +26,14 @@ class StatusBuilder {
     for (const ServerRecord& server : state_.servers) add_server(server);
     for (const GroupEntry& group : state_.map.get_groups()) add_group(group);
     describe_store(store_status);
-    if (store_status.ok() && !state_.is_rolled_back) describe_groups();
-    for (const ServerRecord& server : state_.servers) describe_server(server.entry.id);
+    if (store_status.ok() && state_.is_current()) describe_groups();
+    // Until then, no server can register.
+    if (state_.is_current()) {
+      for (const ServerRecord& server : state_.servers) describe_server(server.entry.id);
+    }
 
     const GroupCounts& counts = status_.groups;
-    if (store_status.ok() && !state_.is_rolled_back && started_group_count_ != 0 &&
+    if (store_status.ok() && state_.is_current() && started_group_count_ != 0 &&
         counts.read_only + counts.unavailable + counts.lost == 0) {
       status_.health = counts.degraded + full_group_count_ == 0 ? Health::kOk : Health::kDegraded;
     }

@@ -23,6 +23,21 @@ bool needs_stored_result(const Request& request, const StatusOr<typename Request
   return request.id.is_resend || reply.ok();
 }
 
+// Returns how durable a change must be before `reply` acknowledges it, also for a resend. A rename
+// publishes a checkpoint, so it waits even for space. Times that `close` sets are not flushed.
+template <typename Request>
+std::optional<FlushLevel> get_flush_level([[maybe_unused]] const typename Request::Reply& reply) {
+  if constexpr (std::is_same_v<Request, OpenRequest>) {
+    if (reply.is_created) return FlushLevel::kReplicatedUnlessFull;
+  }
+  if (std::is_same_v<Request, RenameRequest>) return FlushLevel::kReplicated;
+  if (std::is_same_v<Request, CreateEntryRequest> || std::is_same_v<Request, RemoveEntryRequest> ||
+      std::is_same_v<Request, SetAttributesRequest>) {
+    return FlushLevel::kReplicatedUnlessFull;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 class NamespaceService::Implementation {
@@ -77,6 +92,10 @@ class NamespaceService::Implementation {
     if (reply.ok() && unlinked_inode) {
       unlinked_inodes_.push_back(*unlinked_inode);
       unlink_report_.schedule();
+    }
+    if (!reply.ok() || !hooks_.flush_changes) co_return reply;
+    if (const std::optional<FlushLevel> level = get_flush_level<Request>(*reply)) {
+      LDFS_CO_RETURN_IF_ERROR(co_await hooks_.flush_changes(*level));
     }
     co_return reply;
   }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "common/interval_set.h"
+#include "protocol/recovery_messages.h"
 #include "runtime/key_value_store.h"
 #include "transport/connection.h"
 
@@ -13,6 +14,8 @@ struct NamespaceHooks {
   absl::AnyInvocable<uint32_t()> get_group_count;
   // Called once for each committed transaction that unlinked or replaced regular files.
   absl::AnyInvocable<void(std::vector<InodeId> inodes)> on_files_unlinked;
+  // Waits until the servers have the committed changes, or fails with EAGAIN. It may be null.
+  absl::AnyInvocable<Task<Status>(FlushLevel)> flush_changes;
 };
 
 struct NamespaceOptions {

@@ -3,6 +3,7 @@
 #include "common/buffer_pool.h"
 #include "etcd/launcher.h"
 #include "manager/manager.h"
+#include "manager/recovery/history_guard.h"
 #include "node/metric_families.h"
 #include "node/server_process.h"
 #include "node/standby_listener.h"
@@ -19,8 +20,13 @@ class ManagerNode {
       : loop_(loop),
         options_(config.manager),
         result_(loop.get_runtime().clock),
-        launcher_(loop, config.launcher, std::move(directory),
-                  [this](bool is_ready) { set_serving(is_ready); }) {
+        launcher_(
+            loop, config.launcher, std::move(directory),
+            [this](bool is_ready) { set_serving(is_ready); },
+            [this](KeyValueStore& store) {
+              return end_manager_run(loop_.get_runtime().clock, store,
+                                     options_.cluster_key.cluster_id);
+            }) {
     options_.max_client_connections = get_descriptor_budget().client_connection_count;
   }
 
@@ -55,7 +61,8 @@ class ManagerNode {
       });
       return;
     }
-    manager_.emplace(loop_.get_runtime(), launcher_.get_store(), options_);
+    manager_.emplace(loop_.get_runtime(), launcher_.get_store(), options_,
+                     std::bind_front(&etcd::Launcher::record_ballot, &launcher_));
     manager_task_.spawn(forward_result(manager_->run(), result_));
   }
 

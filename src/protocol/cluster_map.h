@@ -62,6 +62,8 @@ struct GroupEntry {
   // No later epoch began without a seal from the previous primary; those were handovers. An entry
   // from release 0.2.0 or from a recovery journal has its `epoch` here.
   Epoch failover_epoch = 0;
+  // The ManagerRun that committed `revision`. It is derived from the history, and is not stored.
+  uint64_t run_id = 0;
 
   bool operator==(const GroupEntry&) const = default;
   bool is_writable() const { return epoch != 0 && epoch == write_epoch; }

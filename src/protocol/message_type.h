@@ -66,6 +66,10 @@ enum class MessageType : uint16_t {
   kOfferRecoveryData = 313,
   kReadRecoveryData = 314,
   kFindKnownInode = 315,
+  kAcceptHistory = 316,
+  kFlushNamespaceCopy = 317,
+  kGetPositions = 318,
+  kAdmitServer = 319,
 
   // Administrator to manager: admin_messages.h.
   kGetStatus = 400,

@@ -5,6 +5,7 @@
 
 #include "common/checksum.h"
 #include "common/interval_set.h"
+#include "protocol/manager_history.h"
 #include "protocol/message_type.h"
 #include "protocol/recovery_format.h"
 
@@ -18,8 +19,64 @@ struct AppendNamespaceCopyRequest {
 
   NamespaceCopyId id;
   uint64_t offset = 0;
-  Payload frames;            // Whole blocks.
-  bool is_complete = false;  // With `frames`, the copy has a whole namespace.
+  Payload frames;               // Whole blocks.
+  bool is_complete = false;     // With `frames`, the copy has a whole namespace.
+  Revision store_revision = 0;  // No change in the copy is later.
+};
+
+enum class FlushLevel : uint8_t {
+  kAnyServer,
+  kReplicatedUnlessFull,  // Only deletions can make space on full file systems.
+  kReplicated,            // On `replicas` failure domains.
+};
+
+// From a manager to the leading one. Waits until the servers' copy of the namespace has every
+// change that was committed before the request.
+struct FlushNamespaceCopyRequest {
+  static constexpr MessageType kType = MessageType::kFlushNamespaceCopy;
+  using Reply = EmptyReply;
+
+  FlushLevel level = FlushLevel::kReplicated;
+
+  bool is_valid() const { return level <= FlushLevel::kReplicated; }
+};
+
+// Each shard durably stores `history`, and then obeys only the managers that have its ballot. Fails
+// with ESTALE if the shard has a higher ballot, or a change that `history` lacks.
+struct AcceptHistoryRequest {
+  static constexpr MessageType kType = MessageType::kAcceptHistory;
+  using Reply = EmptyReply;
+
+  ManagerHistory history;
+  std::vector<std::string> manager_addresses;  // Further recipients of OfferRecoveryDataRequest.
+};
+
+struct DiskReport {
+  DiskId disk_id = 0;
+  std::vector<HistoryPosition> positions;  // Of its shards.
+};
+
+// From a manager, first on each connection and then with some of the heartbeats.
+struct GetPositionsRequest {
+  static constexpr MessageType kType = MessageType::kGetPositions;
+  using Reply = DiskReport;
+
+  // For the later requests on the connection; 0 until a server quorum has accepted it.
+  Ballot ballot = 0;
+};
+
+struct AdmitServerReply {
+  // If set, the server must serve it and ask again.
+  std::optional<AcceptHistoryRequest> proposal;
+};
+
+// Precedes each RegisterServerRequest, on the same connection.
+struct AdmitServerRequest {
+  static constexpr MessageType kType = MessageType::kAdmitServer;
+  using Reply = AdmitServerReply;
+
+  std::string name;
+  DiskReport report;
 };
 
 // From the leading manager, once enough servers have the complete copy `first_retained_id`.
@@ -71,7 +128,8 @@ struct GroupContents {
 
 struct RecoveryReport {
   RecoveryRecord journal;
-  Revision map_revision = 0;
+  ManagerHistory history;
+  HistoryPosition position;
   std::vector<GroupContents> groups;
   std::vector<NamespaceCopyId> copies;  // The complete ones.
 };

@@ -33,9 +33,11 @@ RecoveryRecord RecoveryState::merge_record(RecoveryRecord record) {
   record.deleted_inodes = convert_to_stored(inodes);
 
   std::erase_if(record.servers, [&](const StoredServer& server) {
+    map_revision = std::max(map_revision, server.revision);
     return !store_if_newer(servers, server.id, server, &StoredServer::revision);
   });
   std::erase_if(record.groups, [&](const StoredGroup& group) {
+    map_revision = std::max(map_revision, group.revision);
     return !store_if_newer(groups, group.id, group, &StoredGroup::revision);
   });
   std::erase_if(record.files, [&](const StoredFile& file) {

@@ -16,6 +16,7 @@ struct RecoveryState {
   absl::btree_map<InodeId, StoredFile> files;
   InodeSet deleted_inodes;
   std::set<uint64_t> revoked_credential_ids;
+  Revision map_revision = 0;  // The highest of `servers` and `groups`.
 
   bool empty() const {
     return servers.empty() && groups.empty() && files.empty() && deleted_inodes.empty() &&

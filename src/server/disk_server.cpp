@@ -91,7 +91,8 @@ Task<Status> DiskServer::start() {
     if (!state.ok()) co_return state.status();
     // So the disk counts as lost if any of its shards had to be formatted.
     request.disk_id ^= state->disk_id;
-    request.map_revision = std::max(request.map_revision, state->map_revision);
+    request.map_revision = std::max(request.map_revision, state->position.revisions.map_revision);
+    positions_.push_back(state->position);
   }
   LDFS_CO_RETURN_IF_ERROR(host_.start_listening());
 
@@ -118,7 +119,8 @@ Task<StatusOr<RegisterServerReply>> DiskServer::register_with_manager(
     const std::string& address =
         options_.manager_addresses[attempt % options_.manager_addresses.size()];
     Channel channel(runtime_, address, credential);
-    StatusOr<RegisterServerReply> reply = co_await channel.call(request, timeout);
+    StatusOr<RegisterServerReply> reply =
+        co_await send_registration(channel.get_connection(), request, timeout);
     if (reply.ok()) {
       const auto revoked = co_await channel.call(SyncRevocationsRequest{}, timeout);
       if (revoked.ok()) {
@@ -142,6 +144,23 @@ Task<StatusOr<RegisterServerReply>> DiskServer::register_with_manager(
     const Duration delay = compute_outage_delay(runtime_.clock.now() - start_time) /
                            std::ssize(options_.manager_addresses);
     co_await sleep_for(runtime_.clock, std::max(delay, kRegisterRetryDelay));
+  }
+}
+
+Task<StatusOr<RegisterServerReply>> DiskServer::send_registration(
+    std::shared_ptr<Connection> connection, RegisterServerRequest request, Duration timeout) {
+  while (true) {
+    const auto admission = co_await connection->call(
+        AdmitServerRequest{request.name, {request.disk_id, positions_}}, timeout);
+    LDFS_CO_RETURN_IF_ERROR(admission.status());
+    const std::optional<AcceptHistoryRequest>& proposal = admission->proposal;
+    if (!proposal) co_return co_await connection->call(request, timeout);
+    const auto positions = co_await call_shards(
+        [history = *proposal](Shard& shard) { return shard.accept_history(history); });
+    for (size_t index = 0; index < positions.size(); ++index) {
+      LDFS_CO_RETURN_IF_ERROR(positions[index].status());
+      positions_[index] = *positions[index];
+    }
   }
 }
 

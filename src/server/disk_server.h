@@ -42,6 +42,10 @@ class DiskServer {
   Task<Status> start();
   Task<> report_start_failure();
   Task<StatusOr<RegisterServerReply>> register_with_manager(RegisterServerRequest request);
+  // First has the shards accept the manager's history.
+  Task<StatusOr<RegisterServerReply>> send_registration(std::shared_ptr<Connection> connection,
+                                                        RegisterServerRequest request,
+                                                        Duration timeout);
   Task<Status> hand_over();
 
   LoopGroup& loops_;
@@ -52,6 +56,7 @@ class DiskServer {
   Future<Status> exit_status_;
   std::deque<Shard> owned_shards_;
   std::vector<Shard*> shards_;
+  std::vector<HistoryPosition> positions_;  // Of the shards, until the disk has registered.
   TaskGroup tasks_;
 };
 

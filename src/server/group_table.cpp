@@ -71,7 +71,9 @@ void GroupTable::apply_delta(const MapDelta& delta) {
   if (map_.get_revision() > old_revision) map_changed_.notify_all();
 }
 
-void GroupTable::apply_entry(const GroupEntry& entry) { apply_delta({.groups = {entry}}); }
+void GroupTable::apply_entry(const GroupEntry& entry) {
+  if (context_.recovery.is_in_history(entry)) apply_delta({.groups = {entry}});
+}
 
 void GroupTable::update_store(const GroupEntry& entry) {
   Store& store = context_.store;

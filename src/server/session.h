@@ -19,6 +19,7 @@ struct Session {
   TimePoint fence_time;
   // The requests that are running as coroutines.
   size_t request_count = 0;
+  uint64_t manager_ballot = 0;  // From the last GetPositionsRequest.
   absl::flat_hash_map<InodeId, Capability> verified_capabilities;
 };
 

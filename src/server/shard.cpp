@@ -39,7 +39,12 @@ Task<StatusOr<Shard::StoredState>> Shard::open_store(uint32_t shard_count) {
   recovery_ = std::make_unique<RecoveryService>(runtime_, store_->get_disk(), *store_, options_,
                                                 credential_, shard_index_, shard_count);
   LDFS_CO_RETURN_IF_ERROR(co_await recovery_->start());
-  co_return StoredState{store_->get_disk_id(), recovery_->find_map_revision()};
+  co_return StoredState{store_->get_disk_id(), recovery_->get_position()};
+}
+
+Task<StatusOr<HistoryPosition>> Shard::accept_history(AcceptHistoryRequest request) {
+  LDFS_CO_RETURN_IF_ERROR((co_await recovery_->handle(std::move(request))).status());
+  co_return recovery_->get_position();
 }
 
 void Shard::start_serving(Member self, const MapDelta& map) {

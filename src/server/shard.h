@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "protocol/cluster_map.h"
+#include "protocol/recovery_messages.h"
 #include "server/grants/grant_scheduler.h"
 #include "server/server_metrics.h"
 #include "server/server_options.h"
@@ -19,7 +20,7 @@ class Shard {
  public:
   struct StoredState {
     DiskId disk_id = 0;
-    Revision map_revision = 0;
+    HistoryPosition position;
   };
 
   // `on_failure` runs if the disk fails after open_store().
@@ -44,6 +45,8 @@ class Shard {
   }
 
   Task<StatusOr<StoredState>> open_store(uint32_t shard_count);
+  // Returns the new position.
+  Task<StatusOr<HistoryPosition>> accept_history(AcceptHistoryRequest request);
   void start_serving(Member self, const MapDelta& map);
   // Waits until the managers have moved the shard's groups, and syncs the store.
   Task<Status> hand_over();

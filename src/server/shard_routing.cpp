@@ -44,6 +44,13 @@ void merge_reply(FindKnownInodeReply& total, const FindKnownInodeReply& part) {
   total.inode = std::max(total.inode, part.inode);
 }
 
+void merge_reply(DiskReport& total, const DiskReport& part) {
+  total.disk_id ^= part.disk_id;
+  append_all(total.positions, part.positions);
+}
+
+void merge_reply(EmptyReply& /*total*/, const EmptyReply& /*part*/) {}
+
 // All shards have the same boot id.
 void merge_reply(DeleteInodesReply& /*total*/, const DeleteInodesReply& /*part*/) {}
 
@@ -201,6 +208,10 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
       return router.route_to_all(send_merged_reply<UpdateMapReply>);
     case MessageType::kGetActivity:
       return router.route_to_all(send_merged_reply<GetActivityReply>);
+    case MessageType::kGetPositions:
+      return router.route_to_all(send_merged_reply<DiskReport>);
+    case MessageType::kAcceptHistory:
+      return router.route_to_all(send_merged_reply<EmptyReply>);
     case MessageType::kFindKnownInode:
       return router.route_to_all(send_merged_reply<FindKnownInodeReply>);
     case MessageType::kDeleteInodes:

@@ -61,10 +61,13 @@ def test_recovery_restores_files(start_cluster, manager_count, has_backup, resta
         live_bytes = count_live_bytes(cluster)
         client.unlink("/deleted")
         wait_until(lambda: count_live_bytes(cluster) < live_bytes, "a server has deleted data")
+        copy_sizes = {path: path.stat().st_size for path in cluster.directory.rglob("namespace-*")}
         write_file(client, "/newer")
     named, newer = (cluster.run_json("stat", path) for path in ("/named", "/newer"))
 
     cluster.kill(*managers)
+    for path, size in copy_sizes.items():  # As if the servers' file systems had been full since.
+        os.truncate(path, size)
     for name in managers:
         cluster.wipe_disk(name)
     for name, backup in backups.items():

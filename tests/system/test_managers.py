@@ -19,6 +19,7 @@ from harness.etcd import (
     extend_log_past_snapshot,
     get_etcd_pid,
     kill_managers,
+    remove_manager,
 )
 from harness.load import run_workloads
 from harness.process import wait_until
@@ -209,17 +210,6 @@ def test_a_stalled_learner_does_not_keep_a_restarted_cluster_from_serving(cluste
     wait_until(
         lambda: "is ready" in cluster.read_log(stalled_name).partition("no progress")[2],
         f"{stalled_name} has joined",
-    )
-
-
-def remove_manager(cluster, name, running_count):
-    """Repeat the command until all `running_count` managers, which may be starting, record it."""
-    wait_until(
-        lambda: (
-            f"{running_count} of 2"
-            in cluster.run("manager", "remove", name, expected_status=None).stdout
-        ),
-        f"{name} is removed",
     )
 
 

@@ -3,6 +3,20 @@
 #include "manager/recovery/placement_rebuilder.h"
 
 namespace ldfs {
+namespace {
+
+// Exceeds the ballots that only absent servers can have accepted.
+constexpr Ballot kBallotMargin = Ballot{1024} << 32U;
+
+// The previous run ends right below the recovered revisions, so it contains the absent servers.
+ManagerHistory append_recovery(ManagerHistory history, Revision map_revision, Random& random) {
+  history.runs.back().end = {map_revision - 1, (map_revision << 32U) - 1};
+  history.start_run(make_next_ballot(history.ballot + kBallotMargin, random.generate_uint64()));
+  history.runs.back().is_recovery = true;
+  return history;
+}
+
+}  // namespace
 
 Task<StatusOr<RecoveredState>> recover_manager_state(Runtime runtime, RecoveryOptions options) {
   RecoveryCollector collector(runtime, options);
@@ -14,19 +28,23 @@ Task<StatusOr<RecoveredState>> recover_manager_state(Runtime runtime, RecoveryOp
       std::move(values), collected->journals, runtime.clock.get_wall_time().time_since_epoch());
   LDFS_CO_RETURN_IF_ERROR(names.status());
   const InodeId boundary = names->boundary_inode;
-  const StatusOr<PlacementState> placement = rebuild_placement(*collected, boundary);
+  StatusOr<PlacementState> placement = rebuild_placement(*collected, boundary);
   LDFS_CO_RETURN_IF_ERROR(placement.status());
+  const ManagerHistory history =
+      append_recovery(collected->history, placement->map.get_revision(), runtime.random);
+  placement->lineage = {placement->map.get_revision(), RunPhase::kProposed, history};
 
   // A further recovery then continues above these inode numbers and this revision.
   RecoveryRecord record{.deleted_inodes = {{boundary, boundary + 1}}};
   for (const ServerEntry& server : placement->map.get_servers()) {
     record.servers.push_back(convert_to_stored(server));
   }
-  LDFS_CO_RETURN_IF_ERROR(co_await collector.store_record(std::move(record)));
+  LDFS_CO_RETURN_IF_ERROR(co_await collector.store_record(history, std::move(record)));
 
   std::ranges::move(encode_placement(*placement, options.cluster_key.cluster_id),
                     std::back_inserter(names->contents));
-  RecoveredState state{*std::move(names), placement->map.get_revision(), collected->disks.size()};
+  RecoveredState state{*std::move(names), placement->map.get_revision(), collected->disks.size(),
+                       history.ballot};
   if (collected->image) state.copy_time = collected->image->commit.time;
   co_return state;
 }

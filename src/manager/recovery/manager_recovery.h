@@ -8,7 +8,8 @@ namespace ldfs {
 struct RecoveredState {
   RebuiltNamespace names;  // Its `contents` are those of the whole store.
   Revision map_revision = 0;
-  size_t server_count = 0;            // Of those that answered.
+  size_t server_count = 0;  // Of those that answered.
+  Ballot ballot = 0;
   std::optional<Duration> copy_time;  // Of the copy's last update, since the Unix epoch.
 };
 

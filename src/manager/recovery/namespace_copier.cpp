@@ -13,9 +13,10 @@ namespace {
 constexpr const char* kGuardKey = "namespace/copy_guard";
 constexpr Duration kMaxCopyAge = 1min;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kFlushRetryDelay = 250ms;
 // A new copy also replaces one that a disk has damaged unnoticed.
 constexpr Duration kMaxCopyLifetime = 6h;
-constexpr uint64_t kMinRewriteBytes = 256 * kKiB;
+constexpr uint64_t kMinRewriteBytes = 4 * kMiB;
 constexpr uint32_t kScanPageSize = 2048;
 constexpr uint32_t kChangeLogPageSize = 64;  // A key has up to half of kMaxTransactionBytes.
 
@@ -40,10 +41,34 @@ std::optional<Problem> NamespaceCopier::find_problem() const {
                  "start the servers, or free space on their file systems"};
 }
 
-Task<> NamespaceCopier::flush_changes() {
-  const uint64_t required_update = requested_update_ = started_update_ + 1;
+Task<> NamespaceCopier::flush_changes(FlushLevel level) {
+  const auto index = static_cast<size_t>(level);
+  const uint64_t required_update = requested_updates_[index] = started_update_ + 1;
   update_requested_.notify_all();
-  while (flushed_update_ < required_update) co_await update_flushed_.wait();
+  while (flushed_updates_[index] < required_update) co_await update_flushed_.wait();
+}
+
+void NamespaceCopier::finish_flushes(FlushLevel highest_level) {
+  std::fill_n(flushed_updates_.begin(), static_cast<size_t>(highest_level) + 1, started_update_);
+  update_flushed_.notify_all();
+}
+
+bool NamespaceCopier::has_unfinished_flush() const {
+  return !std::ranges::equal(requested_updates_, flushed_updates_, std::less_equal());
+}
+
+bool NamespaceCopier::may_need_server(ServerId server) const {
+  return initial_size_ == 0 || holders_.size() < options_.replicas ||
+         contains_server(holders_, server);
+}
+
+Task<> NamespaceCopier::wait_for_update(TimePoint due_time) {
+  while (clock_.now() < due_time && std::ranges::max(requested_updates_) <= started_update_) {
+    const Duration delay = due_time - clock_.now();
+    if (!co_await update_requested_.wait_for(
+            has_unfinished_flush() ? std::min(delay, kFlushRetryDelay) : delay))
+      break;
+  }
 }
 
 // The first delay leaves etcd to a failover, which often accompanies a change of the leader.
@@ -51,21 +76,13 @@ Task<> NamespaceCopier::run() {
   const Duration interval = options_.namespace_copy_interval;
   Duration retry_delay = std::min(kRetryDelay, interval);
   for (TimePoint due_time = clock_.now() + retry_delay;;) {
-    while (clock_.now() < due_time && requested_update_ <= started_update_) {
-      co_await update_requested_.wait_for(due_time - clock_.now());
-    }
+    co_await wait_for_update(due_time);
     const TimePoint start_time = clock_.now();
     ++started_update_;
     is_out_of_space_ = false;
-    Status status = co_await update_copy();
-    if (status.ok() || (is_out_of_space_ && holders_.empty())) {
-      flushed_update_ = started_update_;
-      update_flushed_.notify_all();
-    }
-    // The servers then refuse managers that start from an older backup of etcd.
-    if (status.ok() && start_time >= due_time && is_map_revision_due_) {
-      status = co_await placement_.commit({});
-      is_map_revision_due_ = !status.ok();
+    Status status = co_await update_copy(/*is_periodic=*/start_time >= due_time);
+    if (is_out_of_space_ && (status.ok() || holders_.empty())) {
+      finish_flushes(FlushLevel::kReplicatedUnlessFull);
     }
     if (status.ok()) {
       update_time_ = start_time;
@@ -76,37 +93,43 @@ Task<> NamespaceCopier::run() {
         log_warning("cannot update the copy of the namespace: {}", get_message(status));
       }
       due_time = clock_.now() + retry_delay;
-      if (requested_update_ <= flushed_update_) retry_delay = std::min(2 * retry_delay, interval);
+      if (!has_unfinished_flush()) retry_delay = std::min(2 * retry_delay, interval);
     }
     status_ = std::move(status);
   }
 }
 
-Task<Status> NamespaceCopier::update_copy() {
-  std::erase_if(holders_, [&](const Member& holder) {
-    return !monitor_.get_view()[holder.server].is_running(holder);
-  });
+Task<Status> NamespaceCopier::update_copy(bool is_periodic) {
   std::vector<Member> candidates = choose_holders();
-  const bool is_new = initial_size_ == 0 || holders_.size() < candidates.size() ||
+  std::erase_if(holders_, [&](const Member& holder) {
+    const ServerView& server = monitor_.get_view()[holder.server];
+    return !server.is_running(holder) ||
+           (server.mode != ServerMode::kActive && !contains_server(candidates, holder.server));
+  });
+  // Changes wait for a new copy, so no flush starts one only to restore the extra holder.
+  const bool lacks_holder =
+      holders_.size() < candidates.size() && (is_periodic || holders_.size() < options_.replicas);
+  const bool is_new = initial_size_ == 0 || lacks_holder ||
                       size_ > 2 * initial_size_ + kMinRewriteBytes ||
                       clock_.now() - start_time_ > kMaxCopyLifetime;
-  if (is_new) LDFS_CO_RETURN_IF_ERROR(co_await write_new_copy(std::move(candidates)));
+  if (is_new) LDFS_CO_RETURN_IF_ERROR(co_await write_new_copy(candidates));
   // Without holders this only empties the change log, which the next copy does not need.
   LDFS_CO_RETURN_IF_ERROR(co_await move_change_log());
-  if (holders_.empty() && !is_new) {
+  if (!is_new && holders_.size() < std::min<size_t>(options_.replicas, candidates.size())) {
     initial_size_ = 0;
-    co_return co_await update_copy();  // Other servers may take a new copy.
+    co_return co_await update_copy(is_periodic);  // Other servers may take a new copy.
   }
   if (holders_.empty()) co_return make_error(EHOSTDOWN, "no server can store it");
   if (is_new) co_await remove_older_copies();
   co_return OkStatus();
 }
 
-// Returns one server more than data has copies, each in its own failure domain.
+// Returns one server more than data has copies, each in its own failure domain. Draining servers
+// only fill up to `replicas`.
 std::vector<Member> NamespaceCopier::choose_holders() const {
   std::vector<const ServerView*> servers;
   for (const ServerView& server : monitor_.get_view()) {
-    if (server.is_answering()) servers.push_back(&server);
+    if (server.is_answering() && server.mode != ServerMode::kRemoved) servers.push_back(&server);
   }
   std::ranges::sort(servers, {}, [&](const ServerView* server) {
     const auto failure = failure_times_.find(server->heartbeat.sender.server);
@@ -117,7 +140,7 @@ std::vector<Member> NamespaceCopier::choose_holders() const {
   std::set<std::string_view> domains;
   std::vector<Member> holders;
   for (const ServerView* server : servers) {
-    if (holders.size() > options_.replicas) break;
+    if (holders.size() >= options_.replicas + (server->mode == ServerMode::kActive ? 1 : 0)) break;
     if (domains.insert(server->failure_domain).second) holders.push_back(server->heartbeat.sender);
   }
   return holders;
@@ -133,6 +156,8 @@ Task<Status> NamespaceCopier::write_new_copy(std::vector<Member> holders) {
   id_ = {placement_.get_state().map.get_revision(), guard->revision};
   holders_ = std::move(holders);
   size_ = 0;
+  committed_servers_.clear();
+  last_change_revision_ = std::max(guard->revision, placement_.get_revisions().store_revision);
   start_time_ = clock_.now();
   CopyFrame frame;
   for (const std::string_view prefix : kCopiedKeyPrefixes) {
@@ -172,13 +197,16 @@ Task<Status> NamespaceCopier::move_change_log() {
     commit.servers.push_back(convert_to_stored(server));
   }
   const std::string previous_servers = std::exchange(committed_servers_, encode(commit.servers));
-  if (initial_size_ != 0 && keys.empty() && previous_servers == committed_servers_) {
-    co_return OkStatus();
+  if (previous_servers == committed_servers_) commit.servers.clear();
+  if (initial_size_ == 0 || !keys.empty() || !commit.servers.empty()) {
+    frame.commit = std::move(commit);
+    co_await append_frame(std::move(frame));
   }
-  frame.commit = std::move(commit);
-  co_await append_frame(std::move(frame));
   if (initial_size_ == 0) initial_size_ = size_;
-  is_map_revision_due_ |= !keys.empty();
+  if (!holders_.empty()) {
+    finish_flushes(holders_.size() >= options_.replicas ? FlushLevel::kReplicated
+                                                        : FlushLevel::kAnyServer);
+  }
 
   while (!keys.empty()) {
     const auto batch = std::span(keys).last(std::min(keys.size(), size_t{kChangeLogPageSize}));
@@ -191,8 +219,12 @@ Task<Status> NamespaceCopier::move_change_log() {
 
 // Drops the holders that fail.
 Task<> NamespaceCopier::append_frame(CopyFrame frame) {
-  const AppendNamespaceCopyRequest request{
-      id_, size_, make_payload(encode_block_frame(encode(frame), size_)), frame.commit.has_value()};
+  for (const CopiedChange& change : frame.changes) {
+    last_change_revision_ = std::max(last_change_revision_, change.revision);
+  }
+  const AppendNamespaceCopyRequest request{id_, size_,
+                                           make_payload(encode_block_frame(encode(frame), size_)),
+                                           frame.commit.has_value(), last_change_revision_};
   size_ += request.frames.data.size();
   std::vector<Task<StatusOr<EmptyReply>>> calls;
   calls.reserve(holders_.size());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "manager/recovery/namespace_copy.h"
 #include "manager/server_monitor.h"
 #include "protocol/recovery_messages.h"
@@ -16,13 +18,17 @@ class NamespaceCopier {
 
   // Set if the copy is more than a minute old.
   std::optional<Problem> find_problem() const;
-  // Waits until the copy has every change that was committed before the call, or until an update
-  // has failed because the servers' file systems are full, which only deletions can mend.
-  Task<> flush_changes();
+  // Waits until the copy has every change that was committed before the call.
+  Task<> flush_changes(FlushLevel level);
+  // Returns whether a recovery may need a copy that `server` has.
+  bool may_need_server(ServerId server) const;
 
  private:
   Task<> run();
-  Task<Status> update_copy();
+  Task<> wait_for_update(TimePoint due_time);
+  Task<Status> update_copy(bool is_periodic);
+  void finish_flushes(FlushLevel highest_level);
+  bool has_unfinished_flush() const;
   std::vector<Member> choose_holders() const;
   Task<Status> write_new_copy(std::vector<Member> holders);
   Task<Status> move_change_log();
@@ -41,15 +47,15 @@ class NamespaceCopier {
   NamespaceCopyId id_;           // Its `store_revision` is that of the guard key.
   std::vector<Member> holders_;  // The processes that have all of the copy.
   uint64_t size_ = 0;
-  uint64_t initial_size_ = 0;  // 0 until the copy is complete.
+  uint64_t initial_size_ = 0;          // 0 until the copy is complete.
+  Revision last_change_revision_ = 0;  // No change in the copy is later.
   TimePoint start_time_;
   std::string committed_servers_;  // Encoded.
-  bool is_map_revision_due_ = false;
-  bool is_out_of_space_ = false;  // A holder has refused a frame of this update with ENOSPC.
+  bool is_out_of_space_ = false;   // A holder has refused a frame of this update with ENOSPC.
   // Updates are numbered from 1.
   uint64_t started_update_ = 0;
-  uint64_t requested_update_ = 0;
-  uint64_t flushed_update_ = 0;
+  std::array<uint64_t, 3> requested_updates_{};  // By FlushLevel.
+  std::array<uint64_t, 3> flushed_updates_{};
   Condition update_requested_{clock_};
   Condition update_flushed_{clock_};
   std::map<ServerId, TimePoint> failure_times_;

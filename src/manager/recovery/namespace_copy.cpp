@@ -29,6 +29,7 @@ void NamespaceCopyDecoder::add_frame(CopyFrame frame) {
     if (revision >= value.revision) value = {revision, std::move(change.value)};
   }
   if (!frame.commit) return;
+  if (frame.commit->servers.empty()) frame.commit->servers = std::move(image_.commit.servers);
   image_.commit = *std::move(frame.commit);
   has_image_ = true;
 }

@@ -17,8 +17,8 @@ struct CopiedChange {
 // The frames so far have every change up to `revision`.
 struct CopyCommit {
   Revision revision = 0;
-  Duration time{};  // Since the Unix epoch.
-  std::vector<StoredServer> servers;
+  Duration time{};                    // Since the Unix epoch.
+  std::vector<StoredServer> servers;  // Empty if they are those of the previous commit.
 };
 
 struct CopyFrame {

@@ -15,6 +15,13 @@ constexpr Duration kMinQuietTime = 2s;
 // Between two polls of the event loop. A server closes a connection that is silent for 2 s.
 constexpr size_t kMaxMergedFileCount = 16384;
 
+Task<Status> store_on_shard(std::shared_ptr<Connection> connection, const ManagerHistory& history,
+                            const RecoveryRecord& record) {
+  LDFS_CO_RETURN_IF_ERROR(
+      (co_await connection->call(AcceptHistoryRequest{history}, kRequestTimeout)).status());
+  co_return (co_await connection->call(AddRecoveryRecordRequest{record}, kRequestTimeout)).status();
+}
+
 }  // namespace
 
 Task<StatusOr<CollectedState>> RecoveryCollector::collect_state() {
@@ -45,29 +52,30 @@ Task<StatusOr<CollectedState>> RecoveryCollector::collect_state() {
     if (status.ok()) break;
     if (clock.now() - progress_time_ >= options_.timeout) co_return status;
   }
+  LDFS_CO_RETURN_IF_ERROR(choose_history());
   if (NamespaceImage* image = find_image()) state_.image = std::move(*image);
   copies_.clear();
   co_return std::move(state_);
 }
 
-Task<Status> RecoveryCollector::store_record(RecoveryRecord record) {
+Task<Status> RecoveryCollector::store_record(ManagerHistory history, RecoveryRecord record) {
   Clock& clock = runtime_.clock;
   std::set<DiskId> pending_stores;
   for (const auto& [shard, store_id] : store_ids_) pending_stores.insert(store_id);
   Status status = make_error(ETIMEDOUT, "no server has reconnected");
   for (const TimePoint deadline = clock.now() + options_.timeout;;) {
     std::vector<const Source*> recipients;
-    std::vector<Task<StatusOr<EmptyReply>>> calls;
+    std::vector<Task<Status>> calls;
     for (const Source& source : sources_) {
       if (!source.offer || !pending_stores.contains(source.offer->store_id)) continue;
       if (source.connection->is_closed()) continue;
       recipients.push_back(&source);
-      calls.push_back(source.connection->call(AddRecoveryRecordRequest{record}, kRequestTimeout));
+      calls.push_back(store_on_shard(source.connection, history, record));
     }
     const auto replies = co_await wait_for_all(clock, std::move(calls));
     for (size_t index = 0; index < replies.size(); ++index) {
       // One success suffices, because a full disk must not prevent the recovery.
-      if (!status.ok()) status = replies[index].status();
+      if (!status.ok()) status = replies[index];
       if (replies[index].ok() || !recipients[index]->connection->is_closed()) {
         pending_stores.erase(recipients[index]->offer.value().store_id);
       }
@@ -121,7 +129,9 @@ Task<Status> RecoveryCollector::read_report(Source& source) {
     remainder = remainder.subspan(batch.size());
     co_await sleep_for(runtime_.clock, 0s);
   }
-  state_.map_revision = std::max(state_.map_revision, report->map_revision);
+  state_.map_revision = std::max(state_.map_revision, report->position.revisions.map_revision);
+  disk.positions.push_back(report->position);
+  histories_.try_emplace(report->history.ballot, report->history);
   // The shard has reconnected or restarted, and the new report replaces its list of copies.
   for (Source& other : sources_) {
     if (other.offer && other.offer->store_id == store_id) other.copies.clear();
@@ -205,16 +215,70 @@ Status RecoveryCollector::check_servers() {
     if (disk.is_complete()) missing_names.erase(name);
   }
   const NamespaceImage* image = find_image();
+  std::set<std::string> removed_names;
   for (const StoredServer& server : image ? image->commit.servers : std::vector<StoredServer>{}) {
     if (static_cast<ServerMode>(server.mode) == ServerMode::kRemoved) {
       missing_names.erase(server.name);
+      removed_names.insert(server.name);
     }
   }
-  if (missing_names.empty()) return OkStatus();
+  if (missing_names.empty()) return check_disks(removed_names);
   return make_error(ETIMEDOUT,
                     "these servers do not answer: {}; stop all managers and start the servers, or "
                     "pass --without-server NAME for each that is lost",
                     absl::StrJoin(missing_names, ", "));
+}
+
+// A server that answers from an empty directory, as with an unmounted disk, is as absent as one
+// that is down.
+Status RecoveryCollector::check_disks(const std::set<std::string>& removed_names) const {
+  std::map<ServerId, std::set<DiskId>> member_disks;
+  for (const auto& [id, group] : state_.journals.groups) {
+    for (const StoredMember& member : group.write_members) {
+      member_disks[member.server].insert(member.disk_id);
+    }
+  }
+  std::set<std::string> absent_domains;
+  std::set<std::string> replaced_names;
+  for (const auto& [id, server] : state_.journals.servers) {
+    if (removed_names.contains(server.name)) continue;
+    if (const auto found = state_.disks.find(server.name); found != state_.disks.end()) {
+      const CollectedDisk& disk = found->second;
+      member_disks[id].erase(disk.disk_id);
+      const bool has_registered = std::ranges::all_of(disk.positions, [](const auto& position) {
+        return position.revisions.map_revision != 0;
+      });
+      if (has_registered && member_disks[id].empty()) continue;
+      replaced_names.insert(server.name);
+    }
+    absent_domains.insert(server.failure_domain);
+  }
+  if (replaced_names.empty() || absent_domains.size() < options_.replicas) return OkStatus();
+  return make_error(ENODATA,
+                    "these servers answer without their original disks: {}; mount the disks and "
+                    "restart the servers, or pass --without-server NAME for each disk that is lost",
+                    absl::StrJoin(replaced_names, ", "));
+}
+
+Status RecoveryCollector::choose_history() {
+  std::set<std::string> diverging_names;  // From the newest history.
+  for (const auto& [ballot, history] : histories_) {
+    std::set<std::string> names;
+    for (const auto& [name, disk] : state_.disks) {
+      for (const HistoryPosition& position : disk.positions) {
+        if (!history.contains_position(position)) names.insert(name);
+      }
+    }
+    if (names.empty()) {
+      state_.history = {histories_.begin()->first, history.runs};
+      return OkStatus();
+    }
+    if (diverging_names.empty()) diverging_names = std::move(names);
+  }
+  return make_error(EEXIST,
+                    "these servers have changes from other managers' data than the newest: {}; "
+                    "pass --without-server NAME for each to give those changes up",
+                    absl::StrJoin(diverging_names, ", "));
 }
 
 }  // namespace ldfs

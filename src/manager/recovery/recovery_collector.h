@@ -19,6 +19,7 @@ struct RecoveryOptions {
   // The servers that need not answer, besides the removed ones.
   std::set<std::string> omitted_servers;
   Duration timeout = 30s;  // Without any progress.
+  uint32_t replicas = 2;
 };
 
 struct CollectedDisk {
@@ -26,6 +27,7 @@ struct CollectedDisk {
   uint32_t shard_count = 0;
   std::set<uint32_t> reported_shards;
   std::vector<GroupContents> groups;
+  std::vector<HistoryPosition> positions;
 
   bool is_complete() const { return reported_shards.size() == shard_count; }
 };
@@ -35,6 +37,7 @@ struct CollectedState {
   Revision map_revision = 0;                   // The highest of any shard.
   std::map<std::string, CollectedDisk> disks;  // By server name.
   std::optional<NamespaceImage> image;         // The newest.
+  ManagerHistory history;  // It contains all positions, and has the highest ballot.
 };
 
 // Listens in the place of a manager, where the servers' shards offer their data.
@@ -44,9 +47,9 @@ class RecoveryCollector {
       : runtime_(runtime), options_(std::move(options)) {}
 
   Task<StatusOr<CollectedState>> collect_state();
-  // Adds `record` to the journals of the shards that collect_state() has read. They may have
+  // Stores `history` and `record` on the shards that collect_state() has read. They may have
   // reconnected since, so the caller may block the event loop between the two calls.
-  Task<Status> store_record(RecoveryRecord record);
+  Task<Status> store_record(ManagerHistory history, RecoveryRecord record);
 
  private:
   struct Source {
@@ -65,6 +68,8 @@ class RecoveryCollector {
   // Returns the newest so far, or null.
   NamespaceImage* find_image();
   Status check_servers();
+  Status check_disks(const std::set<std::string>& removed_names) const;
+  Status choose_history();
 
   Runtime runtime_;
   RecoveryOptions options_;
@@ -72,6 +77,7 @@ class RecoveryCollector {
   std::map<std::pair<std::string, uint32_t>, DiskId> store_ids_;  // By server name and shard index.
   CollectedState state_;
   std::map<NamespaceCopyId, NamespaceCopyDecoder, std::greater<>> copies_;
+  std::map<Ballot, ManagerHistory, std::greater<>> histories_;
   TimePoint progress_time_;
   std::unique_ptr<Acceptor> acceptor_;
 };

@@ -2,6 +2,7 @@
 
 #include "common/block_frame.h"
 #include "common/codec.h"
+#include "server/recovery/preallocated_file.h"
 
 namespace ldfs {
 namespace {
@@ -52,13 +53,9 @@ Task<InodeSet> DeletionReserve::record_deletions(InodeSet inodes) {
 }
 
 Task<Status> DeletionReserve::allocate_file() {
-  const auto file = co_await disk_.open_file(kFileName, OpenMode::kCreateIfMissing);
-  LDFS_CO_RETURN_IF_ERROR(file.status());
-  LDFS_CO_RETURN_IF_ERROR(co_await (*file)->allocate(kCopyCount * kCopyBytes));
-  LDFS_CO_RETURN_IF_ERROR(co_await (*file)->sync());
-  LDFS_CO_RETURN_IF_ERROR(co_await disk_.sync_directory());
-  file_ = *file;
-  co_return OkStatus();
+  const auto file = co_await open_preallocated_file(disk_, kFileName, kCopyCount * kCopyBytes);
+  if (file.ok()) file_ = *file;
+  co_return file.status();
 }
 
 Task<Status> DeletionReserve::write_copies(InodeSet inodes) {

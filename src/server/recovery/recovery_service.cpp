@@ -1,5 +1,7 @@
 #include "server/recovery/recovery_service.h"
 
+#include "common/probe.h"
+#include "protocol/control_messages.h"
 #include "storage/store.h"
 #include "transport/serve_request.h"
 
@@ -13,6 +15,14 @@ constexpr Duration kRequestTimeout = 2s;
 constexpr size_t kPageBytes = kMiB;
 constexpr Duration kSyncRetryDelay = 100ms;
 
+bool needs_current_ballot(MessageType type) {
+  using enum MessageType;
+  return type == kUpdateMap || type == kSeal || type == kPrepare || type == kDeleteInodes ||
+         type == kAppendNamespaceCopy || type == kRemoveNamespaceCopies;
+}
+
+Task<Status> discard_reply(Task<StatusOr<EmptyReply>> call) { co_return (co_await call).status(); }
+
 }  // namespace
 
 RecoveryService::RecoveryService(Runtime runtime, Disk& disk, Store& store,
@@ -24,6 +34,7 @@ RecoveryService::RecoveryService(Runtime runtime, Disk& disk, Store& store,
       offer_{options.name, shard_index, shard_count, store.get_disk_id()},
       journal_(runtime.clock, disk),
       deletion_reserve_(runtime.clock, disk, journal_),
+      history_(runtime.clock, disk),
       copies_(runtime.clock, disk),
       files_(runtime, journal_, credential, options.name) {
   for (const std::string& address : options.manager_addresses) {
@@ -34,6 +45,7 @@ RecoveryService::RecoveryService(Runtime runtime, Disk& disk, Store& store,
 Task<Status> RecoveryService::start() {
   LDFS_CO_RETURN_IF_ERROR(co_await journal_.load_file());
   LDFS_CO_RETURN_IF_ERROR(co_await deletion_reserve_.load_file());
+  LDFS_CO_RETURN_IF_ERROR(co_await history_.load_file());
   store_.delete_inodes(journal_.get_state().deleted_inodes);
   tasks_.spawn(watch_managers());
   co_return OkStatus();
@@ -48,12 +60,28 @@ bool RecoveryService::start_request(auto& service, const auto& connection, const
   return true;
 }
 
-bool RecoveryService::try_serve(const Session& session, const Frame& frame) {
+bool RecoveryService::try_serve(Session& session, const Frame& frame) {
   if (session.connection->get_peer_identity().role != Role::kServer) return false;
   if (frame.type == MessageType::kHeartbeat) silent_interval_count_ = 0;
-  return start_request<AddRecoveryRecordRequest>(*this, session.connection, frame) ||
+  if (frame.type == MessageType::kGetPositions) {
+    const auto request = decode<GetPositionsRequest>(frame.body);
+    session.manager_ballot = request.ok() ? request->ballot : 0;
+    session.connection->send_reply(frame.request_id, DiskReport{offer_.store_id, {get_position()}});
+    return true;
+  }
+  if (needs_current_ballot(frame.type) &&
+      (history_.is_changing() || session.manager_ballot != history_.get_history().ballot)) {
+    hit_probe<"server.manager_ballot_refused">();
+    session.connection->send_error(
+        frame.request_id,
+        make_error(EAGAIN, "the server has not accepted the manager's ballot {:x}",
+                   session.manager_ballot));
+    return true;
+  }
+  return start_request<AcceptHistoryRequest>(*this, session.connection, frame) ||
+         start_request<AddRecoveryRecordRequest>(*this, session.connection, frame) ||
          start_request<FindKnownInodeRequest>(*this, session.connection, frame) ||
-         start_request<AppendNamespaceCopyRequest>(copies_, session.connection, frame) ||
+         start_request<AppendNamespaceCopyRequest>(*this, session.connection, frame) ||
          start_request<RemoveNamespaceCopiesRequest>(copies_, session.connection, frame);
 }
 
@@ -68,12 +96,34 @@ void RecoveryService::record_group(const GroupEntry& group) {
   files_.handle_group_change(group.id);
 }
 
-Revision RecoveryService::find_map_revision() const {
-  const RecoveryState& state = journal_.get_state();
-  Revision revision = store_.get_map_revision();
-  for (const auto& [id, server] : state.servers) revision = std::max(revision, server.revision);
-  for (const auto& [id, group] : state.groups) revision = std::max(revision, group.revision);
-  return revision;
+Revision RecoveryService::get_map_revision() const {
+  return std::max(store_.get_map_revision(), journal_.get_state().map_revision);
+}
+
+bool RecoveryService::is_in_history(const GroupEntry& entry) const {
+  return !history_.is_changing() &&
+         history_.get_history().find_run({.map_revision = entry.revision}) == entry.run_id;
+}
+
+Task<StatusOr<EmptyReply>> RecoveryService::handle(AcceptHistoryRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(co_await history_.accept_history(std::move(request.history),
+                                                           [this] { return get_map_revision(); }));
+  for (const std::string& address : request.manager_addresses) {
+    if (std::ranges::count(manager_channels_, address, &Channel::get_address) == 0) {
+      manager_channels_.emplace_back(runtime_, address, credential_);
+    }
+  }
+  co_return EmptyReply{};
+}
+
+Task<StatusOr<EmptyReply>> RecoveryService::handle(AppendNamespaceCopyRequest request) {
+  std::vector<Task<Status>> writes;
+  writes.push_back(history_.raise_store_revision(request.store_revision));
+  writes.push_back(discard_reply(copies_.handle(std::move(request))));
+  for (const Status& status : co_await wait_for_all(runtime_.clock, std::move(writes))) {
+    LDFS_CO_RETURN_IF_ERROR(status);
+  }
+  co_return EmptyReply{};
 }
 
 Task<> RecoveryService::delete_inodes(InodeSet inodes) {
@@ -122,6 +172,7 @@ Task<> RecoveryService::watch_managers() {
 Task<bool> RecoveryService::send_offer(Channel& channel) {
   const std::shared_ptr<Connection> connection = channel.get_connection();
   connection->set_handlers({[this, &connection = *connection](const Frame& frame) {
+    start_request<AcceptHistoryRequest>(*this, connection.shared_from_this(), frame);
     start_request<ReadRecoveryDataRequest>(*this, connection.shared_from_this(), frame);
     start_request<AddRecoveryRecordRequest>(*this, connection.shared_from_this(), frame);
   }});
@@ -150,7 +201,8 @@ Task<StatusOr<Payload>> RecoveryService::handle(ReadRecoveryDataRequest request)
 
 RecoveryReport RecoveryService::make_report(std::vector<NamespaceCopyId> copies) const {
   RecoveryReport report{.journal = journal_.get_state().make_record(),
-                        .map_revision = find_map_revision(),
+                        .history = history_.get_history(),
+                        .position = get_position(),
                         .copies = std::move(copies)};
   for (const GroupId group : store_.list_groups()) {
     report.groups.push_back({group, store_.get_coverage(group)});

@@ -5,6 +5,7 @@
 #include "protocol/cluster_map.h"
 #include "server/recovery/deletion_reserve.h"
 #include "server/recovery/file_recorder.h"
+#include "server/recovery/history_file.h"
 #include "server/recovery/namespace_copy_store.h"
 #include "server/server_options.h"
 #include "server/session.h"
@@ -24,7 +25,7 @@ class RecoveryService {
   // Loads the journal. Call it before any other method.
   Task<Status> start();
   // Call it for every frame. Returns whether it serves the frame.
-  bool try_serve(const Session& session, const Frame& frame);
+  bool try_serve(Session& session, const Frame& frame);
   // Call it when a manager has sent all deleted inodes.
   void end_recovery() { files_.set_frozen(false); }
 
@@ -33,11 +34,16 @@ class RecoveryService {
   // Records the deletion, and then deletes the data from the store.
   Task<> delete_inodes(InodeSet inodes);
 
-  // The highest revision on the disk. The store's own may be a second old, the journal's is not.
-  Revision find_map_revision() const;
+  HistoryPosition get_position() const { return history_.get_position(get_map_revision()); }
+  // Returns whether `entry`, which a peer may have sent, belongs to the accepted history.
+  bool is_in_history(const GroupEntry& entry) const;
+  Task<StatusOr<EmptyReply>> handle(AcceptHistoryRequest request);
   FileRecorder& get_files() { return files_; }
 
  private:
+  // The highest revision on the disk. The store's own may be a second old, the journal's is not.
+  Revision get_map_revision() const;
+  Task<StatusOr<EmptyReply>> handle(AppendNamespaceCopyRequest request);
   Task<> watch_managers();
   Task<bool> send_offer(Channel& channel);
   template <typename Request>
@@ -53,6 +59,7 @@ class RecoveryService {
   OfferRecoveryDataRequest offer_;
   RecoveryJournal journal_;
   DeletionReserve deletion_reserve_;
+  HistoryFile history_;
   NamespaceCopyStore copies_;
   FileRecorder files_;
   std::deque<Channel> manager_channels_;

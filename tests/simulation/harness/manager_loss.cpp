@@ -1,5 +1,7 @@
 #include "simulation/harness/manager_loss.h"
 
+#include "manager/recovery/history_guard.h"
+
 namespace ldfs {
 
 void lose_manager_data(SimulatedCluster& cluster) {
@@ -8,16 +10,28 @@ void lose_manager_data(SimulatedCluster& cluster) {
   cluster.get_simulator().get_database().replace_contents({}, 1);
 }
 
+Status restart_managers_from(SimulatedCluster& cluster, const KeyValueDatabase& backup) {
+  Simulator& simulator = cluster.get_simulator();
+  for (ManagerNode& manager : cluster.get_managers()) manager.kill();
+  simulator.get_database().replace_contents(backup.get_entries(), backup.get_revision());
+  ManagerNode& host = cluster.get_managers().front();
+  LDFS_RETURN_IF_ERROR(simulator.run_task(end_manager_run(
+      host.get_clock(), host.get_store(), host.get_options().cluster_key.cluster_id)));
+  for (ManagerNode& manager : cluster.get_managers()) manager.start();
+  return OkStatus();
+}
+
 StatusOr<RecoveredState> recover_managers(SimulatedCluster& cluster,
                                           std::set<std::string> omitted_servers) {
   Simulator& simulator = cluster.get_simulator();
   ManagerNode& host = cluster.get_managers().front();
   host.start();  // Restores the power.
   host.kill();
-  StatusOr<RecoveredState> state = simulator.run_task(
-      recover_manager_state(host.get_process().get_runtime(),
-                            {host.get_options().cluster_key, host.get_options().listen_address,
-                             std::move(omitted_servers)}));
+  StatusOr<RecoveredState> state = simulator.run_task(recover_manager_state(
+      host.get_process().get_runtime(), {.cluster_key = host.get_options().cluster_key,
+                                         .listen_address = host.get_options().listen_address,
+                                         .omitted_servers = std::move(omitted_servers),
+                                         .replicas = host.get_options().replicas}));
   LDFS_RETURN_IF_ERROR(state.status());
   const Revision revision = state->map_revision << 32U;
   std::map<std::string, KeyValue> entries;

@@ -8,6 +8,9 @@ namespace ldfs {
 
 // Kills the managers and empties the key-value store.
 void lose_manager_data(SimulatedCluster& cluster);
+
+// Restarts all managers on the contents of `backup`, as their launchers do.
+Status restart_managers_from(SimulatedCluster& cluster, const KeyValueDatabase& backup);
 // Runs the simulation. On success it also starts the managers.
 StatusOr<RecoveredState> recover_managers(SimulatedCluster& cluster,
                                           std::set<std::string> omitted_servers = {});

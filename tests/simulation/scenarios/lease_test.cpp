@@ -232,6 +232,67 @@ TEST_F(LeaseTest, HolderThatReachesOnlyServersStopsBeforeItsLockPasses) {
   EXPECT_EQ(read_range(other_).value(), "");
 }
 
+TEST_F(LeaseTest, LockStaysWhileTheDisksOfTheExpiryMarkerMayReturn) {
+  check_options_.reset();  // The data is lost.
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  holder_.client->pause();
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.kill();
+    server.wipe_disk();
+    server.start();
+  }
+  run_for(3 * kLease);
+  EXPECT_EQ(try_lock(other_, kExclusive), EAGAIN);
+  require_ok(get_simulator().run_task(cluster_->call_manager(AcceptDataLossRequest{})).status());
+  EXPECT_EQ(wait_for_lock(other_), 0);
+}
+
+TEST_F(LeaseTest, HolderKeepsItsMarkerIfANewLeaderHasNotReadIt) {
+  run_for(2s);
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  for (const ManagerNode& manager : cluster_->get_managers()) {
+    proxy_->hold_messages({.type = MessageType::kGetSize, .source = &manager}, SIZE_MAX);
+  }
+  find_leader().kill();
+  run_for(kLease / 2);
+  for (ManagerNode& manager : cluster_->get_managers()) manager.kill();
+  run_for(2 * kLease);
+  write_range(holder_);
+}
+
+TEST_F(LeaseTest, CloseOfADescriptionKeepsTheLockOfAReusedOwnerId) {
+  check_options_.reset();  // The history has no closes.
+  const LockRequest request{.mode = kExclusive, .fcntl_owner = 1};
+  ASSERT_EQ(wait_for_errno(start_lock(holder_, request)), 0);
+  const auto reopened = get_simulator().run_task(holder_.client->open_file({kPath}, kTimeout));
+  require_ok(reopened.status());
+  ASSERT_EQ(wait_for_errno(start_lock(*reopened, request)), 0);
+  holder_ = {};
+  run_for(1s);
+  EXPECT_EQ(wait_for_errno(start_lock(other_, request)), EAGAIN);
+}
+
+class ShortLeaseTest : public LeaseTest {
+ protected:
+  ShortLeaseTest() { options_.manager.lease_duration = kMinLeaseDuration; }
+};
+
+TEST_F(ShortLeaseTest, PartitionOfTheClientsFollowerExpiresNoLease) {
+  ManagerNode& follower = cluster_->get_managers().front();
+  follower.kill();
+  run_for(kLease);
+  follower.start();
+  run_for(kLease);
+  std::vector<ClientFile> files;
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_EQ(try_lock(files.emplace_back(open_file()), kShared), 0);
+    run_for(kMinRenewalInterval / 10);
+  }
+  get_network().partition(follower.get_host(), find_leader().get_host());
+  run_for(kLease);
+  EXPECT_EQ(get_probe_count("client.lock_lost"), 0);
+}
+
 TEST_F(LeaseTest, WaitersGetTheLockInArrivalOrder) {
   const ClientFile third = open_file();
   ASSERT_EQ(try_lock(holder_, kExclusive), 0);

@@ -71,9 +71,7 @@ class ManagerRecoveryTest : public Scenario {
   }
 
   void restore_backup_and_recover(const KeyValueDatabase& backup) {
-    lose_manager_data(*cluster_);
-    get_simulator().get_database().replace_contents(backup.get_entries(), backup.get_revision());
-    cluster_->get_managers().front().start();
+    require_ok(restart_managers_from(*cluster_, backup));
     EXPECT_EQ(get_errno(look_up({"/"}).status()), EIO);
     lose_manager_data(*cluster_);
     run_recovery();
@@ -87,6 +85,22 @@ class ManagerRecoveryTest : public Scenario {
     return names;
   }
 
+  void record_copy_sizes() {
+    for (const ServerNode& server : cluster_->get_servers()) {
+      for (const std::string& name : find_files(server, "namespace-")) {
+        const std::shared_ptr<FileImage>& image = server.get_disk().get_files().at(name);
+        copy_sizes_[image] = image->list_nonzero_blocks().back() + kBlockSize;
+      }
+    }
+  }
+
+  // As if the servers' file systems had been full since record_copy_sizes().
+  void lose_managers_and_later_frames() {
+    lose_manager_data(*cluster_);
+    for (const auto& [image, size] : copy_sizes_) image->truncate(size);
+  }
+
+  std::map<std::shared_ptr<FileImage>, uint64_t> copy_sizes_;
   ClientNode* owner_ = nullptr;
   std::map<InodeId, uint64_t> tags_;
 };
@@ -122,10 +136,11 @@ TEST_P(RecoveryWithServerFaultTest, RestoresNamesAndNewerFilesButNoDeletedFile) 
   run_for(1min);
   unlink_file("/run/deleted", deleted);
   run_for(50ms);  // Until the servers have deleted its data.
+  record_copy_sizes();
   const InodeId newer = write_file("/run/newer");
   const InodeId unwritten = create_file("/run/unwritten").get_layout().inode;
 
-  lose_manager_data(*cluster_);
+  lose_managers_and_later_frames();
   std::deque<ServerNode>& servers = cluster_->get_servers();
   if (GetParam() == ServerFault::kEmptyDisk) {
     servers[0].kill();
@@ -157,12 +172,13 @@ TEST_F(ManagerRecoveryTest, DirectoryAndLinkThatWereDeletedAfterTheCopyReturn) {
   await_value(names.make_symbolic_link({}, {"/latest"}, "old/file"));
   const InodeId inode = write_file("/old/file");
   run_for(1min);
+  record_copy_sizes();
   await_value(names.make_symbolic_link({}, {"/latest.tmp"}, "moved"));
   require_ok(get_simulator().run_task(names.rename_entry({}, {"/old/file"}, {"/moved"})));
   require_ok(get_simulator().run_task(names.rename_entry({}, {"/latest.tmp"}, {"/latest"})));
   require_ok(get_simulator().run_task(names.remove_directory({}, {"/old"})));
   run_for(1s);  // Until the servers know of the deletions.
-  lose_manager_data(*cluster_);
+  lose_managers_and_later_frames();
   run_recovery();
   expect_file("/latest", inode);
   EXPECT_EQ(look_up({"/old"})->attributes.mode, S_IFDIR | 0700);
@@ -240,9 +256,10 @@ TEST_F(ManagerRecoveryTest, RecoveryOutlastsItsConnections) {
 
 TEST_F(ManagerRecoveryTest, NoAcknowledgedWriteGoesToFileWithoutName) {
   check_options_.reset();  // The unwritten file disappears without an unlink.
+  record_copy_sizes();
   const ClientFile written = create_file("/written");
   const ClientFile unwritten = create_file("/unwritten");
-  lose_manager_data(*cluster_);
+  lose_managers_and_later_frames();
   tags_[written.get_layout().inode] = write_range(written, kFileRange).tag;
   require_ok(recover_managers(*cluster_).status());
   EXPECT_EQ(wait_for_result(start_write(unwritten)), ENOENT);
@@ -273,7 +290,7 @@ TEST_F(ManagerRecoveryTest, WaitsForEveryServerThatIsNotDeclaredLost) {
   EXPECT_TRUE(get_message(error).starts_with("these servers do not answer: server-0;")) << error;
 
   require_ok(recover_managers(*cluster_, {server.get_name()}).status());
-  expect_found_file(newer);
+  expect_file("/newer", newer);
   write_file("/named");
   server.start();
   require_ok(cluster_->wait_until_healthy());
@@ -343,16 +360,16 @@ TEST_F(ManagerRecoveryTest, BackupThatStartsBeforeTheServersReusesNoInode) {
   const InodeId inode = write_file("/newer");
   lose_manager_data(*cluster_);
   for (ServerNode& server : cluster_->get_servers()) server.kill();
-  get_simulator().get_database().replace_contents(backup.get_entries(), backup.get_revision());
-  cluster_->get_managers().front().start();
-  EXPECT_GT(await_value(owner_->get_namespace().make_directory({}, {"/next"}, 0700)).layout.inode,
-            inode);
+  require_ok(restart_managers_from(*cluster_, backup));
+  const auto next =
+      get_simulator().run_task(owner_->get_namespace().make_directory({2s}, {"/next"}, 0700));
+  EXPECT_EQ(get_errno(next.status()), ETIMEDOUT);
   for (ServerNode& server : cluster_->get_servers()) server.start();
   run_for(1s);
   EXPECT_EQ(get_errno(look_up({"/"}).status()), EIO);
   lose_manager_data(*cluster_);
   run_recovery();
-  expect_found_file(inode);
+  expect_file("/newer", inode);
 }
 
 TEST_F(ManagerRecoveryTest, BackupOlderThanTheCopyIsRefusedUntilRecovery) {
@@ -370,7 +387,7 @@ TEST_F(ManagerRecoveryTest, BackupOlderThanTheLastFileIsRefusedUntilRecovery) {
   const KeyValueDatabase backup = get_simulator().get_database();
   const InodeId inode = write_file("/newer");
   restore_backup_and_recover(backup);
-  expect_found_file(inode);
+  expect_file("/newer", inode);
 }
 
 TEST_F(ManagerRecoveryTest, ServersRefuseBackupAfterCrashRightAfterEpochChange) {
@@ -392,7 +409,7 @@ TEST_F(ManagerRecoveryTest, ServersRefuseBackupAfterCrashRightAfterEpochChange) 
   failed_server.start();
   lose_manager_data(*cluster_);
   run_recovery();
-  expect_found_file(inode);
+  expect_file("/newer", inode);
 }
 
 TEST_F(ManagerRecoveryTest, StatusReportsOutdatedCopy) {

@@ -63,6 +63,17 @@ def kill_managers(cluster: Cluster, *names: str) -> None:
     wait_until(lambda: all(wait_for_exit(pid, 0) for pid in etcd_pids), "etcd has exited")
 
 
+def remove_manager(cluster: Cluster, name: str, running_count: int) -> None:
+    """Repeat the command until all `running_count` managers, which may be starting, record it."""
+    wait_until(
+        lambda: (
+            f"{running_count} of 2"
+            in cluster.run("manager", "remove", name, expected_status=None).stdout
+        ),
+        f"{name} is removed",
+    )
+
+
 def create_file(cluster: Cluster, path: str) -> None:
     with cluster.connect() as client, client.open(path) as file:
         file.pwrite(path.encode(), 0)

@@ -171,8 +171,9 @@ TEST_F(IntegrityTest, AnInterruptedMigrationFromFormat1Resumes) {
 TEST_F(IntegrityTest, ACreatedClusterHasItsContentsAndALogOfItsGeneration) {
   member_->kill_process();
   const std::vector<Transaction::Put> puts = make_many_puts();
-  ASSERT_EQ(loop_->run_task(create_cluster(*loop_, options_, data_directory_, puts, 3)),
-            OkStatus());
+  ASSERT_EQ(
+      loop_->run_task(create_cluster(*loop_, options_, data_directory_, puts, 3, /*ballot=*/1)),
+      OkStatus());
   member_directory_ = data_directory_.get_current_member().value();
   EXPECT_EQ(read_log_summary(member_directory_).value().end.term >> 32U, 3);
   ASSERT_EQ(start_member(), OkStatus());

@@ -23,6 +23,36 @@ TEST(RecoveryRuleTest, PrefersTheHigherTermToTheLongerLog) {
             "b");
 }
 
+TEST(RecoveryRuleTest, ForcedStartsRaiseNoRankUntilTheServersAcceptThem) {
+  std::vector reports{make_report("a", {3000, 12}), make_report("b", {2, 11}), make_report("c")};
+  reports[0].origin = {.start_id = 2, .ballot = 5, .is_confirmed = false, .confirmed_end = {2, 10}};
+  reports[1].origin = {.start_id = 1, .ballot = 5};
+  EXPECT_EQ(describe_choice(reports), "b");
+  reports[0].origin = {.start_id = 2, .ballot = 4};
+  EXPECT_EQ(describe_choice(reports), "b");
+  reports[0].origin.ballot = 6;
+  EXPECT_EQ(describe_choice(reports), "a");
+}
+
+TEST(RecoveryRuleTest, TheLongestLogOfAClusterWinsBeforeItHasRecordedTheBallot) {
+  std::vector reports{make_report("a", {9, 20}), make_report("b", {9, 21}), make_report("c")};
+  reports[0].origin = {.start_id = 1, .ballot = 6};
+  reports[1].origin = {.start_id = 1, .ballot = 5, .is_confirmed = false, .confirmed_end = {2, 10}};
+  EXPECT_EQ(describe_choice(reports), "b");
+}
+
+TEST(RecoveryRuleTest, ARunningClusterYieldsOnlyToNewerIntactData) {
+  std::vector reports{make_report("a"), make_report("b", {2, 11})};
+  reports[0].phase = Phase::kRunning;
+  reports[0].origin = {.start_id = 2, .ballot = 5, .is_confirmed = false, .confirmed_end = {2, 11}};
+  reports[1].origin = {.start_id = 1, .ballot = 5};
+  EXPECT_TRUE(check_not_outranked(reports, "a").ok());
+  reports[1].log.end = {2, 12};
+  EXPECT_FALSE(check_not_outranked(reports, "a").ok());
+  reports[1].is_damaged = true;
+  EXPECT_TRUE(check_not_outranked(reports, "a").ok());
+}
+
 TEST(RecoveryRuleTest, BreaksATieEquallyInEveryOrder) {
   std::vector reports{make_report("a"), make_report("b", {3, 10}), make_report("c", {3, 10})};
   do {

@@ -1,0 +1,66 @@
+#include "manager/recovery/copy_flusher.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kRetryDelay = 50ms;
+
+Status make_timeout_error(uint32_t replicas) {
+  return make_error(EAGAIN, "the change is not yet stored on servers in {} failure domains",
+                    replicas);
+}
+
+Task<Status> flush_copier(NamespaceCopier& copier, FlushLevel level) {
+  co_await copier.flush_changes(level);
+  co_return OkStatus();
+}
+
+Task<> forward_until_cancelled(Task<Status> flush, Future<Status> result) {
+  const absl::Cleanup report_cancellation = [&] {
+    result.set_value(make_status(EAGAIN, "the manager no longer leads"));
+  };
+  result.set_value(co_await flush);
+}
+
+}  // namespace
+
+void CopyFlusher::set_leader(const std::string& leader_name, NamespaceCopier* copier) {
+  if (std::exchange(copier_, copier) != copier) local_flushes_.cancel_all();
+  const auto leader = options_.manager_addresses.find(leader_name);
+  if (copier != nullptr || leader == options_.manager_addresses.end()) {
+    leader_channel_.reset();
+  } else if (!leader_channel_ || leader_channel_->get_address() != leader->second) {
+    leader_channel_.emplace(runtime_, leader->second,
+                            issue_credential(options_.cluster_key, {.role = Role::kServer}));
+  }
+}
+
+Task<Status> CopyFlusher::flush_changes(FlushLevel level) {
+  return run_with_timeout(runtime_.clock, flush_with_retries(level), options_.request_timeout,
+                          make_timeout_error(options_.replicas));
+}
+
+Task<Status> CopyFlusher::flush_with_retries(FlushLevel level) {
+  for (const FlushNamespaceCopyRequest request{level};;) {
+    const StatusOr<EmptyReply> reply =
+        co_await (leader_channel_ ? leader_channel_->call(request, options_.request_timeout / 2)
+                                  : handle_request(request));
+    if (reply.ok()) co_return OkStatus();
+    co_await sleep_for(runtime_.clock, kRetryDelay);
+  }
+}
+
+Task<StatusOr<EmptyReply>> CopyFlusher::handle_request(FlushNamespaceCopyRequest request) {
+  if (copier_ == nullptr) co_return make_error(EAGAIN, "manager {:?} does not lead", options_.name);
+  const Future<Status> result(runtime_.clock);
+  local_flushes_.spawn(forward_until_cancelled(
+      run_with_timeout(runtime_.clock, flush_copier(*copier_, request.level),
+                       options_.request_timeout, make_timeout_error(options_.replicas)),
+      result));
+  LDFS_CO_RETURN_IF_ERROR(co_await result);
+  co_return EmptyReply{};
+}
+
+}  // namespace ldfs

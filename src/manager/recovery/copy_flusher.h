@@ -1,0 +1,34 @@
+#pragma once
+
+#include "manager/recovery/namespace_copier.h"
+#include "transport/channel.h"
+
+namespace ldfs {
+
+// Waits for the servers' copy of the namespace on any manager. A follower asks the leader.
+class CopyFlusher {
+ public:
+  CopyFlusher(Runtime runtime, const ManagerOptions& options)
+      : runtime_(runtime), options_(options) {}
+
+  // Call it after each round of the election, and before the copier is destroyed. `copier` is null
+  // unless this manager leads.
+  void set_leader(const std::string& leader_name, NamespaceCopier* copier);
+
+  // As NamespaceCopier::flush_changes(). Fails with EAGAIN after `request_timeout`.
+  Task<Status> flush_changes(FlushLevel level);
+  // Fails with EAGAIN unless this manager leads.
+  Task<StatusOr<EmptyReply>> handle_request(FlushNamespaceCopyRequest request);
+
+ private:
+  Task<Status> flush_with_retries(FlushLevel level);
+
+  Runtime runtime_;
+  const ManagerOptions& options_;
+  NamespaceCopier* copier_ = nullptr;
+  std::optional<Channel> leader_channel_;
+  // Each waits inside `copier_`, and ends at its timeout or with the leadership.
+  TaskGroup local_flushes_;
+};
+
+}  // namespace ldfs

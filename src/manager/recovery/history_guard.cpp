@@ -1,0 +1,210 @@
+#include "manager/recovery/history_guard.h"
+
+#include <absl/strings/str_join.h>
+
+#include <set>
+
+#include "common/log.h"
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+// Below the server's timeout. Its next attempt could come a second later.
+constexpr Duration kMaxRegistrationWait = 500ms;
+constexpr Duration kPollInterval = 20ms;
+// In leader timeouts. Within this time, managers that serve with a higher ballot change the map.
+constexpr int kSupersessionFactor = 4;
+constexpr size_t kMaxListedServerCount = 16;
+
+bool has_ballot(const std::vector<HistoryPosition>& positions, Ballot min_ballot) {
+  return std::ranges::all_of(
+      positions, [&](const HistoryPosition& position) { return position.ballot >= min_ballot; });
+}
+
+// A run keeps its first end, so that the commits of outdated data cannot make it look current.
+StoredHistory end_run(const PlacementStore& store) {
+  StoredHistory lineage = store.get_state().lineage;
+  lineage.phase = RunPhase::kEnded;
+  Revisions& end = lineage.history.runs.back().end;
+  if (end == ManagerRun().end) end = store.get_revisions();
+  return lineage;
+}
+
+}  // namespace
+
+Task<Status> end_manager_run(Clock& clock, KeyValueStore& store, ClusterId cluster_id) {
+  PlacementStore placement(clock, store, cluster_id, [] {});
+  LDFS_CO_RETURN_IF_ERROR(co_await placement.refresh());
+  if (placement.get_state().is_rolled_back) co_return OkStatus();
+  co_return co_await placement.commit({.lineage = end_run(placement)});
+}
+
+HistoryGuard::HistoryGuard(Runtime runtime, const ManagerOptions& options, PlacementStore& store,
+                           ServerMonitor& monitor)
+    : runtime_(runtime), options_(options), store_(store), monitor_(monitor) {}
+
+Task<Status> HistoryGuard::verify_history() {
+  while (true) {
+    const DiskReports reports = reports_;
+    LDFS_CO_RETURN_IF_ERROR(co_await verify_reports(reports));
+    const std::optional<StoredHistory> lineage = plan_next_phase(reports);
+    if (!lineage) co_return OkStatus();
+    const Status status = co_await store_.commit({.lineage = lineage});
+    if (!status.ok() && get_errno(status) != ESTALE) co_return status;
+    if (status.ok() && lineage->phase == RunPhase::kAccepted) {
+      log_info("a server quorum has accepted ballot {:x}", lineage->history.ballot);
+    }
+    co_await monitor_.poll_all_servers();
+  }
+}
+
+// `reports` must not change meanwhile, so that the store is at least as new as they are.
+Task<Status> HistoryGuard::verify_reports(const DiskReports& reports) {
+  LDFS_CO_RETURN_IF_ERROR(co_await store_.refresh());
+  for (const auto& [name, report] : reports) {
+    for (const HistoryPosition& position : report.positions) {
+      if (state_.lineage.history.contains_position(position) &&
+          store_.get_revisions().covers(position.revisions)) {
+        continue;
+      }
+      store_.record_rollback(fmt::format(
+          "server {:?} has map revision {} and store revision {} of run {:x}, which etcd lacks",
+          name, position.revisions.map_revision, position.revisions.store_revision,
+          position.run_id));
+    }
+  }
+  if (state_.is_rolled_back) co_return co_await store_.verify_revision(0);
+  co_return OkStatus();
+}
+
+std::optional<StoredHistory> HistoryGuard::plan_next_phase(const DiskReports& reports) {
+  StoredHistory lineage = state_.lineage;
+  Ballot highest_ballot = lineage.history.ballot;
+  for (const auto& [name, report] : reports) {
+    for (const HistoryPosition& position : report.positions) {
+      highest_ballot = std::max(highest_ballot, position.ballot);
+    }
+  }
+  if (lineage.phase == RunPhase::kEnded) {
+    if (!list_awaited_servers(reports, 0).empty()) return std::nullopt;
+    lineage = end_run(store_);
+    lineage.history.start_run(make_next_ballot(highest_ballot, runtime_.random.generate_uint64()));
+    lineage.phase = RunPhase::kProposed;
+    return lineage;
+  }
+  if (highest_ballot > lineage.history.ballot) {
+    // Another copy of the data has proposed a ballot, and has changed nothing on these servers.
+    const TimePoint now = runtime_.clock.now();
+    if (!superseded_time_) superseded_time_ = now;
+    if (now - *superseded_time_ < kSupersessionFactor * options_.leader_timeout)
+      return std::nullopt;
+    hit_probe<"manager.ballot_raised">();
+    superseded_time_.reset();
+    lineage.history.ballot = make_next_ballot(highest_ballot, runtime_.random.generate_uint64());
+    lineage.phase = RunPhase::kProposed;
+    return lineage;
+  }
+  superseded_time_.reset();
+  if (lineage.phase == RunPhase::kAccepted ||
+      !list_awaited_servers(reports, highest_ballot).empty()) {
+    return std::nullopt;
+  }
+  lineage.phase = RunPhase::kAccepted;
+  return lineage;
+}
+
+std::vector<std::string> HistoryGuard::list_awaited_servers(const DiskReports& reports,
+                                                            Ballot min_ballot) const {
+  std::vector<std::string> names;
+  std::set<std::string_view> domains;
+  for (const auto& [entry, mode, disk_id] : state_.servers) {
+    const auto report = reports.find(entry.name);
+    // A recovery may not know the disk id of a server that it omitted.
+    const bool is_present = report != reports.end() &&
+                            (report->second.disk_id == disk_id || disk_id == 0) &&
+                            has_ballot(report->second.positions, min_ballot);
+    if (is_present || mode == ServerMode::kRemoved) continue;
+    names.push_back(entry.name);
+    domains.insert(entry.failure_domain);
+  }
+  if (domains.size() < options_.replicas) names.clear();
+  return names;
+}
+
+std::optional<Problem> HistoryGuard::find_problem() const {
+  if (state_.lineage.phase == RunPhase::kAccepted || state_.is_rolled_back) return std::nullopt;
+  const bool is_proposed = state_.lineage.phase == RunPhase::kProposed;
+  std::vector<std::string> names =
+      list_awaited_servers(reports_, is_proposed ? state_.lineage.history.ballot : 0);
+  if (names.empty()) return std::nullopt;
+  if (names.size() > kMaxListedServerCount) {
+    names.resize(kMaxListedServerCount);
+    names.emplace_back("and others");
+  }
+  return Problem{
+      fmt::format("the managers have restarted, and wait for servers to confirm that their data "
+                  "is current; these are down or have another disk: {}",
+                  absl::StrJoin(names, ", ")),
+      "start these servers on their original disks; for each disk that is gone for good, run "
+      "`ldfs server remove --accept-data-loss NAME...`"};
+}
+
+Status HistoryGuard::add_report(const std::string& name, DiskReport report) {
+  for (const HistoryPosition& position : report.positions) {
+    if (!state_.lineage.history.has_discarded_position(position)) continue;
+    return make_error(ESTALE,
+                      "server {:?} has changes that `ldfs manager recover` has discarded; stop it, "
+                      "empty its data directory and start it again",
+                      name);
+  }
+  reports_[name] = std::move(report);
+  return OkStatus();
+}
+
+bool HistoryGuard::should_propose(const std::vector<HistoryPosition>& positions) const {
+  return state_.lineage.phase != RunPhase::kEnded && !state_.is_rolled_back &&
+         !has_ballot(positions, state_.lineage.history.ballot);
+}
+
+AcceptHistoryRequest HistoryGuard::make_proposal() const {
+  AcceptHistoryRequest request{state_.lineage.history};
+  for (const auto& [name, address] : options_.manager_addresses) {
+    request.manager_addresses.push_back(address);
+  }
+  return request;
+}
+
+Status HistoryGuard::handle_positions(ServerId server, const DiskReport& report) {
+  LDFS_RETURN_IF_ERROR(add_report(state_.servers[server].entry.name, report));
+  if (should_propose(report.positions) && proposals_[server].empty()) {
+    proposals_[server].spawn(send_proposal(server));
+  }
+  return OkStatus();
+}
+
+// The next heartbeat shows the result.
+Task<> HistoryGuard::send_proposal(ServerId server) {
+  if ((co_await monitor_.call(server, make_proposal())).ok()) monitor_.request_heartbeat(server);
+}
+
+Task<StatusOr<AdmitServerReply>> HistoryGuard::admit_server(AdmitServerRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(co_await store_.refresh());
+  const DiskReports reports{{request.name, request.report}};
+  LDFS_CO_RETURN_IF_ERROR(add_report(request.name, request.report));
+  LDFS_CO_RETURN_IF_ERROR(co_await verify_reports(reports));
+  for (const TimePoint deadline = runtime_.clock.now() + kMaxRegistrationWait;
+       runtime_.clock.now() < deadline; co_await sleep_for(runtime_.clock, kPollInterval)) {
+    if (should_propose(request.report.positions)) co_return AdmitServerReply{make_proposal()};
+    if (state_.is_current()) {
+      const auto has_other_ballot = [&](const HistoryPosition& position) {
+        return position.ballot != state_.lineage.history.ballot;
+      };
+      if (std::ranges::none_of(request.report.positions, has_other_ballot))
+        co_return AdmitServerReply{};
+    }
+  }
+  co_return make_error(EAGAIN, "the managers wait for a server quorum; see `ldfs status`");
+}
+
+}  // namespace ldfs

@@ -1,0 +1,55 @@
+// Decides whether the managers' data is current; see docs/internals/managers.md.
+//
+// Each acknowledged change is on `replicas` failure domains, and a server quorum omits fewer. So
+// data that contains the positions of a quorum has every such change. Once that quorum has accepted
+// its ballot, no other copy of the data can acknowledge one.
+#pragma once
+
+#include <map>
+
+#include "manager/server_monitor.h"
+
+namespace ldfs {
+
+// Call it whenever `store` may have been restarted from an old copy, before any manager uses it.
+Task<Status> end_manager_run(Clock& clock, KeyValueStore& store, ClusterId cluster_id);
+
+class HistoryGuard {
+ public:
+  HistoryGuard(Runtime runtime, const ManagerOptions& options, PlacementStore& store,
+               ServerMonitor& monitor);
+
+  // Refreshes the store, and advances its RunPhase as far as the servers' positions permit. Records
+  // a rollback, and fails, if a server has a change that the store lacks.
+  Task<Status> verify_history();
+  // Set while no server quorum has accepted the history.
+  std::optional<Problem> find_problem() const;
+
+  // Fails if the server must count as down.
+  Status handle_positions(ServerId server, const DiskReport& report);
+  Task<StatusOr<AdmitServerReply>> admit_server(AdmitServerRequest request);
+
+ private:
+  using DiskReports = std::map<std::string, DiskReport>;  // By server name.
+
+  Status add_report(const std::string& name, DiskReport report);
+  Task<Status> verify_reports(const DiskReports& reports);
+  std::optional<StoredHistory> plan_next_phase(const DiskReports& reports);
+  // Returns nothing if a quorum has at least `min_ballot`, or else the names of the other servers.
+  std::vector<std::string> list_awaited_servers(const DiskReports& reports,
+                                                Ballot min_ballot) const;
+  bool should_propose(const std::vector<HistoryPosition>& positions) const;
+  AcceptHistoryRequest make_proposal() const;
+  Task<> send_proposal(ServerId server);
+
+  Runtime runtime_;
+  const ManagerOptions& options_;
+  PlacementStore& store_;
+  const PlacementState& state_ = store_.get_state();
+  ServerMonitor& monitor_;
+  DiskReports reports_;
+  std::optional<TimePoint> superseded_time_;  // Since when a server has had a higher ballot.
+  std::map<ServerId, TaskGroup> proposals_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,195 @@
+// Old and forked copies of the managers' data never serve, and a recovery undoes no change.
+
+#include <gmock/gmock.h>
+
+#include "simulation/harness/manager_loss.h"
+#include "simulation/scenarios/scenario.h"
+#include "transport/channel.h"
+
+namespace ldfs {
+namespace {
+
+using testing::HasSubstr;
+
+class ManagerHistoryTest : public Scenario {
+ protected:
+  ManagerHistoryTest() : Scenario(PayloadRoute::kForward) {}
+
+  void SetUp() override {
+    options_.server_count = 4;
+    options_.manager_count = 3;
+    start_cluster();
+    run_for(2s);
+    client_ = &cluster_->add_client();
+  }
+
+  int make_directory(const std::string& path) {
+    return get_errno(
+        get_simulator().run_task(get_names().make_directory({20s}, {path}, 0700)).status());
+  }
+  int look_up(const std::string& path) {
+    return get_errno(get_simulator().run_task(get_names().look_up({20s}, {path})).status());
+  }
+  NamespaceClient& get_names() { return client_->get_namespace(); }
+  ServerNode& get_server(size_t index) { return cluster_->get_servers()[index]; }
+  KeyValueDatabase copy_database() { return get_simulator().get_database(); }
+
+  void run_recovery(std::set<std::string> omitted_servers = {}) {
+    lose_manager_data(*cluster_);
+    require_ok(recover_managers(*cluster_, std::move(omitted_servers)).status());
+  }
+
+  void set_mode(const ServerNode& server, ServerMode mode, bool accepts_data_loss = false) {
+    const SetServerModeRequest request{server.get_name(), mode, accepts_data_loss};
+    require_ok(get_simulator().run_task(cluster_->call_manager(request)).status());
+  }
+
+  void replace_disk(size_t index) {
+    get_server(index).kill();
+    get_server(index).wipe_disk();
+    get_server(index).start();
+  }
+
+  Channel connect_to_server(size_t index) {
+    return {client_->get_process().get_runtime(), get_node_address(get_server(index).get_name()),
+            cluster_->issue_credential(Role::kServer, 0)};
+  }
+
+  ClientNode* client_ = nullptr;
+};
+
+TEST_F(ManagerHistoryTest, RecoveryKeepsEveryAcknowledgedChange) {
+  ASSERT_EQ(make_directory("/partial"), 0);
+  require_ok(get_simulator().run_task(get_names().rename_entry({}, {"/partial"}, {"/restart"})));
+  run_recovery();
+  EXPECT_EQ(look_up("/restart"), 0);
+  EXPECT_EQ(look_up("/partial"), ENOENT);
+}
+
+TEST_F(ManagerHistoryTest, BackupThatLacksOneChangeIsRefused) {
+  const KeyValueDatabase backup = copy_database();
+  ASSERT_EQ(make_directory("/newer"), 0);
+  for (ServerNode& server : cluster_->get_servers()) server.lose_power();
+  require_ok(restart_managers_from(*cluster_, backup));
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  EXPECT_EQ(look_up("/"), EIO);
+}
+
+TEST_F(ManagerHistoryTest, ChangeWaitsForReplicasFailureDomains) {
+  for (const size_t index : {0, 1, 2}) get_server(index).kill();
+  EXPECT_EQ(make_directory("/first"), ETIMEDOUT);
+  EXPECT_EQ(look_up(kPath), 0);
+  get_server(0).start();
+  EXPECT_EQ(make_directory("/second"), 0);
+}
+
+TEST_F(ManagerHistoryTest, OutdatedAndEmptyServersAdmitNoOutdatedManager) {
+  const KeyValueDatabase backup = copy_database();
+  get_server(0).lose_power();
+  ASSERT_EQ(make_directory("/newer"), 0);
+  const Mutation write = write_range(open_file());
+  for (ServerNode& server : cluster_->get_servers()) server.lose_power();
+  require_ok(restart_managers_from(*cluster_, backup));
+  get_server(0).start();
+  replace_disk(1);
+  // Each start raises the revisions of the outdated data.
+  for (int count = 0; count < 20; ++count) {
+    run_for(2s);
+    require_ok(restart_managers_from(*cluster_, copy_database()));
+  }
+  EXPECT_EQ(look_up("/newer"), ETIMEDOUT);
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  EXPECT_EQ(look_up("/newer"), EIO);
+  run_recovery();
+  EXPECT_EQ(look_up("/newer"), 0);
+  EXPECT_TRUE(is_stored(write));
+}
+
+TEST_F(ManagerHistoryTest, RemovalOfLostServersCompletesTheQuorum) {
+  for (const size_t index : {0, 1}) get_server(index).kill();
+  require_ok(restart_managers_from(*cluster_, copy_database()));
+  require_ok(cluster_->wait_for_status([](const ClusterStatus& status) {
+    return status.problems.size() == 1 &&
+           status.problems.front().remedy.find("ldfs server remove") != std::string::npos;
+  }));
+  set_mode(get_server(0), ServerMode::kRemoved, /*accepts_data_loss=*/true);
+  EXPECT_EQ(make_directory("/newer"), 0);
+}
+
+TEST_F(ManagerHistoryTest, RecoverySupersedesThePreviousDataAndEarlierRecoveries) {
+  const KeyValueDatabase original = copy_database();
+  run_recovery();
+  const KeyValueDatabase unused_recovery = copy_database();
+  require_ok(restart_managers_from(*cluster_, original));
+  EXPECT_EQ(look_up("/"), EIO);
+  run_recovery();
+  const KeyValueDatabase current = copy_database();
+  require_ok(restart_managers_from(*cluster_, unused_recovery));
+  EXPECT_EQ(look_up("/"), EIO);
+  require_ok(restart_managers_from(*cluster_, current));
+  EXPECT_EQ(look_up(kPath), 0);
+}
+
+TEST_F(ManagerHistoryTest, ServerThatMissesARestartTakesNoEntryFromItsPeers) {
+  const ClientFile file = open_file();
+  const ServerNode& server = find_member(1);
+  for (const ManagerNode& manager : cluster_->get_managers()) {
+    get_network().partition(server.get_host(), manager.get_host());
+  }
+  require_ok(restart_managers_from(*cluster_, copy_database()));
+  for (int count = 0; count < 40; ++count) {
+    write_range(file);
+    run_for(1s);
+  }
+  get_network().heal_all();
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_TRUE(are_replicas_equal());
+}
+
+TEST_F(ManagerHistoryTest, ServerObeysOnlyTheHighestBallotUntilTheManagersRaiseTheirs) {
+  ManagerHistory history;
+  proxy_->add_observer({MessageType::kAcceptHistory}, [&](const ObservedMessage& message) {
+    history = message.decode_body<AcceptHistoryRequest>().history;
+  });
+  require_ok(restart_managers_from(*cluster_, copy_database()));
+  require_ok(cluster_->wait_until_healthy());
+  Channel channel = connect_to_server(0);
+  const auto call_server = [&](const auto& request) {
+    return get_errno(get_simulator().run_task(channel.call(request, kTimeout)).status());
+  };
+  ASSERT_EQ(call_server(GetPositionsRequest{.ballot = history.ballot}), 0);
+  ASSERT_EQ(call_server(UpdateMapRequest{}), 0);
+  const ManagerHistory previous_history = history;
+  const Ballot other_ballot = make_next_ballot(history.ballot, 0);
+  ASSERT_EQ(call_server(AcceptHistoryRequest{{other_ballot, history.runs}}), 0);
+  EXPECT_EQ(call_server(UpdateMapRequest{}), EAGAIN);
+  EXPECT_EQ(call_server(AcceptHistoryRequest{previous_history}), ESTALE);
+  wait_until("the managers raise their ballot", [&] { return history.ballot > other_ballot; });
+  EXPECT_EQ(make_directory("/newer"), 0);
+  require_ok(cluster_->wait_until_healthy());
+}
+
+TEST_F(ManagerHistoryTest, RecoveryNeedsNoRemovedServer) {
+  ASSERT_EQ(make_directory("/named"), 0);
+  for (int count = 0; count < 3; ++count) cluster_->add_server();
+  run_for(5s);
+  for (const size_t index : {0, 1, 2, 3}) set_mode(get_server(index), ServerMode::kDraining);
+  run_for(1min);
+  for (const size_t index : {0, 1, 2, 3}) set_mode(get_server(index), ServerMode::kRemoved);
+  for (const size_t index : {0, 1, 2, 3}) get_server(index).kill();
+  run_recovery();
+  EXPECT_EQ(look_up("/named"), 0);
+}
+
+TEST_F(ManagerHistoryTest, RecoveryCountsAnEmptyDiskAsAbsent) {
+  lose_manager_data(*cluster_);
+  for (const size_t index : {0, 1}) replace_disk(index);
+  EXPECT_THAT(get_message(recover_managers(*cluster_).status()),
+              HasSubstr("without their original disks: server-0, server-1;"));
+  run_recovery({"server-0", "server-1"});
+  set_mode(get_server(0), ServerMode::kRemoved, /*accepts_data_loss=*/true);
+  EXPECT_EQ(look_up(kPath), 0);
+}
+
+}  // namespace
+}  // namespace ldfs

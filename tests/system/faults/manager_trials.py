@@ -1,0 +1,99 @@
+"""Trials of test_manager_history.py that must run under ISOLATION_COMMAND.
+
+Usage: python3 -m faults.manager_trials TRIAL DIRECTORY
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from faults.hosts import Configuration, IsolatedCluster
+from harness.build import LDFS_PROGRAM
+from harness.cluster import copy_directory
+from harness.etcd import MANAGERS, check_files, create_file
+from harness.process import wait_until
+
+MIB = 1 << 20
+
+
+def restart_on_full_disks(cluster: IsolatedCluster) -> None:
+    """No disk has space for the second copy that a restart makes."""
+    cluster.terminate(*MANAGERS)
+    filler_paths = []
+    for name in MANAGERS:
+        directory, snapshot = cluster.get_data_directory(name), cluster.snapshot_disk(name)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", directory], check=True)
+        copy_directory(snapshot, directory)
+        filler_paths.append(directory / "filler")
+        with filler_paths[-1].open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - 32 * MIB)
+    cluster.start(*MANAGERS)
+    wait_until(lambda: "free space for" in str(cluster.get_status()), "status names the cause")
+    for path in filler_paths:
+        path.unlink()
+    cluster.wait_until_health()
+    assert not any("damaged" in cluster.read_log(name) for name in MANAGERS)
+
+
+def remove_majority_in_partition(cluster: IsolatedCluster, *, is_minority_current: bool) -> None:
+    """Both sides reach all servers, and only one may acknowledge changes."""
+    managers = cluster.get_status()["managers"]
+    minority = next(
+        name
+        for name, manager in zip(MANAGERS, managers, strict=True)
+        if manager["state"] != "leader"
+    )
+    majority = [name for name in MANAGERS if name != minority]
+
+    def run_on_host(name: str, *arguments: str) -> bool:
+        command = [*cluster.network.get_command_prefix(name), str(LDFS_PROGRAM), *arguments]
+        return subprocess.run(command, env=cluster.environment, check=False).returncode == 0
+
+    links = [link for name in majority for link in ((minority, name), (name, minority))]
+    cluster.network.drop_packets("partition", links)
+    if not is_minority_current:
+        assert run_on_host(majority[0], "mkdir", "/earlier")
+    for name in majority:
+        assert run_on_host(minority, "manager", "remove", name)
+    # A new leader of the majority writes a copy of the namespace, which outdates the minority too.
+    refused_name = wait_until(
+        lambda: next((name for name in MANAGERS if "older than" in cluster.read_log(name)), None),
+        "one side refuses its data",
+    )
+    assert is_minority_current or refused_name == minority
+    assert not run_on_host(refused_name, "mkdir", "/refused")
+    assert run_on_host(majority[0] if refused_name == minority else minority, "mkdir", "/later")
+
+    cluster.network.remove_rule("partition")
+    cluster.wait_until_health()
+    expected_names = ["file", "later"] if is_minority_current else ["earlier", "file", "later"]
+    assert cluster.run("ls", "/").stdout.split() == expected_names
+
+
+def main() -> None:
+    trial, directory = sys.argv[1:]
+    cluster = IsolatedCluster(Path(directory), Configuration(2, "forward", False, "mixed"))
+    try:
+        cluster.add_servers(
+            3, *(f"--manager={cluster.network.addresses[name]}" for name in MANAGERS)
+        )
+        cluster.start(*MANAGERS)
+        cluster.wait_until_health()
+        create_file(cluster, "/file")
+        if trial == "full_disks":
+            restart_on_full_disks(cluster)
+        else:
+            cluster.run("mv", "/file", "/file")  # Flushes the time that the close has set.
+            remove_majority_in_partition(cluster, is_minority_current=trial == "current_minority")
+        check_files(cluster, "/file")
+        assert not cluster.find_crash_reports()
+    finally:
+        print(cluster.format_log_tails())
+        for path in [*cluster.directory.glob("*/data"), *cluster.directory.glob("*/snapshot-*")]:
+            shutil.rmtree(path, ignore_errors=True)
+
+
+if __name__ == "__main__":
+    main()
