@@ -93,6 +93,9 @@ class StatusBuilder {
     } else if (!can_serve_reads(group)) {
       ++counts.unavailable;
       for (const ServerId server : list_copy_servers(group)) ++waiting_group_counts_[server];
+    } else if (has_unreadable_data(group)) {
+      ++counts.unavailable;
+      ++unreadable_group_count_;
     } else if (!group.is_writable() || live_domains_.size() < options_.replicas) {
       ++counts.read_only;
     } else if (!has_all_copies(group)) {
@@ -115,6 +118,14 @@ class StatusBuilder {
     const Member& primary = group.members.front();
     return may_be_complete && is_epoch_sealed(group, senders, view_) &&
            (view_[primary.server].is_running(primary) || can_fix_end_index(group, senders, view_));
+  }
+
+  bool has_unreadable_data(const GroupEntry& group) const {
+    return std::ranges::any_of(group.members, [&](const Member& member) {
+      const ServerView& server = view_[member.server];
+      const GroupReport* report = server.find_report(group);
+      return server.is_answering() && report != nullptr && report->has_unrepairable_damage;
+    });
   }
 
   bool has_all_copies(const GroupEntry& group) const {
@@ -179,9 +190,16 @@ class StatusBuilder {
                   "start a server on one of the original disks, or give the data up with "
                   "`ldfs server accept-data-loss`");
     }
-    if (counts.unavailable != 0) {
+    if (unreadable_group_count_ != 0) {
+      add_problem(
+          fmt::format("{} groups have damaged data with no valid copy on a reachable server",
+                      unreadable_group_count_),
+          "start the servers that are down, or else overwrite or delete the files whose reads fail "
+          "with EIO");
+    }
+    if (counts.unavailable != unreadable_group_count_) {
       add_problem(fmt::format("{} groups have no copy that is complete and known to be current",
-                              counts.unavailable),
+                              counts.unavailable - unreadable_group_count_),
                   "start the servers that are down; backfill then completes the copies");
     }
     if (counts.degraded != 0) {
@@ -236,6 +254,7 @@ class StatusBuilder {
   std::set<std::string_view> live_domains_;
   std::vector<uint32_t> waiting_group_counts_;  // Indexed by ServerId.
   uint32_t damaged_group_count_ = 0;
+  uint32_t unreadable_group_count_ = 0;
   uint32_t full_group_count_ = 0;
 };
 

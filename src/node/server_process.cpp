@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "runtime/descriptor_budget.h"
 #include "runtime/posix_disk.h"
+#include "server/disk_server.h"
 #include "storage/snapshot/root_files.h"
 
 namespace ldfs {
@@ -41,6 +42,38 @@ Status write_format_marker(const fs::path& directory) {
   return write_private_file(directory / "identity", storage::encode_envelope("").view());
 }
 
+fs::path get_shard_directory(const fs::path& directory, uint32_t index, uint32_t shard_count) {
+  return shard_count == 1 ? directory : directory / get_shard_name(index, shard_count);
+}
+
+// Leaves missing, unreadable and damaged files to the store's recovery.
+Status check_root_files(const fs::path& directory, const StoreOptions& options) {
+  std::vector<std::string> names = {"identity"};
+  names.insert(names.end(), storage::kSnapshotFileNames.begin(), storage::kSnapshotFileNames.end());
+  for (const std::string& name : names) {
+    const Buffer bytes = Buffer::copy_from(read_local_file(directory / name).value_or(""));
+    const StatusOr<bool> has_identity = storage::check_root_file(name, bytes, options);
+    if (!has_identity.ok() || *has_identity) return has_identity.status();
+  }
+  return OkStatus();
+}
+
+// The shards start concurrently, so all of them are checked before any is created or written.
+Status check_directory(const fs::path& directory, uint32_t shard_count, ClusterId cluster_id,
+                       const std::string& server_name) {
+  if (std::error_code error;
+      fs::exists(directory / "state.json", error) && !fs::exists(directory / "identity", error)) {
+    return make_error(EINVAL, "the data directory belongs to a manager");
+  }
+  if (shard_count > 1) LDFS_RETURN_IF_ERROR(check_root_files(directory, {cluster_id, server_name}));
+  for (uint32_t index = 0; index < shard_count; ++index) {
+    LDFS_RETURN_IF_ERROR(
+        check_root_files(get_shard_directory(directory, index, shard_count),
+                         {cluster_id, format_store_name(server_name, index, shard_count)}));
+  }
+  return OkStatus();
+}
+
 uint32_t choose_shard_count(const fs::path& directory, const ServerConfig& config,
                             size_t loop_count) {
   if (config.shard_count != 0) return config.shard_count;
@@ -58,9 +91,9 @@ uint32_t choose_shard_count(const fs::path& directory, const ServerConfig& confi
 
 ServerProcess::ServerProcess(std::unique_ptr<ThreadedLoopGroup> loops, const ServerConfig& config)
     : loops_(std::move(loops)) {
-  std::vector<DiskDirectories> disks{open_shards(config.data_directory, config)};
+  std::vector<DiskDirectories> disks{open_shards(config.data_directory, 0, config)};
   for (const std::string& directory : config.additional_data_directories) {
-    disks.push_back(open_shards(directory, config));
+    disks.push_back(open_shards(directory, disks.size(), config));
   }
   const DescriptorBudget budget = get_descriptor_budget();
   ServerOptions options = config.server;
@@ -73,7 +106,8 @@ ServerProcess::ServerProcess(std::unique_ptr<ThreadedLoopGroup> loops, const Ser
   if (disks.size() == 1 && loops_->size() > 1) thread_scaler_.emplace(*loops_);
 }
 
-DiskDirectories ServerProcess::open_shards(const fs::path& directory, const ServerConfig& config) {
+DiskDirectories ServerProcess::open_shards(const fs::path& directory, size_t disk_index,
+                                           const ServerConfig& config) {
   LDFS_RETURN_IF_ERROR(add_context(create_private_directory(directory), "data directory"));
   const StatusOr<std::set<uint32_t>> counts = find_shard_counts(directory);
   if (!counts.ok()) return counts.status();
@@ -86,16 +120,19 @@ DiskDirectories ServerProcess::open_shards(const fs::path& directory, const Serv
       counts->empty() ? choose_shard_count(directory, config, loops_->size()) : *counts->begin();
   log_info("data directory {:?} has {} shards; the process has {} threads", directory.string(),
            shard_count, loops_->size());
+  LDFS_RETURN_IF_ERROR(
+      add_context(check_directory(directory, shard_count, config.server.cluster_key.cluster_id,
+                                  get_disk_server_name(config.server.name, disk_index)),
+                  fmt::format("{:?}", directory.string())));
   if (shard_count > 1) LDFS_RETURN_IF_ERROR(write_format_marker(directory));
   std::vector<ShardDirectory> shards;
   for (uint32_t index = 0; index < shard_count; ++index) {
     const size_t loop_index = shard_disks_.size() % loops_->size();
     StatusOr<std::unique_ptr<Disk>> disk;
     loops_->run_and_wait(loop_index, [&] {
-      disk = open_posix_disk(
-          loops_->get_loop(loop_index),
-          shard_count == 1 ? directory : directory / get_shard_name(index, shard_count),
-          config.disk_backend);
+      disk =
+          open_posix_disk(loops_->get_loop(loop_index),
+                          get_shard_directory(directory, index, shard_count), config.disk_backend);
     });
     if (!disk.ok()) return disk.status();
     shards.push_back({loop_index, shard_disks_.emplace_back(*std::move(disk)).get()});

@@ -18,7 +18,8 @@ class ServerProcess {
   Duration get_longest_iteration() const { return loops_->get_longest_iteration(); }
 
  private:
-  DiskDirectories open_shards(const std::filesystem::path& directory, const ServerConfig& config);
+  DiskDirectories open_shards(const std::filesystem::path& directory, size_t disk_index,
+                              const ServerConfig& config);
 
   std::unique_ptr<ThreadedLoopGroup> loops_;
   std::vector<std::unique_ptr<Disk>> shard_disks_;

@@ -46,6 +46,8 @@ struct GroupReport {
   bool is_complete = false;
   // Some extent has no valid copy on this server, so the holders must keep theirs.
   bool has_damage = false;
+  // Moreover, no reachable server has a valid copy of it.
+  bool has_unrepairable_damage = false;
   // The sync that makes the coverage durable has not finished, so the holders must keep theirs.
   bool is_unsynced = false;
   // Backfill needs versions that no member or holder has, except perhaps `failed_sources`.
@@ -205,6 +207,10 @@ struct ScrubReply {
   uint64_t unrecoverable_bytes = 0;
   // Valid here and on another member at the same version, with different contents.
   uint64_t mismatched_bytes = 0;
+  bool is_complete_member = false;
+  // The scrub found a part of the index lost, and no backfill has restored it.
+  bool has_lost_extents = false;
+  std::vector<ServerId> copy_servers;  // The members and holders in this server's map.
 };
 
 // Verifies and repairs this server's copy of `group`, and compares it with the other members'.

@@ -10,14 +10,24 @@ namespace {
 constexpr unsigned kEntryCount = 256;
 constexpr Duration kSubmitRetryDelay = 10ms;
 
+void submit_blocking(io_uring& ring, std::span<const io_uring_sqe> entries) {
+  for (const io_uring_sqe& entry : entries) *io_uring_get_sqe(&ring) = entry;
+  io_uring_submit(&ring);
+  // The kernel leaves entries in the queue while it is short of memory.
+  while (io_uring_sq_ready(&ring) > 0) {
+    std::this_thread::sleep_for(kSubmitRetryDelay);
+    io_uring_submit(&ring);
+  }
+}
+
 }  // namespace
 
-IoRing::IoRing(Clock& clock, std::unique_ptr<io_uring> ring)
-    : clock_(clock),
+IoRing::IoRing(EventLoop& loop, std::unique_ptr<io_uring> ring)
+    : clock_(loop.get_runtime().clock),
       ring_(std::move(ring)),
-      slots_(clock, kEntryCount),
-      submission_(clock, [this] { submit_entries(); }),
-      retry_timer_(clock) {}
+      slots_(clock_, kEntryCount),
+      submission_(clock_, [this] { submit_entries(); }),
+      submitter_(std::make_unique<WorkerPool>(loop, 1)) {}
 
 StatusOr<std::unique_ptr<IoRing>> IoRing::create(EventLoop& loop) {
   auto queues = std::make_unique<io_uring>();
@@ -25,7 +35,7 @@ StatusOr<std::unique_ptr<IoRing>> IoRing::create(EventLoop& loop) {
   const int result = io_uring_queue_init(kEntryCount, queues.get(), IORING_SETUP_COOP_TASKRUN);
   if (result < 0)
     return make_error(-result, "io_uring_setup: {}", std::generic_category().message(-result));
-  std::unique_ptr<IoRing> ring(new IoRing(loop.get_runtime().clock, std::move(queues)));
+  std::unique_ptr<IoRing> ring(new IoRing(loop, std::move(queues)));
   auto watch = loop.watch_descriptor(ring->ring_->ring_fd, EPOLLIN,
                                      [&self = *ring](uint32_t) { self.finish_operations(); });
   if (!watch.ok()) return watch.status();
@@ -36,24 +46,27 @@ StatusOr<std::unique_ptr<IoRing>> IoRing::create(EventLoop& loop) {
 
 IoRing::~IoRing() {
   watch_.reset();
-  for (size_t count = operations_.size() - io_uring_sq_ready(ring_.get()); count > 0; --count) {
+  const size_t unsubmitted_count = next_operation_id_ - first_unsubmitted_id_;
+  for (size_t count = operations_.size() - unsubmitted_count; count > 0; --count) {
     io_uring_cqe* completion = nullptr;
     int result = -EINTR;
     while (result == -EINTR) result = io_uring_wait_cqe(ring_.get(), &completion);
     LDFS_CHECK(result == 0, "io_uring_wait_cqe: errno={}", -result);
     io_uring_cqe_seen(ring_.get(), completion);
   }
+  submitter_.reset();
   io_uring_queue_exit(ring_.get());
+}
+
+Status IoRing::retain_file(const FileDescriptor& descriptor) {
+  const int number = descriptor.get();
+  const int result = io_uring_register_files(ring_.get(), &number, 1);
+  if (result == 0) return OkStatus();
+  return make_error(-result, "io_uring_register: {}", std::generic_category().message(-result));
 }
 
 Task<ssize_t> IoRing::run_transfer(FileTransfer transfer) {
   Semaphore::Permit slot = co_await slots_.acquire(1);
-  io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-  io_uring_prep_rw(transfer.is_write ? IORING_OP_WRITE : IORING_OP_READ, entry,
-                   transfer.descriptor->get(), transfer.buffer.data(), transfer.buffer.size(),
-                   transfer.offset);
-  entry->rw_flags = transfer.flags;
-  entry->user_data = next_operation_id_;
   const Future<ssize_t> result(clock_);
   operations_.emplace(next_operation_id_++,
                       Operation{std::move(transfer), result, std::move(slot)});
@@ -62,11 +75,17 @@ Task<ssize_t> IoRing::run_transfer(FileTransfer transfer) {
 }
 
 void IoRing::submit_entries() {
-  io_uring_submit(ring_.get());
-  // The kernel leaves entries in the queue while it is short of memory.
-  if (io_uring_sq_ready(ring_.get()) > 0)
-    retry_timer_.start(kSubmitRetryDelay, [this] { submit_entries(); });
-  finish_operations();
+  std::vector<io_uring_sqe> entries(next_operation_id_ - first_unsubmitted_id_);
+  for (io_uring_sqe& entry : entries) {
+    const FileTransfer& transfer = operations_.at(first_unsubmitted_id_).transfer;
+    io_uring_prep_rw(transfer.is_write ? IORING_OP_WRITE : IORING_OP_READ, &entry,
+                     transfer.descriptor->get(), transfer.buffer.data(), transfer.buffer.size(),
+                     transfer.offset);
+    entry.rw_flags = transfer.flags;
+    entry.user_data = first_unsubmitted_id_++;
+  }
+  submitter_->submit(
+      [&ring = *ring_, entries = std::move(entries)] { submit_blocking(ring, entries); });
 }
 
 void IoRing::finish_operations() {

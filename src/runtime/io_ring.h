@@ -5,6 +5,7 @@
 #include "common/file_descriptor.h"
 #include "runtime/event_loop.h"
 #include "runtime/semaphore.h"
+#include "runtime/worker_pool.h"
 
 struct io_uring;  // NOLINT(readability-identifier-naming): the type of liburing.
 
@@ -20,12 +21,17 @@ struct FileTransfer {
 };
 
 // Runs the file transfers of one event loop through io_uring, with one system call per iteration.
+// That call blocks while the device's queue is full, so a thread of the ring makes it.
 class IoRing {
  public:
   // Fails where the kernel lacks or forbids io_uring.
   static StatusOr<std::unique_ptr<IoRing>> create(EventLoop& loop);
   // Waits for the transfers in progress.
   ~IoRing();
+
+  // Keeps the open file description of `descriptor`, and so its locks, until all transfers have
+  // ended. If the process is killed, that can be after its exit.
+  Status retain_file(const FileDescriptor& descriptor);
 
   // Returns the byte count, or a negated errno. A cancelled transfer may still take effect.
   Task<ssize_t> run_transfer(FileTransfer transfer);
@@ -37,7 +43,7 @@ class IoRing {
     Semaphore::Permit slot;
   };
 
-  IoRing(Clock& clock, std::unique_ptr<io_uring> ring);
+  IoRing(EventLoop& loop, std::unique_ptr<io_uring> ring);
   void submit_entries();
   void finish_operations();
 
@@ -46,8 +52,10 @@ class IoRing {
   Semaphore slots_;
   absl::flat_hash_map<uint64_t, Operation> operations_;
   uint64_t next_operation_id_ = 0;
+  uint64_t first_unsubmitted_id_ = 0;
   DeferredCall submission_;
-  Timer retry_timer_;
+  // Only its thread uses the submission queue, and only the loop uses the completion queue.
+  std::unique_ptr<WorkerPool> submitter_;
   std::unique_ptr<Watch> watch_;
 };
 

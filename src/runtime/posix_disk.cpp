@@ -35,8 +35,13 @@ struct OpenFile {
   }
 
   Status allocate(uint64_t size) const {
+    struct stat status{};
+    if (fstat(descriptor.get(), &status) != 0) return make_path_error("stat", path);
+    // XFS needs free space for the whole range, even for the blocks that the file has already.
+    const uint64_t offset = status.st_blocks * S_BLKSIZE >= status.st_size ? status.st_size : 0;
     const bool is_allocated =
-        size == 0 || TEMP_FAILURE_RETRY(fallocate(descriptor.get(), 0, 0, size)) == 0;
+        size <= offset ||
+        TEMP_FAILURE_RETRY(fallocate(descriptor.get(), 0, offset, size - offset)) == 0;
     return is_allocated ? OkStatus() : make_path_error("allocate space for", path);
   }
 
@@ -279,6 +284,33 @@ class PosixDisk final : public Disk {
   std::shared_ptr<DiskState> state_;
 };
 
+// The io_uring writes of a killed process can outlast it, and would overwrite those of its
+// successor. So each ring retains a read lock on the directory, which this function waits for.
+Status wait_for_previous_ring(const OpenFile& directory) {
+  constexpr Duration kTimeout = 20s;
+  constexpr Duration kPollInterval = 2ms;
+  for (Duration elapsed = 0s; elapsed < kTimeout; elapsed += kPollInterval) {
+    struct flock lock{.l_type = F_WRLCK};
+    // Where this call fails, create_ring() has failed too.
+    if (fcntl(directory.descriptor.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) {
+      return OkStatus();
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return make_error(EBUSY, "data directory {:?} still has I/O of a previous process after {} s",
+                    directory.path.string(), kTimeout / 1s);
+}
+
+StatusOr<std::unique_ptr<IoRing>> create_ring(EventLoop& loop, const std::string& directory) {
+  const StatusOr<FileDescriptor> descriptor = open_local_file(directory, O_RDONLY);
+  if (!descriptor.ok()) return descriptor.status();
+  struct flock lock{.l_type = F_RDLCK};
+  if (fcntl(descriptor->get(), F_OFD_SETLK, &lock) != 0) return make_path_error("lock", directory);
+  StatusOr<std::unique_ptr<IoRing>> ring = IoRing::create(loop);
+  if (ring.ok()) LDFS_RETURN_IF_ERROR((*ring)->retain_file(*descriptor));
+  return ring;
+}
+
 }  // namespace
 
 bool is_on_tmpfs(const std::string& path) {
@@ -292,9 +324,10 @@ StatusOr<std::unique_ptr<Disk>> open_posix_disk(EventLoop& loop, const std::stri
   auto locked = lock_path(directory, 0s);
   if (!locked.ok()) return add_context(locked.status(), "data directory");
   auto state = std::make_shared<DiskState>(loop, OpenFile{directory, *std::move(locked)});
+  LDFS_RETURN_IF_ERROR(wait_for_previous_ring(state->directory));
   state->is_in_memory = backend != DiskBackend::kThreads && is_on_tmpfs(directory);
   if (backend == DiskBackend::kIoUring && !state->is_in_memory) {
-    StatusOr<std::unique_ptr<IoRing>> ring = IoRing::create(loop);
+    StatusOr<std::unique_ptr<IoRing>> ring = create_ring(loop, directory);
     if (!ring.ok())
       log_info("using threads for the I/O on {:?}: {}", directory, get_message(ring.status()));
     state->ring = std::move(ring).value_or(nullptr);

@@ -29,17 +29,21 @@ StatusOr<std::unique_ptr<SignalWatch>> SignalWatch::create(EventLoop& loop, int 
   std::atomic<int>& descriptor = signal_events.at(signal_number).descriptor;
   if (descriptor < 0) descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   if (descriptor < 0) return make_system_error("eventfd");
+  std::unique_ptr<SignalWatch> result(new SignalWatch(signal_number, std::move(on_signal)));
   auto watch = loop.watch_descriptor(
-      descriptor, EPOLLIN, [&descriptor, on_signal = std::move(on_signal)](uint32_t) mutable {
-        eventfd_t count = 0;
-        if (eventfd_read(descriptor, &count) == 0) on_signal();
-      });
+      descriptor, EPOLLIN, [&self = *result](uint32_t) { self.dispatch_pending_signal(); });
   if (!watch.ok()) return watch.status();
-  return std::unique_ptr<SignalWatch>(new SignalWatch(signal_number, *std::move(watch)));
+  result->watch_ = *std::move(watch);
+  return result;
 }
 
-SignalWatch::SignalWatch(int signal_number, std::unique_ptr<Watch> watch)
-    : signal_number_(signal_number), watch_(std::move(watch)) {
+void SignalWatch::dispatch_pending_signal() {
+  eventfd_t count = 0;
+  if (eventfd_read(signal_events.at(signal_number_).descriptor, &count) == 0) on_signal_();
+}
+
+SignalWatch::SignalWatch(int signal_number, Callback on_signal)
+    : signal_number_(signal_number), on_signal_(std::move(on_signal)) {
   struct sigaction action{};
   action.sa_handler = handle_signal;
   action.sa_flags = SA_RESTART;

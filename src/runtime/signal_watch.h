@@ -18,10 +18,14 @@ class SignalWatch {
   SignalWatch& operator=(const SignalWatch&) = delete;
   ~SignalWatch();
 
+  // Runs the callback now if the signal has arrived since its last run.
+  void dispatch_pending_signal();
+
  private:
-  SignalWatch(int signal_number, std::unique_ptr<Watch> watch);
+  SignalWatch(int signal_number, Callback on_signal);
 
   int signal_number_;
+  Callback on_signal_;
   std::unique_ptr<Watch> watch_;
   struct sigaction previous_action_{};
 };

@@ -32,17 +32,9 @@ Backfiller::Backfiller(ServerContext& context, GroupTable& groups, PeerChannels&
       starting_(context.runtime.clock, [this] { start_backfills(); }),
       timer_(context.runtime.clock) {}
 
-bool Backfiller::is_deferred(GroupId group) const {
-  return groups_.get_entry(group).is_backfill_deferred && !groups_.is_primary(group);
-}
-
-bool Backfiller::needs_backfill(GroupId group) const {
-  return groups_.is_member(group) && !groups_.is_complete(group) && !is_deferred(group);
-}
-
 void Backfiller::start_backfills() {
   for (const GroupId group : groups_.get_held_groups()) {
-    if (needs_backfill(group) && running_groups_.insert(group).second) {
+    if (groups_.needs_backfill(group) && running_groups_.insert(group).second) {
       tasks_.spawn(backfill_group(group));
     }
   }
@@ -53,19 +45,20 @@ Task<> Backfiller::backfill_group(GroupId group) {
   GroupState& state = groups_.get_state(group);
   std::set<int> logged_errnos;
   Duration retry_delay = kRetryDelay;
-  while (needs_backfill(group)) {
+  while (groups_.needs_backfill(group)) {
     const GroupEntry entry = groups_.get_entry(group);
     const VersionSet missing = groups_.get_missing_versions(group);
     Status status;
     std::vector<ServerId> failed_sources;
     for (const ServerId source : list_copy_servers(entry)) {
-      if (source != context_.self.server && needs_backfill(group)) {
+      if (source != context_.self.server && groups_.needs_backfill(group)) {
         const Status copy_status = co_await copy_from(group, source);
         if (!copy_status.ok()) failed_sources.push_back(source);
         status.Update(copy_status);
       }
     }
-    const bool is_blocked = needs_backfill(group) && groups_.get_missing_versions(group) == missing;
+    const bool is_blocked =
+        groups_.needs_backfill(group) && groups_.get_missing_versions(group) == missing;
     if (is_blocked && logged_errnos.insert(get_errno(status)).second) {
       hit_probe<"server.backfill_blocked">();
       log_warning("backfill of group {} is blocked: {}", group,
@@ -109,7 +102,9 @@ void Backfiller::adjust_page_size(uint64_t requested_bytes, Duration page_time) 
 
 // The leader defers a running backfill when a checkpoint or a restore starts.
 Task<Semaphore::Permit> Backfiller::acquire_page_slot(GroupId group) {
-  const auto must_wait = [&] { return groups_.is_member(group) && is_deferred(group); };
+  const auto must_wait = [&] {
+    return groups_.is_member(group) && groups_.is_backfill_deferred(group);
+  };
   while (true) {
     while (must_wait()) co_await groups_.get_state(group).changed.wait();
     Semaphore::Permit permit = co_await page_slots_.acquire(1);

@@ -16,9 +16,7 @@ class Backfiller {
   void handle_group_change() { starting_.schedule(); }
 
  private:
-  bool is_deferred(GroupId group) const;
   bool is_catching_up(GroupId group) const;
-  bool needs_backfill(GroupId group) const;
   void start_backfills();
   Task<> backfill_group(GroupId group);
   uint64_t compute_retained_bytes(GroupId group) const;

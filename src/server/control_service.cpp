@@ -69,14 +69,17 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
   }
   SyncedStates unsynced_states;
   for (const GroupId group : groups_.get_held_groups()) {
-    const GroupReport report{.group = group,
-                             .epoch = groups_.get_entry(group).epoch,
-                             .is_sealed = groups_.is_sealed(group),
-                             .is_complete = groups_.is_complete(group),
-                             .has_damage = store.has_damage(group),
-                             .is_backfill_blocked = groups_.get_state(group).is_backfill_blocked,
-                             .live_bytes = store.get_live_bytes(group),
-                             .missing_versions = groups_.get_missing_versions(group)};
+    const GroupReport report{
+        .group = group,
+        .epoch = groups_.get_entry(group).epoch,
+        .is_sealed = groups_.is_sealed(group),
+        .is_complete = groups_.is_complete(group),
+        .has_damage = store.has_damage(group),
+        .has_unrepairable_damage =
+            store.has_damage(group) && groups_.get_state(group).has_unrepairable_damage,
+        .is_backfill_blocked = groups_.get_state(group).is_backfill_blocked,
+        .live_bytes = store.get_live_bytes(group),
+        .missing_versions = groups_.get_missing_versions(group)};
     reply.groups.push_back(report);
     reply.groups.back().has_recent_conflict =
         context_.now() < groups_.get_state(group).conflict_expiry_time;
@@ -135,7 +138,9 @@ Task<StatusOr<SealReply>> ControlService::handle(SealRequest request) {
         (co_await channels_.call(peer, ConfirmEpochsRequest{}, kProbeTimeout)).status());
   }
   if (request.needs_sync) {
-    LDFS_CO_RETURN_IF_ERROR(co_await context_.store.sync());
+    const Status status = co_await context_.store.try_sync();
+    // A record that waits for space was never acknowledged, so a read-only epoch does not need it.
+    if (get_errno(status) != ENOSPC || request.groups.empty()) LDFS_CO_RETURN_IF_ERROR(status);
   }
   co_return reply;
 }

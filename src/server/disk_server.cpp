@@ -20,7 +20,6 @@ ServerOptions divide_options(ServerOptions options, uint32_t shard_count) {
   options.read_memory_bytes /= shard_count;
   options.store.memory_budget_bytes /= shard_count;
   options.store.cluster_id = options.cluster_key.cluster_id;
-  options.store.server_name = options.name;
   return options;
 }
 
@@ -30,6 +29,12 @@ Task<bool> start_shard(Shard& shard, Member self, std::shared_ptr<const MapDelta
 }
 
 }  // namespace
+
+std::string format_store_name(const std::string& server_name, uint32_t shard_index,
+                              uint32_t shard_count) {
+  return shard_count == 1 ? server_name
+                          : server_name + "/" + get_shard_name(shard_index, shard_count);
+}
 
 DiskServer::DiskServer(LoopGroup& loops, Host& host, const DiskDirectories& directories,
                        ServerOptions options)
@@ -48,11 +53,7 @@ DiskServer::DiskServer(LoopGroup& loops, Host& host, const DiskDirectories& dire
   const auto grant_scheduler = std::make_shared<GrantScheduler>(options_.min_grant_window_bytes);
   for (const auto& [loop_index, disk] : *directories) {
     shard_options.store.space_share = shares[shards_.size()];
-    // A directory that was renamed to that of another shard is then refused.
-    if (shard_count > 1) {
-      shard_options.store.server_name =
-          options_.name + "/" + get_shard_name(shards_.size(), shard_count);
-    }
+    shard_options.store.server_name = format_store_name(options_.name, shards_.size(), shard_count);
     const auto on_failure = [this, loop_index](const Status& error) {
       loops_.send(loop_index, 0, [this, error] {
         exit_status_.set_value(add_context(error, "the disk is out of service"));

@@ -8,6 +8,11 @@
 
 namespace ldfs {
 
+// The server name in the identity of a shard's store. It includes the shard, so that a directory
+// that was renamed to that of another shard is refused.
+std::string format_store_name(const std::string& server_name, uint32_t shard_index,
+                              uint32_t shard_count);
+
 // One disk, which the cluster map lists as a server. Starts, registers and stops its shards from
 // the main loop.
 class DiskServer {

@@ -25,6 +25,8 @@ struct GroupState {
   std::vector<ServerId> failed_sources;  // Of that pass.
   // Moreover, every server that could have them answered.
   bool is_unrecoverable = false;
+  // The last scrub, or a later repair, found damage with no valid copy on a reachable server.
+  bool has_unrepairable_damage = false;
   // Wakes the requests that wait for the group.
   Condition changed;
 };
@@ -65,6 +67,12 @@ class GroupTable {
   // Whether `epoch` is current and unsealed, and this process is one of its members.
   bool is_active(GroupId group, Epoch epoch) const;
   bool is_complete(GroupId group) const;
+  bool is_backfill_deferred(GroupId group) const {
+    return get_entry(group).is_backfill_deferred && !is_primary(group);
+  }
+  bool needs_backfill(GroupId group) const {
+    return is_member(group) && !is_complete(group) && !is_backfill_deferred(group);
+  }
   VersionSet get_missing_versions(GroupId group) const;
   // Whether the map has more than twice as many failure domains as the group has members. So a
   // failover will almost certainly find a spare, although the map also lists absent servers.

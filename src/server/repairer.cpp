@@ -74,6 +74,7 @@ Task<RepairResult> Repairer::repair_extents(GroupId group, std::span<const Exten
   }
   // An overwrite or truncate during the repair also removes the version from the other servers.
   const uint64_t damaged_bytes = co_await count_damaged_bytes(group, missing);
+  groups_.get_state(group).has_unrepairable_damage |= damaged_bytes > 0;
   const std::string message = fmt::format("no reachable server has a valid copy of [{}, {})",
                                           missing.front().range.begin, missing.front().range.end);
   co_return RepairResult{std::move(parts), damaged_bytes,
@@ -95,18 +96,42 @@ Task<uint64_t> Repairer::count_damaged_bytes(GroupId group, std::span<const Exte
 }
 
 Task<StatusOr<ScrubReply>> Repairer::handle(ScrubRequest request) {
-  while (groups_.holds_copy(request.group)) {
-    const uint64_t loss_count = context_.store.get_loss_count(request.group);
-    const StatusOr<ScrubReply> reply = co_await scrub_group(request.group, ScrubMode::kRequested);
-    // A scan fails if its copy is dropped meanwhile, or if it finds a damaged index page.
-    if (reply.ok() || context_.store.get_loss_count(request.group) == loss_count) co_return reply;
+  const GroupId group = request.group;
+  Store& store = context_.store;
+  const uint64_t initial_loss_count = store.get_loss_count(group);
+  ScrubReply reply;
+  while (groups_.holds_copy(group)) {
+    const uint64_t loss_count = store.get_loss_count(group);
+    const StatusOr<ScrubReply> result = co_await scrub_group(group, ScrubMode::kRequested);
+    if (result.ok()) {
+      reply = *result;
+      break;
+    }
+    // A scrub can fail because its copy is dropped meanwhile, or loses an index page.
+    if (store.get_loss_count(group) == loss_count) co_return result;
   }
-  co_return ScrubReply{};
+  if (groups_.holds_copy(group)) {
+    const bool has_lost_extents = store.get_loss_count(group) != initial_loss_count;
+    if (has_lost_extents || groups_.is_primary(group)) co_await wait_for_backfill(group);
+    LDFS_CO_RETURN_IF_ERROR(co_await store.sync_repairs());
+    reply.is_complete_member = groups_.is_member(group) && groups_.is_complete(group);
+    reply.has_lost_extents =
+        has_lost_extents && groups_.holds_copy(group) && !reply.is_complete_member;
+  }
+  reply.copy_servers = list_copy_servers(groups_.get_entry(group));
+  co_return reply;
+}
+
+Task<> Repairer::wait_for_backfill(GroupId group) {
+  GroupState& state = groups_.get_state(group);
+  while (groups_.needs_backfill(group) && !state.is_backfill_blocked) co_await state.changed.wait();
 }
 
 Task<StatusOr<ScrubReply>> Repairer::scrub_group(GroupId group, ScrubMode mode) {
   const VersionSet all_versions{{{{0, 0}, {UINT32_MAX, 0}}}};
-  ScrubReply reply;
+  const StatusOr<uint64_t> metadata_bytes = co_await context_.store.verify_metadata(group);
+  if (mode == ScrubMode::kRequested) LDFS_CO_RETURN_IF_ERROR(metadata_bytes.status());
+  ScrubReply reply{.repaired_bytes = metadata_bytes.value_or(0)};
   Pacer pacer(context_);
   for (std::optional<ScanCursor> cursor = ScanCursor{}; cursor;) {
     StatusOr<ScanPage> page = co_await context_.store.scan(group, all_versions, *cursor,
@@ -131,10 +156,11 @@ Task<StatusOr<ScrubReply>> Repairer::scrub_group(GroupId group, ScrubMode mode) 
       co_await pacer.finish_step();
     }
   }
+  groups_.get_state(group).has_unrepairable_damage = reply.unrecoverable_bytes != 0;
   if (reply.repaired_bytes + reply.unrecoverable_bytes + reply.mismatched_bytes != 0) {
     log_warning("scrub of group {}: repaired_bytes={} unrecoverable_bytes={} mismatched_bytes={}",
                 group, reply.repaired_bytes, reply.unrecoverable_bytes, reply.mismatched_bytes);
-    LDFS_CO_RETURN_IF_ERROR(co_await context_.store.sync());
+    LDFS_CO_RETURN_IF_ERROR(co_await context_.store.sync_repairs());
   }
   co_return reply;
 }

@@ -34,6 +34,8 @@ class Repairer {
   };
 
   Task<StatusOr<ScrubReply>> scrub_group(GroupId group, ScrubMode mode);
+  // Returns once this copy is complete, or its backfill is blocked, deferred or not needed.
+  Task<> wait_for_backfill(GroupId group);
   Task<uint64_t> compare_with_members(GroupId group, std::vector<Extent> extents);
   Task<uint64_t> count_damaged_bytes(GroupId group, std::span<const Extent> damaged);
   Task<> run_periodic_scrub();

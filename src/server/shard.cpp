@@ -56,7 +56,7 @@ void Shard::start_serving(Member self, const MapDelta& map) {
 
 Task<Status> Shard::hand_over() {
   co_await dispatcher_->hand_over();
-  co_return co_await store_->sync();
+  co_return co_await store_->try_sync();
 }
 
 void Shard::shut_down() {

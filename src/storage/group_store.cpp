@@ -93,6 +93,33 @@ GroupSnapshot GroupStore::take_snapshot(GroupId group) {
   return snapshot;
 }
 
+Task<StatusOr<uint64_t>> GroupStore::verify_blocks() {
+  const auto list_blobs = [this] {
+    std::vector<Blob> blobs = applied_.list_blobs();
+    std::ranges::move(index_.get_directory().list_blobs(), std::back_inserter(blobs));
+    return blobs;
+  };
+  std::vector<Blob> blobs = list_blobs();
+  std::erase_if(blobs, [&](const Blob& blob) { return !context_.blobs.is_flushed(blob); });
+  absl::btree_set<SegmentPosition> invalid_positions;
+  for (const Blob& blob : blobs) {
+    const auto contents = co_await context_.blobs.read_blob(blob, BlobCheck::kAllCopies);
+    LDFS_CO_RETURN_IF_ERROR(contents.status());
+    if (contents->has_damaged_copy) invalid_positions.insert(blob.get_position());
+  }
+  // A blob that was released meanwhile is not damaged, but gone.
+  SegmentSet segments;
+  uint64_t damaged_bytes = 0;
+  for (const Blob& blob : list_blobs()) {
+    if (!invalid_positions.contains(blob.get_position())) continue;
+    segments.insert(blob.get_position().segment);
+    for (const Chunk& chunk : blob.copies[0]) damaged_bytes += chunk.size;
+  }
+  applied_.evacuate_segments(segments);
+  index_.get_directory().evacuate_segments(segments);
+  co_return damaged_bytes;
+}
+
 Task<Status> GroupStore::restore(GroupSnapshot snapshot) {
   coverage_ = std::move(snapshot.coverage);
   for (const Version& version : snapshot.commit_versions) {

@@ -38,6 +38,9 @@ class GroupStore {
 
   // Passes the changed metadata to the blob store.
   GroupSnapshot take_snapshot(GroupId group);
+  // Reads all copies of the directory and applied blocks. Has the next snapshot rewrite the damaged
+  // ones, and returns their size.
+  Task<StatusOr<uint64_t>> verify_blocks();
   // Restores everything except the pending records.
   Task<Status> restore(GroupSnapshot snapshot);
 

@@ -39,6 +39,7 @@ SpaceLimits derive_space_limits(const StoreOptions& options, uint64_t capacity_b
   limits.critical_space_bytes =
       std::min(capacity_bytes / 8, std::max(uint64_t{2} * kMaxStripeSize, 4 * segment_bytes));
   limits.low_space_bytes = 2 * limits.critical_space_bytes;
+  limits.placement_space_bytes = capacity_bytes / 8;
   limits.applied_expiry_space_bytes = capacity_bytes / 4;
   limits.applied_table_bytes = capacity_bytes / 256;
   return limits;

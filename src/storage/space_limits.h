@@ -22,6 +22,8 @@ struct SpaceLimits {
   uint64_t log_reserve_bytes = 0;
   // With less space available, segments with much garbage are compacted also under load.
   uint64_t low_space_bytes = 0;
+  // The same for a large store, so that garbage keeps no group from being placed on it.
+  uint64_t placement_space_bytes = 0;
   // With less space available, every segment with measurable garbage is compacted.
   uint64_t critical_space_bytes = 0;
   // Applied entries expire early while less than `applied_expiry_space_bytes` is available and the

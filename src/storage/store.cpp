@@ -19,6 +19,9 @@ constexpr Duration kMaintenanceInterval = 1s;
 // Space that another user of the file system frees must be seen before a waiting write gets ENOSPC.
 constexpr Duration kLowSpaceMaintenanceInterval = 200ms;
 
+constexpr Duration kShortageTimeout = 600ms;
+constexpr Duration kRepairStallTimeout = 5s;
+
 Status validate_options(const StoreOptions& options) {
   const uint64_t segment_bytes = options.segment_bytes;
   if (segment_bytes != 0 && (segment_bytes % kBlockSize != 0 || segment_bytes < 4 * kBlockSize ||
@@ -81,7 +84,7 @@ class LogStore final : public Store {
     tasks_.spawn(run_snapshots(context_, groups_, *log_, root_files_));
     tasks_.spawn(maintain_files());
     tasks_.spawn(monitor_segment_files(context_, *compactor_));
-    tasks_.spawn(context_.disk.monitor_device());
+    tasks_.spawn(context_.disk.monitor_device([this] { return root_files_.probe_write(); }));
     tasks_.spawn(expire_applied_entries(context_, groups_));
     tasks_.spawn(limit_applied_table_space(context_, groups_));
     context_.segments.report_change();
@@ -116,12 +119,14 @@ class LogStore final : public Store {
     co_return co_await wait_until_durable(sequence);
   }
 
+  Task<Status> try_sync() override { return fail_on_shortage(sync(), kShortageTimeout); }
+
   Task<Status> sync_pending(GroupId group) override {
     uint64_t sequence = 0;
     for (const PendingRecord* pending : get_group(group).list_pending()) {
       sequence = std::max(sequence, pending->header.sequence);
     }
-    return wait_until_durable(sequence);
+    return fail_on_shortage(wait_until_durable(sequence), kShortageTimeout);
   }
 
   uint64_t append(Record record, Duration max_delay) override {
@@ -242,6 +247,26 @@ class LogStore final : public Store {
                         {cursor.inode, cursor.offset}, max_cost);
   }
 
+  Task<StatusOr<uint64_t>> verify_metadata(GroupId group) override {
+    // A directory that was emptied is a failed disk, which must not get new root files.
+    LDFS_CO_RETURN_IF_ERROR(co_await context_.disk.wait_for_device());
+    std::vector<Task<StatusOr<uint64_t>>> steps;
+    steps.push_back(root_files_.verify_files());
+    steps.push_back(verify_segment_files(context_, *compactor_));
+    steps.push_back(get_group(group).verify_blocks());
+    uint64_t damaged_bytes = 0;
+    for (Task<StatusOr<uint64_t>>& step : steps) {
+      const StatusOr<uint64_t> size = co_await step;
+      LDFS_CO_RETURN_IF_ERROR(size.status());
+      damaged_bytes += *size;
+    }
+    co_return damaged_bytes;
+  }
+
+  Task<Status> sync_repairs() override {
+    return fail_on_shortage(wait_for_repairs(), kRepairStallTimeout);
+  }
+
   Task<Status> install(GroupId group, std::vector<Extent> extents,
                        uint64_t retained_bytes) override {
     compactor_->note_write();
@@ -288,6 +313,43 @@ class LogStore final : public Store {
       co_await log_progress_.wait();
     }
     co_return context_.health.get_status();
+  }
+
+  Task<Status> wait_for_repairs() {
+    // Compaction skips a segment with pending records until their epoch ends.
+    const auto needs_salvage = [](const auto& entry) {
+      return entry.second.is_damaged && entry.second.live_bytes > 0;
+    };
+    for (Duration idle_time = 0s;
+         std::ranges::any_of(context_.segments.get_segments(), needs_salvage);) {
+      LDFS_CO_RETURN_IF_ERROR(context_.health.get_status());
+      idle_time = compactor_->is_active() ? 0s : idle_time + kResourceRetryDelay;
+      if (idle_time >= kRepairStallTimeout) {
+        co_return make_error(EIO, "a missing or short segment has records that are not committed");
+      }
+      compactor_->request_selection();
+      co_await sleep_for(context_.clock, kResourceRetryDelay);
+    }
+    co_await context_.schedule.flush_mutations();
+    co_return context_.health.get_status();
+  }
+
+  Task<Status> fail_on_shortage(Task<Status> task, Duration timeout) {
+    const Future<Status> result(context_.clock);
+    TaskGroup tasks;
+    tasks.spawn(forward_result(std::move(task), result));
+    tasks.spawn(forward_result(wait_for_lasting_shortage(timeout), result));
+    co_return co_await result;
+  }
+
+  Task<Status> wait_for_lasting_shortage(Duration timeout) {
+    for (Duration blocked_time = 0s; blocked_time < timeout;) {
+      co_await sleep_for(context_.clock, kResourceRetryDelay);
+      const bool is_blocked = context_.files.is_blocked() || context_.health.has_blocked_write() ||
+                              log_->is_waiting_for_space();
+      blocked_time = is_blocked ? blocked_time + kResourceRetryDelay : 0s;
+    }
+    co_return make_error(ENOSPC, "writes have waited for space for {} ms", timeout / 1ms);
   }
 
   uint64_t get_unwritten_bytes() const {
@@ -351,7 +413,10 @@ class LogStore final : public Store {
   StoreContext context_;
   GroupMap groups_;
   GroupStore empty_group_{context_};
-  Installer installer_{context_, [this] { return compactor_->is_active(); }};
+  Installer installer_{context_, [this] {
+                         compactor_->request_space();
+                         return compactor_->is_active();
+                       }};
   InodeDeleter deleter_{context_, groups_};
   Condition log_progress_{context_.clock};
   // Both are null until recovery has ended.

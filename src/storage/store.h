@@ -106,7 +106,7 @@ class Store {
   virtual DiskId get_disk_id() const = 0;
   // The data directory, for other files than the store's, with the error handling of CheckedDisk.
   virtual Disk& get_disk() = 0;
-  // Whether the disk has not answered a read for 15 s. This ends with its answer.
+  // Whether the disk has not answered a probe for 15 s. This ends with its answer.
   virtual bool is_disk_stalled() const = 0;
   // Takes constant time.
   virtual StoreSpace get_space() const = 0;
@@ -115,7 +115,9 @@ class Store {
   virtual void set_map_revision(Revision revision) = 0;
   // Makes all earlier mutations durable.
   virtual Task<Status> sync() = 0;
-  // Waits only until the current pending records of `group` are durable, and starts no write.
+  // As sync(), but fails with ENOSPC once writes have waited for space for 600 ms.
+  virtual Task<Status> try_sync() = 0;
+  // As try_sync(), but only for the current pending records of `group`. It starts no write.
   virtual Task<Status> sync_pending(GroupId group) = 0;
 
   // Adds a pending record, starts to write it, and returns an increasing sequence number. The
@@ -187,6 +189,13 @@ class Store {
   // empty.
   virtual Task<StatusOr<ScanPage>> scan(GroupId group, VersionSet versions, ScanCursor cursor,
                                         uint64_t max_cost) = 0;
+  // Reads what a restart needs for `group` and scan() does not read: the root files, the names and
+  // sizes of the segments, and all copies of the group's directory and applied blocks. Starts to
+  // rewrite what is damaged, and returns its size.
+  virtual Task<StatusOr<uint64_t>> verify_metadata(GroupId group) = 0;
+  // Waits until the repairs by verify_metadata(), scan() and install() are durable. Fails with
+  // ENOSPC if they wait for space.
+  virtual Task<Status> sync_repairs() = 0;
   // Merges committed extents from another server. At equal versions kData replaces kDamaged; an
   // extent that changes nothing takes no space. Fails with ENOSPC if they would leave less than
   // `retained_bytes` available, after up to 500 ms for a compaction that is under way.

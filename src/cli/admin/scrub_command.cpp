@@ -28,18 +28,26 @@ class ClusterScrub {
   explicit ClusterScrub(AdminSession& session) : session_(session) {}
 
   Task<> scrub_groups(RouteDelta routes) {
-    std::map<ServerId, std::vector<GroupId>> groups_by_server;
     for (const GroupRoute& route : routes.groups) {
       unverified_groups_.insert(route.id);
-      for (const ServerId server : route.servers) groups_by_server[server].push_back(route.id);
-    }
-    std::vector<Task<Status>> tasks;
-    tasks.reserve(routes.servers.size());
-    for (const ServerEntry& server : routes.servers) {
-      tasks.push_back(scrub_server(server, groups_by_server[server.id]));
+      add_copies(route.id, route.servers);
     }
     progress_.emplace("scrub");
-    const auto results = co_await wait_for_all(session_.get_clock(), std::move(tasks));
+    std::vector<Status> results;
+    // The replies name the holders, which routes omit, and the members that have joined since.
+    while (!pending_groups_.empty()) {
+      auto groups_by_server = std::exchange(pending_groups_, {});
+      std::vector<Task<Status>> tasks;
+      for (const ServerEntry& server : routes.servers) {
+        if (auto groups = groups_by_server.extract(server.id)) {
+          tasks.push_back(scrub_server(server, std::move(groups.mapped())));
+        }
+      }
+      // These servers have registered during the scrub.
+      for (const auto& [server, groups] : groups_by_server) skipped_copy_count_ += groups.size();
+      std::ranges::move(co_await wait_for_all(session_.get_clock(), std::move(tasks)),
+                        std::back_inserter(results));
+    }
     progress_.reset();
     for (const Status& result : results) {
       if (!result.ok()) fmt::print(stderr, "warning: {}\n", get_message(result));
@@ -70,11 +78,22 @@ class ClusterScrub {
     }
     const auto count =
         std::max<size_t>(unverified_groups_.size(), groups.lost + groups.unavailable);
-    if (count == 0) return OkStatus();
-    return make_error(EIO, "{} groups have no copy that can be verified; see `ldfs status`", count);
+    if (count != 0) {
+      return make_error(EIO, "{} groups have no copy that can be verified; see `ldfs status`",
+                        count);
+    }
+    if (unrepaired_copy_count_ == 0) return OkStatus();
+    return make_error(EIO, "{} damaged copies are not repaired yet; see `ldfs status`",
+                      unrepaired_copy_count_);
   }
 
  private:
+  void add_copies(GroupId group, const std::vector<ServerId>& servers) {
+    for (const ServerId server : servers) {
+      if (known_copies_.emplace(server, group).second) pending_groups_[server].push_back(group);
+    }
+  }
+
   // Returns the first error.
   Task<Status> scrub_server(ServerEntry server, std::vector<GroupId> groups) {
     if (groups.empty()) co_return OkStatus();
@@ -90,6 +109,8 @@ class ClusterScrub {
         continue;
       }
       ++skipped_copy_count_;
+      const int error_number = get_errno(reply.status());
+      if (error_number == ENOSPC || error_number == EIO) ++unrepaired_copy_count_;
       result.Update(add_context(
           reply.status(), fmt::format("server {:?} did not scrub group {}", server.name, group)));
     }
@@ -97,7 +118,9 @@ class ClusterScrub {
   }
 
   void add_reply(GroupId group, const ScrubReply& reply) {
-    unverified_groups_.erase(group);
+    if (reply.is_complete_member) unverified_groups_.erase(group);
+    if (reply.has_lost_extents) ++unrepaired_copy_count_;
+    add_copies(group, reply.copy_servers);
     totals_.checked_bytes += reply.checked_bytes;
     totals_.repaired_bytes += reply.repaired_bytes;
     totals_.unrecoverable_bytes += reply.unrecoverable_bytes;
@@ -109,7 +132,10 @@ class ClusterScrub {
   std::optional<ProgressLine> progress_;
   ScrubReply totals_;
   size_t skipped_copy_count_ = 0;
+  size_t unrepaired_copy_count_ = 0;
   std::set<GroupId> unverified_groups_;
+  std::set<std::pair<ServerId, GroupId>> known_copies_;
+  std::map<ServerId, std::vector<GroupId>> pending_groups_;
 };
 
 Task<Status> scrub_cluster(AdminSession& session, bool is_json) {
@@ -124,7 +150,8 @@ Task<Status> scrub_cluster(AdminSession& session, bool is_json) {
   ClusterScrub scrub(session);
   co_await scrub.scrub_groups(*std::move(routes));
   scrub.print_result(is_json);
-  co_return scrub.get_result(report.status.groups);
+  const ClusterReport final_report = co_await session.fetch_report();
+  co_return scrub.get_result((final_report.error.ok() ? final_report : report).status.groups);
 }
 
 }  // namespace

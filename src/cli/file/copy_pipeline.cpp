@@ -4,7 +4,6 @@
 
 #include "cli/progress_line.h"
 #include "runtime/semaphore.h"
-#include "runtime/signal_watch.h"
 
 namespace ldfs::cli {
 namespace {
@@ -51,21 +50,6 @@ Task<Status> copy_chunks(Clock& clock, ChunkReader read_chunk, ChunkWriter write
   }
   co_await write_slots.acquire(kChunksInFlight);
   co_return written.first_error;
-}
-
-Task<Status> run_until_interrupted(EventLoop& loop, Task<Status> task) {
-  const Future<Status> result(loop.get_runtime().clock);
-  std::vector<std::unique_ptr<SignalWatch>> watches;
-  for (const int signal_number : {SIGINT, SIGTERM}) {
-    auto watch = SignalWatch::create(loop, signal_number, [=] {
-      result.set_value(make_error(EINTR, "interrupted by signal {}", signal_number));
-    });
-    if (!watch.ok()) co_return watch.status();
-    watches.push_back(*std::move(watch));
-  }
-  TaskGroup group;
-  group.spawn(forward_result(std::move(task), result));
-  co_return co_await result;
 }
 
 }  // namespace ldfs::cli

@@ -17,7 +17,4 @@ using ChunkWriter = std::function<Task<Status>(uint64_t, const Buffer&)>;
 Task<Status> copy_chunks(Clock& clock, ChunkReader read_chunk, ChunkWriter write_chunk,
                          std::string label, uint64_t expected_size);
 
-// Cancels `task` and fails with EINTR on SIGINT or SIGTERM, so that the caller can clean up.
-Task<Status> run_until_interrupted(EventLoop& loop, Task<Status> task);
-
 }  // namespace ldfs::cli

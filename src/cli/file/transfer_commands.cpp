@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/file/copy_pipeline.h"
 #include "cli/file/file_session.h"
+#include "cli/file/interrupt_watch.h"
 #include "cli/file/local_stream.h"
 #include "common/local_file.h"
 
@@ -41,27 +42,50 @@ Task<StatusOr<uint32_t>> choose_mode(const FileSession& session, std::string tar
   co_return entry->attributes.mode & kPermissionBits;
 }
 
+// The steps of `put`.
+struct Upload {
+  Task<Status> create_file(OpenParameters parameters) {
+    auto opened = co_await session.client.open_file(session.context, temporary, parameters);
+    if (opened.ok()) file = *opened;
+    co_return opened.status();
+  }
+
+  Task<Status> copy_from(LocalStream& source, uint64_t expected_size) const {
+    const auto write_chunk = [&](uint64_t offset, const Buffer& data) {
+      return session.client.write(file, data.view(), offset, session.io_options);
+    };
+    LDFS_CO_RETURN_IF_ERROR(co_await copy_chunks(session.loop.get_runtime().clock,
+                                                 std::bind_front(&LocalStream::read, &source),
+                                                 write_chunk, "put", expected_size));
+    co_return (co_await session.names.mark_modified(file.capability, session.context.timeout))
+        .status();
+  }
+
+  const FileSession& session;
+  Location temporary;
+  FileHandle file;
+};
+
 Task<Status> upload_file(const FileSession& session, LocalStream& source, uint64_t expected_size,
                          std::string target, OpenParameters parameters) {
+  InterruptWatch interrupts(session.loop);
+  LDFS_CO_RETURN_IF_ERROR(interrupts.install_handlers());
   const Location temporary{generate_temporary_path(session, target)};
-  const auto file = co_await session.client.open_file(session.context, temporary, parameters);
-  if (!file.ok()) co_return file.status();
-  const auto write_chunk = [&](uint64_t offset, const Buffer& data) {
-    return session.client.write(*file, data.view(), offset, session.io_options);
-  };
-  Status status = co_await run_until_interrupted(
-      session.loop,
-      copy_chunks(session.loop.get_runtime().clock, std::bind_front(&LocalStream::read, &source),
-                  write_chunk, "put", expected_size));
+  Upload upload{session, temporary};
+  // A cancelled create or rename may still take effect, so these get time to finish.
+  Status status = co_await interrupts.run_task(upload.create_file(parameters), kCleanupTimeout);
+  if (!status.ok() && get_errno(status) != EINTR && get_errno(status) != ETIMEDOUT)
+    co_return status;
+  if (status.ok()) status = co_await interrupts.run_task(upload.copy_from(source, expected_size));
+  // A signal to a whole pipeline also ends the producer, which looks like the end of the source.
+  if (status.ok()) status = interrupts.check_signals();
   if (status.ok()) {
-    status =
-        (co_await session.names.mark_modified(file->capability, session.context.timeout)).status();
+    status = co_await interrupts.run_task(
+        session.names.rename_entry(session.context, temporary, {target}), kCleanupTimeout);
   }
-  if (status.ok())
-    status = co_await session.names.rename_entry(session.context, temporary, {target});
   if (status.ok()) co_return status;
   const Status removal = co_await session.names.unlink_file({kCleanupTimeout}, temporary);
-  if (removal.ok()) co_return status;
+  if (removal.ok() || get_errno(removal) == ENOENT) co_return status;
   co_return make_error(get_errno(status), "{}; the temporary file {:?} may remain",
                        get_message(status), temporary.path);
 }
@@ -126,13 +150,15 @@ struct Download {
 
 Task<Status> download_atomically(const Download& download, fs::path target, uint32_t mode,
                                  bool is_replacement) {
+  InterruptWatch interrupts(download.session.loop);
+  LDFS_CO_RETURN_IF_ERROR(interrupts.install_handlers());
   const std::string temporary = generate_temporary_path(download.session, target);
   auto file = open_local_file(temporary, O_WRONLY | O_CREAT | O_EXCL);
   if (!file.ok()) co_return add_context(file.status(), fmt::format("write {:?}", target.string()));
-  Status status = co_await run_until_interrupted(download.session.loop,
-                                                 download.copy_to(target, *std::move(file)));
+  Status status = co_await interrupts.run_task(download.copy_to(target, *std::move(file)));
   // Otherwise a power loss could leave neither the old nor the new contents.
   if (status.ok() && is_replacement) status = sync_path(temporary);
+  if (status.ok()) status = interrupts.check_signals();
   if (status.ok() &&
       (chmod(temporary.c_str(), mode) != 0 || rename(temporary.c_str(), target.c_str()) != 0)) {
     status = make_system_error(fmt::format("write {:?}", target.string()));
@@ -164,6 +190,9 @@ Task<Status> get_file(const FileSession& session, const TransferArguments& argum
   }
   const fs::file_status existing = fs::status(target, error);
   if (!fs::exists(existing)) {
+    if (fs::is_symlink(target, error)) {
+      co_return make_error(ENOENT, "{:?} is a dangling symbolic link", target.string());
+    }
     const uint32_t mode = apply_umask(opened->attributes.mode) & kPermissionBits;
     co_return co_await download_atomically(download, target, mode, /*is_replacement=*/false);
   }

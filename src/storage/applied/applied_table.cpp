@@ -138,11 +138,15 @@ size_t AppliedTable::write_dirty_blocks(size_t max_count) {
 
 AppliedSnapshot AppliedTable::take_snapshot() {
   write_blocks(SIZE_MAX, 1);
-  AppliedSnapshot snapshot{expired_version_};
+  return {expired_version_, list_blobs()};
+}
+
+std::vector<Blob> AppliedTable::list_blobs() const {
+  std::vector<Blob> blobs;
   for (const auto& [version, block] : blocks_) {
-    if (!block.blob.empty()) snapshot.blobs.push_back(block.blob);
+    if (!block.blob.empty()) blobs.push_back(block.blob);
   }
-  return snapshot;
+  return blobs;
 }
 
 Task<StatusOr<bool>> AppliedTable::restore(AppliedSnapshot snapshot) {

@@ -44,6 +44,7 @@ class AppliedTable {
   AppliedSnapshot take_snapshot();
   // Returns false if some entries are lost.
   Task<StatusOr<bool>> restore(AppliedSnapshot snapshot);
+  std::vector<Blob> list_blobs() const;
   void evacuate_segments(const SegmentSet& segments);
 
  private:

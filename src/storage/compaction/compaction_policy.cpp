@@ -28,7 +28,7 @@ bool has_enough_garbage(SegmentKind kind, const Segment& segment, CompactionLeve
 }  // namespace
 
 SegmentSet select_victims(const SegmentTable& segments, uint64_t max_live_bytes,
-                          CompactionLevel level, bool includes_index) {
+                          CompactionLevel level, bool includes_index, uint64_t max_payload_bytes) {
   std::vector<std::pair<uint64_t, SegmentId>> candidates;
   for (const auto& [id, segment] : segments.get_segments()) {
     const SegmentKind kind = get_segment_kind(id);
@@ -42,6 +42,10 @@ SegmentSet select_victims(const SegmentTable& segments, uint64_t max_live_bytes,
   SegmentSet victims;
   uint64_t copied_bytes = 0;
   for (const auto& [live_bytes, id] : candidates) {
+    if (get_segment_kind(id) != SegmentKind::kIndex) {
+      if (live_bytes > max_payload_bytes) continue;
+      max_payload_bytes -= live_bytes;
+    }
     copied_bytes += live_bytes;
     if (!victims.empty() && copied_bytes > max_live_bytes) break;
     victims.insert(id);

@@ -14,7 +14,9 @@ enum class CompactionLevel : uint8_t {
 };
 
 // Returns the segments with the fewest live bytes, up to `max_live_bytes` in all but at least one.
+// Their payload never exceeds `max_payload_bytes`.
 SegmentSet select_victims(const SegmentTable& segments, uint64_t max_live_bytes,
-                          CompactionLevel level, bool includes_index);
+                          CompactionLevel level, bool includes_index,
+                          uint64_t max_payload_bytes = UINT64_MAX);
 
 }  // namespace ldfs::storage

@@ -34,19 +34,31 @@ void Compactor::salvage_segment(SegmentId id) {
 
 void Compactor::note_write() { last_write_time_ = context_.clock.now(); }
 
+void Compactor::request_space() {
+  is_space_requested_ = true;
+  check_segments();
+}
+
 bool Compactor::is_idle() const {
   return context_.clock.now() - last_write_time_ >= 2 * context_.options.snapshot_interval;
 }
 
 CompactionLevel Compactor::get_level() const {
-  if (context_.files.is_blocked()) return CompactionLevel::kNone;
   // Copying gains nothing while the log only waits for a snapshot to free whole segments.
   const uint64_t available_bytes =
       context_.segments.get_available_bytes() + context_.segments.get_unreferenced_bytes();
   if (available_bytes < context_.limits.critical_space_bytes) return CompactionLevel::kCritical;
-  if (has_dropped_group_ && is_idle()) return CompactionLevel::kAfterDrop;
-  if (available_bytes < context_.limits.low_space_bytes) return CompactionLevel::kLowSpace;
+  if (is_space_requested_ || (has_dropped_group_ && is_idle())) return CompactionLevel::kAfterDrop;
+  if (available_bytes <
+      std::max(context_.limits.low_space_bytes, context_.limits.placement_space_bytes))
+    return CompactionLevel::kLowSpace;
   return is_idle() ? CompactionLevel::kIdle : CompactionLevel::kNone;
+}
+
+// A round that waited for space would keep its victims, and stop the compaction of the index. A
+// quarter is for padding.
+uint64_t Compactor::get_payload_limit() const {
+  return std::min(context_.files.get_compaction_space() / 4 * 3, kMaxSegmentSize);
 }
 
 bool Compactor::is_index_paused() const {
@@ -55,7 +67,7 @@ bool Compactor::is_index_paused() const {
 
 bool Compactor::needs_selection() const {
   const CompactionLevel level = get_level();
-  return level > selection_level_ ||
+  return level > selection_level_ || get_payload_limit() > selection_payload_limit_ ||
          (level != CompactionLevel::kNone &&
           (context_.segments.get_change_count() != selection_change_count_ ||
            (was_index_paused_ && !is_index_paused())));
@@ -63,17 +75,21 @@ bool Compactor::needs_selection() const {
 
 SegmentSet Compactor::select_next_victims(CompactionLevel level) {
   const uint64_t round_bytes = context_.limits.compaction_round_bytes;
-  SegmentSet victims = select_victims(context_.segments, round_bytes, level, !is_index_paused());
+  SegmentSet victims = select_victims(context_.segments, round_bytes, level, !is_index_paused(),
+                                      get_payload_limit());
   if (!victims.empty() || !is_index_paused() || level != CompactionLevel::kCritical ||
       index_retry_count_ >= kMaxIndexRetries) {
     return victims;
   }
   // A full store starts no snapshot that would end the pause. A small round can make as much
   // garbage in directory blocks as it frees, so a retry takes what the disk has room for: a third
-  // each for the two copies of the pages and for the directory blocks.
+  // each for the two copies of the pages and for the directory blocks. Where that is little, the
+  // retries grow, as far as the file system allows.
   ++index_retry_count_;
-  const uint64_t retry_bytes = std::max(round_bytes, context_.segments.get_unallocated_bytes() / 3);
-  return select_victims(context_.segments, retry_bytes, level, true);
+  const uint64_t retry_bytes =
+      std::max({round_bytes, context_.segments.get_unallocated_bytes() / 3,
+                std::min(index_retry_count_ * round_bytes, get_payload_limit() / 3)});
+  return select_victims(context_.segments, retry_bytes, level, true, get_payload_limit());
 }
 
 Task<> Compactor::run_rounds() {
@@ -82,8 +98,9 @@ Task<> Compactor::run_rounds() {
     const SegmentSet victims = select_next_victims(level);
     is_compacting_ = !victims.empty();
     if (victims.empty()) {
-      if (level >= CompactionLevel::kAfterDrop) has_dropped_group_ = false;
+      if (level >= CompactionLevel::kAfterDrop) has_dropped_group_ = is_space_requested_ = false;
       selection_level_ = level;
+      selection_payload_limit_ = get_payload_limit();
       selection_change_count_ = context_.segments.get_change_count();
       was_index_paused_ = is_index_paused();
       co_await check_requested_.wait();

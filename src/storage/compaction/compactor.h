@@ -14,12 +14,15 @@ class Compactor {
 
   // Starts a round if one may be worthwhile now.
   void check_segments();
+  void request_selection() { check_requested_.notify_all(); }
   // Has a segment whose file is missing or short evacuated, whatever the available space.
   void salvage_segment(SegmentId id);
   // Notes that the store's user added data, which postpones idle compaction.
   void note_write();
   // Lowers the threshold of idle compaction until the space of the dropped group is free.
   void note_dropped_group() { has_dropped_group_ = true; }
+  // Has garbage reclaimed now, also under load, since an install() lacks space.
+  void request_space();
   bool is_idle() const;
   // Whether a round is in progress, or may be about to start.
   bool is_active() const {
@@ -28,6 +31,7 @@ class Compactor {
 
  private:
   CompactionLevel get_level() const;
+  uint64_t get_payload_limit() const;
   bool is_index_paused() const;
   bool needs_selection() const;
   SegmentSet select_next_victims(CompactionLevel level);
@@ -47,8 +51,10 @@ class Compactor {
   TimePoint last_write_time_;
   bool is_compacting_ = false;
   bool has_dropped_group_ = false;
+  bool is_space_requested_ = false;
   // The conditions under which the last selection found no victim.
   uint64_t selection_change_count_ = 0;
+  uint64_t selection_payload_limit_ = 0;
   CompactionLevel selection_level_ = CompactionLevel::kNone;
   bool was_index_paused_ = false;
   // Evacuating index segments creates index garbage. So that this cannot go on forever, after a

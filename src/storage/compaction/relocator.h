@@ -10,7 +10,8 @@ namespace ldfs::storage {
 // works in batches of bounded memory and event loop time.
 class Relocator {
  public:
-  explicit Relocator(StoreContext& context) : context_(context), writer_(context) {}
+  explicit Relocator(StoreContext& context)
+      : context_(context), writer_(context, RetainedSpares::kForIndex) {}
 
   // The caller pins the segment of `entry` until finish_copying() has ended.
   void add_entry(ExtentIndex& index, const IndexEntry& entry);

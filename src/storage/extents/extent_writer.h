@@ -8,9 +8,10 @@ namespace ldfs::storage {
 // which keeps their index entries short and lets a read verify them together.
 class ExtentWriter {
  public:
-  explicit ExtentWriter(StoreContext& context)
+  explicit ExtentWriter(StoreContext& context,
+                        RetainedSpares spares = RetainedSpares::kForIndexAndCompaction)
       : segments_(context.segments),
-        writer_(context.clock, context.files, context.segments, SegmentKind::kData) {}
+        writer_(context.clock, context.files, context.segments, SegmentKind::kData, spares) {}
 
   // Returns the entries that describe `extents`, which are kData or kDamaged, in the same order.
   // They may enter an index after flush(), and must then be passed to unpin_entries().

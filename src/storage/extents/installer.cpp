@@ -80,7 +80,7 @@ Task<Status> Installer::run_install(GroupStore& group, std::vector<Extent> exten
     const uint64_t available_bytes =
         subtract_saturating(context_.segments.get_available_bytes(), retained_bytes);
     if (cost <= available_bytes) break;
-    if (!is_compacting_() || context_.clock.now() >= deadline) {
+    if (!start_compaction_() || context_.clock.now() >= deadline) {
       co_return make_error(ENOSPC, "the extents need {} bytes, and {} are available", cost,
                            available_bytes);
     }

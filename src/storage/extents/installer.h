@@ -8,8 +8,9 @@ namespace ldfs::storage {
 // Implements Store::install().
 class Installer {
  public:
-  Installer(StoreContext& context, absl::AnyInvocable<bool() const> is_compacting)
-      : context_(context), is_compacting_(std::move(is_compacting)), writer_(context) {}
+  // `start_compaction` returns whether a compaction is then under way.
+  Installer(StoreContext& context, absl::AnyInvocable<bool() const> start_compaction)
+      : context_(context), start_compaction_(std::move(start_compaction)), writer_(context) {}
 
   // Runs to completion even if the caller is cancelled, since it holds write pins.
   Task<Status> install_extents(GroupStore& group, std::vector<Extent> extents,
@@ -19,7 +20,7 @@ class Installer {
   Task<Status> run_install(GroupStore& group, std::vector<Extent> extents, uint64_t retained_bytes);
 
   StoreContext& context_;
-  absl::AnyInvocable<bool() const> is_compacting_;
+  absl::AnyInvocable<bool() const> start_compaction_;
   ExtentWriter writer_;
   TaskGroup tasks_;
 };

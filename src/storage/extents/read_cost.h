@@ -14,6 +14,8 @@ class ReadCost {
   uint64_t add_entry(const IndexEntry& entry) {
     total_ += kEntryCost;
     const Chunk& chunk = entry.chunk;
+    // An entry without a chunk is damaged, and its repair transfers its length.
+    if (chunk.size == 0) return total_ += entry.range.size();
     if (std::exchange(last_chunk_, chunk) != chunk &&
         (entry.range.size() == chunk.size || shared_chunks_.insert(chunk).second)) {
       total_ += kChunkCost + chunk.size;

@@ -50,6 +50,14 @@ void PageDirectory::invalidate_block(IndexKey key) {
   context_.schedule.mark_dirty();
 }
 
+std::vector<Blob> PageDirectory::list_blobs() const {
+  std::vector<Blob> blobs;
+  for (const auto& [key, blob] : blocks_) {
+    if (!blob.empty()) blobs.push_back(blob);
+  }
+  return blobs;
+}
+
 void PageDirectory::evacuate_segments(const SegmentSet& segments) {
   for (const auto& [key, blob] : blocks_) {
     if (blob.uses_any(segments)) invalidate_block(key);

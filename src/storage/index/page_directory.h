@@ -21,6 +21,7 @@ class PageDirectory {
   Task<StatusOr<Contents>> restore(std::vector<DirectoryBlock> blocks);
   // Notes that the page at `key` was added, changed or removed.
   void invalidate_block(IndexKey key);
+  std::vector<Blob> list_blobs() const;
   void evacuate_segments(const SegmentSet& segments);
   // Writes the invalidated blocks. None of `pages` is dirty.
   std::vector<DirectoryBlock> take_snapshot(const PageMap& pages);

@@ -24,6 +24,7 @@ class LogWriter {
   // Continues if the writer was waiting for space.
   void resume_writing() { submit_batches_.schedule(); }
 
+  bool is_waiting_for_space() const { return segments_.empty() && !queue_.empty(); }
   uint64_t get_last_sequence() const { return last_sequence_; }
   uint64_t get_durable_sequence() const { return durable_sequence_; }
   // The log space for the records that are not yet wholly assigned to a segment.

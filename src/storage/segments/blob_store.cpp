@@ -15,13 +15,14 @@ BlobStore::BlobStore(Clock& clock, SegmentFiles& files, SegmentTable& segments, 
     : clock_(clock),
       segments_(segments),
       reader_(reader),
-      writers_{ChunkWriter(clock, files, segments, SegmentKind::kIndex),
-               ChunkWriter(clock, files, segments, SegmentKind::kIndex)} {}
+      writers_{ChunkWriter(clock, files, segments, SegmentKind::kIndex, RetainedSpares::kNone),
+               ChunkWriter(clock, files, segments, SegmentKind::kIndex, RetainedSpares::kNone)} {}
 
 Blob BlobStore::write_blob(std::string_view bytes) {
   const Buffer data = Buffer::copy_from(bytes);
   Blob blob{{writers_[0].append(data), writers_[1].append(data)}};
   written_bytes_ += bytes.size();
+  unflushed_positions_.push_back(blob.get_position());
   retain_blob(blob);
   for (const std::vector<Chunk>& chunks : blob.copies) {
     for (const Chunk& chunk : chunks) segments_.remove_write_pin(chunk.segment);
@@ -31,12 +32,19 @@ Blob BlobStore::write_blob(std::string_view bytes) {
 
 Task<Status> BlobStore::flush() {
   const uint64_t written_bytes = written_bytes_;
+  const ptrdiff_t blob_count = std::ssize(unflushed_positions_);
   std::vector<Task<Status>> flushes;
   flushes.reserve(writers_.size());
   for (ChunkWriter& writer : writers_) flushes.push_back(writer.flush());
   LDFS_CO_RETURN_IF_ERROR(co_await run_concurrently(clock_, std::move(flushes)));
+  unflushed_positions_.erase(unflushed_positions_.begin(),
+                             unflushed_positions_.begin() + blob_count);
   flushed_bytes_ = written_bytes;
   co_return OkStatus();
+}
+
+bool BlobStore::is_flushed(const Blob& blob) const {
+  return unflushed_positions_.empty() || blob.get_position() < unflushed_positions_.front();
 }
 
 Task<StatusOr<BlobContents>> BlobStore::read_blob(Blob blob, BlobCheck check) {

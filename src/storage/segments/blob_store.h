@@ -16,6 +16,8 @@ struct Blob {
   // Only a blob that is not empty is ever stored.
   bool is_valid() const { return !copies[0].empty() && !copies[1].empty(); }
   bool empty() const { return copies[0].empty(); }
+  // Identifies a blob that is not empty.
+  SegmentPosition get_position() const { return {copies[0][0].segment, copies[0][0].offset}; }
   bool uses_any(const SegmentSet& segments) const;
 };
 
@@ -37,6 +39,7 @@ class BlobStore {
   // The total size of the blobs passed to write_blob(), and of those among them that are durable.
   uint64_t get_written_bytes() const { return written_bytes_; }
   uint64_t get_flushed_bytes() const { return flushed_bytes_; }
+  bool is_flushed(const Blob& blob) const;
   Task<StatusOr<BlobContents>> read_blob(Blob blob, BlobCheck check);
   // References a blob that recovery found.
   void retain_blob(const Blob& blob);
@@ -61,6 +64,8 @@ class BlobStore {
   std::array<ChunkWriter, 2> writers_;
   uint64_t written_bytes_ = 0;
   uint64_t flushed_bytes_ = 0;
+  // The position of each blob that is not durable yet, in ascending order.
+  std::deque<SegmentPosition> unflushed_positions_;
 };
 
 }  // namespace ldfs::storage

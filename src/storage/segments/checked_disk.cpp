@@ -144,6 +144,7 @@ template <typename StartWrite>
 Task<Status> CheckedDisk::run_write(StartWrite start_write) {
   LDFS_CO_RETURN_IF_ERROR(health_.get_status());
   const Status status = co_await retry_transient_errors(clock_, std::move(start_write));
+  has_recent_write_ = true;
   if (is_resource_shortage(status)) co_return status;
   if (!status.ok()) {
     hit_probe<"storage.write_failed">();
@@ -190,12 +191,15 @@ Task<Status> CheckedDisk::probe_file(std::string name) {
   co_return make_error(EIO, "{} is empty or overwritten", name);
 }
 
-Task<> CheckedDisk::monitor_device() {
+Task<> CheckedDisk::monitor_device(std::function<Task<Status>()> probe_write) {
   while (health_.get_status().ok()) {
     co_await sleep_for(clock_, kProbeInterval);
     TaskGroup tick_counter;
     tick_counter.spawn(count_probe_ticks());
     (co_await wait_for_device()).IgnoreError();  // `health_` reports it.
+    if (!has_recent_write_) (co_await probe_write()).IgnoreError();
+    has_recent_write_ = false;
+    probe_tick_count_ = 0;
   }
 }
 
@@ -204,7 +208,7 @@ Task<> CheckedDisk::count_probe_ticks() {
     co_await sleep_for(clock_, kProbeTickInterval);
     if (++probe_tick_count_ == kStallTickCount) {
       hit_probe<"storage.device_stalled">();
-      log_error("the disk has not answered a read for {} s", kStallTickCount);
+      log_error("the disk has not answered a probe for {} s", kStallTickCount);
     }
   }
 }

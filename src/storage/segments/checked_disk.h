@@ -25,8 +25,10 @@ class CheckedDisk final : public Disk {
   bool is_in_memory() const override { return disk_.is_in_memory(); }
 
   // Probes the device periodically, and fails a disk that is dead or emptied. The snapshot files
-  // must exist.
-  Task<> monitor_device();
+  // must exist. A probe includes `probe_write` unless a write has ended since the previous probe.
+  Task<> monitor_device(std::function<Task<Status>()> probe_write);
+  // Returns once a read of a snapshot file succeeds, or fails the disk after several have not.
+  Task<Status> wait_for_device();
   // Whether an operation of the periodic probe has been in progress for 15 s.
   bool is_stalled() const;
 
@@ -38,8 +40,6 @@ class CheckedDisk final : public Disk {
   template <typename StartWrite>
   Task<Status> run_write(StartWrite start_write);
   Task<Status> run_sync(Task<Status> sync);
-  // Returns once a probe succeeds, or fails the disk after several have not.
-  Task<Status> wait_for_device();
   Task<Status> probe_file(std::string name);
   Task<> count_probe_ticks();
 
@@ -48,6 +48,7 @@ class CheckedDisk final : public Disk {
   DiskHealth& health_;
   // Since an operation of a probe last ended. A pause of the process adds only one.
   uint32_t probe_tick_count_ = 0;
+  bool has_recent_write_ = false;
 };
 
 }  // namespace ldfs::storage

@@ -45,7 +45,7 @@ ChunkWriter::Write& ChunkWriter::get_open_write() {
       return writes_.back();
     }
   }
-  if (get_open_segment() == 0) segment_ = segments_.allocate_segment(kind_);
+  if (get_open_segment() == 0) segment_ = segments_.allocate_segment(kind_, spares_);
   segments_.add_write_pin(segment_);
   return writes_.emplace_back(
       SegmentPosition{segment_, segments_.get_segment(segment_).written_bytes});

@@ -9,8 +9,9 @@ namespace ldfs::storage {
 // Packs bytes without headers into segments of its own. Only a snapshot makes them reachable.
 class ChunkWriter {
  public:
-  ChunkWriter(Clock& clock, SegmentFiles& files, SegmentTable& segments, SegmentKind kind)
-      : clock_(clock), files_(files), segments_(segments), kind_(kind) {}
+  ChunkWriter(Clock& clock, SegmentFiles& files, SegmentTable& segments, SegmentKind kind,
+              RetainedSpares spares)
+      : clock_(clock), files_(files), segments_(segments), kind_(kind), spares_(spares) {}
 
   // Returns the consecutive chunks that will hold `data`. The caller owns a write pin for each.
   std::vector<Chunk> append(const Buffer& data);
@@ -18,7 +19,7 @@ class ChunkWriter {
   Task<Status> flush();
   // Returns 0 if the next append() needs a new segment.
   SegmentId get_open_segment() const;
-  // Continues in a recovered segment, unless it is full or damaged.
+  // Continues in a recovered segment, unless it is full, damaged or too large.
   void resume_segment(SegmentId id);
 
  private:
@@ -36,6 +37,7 @@ class ChunkWriter {
   SegmentFiles& files_;
   SegmentTable& segments_;
   SegmentKind kind_;
+  RetainedSpares spares_;
   SegmentId segment_ = 0;
   std::vector<Write> writes_;
 };

@@ -11,9 +11,7 @@ namespace {
 
 constexpr std::array<std::string_view, kSegmentKindCount> kExtensions = {"log", "data", "index",
                                                                          "spare"};
-// Free files that only index segments may take, so that a deletion can be snapshotted when another
-// program has filled the file system.
-constexpr size_t kSpareFileCount = 2;
+constexpr auto kSpareFileCount = static_cast<size_t>(RetainedSpares::kForIndexAndCompaction);
 constexpr Duration kFreeFileRetention = 10s;
 
 }  // namespace
@@ -33,10 +31,10 @@ std::optional<SegmentId> parse_segment_name(const std::string& name) {
   return std::nullopt;
 }
 
-SegmentId SegmentFiles::create_segment(SegmentKind kind) {
+SegmentId SegmentFiles::create_segment(SegmentKind kind, RetainedSpares spares) {
   const SegmentId id = make_segment_id(next_number_++, kind);
   preparing_.insert(id);
-  tasks_.spawn(prepare_segment(id));
+  tasks_.spawn(prepare_segment(id, spares));
   return id;
 }
 
@@ -89,6 +87,12 @@ uint64_t SegmentFiles::get_file_system_free_bytes() const {
   return bytes - std::min(bytes, get_space_share().get_other_file_bytes());
 }
 
+uint64_t SegmentFiles::get_compaction_space() const {
+  const uint64_t new_count = is_blocked() ? 0 : get_file_system_free_bytes() / segment_bytes_;
+  return segment_bytes_ * subtract_saturating(free_files_.size() + new_count,
+                                              static_cast<size_t>(RetainedSpares::kForIndex));
+}
+
 Task<> SegmentFiles::refresh_free_bytes() {
   const StatusOr<uint64_t> free_bytes = co_await disk_.get_free_bytes();
   if (!free_bytes.ok()) co_return;
@@ -118,13 +122,13 @@ Task<> SegmentFiles::adjust_free_files(bool is_space_needed) {
   co_await refresh_free_bytes();
 }
 
-Task<> SegmentFiles::prepare_segment(SegmentId id) {
-  Status status = co_await try_prepare_segment(id);
+Task<> SegmentFiles::prepare_segment(SegmentId id, RetainedSpares spares) {
+  Status status = co_await try_prepare_segment(id, spares);
   while (is_resource_shortage(status)) {
     hit_probe<"storage.file_system_full">();
     blocked_.insert(id);
     co_await sleep_for(clock_, kResourceRetryDelay);
-    status = co_await try_prepare_segment(id);
+    status = co_await try_prepare_segment(id, spares);
   }
   blocked_.erase(id);
   if (!status.ok()) health_.set_failed(status);
@@ -133,10 +137,9 @@ Task<> SegmentFiles::prepare_segment(SegmentId id) {
   co_await refresh_free_bytes();
 }
 
-Task<Status> SegmentFiles::try_prepare_segment(SegmentId id) {
+Task<Status> SegmentFiles::try_prepare_segment(SegmentId id, RetainedSpares spares) {
   LDFS_CO_RETURN_IF_ERROR(health_.get_status());
-  const size_t retained_count = get_segment_kind(id) == SegmentKind::kIndex ? 0 : kSpareFileCount;
-  if (free_files_.size() > retained_count) {
+  if (free_files_.size() > static_cast<size_t>(spares)) {
     LDFS_CO_RETURN_IF_ERROR(co_await reuse_free_file(id));
   } else {
     file_system_free_bytes_ -= std::min(file_system_free_bytes_, segment_bytes_);

@@ -16,6 +16,10 @@ namespace ldfs::storage {
 std::string format_segment_name(SegmentId id);
 std::optional<SegmentId> parse_segment_name(const std::string& name);
 
+// How many spare files a new segment must leave. They let a store snapshot a deletion and reclaim
+// its space when another program has filled the file system.
+enum class RetainedSpares : uint8_t { kNone = 0, kForIndex = 2, kForIndexAndCompaction = 3 };
+
 // The files behind segments: creation, recycling by rename, removal and I/O.
 class SegmentFiles {
  public:
@@ -31,7 +35,7 @@ class SegmentFiles {
   void raise_next_number(uint64_t number) { next_number_ = std::max(next_number_, number); }
 
   // Returns a new id and prepares its file in the background, for as long as that takes.
-  SegmentId create_segment(SegmentKind kind);
+  SegmentId create_segment(SegmentKind kind, RetainedSpares spares);
   bool is_ready(SegmentId id) const { return !preparing_.contains(id); }
   // Takes over the file of a segment that neither recovery nor any I/O in progress can need.
   void recycle_segment(SegmentId id, uint64_t file_bytes);
@@ -42,6 +46,8 @@ class SegmentFiles {
   // missing file are zeros.
   Task<StatusOr<Buffer>> read(SegmentId id, uint64_t offset, size_t length);
   Task<Status> sync(SegmentId id);
+  // The next access opens the file by its name again.
+  void close_file(SegmentId id) { open_files_.erase(id); }
 
   const SpaceShare& get_space_share() const { return options_.space_share; }
   // The size of the files that belong to no segment.
@@ -51,6 +57,8 @@ class SegmentFiles {
   // Whether removing free files would return space to the file system, or is doing so.
   bool has_surplus_files() const;
   uint64_t get_file_system_free_bytes() const;
+  // The size of the data segments that compaction can get without waiting for space.
+  uint64_t get_compaction_space() const;
   // Whether a segment is waiting for the file system to have space.
   bool is_blocked() const { return !blocked_.empty(); }
   Task<> refresh_free_bytes();
@@ -64,8 +72,8 @@ class SegmentFiles {
     TimePoint free_since;
   };
 
-  Task<> prepare_segment(SegmentId id);
-  Task<Status> try_prepare_segment(SegmentId id);
+  Task<> prepare_segment(SegmentId id, RetainedSpares spares);
+  Task<Status> try_prepare_segment(SegmentId id, RetainedSpares spares);
   Task<Status> reuse_free_file(SegmentId id);
   Task<Status> allocate_file(SegmentId id);
   Task<> remove_oldest_free_file();

@@ -44,8 +44,8 @@ void SegmentTable::modify_segment(SegmentId id, Modifier modify) {
   report_change_.schedule();
 }
 
-SegmentId SegmentTable::allocate_segment(SegmentKind kind) {
-  const SegmentId id = files_.create_segment(kind);
+SegmentId SegmentTable::allocate_segment(SegmentKind kind, RetainedSpares spares) {
+  const SegmentId id = files_.create_segment(kind, spares);
   segments_.try_emplace(id);
   modify_segment(id, [&](Segment& segment) { segment.size = limits_.segment_bytes; });
   return id;
@@ -82,7 +82,9 @@ void SegmentTable::mark_damaged(SegmentId id) {
 bool SegmentTable::try_unseal_segment(SegmentId id) {
   if (!contains(id)) return false;
   const Segment& stored = get_segment(id);
-  if (!stored.is_sealed || stored.is_damaged || stored.written_bytes >= stored.size) return false;
+  if (!stored.is_sealed || stored.is_damaged || stored.written_bytes >= stored.size ||
+      stored.size > limits_.segment_bytes)
+    return false;
   modify_segment(id, [](Segment& segment) { segment.is_sealed = false; });
   return true;
 }

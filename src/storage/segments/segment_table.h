@@ -51,14 +51,16 @@ class SegmentTable {
 
   // Succeeds even past the capacity: metadata and compaction must not wait for the space that only
   // they can free.
-  SegmentId allocate_segment(SegmentKind kind);
+  SegmentId allocate_segment(SegmentKind kind,
+                             RetainedSpares spares = RetainedSpares::kForIndexAndCompaction);
   // Adds or replaces a sealed segment during recovery.
   void restore_segment(SegmentId id, uint64_t size, uint64_t written_bytes, bool is_damaged);
   // Assigns the next `size` bytes, a multiple of kBlockSize, to a write. Seals a full segment.
   void advance_segment(SegmentId id, uint64_t size);
   void seal_segment(SegmentId id);
   void mark_damaged(SegmentId id);
-  // For recovery. Returns false if the segment is unknown, open, full or damaged.
+  // For recovery. Returns false if the segment is unknown, open, full or damaged, or if it is
+  // larger than the present capacity allows.
   bool try_unseal_segment(SegmentId id);
 
   // These do nothing if `id` is not in the table, as for a Chunk without stored bytes.

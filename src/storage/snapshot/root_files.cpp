@@ -38,7 +38,27 @@ Status check_identity(const DiskIdentity& identity, const StoreOptions& options)
   return OkStatus();
 }
 
+Status check_format_version(std::string_view name, const Envelope& envelope) {
+  if (envelope.format_version >= kMinFormatVersion && envelope.format_version <= kFormatVersion) {
+    return OkStatus();
+  }
+  return make_error(ENOTSUP,
+                    "{} has disk format version {}; this program supports versions {} to {}", name,
+                    envelope.format_version, kMinFormatVersion, kFormatVersion);
+}
+
 }  // namespace
+
+StatusOr<bool> check_root_file(std::string_view name, const Buffer& bytes,
+                               const StoreOptions& options) {
+  Envelope envelope;
+  if (!Decoder(bytes).read(envelope)) return false;
+  LDFS_RETURN_IF_ERROR(check_format_version(name, envelope));
+  DiskIdentity identity;  // A snapshot starts with it too.
+  if (!Decoder(envelope.body).read(identity)) return false;
+  LDFS_RETURN_IF_ERROR(check_identity(identity, options));
+  return true;
+}
 
 Buffer encode_envelope(std::string_view body, uint32_t format_version) {
   const std::string bytes =
@@ -54,7 +74,7 @@ bool starts_with_envelope(std::string_view bytes) {
   return bytes.starts_with(std::string_view(kMagic.data(), kMagic.size()));
 }
 
-RootFiles::RootFiles(Clock& clock, Disk& disk) : clock_(clock), disk_(disk) {
+RootFiles::RootFiles(Clock& clock, Disk& disk) : clock_(clock), disk_(disk), mutex_(clock, 1) {
   for (size_t index = 0; index < copies_.size(); ++index) {
     copies_.at(index).name = kSnapshotFileNames.at(index);
   }
@@ -94,6 +114,8 @@ Task<Status> RootFiles::repair_files(Disk& checked_disk, DiskHealth& health,
   min_copy_bytes_ = snapshot_file_bytes;
   const std::string snapshot_body = encode(snapshot);
   const std::string identity_body = encode(snapshot.identity);
+  snapshot_envelope_ = encode_envelope(snapshot_body);
+  identity_envelope_ = encode_envelope(identity_body);
   std::vector<Task<Status>> syncs;
   std::vector<Task<Status>> rewrites;
   const auto plan_repair = [&](RootFile& root, std::string_view body, uint64_t file_bytes) {
@@ -114,13 +136,15 @@ Task<Status> RootFiles::repair_files(Disk& checked_disk, DiskHealth& health,
 
   // From here on an older program refuses the directory, before it has anything of the new format.
   if (std::ranges::min(copies_, {}, &RootFile::format_version).format_version < kFormatVersion) {
-    LDFS_CO_RETURN_IF_ERROR(co_await write_snapshot(health, encode_envelope(snapshot_body)));
+    LDFS_CO_RETURN_IF_ERROR(co_await write_snapshot(health, snapshot_envelope_));
   }
   if (identity_.format_version == kFormatVersion) co_return OkStatus();
   co_return co_await rewrite_file(health, identity_, identity_body, kBlockSize);
 }
 
 Task<Status> RootFiles::write_snapshot(DiskHealth& health, Buffer envelope) {
+  const Semaphore::Permit lock = co_await mutex_.acquire(1);
+  snapshot_envelope_ = envelope;
   for (size_t first = 0; first < copies_.size(); first += 2) {
     std::vector<Task<Status>> writes;
     writes.push_back(health.write_durably(copies_.at(first).file, 0, {envelope}));
@@ -136,6 +160,31 @@ Task<Status> RootFiles::write_snapshot(DiskHealth& health, Buffer envelope) {
   co_return OkStatus();
 }
 
+Task<StatusOr<uint64_t>> RootFiles::verify_files() {
+  const Semaphore::Permit lock = co_await mutex_.acquire(1);
+  uint64_t damaged_bytes = 0;
+  for (RootFile& copy : copies_) {
+    LDFS_CO_RETURN_IF_ERROR(co_await verify_file(copy, snapshot_envelope_, damaged_bytes));
+  }
+  LDFS_CO_RETURN_IF_ERROR(co_await verify_file(identity_, identity_envelope_, damaged_bytes));
+  co_return damaged_bytes;
+}
+
+Task<Status> RootFiles::verify_file(RootFile& root, Buffer envelope, uint64_t& damaged_bytes) {
+  LDFS_CO_RETURN_IF_ERROR(co_await open_file(root));
+  const std::shared_ptr<File> file = root.file;
+  const StatusOr<Buffer> bytes = co_await file->read(0, envelope.size());
+  if (!bytes.ok() || *bytes == envelope) co_return bytes.status();
+  log_warning("{} is damaged; rewriting it", root.name);
+  damaged_bytes += envelope.size();
+  LDFS_CO_RETURN_IF_ERROR(co_await file->write(0, envelope, Durability::kSynced));
+  co_return co_await checked_disk_->sync_directory();
+}
+
+Task<Status> RootFiles::probe_write() {
+  return identity_.file->write(0, identity_envelope_, Durability::kSynced);
+}
+
 Task<Status> RootFiles::read_file(RootFile& root, const std::vector<FileEntry>& listing) {
   const auto entry = std::ranges::find(listing, root.name, &FileEntry::name);
   if (entry == listing.end() || entry->size == 0) co_return OkStatus();
@@ -147,11 +196,7 @@ Task<Status> RootFiles::read_file(RootFile& root, const std::vector<FileEntry>& 
   root.read_error = bytes.status();
   Envelope envelope;
   if (!bytes.ok() || !Decoder(*bytes).read(envelope)) co_return OkStatus();
-  if (envelope.format_version < kMinFormatVersion || envelope.format_version > kFormatVersion) {
-    co_return make_error(ENOTSUP,
-                         "{} has disk format version {}; this program supports versions {} to {}",
-                         root.name, envelope.format_version, kMinFormatVersion, kFormatVersion);
-  }
+  LDFS_CO_RETURN_IF_ERROR(check_format_version(root.name, envelope));
   root.body = envelope.body;
   root.format_version = envelope.format_version;
   co_return OkStatus();

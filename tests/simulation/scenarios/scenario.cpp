@@ -122,7 +122,9 @@ testing::AssertionResult Scenario::is_stored(const Mutation& write) {
 testing::AssertionResult Scenario::are_replicas_equal() {
   const StatusOr<ScrubReply> total = cluster_->scrub_servers();
   require_ok(total.status());
-  const auto [checked, repaired, unrecoverable, mismatched] = *total;
+  const auto [checked, repaired, unrecoverable, mismatched] =
+      std::tuple(total->checked_bytes, total->repaired_bytes, total->unrecoverable_bytes,
+                 total->mismatched_bytes);
   return testing::AssertionResult(checked > 0 && repaired + unrecoverable + mismatched == 0)
          << fmt::format("bytes: checked={} repaired={} unrecoverable={} mismatched={}", checked,
                         repaired, unrecoverable, mismatched);

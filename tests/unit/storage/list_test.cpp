@@ -79,8 +79,10 @@ TEST_F(ListTest, CompactionOfSingleBytesEnds) {
   }
   simulator.run_for(30s);
   const uint64_t write_count = disk.get_statistics().write_count;
+  const uint32_t checksum = compute_snapshot_checksum();
   simulator.run_for(30s);
-  EXPECT_EQ(disk.get_statistics().write_count, write_count);
+  EXPECT_LE(disk.get_statistics().write_count, write_count + 6);  // A probe every 5 s.
+  EXPECT_EQ(compute_snapshot_checksum(), checksum);
   EXPECT_FALSE(list_files(".data").empty());
   EXPECT_EQ(count_intact_bytes(kInode, {0, 16 * kMiB}), 16 * kMaxListRanges);
 }

@@ -79,8 +79,10 @@ TEST_P(FragmentedIndexTest, CompactionFreesSpaceForARepairAndEnds) {
     ASSERT_TRUE(status.ok()) << "step " << step << ": " << get_message(status);
     simulator.run_for(5s);
     const uint64_t write_count = disk.get_statistics().write_count;
+    const uint32_t checksum = compute_snapshot_checksum();
     simulator.run_for(2s);
-    ASSERT_EQ(disk.get_statistics().write_count, write_count) << step;
+    ASSERT_LE(disk.get_statistics().write_count, write_count + 1) << step;  // A probe.
+    ASSERT_EQ(compute_snapshot_checksum(), checksum) << step;
   }
   EXPECT_EQ(count_intact_bytes(kInode, {0, kMiB}), record_count * 16);
 }
@@ -247,10 +249,12 @@ TEST_F(SpaceTest, IdleStoreStopsWriting) {
   store->close_epoch(kGroup, 1, last_index);
   simulator.run_for(30s);
   const uint64_t write_count = disk.get_statistics().write_count;
+  const uint32_t checksum = compute_snapshot_checksum();
   store->close_epoch(kGroup, 1, last_index);
   sync_store();
   simulator.run_for(30s);
-  EXPECT_EQ(disk.get_statistics().write_count, write_count);
+  EXPECT_LE(disk.get_statistics().write_count, write_count + 6);  // A probe every 5 s.
+  EXPECT_EQ(compute_snapshot_checksum(), checksum);
   EXPECT_EQ(store->get_coverage(kGroup), (VersionSet{{{{1, 0}, {2, 0}}}}));
 }
 

@@ -76,6 +76,12 @@ class StoreFixture : public testing::Test, public StoreHarness {
     return store->get_coverage(kGroup).contains({{1, 0}, {1, last_index + 1}});
   }
 
+  // Changes with each snapshot.
+  uint32_t compute_snapshot_checksum() const {
+    const FileImage& image = get_first_file("checkpoint-");
+    return compute_crc32c(image.read(0, image.get_size()).view());
+  }
+
   // Returns the sorted names of the files that contain `text`.
   std::vector<std::string> list_files(std::string_view text) const {
     std::vector<std::string> names;

@@ -1,0 +1,12 @@
+# N61: Scrub and status reported success over unreadable data
+
+- **Found by:** an independent test of the storage and an independent test of the operator's tools
+- **Symptom:** The scrub that found a lost index exited with 0, and health stayed `degraded` with all copies of a record
+  damaged.
+- **Cause:** A scan of what was left counted as verification, and heartbeats did not say whether damage could be
+  repaired.
+- **Fix:** A group is verified only by a complete member, an unrepaired copy fails the scrub, and unrepairable damage
+  makes its group `unavailable`. This change does not address `check verify`, which misses a vanished file.
+- **Cost:** A scrub waits for the backfill that it causes.
+- **Tests:** `test_scrub_that_discovers_a_lost_index_fails`,
+  `test_health_is_unavailable_until_unreadable_file_is_deleted`

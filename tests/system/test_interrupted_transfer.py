@@ -1,0 +1,57 @@
+"""Signals to `ldfs put`, and destinations that `ldfs get` must not replace."""
+
+import contextlib
+import os
+import signal
+import subprocess
+
+from harness.build import LDFS_PROGRAM
+from harness.process import DEFAULT_TIMEOUT, is_stopped, wait_until
+
+
+def list_temporary_files(cluster):
+    return [name for name in cluster.run("ls").stdout.split() if name.startswith(".ldfs")]
+
+
+@contextlib.contextmanager
+def start_put(cluster):
+    command = [str(LDFS_PROGRAM), "put", "-", "/file"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, env=cluster.environment) as process:
+        wait_until(lambda: list_temporary_files(cluster), "put has created its file")
+        yield process
+
+
+def test_signal_with_end_of_input_preserves_destination(cluster):
+    cluster.run("put", "-", "/file", input="old")
+    for signal_number in [signal.SIGINT, signal.SIGTERM] * 10:
+        with start_put(cluster) as process:
+            os.kill(process.pid, signal.SIGSTOP)
+            wait_until(lambda: is_stopped(process.pid), "put is stopped")
+            process.stdin.close()
+            process.send_signal(signal_number)
+            process.send_signal(signal.SIGCONT)
+            assert process.wait(DEFAULT_TIMEOUT) == 1
+        assert cluster.run("get", "/file", "-").stdout == "old"
+        assert list_temporary_files(cluster) == []
+
+
+def test_signal_after_the_copy_preserves_destination(cluster):
+    cluster.run("put", "-", "/file", input="old")
+    with start_put(cluster) as process:
+        cluster.pause("manager-0")
+        process.stdin.close()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(0.5)  # The copy ends, and `put` waits for the manager.
+        process.terminate()
+        cluster.resume("manager-0")
+        assert process.wait(DEFAULT_TIMEOUT) == 1
+    assert cluster.run("get", "/file", "-").stdout == "old"
+    assert list_temporary_files(cluster) == []
+
+
+def test_get_refuses_a_dangling_link(cluster, tmp_path):
+    cluster.run("put", "-", "/file", input="data")
+    link = tmp_path / "link"
+    link.symlink_to("missing")
+    assert "dangling" in cluster.run("get", "/file", link, expected_status=1).stderr
+    assert link.is_symlink()

@@ -1,0 +1,112 @@
+"""`ldfs scrub` and `ldfs status` after silent damage to the data directory of a running server."""
+
+import random
+
+import pytest
+
+from harness.cluster import set_config_value
+from harness.process import wait_until
+
+MIB = 2**20
+
+
+def put_file(cluster, size=8 * MIB):
+    contents = random.Random(1).randbytes(size)
+    (cluster.directory / "source").write_bytes(contents)
+    cluster.run("put", cluster.directory / "source", "/file")
+    cluster.run("scrub")  # It ends with a snapshot.
+    return contents
+
+
+def get_file(cluster):
+    cluster.run("get", "/file", cluster.directory / "copy")
+    return (cluster.directory / "copy").read_bytes()
+
+
+def damage_files(cluster, server, pattern, damage="overwrite"):
+    paths = list(cluster.get_data_directory(server).rglob(pattern))
+    assert paths
+    for path in paths:
+        size = path.stat().st_size
+        if damage == "remove":
+            path.unlink()
+        elif damage == "replace":
+            path.with_name("replacement").write_bytes(bytes(size))
+            path.with_name("replacement").rename(path)
+        else:
+            # A disk fails if no snapshot file has its magic number.
+            with path.open("r+b") as file:
+                file.seek(8)
+                file.write(b"\xa5" * (size - 8))
+
+
+def restart_cluster(cluster, wiped_server=None):
+    cluster.kill(*cluster.get_node_names())
+    if wiped_server:
+        cluster.wipe_disk(wiped_server)
+    cluster.start(*cluster.get_node_names())
+
+
+@pytest.mark.parametrize(
+    ("pattern", "damage"),
+    [
+        ("checkpoint-*", "overwrite"),
+        ("identity", "overwrite"),
+        ("*.index", "overwrite"),
+        ("*.index", "remove"),
+        ("*.log", "overwrite"),
+        ("*.log", "remove"),
+        ("*.log", "replace"),
+        ("*.data", "overwrite"),
+    ],
+)
+def test_disk_loss_after_scrub_loses_nothing(start_cluster, pattern, damage):
+    cluster = start_cluster(servers=2, capacity="256MiB")
+    contents = put_file(cluster)
+    if pattern == "*.data":  # A backfill writes these.
+        restart_cluster(cluster, wiped_server="server-0")
+        cluster.wait_until_health()
+    damage_files(cluster, "server-0", pattern, damage)
+    cluster.run("scrub")
+    assert cluster.run_json("scrub")["repaired_bytes"] == 0
+    restart_cluster(cluster, wiped_server="server-1")
+    assert get_file(cluster) == contents
+
+
+def test_scrub_that_discovers_a_lost_index_fails(start_cluster):
+    cluster = start_cluster(servers=2, capacity="256MiB")
+    put_file(cluster)
+    restart_cluster(cluster)
+    cluster.wait_until_health()
+    for server in cluster.get_node_names("server"):
+        damage_files(cluster, server, "*.index")
+    assert "no copy that can be verified" in cluster.run("scrub", expected_status=1).stderr
+
+
+def test_health_is_unavailable_until_unreadable_file_is_deleted(start_cluster):
+    cluster = start_cluster(servers=2, capacity="256MiB")
+    put_file(cluster)
+    for server in cluster.get_node_names("server"):
+        damage_files(cluster, server, "*.log")
+    cluster.run("scrub", expected_status=1)
+    cluster.wait_until_health("unavailable")
+    assert "no valid copy" in cluster.run("status", expected_status=None).stdout
+    cluster.run("rm", "/file")
+    cluster.wait_until_health()
+
+
+def test_scrub_visits_holders(start_cluster):
+    cluster = start_cluster(servers=3, capacity="256MiB")
+    cluster.kill("manager-0")
+    set_config_value(cluster.directory / "manager-0/manager.toml", "backfill_grace_period", "1h")
+    cluster.start("manager-0")
+    put_file(cluster, 48 * MIB)
+    cluster.kill("server-0")
+
+    def is_only_holder():
+        servers = cluster.get_status()["servers"]
+        server = next(entry for entry in servers if entry["name"] == "server-0")
+        return server["member_count"] == 0 and server["holder_count"] > 0
+
+    wait_until(is_only_holder, "server-0 is a holder and no member")
+    assert cluster.run_json("scrub")["skipped_copies"] > 0
