@@ -55,3 +55,12 @@ def test_get_refuses_a_dangling_link(cluster, tmp_path):
     link.symlink_to("missing")
     assert "dangling" in cluster.run("get", "/file", link, expected_status=1).stderr
     assert link.is_symlink()
+
+
+def test_get_reports_a_deferred_write_error(cluster, tmp_path):
+    cluster.run("put", "-", "/file", input="data")
+    strace = ["strace", "-f", "--trace=fsync", "--inject=fsync:error=EDQUOT"]
+    command = [*strace, LDFS_PROGRAM, "get", "/file", tmp_path / "copy"]
+    result = subprocess.run(command, env=cluster.environment, capture_output=True, check=False)
+    assert result.returncode == 1
+    assert not (tmp_path / "copy").exists()

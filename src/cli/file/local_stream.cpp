@@ -29,6 +29,13 @@ Task<Status> LocalStream::append(Buffer data) {
   });
 }
 
+Task<Status> LocalStream::sync_file() {
+  return workers_.run([this] {
+    return fsync(file_.get()) == 0 ? OkStatus()
+                                   : make_system_error(fmt::format("write {:?}", name_));
+  });
+}
+
 StatusOr<Buffer> LocalStream::read_blocking(uint64_t offset, size_t length) {
   Buffer buffer = Buffer::allocate(length);
   size_t size = 0;

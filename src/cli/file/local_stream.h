@@ -19,6 +19,7 @@ class LocalStream {
   // The result is short only at the end.
   Task<StatusOr<Buffer>> read(uint64_t offset, size_t length);
   Task<Status> append(Buffer data);
+  Task<Status> sync_file();
 
  private:
   StatusOr<Buffer> read_blocking(uint64_t offset, size_t length);

@@ -136,11 +136,13 @@ struct Download {
     co_return make_error(EIO, "{:?} was truncated during the copy", file.path);
   }
 
-  Task<Status> copy_to(std::string name, FileDescriptor descriptor) const {
+  Task<Status> copy_to(std::string name, FileDescriptor descriptor, bool needs_sync = false) const {
     LocalStream destination(session.loop, std::move(name), std::move(descriptor));
-    co_return co_await copy_chunks(
+    const Status status = co_await copy_chunks(
         session.loop.get_runtime().clock, std::bind_front(&Download::read_chunk, this),
         [&](uint64_t, const Buffer& data) { return destination.append(data); }, "get", size);
+    if (!status.ok() || !needs_sync) co_return status;
+    co_return co_await destination.sync_file();
   }
 
   const FileSession& session;
@@ -148,16 +150,16 @@ struct Download {
   uint64_t size;
 };
 
-Task<Status> download_atomically(const Download& download, fs::path target, uint32_t mode,
-                                 bool is_replacement) {
+Task<Status> download_atomically(const Download& download, fs::path target, uint32_t mode) {
   InterruptWatch interrupts(download.session.loop);
   LDFS_CO_RETURN_IF_ERROR(interrupts.install_handlers());
   const std::string temporary = generate_temporary_path(download.session, target);
   auto file = open_local_file(temporary, O_WRONLY | O_CREAT | O_EXCL);
   if (!file.ok()) co_return add_context(file.status(), fmt::format("write {:?}", target.string()));
-  Status status = co_await interrupts.run_task(download.copy_to(target, *std::move(file)));
-  // Otherwise a power loss could leave neither the old nor the new contents.
-  if (status.ok() && is_replacement) status = sync_path(temporary);
+  // Without the sync, a power loss could leave neither the old nor the new contents. Some file
+  // systems also report failed writes only then.
+  Status status =
+      co_await interrupts.run_task(download.copy_to(target, *std::move(file), /*needs_sync=*/true));
   if (status.ok()) status = interrupts.check_signals();
   if (status.ok() &&
       (chmod(temporary.c_str(), mode) != 0 || rename(temporary.c_str(), target.c_str()) != 0)) {
@@ -168,13 +170,9 @@ Task<Status> download_atomically(const Download& download, fs::path target, uint
 }
 
 Task<Status> get_file(const FileSession& session, const TransferArguments& arguments) {
-  const TimePoint start_time = session.loop.get_runtime().clock.now();
-  const auto opened =
-      co_await session.names.open_file(session.context, {arguments.path}, {.can_read = true});
-  if (!opened.ok()) co_return add_path_context(opened.status(), arguments.path);
-  auto file = co_await session.client.finish_open(*opened, start_time, session.context.timeout);
-  if (!file.ok()) co_return add_path_context(file.status(), arguments.path);
-  file->path = arguments.path;
+  const auto file =
+      co_await session.client.open_file(session.context, {arguments.path}, {.can_read = true});
+  if (!file.ok()) co_return file.status();
   const auto size = co_await session.client.get_size(*file, session.io_options);
   if (!size.ok()) co_return size.status();
   const Download download{session, *file, *size};
@@ -193,8 +191,8 @@ Task<Status> get_file(const FileSession& session, const TransferArguments& argum
     if (fs::is_symlink(target, error)) {
       co_return make_error(ENOENT, "{:?} is a dangling symbolic link", target.string());
     }
-    const uint32_t mode = apply_umask(opened->attributes.mode) & kPermissionBits;
-    co_return co_await download_atomically(download, target, mode, /*is_replacement=*/false);
+    const uint32_t mode = apply_umask(file->attributes.mode) & kPermissionBits;
+    co_return co_await download_atomically(download, target, mode);
   }
   auto descriptor = open_local_file(target, O_WRONLY);
   if (!descriptor.ok()) co_return descriptor.status();
@@ -204,7 +202,7 @@ Task<Status> get_file(const FileSession& session, const TransferArguments& argum
   target = fs::canonical(target, error);
   if (error) co_return make_error(error.value(), "{:?}: {}", arguments.local_path, error.message());
   const uint32_t mode = static_cast<uint32_t>(existing.permissions()) & kPermissionBits;
-  co_return co_await download_atomically(download, target, mode, /*is_replacement=*/true);
+  co_return co_await download_atomically(download, target, mode);
 }
 
 }  // namespace
