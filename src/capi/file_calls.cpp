@@ -20,6 +20,16 @@ Task<Status> close_file(Client& session, ldfs_file& file, Duration timeout) {
   co_return status;
 }
 
+// Returns the result of the task `make_call(client, options)`.
+template <typename MakeCall>
+auto run_file_call(ldfs_file* file, MakeCall make_call) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  return run_call(file, [&](Client& session, Duration timeout) {
+    return file->lock_loss.run_call(start_time, {timeout},
+                                    std::bind_front(make_call, std::ref(session)));
+  });
+}
+
 }  // namespace
 
 extern "C" {
@@ -55,33 +65,34 @@ int ldfs_open_striped(ldfs_client* client, const char* path, int flags, mode_t m
 
 ssize_t ldfs_pwrite(ldfs_file* file, const void* buffer, size_t length, uint64_t offset) {
   if (!buffer && length > 0) return report_null_argument("buffer");
-  const Status status = run_call(file, [&](Client& session, Duration timeout) {
+  const Status status = run_file_call(file, [&](Client& session, const IoOptions& options) {
     file->is_modified = true;
-    return session.write(file->file, {static_cast<const char*>(buffer), length}, offset, {timeout});
+    return session.write(file->file, {static_cast<const char*>(buffer), length}, offset, options);
   });
   return status.ok() ? static_cast<ssize_t>(length) : report_status(status);
 }
 
 ssize_t ldfs_pread(ldfs_file* file, void* buffer, size_t length, uint64_t offset) {
   if (!buffer && length > 0) return report_null_argument("buffer");
-  const StatusOr<size_t> size = run_call(file, [&](Client& session, Duration timeout) {
-    return session.read(file->file, {static_cast<char*>(buffer), length}, offset, {timeout});
+  const StatusOr<size_t> size = run_file_call(file, [&](Client& session, const IoOptions& options) {
+    return session.read(file->file, {static_cast<char*>(buffer), length}, offset, options);
   });
   return size.ok() ? static_cast<ssize_t>(*size) : report_status(size.status());
 }
 
 int ldfs_ftruncate(ldfs_file* file, uint64_t size) {
-  return report_status(run_call(file, [&](Client& session, Duration timeout) {
+  return report_status(run_file_call(file, [&](Client& session, const IoOptions& options) {
     file->is_modified = true;
-    return session.truncate(file->file, size, {timeout});
+    return session.truncate(file->file, size, options);
   }));
 }
 
 int ldfs_get_size(ldfs_file* file, uint64_t* size) {
   if (!size) return report_null_argument("size");
-  const StatusOr<uint64_t> result = run_call(file, [&](Client& session, Duration timeout) {
-    return session.get_size(file->file, {timeout});
-  });
+  const StatusOr<uint64_t> result =
+      run_file_call(file, [&](Client& session, const IoOptions& options) {
+        return session.get_size(file->file, options);
+      });
   if (result.ok()) *size = *result;
   return report_status(result.status());
 }
@@ -90,6 +101,10 @@ int ldfs_flock(ldfs_file* file, int operation) {
   const StatusOr<LockRequest> request = make_flock_request(operation);
   if (!request.ok()) return report_status(request.status());
   const Status status = run_call(file, [&](Client& session, Duration timeout) {
+    if (request->mode != LockMode::kShared) {
+      file->lock_loss.prepare_release(session.get_leases(), file->file.description->lock_keys,
+                                      std::chrono::steady_clock::now());
+    }
     return session.get_leases().set_lock(*file->file.description, *request, timeout);
   });
   return report_status(file ? add_context(status, fmt::format("flock {:?}", file->file.path))

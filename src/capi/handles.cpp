@@ -5,7 +5,9 @@
 namespace ldfs::capi {
 namespace {
 
-thread_local std::string last_error;
+// It has no destructor, because exit handlers run after those of thread-local objects. The size
+// allows for two paths.
+thread_local std::array<char, 3 * kMaxPathLength> last_error;
 std::atomic<uint64_t> fork_count = 0;
 
 void delete_state(ClientState* state) {
@@ -32,7 +34,9 @@ StatusOr<std::shared_ptr<ClientState>> get_state(const Handle* handle) {
 }
 
 int report_status(const Status& status) {
-  if (!status.ok()) last_error = get_message(status);
+  if (!status.ok()) {
+    last_error[get_message(status).copy(last_error.data(), last_error.size() - 1)] = '\0';
+  }
   return -get_errno(status);
 }
 
@@ -42,7 +46,7 @@ int report_null_argument(std::string_view parameter_names) {
 
 extern "C" {
 
-const char* ldfs_get_last_error() { return last_error.c_str(); }
+const char* ldfs_get_last_error() { return last_error.data(); }
 
 int ldfs_connect(const char* config_path, ldfs_client** client) {
   if (!client) return report_null_argument("client");

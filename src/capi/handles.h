@@ -5,6 +5,7 @@
 
 #include "capi/lease_keeper.h"
 #include "client/client.h"
+#include "client/lock_loss.h"
 #include "ldfs/ldfs.h"
 
 namespace ldfs::capi {
@@ -60,4 +61,5 @@ struct ldfs_client : ldfs::capi::Handle {
 struct ldfs_file : ldfs::capi::Handle {
   ldfs::FileHandle file;
   std::atomic<bool> is_modified = false;
+  ldfs::LockLoss lock_loss;
 };

@@ -45,7 +45,10 @@ class ListRunner {
     // Otherwise an outage would cost one timeout for each window of the list.
     const IoOptions options{.timeout = has_timed_out_ ? 0s : timeout_, .is_bulk = is_bulk_};
     if (indexes.size() == 1) {
-      record_result(indexes.front(), co_await run_operation(first, options));
+      record_result(indexes.front(),
+                    co_await first.file->lock_loss.run_call(
+                        start_time_, options,
+                        std::bind_front(&ListRunner::run_operation, this, std::cref(first))));
       co_return OkStatus();
     }
     std::vector<IoRange> ranges;
@@ -54,7 +57,9 @@ class ListRunner {
       const ldfs_io& io = list_[index];
       ranges.push_back({io.offset, {static_cast<char*>(io.buffer), io.length}});
     }
-    const StatusOr<uint64_t> end_offset = co_await run_ranges(first, ranges, options);
+    const StatusOr<uint64_t> end_offset = co_await first.file->lock_loss.run_call(
+        start_time_, options,
+        std::bind_front(&ListRunner::run_ranges, this, std::cref(first), std::span(ranges)));
     auto range = ranges.begin();
     for (const size_t index : indexes) {
       record_result(index, end_offset.ok()
@@ -110,6 +115,7 @@ class ListRunner {
   ClientState& state_;
   std::span<ldfs_io> list_;
   Duration timeout_;
+  TimePoint start_time_ = std::chrono::steady_clock::now();
   bool is_bulk_ = false;
   bool has_timed_out_ = false;
   Status first_error_;

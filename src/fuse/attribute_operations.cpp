@@ -45,6 +45,7 @@ Task<Status> truncate_descriptor(FileSystem& file_system, FuseRequest& request,
                 attributes.layout.inode, size);
     co_return make_error(EIO, "no application asked for this truncate");
   }
+  file->add_process_locks(request.get_thread_id());
   const Status status = co_await file->truncate(size);
   co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(), status);
   LDFS_CO_RETURN_IF_ERROR(status);
@@ -60,6 +61,7 @@ Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, Inode
   absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_write_exclusion(file->get_inode()));
   std::move(remove_file).Invoke();
+  file->add_process_locks(request.get_thread_id());
   LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(size));
   co_await file_system.try_update_modification_time(file);
   request.reply_attributes(file->get_inode().attributes, size);

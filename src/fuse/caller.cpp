@@ -136,6 +136,8 @@ Task<std::optional<CallerWrite>> CallerReader::read_write_call(pid_t thread_id, 
         .descriptor = static_cast<int>(call.arguments[0]),
         .offset = call.arguments[3]};
   };
+  // These have no flags, and the kernel refuses them on a descriptor with O_APPEND.
+  if (call.number == SYS_sendfile || call.number == SYS_splice) co_return CallerWrite{};
   // These have all arguments in registers.
   if (call.number == SYS_write || call.number == SYS_pwrite64) co_return read_write();
   if (!is_vectored && call.number != SYS_io_submit) co_return std::nullopt;

@@ -190,7 +190,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
     }
   };
   operations.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* file) {
-    start_operation<serve_flush>(request, file->fh);
+    start_operation<serve_fsync>(request, file->fh);
   };
   operations.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
     if (file->fh != SpliceGuard::kOwnHandle) get_file_system(request).remove_file(file->fh);

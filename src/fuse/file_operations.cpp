@@ -114,6 +114,7 @@ Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, File
   const std::shared_ptr<OpenFile> file = file_system.get_file(end.handle);
   file->get_inode().truncate_guard.consume_announcement(request.get_thread_id());
   if (mode != 0) co_return make_error(EOPNOTSUPP, "fallocate mode {:#x} is not supported", mode);
+  file->add_process_locks(request.get_thread_id());
   LDFS_CO_RETURN_IF_ERROR(co_await file->extend(end.offset));
   file_system.get_kernel_cache().record_extension(file->get_capability().layout.inode, end.offset);
   co_return OkStatus();
@@ -124,6 +125,7 @@ Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request
   const std::shared_ptr<OpenFile> source_file = file_system.get_file(source.handle);
   const std::shared_ptr<OpenFile> target_file = file_system.get_file(target.handle);
   target_file->get_inode().truncate_guard.consume_announcement(request.get_thread_id());
+  target_file->add_process_locks(request.get_thread_id());
   // A copy within one file can extend its own source.
   const StatusOr<uint64_t> size =
       co_await file_system.get_sizes().query_size(source_file->get_capability());
@@ -176,6 +178,11 @@ Task<Status> serve_flush(FileSystem& file_system, FuseRequest& request, uint64_t
   co_await file_system.get_kernel_cache().drop_pages(file->get_capability().layout.inode);
   co_await file_system.try_update_modification_time(file);
   co_return file->get_write_error();
+}
+
+Task<Status> serve_fsync(FileSystem& file_system, FuseRequest& request, uint64_t handle) {
+  LDFS_CO_RETURN_IF_ERROR(co_await serve_flush(file_system, request, handle));
+  co_return co_await file_system.get_file(handle)->check_locks();
 }
 
 }  // namespace ldfs

@@ -26,5 +26,6 @@ Task<Status> serve_own_lookup(FileSystem& file_system, FuseRequest& request, std
 Task<Status> serve_own_setattr(FileSystem& file_system, FuseRequest& request, InodeId inode);
 // For close and fsync. Every write is durable when it returns, so there is no data to flush.
 Task<Status> serve_flush(FileSystem& file_system, FuseRequest& request, uint64_t handle);
+Task<Status> serve_fsync(FileSystem& file_system, FuseRequest& request, uint64_t handle);
 
 }  // namespace ldfs

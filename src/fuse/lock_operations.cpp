@@ -30,8 +30,19 @@ Task<Status> set_lock(FileSystem& file_system, FuseRequest& request, uint64_t ha
   const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
   const bool blocks = lock.waits && lock.mode != LockMode::kUnlocked;
   if (blocks) request.interrupt_on_any_signal();
-  co_return co_await file_system.get_leases().set_lock(
-      file->get_description(), lock, blocks ? kUnlimitedWait : file_system.get_timeout());
+  // The upgrade of a flock lock releases it first.
+  if (lock.mode == LockMode::kUnlocked ||
+      (!lock.fcntl_owner && lock.mode == LockMode::kExclusive)) {
+    file->prepare_unlock(lock.fcntl_owner);
+  }
+  LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_leases().set_lock(
+      file->get_description(), lock, blocks ? kUnlimitedWait : file_system.get_timeout()));
+  if (lock.fcntl_owner) {
+    const LockKey key{file->get_capability().layout.inode, LockKind::kFcntl, *lock.fcntl_owner};
+    file->get_inode().lock_process_ids[key] = read_process_id(request.get_thread_id());
+    file->add_process_locks(request.get_thread_id());
+  }
+  co_return OkStatus();
 }
 
 }  // namespace
@@ -68,6 +79,7 @@ Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_fil
 
 Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file) {
   const Status status = co_await serve_flush(file_system, request, file.fh);
+  file_system.get_file(file.fh)->prepare_unlock(get_lock_owner(file_system, file));
   co_await file_system.get_leases().prepare_close(file_system.get_file(file.fh)->get_description(),
                                                   get_lock_owner(file_system, file),
                                                   file_system.get_timeout());

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/log.h"
+#include "fuse/caller.h"
 #include "fuse/connection.h"
 
 namespace ldfs {
@@ -45,8 +46,43 @@ void OpenFile::retire_lock_owners() {
   }
 }
 
-template <typename Result>
-Task<Result> OpenFile::run_change(ChangeKind kind, Task<Result> change) {
+void OpenFile::add_process_locks(pid_t thread_id) {
+  const LockClient& locks = mount_.client.get_leases().get_locks();
+  std::erase_if(inode_->lock_process_ids,
+                [&](const auto& entry) { return !locks.has_lock(entry.first); });
+  std::erase_if(process_lock_keys_, [&](const LockKey& key) { return !locks.has_lock(key); });
+  if (inode_->lock_process_ids.empty()) return;
+  const uint32_t caller_id = read_process_id(thread_id);
+  for (const auto& [key, process_id] : inode_->lock_process_ids) {
+    if (process_id == caller_id) process_lock_keys_.insert(key);
+  }
+}
+
+void OpenFile::prepare_unlock(std::optional<uint64_t> fcntl_owner) {
+  const LockKey key{file_.capability.layout.inode,
+                    fcntl_owner ? LockKind::kFcntl : LockKind::kFlock,
+                    fcntl_owner.value_or(file_.description->number)};
+  LeaseClient& leases = mount_.client.get_leases();
+  if (leases.get_locks().has_lock(key)) {
+    inode_->lock_loss.prepare_release(leases, {key}, std::chrono::steady_clock::now());
+  }
+}
+
+Task<Status> OpenFile::check_locks() {
+  const Status status = co_await mount_.client.get_leases().get_locks().confirm_locks(
+      file_.description->lock_keys, /*deadline=*/TimePoint::min());
+  co_return get_errno(status) == ENOLCK ? report_failure(status) : OkStatus();
+}
+
+template <typename Result, typename Change>
+Task<Result> OpenFile::run_change(ChangeKind kind, IoOptions options, Change change) {
+  FileHandle file = file_;
+  if (!process_lock_keys_.empty()) {
+    file.description = std::make_shared<FileDescription>(*file_.description);
+    file.description->lock_keys.insert(process_lock_keys_.begin(), process_lock_keys_.end());
+  }
+  const TimePoint start_time =
+      file.description->lock_keys.empty() ? TimePoint::max() : std::chrono::steady_clock::now();
   std::optional<Status> status;
   const absl::Cleanup record_outcome = [&] {
     ++inode_->change_count;
@@ -56,7 +92,8 @@ Task<Result> OpenFile::run_change(ChangeKind kind, Task<Result> change) {
     }
     if (kind == ChangeKind::kWrite) write_error_.Update(*status);
   };
-  Result result = co_await change;
+  Result result = co_await inode_->lock_loss.run_call(
+      start_time, complete_options(std::move(options)), std::bind_front(change, std::cref(file)));
   if constexpr (std::is_same_v<Result, Status>) {
     status = report_failure(result);
   } else {
@@ -84,9 +121,11 @@ Task<Status> OpenFile::write(std::string_view data, uint64_t offset,
 
 Task<StatusOr<uint64_t>> OpenFile::append(std::string_view data,
                                           std::function<bool()> is_caller_alive) {
-  const IoOptions options = complete_options({.is_caller_alive = std::move(is_caller_alive)});
-  const StatusOr<uint64_t> end_offset =
-      co_await run_change(ChangeKind::kWrite, mount_.client.append(file_, data, options));
+  const auto end_offset = co_await run_change<StatusOr<uint64_t>>(
+      ChangeKind::kWrite, {.is_caller_alive = std::move(is_caller_alive)},
+      [&](const FileHandle& file, const IoOptions& call_options) {
+        return mount_.client.append(file, data, call_options);
+      });
   if (end_offset.ok()) record_min_size(*end_offset);
   co_return end_offset;
 }
@@ -94,9 +133,11 @@ Task<StatusOr<uint64_t>> OpenFile::append(std::string_view data,
 Task<StatusOr<WriteAtEndResult>> OpenFile::write_at_end(std::string_view data, uint64_t offset,
                                                         HolePolicy hole_policy,
                                                         std::function<bool()> is_caller_alive) {
-  const IoOptions options = complete_options({.is_caller_alive = std::move(is_caller_alive)});
-  const StatusOr<WriteAtEndResult> result = co_await run_change(
-      ChangeKind::kWrite, mount_.client.write_at_end(file_, data, offset, hole_policy, options));
+  const auto result = co_await run_change<StatusOr<WriteAtEndResult>>(
+      ChangeKind::kWrite, {.is_caller_alive = std::move(is_caller_alive)},
+      [&](const FileHandle& file, const IoOptions& call_options) {
+        return mount_.client.write_at_end(file, data, offset, hole_policy, call_options);
+      });
   if (result.ok()) record_min_size(result->file_size);
   co_return result;
 }
@@ -124,13 +165,13 @@ Task<Status> OpenFile::write_list(std::span<const IoRange> ranges, IoOptions opt
     }
     if (!range.bytes.empty()) end_offset = std::max(end_offset, range.get_range().end);
   }
-  options = complete_options(std::move(options));
-  Task<Status> change =
-      ranges.size() == 1
-          ? mount_.client.write(file_, {ranges[0].bytes.data(), ranges[0].bytes.size()},
-                                ranges[0].offset, std::move(options))
-          : mount_.client.write_list(file_, ranges, std::move(options));
-  LDFS_CO_RETURN_IF_ERROR(co_await run_change(ChangeKind::kWrite, std::move(change)));
+  const auto change = [&](const FileHandle& file, const IoOptions& call_options) {
+    if (ranges.size() != 1) return mount_.client.write_list(file, ranges, call_options);
+    return mount_.client.write(file, {ranges[0].bytes.data(), ranges[0].bytes.size()},
+                               ranges[0].offset, call_options);
+  };
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await run_change<Status>(ChangeKind::kWrite, std::move(options), change));
   record_min_size(end_offset);
   co_return OkStatus();
 }
@@ -138,14 +179,18 @@ Task<Status> OpenFile::write_list(std::span<const IoRange> ranges, IoOptions opt
 Task<Status> OpenFile::truncate(uint64_t size) {
   LDFS_CO_RETURN_IF_ERROR(report_failure(write_guard_.check_range({size, kMaxFileSize})));
   LDFS_CO_RETURN_IF_ERROR(check_offset(size));
-  co_return co_await run_change(ChangeKind::kResize,
-                                mount_.client.truncate(file_, size, complete_options({})));
+  co_return co_await run_change<Status>(ChangeKind::kResize, {},
+                                        [&](const FileHandle& file, const IoOptions& call_options) {
+                                          return mount_.client.truncate(file, size, call_options);
+                                        });
 }
 
 Task<Status> OpenFile::extend(uint64_t size) {
   LDFS_CO_RETURN_IF_ERROR(check_offset(size));
-  LDFS_CO_RETURN_IF_ERROR(co_await run_change(
-      ChangeKind::kResize, mount_.client.extend(file_, size, complete_options({}))));
+  const auto change = [&](const FileHandle& file, const IoOptions& call_options) {
+    return mount_.client.extend(file, size, call_options);
+  };
+  LDFS_CO_RETURN_IF_ERROR(co_await run_change<Status>(ChangeKind::kResize, {}, change));
   record_min_size(size);
   co_return OkStatus();
 }

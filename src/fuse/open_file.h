@@ -5,6 +5,7 @@
 #include <map>
 
 #include "client/client.h"
+#include "client/lock_loss.h"
 #include "common/buffer.h"
 #include "fuse/failed_write_guard.h"
 #include "fuse/kernel_cache.h"
@@ -38,6 +39,9 @@ struct OpenInode {
   std::multimap<std::pair<uid_t, pid_t>, uint64_t> announced_mappings;
   // For each of the kernel's lock owners, how many closed descriptions have kept a lock under it.
   absl::flat_hash_map<uint64_t, uint64_t> lock_owner_generations;
+  // The process that has taken each fcntl lock. Some of the locks may have ended.
+  std::map<LockKey, uint32_t> lock_process_ids;
+  LockLoss lock_loss;
 };
 
 // What the open files of one mount share.
@@ -78,6 +82,14 @@ class OpenFile {
   // owner of an F_OFD_SETLK lock is that address, which another description can now get.
   void retire_lock_owners();
 
+  // An fcntl lock belongs to a process. From now on, changes through this description also depend
+  // on the locks that the process of `thread_id` has taken through others.
+  void add_process_locks(pid_t thread_id);
+  // Call it before anything that can release the lock of `fcntl_owner`, or else the flock lock.
+  void prepare_unlock(std::optional<uint64_t> fcntl_owner);
+  // Fails with EIO if a lock of this description is known to be lost.
+  Task<Status> check_locks();
+
   // As those of Client. The caller keeps this object alive.
   Task<StatusOr<size_t>> read(std::span<char> destination, uint64_t offset,
                               std::vector<DeferredCopy>* deferred_copies = nullptr);
@@ -101,15 +113,16 @@ class OpenFile {
   IoOptions complete_options(IoOptions options) const;
   // Refuses an offset or size that comes from the sentinel.
   Status check_offset(uint64_t offset) const;
-  // Records the outcome of `change`, also if it is cancelled.
-  template <typename Result>
-  Task<Result> run_change(ChangeKind kind, Task<Result> change);
+  // Runs `change(file, options)` under all locks, and records its outcome, also if it is cancelled.
+  template <typename Result, typename Change>
+  Task<Result> run_change(ChangeKind kind, IoOptions options, Change change);
   void record_min_size(uint64_t size) const;
   static Status report_failure(const Status& status);
 
   MountContext mount_;
   FileHandle file_;
   std::shared_ptr<OpenInode> inode_;
+  LockKeySet process_lock_keys_;
   Status write_error_;
   absl::flat_hash_map<pid_t, preload::ReadFailure> read_failures_;
   absl::flat_hash_set<pid_t> refused_writers_;

@@ -147,6 +147,7 @@ Status reply_open_grant(FileSystem& file_system, FuseRequest& request, const Ope
 
 Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t handle,
                          unsigned command, std::string input) {
+  file_system.get_file(handle)->add_process_locks(request.get_thread_id());
   if (command == preload::kTransfer && input.size() == sizeof(preload::Transfer)) {
     preload::Transfer transfer;
     std::memcpy(&transfer, input.data(), sizeof(transfer));

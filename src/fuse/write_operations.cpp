@@ -176,6 +176,7 @@ Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosi
                          Buffer data, int flags) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
   OpenInode& inode = file->get_inode();
+  file->add_process_locks(request.get_thread_id());
   file->take_write_refusal(request.get_thread_id());
   const StatusOr<WriteOutcome> outcome =
       co_await write_or_append(file_system, request, *file, position.offset, data, flags);

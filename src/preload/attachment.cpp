@@ -8,6 +8,7 @@
 
 #include "common/file_descriptor.h"
 #include "common/thread_cancellation.h"
+#include "preload/mount_lookup.h"
 
 namespace ldfs::preload {
 namespace {
@@ -45,12 +46,9 @@ FileDescriptor receive_region(const Endpoint& endpoint, RegionToken& token) {
   return FileDescriptor(descriptor);
 }
 
-char* attach_to_mount(int descriptor, RegionToken& token) {
+char* attach_to_mount(const Endpoint& endpoint, RegionToken& token) {
   const ThreadCancellationGuard guard;
-  Endpoint endpoint;
-  if (ioctl(descriptor, kGetEndpoint, &endpoint) != 0 || endpoint.protocol_id != kProtocolId) {
-    return nullptr;
-  }
+  if (endpoint.protocol_id != kProtocolId) return nullptr;
   const FileDescriptor memory = receive_region(endpoint, token);
   void* region = mmap(nullptr, kRegionSize, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
   if (region == MAP_FAILED) return nullptr;
@@ -67,14 +65,20 @@ Attachment* Attachment::find_or_create(int descriptor, uint32_t device) {
   for (Attachment& entry : *table) {
     uint32_t unused = 0;
     if (entry.device_ == unused && entry.device_.compare_exchange_strong(unused, device)) {
-      entry.region_ = attach_to_mount(descriptor, entry.token_);
+      Endpoint endpoint;
+      if (ioctl(descriptor, kGetEndpoint, &endpoint) == 0) {
+        entry.region_ = attach_to_mount(endpoint, entry.token_);
+      } else {
+        entry.is_other_file_system_ = errno == ENOTTY || !is_mount_descriptor(descriptor);
+      }
     }
-    if (entry.device_ == device) return entry.region_ ? &entry : nullptr;
+    if (entry.device_ == device) return entry.is_other_file_system_ ? nullptr : &entry;
   }
   return nullptr;
 }
 
 std::optional<uint32_t> Attachment::acquire_slot() {
+  if (!region_) return std::nullopt;
   for (uint32_t mask = busy_slot_mask_;;) {
     const uint32_t index = std::countr_one(mask);
     if (index >= kSlotCount) return std::nullopt;

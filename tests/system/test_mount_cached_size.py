@@ -81,3 +81,8 @@ def test_untraceable_sendfile_during_stat_stops_at_the_end_of_the_file(cluster, 
         for _ in range(50):
             with path.open("r+b", buffering=0) as file:
                 assert os.sendfile(copy.fileno(), file.fileno(), 0, 1 << 20) == 1000
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+def test_preload_library_refreshes_the_size_without_shared_memory(mounts):
+    check_cached_size(mounts, ["unshare", "--net", *LDFS_RUN], "remote_extension", "mmap")

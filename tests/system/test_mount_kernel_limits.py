@@ -87,21 +87,28 @@ def test_copy_within_a_file_stops_at_the_end_of_its_source(descriptors):
     assert os.copy_file_range(descriptors[0], descriptors[0], 1000, 0, 1000) == 100
 
 
-def test_fstat_is_current_during_fallocate(cluster, mounts):
-    source = """
-        descriptor = os.open(sys.argv[1], os.O_PATH)
-        wait_for_test()
-        assert os.fstat(descriptor).st_size == 100
-    """
-    remote = cluster.connect().open("/file")
-    with (mounts[0] / "file").open("ab") as local, start_script([], source, local.name) as script:
-        remote.pwrite(b"x" * 100, 0)
-        cluster.pause("manager-0")
-        script.resume()
-        wait_until(lambda: script.poll() is not None or script.count_blocked_threads(), "it runs")
-        os.posix_fallocate(local.fileno(), 0, 50)
-        cluster.resume("manager-0")
-        assert script.wait(DEFAULT_TIMEOUT) == 0
+def test_stat_is_current_during_fallocate(mounts):
+    def append_bytes():
+        for _ in range(1000):
+            sizes.append(sizes[-1] + remote.write(b"x" * 512))
+
+    def allocate_bytes():
+        while not appender.done():
+            os.posix_fallocate(local.fileno(), 0, sizes[-1])
+
+    with (
+        (mounts[0] / "file").open("ab") as local,
+        (mounts[1] / "file").open("ab", buffering=0) as remote,
+        ThreadPoolExecutor(2) as executor,
+    ):
+        sizes = [remote.write(b"x" * 512)]
+        appender = executor.submit(append_bytes)
+        allocator = executor.submit(allocate_bytes)
+        while not appender.done():
+            min_size, status = sizes[-1], (mounts[0] / "file").stat()
+            assert status.st_size >= max(min_size, status.st_blocks * 512)
+        appender.result()
+        allocator.result()
 
 
 @expect_failure("N44: the request equals that of an append")

@@ -1,4 +1,4 @@
-"""pthread_cancel in programs that use the C API or the preload library."""
+"""pthread_cancel and exit handlers in programs that use the C API or the preload library."""
 
 import subprocess
 
@@ -8,12 +8,20 @@ from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT
 
 
-def test_cancellation_interrupts_no_call_of_the_c_api(cluster, tmp_path):
-    program = tmp_path / "cancelled_client"
+def run_client_program(name, output_directory, *arguments):
+    program = output_directory / name
     flags = [f"-I{REPOSITORY_ROOT}/include", f"-L{LIBRARY_DIRECTORY}", "-lldfs", "-pthread"]
-    command = ["cc", APPLICATION_DIRECTORY / "cancelled_client.c", "-o", program, *flags]
+    command = ["cc", APPLICATION_DIRECTORY / f"{name}.c", "-o", program, *flags]
     subprocess.run([*command, f"-Wl,-rpath,{LIBRARY_DIRECTORY}"], check=True)
-    subprocess.run([program, cluster.config_path], check=True, timeout=DEFAULT_TIMEOUT)
+    subprocess.run([program, *arguments], check=True, timeout=DEFAULT_TIMEOUT)
+
+
+def test_cancellation_interrupts_no_call_of_the_c_api(cluster, tmp_path):
+    run_client_program("cancelled_client", tmp_path, cluster.config_path)
+
+
+def test_error_in_an_exit_handler_leaves_the_heap_intact(tmp_path):
+    run_client_program("exit_handler_client", tmp_path)
 
 
 def test_preloaded_pwrite_is_a_cancellation_point(mounts):

@@ -1,0 +1,26 @@
+# N44: the limits of the kernel's cached size
+
+Found by an independent test of the clients, which reproduced the limits in the manual.
+
+**Symptom.** Misplaced appends, false ends of file, old pages and split pieces.
+
+**Cause.** The kernel answers from its cached size and pages, splits calls at 256 pages, and passes on no append flag.
+
+**Fix.** Identified readers get the sentinel too, so asynchronous reads and copies reach the mount. An ambiguous write of io_uring never fills a hole. Page reads of `fadvise` and `readahead` are refused. An identified positional write completes its last piece from the caller's memory. A program that the mount cannot examine may only repeat a failed write, because gfortran would otherwise write its buffer over other records; for all programs, that rule would end every log at its first error.
+
+**Open.** The first five have a test that is expected to fail. The function names are recalled from `fs/fuse/file.c` and `mm/filemap.c`.
+
+| Case | Why the mount can neither fix nor refuse it |
+|---|---|
+| A second mapping misses a remote extension | `fuse_file_mmap` sends no request, and `filemap_fault` compares with the cached size, which must be real once pages exist. The same holds for reads while the node appends. |
+| `sendfile` returns a mapping's pages without root | `filemap_splice_read` finds them without a request. |
+| The offset after an append | `generic_write_checks` takes it from the cached size, and the reply has only a count. |
+| A short count hides an error | `fuse_direct_io` returns the bytes of the earlier requests. Reading the whole call first would take up to 2 GiB for each caller. |
+| An unidentified `RWF_NOAPPEND` at the cached size | Its request equals that of `O_APPEND`, so refusing it would fail ordinary appends. |
+| Split writes, appends into holes and false ends for untraceable callers | The requests equal legitimate ones, and a sentinel could make their seeks and page faults fail. |
+
+A read of over 256 pages outside `ldfs run` can also still read one stripe in two steps. No fix was tried.
+
+**Cost.** `FIONREAD` and `losetup` see the sentinel for readers too. Each write through the kernel and each read-only open reads `/proc` on another thread; the speed was not measured. io_uring gets `EINTR` more often.
+
+**Tests.** `test_mount_kernel_limits.py`, `test_unidentified_writes.py`, `test_mount_failed_writes.py`.
