@@ -11,3 +11,5 @@ Found by an independent test of the clients.
 **Cost.** A node's `O_CREAT` opens in one directory run their lookups one at a time. Identification takes two thread wakeups.
 
 **Tests.** `test_programs_on_mount.py`. Its first test hangs without the fix; the MPI job passed before, too.
+
+An independent check measured 16 s for 32 such opens while servers were paused, against 0.7 s before: each lookup waits 0.5 s for the size.

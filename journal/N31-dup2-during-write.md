@@ -15,3 +15,5 @@ Found by an independent test of the clients.
 **Cost.** Short `write` calls lose the shared memory, and obey `RLIMIT_FSIZE`. The library repeats one that the mount refuses as a possible append. The preload protocol has version 4.
 
 **Tests.** `test_write_stays_in_its_file_during_dup2`, `test_preload_library_repeats_a_refused_write`.
+
+An independent check showed that without the sentinel, as under `RLIMIT_FSIZE`, extending `write` calls now wait for each other, so their timeouts add up during an outage.

@@ -13,3 +13,5 @@ Found by an independent test of the clients.
 **Cost.** Each `lseek(SEEK_END)` under the sentinel makes three more calls on the mount. After a lazy unmount, an untraceable one fails each time instead of once.
 
 **Tests.** `test_mount_cached_size.py`, `test_mount_random_calls.py`.
+
+**Open.** An independent check of this fix showed that the first untraceable `lseek(SEEK_END)` now also gives `EIO` after a lazy unmount, or while a create in the root directory waits for a manager. Trusting the reply there could return the sentinel, so the error stays. `test_untraceable_seek_works_after_a_lazy_unmount` is expected to fail. A descriptor that the mount keeps for each such file would avoid the path, but make the mount busy.

@@ -86,3 +86,16 @@ def test_untraceable_sendfile_during_stat_stops_at_the_end_of_the_file(cluster, 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
 def test_preload_library_refreshes_the_size_without_shared_memory(mounts):
     check_cached_size(mounts, ["unshare", "--net", *LDFS_RUN], "remote_extension", "mmap")
+
+
+@pytest.mark.xfail(reason="N34: the mount cannot read the lowered size back", strict=True)
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability of a mount")
+def test_untraceable_seek_works_after_a_lazy_unmount(cluster, start_mount):
+    mount = start_mount(cluster.config_path, prefix=WITHOUT_TRACING)
+    try:
+        with (mount.path / "file").open("wb", buffering=0) as file:
+            file.write(b"data")
+            subprocess.run(["fusermount3", "-uz", mount.path], check=True)
+            assert file.seek(0, os.SEEK_END) == 4
+    finally:
+        mount.process.wait(DEFAULT_TIMEOUT)
