@@ -6,7 +6,7 @@ Found by independent tests of the managers and of the operator's tools.
 
 **Cause.** The old file was deleted between the lookup and the size query or registration.
 
-**Fix.** `query_path_status` repeats the lookup for the C API, `ldfs stat` and `ldfs ls`. `ldfs get` needs `Client::open_file`, which does so too.
+**Fix.** `query_path_status` repeats the lookup for the C API, `ldfs stat` and `ldfs ls`. `ldfs get` uses `Client::open_file`, which does so too.
 
 **Cost.** None.
 
