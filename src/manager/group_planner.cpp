@@ -74,6 +74,14 @@ bool can_merge_without(const PlanningContext& context, ServerId server) {
          count_copies(context.group, context.view, /*needs_proof=*/false) > 0;
 }
 
+// Whether the servers that answer have no complete copy, not even between them.
+bool lacks_copy(const GroupEntry& group, const ClusterView& view) {
+  return group.epoch != 0 &&
+         std::ranges::none_of(list_copy_servers(group),
+                              [&](ServerId server) { return view[server].is_complete(group); }) &&
+         count_copies(group, view, /*needs_proof=*/false) == 0;
+}
+
 // Chooses the members of a writable epoch.
 class MemberSelector {
  public:
@@ -94,6 +102,15 @@ class MemberSelector {
   // Returns an empty list if too few failure domains have an eligible server.
   std::vector<Member> select_members() {
     add_complete_server();
+    // The empty targets may only have unmounted disks. If they became the only members, no
+    // member would remain to end that epoch when those disks return.
+    const bool keeps_members = lacks_copy(context_.group, view_);
+    for (const ServerId server : candidates_) {
+      if (keeps_members && is_member(server) && get_rank(server) != Rank::kIneligible &&
+          has_new_domain(server)) {
+        selected_.push_back(server);
+      }
+    }
     for (const ServerId server : candidates_) {
       if (!is_full() && get_rank(server) < Rank::kSpare && has_new_domain(server)) {
         selected_.push_back(server);
@@ -102,7 +119,7 @@ class MemberSelector {
     while (!is_full()) {
       if (!add_spare()) return {};
     }
-    add_incoming_target();
+    if (!keeps_members) add_incoming_target();
     std::ranges::sort(selected_, {}, [&](ServerId server) {
       return std::tuple(!is_complete(server), !is_trusted(context_, server),
                         ~estimate_copy_progress(server),

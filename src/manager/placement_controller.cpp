@@ -43,6 +43,10 @@ PlacementController::PlacementController(const Dependencies& dependencies)
       epoch_changer_(clock_, store_, dependencies.monitor, dependencies.namespace_service,
                      options_),
       planning_timer_(clock_) {
+  if (get_replicas() != options_.replicas) {
+    log_error("cluster.toml has replicas = {}, but the cluster has {}, which cannot change",
+              options_.replicas, get_replicas());
+  }
   if (options_.control.is_enabled) {
     balancer_.adopt_placement(get_placement(), clock_.now());
     monitor_.set_round_handler([this] { handle_round(); });
@@ -153,7 +157,7 @@ PlanningContext PlacementController::make_context(const GroupEntry& group,
   return {.view = view_,
           .group = group,
           .target = target,
-          .replicas = options_.replicas,
+          .replicas = get_replicas(),
           .grace_period_start = clock_.now() - options_.backfill_grace_period,
           .assignment = balancer_.get_assignment(get_placement(), group.id),
           .small_gap_bytes = options_.control.small_gap_bytes};
@@ -210,8 +214,15 @@ Task<> PlacementController::update_entry(GroupEntry group) {
   if (!status.ok()) progress_[id].retry_time = clock_.now() + options_.heartbeat_interval;
 }
 
+// A lower value in this manager's configuration would delete copies. A new or recovered cluster has
+// none stored.
+uint32_t PlacementController::get_replicas() const {
+  const uint32_t stored_replicas = state_.targets.parameters.replicas;
+  return stored_replicas != 0 ? stored_replicas : options_.replicas;
+}
+
 TargetParameters PlacementController::get_target_parameters() const {
-  TargetParameters parameters{.replicas = options_.replicas,
+  TargetParameters parameters{.replicas = get_replicas(),
                               .groups_per_server = options_.groups_per_server};
   for (const ServerRecord& server : state_.servers) {
     if (server.mode != ServerMode::kActive) continue;
@@ -237,7 +248,7 @@ bool PlacementController::is_rebalancing_due(const TargetParameters& parameters)
 
   const bool has_settled = clock_.now() - parameter_change_time_ >= options_.rebalance_delay;
   if (state_.targets.groups.empty()) {
-    return parameters.servers.size() >= options_.initial_server_count &&
+    return state_.servers.size() >= options_.initial_server_count &&
            parameters.count_failure_domains() >= options_.replicas &&
            (has_settled || std::ranges::all_of(parameters.servers, is_ready));
   }

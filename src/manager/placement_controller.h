@@ -65,6 +65,7 @@ class PlacementController {
   void record_failure(GroupProgress& progress, const EpochChanger::Outcome& outcome) const;
   Task<> update_entry(GroupEntry group);
 
+  uint32_t get_replicas() const;
   TargetParameters get_target_parameters() const;
   bool is_rebalancing_due(const TargetParameters& parameters);
   Task<> store_targets(TargetTable targets);

@@ -40,7 +40,7 @@ struct GetFencesRequest {
   static constexpr MessageType kType = MessageType::kGetFences;
   using Reply = GetFencesReply;
 
-  std::string padding;  // Ignored.
+  std::string padding;  // If there is any, the server sends this message back before its reply.
 };
 
 // Servers answer once their map is newer than `known_revision`, or after `max_wait`. Managers

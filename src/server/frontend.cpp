@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "protocol/data_messages.h"
 #include "transport/serve_request.h"
 
 namespace ldfs {
@@ -13,6 +14,13 @@ constexpr Duration kMemoryPollInterval = 250ms;
 
 bool is_client(const Connection& connection) {
   return connection.get_peer_identity().role != Role::kServer;
+}
+
+// It precedes the reply, so a probe also fails on a link that drops only large packets to the
+// client.
+void return_padding(Connection& connection, const Frame& frame) {
+  const StatusOr<GetFencesRequest> request = decode<GetFencesRequest>(frame.body);
+  if (request.ok() && !request->padding.empty()) connection.send(*request);
 }
 
 }  // namespace
@@ -140,6 +148,7 @@ Status Frontend::forward_frame(Peer& peer, LocalServer& server, Frame frame) {
     return server.get_grants(request->is_read)
         .handle_request(*peer.shared, frame.request_id, *request);
   }
+  if (frame.type == GetFencesRequest::kType) return_padding(*peer.shared->connection, frame);
   StatusOr<ShardRoute> route = route_frame(frame, server.shards.size());
   if (!route.ok()) return make_decode_refusal(route.status());
   LDFS_RETURN_IF_ERROR(limit_held_bytes(server, frame));

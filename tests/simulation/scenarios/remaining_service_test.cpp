@@ -82,5 +82,19 @@ TEST_F(RemainingServiceTest, ClientLinkToAHostWithSeveralDisksIsRelayedPromptly)
   EXPECT_LT(file.client->get_host().get_sent_bytes() - initial_bytes, kMiB);
 }
 
+TEST_F(RemainingServiceTest, ClientLinkThatDropsOnlyLargeRepliesIsRelayed) {
+  start_cluster();
+  const ClientFile file = open_file();
+  write_range(file, kAllGroups);
+  get_network().set_interceptor([&](const NetworkFlow& flow, std::span<char> bytes) {
+    if (bytes.size() >= 1400 && &flow.get_source() == &get_server(0).get_host() &&
+        &flow.get_destination() == &file.client->get_host()) {
+      flow.hold();
+    }
+  });
+  EXPECT_EQ(read_range(file, kAllGroups, 5s).status(), OkStatus());
+  get_network().set_interceptor(nullptr);
+}
+
 }  // namespace
 }  // namespace ldfs

@@ -1,0 +1,60 @@
+// Mistakes and remedies of an administrator that must cost no data and leave the cluster usable.
+
+#include "simulation/scenarios/load_scenario.h"
+
+namespace ldfs {
+namespace {
+
+using OperatorErrorTest = LoadScenario;
+
+TEST_F(OperatorErrorTest, DisksThatWereUnmountedAfterAFailoverRestoreTheirGroups) {
+  start_cluster();
+  const Mutation write = write_range(open_file(), {0, 64 * uint64_t{kStripeSize}});
+  run_for(1s);
+  get_server(0).kill();
+  run_for(2s);
+  for (ServerNode& server : cluster_->get_servers()) server.kill();
+  std::vector<DiskSnapshot> disks;
+  for (const size_t index : {0, 1}) {
+    disks.push_back(get_server(index).get_disk().take_snapshot());
+    get_server(index).wipe_disk();
+  }
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  run_for(5s);
+  for (const size_t index : {0, 1}) get_server(index).kill();
+  for (const size_t index : {0, 1}) get_server(index).get_disk().restore_snapshot(disks[index]);
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  run_for(1s);
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_TRUE(is_stored(write));
+}
+
+TEST_F(OperatorErrorTest, NewClusterServesAfterOneOfItsFirstServersIsRemoved) {
+  cluster_.emplace(options_);
+  get_server(3).kill();
+  run_for(3s);
+  get_server(2).kill();
+  run_for(1s);
+  ASSERT_EQ(set_mode(get_server(2), ServerMode::kRemoved), 0);
+  get_server(3).start();
+  EXPECT_EQ(cluster_->wait_until_healthy(), OkStatus());
+}
+
+TEST_F(OperatorErrorTest, LeaderWithAnotherReplicaCountKeepsAllCopies) {
+  start_cluster();
+  ManagerOptions options = find_leader().get_options();
+  find_leader().kill();
+  options.name = "edited-manager";
+  options.listen_address = get_node_address(options.name);
+  options.manager_addresses = {{options.name, options.listen_address}};
+  options.replicas = 1;
+  ManagerNode manager(get_simulator(), options);
+  manager.start();
+  run_for(10s);
+  EXPECT_TRUE(manager.get_metrics().status.is_leader);
+  EXPECT_EQ(load_group().members.size(), 2);
+  manager.kill();
+}
+
+}  // namespace
+}  // namespace ldfs
