@@ -47,17 +47,20 @@ std::optional<DataDirectory::State> parse_state(const std::string& text) {
   }
 }
 
+std::optional<uint64_t> parse_member_number(const fs::path& path) {
+  const std::string name = path.filename();
+  uint64_t number = 0;
+  const bool is_member = name.starts_with(kMemberPrefix) &&
+                         absl::SimpleAtoi(name.substr(kMemberPrefix.size()), &number);
+  return is_member ? std::optional(number) : std::nullopt;
+}
+
 // Of two members, the later one has not voted yet. Returns 0 if there is none.
 uint64_t find_first_member_number(const fs::path& directory) {
   std::set<uint64_t> numbers;
   std::error_code error;
   for (const fs::path& path : fs::directory_iterator(directory, error)) {
-    const std::string name = path.filename();
-    uint64_t number = 0;
-    if (name.starts_with(kMemberPrefix) &&
-        absl::SimpleAtoi(name.substr(kMemberPrefix.size()), &number)) {
-      numbers.insert(number);
-    }
+    if (const auto number = parse_member_number(path)) numbers.insert(*number);
   }
   return numbers.empty() ? 0 : *numbers.begin();
 }
@@ -163,7 +166,7 @@ fs::path DataDirectory::get_member_path(uint64_t member_number) const {
 Status DataDirectory::delete_other_members() const {
   std::error_code error;
   for (const fs::path& path : fs::directory_iterator(path_, error)) {
-    if (path.filename().string().starts_with(kMemberPrefix) && path != get_current_member()) {
+    if (parse_member_number(path) && path != get_current_member()) {
       fs::remove_all(path, error);
     }
     if (error) break;

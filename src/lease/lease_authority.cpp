@@ -28,6 +28,11 @@ Duration get_validity_margin(Duration lease_duration) {
   return kTicketLifetime + lease_duration / kClockDriftDivisor;
 }
 
+// For how long a client relies on one read of the marker.
+Duration get_marker_validity(Duration lease_duration) {
+  return lease_duration / kRenewalsPerLease + get_validity_margin(lease_duration);
+}
+
 // Up to 5% shorter for each lease, so that the clients of one job do not all renew at once.
 Duration get_renewal_interval(LeaseId id, Duration lease_duration) {
   const Duration interval = lease_duration / kRenewalsPerLease;
@@ -114,11 +119,11 @@ Task<> LeaseAuthority::maintain_marker() {
     co_await marker_change_due_.wait();
     const Duration start_time = serving_time_;
     co_await marker_.change_value();
-    Duration duration{};
-    for (const auto& [id, lease] : leases_) duration = std::max(duration, lease.duration);
-    co_await sleep_for(runtime_.clock,
-                       duration / kRenewalsPerLease + get_validity_margin(duration));
-    marker_change_time_ = start_time;
+    for (auto& [id, lease] : leases_) {
+      if (lease.renewal_time >= start_time || lease.marker_expiry_time) continue;
+      lease.marker_expiry_time = runtime_.clock.now() + get_marker_validity(lease.duration);
+    }
+    co_await sleep_for(runtime_.clock, get_marker_validity(shortest_duration_));
   }
 }
 
@@ -166,7 +171,7 @@ bool LeaseAuthority::can_delete_files() const {
 }
 
 bool LeaseAuthority::needs_marker_change(LeaseId id, const Lease& lease) const {
-  return lease.renewal_time >= marker_change_time_ &&
+  return runtime_.clock.now() < lease.marker_expiry_time.value_or(TimePoint::max()) &&
          (!lease.lock_keys.empty() || unreclaimed_leases_.contains(id));
 }
 
@@ -317,6 +322,7 @@ UpdateLeaseReply LeaseAuthority::apply_update(LeaseId id, const UpdateLeaseReque
   // A client that never completes its reclaim must not prolong the grace period.
   if (!unreclaimed_leases_.contains(id)) {
     lease.renewal_time = serving_time_;
+    lease.marker_expiry_time.reset();
     if (const auto size = marker_.get_value(); size && !lease.lock_keys.empty()) {
       reply.expiry_marker = {.size = *size};
     }

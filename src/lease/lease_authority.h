@@ -66,6 +66,9 @@ class LeaseAuthority {
     std::set<LockKey> changed_keys;
     bool is_ending = false;
     bool is_stored = true;  // False during an adoption.
+    // Set by the first change of the marker since the renewal. Until then the client may rely on
+    // the previous value.
+    std::optional<TimePoint> marker_expiry_time;
   };
 
   Task<> run_term();
@@ -113,8 +116,6 @@ class LeaseAuthority {
   LockTable locks_;
   Condition deletion_due_;
   ExpiryMarker marker_;
-  // The `serving_time_` at the start of the last change whose old value no client relies on.
-  Duration marker_change_time_{};
   Condition marker_change_due_;
   bool is_marker_read_ = false;
   std::optional<uint64_t> initial_marker_value_;

@@ -12,6 +12,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/data_messages.h"
 #include "protocol/message_type.h"
+#include "protocol/recovery_format.h"
 
 namespace ldfs {
 
@@ -134,6 +135,7 @@ struct ScanReply {
   // The applied table, on the last page only.
   std::vector<AppliedWrite> applied_writes;
   Version expired_version;
+  std::vector<StoredFile> files;  // The recovery journal's records of the inodes of `extents`.
 };
 
 struct ScanRequest {

@@ -140,6 +140,7 @@ Task<Status> Backfiller::copy_from(GroupId group, ServerId source) {
     state.is_backfill_blocked = false;
     state.is_unrecoverable = false;
     co_await context_.recovery.delete_inodes(page->deleted_inodes);
+    co_await context_.recovery.record_files(std::move(page->files));
     LDFS_CO_RETURN_IF_ERROR(
         co_await store.install(group, std::move(page->extents), compute_retained_bytes(group)));
     if (store.get_loss_count(group) != loss_count || !groups_.holds_copy(group)) {

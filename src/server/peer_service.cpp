@@ -112,6 +112,7 @@ Task<StatusOr<ScanReply>> PeerService::handle(ScanRequest request) {
   }
   reply.extents = std::move(page->extents);
   reply.next_cursor = page->next_cursor;
+  reply.files = context_.recovery.find_files(reply.extents);
   add_deleted_inodes(store.get_deleted_inodes(), request.cursor, reply);
   if (!reply.next_cursor) {
     reply.applied_writes = store.list_applied(group);

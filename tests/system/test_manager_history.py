@@ -69,6 +69,15 @@ def test_running_outdated_manager_yields_to_a_recovery(start_cluster):
     check_files(cluster, "/file")
 
 
+def test_restart_keeps_other_entries_of_the_data_directory(start_cluster):
+    cluster = start_cluster(servers=2, managers=3, capacity="64MiB")
+    stop_nodes(cluster, "manager-0")
+    backup_directory = cluster.get_data_directory("manager-0") / "etcd-1.backup"
+    backup_directory.mkdir()
+    cluster.up()
+    assert backup_directory.exists()
+
+
 @pytest.mark.parametrize("trial", ["full_disks", "current_minority", "outdated_minority"])
 def test_isolated_trial(tmp_path, trial):
     command = [*ISOLATION_COMMAND, sys.executable, "-m", "faults.manager_trials", trial, tmp_path]

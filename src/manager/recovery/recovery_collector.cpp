@@ -231,7 +231,8 @@ Status RecoveryCollector::check_servers() {
 
 // A server that answers from an empty directory, as with an unmounted disk, is as absent as one
 // that is down.
-Status RecoveryCollector::check_disks(const std::set<std::string>& removed_names) const {
+Status RecoveryCollector::check_disks(const std::set<std::string>& removed_names) {
+  const NamespaceImage* image = find_image();
   std::map<ServerId, std::set<DiskId>> member_disks;
   for (const auto& [id, group] : state_.journals.groups) {
     for (const StoredMember& member : group.write_members) {
@@ -248,7 +249,10 @@ Status RecoveryCollector::check_disks(const std::set<std::string>& removed_names
       const bool has_registered = std::ranges::all_of(disk.positions, [](const auto& position) {
         return position.revisions.map_revision != 0;
       });
-      if (has_registered && member_disks[id].empty()) continue;
+      // A server may lose power between its registration and its first map.
+      const bool is_expected = image == nullptr || id >= image->commit.servers.size() ||
+                               image->commit.servers[id].disk_id == disk.disk_id;
+      if ((has_registered || is_expected) && member_disks[id].empty()) continue;
       replaced_names.insert(server.name);
     }
     absent_domains.insert(server.failure_domain);

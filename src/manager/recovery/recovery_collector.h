@@ -68,7 +68,7 @@ class RecoveryCollector {
   // Returns the newest so far, or null.
   NamespaceImage* find_image();
   Status check_servers();
-  Status check_disks(const std::set<std::string>& removed_names) const;
+  Status check_disks(const std::set<std::string>& removed_names);
   Status choose_history();
 
   Runtime runtime_;

@@ -96,6 +96,22 @@ void RecoveryService::record_group(const GroupEntry& group) {
   files_.handle_group_change(group.id);
 }
 
+std::vector<StoredFile> RecoveryService::find_files(const std::vector<Extent>& extents) const {
+  const auto& known_files = journal_.get_state().files;
+  std::vector<StoredFile> files;
+  for (const Extent& extent : extents) {
+    if (!files.empty() && files.back().layout.inode == extent.inode) continue;
+    const auto file = known_files.find(extent.inode);
+    if (file != known_files.end()) files.push_back(file->second);
+  }
+  return files;
+}
+
+Task<> RecoveryService::record_files(std::vector<StoredFile> files) {
+  if (journal_.add_record({.files = std::move(files)}).files.empty()) co_return;
+  (co_await journal_.sync()).IgnoreError();
+}
+
 Revision RecoveryService::get_map_revision() const {
   return std::max(store_.get_map_revision(), journal_.get_state().map_revision);
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/record.h"
 #include "protocol/cluster_map.h"
 #include "server/recovery/deletion_reserve.h"
 #include "server/recovery/file_recorder.h"
@@ -31,6 +32,9 @@ class RecoveryService {
 
   void record_servers(const std::vector<ServerEntry>& servers);
   void record_group(const GroupEntry& group);
+  // For backfill. As with a write, a full journal stores the records later.
+  std::vector<StoredFile> find_files(const std::vector<Extent>& extents) const;
+  Task<> record_files(std::vector<StoredFile> files);
   // Records the deletion, and then deletes the data from the store.
   Task<> delete_inodes(InodeSet inodes);
 

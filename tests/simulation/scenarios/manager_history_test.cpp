@@ -181,6 +181,36 @@ TEST_F(ManagerHistoryTest, RecoveryNeedsNoRemovedServer) {
   EXPECT_EQ(look_up("/named"), 0);
 }
 
+TEST_F(ManagerHistoryTest, ServersOfferTheirDataToManagersThatWereAddedLater) {
+  for (ServerNode& server : cluster_->get_servers()) {
+    std::vector<std::string>& addresses = server.get_options().manager_addresses;
+    addresses.erase(addresses.begin());  // The recovery runs on the first manager.
+    server.restart();
+  }
+  require_ok(restart_managers_from(*cluster_, copy_database()));
+  require_ok(cluster_->wait_until_healthy());
+  run_recovery();
+  EXPECT_EQ(look_up(kPath), 0);
+}
+
+TEST_F(ManagerHistoryTest, RecoveryWithoutACopyFindsBackfilledFiles) {
+  const ClientFile file = open_file();
+  write_range(file);
+  for (const size_t index : {0, 1, 2, 3}) {
+    replace_disk(index);
+    run_for(2s);
+    require_ok(cluster_->wait_until_healthy());
+  }
+  lose_manager_data(*cluster_);
+  for (const ServerNode& server : cluster_->get_servers()) {
+    for (const auto& [name, image] : server.get_disk().get_files()) {
+      if (name.find("namespace-") != std::string::npos) image->truncate(0);
+    }
+  }
+  run_recovery();
+  EXPECT_EQ(look_up(fmt::format("/lost+found/{}", file.get_layout().inode)), 0);
+}
+
 TEST_F(ManagerHistoryTest, RecoveryCountsAnEmptyDiskAsAbsent) {
   lose_manager_data(*cluster_);
   for (const size_t index : {0, 1}) replace_disk(index);

@@ -1,0 +1,9 @@
+# N8: a recovery undid acknowledged names
+
+- **Found by:** documented limits, reproduced by an independent test of the operator's tools.
+- **Symptom:** A recovery or a restored backup undid the rename that published a checkpoint.
+- **Cause:** The servers' copy of the namespace was updated every 15 s.
+- **Fix:** A create, removal, rename or attribute change is answered once `replicas` failure domains have synced it. The holders store its revision, and so refuse an older backup. On full file systems only a rename waits, since deletions must work.
+- **Rejected or failed:** None.
+- **Cost:** One batched round trip and sync for each change, not measured. Changes wait for each rewrite of the copy, and while fewer than `replicas` domains run. The time that `close` sets is still copied only every 15 s.
+- **Test:** `ManagerHistoryTest.RecoveryKeepsEveryAcknowledgedChange` and `BackupThatLacksOneChangeIsRefused`.

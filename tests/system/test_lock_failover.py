@@ -1,0 +1,60 @@
+"""Locks across a restart of the manager."""
+
+import fcntl
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import set_config_value
+from harness.etcd import create_file
+
+DYING_CLIENT = """
+import os, sys
+from pathlib import Path
+from harness.client import Client
+Client(Path(sys.argv[1])).open("/file")
+os._exit(0)
+"""
+
+
+def restart_manager(cluster, lease_duration):
+    cluster.kill("manager-0")
+    set_config_value(cluster.directory / "manager-0/manager.toml", "lease_duration", lease_duration)
+    cluster.start("manager-0")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(servers=2, capacity="64MiB")
+    restart_manager(cluster, "4s")
+    create_file(cluster, "/file")
+    return cluster
+
+
+def run_dying_client(cluster):
+    command = [sys.executable, "-c", DYING_CLIENT, cluster.config_path]
+    environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parent)}
+    subprocess.run(command, env=environment, check=True)
+
+
+def test_lock_works_after_lease_duration_is_raised(cluster):
+    """The lock waits until the dead client's lease has expired, after its own duration."""
+    run_dying_client(cluster)
+    restart_manager(cluster, "1h")
+    with cluster.connect(timeout_ms=100_000).open("/file") as file:
+        file.flock(fcntl.LOCK_EX)
+        assert file.pwrite(b"data", 0) == 4
+
+
+@pytest.mark.xfail(reason="N13: the grace period waits for group 0", strict=True)
+def test_dead_client_without_locks_delays_no_lock_past_its_lease(cluster):
+    run_dying_client(cluster)
+    cluster.pause("manager-0")
+    cluster.kill("server-1")
+    restart_manager(cluster, "4s")
+    with cluster.connect(timeout_ms=15_000).open("/file", os.O_RDONLY) as file:
+        file.flock(fcntl.LOCK_SH)
+        assert file.pread(5, 0) == b"/file"
