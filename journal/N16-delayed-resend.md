@@ -21,10 +21,13 @@ A reserved resend takes its start time from its reservation, or the calls that h
 
 The first version had a fixed margin of 100 ms for the resolution of ages. `OvertakenAttemptKeepsItsConnection` then still replaced the younger write. The conflict now has an upper bound of its own (`max_age`), which is exact for recent records.
 
+The second version used only the piece's own requests for that comparison. An independent test of the fix put the client behind a standing queue of 1.5 s, where all of them are slow,
+and a resend replaced a write after 4 s. The client now also bounds the server's clock from its earlier fence queries (`ServerClock`).
+
 ## Cost
 
 Overtaken writers get `ESTALE` without any failure: under saturation, or when a server pauses for over 0.5 s. Load tests that allowed no `ESTALE` now allow it for a delayed call with a concurrent overlapping one.
-Two windows remain: the first second after a transmission, and a write that precedes the first conflict while two successive requests are slow. Without synchronized clocks, the second cannot be told from a sole writer after `O_TRUNC`.
+Two windows remain: the first second after a transmission, and a write that precedes the first conflict while all recent requests on the connection were slow. Without synchronized clocks, the second cannot be told from a sole writer after `O_TRUNC`.
 
 ## Test
 

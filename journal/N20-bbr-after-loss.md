@@ -24,4 +24,4 @@ Throughput may differ on hosts whose default is BBR. It was not measured.
 
 ## Test
 
-`tests/system/test_congestion_control.py`.
+`TcpNetworkTest.NeitherEndOfAConnectionUsesBbr`, on a host whose default is BBR.

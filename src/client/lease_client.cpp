@@ -54,7 +54,6 @@ StatusOr<std::shared_ptr<FileDescription>> LeaseClient::add_description(
       return make_error(EMFILE, "the client has its limit of {} open files", kMaxOpenFilesPerLease);
     }
     files_[inode] = std::make_shared<HeldFile>(capability);
-    if (last_size_.first == inode) record_size(inode, last_size_.second);
     mark_file_unsent(inode);
   } else if (HeldFile& file = *files_[inode]; std::exchange(file.is_refused, false)) {
     file.deletion_history_start.reset();
@@ -85,11 +84,6 @@ void LeaseClient::mark_file_unsent(InodeId inode) {
 HeldFile* LeaseClient::find_file(InodeId inode) {
   const auto found = files_.find(inode);
   return found == files_.end() ? nullptr : found->second.get();
-}
-
-void LeaseClient::record_size(InodeId inode, uint64_t size) {
-  last_size_ = {inode, size};
-  if (HeldFile* file = find_file(inode)) file->tail.record_size(size);
 }
 
 TimePoint LeaseClient::get_flush_deadline(Duration timeout) const {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "client/lock_client.h"
-#include "client/log_tail.h"
 #include "client/manager_channel.h"
 
 namespace ldfs {
@@ -17,7 +16,6 @@ struct HeldFile {
   std::optional<TimePoint> deletion_history_start;
   bool is_deleted = false;
   bool is_refused = false;  // See UpdateLeaseReply::refused_inodes.
-  LogTail tail;
 };
 
 // One open of a file. Its destruction releases its locks and closes the file.
@@ -52,8 +50,6 @@ class LeaseClient {
   // with ENOENT if the file has been deleted since `open_time`, and with EUSERS or ENFILE if the
   // credential has its share of the leases or open files.
   Task<Status> wait_until_registered(const HeldFile& file, TimePoint open_time, TimePoint deadline);
-  // For the LogTail of `inode`.
-  void record_size(InodeId inode, uint64_t size);
   // Waits until the leader has all earlier changes. It gives up after `timeout`, or earlier if the
   // managers are down; the changes are then sent later.
   Task<> flush_changes(Duration timeout);
@@ -113,7 +109,6 @@ class LeaseClient {
 
   std::map<InodeId, std::shared_ptr<HeldFile>> files_;
   std::set<InodeId> unsent_inodes_;
-  std::pair<InodeId, uint64_t> last_size_;  // From a stat that may precede the open.
   uint64_t last_description_number_ = 0;
   Condition request_due_;
   Condition reply_applied_;

@@ -152,8 +152,11 @@ Status PieceWriter::handle_conflict(const Conflict& conflict, TimePoint send_tim
 // On a slow link, a call that returned just before this one, such as an open with O_TRUNC, is not
 // provably older. It precedes the first conflict, and no comparison shows it to be younger.
 Status PieceWriter::handle_delayed_conflict(const Conflict& conflict, TimePoint send_time) {
-  const bool is_overtaken =
-      is_provably_older(send_time - first_send_time_, conflict.max_age.value_or(0s));
+  // Behind a standing queue, only an earlier request gives a close bound.
+  ServerClock server_clock = router_.get_pool().get_server_clock(route_.get_server());
+  server_clock.record_reply(send_time, conflict.server_time);
+  const bool is_overtaken = conflict.server_time - conflict.max_age.value_or(0s) >
+                            server_clock.get_upper_bound(first_send_time_);
   if (is_overtaken || open_comparison_count_ == 0 || request_.fence >= first_conflict_fence_)
     return repeat_comparison(!is_overtaken);
   hit_probe<"client.fence_raised_to_first_conflict">();

@@ -7,6 +7,7 @@
 #include "client/client_options.h"
 #include "client/connection_prober.h"
 #include "client/route_table.h"
+#include "client/server_clock.h"
 #include "protocol/data_messages.h"
 #include "transport/silence_detector.h"
 
@@ -49,6 +50,7 @@ class ServerPool {
     }
     return OkStatus();
   }
+  const ServerClock& get_server_clock(ServerId server) const { return links_[server].clock; }
   std::string describe_server(ServerId server) const;
 
   void apply_routes(const RouteDelta& delta);
@@ -101,6 +103,7 @@ class ServerPool {
     Revision revision = 0;
     std::shared_ptr<Connection> connection;
     Status last_failure;
+    ServerClock clock;
     Backoff backoff;  // Of connection attempts and fence queries.
     SilenceDetector silence;
     std::unique_ptr<ConnectionProber> prober;  // While the server fails its liveness checks.

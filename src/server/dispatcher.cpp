@@ -155,7 +155,8 @@ Status Dispatcher::dispatch_server_message(const std::shared_ptr<Session>& sessi
 }
 
 Task<StatusOr<GetFencesReply>> Dispatcher::handle(GetFencesRequest /*request*/) {
-  co_return GetFencesReply{groups_.get_map().get_revision(), writes_.list_fences()};
+  co_return GetFencesReply{groups_.get_map().get_revision(), writes_.list_fences(),
+                           context_.now().time_since_epoch()};
 }
 
 Task<StatusOr<RouteDelta>> Dispatcher::handle(GetRoutesRequest request) {

@@ -399,6 +399,7 @@ void WriteOrderer::send_conflict(const WriteAttempt& attempt,
   Conflict conflict = find_record_ages(attempt, newer_versions);
   conflict.ticket = ++last_ticket_number_;
   conflict.fence = get_fence();
+  conflict.server_time = now.time_since_epoch();
   tickets_.merge_into(conflict, attempt.target, attempt.write_id, now);
 
   const WriteRequest& request = attempt.request;

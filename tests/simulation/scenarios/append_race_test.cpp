@@ -25,6 +25,17 @@ Task<Status> append_bytes(ClientFile file, std::string bytes, Duration timeout) 
       .status();
 }
 
+// The length of a record follows from its byte, so that a cut one shows.
+size_t get_record_length(char byte) { return size_t{257} * (byte - '0'); }
+
+Task<Status> append_records(ClientFile file, char first_byte, int count) {
+  for (char byte = first_byte; byte != first_byte + count; ++byte) {
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await append_bytes(file, std::string(get_record_length(byte), byte), 60s));
+  }
+  co_return OkStatus();
+}
+
 class AppendRaceTest : public RouteScenario {
  protected:
   void SetUp() override {
@@ -171,6 +182,40 @@ TEST_P(AppendRaceTest, AppenderOfWholeStripesDoesNotBlockOthers) {
     ASSERT_EQ(wait_for_result(start_append(writer_, 'a', kStripeSize)), 0);
   }
   EXPECT_EQ(wait_for_result(append), 0);
+}
+
+TEST_P(AppendRaceTest, RandomTruncatesAndExtensionsCutNoRecord) {
+  constexpr int kRecordCount = 15;  // Of each appender in each round.
+  const std::vector<ClientFile> files{writer_, open_file(), open_file(), open_file()};
+  SeededRandom& random = get_simulator().get_random();
+  get_network().get_options().max_latency = 3ms;
+  for (int round = 0; round < 12; ++round) {
+    const bool truncates = round % 2 == 0;
+    ASSERT_EQ(wait_for_result(start_truncate(other_, 0, kTimeout)), 0);
+    std::vector<Mutation> appenders;
+    for (const ClientFile& file : files) {
+      const auto byte = static_cast<char>('1' + (appenders.size() * kRecordCount));
+      appenders.push_back(
+          {.result = file.client->start_task(append_records(file, byte, kRecordCount))});
+    }
+    for (int count = 0; count < 5; ++count) {
+      run_for(random.draw_duration(0s, 100ms));
+      if (truncates) {
+        ASSERT_EQ(read_range(other_, {0, kMiB}).value().find('\0'), std::string::npos);
+        ASSERT_EQ(wait_for_result(start_truncate(other_, 0, kTimeout)), 0);
+      } else {
+        const auto size = get_simulator().run_task(other_.client->get_size(other_, kTimeout));
+        extend_file(size.value() + random.draw_between(1, kStripeSize));
+      }
+    }
+    for (const Mutation& appender : appenders) ASSERT_EQ(wait_for_result(appender), 0);
+    const std::string bytes = read_range(other_, {0, kMiB}).value();
+    for (char byte = '1'; byte != '1' + (4 * kRecordCount); ++byte) {
+      if (truncates && bytes.find(byte) == std::string::npos) continue;
+      ASSERT_NE(bytes.find(std::string(get_record_length(byte), byte)), std::string::npos)
+          << "record " << byte << " in " << describe_runs(bytes);
+    }
+  }
 }
 
 TEST_P(AppendRaceTest, TimeoutAppliesToEachRecord) {

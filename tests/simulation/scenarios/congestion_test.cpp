@@ -136,13 +136,16 @@ TEST_P(DelayedWriteTest, StoppingServerWaitsUntilItsCloseReasonHasArrived) {
   const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
   const Mutation a = start_write(file_a);
   wait_until_held(attempt);
-  write_range(open_file());
+  const Mutation b = write_range(open_file());
   file_a.client->get_host().set_extra_latency(700ms);
+  const Duration stop_time = get_simulator().now();
   primary.request_stop();
   wait_until("the exit", [&] { return primary.get_exit_status().has_value(); });
   file_a.client->get_host().set_extra_latency(0s);
 
-  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_GE(get_simulator().now() - stop_time, 2 * 700ms);  // The client has answered the reason.
+  EXPECT_EQ(wait_for_result(a), ESTALE);  // It is delayed, and B has overtaken it.
+  EXPECT_TRUE(is_stored(b));
 }
 
 using TunnelTest = LoadScenario;

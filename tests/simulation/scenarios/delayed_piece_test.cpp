@@ -42,6 +42,15 @@ TEST_P(DelayedPieceTest, SoleWriterDirectlyAfterATruncateSucceedsBehindALongQueu
   EXPECT_GT(get_probe_count("client.fence_raised_to_first_conflict"), 0);
 }
 
+TEST_P(DelayedPieceTest, ResendBehindAStandingQueueReplacesNoYoungerWrite) {
+  file_a_.client->get_host().set_extra_latency(kQueueTime);
+  const Mutation a = start_write(file_a_);
+  run_for(kQueueTime / 2);
+  const Mutation b = write_range(file_b_);
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
+}
+
 TEST_P(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {
   write_range(file_b_);
   file_a_.client->get_host().set_extra_latency(kQueueTime);

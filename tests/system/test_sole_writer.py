@@ -1,0 +1,23 @@
+"""A write that overlaps no concurrent call must not fail with ESTALE."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+
+@pytest.mark.xfail(reason="N27: a restart of all servers loses the ages of records", strict=False)
+def test_sole_writer_survives_a_restart_of_all_servers(cluster):
+    servers = cluster.get_node_names("server")
+    with cluster.connect() as client, client.open("/file") as file:
+        file.pwrite(b"first", 0)
+        with cluster.connect() as other_client, other_client.open("/file") as other_file:
+            other_file.pwrite(b"older", 0)
+        cluster.pause(*servers)
+        with ThreadPoolExecutor() as executor:
+            write = executor.submit(file.pwrite, b"newer", 0)
+            time.sleep(0.2)  # The first attempt reaches the socket of its paused primary.
+            cluster.kill(*servers)
+            cluster.start(*servers)
+            write.result()
+        assert file.pread(5, 0) == b"newer"
