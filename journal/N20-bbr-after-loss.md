@@ -12,11 +12,14 @@ BBR takes heavy loss for a policer, and keeps a rate of about 130 kbit/s for 15 
 
 ## Fix
 
-A socket that has BBR switches to CUBIC, or to Reno if the process may not select CUBIC. Other algorithms stay.
+A connecting socket that has BBR switches to CUBIC, or to Reno if the process may not select CUBIC. Other algorithms stay.
 
 ## Failed attempts
 
-Selecting it at the creation of the socket changed nothing in the original case: a route's `congctl` replaces the choice during `connect`. It is now selected after `connect` and `accept`.
+Selecting it at the creation of the socket changed nothing in the original case: a route's `congctl` replaces the choice during `connect`. It is now selected after `connect`.
+
+Replacing BBR on accepted sockets too made a long read from two servers over 50 Mbit/s time out (3 of 3 runs; 0 of 2 with BBR). The cause was not found,
+so accepted sockets keep the host's algorithm, and replies may still be slow after loss.
 
 ## Cost
 
@@ -24,4 +27,4 @@ Throughput may differ on hosts whose default is BBR. It was not measured.
 
 ## Test
 
-`TcpNetworkTest.NeitherEndOfAConnectionUsesBbr`, on a host whose default is BBR.
+`TcpNetworkTest.ConnectingSocketDoesNotUseBbr`, on a host whose default is BBR.
