@@ -96,4 +96,7 @@ def test_write_returns_only_after_both_copies_are_synced(start_cluster, tmp_path
         for marker, return_time in return_times.items():
             sync_time = find_sync_time(calls, marker)
             assert sync_time is not None, f"the {name} server did not sync {marker}"
-            assert start_times[marker] + delay < sync_time < return_time, (name, marker)
+            assert start_times[marker] < sync_time < return_time, (name, marker)
+            # strace's durations omit the part of the delay in which it prints the arguments.
+            assert start_times[marker] + delay < return_time, (name, marker)
+        assert delay == 0 or all("(DELAYED)" in call[0] for call in calls)

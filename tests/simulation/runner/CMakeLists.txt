@@ -14,6 +14,7 @@ foreach(first_seed RANGE 0 700 100)
   add_test(NAME Swarm.SeedsFrom${first_seed}
            COMMAND ldfs_simulate --seed ${first_seed} --seeds ${seeds_per_test})
 endforeach()
+add_test(NAME Swarm.Seed71013 COMMAND ldfs_simulate --seed 71013 --seeds 1)
 add_test(NAME Swarm.SmallScaleRun COMMAND ldfs_simulate scale --servers 16 --clients 50)
 
 # Each takes half a minute, and several minutes under a sanitizer.

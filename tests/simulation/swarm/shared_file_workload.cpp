@@ -19,6 +19,7 @@ Duration draw_timeout(SeededRandom& random, const WorkloadOptions& options) {
 Task<> SharedFileWorkload::run_log_burst(ClientNode& client) {
   const uint64_t log_number = log_number_;
   const std::string path = fmt::format("/file-log-{}", log_number);
+  log_paths_.insert(path);
   const auto file = co_await client.create_file(path, kMinStripeSize, kLongTimeout);
   if (!file.ok()) co_return;
   for (uint64_t count = random_.draw_between(1, options_.max_burst_length);
@@ -35,6 +36,7 @@ Task<> SharedFileWorkload::run_log_burst(ClientNode& client) {
   if (log_number == log_number_ && log_size_ >= kMaxLogSize) {
     ++log_number_;
     std::ignore = co_await client.unlink_file(path, file->get_layout().inode, kLongTimeout);
+    log_paths_.erase(path);
   }
   std::ignore = co_await client.read_range(*file, {0, 2 * kMaxLogSize}, kLongTimeout);
 }

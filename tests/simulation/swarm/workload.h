@@ -20,7 +20,7 @@ class Workload {
   Status fill_cluster();
   // False for a file that a failed or concurrent replacement has left behind.
   bool uses_path(const std::string& path) const {
-    return std::ranges::count(slots_, path, &FileSlot::path) != 0;
+    return std::ranges::count(slots_, path, &FileSlot::path) != 0 || shared_files_.uses_path(path);
   }
   bool is_replacing_file() const { return replacement_count_ > 0; }
   // While disabled, workers start no further burst.
