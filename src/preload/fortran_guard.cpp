@@ -1,6 +1,5 @@
 #include "preload/fortran_guard.h"
 
-#include <execinfo.h>
 #include <fcntl.h>
 
 #include <cerrno>
@@ -16,17 +15,6 @@ namespace {
 // Every copy of a runtime has its marker, also a static one in a stripped program.
 constexpr std::string_view kGfortranMarker = "GFORTRAN_UNBUFFERED_PRECONNECTED";
 constexpr std::string_view kFlangMarker = "fatal Fortran runtime error";
-
-// A library that precedes this one, such as an I/O profiler, calls `function` for the real caller.
-const void* skip_interposers(const char* function, const void* caller) {
-  if (!defines_symbol(caller, function)) return caller;
-  std::array<void*, 16> frames{};
-  backtrace(frames.data(), frames.size());
-  for (const void* frame : frames) {
-    if (!defines_symbol(frame, function)) return frame;
-  }
-  return caller;
-}
 
 bool is_fortran_call(int descriptor, const void* caller) {
   // With a static libgfortran, this excludes most files of the program's C code.
@@ -47,6 +35,20 @@ void exit_if_fortran_call(const char* function, int descriptor, const void* call
         "Fortran %s of %s failed: %s. Ending the program, because its runtime could hide the "
         "error, and then return or write the bytes of other records.",
         function, read_descriptor_path(descriptor).data(), std::strerror(error_number));
+  }
+  errno = error_number;
+}
+
+void exit_if_fortran_lookup(const char* function, const char* path, const void* caller) {
+  const int error_number = errno;
+  if (is_mount_failure(path, error_number)) {
+    caller = skip_interposers(function, caller);
+    if (has_constant(caller, kGfortranMarker) || has_constant(caller, kFlangMarker)) {
+      exit_with_error(
+          "Fortran %s of %s failed: %s. Ending the program, because its runtime could report that "
+          "the file does not exist.",
+          function, path, std::strerror(error_number));
+    }
   }
   errno = error_number;
 }

@@ -16,6 +16,7 @@
 #include "preload/kernel_io.h"
 #include "preload/mapping_protocol.h"
 #include "preload/mount_lookup.h"
+#include "preload/netcdf_guard.h"
 #include "preload/next_function.h"
 #include "preload/transfer.h"
 
@@ -44,7 +45,10 @@ ssize_t run_io_call(const char* name, const void* caller, const IoCall& call, au
              should_repeat_write(call.descriptor));
     if (call.operation == Operation::kRead) count = check_short_read(call, *count);
   }
-  if (*count < 0) exit_if_fortran_call(name, call.descriptor, caller);
+  if (*count < 0) {
+    exit_if_fortran_call(name, call.descriptor, caller);
+    exit_if_netcdf_call(name, call.descriptor, caller);
+  }
   return *count;
 }
 

@@ -1,9 +1,11 @@
 #include "preload/loaded_objects.h"
 
 #include <dlfcn.h>
+#include <execinfo.h>
 #include <link.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <span>
 
@@ -71,6 +73,16 @@ void* find_symbol_beside(const void* address, const char* symbol) {
 
 bool defines_symbol(const void* address, const char* symbol) {
   return find_symbol_beside(address, symbol) != nullptr;
+}
+
+const void* skip_interposers(const char* function, const void* caller) {
+  if (!defines_symbol(caller, function)) return caller;
+  std::array<void*, 16> frames{};
+  backtrace(frames.data(), frames.size());
+  for (const void* frame : frames) {
+    if (!defines_symbol(frame, function)) return frame;
+  }
+  return caller;
 }
 
 bool imports_symbol(const void* address, const char* symbol) {

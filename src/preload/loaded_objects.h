@@ -12,6 +12,10 @@ void* open_hidden_library(const char* symbol, const void* caller);
 // Whether the library that holds `address` exports `symbol`.
 bool defines_symbol(const void* address, const char* symbol);
 
+// A library that precedes this one, such as an I/O profiler, calls `function` for the real caller.
+// Returns an address in that caller.
+const void* skip_interposers(const char* function, const void* caller);
+
 // Whether the library that holds `address` refers to `symbol` without defining it.
 bool imports_symbol(const void* address, const char* symbol);
 

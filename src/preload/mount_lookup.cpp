@@ -2,24 +2,31 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+
+#include "preload/protocol.h"
 
 namespace ldfs::preload {
 namespace {
 
 constexpr int kMaxLinkCount = 40;  // As in the kernel.
+constexpr int kFuseMagic = 0x65735546;
 
-bool is_mount_device(const struct statx& status) {
+// Returns nothing for a detached mount, or if the mount table is unavailable.
+std::optional<bool> is_mount_device(const struct statx& status) {
   if (status.stx_dev_major != 0) return false;
   FILE* const table = std::fopen("/proc/self/mountinfo", "re");
-  if (!table) return false;
+  if (!table) return std::nullopt;
   char* line = nullptr;
   size_t capacity = 0;
-  bool is_mount = false;
+  std::optional<bool> is_mount;
   while (getline(&line, &capacity, table) > 0) {
     unsigned minor = 0;
     if (std::sscanf(line, "%*u %*u 0:%u", &minor) != 1 || minor != status.stx_dev_minor) continue;
@@ -29,6 +36,19 @@ bool is_mount_device(const struct statx& status) {
   std::free(line);
   std::fclose(table);
   return is_mount;
+}
+
+bool is_disconnection(int error_number) {
+  return error_number == ENOTCONN || error_number == ECONNABORTED;
+}
+
+// Directories have no ioctls, so an unlisted one of any FUSE file system counts.
+bool is_mount_entry(const char* path, const struct statx& status) {
+  if (const std::optional<bool> is_mount = is_mount_device(status)) return *is_mount;
+  if (S_ISLNK(status.stx_mode)) return false;
+  struct statfs file_system;
+  return statfs(path, &file_system) == 0 ? file_system.f_type == kFuseMagic
+                                         : is_disconnection(errno);
 }
 
 bool read_cached_status(int directory, const char* path, int flags, struct statx& status) {
@@ -50,8 +70,13 @@ bool expand_link(const char* link_path, PathBuffer& path, size_t begin, size_t e
 
 bool is_mount_descriptor(int descriptor) {
   struct statx status;
-  return read_cached_status(descriptor, "", AT_EMPTY_PATH, status) && S_ISREG(status.stx_mode) &&
-         is_mount_device(status);
+  if (!read_cached_status(descriptor, "", AT_EMPTY_PATH, status) || !S_ISREG(status.stx_mode))
+    return false;
+  if (const std::optional<bool> is_mount = is_mount_device(status)) return *is_mount;
+  // The kernel refuses ioctls on another user's mount with EACCES.
+  ReadFailure failure;
+  return ioctl(descriptor, kGetReadFailure, &failure) == 0 || is_disconnection(errno) ||
+         errno == EACCES;
 }
 
 bool has_anonymous_device(int descriptor) {
@@ -82,7 +107,7 @@ std::optional<MountPath> find_mount_path(const char* path) {
     mount_point[end] = '\0';
     struct statx status;
     if (!read_cached_status(AT_FDCWD, mount_point.data(), AT_SYMLINK_NOFOLLOW, status)) break;
-    if (is_mount_device(status)) {
+    if (is_mount_entry(mount_point.data(), status)) {
       MountPath result{.mount_point = mount_point};
       std::strcpy(result.remainder.data(), &full_path[end]);
       return result;
@@ -93,6 +118,12 @@ std::optional<MountPath> find_mount_path(const char* path) {
     end = 0;
   }
   return std::nullopt;
+}
+
+bool is_mount_failure(const char* path, int error_number) {
+  constexpr std::array kPathErrors{ENOENT, ENOTDIR, EACCES, EPERM,  ELOOP,  ENAMETOOLONG,
+                                   EROFS,  ETXTBSY, EEXIST, EISDIR, EINVAL, EFAULT};
+  return std::ranges::count(kPathErrors, error_number) == 0 && find_mount_path(path);
 }
 
 }  // namespace ldfs::preload

@@ -1,4 +1,5 @@
-// Tells whether a file is on an ldfs mount, without a request to the mount.
+// Tells whether a file is on an ldfs mount, without a request if the mount table lists it. A dead
+// FUSE mount that is not listed cannot be identified, and counts as ldfs.
 #pragma once
 
 #include <array>
@@ -24,6 +25,9 @@ struct MountPath {
 
 // Resolves `path` until it enters a mount. Returns nothing if it enters none.
 std::optional<MountPath> find_mount_path(const char* path);
+
+// Whether `error_number` of a call on `path` is a failure of a mount, and says nothing of the path.
+bool is_mount_failure(const char* path, int error_number);
 
 }  // namespace ldfs::preload
 #pragma GCC visibility pop

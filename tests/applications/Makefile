@@ -63,6 +63,12 @@ $(BUILD_DIRECTORY)/fortran_failed_write_%: fortran_failed_write.f90 | $(BUILD_DI
 $(BUILD_DIRECTORY)/fortran_restore_%: fortran_restore.f90 | $(BUILD_DIRECTORY)
 	$($*_FORTRAN) -o $@ $<
 
+$(BUILD_DIRECTORY)/fortran_steps_%: fortran_steps.f90 | $(BUILD_DIRECTORY)
+	$($*_FORTRAN) -o $@ $<
+
+$(BUILD_DIRECTORY)/stdio_profiler.so: stdio_profiler.c | $(BUILD_DIRECTORY)
+	$(CC) $(CFLAGS) -D_GNU_SOURCE -shared -fPIC -o $@ $<
+
 restore_openmpi_FLAGS = -DHAS_PNETCDF $(pnetcdf_FLAGS)
 $(BUILD_DIRECTORY)/parallel_restore: parallel_restore.c checkpoint.h | $(BUILD_DIRECTORY)
 	$(MPICC) $(CFLAGS) -o $@ $< $(hdf5_FLAGS) $(restore_$(MPI)_FLAGS)

@@ -1,0 +1,77 @@
+// The libc functions with which Fortran runtimes answer INQUIRE for a file name.
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <atomic>
+
+#include "preload/fortran_guard.h"
+
+namespace ldfs::preload {
+namespace {
+
+// Allocators and signal handlers may call these, but not dlsym(). Each is null until the library
+// has been initialized, or if libc lacks it.
+std::atomic<int (*)(const char*, int)> next_access = nullptr;
+std::atomic<int (*)(const char*, void*)> next_stat = nullptr;
+std::atomic<int (*)(int, const char*, void*)> next_versioned_stat = nullptr;
+
+[[gnu::constructor]] void resolve_lookup_functions() {
+  const auto resolve_function = []<typename Function>(std::atomic<Function>& next,
+                                                      const char* name) {
+    next = reinterpret_cast<Function>(dlsym(RTLD_NEXT, name));
+  };
+  resolve_function(next_access, "access");
+  resolve_function(next_stat, "stat");
+  resolve_function(next_versioned_stat, "__xstat");
+  dlerror();
+}
+
+template <typename Function>
+int run_stat(const char* name, Function next, const void* caller, const char* path, void* status,
+             auto... version) {
+  const int result = next ? next(version..., path, status)
+                          : static_cast<int>(syscall(SYS_newfstatat, AT_FDCWD, path, status, 0));
+  if (result < 0) exit_if_fortran_lookup(name, path, caller);
+  return result;
+}
+
+}  // namespace
+}  // namespace ldfs::preload
+
+using ldfs::preload::run_stat;
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+// These have other names here, as fstat() has in interposers.cpp.
+int check_path_access(const char* path, int mode) asm("access");
+int query_path_status(const char* path, void* status) asm("stat");
+int query_versioned_path_status(int version, const char* path, void* status) asm("__xstat");
+
+int check_path_access(const char* path, int mode) {
+  const auto next = ldfs::preload::next_access.load();
+  const int result =
+      next ? next(path, mode) : static_cast<int>(syscall(SYS_faccessat, AT_FDCWD, path, mode));
+  if (result < 0)
+    ldfs::preload::exit_if_fortran_lookup("access", path, __builtin_return_address(0));
+  return result;
+}
+
+int query_path_status(const char* path, void* status) {
+  return run_stat("stat", ldfs::preload::next_stat.load(), __builtin_return_address(0), path,
+                  status);
+}
+
+int query_versioned_path_status(int version, const char* path, void* status) {
+  return run_stat("__xstat", ldfs::preload::next_versioned_stat.load(), __builtin_return_address(0),
+                  path, status, version);
+}
+
+[[gnu::alias("stat")]] int query_path_status64(const char* path, void* status) asm("stat64");
+[[gnu::alias("__xstat")]] int query_versioned_path_status64(int version, const char* path,
+                                                            void* status) asm("__xstat64");
+
+}  // extern "C"
+#pragma GCC visibility pop

@@ -1,0 +1,75 @@
+// numpy and netCDF transfer whole arrays and files through streams of their own. Both take a failed
+// read for the end of the file, and ignore the result of fclose(). nc_close() also ignores every
+// other failure to store a file that is kept in memory.
+#include <stdio_ext.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <cstring>
+
+#include "preload/fatal_error.h"
+#include "preload/loaded_objects.h"
+#include "preload/mount_lookup.h"
+#include "preload/netcdf_guard.h"
+#include "preload/next_function.h"
+
+namespace ldfs::preload {
+namespace {
+
+template <auto kInterposer>
+FILE* open_stream(const char* name, const void* caller, const char* path, const char* mode) {
+  FILE* const stream = get_next_function<kInterposer>(name)(path, mode);
+  if (stream != nullptr || mode[0] != 'w') return stream;
+  const int error_number = errno;
+  if (is_mount_failure(path, error_number) && is_netcdf_code(skip_interposers(name, caller))) {
+    exit_with_error("cannot create %s: %s. Ending the program, because netCDF would hide that.",
+                    path, std::strerror(error_number));
+  }
+  errno = error_number;
+  return nullptr;
+}
+
+int close_stream(FILE* stream, const void* caller) {
+  int error_number = errno;
+  const bool is_reading = __freading(stream) != 0;
+  const bool has_numpy_reported = !is_reading && ferror(stream) != 0;
+  // After fclose(), the descriptor could not be examined.
+  const bool has_flush_failed =
+      __fpending(stream) > 0 && has_anonymous_device(fileno(stream)) && fflush(stream) != 0;
+  if (has_flush_failed) error_number = errno;
+  if (ferror(stream) != 0 && is_mount_descriptor(fileno(stream))) {
+    caller = skip_interposers("fclose", caller);
+    const bool is_netcdf = is_netcdf_code(caller);
+    if (is_netcdf || (!has_numpy_reported && has_constant(caller, "numpy.ndarray"))) {
+      exit_with_error("a %s of %s failed. Ending the program, because %s would hide that.",
+                      is_reading ? "read" : "write", read_descriptor_path(fileno(stream)).data(),
+                      is_netcdf ? "netCDF" : "numpy");
+    }
+  }
+  errno = error_number;
+  const int result = get_next_function<::fclose>("fclose")(stream);
+  return has_flush_failed ? EOF : result;
+}
+
+}  // namespace
+}  // namespace ldfs::preload
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc uses reserved names.
+#pragma GCC visibility push(default)
+extern "C" {
+
+FILE* fopen(const char* path, const char* mode) {
+  return ldfs::preload::open_stream<fopen>("fopen", __builtin_return_address(0), path, mode);
+}
+
+FILE* fopen64(const char* path, const char* mode) {
+  return ldfs::preload::open_stream<fopen64>("fopen64", __builtin_return_address(0), path, mode);
+}
+
+int fclose(FILE* stream) {
+  return ldfs::preload::close_stream(stream, __builtin_return_address(0));
+}
+
+}  // extern "C"
+#pragma GCC visibility pop
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

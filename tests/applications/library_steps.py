@@ -1,0 +1,56 @@
+#!/usr/bin/python3
+"""One library call that a test can make fail. Usage: library_steps.py CASE PATH.
+
+Each case prepares PATH, prints a line and waits for one. It then reads or writes NEW_VALUES, and
+exits with WRONG_RESULT_STATUS if a successful read returns anything else.
+"""
+
+import os
+import sys
+from pathlib import Path
+
+from netcdf_operations import NC_WRITE, Dataset, call_netcdf, create_object
+
+NEW_VALUES = b"n" * 2000
+WRONG_RESULT_STATUS = 99
+NETCDF_MODES = {"buffered": 0, "share": 0x800, "diskless": 0x4008}
+
+
+def run_netcdf(path: str, mode: str, operation: str) -> bytes:
+    ranges = [range(len(NEW_VALUES) // 4)]
+    dataset = Dataset(path, creates=True)
+    dataset.define_variable(len(ranges[0]), has_records=False)
+    call_netcdf("nc_enddef", dataset.id)
+    if operation == "read":
+        dataset.transfer_values("nc_put_vara_int", 0, ranges, NEW_VALUES)
+    call_netcdf("nc_close", dataset.id)
+    flags = NETCDF_MODES[mode] | (NC_WRITE if operation == "write" else 0)
+    dataset.id = create_object("nc_open", dataset.path, flags)
+    input("\n")
+    if operation == "read":
+        return dataset.transfer_values("nc_get_vara_int", 0, ranges, bytes(len(NEW_VALUES)))
+    dataset.transfer_values("nc_put_vara_int", 0, ranges, NEW_VALUES)
+    call_netcdf("nc_close", dataset.id)
+    return NEW_VALUES
+
+
+def run_numpy(path: str, operation: str) -> bytes:
+    import numpy
+
+    Path(path).write_bytes(NEW_VALUES if operation == "read" else b"")
+    # As in a script that leaves its file open, no close reports an error.
+    with os.fdopen(os.open(path, os.O_RDWR), "r+b", buffering=0, closefd=False) as file:
+        input("\n")
+        if operation == "read":
+            return numpy.fromfile(file, "u1", len(NEW_VALUES)).tobytes()
+        numpy.frombuffer(NEW_VALUES, "u1").tofile(file)
+    return NEW_VALUES
+
+
+if __name__ == "__main__":
+    library, *options = sys.argv[1].split("-")
+    if library == "netcdf":
+        values = run_netcdf(sys.argv[2], *options)
+    else:
+        values = run_numpy(sys.argv[2], *options)
+    sys.exit(0 if values == NEW_VALUES else WRONG_RESULT_STATUS)
