@@ -20,6 +20,12 @@ int64_t MountFile::get_size() const {
   return status.st_size;
 }
 
+std::pair<int64_t, int64_t> Access::get_file_bounds() const {
+  if (view.get_order() != Order::kAscending)
+    return {view.get_lowest_offset(), view.get_end_offset()};
+  return {view.get_offset(view_position), view.get_offset(view_position + get_length() - 1) + 1};
+}
+
 void IoList::add_part(const Access& access, int64_t position, int64_t length) {
   access.view.visit_ranges(
       access.view_position + position, length,

@@ -32,6 +32,8 @@ struct Access {
   int64_t view_position = 0;
 
   int64_t get_length() const { return memory.get_size(); }
+  // Returns the lowest and the end offset in the file. The length must not be 0.
+  std::pair<int64_t, int64_t> get_file_bounds() const;
 };
 
 inline char* convert_to_pointer(int64_t address) { return reinterpret_cast<char*>(address); }

@@ -22,6 +22,13 @@ namespace {
 constexpr std::chrono::seconds kOuterRankWarningDelay{10};
 constexpr std::chrono::seconds kInnerRankWarningDelay{120};
 
+// An internal error class, which outranks all others in a reduction: a rank has opened another
+// inode than rank 0.
+constexpr int kInodeMismatch = INT_MAX;
+constexpr int kMaxOpenAttemptCount = 32;
+
+constexpr int kLogFlags = O_RDWR | O_APPEND | O_CLOEXEC | O_NOFOLLOW;
+
 // What rank 0 broadcasts.
 struct Announcement {
   bool is_on_mount = false;
@@ -32,8 +39,9 @@ struct Announcement {
   size_t remainder_hash = 0;
   preload::OpenGrant grant;
   TagAssignment tags;
-  preload::PathBuffer
-      resolved_remainder{};  // The file's path below the mount point, without links.
+  FileIdentity identity;
+  preload::OpenGrant log_grant;
+  int log_error_class = MPI_SUCCESS;
 };
 
 int convert_access_mode(int access_mode) {
@@ -46,7 +54,7 @@ int convert_access_mode(int access_mode) {
   return (is_read_only ? O_RDONLY : O_RDWR) | O_CLOEXEC;
 }
 
-// The program may change its working directory while the file is open.
+// The result must not be opened: getcwd() is stale after another node has renamed a directory.
 std::string make_absolute_path(const char* path) {
   std::array<char, PATH_MAX> directory;
   if (path[0] == '/' || !getcwd(directory.data(), directory.size())) return path;
@@ -60,11 +68,10 @@ FileDescriptor open_path(const char* path, int flags) {
   return FileDescriptor(descriptor);
 }
 
-// Returns the path that the kernel has for `descriptor`, which contains no symbolic links.
-std::string get_resolved_path(const FileDescriptor& descriptor) {
-  preload::PathBuffer path{};
-  const std::string link_path = "/proc/self/fd/" + std::to_string(descriptor.get());
-  return readlink(link_path.c_str(), path.data(), path.size() - 1) > 0 ? path.data() : "";
+FileDescriptor open_grant(const preload::MountPath& path, const preload::OpenGrant& grant,
+                          int flags) {
+  const std::string grant_path = std::string(path.mount_point.data()) + "/" + grant.name.data();
+  return FileDescriptor(open(grant_path.c_str(), flags));
 }
 
 // The barrier is a blocking one, because Open MPI would match a nonblocking one with the messages
@@ -113,49 +120,85 @@ void open_on_first_rank(const char* path, MountFile& file, Announcement& announc
   }
   check_system_call(ioctl(file.descriptor.get(), preload::kGetOpenGrant, &announcement.grant) == 0,
                     "ioctl");
-  const auto resolved_path = preload::find_mount_path(get_resolved_path(file.descriptor).c_str());
-  if (mount_path && resolved_path) {
-    announcement.remainder_hash = hash_remainder(*mount_path);
-    announcement.resolved_remainder = resolved_path->remainder;
-  }
+  if (mount_path) announcement.remainder_hash = hash_remainder(*mount_path);
+  announcement.identity = get_file_identity(file.descriptor);
   if ((access_mode & MPI_MODE_APPEND) != 0) announcement.initial_position = file.get_size();
   check_system_call(getentropy(&announcement.random_id, sizeof(announcement.random_id)) == 0,
                     "getentropy");
 }
 
-// Returns the resolved path.
-std::string open_on_other_rank(const char* path, MountFile& file,
-                               const Announcement& announcement) {
+void open_on_other_rank(const char* path, MountFile& file, const Announcement& announcement) {
   const int flags = convert_access_mode(announcement.access_mode);
   const auto mount_path = preload::find_mount_path(file.path.c_str());
   // Another name may be another file, although the standard forbids that.
   if (mount_path && hash_remainder(*mount_path) == announcement.remainder_hash) {
-    const std::string mount_point = mount_path->mount_point.data();
-    const std::string grant_path = mount_point + "/" + announcement.grant.name.data();
-    file.descriptor = FileDescriptor(open(grant_path.c_str(), flags));
-    if (file.descriptor.is_open()) return mount_point + announcement.resolved_remainder.data();
+    file.descriptor = open_grant(*mount_path, announcement.grant, flags);
+    if (file.descriptor.is_open()) return;
   }
   file.descriptor = open_path(path, flags);
   if (!preload::is_mount_descriptor(file.descriptor.get())) {
     throw_with_message(MPI_ERR_BAD_FILE,
                        "the file is on an ldfs mount on rank 0, but not on this rank");
   }
-  return get_resolved_path(file.descriptor);
+  check_condition(get_file_identity(file.descriptor).inode == announcement.identity.inode,
+                  kInodeMismatch);
 }
 
-}  // namespace
+std::string get_log_name(const Announcement& announcement) {
+  return ".ldfs-shared-pointer-" + std::to_string(announcement.random_id);
+}
 
-std::optional<OpenedFile> open_collectively(MPI_Comm communicator, const char* name,
-                                            int access_mode) {
-  const char* const path = preload::remove_driver_prefix(name);
+// Sets `entry` as soon as the log exists.
+FileDescriptor create_log(const char* path, Announcement& announcement, DirectoryEntry& entry) {
+  FileDescriptor directory = open_target_entry(path).directory;
+  const std::string name = get_log_name(announcement);
+  FileDescriptor log(openat(directory.get(), name.c_str(), kLogFlags | O_CREAT | O_EXCL, 0600));
+  check_system_call(log.is_open(), "creation of the shared pointer's file");
+  entry = {std::move(directory), name};
+  // The file itself may be a bind mount, in a directory that other nodes do not share.
+  if (!preload::is_mount_descriptor(log.get())) {
+    throw_with_message(MPI_ERR_UNSUPPORTED_OPERATION,
+                       "the shared file pointer needs the file's directory to be on an ldfs mount");
+  }
+  check_system_call(ioctl(log.get(), preload::kGetOpenGrant, &announcement.log_grant) == 0,
+                    "ioctl");
+  return log;
+}
+
+FileDescriptor open_log(const char* path, const Announcement& announcement) {
+  SavedError{announcement.log_error_class, "rank 0 could not create the shared pointer's file"}
+      .rethrow();
+  if (const auto mount_path = preload::find_mount_path(make_absolute_path(path).c_str())) {
+    FileDescriptor log = open_grant(*mount_path, announcement.log_grant, kLogFlags);
+    if (log.is_open()) return log;
+  }
+  const DirectoryEntry entry = open_target_entry(path);
+  FileDescriptor log(openat(entry.directory.get(), get_log_name(announcement).c_str(), kLogFlags));
+  check_system_call(log.is_open(), "open of the shared pointer's file");
+  return log;
+}
+
+std::optional<OpenedFile> attempt_open(MPI_Comm communicator, const char* path, int access_mode) {
   MountFile file{.path = make_absolute_path(path)};
   int rank = 0;
   PMPI_Comm_rank(communicator, &rank);
   Announcement announcement{.access_mode = access_mode};
   // Programs remove the old file on any rank, and then create the new one without a barrier.
   wait_for_other_ranks(communicator, rank, path);
+  std::optional<DirectoryEntry> entry_to_delete;
+  PointerLog log;
+  DirectoryEntry log_entry;
   if (rank == 0) {
-    announcement.error_class = catch_error([&] { open_on_first_rank(path, file, announcement); });
+    announcement.error_class = catch_error([&] {
+      open_on_first_rank(path, file, announcement);
+      if (!announcement.is_on_mount) return;
+      if ((access_mode & MPI_MODE_DELETE_ON_CLOSE) != 0) entry_to_delete = open_entry(path);
+      int rank_count = 0;
+      PMPI_Comm_size(communicator, &rank_count);
+      if (rank_count == 1) return;
+      log.error = save_error([&] { log.descriptor = create_log(path, announcement, log_entry); });
+      announcement.log_error_class = log.error.error_class;
+    });
     if (announcement.is_on_mount) announcement.tags = assign_tags(communicator);
   }
   MPI_Request request = MPI_REQUEST_NULL;
@@ -168,20 +211,45 @@ std::optional<OpenedFile> open_collectively(MPI_Comm communicator, const char* n
 
   auto duplicate = std::make_unique<Communicator>(
       acquire_communicator(communicator, announcement.tags, announcement.random_id));
-  std::string resolved_path;
-  duplicate->run_collectively([&] {
-    check_condition(access_mode == announcement.access_mode, MPI_ERR_NOT_SAME);
-    resolved_path = rank == 0 ? get_resolved_path(file.descriptor)
-                              : open_on_other_rank(path, file, announcement);
+  const int error_class = catch_error([&] {
+    duplicate->run_collectively([&] {
+      check_condition(access_mode == announcement.access_mode, MPI_ERR_NOT_SAME);
+      if (rank == 0) return;
+      open_on_other_rank(path, file, announcement);
+      log.error = save_error([&] { log.descriptor = open_log(path, announcement); });
+    });
   });
-  // The ranks' own names may be links in different directories.
-  std::string log_path = resolved_path.substr(0, resolved_path.rfind('/') + 1) +
-                         ".ldfs-shared-pointer-" + std::to_string(announcement.random_id);
+  if (log_entry.directory.is_open()) unlinkat(log_entry.directory.get(), log_entry.name.c_str(), 0);
+  // No rank returns while the log has a name, and either all ranks use the log or none does.
+  const int log_error_class = catch_error(
+      [&] { duplicate->run_collectively([&] { check_result(log.error.error_class); }); });
+  if (log_error_class != MPI_SUCCESS && log.descriptor.is_open()) {
+    log = {.error = {log_error_class, "another rank could not open the shared pointer's file"}};
+  }
+  check_result(error_class);
   return OpenedFile{.communicator = std::move(duplicate),
                     .file = std::move(file),
                     .access_mode = access_mode,
                     .initial_position = announcement.initial_position,
-                    .pointer_log_path = std::move(log_path)};
+                    .pointer_log = std::move(log),
+                    .identity = announcement.identity,
+                    .entry_to_delete = std::move(entry_to_delete)};
+}
+
+}  // namespace
+
+std::optional<OpenedFile> open_collectively(MPI_Comm communicator, const char* name,
+                                            int access_mode) {
+  // Another client may replace the file between the opens of two ranks.
+  for (int attempt_count = 0; attempt_count < kMaxOpenAttemptCount; ++attempt_count) {
+    try {
+      return attempt_open(communicator, preload::remove_driver_prefix(name), access_mode);
+    } catch (const Error& error) {
+      if (error.error_class != kInodeMismatch) throw;
+      take_message();
+    }
+  }
+  throw_with_message(MPI_ERR_NOT_SAME, "the ranks' paths do not resolve to the same file");
 }
 
 }  // namespace ldfs::mpiio

@@ -4,6 +4,8 @@
 
 #include "mpiio/access.h"
 #include "mpiio/communicator.h"
+#include "mpiio/directory_entry.h"
+#include "mpiio/shared_pointer.h"
 
 namespace ldfs::mpiio {
 
@@ -12,7 +14,9 @@ struct OpenedFile {
   MountFile file;
   int access_mode = 0;
   int64_t initial_position = 0;
-  std::string pointer_log_path;
+  PointerLog pointer_log;
+  FileIdentity identity;
+  std::optional<DirectoryEntry> entry_to_delete;  // On rank 0, for MPI_MODE_DELETE_ON_CLOSE.
 };
 
 // Collective. Returns nothing on all ranks if rank 0's `name` is not on a mount. An error on any

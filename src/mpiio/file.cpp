@@ -4,6 +4,9 @@
 #include <strings.h>
 #include <unistd.h>
 
+#include <cstdio>
+#include <cstdlib>
+
 #include "mpiio/collective.h"
 #include "mpiio/hdf5_reads.h"
 
@@ -23,10 +26,11 @@ File::File(MPI_File handle, OpenedFile opened)
       communicator_(std::move(opened.communicator)),
       file_(std::move(opened.file)),
       error_target_(std::make_shared<ErrorTarget>(handle, file_.path)),
+      identity_(opened.identity),
+      entry_to_delete_(std::move(opened.entry_to_delete)),
       access_mode_(opened.access_mode),
       position_(opened.initial_position),
-      shared_pointer_(*communicator_, std::move(opened.pointer_log_path), opened.initial_position) {
-}
+      shared_pointer_(*communicator_, std::move(opened.pointer_log), opened.initial_position) {}
 
 void File::check_random_access() const {
   check_condition(!has_mode(MPI_MODE_SEQUENTIAL), MPI_ERR_UNSUPPORTED_OPERATION);
@@ -35,10 +39,12 @@ void File::check_random_access() const {
 Pattern File::decode_memory(const DataCall& call) const {
   check_result(view_error_class_);
   check_condition(call.count >= 0, MPI_ERR_COUNT);
-  Pattern memory =
-      decode_datatype(call.type).repeat(call.count).shift(reinterpret_cast<intptr_t>(call.buffer));
+  const TypeLayout layout =
+      call.is_nonblocking ? get_cached_layout(call.type) : decode_datatype(call.type);
+  Pattern memory = layout.repeat(call.count).shift(reinterpret_cast<intptr_t>(call.buffer));
   if (call.operation == Operation::kWrite) {
     check_condition(!has_mode(MPI_MODE_RDONLY), MPI_ERR_READ_ONLY);
+    if (!call.is_nonblocking) failures_.check_reads();
   } else {
     check_condition(!has_mode(MPI_MODE_WRONLY), MPI_ERR_ACCESS);
   }
@@ -64,10 +70,42 @@ Access File::make_access_at(Operation operation, Pattern memory, int64_t positio
   return access;
 }
 
-MPI_Request File::start_transfer(const DataCall& call) {
-  const auto transfer = std::make_shared<BackgroundTransfer>(file_, make_access(call));
-  const MPI_Request handle = create_request(transfer, error_target_)->handle;
-  pending_.start(transfer);
+void File::record_result(const DataCall& call, const Access& access, const auto& transfer) {
+  const int error_class = catch_error(transfer);
+  if (!has_mode(MPI_MODE_RDONLY)) {
+    if (call.operation == Operation::kWrite) {
+      if (error_class != MPI_SUCCESS) failures_.add_failed_write(error_class);
+    } else if (error_class == MPI_SUCCESS) {
+      failures_.add_successful_read(access);
+    } else {
+      failures_.add_failed_read(access);
+    }
+  }
+  check_result(error_class);
+}
+
+// After an error on some ranks, HDF5's ranks enter different collective calls and deadlock.
+void File::run_independent_io(const auto& action) const {
+  const int error_class = catch_error(action);
+  if (error_class != MPI_SUCCESS && communicator_->get_rank_count() > 1 && is_called_by_hdf5()) {
+    std::fprintf(stderr, "ldfs: MPI-IO on %s: %s; aborting the job, because HDF5 could deadlock\n",
+                 file_.path.c_str(), take_message().c_str());
+    PMPI_Abort(communicator_->get(), EXIT_FAILURE);
+  }
+  check_result(error_class);
+}
+
+MPI_Request File::start_transfer(DataCall call) {
+  call.is_nonblocking = true;
+  MPI_Request handle = MPI_REQUEST_NULL;
+  record_result(call, Access(), [&] {
+    const auto transfer = std::make_shared<BackgroundTransfer>(file_, make_access(call));
+    handle = create_request(transfer, error_target_)->handle;
+    // The wait or test call reports this refusal, like any I/O error.
+    if (call.operation == Operation::kWrite)
+      transfer->error = save_error([&] { failures_.check_reads(); });
+    pending_.start(transfer);
+  });
   return handle;
 }
 
@@ -82,23 +120,32 @@ int64_t File::finish_transfer(const DataCall& call, const Pattern& memory, int64
 }
 
 int64_t File::transfer(const DataCall& call) {
-  const Access access = make_access(call);
-  return finish_transfer(call, access.memory, transfer_independently(file_, access));
+  Access access;
+  int64_t byte_count = 0;
+  record_result(call, access, [&] {
+    access = make_access(call);
+    run_independent_io([&] { byte_count = transfer_independently(file_, access); });
+  });
+  return finish_transfer(call, access.memory, byte_count);
 }
 
 int64_t File::transfer_collectively(const DataCall& call) {
   Access access;
-  int64_t position = 0;
-  const bool is_ordered = call.positioning == Positioning::kShared;
-  if (is_ordered) {
-    position = shared_pointer_.advance_in_rank_order([&] {
-      access.memory = decode_memory(call);
-      return access.get_length();
+  int64_t byte_count = 0;
+  record_result(call, access, [&] {
+    Pattern memory;
+    int64_t position = 0;
+    const bool is_ordered = call.positioning == Positioning::kShared;
+    if (is_ordered) {
+      position = shared_pointer_.advance_in_rank_order([&] {
+        memory = decode_memory(call);
+        return memory.get_size();
+      });
+    }
+    byte_count = run_collective_transfer(*communicator_, file_, [&] {
+      return access =
+                 is_ordered ? make_access_at(call.operation, memory, position) : make_access(call);
     });
-  }
-  const int64_t byte_count = run_collective_transfer(*communicator_, file_, [&] {
-    return access = is_ordered ? make_access_at(call.operation, access.memory, position)
-                               : make_access(call);
   });
   return finish_transfer(call, access.memory, byte_count);
 }
@@ -118,18 +165,22 @@ int64_t File::end_split_transfer() {
   return result.byte_count;
 }
 
-// The mount fails close() and fsync() after a failed write, so all ranks learn of that here.
+void File::check_earlier_calls() {
+  pending_.check_writes();
+  failures_.check_writes();
+  failures_.check_reads();
+}
+
 void File::close() {
   const int error_class = catch_error([&] {
-    shared_pointer_.close([&] {
-      pending_.check_writes();
+    communicator_->run_collectively([&] {
+      check_earlier_calls();
       check_system_call(::close(file_.descriptor.release()) == 0, "close");
     });
   });
   if (has_mode(MPI_MODE_DELETE_ON_CLOSE)) {
     communicator_->run_collectively([&] {
-      if (communicator_->get_rank() != 0) return;
-      check_system_call(unlink(file_.path.c_str()) == 0 || errno == ENOENT, "unlink");
+      if (entry_to_delete_) remove_entry(*entry_to_delete_, identity_);
     });
   }
   check_result(error_class);
@@ -137,7 +188,7 @@ void File::close() {
 
 void File::sync() {
   communicator_->run_collectively([&] {
-    pending_.check_writes();
+    check_earlier_calls();
     check_system_call(fsync(file_.descriptor.get()) == 0, "fsync");
   });
 }
@@ -170,7 +221,9 @@ int64_t File::query_size() {
   return file_.get_size();
 }
 
-void File::get_size(MPI_Offset* size) { get_output(size) = query_size(); }
+void File::get_size(MPI_Offset* size) {
+  run_independent_io([&] { get_output(size) = query_size(); });
+}
 
 void File::get_group(MPI_Group* group) {
   PMPI_Comm_group(communicator_->get(), &get_output(group));

@@ -4,6 +4,7 @@
 
 #include "mpiio/collective_open.h"
 #include "mpiio/exchange.h"
+#include "mpiio/failure_record.h"
 #include "mpiio/pending_transfers.h"
 #include "mpiio/request_table.h"
 #include "mpiio/shared_pointer.h"
@@ -21,6 +22,7 @@ struct DataCall {
   const void* buffer;
   MPI_Count count;
   MPI_Datatype type;
+  bool is_nonblocking = false;
 };
 
 // An open MPI file on a mount. The methods are the MPI_File_* functions of the same names.
@@ -41,7 +43,7 @@ class File {
   int64_t transfer_collectively(const DataCall& call);
   void begin_split_transfer(const DataCall& call);
   int64_t end_split_transfer();
-  MPI_Request start_transfer(const DataCall& call);
+  MPI_Request start_transfer(DataCall call);
 
   void close();
   void sync();
@@ -72,6 +74,12 @@ class File {
   Access make_access(const DataCall& call);
   // Waits for the nonblocking calls that must precede the result.
   Access make_access_at(Operation operation, Pattern memory, int64_t position);
+  // Runs transfer(), which sets `access` before its I/O, and records the result in `failures_`.
+  void record_result(const DataCall& call, const Access& access, const auto& transfer);
+  // Runs the I/O of an independent call. If it fails for HDF5, aborts the job.
+  void run_independent_io(const auto& action) const;
+  // Waits for the nonblocking calls, and throws if an earlier call has left the file incomplete.
+  void check_earlier_calls();
   // Returns the count for the status of a call that has transferred `byte_count` bytes.
   int64_t finish_transfer(const DataCall& call, const Pattern& memory, int64_t byte_count);
   // Calls resize(descriptor, size) on one rank, after all have finished their earlier calls.
@@ -86,6 +94,9 @@ class File {
   MountFile file_;
   std::shared_ptr<ErrorTarget> error_target_;
   PendingTransfers pending_;
+  FailureRecord failures_;
+  FileIdentity identity_;
+  std::optional<DirectoryEntry> entry_to_delete_;
   int access_mode_;
   View view_;
   // A program that ignores a failed set_view() must not write through the previous view.

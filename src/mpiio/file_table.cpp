@@ -1,5 +1,6 @@
 #include "mpiio/file_table.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <unordered_map>
@@ -48,17 +49,41 @@ MPI_Comm make_self_communicator(MPI_Comm parent) {
 
 void close_handle(MPI_File* handle) { LDFS_LIBRARY_FUNCTION(PMPI_File_close)(handle); }
 
+// The empty file that the MPI library opens.
+class PlaceholderFile {
+ public:
+  PlaceholderFile() {
+#ifdef OPEN_MPI
+    // Open MPI names a node-wide semaphore in /dev/shm after the base name, so that must be unique.
+    path_ = "/dev/shm/ldfs-mpi-file-XXXXXX";
+    if (FileDescriptor(mkostemp(path_.data(), O_CLOEXEC)).is_open()) return;
+#endif
+    memory_ = FileDescriptor(memfd_create("ldfs-mpi-file", MFD_CLOEXEC));
+    path_ = "/proc/self/fd/" + std::to_string(memory_.get());
+  }
+  PlaceholderFile(const PlaceholderFile&) = delete;
+  PlaceholderFile& operator=(const PlaceholderFile&) = delete;
+  ~PlaceholderFile() {
+    if (!memory_.is_open()) unlink(path_.c_str());
+  }
+
+  const char* get_path() const { return path_.c_str(); }
+
+ private:
+  FileDescriptor memory_;
+  std::string path_;
+};
+
 // Collective. The handle inherits the error handler of MPI_FILE_NULL.
 int create_handle(MPI_Comm communicator, MPI_File* handle, MPI_Info info = MPI_INFO_NULL) {
   // MPICH 4.0 releases a reference to that handler at close, without having taken one.
   MPI_Errhandler retained_handler = MPI_ERRHANDLER_NULL;
   PMPI_File_get_errhandler(MPI_FILE_NULL, &retained_handler);
-  const FileDescriptor memory(memfd_create("ldfs-mpi-file", MFD_CLOEXEC));
-  const std::string path = "/proc/self/fd/" + std::to_string(memory.get());
+  const PlaceholderFile placeholder;
   const bool passes_info = can_open_alone_with(info);
   MPI_Comm self = make_self_communicator(communicator);
   const int result = LDFS_LIBRARY_FUNCTION(PMPI_File_open)(
-      self, path.c_str(), MPI_MODE_RDONLY, passes_info ? info : MPI_INFO_NULL, handle);
+      self, placeholder.get_path(), MPI_MODE_RDONLY, passes_info ? info : MPI_INFO_NULL, handle);
   if (self != MPI_COMM_SELF) PMPI_Comm_free(&self);
   if (result == MPI_SUCCESS && !passes_info) PMPI_File_set_info(*handle, info);
   return result;

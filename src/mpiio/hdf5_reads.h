@@ -8,7 +8,7 @@
 
 namespace ldfs::mpiio {
 
-// Whether HDF5, shared or linked statically, is on the calling thread's stack.
+// Whether HDF5's MPI-IO driver, shared or linked statically, is on the calling thread's stack.
 bool is_called_by_hdf5();
 
 // Zeroes the bytes of `memory` from `position` on.

@@ -3,23 +3,11 @@
 #include "mpiio/transfer_queue.h"
 
 namespace ldfs::mpiio {
-namespace {
-
-// Returns the lowest and the end offset in the file. `access` is not empty.
-std::pair<int64_t, int64_t> get_file_bounds(const Access& access) {
-  const Pattern& view = access.view;
-  if (view.get_order() != Order::kAscending)
-    return {view.get_lowest_offset(), view.get_end_offset()};
-  return {view.get_offset(access.view_position),
-          view.get_offset(access.view_position + access.get_length() - 1) + 1};
-}
-
-}  // namespace
 
 void PendingTransfers::wait_for_conflicts(const Access& access) {
   std::unique_lock lock(mutex_);
   if (entries_.empty() || access.get_length() == 0) return;
-  const auto [begin, end] = get_file_bounds(access);
+  const auto [begin, end] = access.get_file_bounds();
   TransferList conflicts;
   for (auto position = entries_.upper_bound(begin - max_span_);
        position != entries_.end() && position->first < end; ++position) {
@@ -44,11 +32,17 @@ void PendingTransfers::wait_for_all() {
 
 void PendingTransfers::start(std::shared_ptr<BackgroundTransfer> transfer) {
   if (transfer->access.get_length() == 0) {
+    transfer->error = {};
     transfer->is_finished = true;
     return;
   }
-  const auto [begin, end] = get_file_bounds(transfer->access);
+  const auto [begin, end] = transfer->access.get_file_bounds();
   const std::scoped_lock lock(mutex_);
+  if (transfer->error.error_class != MPI_SUCCESS) {
+    if (write_error_.error_class == MPI_SUCCESS) write_error_ = transfer->error;
+    transfer->is_finished = true;
+    return;
+  }
   if (entries_.size() >= next_removal_size_) remove_finished();
   const auto position = entries_.emplace(begin, Entry{end, transfer});
   max_span_ = std::max(max_span_, end - begin);

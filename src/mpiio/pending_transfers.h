@@ -14,7 +14,7 @@ class PendingTransfers {
   // order.
   void wait_for_conflicts(const Access& access);
   void wait_for_all();
-  // Starts `transfer` in the background.
+  // Starts `transfer` in the background, unless it has an error. An empty one always succeeds.
   void start(std::shared_ptr<BackgroundTransfer> transfer);
   // Waits for all, and throws the error of the first write that has ever failed.
   void check_writes();

@@ -1,31 +1,8 @@
 #include "mpiio/shared_pointer.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
-#include "preload/mount_lookup.h"
-
 namespace ldfs::mpiio {
-namespace {
-
-constexpr int kLogFlags = O_RDWR | O_APPEND | O_CLOEXEC | O_NOFOLLOW;
-
-}  // namespace
-
-bool SharedPointer::open_log(bool creates) {
-  if (log_.descriptor.is_open()) return true;
-  // The file itself may be a bind mount, in a directory that other nodes do not share.
-  if (!preload::find_mount_path(log_.path.c_str())) {
-    if (!creates) return false;
-    throw_with_message(MPI_ERR_UNSUPPORTED_OPERATION,
-                       "the shared file pointer needs the file's directory to be on an ldfs mount");
-  }
-  const int descriptor = open(log_.path.c_str(), kLogFlags | (creates ? O_CREAT : 0), 0600);
-  if (descriptor < 0 && errno == ENOENT && !creates) return false;
-  check_system_call(descriptor >= 0, "open of the shared pointer's file");
-  log_.descriptor = FileDescriptor(descriptor);
-  return true;
-}
 
 bool SharedPointer::read_new_entries() {
   std::vector<Entry> entries(4096);
@@ -47,7 +24,7 @@ int64_t SharedPointer::get_position() {
   const std::scoped_lock lock(mutex_);
   check_condition(!is_uncertain_, MPI_ERR_IO);
   if (communicator_.get_rank_count() == 1) return agreed_.position;
-  if (open_log(/*creates=*/false)) read_new_entries();
+  if (log_.descriptor.is_open()) read_new_entries();
   return known_.position;
 }
 
@@ -57,7 +34,7 @@ int64_t SharedPointer::advance(int64_t length) {
   if (communicator_.get_rank_count() == 1 || length == 0) {
     return std::exchange(agreed_.position, add_checked(agreed_.position, length));
   }
-  open_log(/*creates=*/true);
+  log_.error.rethrow();
   is_uncertain_ = true;
   const Entry entry{communicator_.get_rank(), length};
   check_system_call(write(log_.descriptor.get(), &entry, sizeof(entry)) == sizeof(entry),
@@ -99,21 +76,6 @@ void SharedPointer::seek(const std::function<int64_t()>& get_target, bool is_rel
   const int64_t position = add_checked(target, is_relative ? agreed_.position : 0);
   check_condition(position >= 0, MPI_ERR_ARG);
   known_.position = agreed_.position = position;
-}
-
-void SharedPointer::close(const std::function<void()>& action) {
-  // The error of `action` travels as a value, so that the log is removed in any case.
-  const Reduction totals = communicator_.reduce_values([&](Reduction& values) {
-    values.minima[0] = -catch_error(action);
-    if (log_.descriptor.is_open()) values.minima[1] = communicator_.get_rank();
-    log_.descriptor = {};
-  });
-  if (totals.minima[1] < communicator_.get_rank_count()) {
-    communicator_.run_collectively([&] {
-      if (totals.minima[1] == communicator_.get_rank()) unlink(log_.path.c_str());
-    });
-  }
-  check_result(static_cast<int>(-totals.minima[0]));
 }
 
 }  // namespace ldfs::mpiio

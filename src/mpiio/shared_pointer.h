@@ -8,15 +8,20 @@
 
 namespace ldfs::mpiio {
 
+// An unlinked file that all ranks have opened in MPI_File_open. A single rank needs none.
+struct PointerLog {
+  FileDescriptor descriptor;
+  SavedError error;  // Why `descriptor` is not open.
+};
+
 // The shared file pointer, as a position in the view.
 //
 // After a collective call every rank knows its value. An independent call appends its increment to
-// a log file, and adds up the entries before its own. So it needs no progress from another rank,
-// and a file that sees no such call has no log.
+// a log file, and adds up the entries before its own. So it needs no progress from another rank.
 class SharedPointer {
  public:
-  SharedPointer(const Communicator& communicator, std::string log_path, int64_t position)
-      : communicator_(communicator), log_{.path = std::move(log_path)} {
+  SharedPointer(const Communicator& communicator, PointerLog log, int64_t position)
+      : communicator_(communicator), log_(std::move(log)) {
     agreed_.position = known_.position = position;
   }
 
@@ -30,8 +35,6 @@ class SharedPointer {
   int64_t advance_in_rank_order(const std::function<int64_t()>& get_length);
   // Moves to the sum of the ranks' get_target(), plus the current position if `is_relative`.
   void seek(const std::function<int64_t()>& get_target, bool is_relative);
-  // Calls `action`, and removes the log.
-  void close(const std::function<void()>& action);
 
  private:
   struct Entry {
@@ -45,8 +48,6 @@ class SharedPointer {
     int64_t position = 0;
   };
 
-  // Returns false if the log does not exist.
-  bool open_log(bool creates);
   // Reads the entries after `known_`, up to this rank's or the end. Returns whether it met this
   // rank's.
   bool read_new_entries();
@@ -54,7 +55,7 @@ class SharedPointer {
   Reduction synchronize(const std::function<void(Reduction&)>& contribute);
 
   const Communicator& communicator_;
-  MountFile log_;
+  PointerLog log_;
   std::mutex mutex_;
   Totals agreed_;              // Up to the last collective call.
   Totals known_;               // Up to the last entry that this rank has read.

@@ -80,6 +80,16 @@ class TransferQueue {
     has_collector_ = false;
   }
 
+  // Otherwise each further list of the same file and operation would wait for its own timeout.
+  void fail_queued_transfers(const BackgroundTransfer& failed_transfer) {
+    std::erase_if(queue_, [&](const auto& transfer) {
+      if (!can_share_list(failed_transfer, *transfer)) return false;
+      transfer->error = failed_transfer.error;
+      transfer->is_finished = true;
+      return true;
+    });
+  }
+
   // Returns false if there was nothing to take.
   bool run_batch(Lock& lock, bool takes_only_awaited) {
     TransferList batch;
@@ -101,6 +111,7 @@ class TransferQueue {
     lock.unlock();
     run_as_one_list(batch);
     lock.lock();
+    if (batch.front()->error.error_class == MPI_ERR_IO) fail_queued_transfers(*batch.front());
     for (const auto& transfer : batch) transfer->is_finished = true;
     finished_condition_.notify_all();
     return true;

@@ -67,7 +67,7 @@ static void check_failure_of_one_rank(void) {
     free(long_values);
   }
   EXPECT_CLASS(MPI_File_read_all(file, values, count, MPI_INT, &status), MPI_ERR_IO);
-  CHECK(MPI_File_close(&file));
+  EXPECT_CLASS(MPI_File_close(&file), MPI_ERR_COUNT);  // That of the first failed write.
 }
 
 // $OUTAGE_COMMAND is a shell command that stops the servers.
@@ -95,7 +95,7 @@ static void check_refusals(void) {
                MPI_ERR_UNSUPPORTED_DATAREP);
   EXPECT(MPI_File_write(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE) != MPI_SUCCESS);
   EXPECT(get_size(file) == 0);
-  CHECK(MPI_File_close(&file));
+  EXPECT_CLASS(MPI_File_close(&file), MPI_ERR_UNSUPPORTED_DATAREP);
 }
 
 // Only the MPI library's own implementation accepts atomic mode.
@@ -200,7 +200,7 @@ static void check_library_datatypes(void) {
   MPI_Type_create_hvector(5, 1, -1, MPI_BYTE, &type);
   const int error_class = get_error_class(compare_with_pack(file, type));
   EXPECT(error_class == MPI_SUCCESS || error_class == MPI_ERR_TYPE);
-  CHECK(MPI_File_close(&file));
+  EXPECT_CLASS(MPI_File_close(&file), error_class);
 }
 
 static void clear_error(MPI_File* file, int* error_code, ...) {

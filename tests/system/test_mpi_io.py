@@ -86,6 +86,55 @@ def test_nonblocking_calls_return_while_the_servers_are_paused(cluster, start_mo
         cluster.resume(*cluster.get_node_names())
 
 
+@for_each_mpi
+@pytest.mark.parametrize(
+    "case",
+    [
+        "write_after_failed_read",
+        "failed_shared_write",
+        "shared_pointer_after_rename",
+        "delete_after_rename",
+        "different_files",
+        "request_memory",
+    ],
+)
+def test_failures_and_renames(mounts, mpi, case):
+    check_semantics(mpi, case, mounts, "mpiio_failures")
+
+
+def make_outage_command(cluster):
+    pids = [str(cluster.get_pid(name)) for name in cluster.get_node_names("server")]
+    return f"kill -KILL {' '.join(pids)}"
+
+
+def test_queued_requests_share_one_timeout(cluster, start_mount):
+    """A timeout for each list would add up to 1,500 s."""
+    path = start_mount(cluster.config_path, "--timeout=3s").path / "file"
+    command = [build_application("mpiio_failures"), "queue_during_outage", path]
+    run_ranks("mpich", *command, rank_count=1, OUTAGE_COMMAND=make_outage_command(cluster))
+
+
+@pytest.mark.parametrize("mpi", LAUNCHERS)
+def test_failed_independent_call_of_hdf5_aborts_the_job(cluster, start_mount, tmp_path, mpi):
+    path = start_mount(cluster.config_path, "--timeout=3s").path / "file"
+    # A launcher may discard the output of an aborted job.
+    command = ["sh", "-c", 'exec "$@" 2>>"$0"', tmp_path / "log"]
+    command += [build_application("hdf5_partial_read_shared", mpi), path]
+    with pytest.raises(AssertionError):
+        run_ranks(mpi, *command, OUTAGE_COMMAND=make_outage_command(cluster))
+    assert "aborting the job" in (tmp_path / "log").read_text()
+
+
+def test_open_mpi_uses_no_semaphore_of_another_job(mounts):
+    """In a private /dev/shm, directories take the place of another user's semaphores."""
+    script = "mount -t tmpfs tmpfs /dev/shm && mkdir $(seq -f /dev/shm/sem.OMPIO_%g 0 200)"
+    command = ["unshare", "--mount", "sh", "-c", f'{script} && exec "$@"', "sh"]
+    command += [*make_launcher("openmpi"), *LDFS_RUN]
+    command += [build_application("mpiio_semantics", "openmpi"), "shared_pointer", "file"]
+    environment = {**os.environ, "TMPDIR": "/dev/shm", "OMPI_MCA_sharedfp": "sm"}
+    subprocess.run(command, cwd=mounts[0], env=environment, timeout=DEFAULT_TIMEOUT, check=True)
+
+
 def test_exchange_in_several_steps(mounts):
     program = build_application("fortran_mpiio", "openmpi")
     run_ranks("openmpi", program, mounts[0] / "file", rank_count=19)
@@ -150,8 +199,7 @@ def test_job_with_only_some_ranks_under_ldfs_run_names_the_cause(tmp_path, mpi):
 @for_each_mpi
 def test_calls_fail_on_every_rank_while_servers_are_down(cluster, start_mount, mpi):
     mounts = [start_mount(cluster.config_path, "--timeout=3s").path for _ in range(2)]
-    pids = [str(cluster.get_pid(name)) for name in cluster.get_node_names("server")]
-    check_semantics(mpi, "outage", mounts, OUTAGE_COMMAND=f"kill -KILL {' '.join(pids)}")
+    check_semantics(mpi, "outage", mounts, OUTAGE_COMMAND=make_outage_command(cluster))
 
 
 @for_each_mpi

@@ -1,0 +1,8 @@
+# N53: A parallel HDF5 job hung after one failed call
+
+Found by an independent test of the clients and connectors.
+
+- **Cause.** HDF5's ranks then enter different collective calls.
+- **Fix.** A failed independent MPI-IO call of HDF5 aborts a job of several ranks.
+- **Cost.** The program cannot handle that error.
+- **Test.** `test_failed_independent_call_of_hdf5_aborts_the_job` in tests/system/test_mpi_io.py.

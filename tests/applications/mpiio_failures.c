@@ -1,0 +1,154 @@
+// Usage: mpiio_failures CASE PATH...
+// Checks MPI-IO after failed calls and changes of names. main() lists the cases.
+#include <libgen.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include "mpiio_cases.h"
+
+// Makes `path` relative.
+static void enter_parent_directory(void) {
+  EXPECT(chdir(dirname(strdup(path))) == 0);
+  path = basename(strdup(path));
+}
+
+static void create_empty_file(const char* name) { EXPECT(close(creat(name, 0600)) == 0); }
+
+// Makes the I/O of `descriptor` fail. Returns a duplicate of its previous file.
+static int inject_failure(int descriptor) {
+  const int duplicate = dup(descriptor);
+  EXPECT(dup2(open("/dev/full", O_WRONLY), descriptor) == descriptor);
+  return duplicate;
+}
+
+static void fail_one_read(MPI_File file) {
+  const int descriptor = find_descriptor(path), duplicate = inject_failure(descriptor);
+  EXPECT_CLASS(MPI_File_read_at(file, 0, &(int){0}, 1, MPI_INT, MPI_STATUS_IGNORE), MPI_ERR_IO);
+  EXPECT(dup2(duplicate, descriptor) == descriptor && close(duplicate) == 0);
+}
+
+static void check_write_after_failed_read(void) {
+  for (int repeats_read = 0; repeats_read < 2; repeats_read++) {
+    MPI_File file = create_file(MPI_MODE_RDWR);
+    int value = 7;
+    CHECK(MPI_File_write_at_all(file, rank * 4, &value, 1, MPI_INT, MPI_STATUS_IGNORE));
+    if (rank == 0) fail_one_read(file);
+    CHECK(MPI_File_read_at(file, repeats_read ? 0 : 4, &value, 1, MPI_INT, MPI_STATUS_IGNORE));
+    const int expected_class = repeats_read ? MPI_SUCCESS : MPI_ERR_IO;
+    EXPECT_CLASS(MPI_File_write_at_all(file, 0, &(int){8}, rank == 0, MPI_INT, MPI_STATUS_IGNORE),
+                 expected_class);
+    EXPECT_CLASS(MPI_File_sync(file), expected_class);
+    CHECK(MPI_File_read_at(file, 0, &value, 1, MPI_INT, MPI_STATUS_IGNORE));
+    EXPECT(value == 7 + repeats_read);
+    EXPECT_CLASS(MPI_File_close(&file), expected_class);
+  }
+}
+
+static void check_failed_shared_write(void) {
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
+  if (rank == 0) {
+    inject_failure(find_descriptor(".ldfs-shared-pointer-"));
+    EXPECT_CLASS(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE),
+                 MPI_ERR_NO_SPACE);
+  }
+  EXPECT_CLASS(MPI_File_sync(file), MPI_ERR_NO_SPACE);
+  EXPECT_CLASS(MPI_File_close(&file), MPI_ERR_NO_SPACE);
+}
+
+static void check_shared_pointer_after_rename(void) {
+  enter_parent_directory();
+  EXPECT(rank > 0 || mkdir("output", 0700) == 0);
+  path = "output/records";
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  if (rank == 0) {
+    CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
+    EXPECT(system("rm -f output/.ldfs-* && mv output previous && mkdir output") == 0);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank > 0) CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
+  MPI_Barrier(MPI_COMM_WORLD);
+  EXPECT(get_size(file) == rank_count * 4);
+  CHECK(MPI_File_close(&file));
+}
+
+static void check_delete_after_rename(void) {
+  enter_parent_directory();
+  EXPECT(rank > 0 || mkdir("run", 0700) == 0);
+  path = "run/data";
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  if (rank == 0) {
+    EXPECT(rename("run", "previous") == 0 && mkdir("run", 0700) == 0);
+    create_empty_file(path);
+  }
+  CHECK(MPI_File_close(&file));
+  EXPECT(access(path, F_OK) == 0 && access("previous/data", F_OK) != 0);
+
+  file = create_file(MPI_MODE_RDWR);
+  if (rank == 0) {
+    create_empty_file("replacement");
+    EXPECT(rename("replacement", path) == 0);
+  }
+  CHECK(MPI_File_close(&file));
+  EXPECT(access(path, F_OK) == 0);
+}
+
+static void check_different_files(void) {
+  enter_parent_directory();
+  path = rank == 1 ? "second" : "first";
+  create_empty_file(path);
+  MPI_File file;
+  EXPECT_CLASS(try_open(MPI_MODE_RDONLY, &file), MPI_ERR_NOT_SAME);
+}
+
+static void check_request_memory(void) {
+  enum { BLOCK_COUNT = 30000, REQUEST_COUNT = 300 };
+  static int displacements[BLOCK_COUNT];
+  static char bytes[2 * BLOCK_COUNT];
+  for (int index = 0; index < BLOCK_COUNT; index++) displacements[index] = 2 * index;
+  MPI_Datatype type;
+  MPI_Type_create_indexed_block(BLOCK_COUNT, 1, displacements, MPI_BYTE, &type);
+  MPI_Type_commit(&type);
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  struct rusage before, after;
+  getrusage(RUSAGE_SELF, &before);
+  MPI_Request requests[REQUEST_COUNT];
+  for (int index = 0; index < REQUEST_COUNT; index++) {
+    const MPI_Offset offset = (rank * REQUEST_COUNT + index) * BLOCK_COUNT;
+    CHECK(MPI_File_iwrite_at(file, offset, bytes, 1, type, &requests[index]));
+  }
+  MPI_Type_free(&type);
+  for (int index = 0; index < REQUEST_COUNT; index++)
+    CHECK(MPI_Wait(&requests[index], MPI_STATUS_IGNORE));
+  getrusage(RUSAGE_SELF, &after);
+  EXPECT(after.ru_maxrss - before.ru_maxrss < 128 << 10);
+  CHECK(MPI_File_close(&file));
+}
+
+// $OUTAGE_COMMAND is a shell command that stops the servers.
+static void check_queue_during_outage(void) {
+  enum { LENGTH = 8 << 20, REQUEST_COUNT = 2000 };
+  static char bytes[LENGTH];
+  static MPI_Request requests[REQUEST_COUNT];
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  EXPECT(system(getenv("OUTAGE_COMMAND")) == 0);
+  for (MPI_Offset index = 0; index < REQUEST_COUNT; index++) {
+    CHECK(MPI_File_iwrite_at(file, index * LENGTH, bytes, LENGTH, MPI_BYTE, &requests[index]));
+  }
+  for (int index = 0; index < REQUEST_COUNT; index++) {
+    EXPECT_CLASS(MPI_Wait(&requests[index], MPI_STATUS_IGNORE), MPI_ERR_IO);
+  }
+}
+
+int main(int argc, char** argv) {
+  const Case cases[] = {
+      {"write_after_failed_read", check_write_after_failed_read, MPI_THREAD_SINGLE},
+      {"failed_shared_write", check_failed_shared_write, MPI_THREAD_SINGLE},
+      {"shared_pointer_after_rename", check_shared_pointer_after_rename, MPI_THREAD_SINGLE},
+      {"delete_after_rename", check_delete_after_rename, MPI_THREAD_SINGLE},
+      {"different_files", check_different_files, MPI_THREAD_SINGLE},
+      {"request_memory", check_request_memory, MPI_THREAD_SINGLE},
+      {"queue_during_outage", check_queue_during_outage, MPI_THREAD_SINGLE},
+      {0}};
+  return run_case(cases, argc, argv);
+}
