@@ -48,7 +48,7 @@ def test_malformed_frames(cluster):
             (random.Random(1).randbytes(1000), b"invalid frame header"),
             (encode_frame(HELLO_TYPE, b"", body_size=2**32 - 1), b"exceeds the limit"),
             (encode_frame(HELLO_TYPE, b"ab")[:-1] + b"c", b"checksum"),
-            (encode_frame(HELLO_TYPE, b"\x03\x00short"), b"malformed"),
+            (encode_frame(HELLO_TYPE, b"\x04\x00short"), b"malformed"),
             (encode_frame(HELLO_TYPE, b"\x63\x00"), b"version 99"),
             (encode_frame(WRITE_TYPE, b""), b"unexpected message type"),
         ]:

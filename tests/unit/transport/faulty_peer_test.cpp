@@ -94,7 +94,7 @@ TEST_P(FaultyPeerTest, RejectsOtherWireVersion) {
   EXPECT_EQ(get_errno(challenge.status()), EPROTONOSUPPORT);
   const Status error = server.answer_hello(Buffer::copy_from(encode(uint16_t{1}))).status();
   EXPECT_EQ(get_errno(error), EACCES);
-  EXPECT_TRUE(get_message(error).starts_with("wire format version 1 is not supported: expected 3"));
+  EXPECT_TRUE(get_message(error).starts_with("wire format version 1 is not supported: expected 4"));
 }
 
 TEST_P(FaultyPeerTest, CredentialSecretAloneDoesNotProveAcceptor) {
