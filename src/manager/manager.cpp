@@ -88,7 +88,7 @@ class Manager::Implementation {
     return {
         .get_group_count = [this] { return store_.get_state().get_started_group_count(); },
         .on_files_unlinked = std::bind_front(&LeaseService::report_unlinked_files, &lease_service_),
-        .flush_changes = std::bind_front(&CopyFlusher::flush_changes, &flusher_)};
+        .flush_changes = [this](FlushLevel level) { return flusher_.flush_changes({level}); }};
   }
 
   bool is_marker_discarded() const {
@@ -236,13 +236,14 @@ class Manager::Implementation {
   Task<StatusOr<EmptyReply>> handle_request(SetServerModeRequest request) {
     LDFS_CO_RETURN_IF_ERROR((co_await registry_.set_server_mode(std::move(request))).status());
     // A recovery takes the modes from the copy. They must also change while no server can store it.
-    if (is_serving()) (co_await flusher_.flush_changes(FlushLevel::kAnyServer)).IgnoreError();
+    const FlushNamespaceCopyRequest flush{FlushLevel::kRunningServers,
+                                          /*includes_server_modes=*/true};
+    if (is_serving()) (co_await flusher_.flush_changes(flush)).IgnoreError();
     co_return EmptyReply{};
   }
 
   Task<StatusOr<EmptyReply>> handle_request(FlushNamespaceCopyRequest request) {
-    // The sender has changed the mode of a server.
-    if (request.level == FlushLevel::kAnyServer) LDFS_CO_RETURN_IF_ERROR(co_await store_.refresh());
+    if (request.includes_server_modes) LDFS_CO_RETURN_IF_ERROR(co_await store_.refresh());
     co_return co_await flusher_.handle_request(request);
   }
 

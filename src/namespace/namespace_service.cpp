@@ -24,14 +24,17 @@ bool needs_stored_result(const Request& request, const StatusOr<typename Request
 }
 
 // Returns how durable a change must be before `reply` acknowledges it, also for a resend. A rename
-// publishes a checkpoint, so it waits even for space. Times that `close` sets are not flushed.
+// publishes a checkpoint, so it waits even for space. A removal must work on any cluster, and loses
+// nothing if a recovery undoes it: the deletion of its data waits for the replicated copy. Times
+// that `close` sets are not flushed.
 template <typename Request>
 std::optional<FlushLevel> get_flush_level([[maybe_unused]] const typename Request::Reply& reply) {
   if constexpr (std::is_same_v<Request, OpenRequest>) {
     if (reply.is_created) return FlushLevel::kReplicatedUnlessFull;
   }
   if (std::is_same_v<Request, RenameRequest>) return FlushLevel::kReplicated;
-  if (std::is_same_v<Request, CreateEntryRequest> || std::is_same_v<Request, RemoveEntryRequest> ||
+  if (std::is_same_v<Request, RemoveEntryRequest>) return FlushLevel::kRunningServers;
+  if (std::is_same_v<Request, CreateEntryRequest> ||
       std::is_same_v<Request, SetAttributesRequest>) {
     return FlushLevel::kReplicatedUnlessFull;
   }

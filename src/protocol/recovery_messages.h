@@ -25,7 +25,7 @@ struct AppendNamespaceCopyRequest {
 };
 
 enum class FlushLevel : uint8_t {
-  kAnyServer,
+  kRunningServers,        // As many failure domains as run and have space, even none.
   kReplicatedUnlessFull,  // Only deletions can make space on full file systems.
   kReplicated,            // On `replicas` failure domains.
 };
@@ -37,6 +37,7 @@ struct FlushNamespaceCopyRequest {
   using Reply = EmptyReply;
 
   FlushLevel level = FlushLevel::kReplicated;
+  bool includes_server_modes = false;
 
   bool is_valid() const { return level <= FlushLevel::kReplicated; }
 };

@@ -37,13 +37,13 @@ void CopyFlusher::set_leader(const std::string& leader_name, NamespaceCopier* co
   }
 }
 
-Task<Status> CopyFlusher::flush_changes(FlushLevel level) {
-  return run_with_timeout(runtime_.clock, flush_with_retries(level), options_.request_timeout,
+Task<Status> CopyFlusher::flush_changes(FlushNamespaceCopyRequest request) {
+  return run_with_timeout(runtime_.clock, flush_with_retries(request), options_.request_timeout,
                           make_timeout_error(options_.replicas));
 }
 
-Task<Status> CopyFlusher::flush_with_retries(FlushLevel level) {
-  for (const FlushNamespaceCopyRequest request{level};;) {
+Task<Status> CopyFlusher::flush_with_retries(FlushNamespaceCopyRequest request) {
+  while (true) {
     const StatusOr<EmptyReply> reply =
         co_await (leader_channel_ ? leader_channel_->call(request, options_.request_timeout / 2)
                                   : handle_request(request));

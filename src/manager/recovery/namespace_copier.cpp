@@ -119,6 +119,8 @@ Task<Status> NamespaceCopier::update_copy(bool is_periodic) {
     initial_size_ = 0;
     co_return co_await update_copy(is_periodic);  // Other servers may take a new copy.
   }
+  // Otherwise the next update may find holders in further failure domains.
+  if (candidates.size() <= options_.replicas) finish_flushes(FlushLevel::kRunningServers);
   if (holders_.empty()) co_return make_error(EHOSTDOWN, "no server can store it");
   if (is_new) co_await remove_older_copies();
   co_return OkStatus();
@@ -203,10 +205,7 @@ Task<Status> NamespaceCopier::move_change_log() {
     co_await append_frame(std::move(frame));
   }
   if (initial_size_ == 0) initial_size_ = size_;
-  if (!holders_.empty()) {
-    finish_flushes(holders_.size() >= options_.replicas ? FlushLevel::kReplicated
-                                                        : FlushLevel::kAnyServer);
-  }
+  if (holders_.size() >= options_.replicas) finish_flushes(FlushLevel::kReplicated);
 
   while (!keys.empty()) {
     const auto batch = std::span(keys).last(std::min(keys.size(), size_t{kChangeLogPageSize}));

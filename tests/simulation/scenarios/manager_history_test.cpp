@@ -83,6 +83,21 @@ TEST_F(ManagerHistoryTest, ChangeWaitsForReplicasFailureDomains) {
   EXPECT_EQ(make_directory("/second"), 0);
 }
 
+TEST_F(ManagerHistoryTest, RemovalWorksWithAnyNumberOfServersAndReachesThoseThatRun) {
+  const auto remove_directory = [&](size_t index) {
+    const Location location{fmt::format("/{}", index)};
+    return get_errno(get_simulator().run_task(get_names().remove_directory({}, location)));
+  };
+  for (const size_t index : {0, 1, 2, 3}) ASSERT_EQ(make_directory(fmt::format("/{}", index)), 0);
+  for (const size_t index : {0, 1, 2, 3}) {
+    get_server(index).lose_power();
+    EXPECT_EQ(remove_directory(index), 0);
+  }
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  run_recovery();
+  for (const size_t index : {0, 1, 2}) EXPECT_EQ(look_up(fmt::format("/{}", index)), ENOENT);
+}
+
 TEST_F(ManagerHistoryTest, OutdatedAndEmptyServersAdmitNoOutdatedManager) {
   const KeyValueDatabase backup = copy_database();
   get_server(0).lose_power();
