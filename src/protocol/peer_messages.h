@@ -151,6 +151,8 @@ struct ScanRequest {
 struct FetchRangeReply {
   std::vector<Extent> extents;  // The valid parts at the requested versions, sorted.
   InodeSet deleted_inodes;
+  // The requested parts that a committed write or truncate has replaced, sorted.
+  std::vector<Extent> superseded_parts;
 };
 
 struct FetchRangeRequest {

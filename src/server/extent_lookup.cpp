@@ -60,4 +60,20 @@ Task<StatusOr<std::vector<FileSize>>> visit_stored_extents(ServerContext& contex
   co_return std::move(lookup.file_sizes);
 }
 
+std::vector<Extent> subtract_parts(std::span<const Extent> extents, std::span<const Extent> parts) {
+  std::vector<Extent> remainder;
+  auto part = parts.begin();
+  for (Extent extent : extents) {
+    for (; part != parts.end() && part->inode == extent.inode && extent.range.contains(part->range);
+         ++part) {
+      if (extent.range.begin < part->range.begin) {
+        remainder.push_back(clip_extent(extent, {0, part->range.begin}));
+      }
+      extent.range.begin = part->range.end;
+    }
+    if (!extent.range.empty()) remainder.push_back(std::move(extent));
+  }
+  return remainder;
+}
+
 }  // namespace ldfs

@@ -17,4 +17,7 @@ Task<StatusOr<std::vector<FileSize>>> visit_stored_extents(ServerContext& contex
                                                            std::span<const Extent> targets,
                                                            StoredExtentVisitor visit);
 
+// `parts` are sorted, and each is within one of `extents`.
+std::vector<Extent> subtract_parts(std::span<const Extent> extents, std::span<const Extent> parts);
+
 }  // namespace ldfs

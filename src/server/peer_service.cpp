@@ -127,9 +127,17 @@ Task<StatusOr<FetchRangeReply>> PeerService::handle(FetchRangeRequest request) {
   std::vector<Extent> targets = damaged;
   take_pending_parts(context_.store, request.group, targets, reply.extents);
   std::vector<bool> is_found(targets.size());
+  // Of a version in the coverage, the store lacks only the bytes that a newer version has replaced.
+  const VersionSet coverage = context_.store.get_coverage(request.group);
+  const uint64_t loss_count = context_.store.get_loss_count(request.group);
+  std::vector<Extent> current_parts;
   const auto file_sizes = co_await visit_stored_extents(
       context_, request.group, targets, [&](size_t index, Extent stored) {
-        if (stored.kind != ExtentKind::kData || stored.version != targets[index].version) return;
+        if (stored.version != targets[index].version) return;
+        if (coverage.contains_value(stored.version)) {
+          current_parts.push_back({stored.inode, stored.range});
+        }
+        if (stored.kind != ExtentKind::kData) return;
         is_found[index] = true;
         reply.extents.push_back(std::move(stored));
       });
@@ -143,6 +151,12 @@ Task<StatusOr<FetchRangeReply>> PeerService::handle(FetchRangeRequest request) {
     }
   }
   std::ranges::sort(reply.extents, {}, &Extent::get_first_key);
+  if (context_.store.get_loss_count(request.group) == loss_count) {
+    std::erase_if(targets,
+                  [&](const Extent& target) { return !coverage.contains_value(target.version); });
+    std::ranges::sort(current_parts, {}, &Extent::get_first_key);
+    reply.superseded_parts = subtract_parts(targets, current_parts);
+  }
   co_return reply;
 }
 

@@ -13,23 +13,8 @@ namespace {
 constexpr Duration kFetchTimeout = 3s;
 constexpr Duration kCompareTimeout = 30s;
 constexpr Duration kMinRepairInterval = 1s;
-
-// `parts` are sorted, and each is within one of `extents`.
-std::vector<Extent> subtract_parts(std::span<const Extent> extents, std::span<const Extent> parts) {
-  std::vector<Extent> remainder;
-  auto part = parts.begin();
-  for (Extent extent : extents) {
-    for (; part != parts.end() && part->inode == extent.inode && extent.range.contains(part->range);
-         ++part) {
-      if (extent.range.begin < part->range.begin) {
-        remainder.push_back(clip_extent(extent, {0, part->range.begin}));
-      }
-      extent.range.begin = part->range.end;
-    }
-    if (!extent.range.empty()) remainder.push_back(std::move(extent));
-  }
-  return remainder;
-}
+constexpr int kMaxScrubRepairAttempts = 3;
+constexpr Duration kScrubRepairRetryDelay = 100ms;
 
 }  // namespace
 
@@ -45,6 +30,7 @@ Task<RepairResult> Repairer::repair_extents(GroupId group, std::span<const Exten
                        [](const Extent& extent) { return extent.kind == ExtentKind::kDamaged; });
   std::vector<Extent> parts;
   bool have_all_answered = true;
+  bool has_superseded_parts = false;
   for (const ServerId server : list_copy_servers(groups_.get_entry(group))) {
     if (server == context_.self.server || missing.empty()) continue;
     const FetchRangeRequest request{group, missing};
@@ -56,7 +42,8 @@ Task<RepairResult> Repairer::repair_extents(GroupId group, std::span<const Exten
     if (!reply->deleted_inodes.empty()) {
       co_await context_.recovery.delete_inodes(reply->deleted_inodes);
     }
-    missing = subtract_parts(missing, reply->extents);
+    missing = subtract_parts(subtract_parts(missing, reply->extents), reply->superseded_parts);
+    has_superseded_parts |= !reply->superseded_parts.empty();
     std::ranges::move(reply->extents, std::back_inserter(parts));
   }
   std::ranges::sort(parts, {}, &Extent::get_first_key);
@@ -70,14 +57,19 @@ Task<RepairResult> Repairer::repair_extents(GroupId group, std::span<const Exten
     }
   }
   if (missing.empty()) {
-    co_return RepairResult{.parts = std::move(parts), .install_status = install_status};
+    co_return RepairResult{
+        .parts = std::move(parts),
+        .status = has_superseded_parts
+                      ? make_refusal_status(Refusal::kBusy, "a damaged extent has been overwritten")
+                      : OkStatus(),
+        .install_status = install_status};
   }
   // An overwrite or truncate during the repair also removes the version from the other servers.
   const uint64_t damaged_bytes = co_await count_damaged_bytes(group, missing);
   groups_.get_state(group).has_unrepairable_damage |= damaged_bytes > 0;
   const std::string message = fmt::format("no reachable server has a valid copy of [{}, {})",
                                           missing.front().range.begin, missing.front().range.end);
-  co_return RepairResult{std::move(parts), damaged_bytes,
+  co_return RepairResult{std::move(parts), std::move(missing), damaged_bytes,
                          have_all_answered && damaged_bytes > 0
                              ? make_status(EIO, message)
                              : make_refusal_status(Refusal::kBusy, message),
@@ -142,13 +134,10 @@ Task<StatusOr<ScrubReply>> Repairer::scrub_group(GroupId group, ScrubMode mode) 
       reply.checked_bytes += extent.range.size();
       context_.metrics.scrubbed_bytes += extent.range.size();
     }
-    const RepairResult repair = co_await repair_extents(group, page->extents);
-    if (repair.install_status.ok()) {
-      for (const Extent& part : repair.parts) reply.repaired_bytes += part.range.size();
-    } else if (mode == ScrubMode::kRequested) {
-      co_return add_context(repair.install_status, "cannot store a repaired extent");
+    const Status install_status = co_await repair_page(group, page->extents, reply);
+    if (mode == ScrubMode::kRequested && !install_status.ok()) {
+      co_return add_context(install_status, "cannot store a repaired extent");
     }
-    reply.unrecoverable_bytes += repair.still_damaged_bytes;
     cursor = page->next_cursor;
     if (mode == ScrubMode::kRequested) {
       reply.mismatched_bytes += co_await compare_with_members(group, std::move(page->extents));
@@ -163,6 +152,24 @@ Task<StatusOr<ScrubReply>> Repairer::scrub_group(GroupId group, ScrubMode mode) 
     LDFS_CO_RETURN_IF_ERROR(co_await context_.store.sync_repairs());
   }
   co_return reply;
+}
+
+// One attempt does not prove a loss: the connection to a restarted server is reset at its first
+// use, and a copy can move between the requests to its old and its new server.
+Task<Status> Repairer::repair_page(GroupId group, std::vector<Extent> extents, ScrubReply& reply) {
+  for (int attempt = 1;; ++attempt) {
+    RepairResult repair = co_await repair_extents(group, extents);
+    if (repair.install_status.ok()) {
+      for (const Extent& part : repair.parts) reply.repaired_bytes += part.range.size();
+    }
+    if (!repair.install_status.ok() || repair.still_damaged_bytes == 0 ||
+        attempt == kMaxScrubRepairAttempts) {
+      reply.unrecoverable_bytes += repair.still_damaged_bytes;
+      co_return repair.install_status;
+    }
+    extents = std::move(repair.missing_parts);
+    co_await sleep_for(context_.runtime.clock, kScrubRepairRetryDelay);
+  }
 }
 
 Task<uint64_t> Repairer::compare_with_members(GroupId group, std::vector<Extent> extents) {

@@ -10,7 +10,9 @@ namespace ldfs {
 
 struct RepairResult {
   std::vector<Extent> parts;  // What other servers had, sorted.
-  uint64_t still_damaged_bytes = 0;
+  // What no server that answered had, either valid or overwritten.
+  std::vector<Extent> missing_parts;
+  uint64_t still_damaged_bytes = 0;  // Of `missing_parts`.
   // EIO if some bytes have no valid copy, and Refusal::kBusy if the caller should read them again
   // later.
   Status status;
@@ -36,6 +38,8 @@ class Repairer {
   Task<StatusOr<ScrubReply>> scrub_group(GroupId group, ScrubMode mode);
   // Returns once this copy is complete, or its backfill is blocked, deferred or not needed.
   Task<> wait_for_backfill(GroupId group);
+  // Adds the repaired and unrecoverable bytes to `reply`, and returns RepairResult::install_status.
+  Task<Status> repair_page(GroupId group, std::vector<Extent> extents, ScrubReply& reply);
   Task<uint64_t> compare_with_members(GroupId group, std::vector<Extent> extents);
   Task<uint64_t> count_damaged_bytes(GroupId group, std::span<const Extent> damaged);
   Task<> run_periodic_scrub();

@@ -114,5 +114,92 @@ TEST_P(ScrubTest, RepairThatCannotBeStoredIsNotCounted) {
   EXPECT_TRUE(is_stored(write));
 }
 
+class ScrubOfDamagedBackupTest : public RouteScenario {
+ protected:
+  // Damages the backup's copy of kRange, which stays unnoticed until a scrub.
+  void start_with_damage() {
+    options_.manager.backfill_grace_period = 1h;
+    start_cluster();
+    primary_ = &find_member(0);
+    backup_ = &find_member(1);
+    file_ = open_file();
+    payload_ = make_content(write_range(*file_).tag, kRange);
+    run_for(5 * options_.server.store.snapshot_interval);
+    damage_copy(*backup_);
+  }
+
+  // Compaction may have left the payload in several files.
+  void damage_copy(ServerNode& server) const {
+    size_t file_count = 0;
+    while (damage_payload(server.get_disk(), payload_, Damage::kFlippedBit)) ++file_count;
+    ASSERT_GT(file_count, 0);
+  }
+
+  void make_backup_a_holder() {
+    get_network().partition(backup_->get_host(), cluster_->get_managers().front().get_host());
+    wait_for_failover(*backup_);
+  }
+
+  ScrubReply scrub_servers() {
+    const StatusOr<ScrubReply> total = cluster_->scrub_servers();
+    require_ok(total.status());
+    return *total;
+  }
+
+  ServerNode* primary_ = nullptr;
+  ServerNode* backup_ = nullptr;
+  std::optional<ClientFile> file_;
+  std::string payload_;
+};
+LDFS_INSTANTIATE_ROUTES(ScrubOfDamagedBackupTest);
+
+TEST_P(ScrubOfDamagedBackupTest, OverwrittenBytesOfAHolderAreNoLoss) {
+  start_with_damage();
+  make_backup_a_holder();
+  const Mutation overwrite = write_range(*file_, {kRange.begin + 100, kRange.end - 100});
+  const ScrubReply total = scrub_servers();
+  EXPECT_EQ(total.unrecoverable_bytes, 0);
+  EXPECT_EQ(total.repaired_bytes, 200);
+  EXPECT_TRUE(is_stored(overwrite));
+}
+
+TEST_P(ScrubOfDamagedBackupTest, TruncatedBytesOfAHolderAreNoLoss) {
+  start_with_damage();
+  make_backup_a_holder();
+  ASSERT_EQ(wait_for_result(start_truncate(*file_, kRange.begin + 100, kTimeout)), 0);
+  const ScrubReply total = scrub_servers();
+  EXPECT_EQ(total.unrecoverable_bytes, 0);
+  EXPECT_EQ(total.repaired_bytes, 100);
+}
+
+TEST_P(ScrubOfDamagedBackupTest, BytesWithAPendingOverwriteAreNoLoss) {
+  start_with_damage();
+  const HeldMessages& commits =
+      proxy_->hold_messages({.type = MessageType::kCommit, .destination = backup_});
+  write_range(*file_);
+  wait_until_held(commits);
+  EXPECT_EQ(scrub_servers().unrecoverable_bytes, 0);
+}
+
+TEST_P(ScrubOfDamagedBackupTest, ResetConnectionToTheValidCopyIsNoLoss) {
+  start_with_damage();
+  proxy_->add_observer({.type = MessageType::kFetchRange},
+                       [this, is_first = true](const ObservedMessage& message) mutable {
+                         if (!std::exchange(is_first, false)) return;
+                         message.flow.hold();
+                         get_simulator().get_events().schedule(
+                             1ms, [flow = message.flow] { flow.reset(); });
+                       });
+  const ScrubReply total = scrub_servers();
+  EXPECT_EQ(total.unrecoverable_bytes, 0);
+  EXPECT_EQ(total.repaired_bytes, kRange.size());
+}
+
+TEST_P(ScrubOfDamagedBackupTest, BytesThatAreDamagedOnAllServersAreALoss) {
+  start_with_damage();
+  damage_copy(*primary_);
+  EXPECT_EQ(scrub_servers().unrecoverable_bytes, 2 * kRange.size());
+}
+
 }  // namespace
 }  // namespace ldfs
