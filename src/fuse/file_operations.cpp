@@ -116,7 +116,11 @@ Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, File
   if (mode != 0) co_return make_error(EOPNOTSUPP, "fallocate mode {:#x} is not supported", mode);
   file->add_process_locks(request.get_thread_id());
   LDFS_CO_RETURN_IF_ERROR(co_await file->extend(end.offset));
-  file_system.get_kernel_cache().record_extension(file->get_capability().layout.inode, end.offset);
+  const InodeId inode = file->get_capability().layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  // Until the caller's thread has run again, stat returns at most the cached size.
+  co_await cache.raise_size(inode, end.offset);
+  cache.record_extension(inode, end.offset);
   co_return OkStatus();
 }
 

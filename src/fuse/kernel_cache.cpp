@@ -204,18 +204,22 @@ void KernelCache::record_reported_size(InodeId inode, uint64_t size) {
 
 void KernelCache::record_min_file_size(InodeId inode, uint64_t size) {
   if (Entry* entry = find_entry(inode)) entry->last_size = std::max(entry->last_size, size);
-  for (auto [query, end] = concurrent_write_ends_.equal_range(inode); query != end; ++query) {
-    query->second = std::max(query->second, size);
+  for (auto [query, end] = size_queries_.equal_range(inode); query != end; ++query) {
+    query->second.write_end = std::max(query->second.write_end, size);
   }
 }
 
 Task<StatusOr<uint64_t>> KernelCache::run_size_query(InodeId inode,
                                                      Task<StatusOr<uint64_t>> query) {
-  const auto write_end = concurrent_write_ends_.emplace(inode, 0);
-  const absl::Cleanup finish_query = [&] { concurrent_write_ends_.erase(write_end); };
+  const auto position = size_queries_.emplace(inode, SizeQuery{});
+  const absl::Cleanup finish_query = [&] { size_queries_.erase(position); };
   const StatusOr<uint64_t> size = co_await query;
-  if (Entry* entry = find_entry(inode); entry != nullptr && size.ok()) {
-    entry->last_size = std::max(*size, write_end->second);
+  if (!size.ok() || position->second.is_outdated) co_return size;
+  for (auto earlier = size_queries_.lower_bound(inode); earlier != position; ++earlier) {
+    earlier->second.is_outdated = true;
+  }
+  if (Entry* entry = find_entry(inode)) {
+    entry->last_size = std::max(*size, position->second.write_end);
     entry->is_size_unknown = false;
   }
   co_return size;

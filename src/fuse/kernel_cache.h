@@ -154,6 +154,11 @@ class KernelCache {
     bool is_raised() const { return append_offsets.get_min() >= sentinel; }
   };
 
+  struct SizeQuery {
+    uint64_t write_end = 0;    // The highest end of the local writes that have finished meanwhile.
+    bool is_outdated = false;  // A query that started later has succeeded.
+  };
+
   struct Directory {
     uint64_t reference_count = 0;
     Attributes attributes;
@@ -194,8 +199,7 @@ class KernelCache {
   absl::flat_hash_map<InodeId, Entry> entries_;
   absl::flat_hash_map<InodeId, Directory> directories_;
   absl::flat_hash_map<InodeId, OpenState> open_states_;
-  // For each running size query, the highest end of the local writes that have finished meanwhile.
-  std::multimap<InodeId, uint64_t> concurrent_write_ends_;
+  std::multimap<InodeId, SizeQuery> size_queries_;  // The running ones, the oldest first.
   Condition size_adjusted_;
   std::atomic<size_t> running_notification_count_ = 0;
   WorkerPool notifier_;

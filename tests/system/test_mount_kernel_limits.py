@@ -96,19 +96,22 @@ def test_stat_is_current_during_fallocate(mounts):
         while not appender.done():
             os.posix_fallocate(local.fileno(), 0, sizes[-1])
 
+    def check_sizes():
+        while not appender.done():
+            min_size, status = sizes[-1], (mounts[0] / "file").stat()
+            # st_blocks comes from the mount's reply, but the kernel can replace st_size.
+            assert status.st_size >= max(min_size, status.st_blocks * 512)
+
     with (
         (mounts[0] / "file").open("ab") as local,
         (mounts[1] / "file").open("ab", buffering=0) as remote,
-        ThreadPoolExecutor(2) as executor,
+        ThreadPoolExecutor(5) as executor,
     ):
         sizes = [remote.write(b"x" * 512)]
         appender = executor.submit(append_bytes)
-        allocator = executor.submit(allocate_bytes)
-        while not appender.done():
-            min_size, status = sizes[-1], (mounts[0] / "file").stat()
-            assert status.st_size >= max(min_size, status.st_blocks * 512)
-        appender.result()
-        allocator.result()
+        others = [executor.submit(function) for function in [allocate_bytes] + [check_sizes] * 3]
+        for future in [appender, *others]:
+            future.result()
 
 
 @expect_failure("N44: the request equals that of an append")
