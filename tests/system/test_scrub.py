@@ -1,11 +1,15 @@
 """`ldfs scrub` and `ldfs status` after silent damage to the data directory of a running server."""
 
 import random
+import signal
+import subprocess
+import time
 
 import pytest
 
+from harness.build import LDFS_PROGRAM
 from harness.cluster import set_config_value
-from harness.process import wait_until
+from harness.process import DEFAULT_TIMEOUT, wait_until
 
 MIB = 2**20
 
@@ -95,7 +99,8 @@ def test_health_is_unavailable_until_unreadable_file_is_deleted(start_cluster):
     cluster.wait_until_health()
 
 
-def test_scrub_visits_holders(start_cluster):
+def start_cluster_with_stopped_holder(start_cluster):
+    """Return a cluster whose substitutes for server-0 are incomplete, and defer their backfill."""
     cluster = start_cluster(servers=3, capacity="256MiB")
     cluster.kill("manager-0")
     set_config_value(cluster.directory / "manager-0/manager.toml", "backfill_grace_period", "1h")
@@ -109,4 +114,24 @@ def test_scrub_visits_holders(start_cluster):
         return server["member_count"] == 0 and server["holder_count"] > 0
 
     wait_until(is_only_holder, "server-0 is a holder and no member")
+    return cluster
+
+
+def test_scrub_visits_holders(start_cluster):
+    cluster = start_cluster_with_stopped_holder(start_cluster)
     assert cluster.run_json("scrub")["skipped_copies"] > 0
+
+
+def test_scrub_revisits_groups_that_had_no_complete_member(start_cluster):
+    cluster = start_cluster_with_stopped_holder(start_cluster)
+    cluster.kill("server-1")
+    with subprocess.Popen([LDFS_PROGRAM, "scrub"], env=cluster.environment) as scrub:
+        try:
+            time.sleep(2)  # The first visits find only the incomplete copies of server-2.
+            scrub.send_signal(signal.SIGSTOP)
+            cluster.start("server-0", "server-1")
+            cluster.wait_until_health()
+            scrub.send_signal(signal.SIGCONT)
+            assert scrub.wait(DEFAULT_TIMEOUT) == 0
+        finally:
+            scrub.kill()

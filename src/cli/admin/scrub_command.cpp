@@ -17,6 +17,8 @@ namespace {
 // One group can take hours, so it is silence that ends the wait for a server.
 constexpr Duration kGroupTimeout = 24h;
 constexpr Duration kSilenceTimeout = 10s;
+constexpr Duration kRetryTimeout = 10s;
+constexpr Duration kRetryDelay = 500ms;
 
 Task<> close_when_silent(Clock& clock, std::shared_ptr<Connection> connection) {
   co_await wait_for_silence(clock, connection, kSilenceTimeout);
@@ -27,54 +29,72 @@ class ClusterScrub {
  public:
   explicit ClusterScrub(AdminSession& session) : session_(session) {}
 
-  Task<> scrub_groups(RouteDelta routes) {
+  Task<> scrub_groups(const RouteDelta& routes) {
+    for (const GroupRoute& route : routes.groups) unverified_groups_.insert(route.id);
+    return scrub_unfinished_copies(routes);
+  }
+
+  // Visits the members of the unverified groups, and the copies that were left unrepaired.
+  Task<> scrub_unfinished_copies(RouteDelta routes) {
     for (const GroupRoute& route : routes.groups) {
-      unverified_groups_.insert(route.id);
-      add_copies(route.id, route.servers);
+      if (!unverified_groups_.contains(route.id)) continue;
+      for (const ServerId server : route.servers) copies_[{server, route.id}].is_pending = true;
     }
+    for (auto& [key, copy] : copies_) copy.is_pending |= copy.is_unrepaired();
     progress_.emplace("scrub");
-    std::vector<Status> results;
     // The replies name the holders, which routes omit, and the members that have joined since.
-    while (!pending_groups_.empty()) {
-      auto groups_by_server = std::exchange(pending_groups_, {});
+    for (auto pending = take_pending_copies(); !pending.empty(); pending = take_pending_copies()) {
       std::vector<Task<Status>> tasks;
       for (const ServerEntry& server : routes.servers) {
-        if (auto groups = groups_by_server.extract(server.id)) {
+        if (auto groups = pending.extract(server.id)) {
           tasks.push_back(scrub_server(server, std::move(groups.mapped())));
         }
       }
-      // These servers have registered during the scrub.
-      for (const auto& [server, groups] : groups_by_server) skipped_copy_count_ += groups.size();
-      std::ranges::move(co_await wait_for_all(session_.get_clock(), std::move(tasks)),
-                        std::back_inserter(results));
+      for (const auto& [server, groups] : pending) {
+        for (const GroupId group : groups) {
+          copies_[{server, group}].status =
+              make_error(EAGAIN, "server {} has registered during the scrub", server);
+        }
+      }
+      co_await wait_for_all(session_.get_clock(), std::move(tasks));
     }
     progress_.reset();
-    for (const Status& result : results) {
-      if (!result.ok()) fmt::print(stderr, "warning: {}\n", get_message(result));
-    }
   }
 
+  bool has_data_error() const { return unrecoverable_bytes_ != 0 || mismatched_bytes_ != 0; }
+
   void print_result(bool is_json) const {
+    size_t skipped_copy_count = 0;
+    uint64_t checked_bytes = 0;
+    std::set<ServerId> failed_servers;
+    for (const auto& [key, copy] : copies_) {
+      checked_bytes += copy.checked_bytes;
+      if (copy.status.ok()) continue;
+      ++skipped_copy_count;
+      if (failed_servers.insert(key.first).second) {
+        fmt::print(stderr, "warning: {}\n", get_message(copy.status));
+      }
+    }
     if (is_json) {
-      print_json({{"checked_bytes", totals_.checked_bytes},
-                  {"repaired_bytes", totals_.repaired_bytes},
-                  {"unrecoverable_bytes", totals_.unrecoverable_bytes},
-                  {"mismatched_bytes", totals_.mismatched_bytes},
-                  {"skipped_copies", skipped_copy_count_}});
+      print_json({{"checked_bytes", checked_bytes},
+                  {"repaired_bytes", repaired_bytes_},
+                  {"unrecoverable_bytes", unrecoverable_bytes_},
+                  {"mismatched_bytes", mismatched_bytes_},
+                  {"skipped_copies", skipped_copy_count}});
       return;
     }
     fmt::print("{} checked, {} repaired, {} unrecoverable, {} mismatched, {} copies skipped\n",
-               format_size(totals_.checked_bytes), format_size(totals_.repaired_bytes),
-               format_size(totals_.unrecoverable_bytes), format_size(totals_.mismatched_bytes),
-               skipped_copy_count_);
+               format_size(checked_bytes), format_size(repaired_bytes_),
+               format_size(unrecoverable_bytes_), format_size(mismatched_bytes_),
+               skipped_copy_count);
   }
 
   Status get_result(const GroupCounts& groups) const {
-    if (totals_.unrecoverable_bytes != 0 || totals_.mismatched_bytes != 0) {
+    if (has_data_error()) {
       return make_error(EIO,
                         "{} bytes have no valid copy on a server that answered, and {} bytes "
                         "differ between copies",
-                        totals_.unrecoverable_bytes, totals_.mismatched_bytes);
+                        unrecoverable_bytes_, mismatched_bytes_);
     }
     const auto count =
         std::max<size_t>(unverified_groups_.size(), groups.lost + groups.unavailable);
@@ -82,60 +102,71 @@ class ClusterScrub {
       return make_error(EIO, "{} groups have no copy that can be verified; see `ldfs status`",
                         count);
     }
-    if (unrepaired_copy_count_ == 0) return OkStatus();
+    const auto unrepaired_count = std::ranges::count_if(
+        copies_, [](const auto& entry) { return entry.second.is_unrepaired(); });
+    if (unrepaired_count == 0) return OkStatus();
     return make_error(EIO, "{} damaged copies are not repaired yet; see `ldfs status`",
-                      unrepaired_copy_count_);
+                      unrepaired_count);
   }
 
  private:
-  void add_copies(GroupId group, const std::vector<ServerId>& servers) {
-    for (const ServerId server : servers) {
-      if (known_copies_.emplace(server, group).second) pending_groups_[server].push_back(group);
+  struct Copy {
+    bool is_pending = true;
+    bool has_lost_extents = false;  // Until the copy is complete again, or dropped.
+    // Of the last visit.
+    Status status;
+    uint64_t checked_bytes = 0;
+
+    bool is_unrepaired() const {
+      return has_lost_extents || get_errno(status) == ENOSPC || get_errno(status) == EIO;
     }
+  };
+
+  std::map<ServerId, std::vector<GroupId>> take_pending_copies() {
+    std::map<ServerId, std::vector<GroupId>> groups_by_server;
+    for (auto& [key, copy] : copies_) {
+      if (std::exchange(copy.is_pending, false)) groups_by_server[key.first].push_back(key.second);
+    }
+    return groups_by_server;
   }
 
-  // Returns the first error.
   Task<Status> scrub_server(ServerEntry server, std::vector<GroupId> groups) {
-    if (groups.empty()) co_return OkStatus();
     const std::shared_ptr<Connection> connection =
         session_.connect(server.address, Destination::make(server.id));
     TaskGroup watchdog;
     watchdog.spawn(close_when_silent(session_.get_clock(), connection));
-    Status result;
     for (const GroupId group : groups) {
       const auto reply = co_await connection->call(ScrubRequest{group}, kGroupTimeout);
-      if (reply.ok()) {
-        add_reply(group, *reply);
-        continue;
-      }
-      ++skipped_copy_count_;
-      const int error_number = get_errno(reply.status());
-      if (error_number == ENOSPC || error_number == EIO) ++unrepaired_copy_count_;
-      result.Update(add_context(
-          reply.status(), fmt::format("server {:?} did not scrub group {}", server.name, group)));
+      copies_[{server.id, group}].status = add_context(
+          reply.status(), fmt::format("server {:?} did not scrub group {}", server.name, group));
+      if (reply.ok()) add_reply(server.id, group, *reply);
     }
-    co_return result;
+    co_return OkStatus();
   }
 
-  void add_reply(GroupId group, const ScrubReply& reply) {
+  void add_reply(ServerId server, GroupId group, const ScrubReply& reply) {
     if (reply.is_complete_member) unverified_groups_.erase(group);
-    if (reply.has_lost_extents) ++unrepaired_copy_count_;
-    add_copies(group, reply.copy_servers);
-    totals_.checked_bytes += reply.checked_bytes;
-    totals_.repaired_bytes += reply.repaired_bytes;
-    totals_.unrecoverable_bytes += reply.unrecoverable_bytes;
-    totals_.mismatched_bytes += reply.mismatched_bytes;
-    if (progress_) progress_->show_bytes(totals_.checked_bytes, 0);
+    for (const ServerId other : reply.copy_servers) copies_.try_emplace({other, group});
+    Copy& copy = copies_[{server, group}];
+    copy.has_lost_extents = (copy.has_lost_extents || reply.has_lost_extents) &&
+                            !reply.is_complete_member &&
+                            std::ranges::count(reply.copy_servers, server) > 0;
+    copy.checked_bytes = reply.checked_bytes;
+    repaired_bytes_ += reply.repaired_bytes;
+    unrecoverable_bytes_ += reply.unrecoverable_bytes;
+    mismatched_bytes_ += reply.mismatched_bytes;
+    progress_bytes_ += reply.checked_bytes;
+    progress_->show_bytes(progress_bytes_, 0);
   }
 
   AdminSession& session_;
   std::optional<ProgressLine> progress_;
-  ScrubReply totals_;
-  size_t skipped_copy_count_ = 0;
-  size_t unrepaired_copy_count_ = 0;
+  uint64_t progress_bytes_ = 0;
+  uint64_t repaired_bytes_ = 0;
+  uint64_t unrecoverable_bytes_ = 0;
+  uint64_t mismatched_bytes_ = 0;
   std::set<GroupId> unverified_groups_;
-  std::set<std::pair<ServerId, GroupId>> known_copies_;
-  std::map<ServerId, std::vector<GroupId>> pending_groups_;
+  std::map<std::pair<ServerId, GroupId>, Copy> copies_;
 };
 
 Task<Status> scrub_cluster(AdminSession& session, bool is_json) {
@@ -143,15 +174,28 @@ Task<Status> scrub_cluster(AdminSession& session, bool is_json) {
   if (session.get_role() != Role::kAdmin) {
     co_return make_error(EACCES, "only an admin credential may scrub");
   }
-  const ClusterReport report = co_await session.fetch_report();
+  ClusterReport report = co_await session.fetch_report();
   LDFS_CO_RETURN_IF_ERROR(report.error);
   StatusOr<RouteDelta> routes = co_await session.call_manager(GetRoutesRequest{});
   if (!routes.ok()) co_return routes.status();
   ClusterScrub scrub(session);
-  co_await scrub.scrub_groups(*std::move(routes));
+  co_await scrub.scrub_groups(*routes);
+  // A group that moves can have no complete member at the times of its visits.
+  Clock& clock = session.get_clock();
+  const TimePoint deadline = clock.now() + kRetryTimeout;
+  for (bool is_last_pass = false;;) {
+    if (ClusterReport next = co_await session.fetch_report(); next.error.ok()) {
+      report = std::move(next);
+    }
+    if (scrub.get_result(report.status.groups).ok() || scrub.has_data_error() || is_last_pass)
+      break;
+    co_await sleep_for(clock, kRetryDelay);
+    is_last_pass = clock.now() >= deadline;
+    routes = co_await session.call_manager(GetRoutesRequest{});
+    if (routes.ok()) co_await scrub.scrub_unfinished_copies(*routes);
+  }
   scrub.print_result(is_json);
-  const ClusterReport final_report = co_await session.fetch_report();
-  co_return scrub.get_result((final_report.error.ok() ? final_report : report).status.groups);
+  co_return scrub.get_result(report.status.groups);
 }
 
 }  // namespace
