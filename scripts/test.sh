@@ -6,6 +6,8 @@ set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
 core_count=$(nproc)
+# In seconds. A call on a deadlocked mount cannot be interrupted, so no timeout in a test ends it.
+system_test_timeout=$((core_count >= 32 ? 2400 : 2400 * 32 / core_count))
 results=$PWD/build/test-results
 
 # run_stage NAME COMMAND...: runs COMMAND with its output in NAME.log, and reports the result.
@@ -35,6 +37,7 @@ run_unit_tests() {
 # run_system_tests PRESET [PYTEST_OPTION...]
 run_system_tests() {
   run_stage "system-$1" env LDFS_BUILD_DIR="build/$1" LDFS_LIBRARY_DIR=build/release/lib \
+    timeout --foreground --verbose --kill-after 10 "$system_test_timeout" \
     /usr/bin/python3 -m pytest tests/system --numprocesses $(((core_count + 3) / 4)) \
     --durations 10 --junitxml "$results/system-$1.xml" "${@:2}"
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/base/dynamic_annotations.h>
+#include <absl/cleanup/cleanup.h>
+
 #include <atomic>
 
 #include "runtime/worker_pool.h"
@@ -20,7 +23,12 @@ class ClientThread {
   // As WorkerPool::run().
   template <typename Function>
   auto run(Function function) {
-    return pool_.run(std::move(function));
+    return pool_.run([function = std::move(function)]() mutable {
+      // ThreadSanitizer assumes one descriptor table, so it takes equal numbers for a data race.
+      ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_BEGIN();
+      const absl::Cleanup resume_checks = [] { ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_END(); };
+      return function();
+    });
   }
 
  private:

@@ -67,9 +67,13 @@ Status check_directory(const fs::path& directory, uint32_t shard_count, ClusterI
   }
   if (shard_count > 1) LDFS_RETURN_IF_ERROR(check_root_files(directory, {cluster_id, server_name}));
   for (uint32_t index = 0; index < shard_count; ++index) {
-    LDFS_RETURN_IF_ERROR(
-        check_root_files(get_shard_directory(directory, index, shard_count),
-                         {cluster_id, format_store_name(server_name, index, shard_count)}));
+    const fs::path shard_directory = get_shard_directory(directory, index, shard_count);
+    if (std::error_code error; !fs::exists(shard_directory, error)) continue;
+    // A running server can rewrite the files during the check.
+    const StatusOr<FileDescriptor> lock = lock_path(shard_directory, Duration::zero());
+    if (!lock.ok()) return lock.status();
+    LDFS_RETURN_IF_ERROR(check_root_files(
+        shard_directory, {cluster_id, format_store_name(server_name, index, shard_count)}));
   }
   return OkStatus();
 }
