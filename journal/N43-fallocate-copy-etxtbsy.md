@@ -8,7 +8,7 @@ Found by an independent test of the clients.
 
 **Fix.** The refresh of N32 applies to every open inode; at first it covered only readable ones, and this case still failed. A copy takes its length from a size query. The mount checks executing against writing handles itself.
 
-**A remainder.** The test then failed once under load. The mount counted the extension of a `fallocate` as cached when it replied, and so skipped the refresh, but the kernel takes that size only when the caller's thread runs again. The mount now raises the size by a notification before that reply. A slow size query also no longer replaces the result of a later one, which could lower the target of a refresh. The test now has three `stat` threads.
+**A remainder.** The test then failed once under load. The mount counted the extension of a `fallocate` as cached when it replied, and so skipped the refresh, but the kernel takes that size only when the caller's thread runs again. A first fix raised the size by a notification before that reply, but a write had the same fault: a copy after `fstat` returned 0. Now only a notification counts. A slow size query also no longer replaces the result of a later one, which could lower the target of a refresh. The test now has three `stat` threads.
 
 **Cost.** `ETXTBSY` takes 0.5 s, because the kernel releases handles in the background.
 

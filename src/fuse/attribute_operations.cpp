@@ -12,7 +12,9 @@ namespace {
 
 Task<StatusOr<uint64_t>> query_entry_size(FileSystem& file_system, const LookupReply& entry) {
   if (!entry.attributes.is_regular_file()) co_return entry.attributes.link_target.size();
-  co_return co_await file_system.get_sizes().query_size_for_cache(entry.capability);
+  const auto size = co_await file_system.get_sizes().query_size_for_cache(entry.capability);
+  co_await file_system.get_kernel_cache().drop_padding(entry.attributes.layout.inode);
+  co_return size;
 }
 
 std::optional<TimeChange> convert_time(const timespec& time, int field_mask, int set_flag,
@@ -120,11 +122,14 @@ Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Locatio
   }
   const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
       file_system.make_context(request), location, /*follows_last_link=*/false);
+  NodeAliases& aliases = file_system.get_node_aliases();
+  if (!entry.ok()) aliases.remove_name(location);
   LDFS_CO_RETURN_IF_ERROR(entry.status());
-  const uint64_t alias = co_await file_system.get_node_aliases().choose_alias(
-      request.get_thread_id(), location, entry->attributes);
-  if (alias != 0) {
-    request.reply_alias(entry->attributes, alias);
+  const StatusOr<uint64_t> alias =
+      co_await aliases.choose_alias(request.get_thread_id(), location, entry->attributes);
+  LDFS_CO_RETURN_IF_ERROR(alias.status());
+  if (*alias != 0) {
+    request.reply_alias(entry->attributes, *alias);
     co_return OkStatus();
   }
   const InodeId inode = entry->attributes.layout.inode;

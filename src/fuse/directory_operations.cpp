@@ -9,7 +9,7 @@ Task<Status> serve_mkdir(FileSystem& file_system, FuseRequest& request, Location
   const StatusOr<Attributes> attributes = co_await file_system.get_namespace().make_directory(
       file_system.make_context(request), location, mode);
   LDFS_CO_RETURN_IF_ERROR(attributes.status());
-  file_system.get_node_aliases().add_directory(attributes->layout.inode, location.base);
+  file_system.get_node_aliases().add_name(location, *attributes);
   request.reply_entry(*attributes, /*size=*/0);
   co_return OkStatus();
 }
@@ -17,20 +17,26 @@ Task<Status> serve_mkdir(FileSystem& file_system, FuseRequest& request, Location
 Task<Status> serve_symlink(FileSystem& file_system, FuseRequest& request, Location location,
                            std::string link_target) {
   const StatusOr<Attributes> attributes = co_await file_system.get_namespace().make_symbolic_link(
-      file_system.make_context(request), std::move(location), std::move(link_target));
-  if (attributes.ok()) request.reply_entry(*attributes, attributes->link_target.size());
-  co_return attributes.status();
+      file_system.make_context(request), location, std::move(link_target));
+  LDFS_CO_RETURN_IF_ERROR(attributes.status());
+  file_system.get_node_aliases().add_name(location, *attributes);
+  request.reply_entry(*attributes, attributes->link_target.size());
+  co_return OkStatus();
 }
 
 Task<Status> serve_unlink(FileSystem& file_system, FuseRequest& request, Location location) {
   const EntryVersion version = file_system.get_recent_lookups().find_version(location);
-  return file_system.get_namespace().unlink_file(file_system.make_context(request),
-                                                 std::move(location), version);
+  LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_namespace().unlink_file(
+      file_system.make_context(request), location, version));
+  file_system.get_node_aliases().remove_name(location);
+  co_return OkStatus();
 }
 
 Task<Status> serve_rmdir(FileSystem& file_system, FuseRequest& request, Location location) {
-  return file_system.get_namespace().remove_directory(file_system.make_context(request),
-                                                      std::move(location));
+  LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_namespace().remove_directory(
+      file_system.make_context(request), location));
+  file_system.get_node_aliases().remove_name(location);
+  co_return OkStatus();
 }
 
 Task<Status> serve_rename(FileSystem& file_system, FuseRequest& request, Location source,
@@ -40,7 +46,7 @@ Task<Status> serve_rename(FileSystem& file_system, FuseRequest& request, Locatio
   }
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_namespace().rename_entry(
       file_system.make_context(request), source, target, flags == 0));
-  file_system.get_node_aliases().record_rename(request.get_thread_id(), source, target);
+  file_system.get_node_aliases().record_rename(source, target);
   co_return OkStatus();
 }
 

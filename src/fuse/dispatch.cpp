@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "fuse/attribute_operations.h"
-#include "fuse/connection.h"
 #include "fuse/directory_operations.h"
 #include "fuse/file_operations.h"
 #include "fuse/lock_operations.h"
@@ -74,9 +73,10 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t inode, uint64_t count) {
     FileSystem& file_system = get_file_system(request);
-    file_system.get_kernel_cache().remove_references(inode, count);
-    if (!file_system.get_kernel_cache().find_directory(inode)) {
-      file_system.get_node_aliases().remove_directory(inode);
+    KernelCache& cache = file_system.get_kernel_cache();
+    cache.remove_references(inode, count);
+    if (!cache.has_reference(inode) && !cache.find_directory(inode)) {
+      file_system.get_node_aliases().remove_inode(inode);
     }
     fuse_reply_none(request);
   };
@@ -120,8 +120,7 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
   operations.rename = [](fuse_req_t request, fuse_ino_t parent, const char* name,
                          fuse_ino_t new_parent, const char* new_name, unsigned flags) {
     start_operation<serve_rename>(request, Location{name, parent},
-                                  Location{new_name, new_parent & ~NodeAliases::kRenameAlias},
-                                  flags);
+                                  Location{new_name, new_parent & ~NodeAliases::kAliasMask}, flags);
   };
   operations.opendir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
     if (!try_open_for_own_thread(request)) start_operation<serve_opendir>(request, inode);
@@ -221,14 +220,13 @@ void add_refused_operations(fuse_lowlevel_ops& operations) {
 void process_request(fuse_session* session, SessionState& state, Buffer request) {
   fuse_in_header header{};
   std::memcpy(&header, request.data(), sizeof(header));
+  // The threads of other pid namespaces, and requests such as FORGET, share the id 0.
+  if (header.opcode != FUSE_LOOKUP && (header.pid != 0 || header.opcode == FUSE_RENAME)) {
+    state.file_system->get_node_aliases().remove_lookups(static_cast<pid_t>(header.pid));
+  }
   // The references to an alias are not counted, so its FORGET request keeps the node id.
   if (header.opcode != FUSE_FORGET) {
-    if ((header.nodeid & NodeAliases::kStaleAlias) != 0) {
-      state.file_system->get_node_aliases().record_refusal(static_cast<pid_t>(header.pid));
-      reject_request(fuse_session_fd(session), request.view(), ESTALE);
-      return;
-    }
-    header.nodeid &= ~NodeAliases::kRenameAlias;
+    header.nodeid &= ~NodeAliases::kAliasMask;
     std::memcpy(request.data(), &header, sizeof(header));
   }
   state.request = std::move(request);

@@ -84,6 +84,7 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
   }
   if (size.ok() && request.reply_create(opened->attributes, *size, opened->handle)) {
     std::move(remove_file).Cancel();
+    file_system.get_node_aliases().add_name(location, opened->attributes);
     file_system.get_recent_lookups().add_entry(std::move(location), {opened->attributes});
   }
   co_return size.status();
@@ -118,8 +119,7 @@ Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, File
   LDFS_CO_RETURN_IF_ERROR(co_await file->extend(end.offset));
   const InodeId inode = file->get_capability().layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
-  // Until the caller's thread has run again, stat returns at most the cached size.
-  co_await cache.raise_size(inode, end.offset);
+  co_await cache.drop_padding(inode);
   cache.record_extension(inode, end.offset);
   co_return OkStatus();
 }
@@ -151,9 +151,10 @@ Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request
     co_await file_system.get_kernel_cache().raise_size(source_file->get_capability().layout.inode,
                                                        *size);
   }
+  const InodeId target_inode = target_file->get_capability().layout.inode;
+  co_await file_system.get_kernel_cache().drop_padding(target_inode);
   // The kernel does not raise the size after an empty copy, and an old kernel never does.
-  file_system.get_kernel_cache().record_possible_extension(
-      target_file->get_capability().layout.inode, target.offset + copied);
+  file_system.get_kernel_cache().record_possible_extension(target_inode, target.offset + copied);
   request.reply_written(copied);
   co_return OkStatus();
 }

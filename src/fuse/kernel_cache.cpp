@@ -37,12 +37,13 @@ ssize_t send_size_notification(int device, InodeId inode, uint64_t size) {
   return writev(device, parts.data(), parts.size());
 }
 
-// It drops no pages, and so never blocks.
-ssize_t send_invalidation(int device, InodeId inode) {
+// Without `page_offset`, from which it drops the pages, it never blocks.
+ssize_t send_invalidation(int device, InodeId inode, std::optional<int64_t> page_offset = {}) {
   const struct {
     fuse_out_header header;
     fuse_notify_inval_inode_out range;
-  } message{{sizeof(message), FUSE_NOTIFY_INVAL_INODE}, {.ino = inode, .off = -1}};
+  } message{{sizeof(message), FUSE_NOTIFY_INVAL_INODE},
+            {.ino = inode, .off = page_offset.value_or(-1)}};
   return write(device, &message, sizeof(message));
 }
 
@@ -258,6 +259,7 @@ WriteKind KernelCache::classify_write(InodeId inode, uint64_t offset) {
 }
 
 Task<> KernelCache::finish_write(InodeId inode, uint64_t end, size_t length, bool may_append) {
+  co_await drop_padding(inode);
   Entry* entry = find_entry(inode);
   if (!entry) co_return;
   if (end - length == entry->sentinel) {
@@ -291,7 +293,7 @@ Task<bool> KernelCache::correct_size(InodeId inode, uint64_t size, uint64_t offs
 void KernelCache::record_extension(InodeId inode, uint64_t end) {
   Entry* entry = find_entry(inode);
   if (!entry) return;
-  entry->min_size = std::max(entry->min_size, end);
+  // `min_size` stays, because the kernel raises the size only when the caller's thread runs again.
   entry->append_offsets.raise_to(end);
   record_possible_extension(inode, end);
 }
@@ -328,12 +330,11 @@ Task<> KernelCache::refresh_size(InodeId inode) {
     co_await size_adjusted_.wait();
   }
   if (entry == nullptr || entry->min_size >= entry->last_size) co_return;
-  // The page at the former end has zeros where the file now has data.
-  co_await drop_pages(inode);
   co_await notify_size(inode, get_last_size(inode));
 }
 
 Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
+  co_await drop_padding(inode);
   Entry* entry = find_entry(inode);
   if (!entry || entry->min_size >= size) co_return;
   const uint64_t report_count = entry->report_count;
@@ -347,11 +348,8 @@ Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
   send_invalidation(device_, inode);
   const bool is_lowering = entry->is_lowering;
   if (is_readable(inode)) {
-    ++running_notification_count_;
-    co_await notifier_.run([this, inode, size] {
-      send_size_notification(device_, inode, size);
-      return --running_notification_count_;
-    });
+    co_await run_notification(
+        [this, inode, size] { send_size_notification(device_, inode, size); });
   } else {
     send_size_notification(device_, inode, size);
   }
@@ -359,6 +357,14 @@ Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
   entry = find_entry(inode);
   if (entry && entry->report_count == report_count && !is_lowering)
     entry->min_size = std::max(entry->min_size, size);
+}
+
+Task<> KernelCache::run_notification(std::function<void()> send) {
+  ++running_notification_count_;
+  co_await notifier_.run([this, send = std::move(send)] {
+    send();
+    return --running_notification_count_;
+  });
 }
 
 Task<Status> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id) {
@@ -462,6 +468,26 @@ void KernelCache::record_page_read(InodeId inode, std::optional<uint64_t> file_s
   if (file_size) record_reported_size(inode, *file_size);
   if (Entry* entry = find_entry(inode)) entry->has_pages = true;
   require_exact_size(inode);
+}
+
+void KernelCache::record_padding(InodeId inode, uint64_t offset) {
+  const auto state = open_states_.find(inode);
+  if (state == open_states_.end()) return;
+  state->second.padding_offset = std::min(state->second.padding_offset, offset);
+  state->second.padding_number = ++padding_count_;
+}
+
+Task<> KernelCache::drop_padding(InodeId inode) {
+  auto state = open_states_.find(inode);
+  if (state == open_states_.end() || state->second.padding_offset >= get_last_size(inode))
+    co_return;
+  const uint64_t padding_number = state->second.padding_number;
+  co_await run_notification([this, inode, offset = state->second.padding_offset] {
+    send_invalidation(device_, inode, offset);
+  });
+  state = open_states_.find(inode);
+  if (state != open_states_.end() && state->second.padding_number == padding_number)
+    state->second.padding_offset = UINT64_MAX;
 }
 
 Task<> KernelCache::drop_pages(InodeId inode) {

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
+#include <functional>
 #include <map>
 
 #include "fuse/caller.h"
@@ -122,6 +123,10 @@ class KernelCache {
 
   // `file_size` is set if the read has reached the end of the file.
   void record_page_read(InodeId inode, std::optional<uint64_t> file_size);
+  // Before a short reply to a page read, which the kernel pads with zeros from `offset`.
+  void record_padding(InodeId inode, uint64_t offset);
+  // Removes those pages if the file has grown. Call it before anything raises the cached size.
+  Task<> drop_padding(InodeId inode);
   // Removes the pages that mappings have read from the page cache, where sendfile could find them.
   Task<> drop_pages(InodeId inode);
 
@@ -171,7 +176,9 @@ class KernelCache {
     bool is_writable = false;
     bool is_sentinel_requested = false;
     bool has_size_limit = false;
-    bool is_size_pinned = false;  // By require_exact_size().
+    bool is_size_pinned = false;           // By require_exact_size().
+    uint64_t padding_offset = UINT64_MAX;  // The lowest of record_padding().
+    uint64_t padding_number = 0;           // `padding_count_` after its last call.
     absl::flat_hash_set<uint64_t> writing_handles;
     absl::flat_hash_set<uint64_t> appending_handles;
 
@@ -189,6 +196,8 @@ class KernelCache {
   Task<> raise_under_lock(InodeId inode, uint64_t size);
   Task<> raise_to_sentinel(InodeId inode);
   Task<> notify_size(InodeId inode, uint64_t size);
+  // For a notification that can wait for a page.
+  Task<> run_notification(std::function<void()> send);
   Task<Status> lower_size(OwnCalls::Target target);
 
   Clock& clock_;
@@ -200,6 +209,7 @@ class KernelCache {
   absl::flat_hash_map<InodeId, Directory> directories_;
   absl::flat_hash_map<InodeId, OpenState> open_states_;
   std::multimap<InodeId, SizeQuery> size_queries_;  // The running ones, the oldest first.
+  uint64_t padding_count_ = 0;
   Condition size_adjusted_;
   std::atomic<size_t> running_notification_count_ = 0;
   WorkerPool notifier_;

@@ -6,6 +6,42 @@
 #include "preload/mapping_protocol.h"
 
 namespace ldfs {
+namespace {
+
+// The kernel pads a short reply with zeros, which a copy would return up to the cached size. So
+// this repeats the read until it ends at the last known size, and lowers a larger cached size.
+Task<StatusOr<size_t>> read_pages(FileSystem& file_system, OpenFile& file, std::span<char> pages,
+                                  uint64_t offset, bool may_be_copied) {
+  const InodeId inode = file.get_capability().layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  const TimePoint deadline = file_system.get_clock().now() + file_system.get_timeout();
+  do {
+    const uint64_t previous_size = cache.get_last_size(inode);
+    const StatusOr<size_t> count = co_await file.read(pages, offset);
+    LDFS_CO_RETURN_IF_ERROR(count.status());
+    const uint64_t end = offset + *count;
+    cache.record_page_read(inode, *count < pages.size() ? std::optional(end) : std::nullopt);
+    if (*count == pages.size()) co_return count;
+    if (!may_be_copied) {
+      cache.record_padding(inode, end);
+      co_return count;
+    }
+    if (previous_size > end) {  // The file has been truncated.
+      LDFS_CO_RETURN_IF_ERROR(
+          (co_await file_system.get_sizes().query_size(file.get_capability())).status());
+    }
+    if (cache.get_last_size(inode) <= end && cache.may_exceed(inode, end)) {
+      LDFS_CO_RETURN_IF_ERROR(co_await cache.lower_size_for_page_read(inode));
+    }
+    if (cache.get_last_size(inode) <= end) {
+      cache.record_padding(inode, end);
+      co_return count;
+    }
+  } while (file_system.get_clock().now() < deadline);
+  co_return make_error(ETIMEDOUT, "inode {} grew during each read of its last page", inode);
+}
+
+}  // namespace
 
 Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
                              size_t length) {
@@ -15,6 +51,10 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
     // On EINVAL, their callers fall back to read.
     co_return file_system.refuse_request(
         request, EINVAL, "sendfile or splice: the page cache would return outdated bytes");
+  }
+  // The kernel splices a copy to another mount.
+  if (call.number == SYS_copy_file_range) {
+    co_return make_error(EXDEV, "the page cache would return outdated bytes");
   }
   // These calls ignore the error. Their pages would stay in the cache for sendfile to find.
   if (call.number == SYS_fadvise64 || call.number == SYS_readahead) {
@@ -32,17 +72,9 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
     LDFS_CO_RETURN_IF_ERROR((co_await sizes.query_size(capability)).status());
   }
   Buffer buffer = Buffer::allocate(length);
-  const StatusOr<size_t> count = co_await file->read(buffer.span(), position.offset);
+  const StatusOr<size_t> count = co_await read_pages(
+      file_system, *file, buffer.span(), position.offset, /*may_be_copied=*/!call.is_identified);
   LDFS_CO_RETURN_IF_ERROR(count.status());
-  const uint64_t end = position.offset + *count;
-  cache.record_page_read(inode, *count < length ? std::optional(end) : std::nullopt);
-  // The kernel pads a short reply with zeros, which sendfile would return up to the cached size.
-  if (!call.is_identified && *count < length && cache.may_exceed(inode, end)) {
-    if (cache.get_last_size(inode) > end) {
-      LDFS_CO_RETURN_IF_ERROR((co_await sizes.query_size(capability)).status());
-    }
-    LDFS_CO_RETURN_IF_ERROR(co_await cache.lower_size_for_page_read(inode));
-  }
   request.reply_data(buffer.slice(0, *count));
   co_return OkStatus();
 }

@@ -1,6 +1,7 @@
 """The kernel's cached size hides no data, and its sentinel shows in no result."""
 
 import contextlib
+import errno
 import os
 import subprocess
 
@@ -99,3 +100,42 @@ def test_untraceable_seek_works_after_a_lazy_unmount(cluster, start_mount):
             assert file.seek(0, os.SEEK_END) == 4
     finally:
         mount.process.wait(DEFAULT_TIMEOUT)
+
+
+@pytest.mark.parametrize("is_traceable", [True, False], ids=["traceable", "untraceable"])
+@pytest.mark.parametrize("appender_index", [0, 1], ids=["local", "remote"])
+@pytest.mark.parametrize("call", ["copy_file_range", "sendfile"])
+def test_copy_of_a_growing_file_to_another_mount_has_no_zeros(
+    cluster, start_mount, is_traceable, appender_index, call
+):
+    if not is_traceable and os.geteuid() != 0:
+        pytest.skip("only root can start a mount with fewer capabilities")
+    appender = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+        print()
+        while True:
+            os.write(descriptor, b"x" * 100)
+    """
+    observer = "print()\nwhile True: os.stat(sys.argv[1])"
+    prefix = () if is_traceable else WITHOUT_TRACING
+    paths = [start_mount(cluster.config_path, prefix=prefix).path / "file" for _ in range(2)]
+    paths[0].write_bytes(b"x" * 5000)
+    with (
+        start_script([], appender, paths[appender_index]),
+        start_script([], observer, paths[0]),
+        paths[1].with_name("copy").open("w+b") as copy,
+    ):
+        for _ in range(150):
+            with paths[0].open("rb") as file:
+                offset = os.fstat(file.fileno()).st_size - 100
+                try:
+                    if call == "sendfile":
+                        os.lseek(copy.fileno(), 0, os.SEEK_SET)
+                        count = os.sendfile(copy.fileno(), file.fileno(), offset, 65536)
+                    else:
+                        count = os.copy_file_range(file.fileno(), copy.fileno(), 65536, offset, 0)
+                except OSError as error:
+                    assert error.errno == (errno.EINVAL if call == "sendfile" else errno.EXDEV)
+                    continue
+            assert count >= 100
+            assert os.pread(copy.fileno(), count, 0) == b"x" * count

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.mount import WITHOUT_TRACING
+from harness.mount_scripts import run_script
 
 
 @pytest.fixture(params=[(), WITHOUT_TRACING], ids=["traceable", "untraceable"])
@@ -32,8 +33,11 @@ def test_only_one_of_two_equal_renames_succeeds(mount_paths):
                     raise
 
     for index in range(60):
-        path = mount_paths[0] / f"queued-{index}"
-        (path.mkdir if index % 2 else path.touch)()
+        # Both kernels have cached half of the first targets.
+        for name in ["queued", "claimed"] if index % 4 > 1 else ["queued"]:
+            path = mount_paths[0] / f"{name}-{index}"
+            (path.mkdir if index % 2 else path.touch)()
+            (mount_paths[1] / path.name).stat()
     barrier = threading.Barrier(2)
     with ThreadPoolExecutor(2) as executor:
         results = list(executor.map(list, map(claim_entries, mount_paths)))
@@ -53,6 +57,22 @@ def test_entry_is_usable_just_after_a_remote_rename(mount_paths):
     (remote / "first").rename(remote / "second")
     (local / "second/file").touch()
     assert (remote / "second/file").exists()
+
+
+@pytest.mark.parametrize("is_target_cached", [False, True], ids=["new_name", "cached_name"])
+def test_path_descriptor_is_usable_just_after_a_remote_rename(mount_paths, is_target_cached):
+    source = """
+        os.chdir(sys.argv[1])
+        for name in ["new"] * (sys.argv[3] == "True") + ["old"]:
+            os.mkdir(name)
+        os.chdir("old")
+        inode = os.stat(".").st_ino
+        os.open("../old", os.O_PATH)
+        os.rename(f"{sys.argv[2]}/old", f"{sys.argv[2]}/new")
+        assert os.fstat(os.open("../new", os.O_PATH)).st_ino == inode
+        assert os.getcwd() == f"{sys.argv[1]}/new"
+    """
+    run_script([], source, *mount_paths, is_target_cached)
 
 
 @pytest.mark.sanitizer
