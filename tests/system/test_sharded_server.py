@@ -106,6 +106,7 @@ def test_clients_past_the_descriptor_limit_are_refused(start_cluster):
             arguments = ["bench", "checkpoint", "/state", "--writers=140", "--size=256MiB"]
             result = cluster.run(*arguments, expected_status=None)
             assert "No space" not in result.stderr
+            cluster.run("bench", "checkpoint", "/share", "--writers=60", "--size=256MiB")
             # The credential's share is 60 connections, so ten writers wait until others finish.
             set_config_value(cluster.config_path, "timeout", "60s")
             cluster.run("bench", "checkpoint", "/next", "--writers=70", "--size=256MiB")
