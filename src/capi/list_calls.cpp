@@ -18,6 +18,7 @@ class ListRunner {
   Clock& get_clock() const { return state_.event_loop->get_runtime().clock; }
 
   Task<> run_list() {
+    loop_start_time_ = get_clock().now();
     std::vector<size_t> valid_indexes;
     for (size_t index = 0; index < list_.size(); ++index) {
       if (const Status status = validate_operation(list_[index]); status.ok()) {
@@ -43,7 +44,9 @@ class ListRunner {
   Task<Status> run_batch(std::span<const size_t> indexes) {
     const ldfs_io& first = list_[indexes.front()];
     // Otherwise an outage would cost one timeout for each window of the list.
-    const IoOptions options{.timeout = has_timed_out_ ? 0s : timeout_, .is_bulk = is_bulk_};
+    IoOptions options{.timeout = has_timed_out_ ? 0s : timeout_,
+                      .is_bulk = is_bulk_,
+                      .start_time = loop_start_time_};
     if (indexes.size() == 1) {
       record_result(indexes.front(),
                     co_await first.file->lock_loss.run_call(
@@ -57,15 +60,18 @@ class ListRunner {
       const ldfs_io& io = list_[index];
       ranges.push_back({io.offset, {static_cast<char*>(io.buffer), io.length}});
     }
+    RefusedRanges refused_ranges;
+    options.refused_ranges = &refused_ranges;
     const StatusOr<uint64_t> end_offset = co_await first.file->lock_loss.run_call(
         start_time_, options,
         std::bind_front(&ListRunner::run_ranges, this, std::cref(first), std::span(ranges)));
+    const auto get_result = [&](const IoRange& range) -> StatusOr<size_t> {
+      LDFS_RETURN_IF_ERROR(end_offset.status());
+      if (refused_ranges.contains(range)) return make_stale_write_error();
+      return range.count_bytes_below(*end_offset);
+    };
     auto range = ranges.begin();
-    for (const size_t index : indexes) {
-      record_result(index, end_offset.ok()
-                               ? StatusOr<size_t>((range++)->count_bytes_below(*end_offset))
-                               : end_offset.status());
-    }
+    for (const size_t index : indexes) record_result(index, get_result(*range++));
     co_return OkStatus();
   }
 
@@ -116,6 +122,7 @@ class ListRunner {
   std::span<ldfs_io> list_;
   Duration timeout_;
   TimePoint start_time_ = std::chrono::steady_clock::now();
+  TimePoint loop_start_time_;  // On the event loop's clock.
   bool is_bulk_ = false;
   bool has_timed_out_ = false;
   Status first_error_;

@@ -61,11 +61,11 @@ std::vector<Violation> check_history(const History& history, const CheckOptions&
   std::vector<StripeHistory> stripes;
   std::deque<Operation> fenced_calls;
   for (auto& [inode, operations] : files) {
-    check_results(operations, options, violations);
+    const uint32_t stripe_size = history.stripe_sizes.at(inode);
+    check_results(operations, stripe_size, options, violations);
     check_log(operations, violations);
     check_locks(operations, fenced_calls, violations);
     if (std::ranges::count(operations, OperationKind::kAppend, &Operation::kind) > 0) continue;
-    const uint32_t stripe_size = history.stripe_sizes.at(inode);
     const auto piece_end_calls = check_sizes(operations, stripe_size, violations);
     std::ranges::move(split_into_stripes(operations, piece_end_calls, stripe_size),
                       std::back_inserter(stripes));

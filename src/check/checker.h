@@ -40,8 +40,8 @@ struct Violation {
 struct CheckOptions {
   // Whether more than `replicas - 1` disks of a group may have failed, so that EIO is correct.
   bool is_eio_allowed = false;
-  // If false, the cluster had at most planned changes, and only a call that was delayed and
-  // overtaken may fail with ESTALE.
+  // If false, the cluster had at most planned changes, and only a call that was delayed, and
+  // overtaken in its own range by a call that may be younger, may fail with ESTALE.
   bool has_failures = true;
   // If set, no client or link to a client delayed a call for longer, and servers failed one at a
   // time. A write that waits longer while a younger one passes it is then a retry.

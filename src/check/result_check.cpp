@@ -2,12 +2,16 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "protocol/data_messages.h"
 
 namespace ldfs::check {
 namespace {
+
+// Clients and servers may fail to tell the order of two starts within this time.
+constexpr Duration kStartTimeResolution = kTicketLifetime / 2;
 
 // Returns the interval in which the file may have been unlinked. Either bound may be kNever.
 Interval<Duration> find_unlink_interval(const std::vector<const Operation*>& operations) {
@@ -28,36 +32,40 @@ Interval<Duration> find_unlink_interval(const std::vector<const Operation*>& ope
   return interval;
 }
 
-bool are_concurrent(const Operation& left, const Operation& right) {
-  return left.start <= right.end && right.start <= left.end;
+ByteRange get_modified_range(const Operation& call) {
+  if (call.kind == OperationKind::kAppend) return {0, kMaxFileSize};
+  if (call.kind == OperationKind::kTruncate) return {call.size, kMaxFileSize};
+  return call.kind == OperationKind::kWrite ? call.range : ByteRange{};
 }
 
-// Whether `call` may have been delayed while another call modified its bytes.
-bool may_be_overtaken(const Operation& call, const std::vector<const Operation*>& operations) {
+// Without a failure, a piece that gets ESTALE is not applied.
+bool may_be_applied(const Operation& call, uint32_t stripe_size) {
+  const ByteRange range = get_modified_range(call);
+  if (range.empty() || call.is_rejected()) return false;
+  return call.error != ESTALE || range.begin / stripe_size != (range.end - 1) / stripe_size;
+}
+
+// Whether `call` was delayed while a call that may be younger modified its bytes.
+bool may_be_overtaken(const Operation& call, const std::vector<const Operation*>& operations,
+                      uint32_t stripe_size) {
   if (call.end - call.start < kTicketLifetime * 99 / 100) return false;
-  const auto get_range = [](const Operation& operation) {
-    return operation.kind == OperationKind::kTruncate ? ByteRange{operation.size, kMaxFileSize}
-                                                      : operation.range;
-  };
-  // The ranges of a list share their result.
-  for (const Operation* part : operations) {
-    if (part->client != call.client || part->error != ESTALE || !are_concurrent(*part, call))
-      continue;
-    for (const Operation* other : operations) {
-      if (other != part && are_concurrent(*other, *part) &&
-          (other->kind == OperationKind::kAppend ||
-           (other->is_mutation() && get_range(*other).overlaps(get_range(*part))))) {
-        return true;
-      }
+  return std::ranges::any_of(operations, [&](const Operation* other) {
+    if (other == &call || other->start > call.end || other->end < call.start ||
+        !may_be_applied(*other, stripe_size) ||
+        !get_modified_range(*other).overlaps(get_modified_range(call))) {
+      return false;
     }
-  }
-  return false;
+    // A server tells a truncate only when the last conflicting record was ordered. An append is
+    // several requests, each with its own start.
+    return call.kind == OperationKind::kTruncate || other->kind != OperationKind::kWrite ||
+           other->end - other->elapsed >= call.start - kStartTimeResolution;
+  });
 }
 
 }  // namespace
 
-void check_results(const std::vector<const Operation*>& operations, const CheckOptions& options,
-                   std::vector<Violation>& violations) {
+void check_results(const std::vector<const Operation*>& operations, uint32_t stripe_size,
+                   const CheckOptions& options, std::vector<Violation>& violations) {
   const Interval<Duration> unlink_interval = find_unlink_interval(operations);
   std::set<std::string_view> findings;
   for (const Operation* operation : operations) {
@@ -73,7 +81,7 @@ void check_results(const std::vector<const Operation*>& operations, const CheckO
                                 operation->timeout / 1ms, operation->elapsed / 1ms));
     }
     if (operation->is_mutation() && operation->error == ESTALE && !options.has_failures &&
-        !may_be_overtaken(*operation, operations)) {
+        !may_be_overtaken(*operation, operations, stripe_size)) {
       add_violation(ViolationKind::kNeedlessEstale, "a write or truncate was refused as a retry");
     }
     if (operation->is_read() && operation->error == EIO && !options.is_eio_allowed) {

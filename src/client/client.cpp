@@ -259,6 +259,7 @@ Task<Status> Client::write_list(const FileHandle& file, std::span<const IoRange>
     co_return co_await run_under_locks(&Client::write_list, file, std::move(options), ranges);
   }
   LDFS_CO_RETURN_IF_ERROR(check_list(check_modification, "write", file, ranges));
+  if (!options.start_time) options.start_time = components_->clock.now();
   RunDeadline deadline(components_->clock, options.timeout, components_->options.call_window_bytes);
   for (RangeRuns runs(ranges); !runs.empty();) {
     const std::span<const IoRange> run = runs.take_run();

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -38,6 +39,31 @@ inline IoRange make_write_range(std::string_view data, uint64_t offset) {
   return {offset, {const_cast<char*>(data.data()), data.size()}};
 }
 
+inline Status make_stale_write_error() {
+  return make_error(ESTALE, "a retry found a write that may have started after this one");
+}
+
+// The elements of a list whose bytes, or some of them, were refused with ESTALE.
+class RefusedRanges {
+ public:
+  void add_part(const IoRange& part) { parts_.insert(make_key(part)); }
+  bool contains(const IoRange& range) const {
+    const Key key = make_key(range);
+    const auto part = parts_.lower_bound(key);
+    return part != parts_.end() && *part < Key{key.first, range.get_range().end};
+  }
+
+ private:
+  // The address minus the offset, which all parts of an element share, and the offset.
+  using Key = std::pair<uint64_t, uint64_t>;
+
+  static Key make_key(const IoRange& range) {
+    return {reinterpret_cast<uintptr_t>(range.bytes.data()) - range.offset, range.offset};
+  }
+
+  std::set<Key> parts_;
+};
+
 struct IoOptions {
   // Of each piece, from when it enters the call's window.
   Duration timeout = 60s;
@@ -54,6 +80,12 @@ struct IoOptions {
   // For Client::read(): gets the pieces that arrive as one payload. The caller finishes them, and
   // repeats the call without this option if one is corrupt.
   std::vector<DeferredCopy>* deferred_copies = nullptr;
+  // For a write that is a part of a list: when that started. Other calls compare their starts with
+  // it.
+  std::optional<TimePoint> start_time;
+  // For Client::write_list(): gets the ranges that fail with ESTALE. They then fail neither the
+  // call nor the other ranges of their pieces.
+  RefusedRanges* refused_ranges = nullptr;
 };
 
 }  // namespace ldfs

@@ -1,5 +1,6 @@
 #include "client/piece_writer.h"
 
+#include "client/pieces.h"
 #include "common/probe.h"
 
 namespace ldfs {
@@ -26,11 +27,12 @@ Status WriteCall::check_caller() const {
 }
 
 PieceWriter::PieceWriter(Router& router, const WriteCall& call, WriteRequestView request,
-                         TimePoint deadline)
+                         TimePoint deadline, std::vector<IoRange> parts)
     : router_(router),
       clock_(router.get_clock()),
       call_(call),
       request_(std::move(request)),
+      parts_(std::move(parts)),
       deadline_(deadline),
       reservation_(clock_, request_, call.start_time),
       route_(router, {&request_.group, 1}, deadline, &reservation_) {}
@@ -39,7 +41,8 @@ Task<Status> PieceWriter::write_piece() {
   while (true) {
     LDFS_CO_RETURN_IF_ERROR(co_await route_.wait_for_primary());
     // A reservation would expire in the queue, and so would a ticket that the attempt depends on.
-    const bool needs_ticket = ticket_ && request_.fence < first_conflict_fence_;
+    const bool needs_ticket =
+        ticket_ && !ticket_->requires_fence && request_.fence < first_conflict_fence_;
     const bool needs_grant =
         request_.is_bulk && needs_payload() && !needs_ticket && !reservation_.is_resend_pending();
     if (needs_grant && !co_await route_.wait_for_grant(request_.payload.data.size())) continue;
@@ -54,9 +57,14 @@ Task<Status> PieceWriter::write_piece() {
     }
     reservation_.handle_answer();
     router_.get_pool().record_fences(route_.get_server(), reply->map_revision, reply->fences);
+    get_server_clock().record_reply({send_time, clock_.now()}, reply->server_time);
     result_ = {reply->append_offset, reply->record_version};
     if (!reply->conflict) co_return OkStatus();
-    const Status status = handle_conflict(*reply->conflict, send_time);
+    const Status status = handle_conflict({*reply->conflict, send_time, reply->server_time.time});
+    if (get_errno(status) == ESTALE && !parts_.empty()) {
+      for (const IoRange& part : parts_) call_.options.refused_ranges->add_part(part);
+      co_return OkStatus();
+    }
     if (!status.ok()) co_return route_.describe_error(status);
   }
 }
@@ -80,7 +88,15 @@ WriteRequestView PieceWriter::prepare_attempt() {
   WriteRequestView attempt = request_;
   attempt.low_water_mark = call_.low_water_mark;
   attempt.elapsed = clock_.now() - call_.start_time;
-  if (ticket_) attempt.ticket = ticket_->number;
+  attempt.max_start_time =
+      get_server_clock().find_upper_bound(call_.options.start_time.value_or(call_.start_time));
+  if (ticket_) {
+    attempt.ticket = ticket_->number;
+    attempt.requires_fence = ticket_->requires_fence;
+  }
+  if (is_comparison_pending_ && has_comparable_parts()) {
+    for (const IoRange& part : parts_) attempt.compared_ranges.push_back(part.get_range());
+  }
   if (!needs_payload()) {
     attempt.payload_source = PayloadSource::kTicket;
     attempt.payload = {};
@@ -116,8 +132,13 @@ bool PieceWriter::stage_payload() {
   return true;
 }
 
-// The primary measured each age at some time between `send_time` and now.
-Status PieceWriter::handle_conflict(const Conflict& conflict, TimePoint send_time) {
+bool PieceWriter::has_started_before(const ReceivedConflict& conflict, std::optional<Duration> age,
+                                     TimePoint time) const {
+  return !age ||
+         is_provably_older(*age, conflict.server_time - get_server_clock().get_lower_bound(time));
+}
+
+Status PieceWriter::handle_conflict(const ReceivedConflict& conflict) {
   const TimePoint now = clock_.now();
   if (++request_.conflict_count == 1) first_conflict_fence_ = conflict.fence;
   ticket_.reset();
@@ -127,51 +148,84 @@ Status PieceWriter::handle_conflict(const Conflict& conflict, TimePoint send_tim
     return make_refusal(Refusal::kConditionFailed, "the range has been written");
 
   if (const std::optional<Duration> age = get_limiting_age(conflict);
-      age && !is_provably_older(*age, now - call_.start_time)) {
-    return repeat_comparison(*age > send_time - call_.start_time);
+      !has_started_before(conflict, age, call_.start_time)) {
+    return repeat_comparison(conflict, *age > conflict.send_time - call_.start_time,
+                             call_.start_time);
   }
   const bool is_delayed = now - first_send_time_ >= kTicketLifetime;
-  if (is_delayed) {
-    const std::optional<Duration> age = select_younger(conflict.age, conflict.recovered_age);
-    if (age && !is_provably_older(*age, now - first_send_time_)) {
-      return handle_delayed_conflict(conflict, send_time);
-    }
+  if (is_delayed &&
+      !has_started_before(conflict, select_younger(conflict.age, conflict.recovered_age),
+                          first_send_time_)) {
+    return handle_delayed_conflict(conflict);
+  }
+  // A ticket would stay valid after the younger call's append.
+  const bool requires_fence =
+      (is_delayed && !has_started_before(conflict, conflict.ticket_age, first_send_time_)) ||
+      (is_late(conflict) && !has_started_before(conflict, conflict.ticket_age, call_.start_time));
+  if (is_delayed || requires_fence) {
     hit_probe<"client.fence_raised">();
     request_.fence = std::max(request_.fence, conflict.fence);
   }
 
   const TimePoint expiry_time = now + kTicketWait;
-  if (expiry_time <= deadline_ || call_.options.timeout < kMinStrictTimeout) {
-    ticket_ = HeldTicket{conflict.ticket, conflict.is_payload_retained, expiry_time};
+  if (requires_fence || expiry_time <= deadline_ || call_.options.timeout < kMinStrictTimeout) {
+    ticket_ =
+        HeldTicket{conflict.ticket, conflict.is_payload_retained, expiry_time, requires_fence};
   } else if (!is_delayed) {
     return make_error(ETIMEDOUT, "timed out after {} conflicts", request_.conflict_count);
   }
   return OkStatus();
 }
 
-// On a slow link, a call that returned just before this one, such as an open with O_TRUNC, is not
-// provably older. It precedes the first conflict, and no comparison shows it to be younger.
-Status PieceWriter::handle_delayed_conflict(const Conflict& conflict, TimePoint send_time) {
-  // Behind a standing queue, only an earlier request gives a close bound.
-  ServerClock server_clock = router_.get_pool().get_server_clock(route_.get_server());
-  server_clock.record_reply(send_time, conflict.server_time);
+// If all recent messages were slow, a call that returned just before this one, such as an open with
+// O_TRUNC, is not provably older. It precedes the first conflict, and no comparison shows it to be
+// younger.
+Status PieceWriter::handle_delayed_conflict(const ReceivedConflict& conflict) {
   const bool is_overtaken = conflict.server_time - conflict.max_age.value_or(0s) >
-                            server_clock.get_upper_bound(first_send_time_);
+                            get_server_clock().get_upper_bound(first_send_time_);
   if (is_overtaken || open_comparison_count_ == 0 || request_.fence >= first_conflict_fence_)
-    return repeat_comparison(!is_overtaken);
+    return repeat_comparison(conflict, !is_overtaken, first_send_time_);
   hit_probe<"client.fence_raised_to_first_conflict">();
   request_.fence = first_conflict_fence_;
   return OkStatus();
 }
 
-Status PieceWriter::repeat_comparison(bool is_open) {
-  if (is_open && ++open_comparison_count_ < kMaxOpenComparisons) {
+Status PieceWriter::repeat_comparison(const ReceivedConflict& conflict, bool is_open,
+                                      TimePoint limit) {
+  const bool has_part_ages = conflict.range_ages.size() == parts_.size();
+  if ((is_open && ++open_comparison_count_ < kMaxOpenComparisons) ||
+      (has_comparable_parts() && !has_part_ages)) {
     hit_probe<"client.age_comparison_repeated">();
     is_comparison_pending_ = true;
     return OkStatus();
   }
   hit_probe<"client.stale_write_refused">();
-  return make_error(ESTALE, "a retry found a write that may have started after this one");
+  if (has_part_ages && remove_overtaken_parts(conflict, limit)) return OkStatus();
+  return make_stale_write_error();
+}
+
+// The write id stays, so at most one of the piece's forms is applied.
+bool PieceWriter::remove_overtaken_parts(const ReceivedConflict& conflict, TimePoint limit) {
+  const std::vector<IoRange> old_parts = std::exchange(parts_, {});
+  for (size_t index = 0; index < old_parts.size(); ++index) {
+    if (has_started_before(conflict, conflict.range_ages[index], limit)) {
+      parts_.push_back(old_parts[index]);
+    } else {
+      call_.options.refused_ranges->add_part(old_parts[index]);
+    }
+  }
+  if (parts_.empty() || parts_.size() == old_parts.size()) return false;
+  hit_probe<"client.overtaken_parts_removed">();
+  const PieceList remainder(request_.capability.layout, parts_);
+  request_.range = remainder.get_bounds(0);
+  request_.range_table = remainder.get_ranges(0).get_table();
+  request_.payload = make_payload_view(remainder.gather_bytes(0));
+  return true;
+}
+
+bool PieceWriter::is_late(const ReceivedConflict& conflict) const {
+  return reservation_.has_lost_attempt() || route_.has_seen_disconnect() ||
+         !has_started_before(conflict, conflict.failover_age, call_.start_time);
 }
 
 std::optional<Duration> PieceWriter::get_limiting_age(const Conflict& conflict) const {
@@ -191,14 +245,15 @@ Task<Status> PieceWriter::handle_failure(Status error) {
   if (!route_.is_answered() || refusal == Refusal::kInterrupted)
     request_.has_unanswered_attempt = true;
   // A refusal may arrive together with the end of its connection.
-  if (route_.is_answered() || refusal) {
+  const bool is_answered = route_.is_answered() || refusal;
+  if (is_answered) {
     reservation_.handle_answer();
   } else {
     reservation_.handle_missing_answer();
   }
   const std::optional<HeldTicket> ticket = std::exchange(ticket_, std::nullopt);
   const TimePoint now = clock_.now();
-  if (ticket && !route_.is_answered() && now < ticket->expiry_time) {
+  if (ticket && !ticket->requires_fence && !is_answered && now < ticket->expiry_time) {
     hit_probe<"client.ticket_expiry_awaited">();
     co_await sleep_for(clock_, ticket->expiry_time - now);
   }

@@ -30,12 +30,16 @@ struct WriteResult {
 //
 // A piece is delayed from kTicketLifetime after its first transmission. It then replaces no call
 // that is known to have started after that transmission. Its tickets may expire in transit, so it
-// raises its fence over the records that it may replace. tests/models/handover.pml checks these
-// rules.
+// raises its fence over the records that it may replace.
+//
+// A late or delayed piece goes ahead of a younger call that only holds a ticket.
+// tests/models/handover.pml checks these rules.
 class PieceWriter {
  public:
   // `request` has the piece's target, request number and payload, and the fence of its call.
-  PieceWriter(Router& router, const WriteCall& call, WriteRequestView request, TimePoint deadline);
+  // With IoOptions::refused_ranges, `parts` has the piece's part of each element of the list.
+  PieceWriter(Router& router, const WriteCall& call, WriteRequestView request, TimePoint deadline,
+              std::vector<IoRange> parts = {});
 
   // A conflict fails a conditional request with Refusal::kConditionFailed.
   Task<Status> write_piece();
@@ -46,6 +50,12 @@ class PieceWriter {
     uint64_t number = 0;
     bool is_payload_retained = false;
     TimePoint expiry_time;  // An upper bound.
+    bool requires_fence = false;
+  };
+
+  struct ReceivedConflict : Conflict {
+    TimePoint send_time;  // Of the attempt.
+    Duration server_time{};
   };
 
   void record_first_transmission();
@@ -54,12 +64,22 @@ class PieceWriter {
   bool needs_payload() const {
     return !is_comparison_pending_ && !(ticket_ && ticket_->is_payload_retained);
   }
-  // `send_time` is that of the attempt that got `conflict`.
-  Status handle_conflict(const Conflict& conflict, TimePoint send_time);
-  Status handle_delayed_conflict(const Conflict& conflict, TimePoint send_time);
-  // Asks for the ages again if `is_open`, a few times. Otherwise fails with ESTALE.
-  Status repeat_comparison(bool is_open);
+  ServerClock& get_server_clock() const {
+    return router_.get_pool().get_server_clock(route_.get_server());
+  }
+  // Whether a call with `age` in `conflict` provably started before `time`. True without an age.
+  bool has_started_before(const ReceivedConflict& conflict, std::optional<Duration> age,
+                          TimePoint time) const;
+  Status handle_conflict(const ReceivedConflict& conflict);
+  Status handle_delayed_conflict(const ReceivedConflict& conflict);
+  // Asks for the ages again if `is_open`, a few times. Otherwise gives up the parts that have a
+  // call which may have started after `limit`, and fails with ESTALE if no other remains.
+  Status repeat_comparison(const ReceivedConflict& conflict, bool is_open, TimePoint limit);
+  bool has_comparable_parts() const { return parts_.size() > 1 && parts_.size() <= kMaxListRanges; }
+  // Returns false if all parts remain, or none.
+  bool remove_overtaken_parts(const ReceivedConflict& conflict, TimePoint limit);
   Task<Status> handle_failure(Status error);
+  bool is_late(const ReceivedConflict& conflict) const;
   // The age that this call's must be below for it to overwrite. Empty if there is no such limit.
   std::optional<Duration> get_limiting_age(const Conflict& conflict) const;
 
@@ -67,6 +87,7 @@ class PieceWriter {
   Clock& clock_;
   const WriteCall& call_;
   WriteRequestView request_;
+  std::vector<IoRange> parts_;
   TimePoint deadline_;
   ResendReservation reservation_;
   RoutedRequest route_;

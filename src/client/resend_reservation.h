@@ -1,18 +1,9 @@
 #pragma once
 
-#include "protocol/data_messages.h"
+#include "client/server_clock.h"
 #include "transport/connection.h"
 
 namespace ldfs {
-
-// The rates of two monotonic clocks differ by less than one part in this many. NTP slews a clock by
-// at most one part in 2,000.
-inline constexpr int kClockDriftDivisor = 500;
-
-// Whether a call whose age a server has reported started before one that has run for `elapsed`.
-constexpr bool is_provably_older(Duration age, Duration elapsed) {
-  return age - age / kClockDriftDivisor > elapsed;
-}
 
 // Tells for one piece whether an unanswered attempt is lost. It is not if the client itself ended
 // the connection after the primary had granted a ReserveResendRequest, and the resend is answered

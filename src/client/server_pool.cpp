@@ -182,7 +182,7 @@ void ServerPool::query_fences(ServerId server) {
         links_[server].has_fence_query = false;
         links_[server].last_failure = reply.status();
         if (reply.ok()) {
-          links_[server].clock.record_reply(send_time, reply->server_time);
+          links_[server].clock.record_reply({send_time, runtime_.clock.now()}, reply->server_time);
           // In a newer map, the groups that the reply leaves out may have another primary.
           if (reply->map_revision > routes_.get_revision()) routes_.deactivate_server(server);
           record_fences(server, reply->map_revision, reply->fences);
@@ -304,7 +304,6 @@ void ServerPool::reset_connection(ServerId server, const Status& reason, bool is
     if (link.connection != connection) continue;
     link.connection.reset();
     link.last_failure = reason;
-    link.clock = {};  // The server may restart with another clock.
     link.silence = {};
     link.silent_time = {};
     link.relay.reset();

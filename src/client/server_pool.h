@@ -50,7 +50,7 @@ class ServerPool {
     }
     return OkStatus();
   }
-  const ServerClock& get_server_clock(ServerId server) const { return links_[server].clock; }
+  ServerClock& get_server_clock(ServerId server) { return links_[server].clock; }
   std::string describe_server(ServerId server) const;
 
   void apply_routes(const RouteDelta& delta);

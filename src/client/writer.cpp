@@ -120,7 +120,10 @@ Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request
       });
     }
   }
-  PieceWriter writer(router_, call, std::move(request), deadline);
+  std::vector<IoRange> parts;
+  if (call.options.refused_ranges != nullptr)
+    pieces.visit_memory(index, [&](const IoRange& part) { parts.push_back(part); });
+  PieceWriter writer(router_, call, std::move(request), deadline, std::move(parts));
   co_return co_await writer.write_piece();
 }
 

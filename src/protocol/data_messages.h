@@ -29,11 +29,17 @@ struct GroupVersion {
   Version version;
 };
 
+// A time on the monotonic clock of one server process.
+struct ServerTime {
+  BootId boot_id = 0;
+  Duration time{};
+};
+
 struct GetFencesReply {
   Revision map_revision = 0;
   // One for each group of which the server is the active primary.
   std::vector<GroupVersion> fences;
-  Duration server_time{};  // On its monotonic clock.
+  ServerTime server_time;
 };
 
 struct GetFencesRequest {
@@ -58,7 +64,7 @@ struct Conflict {
   uint64_t ticket = 0;
   // Whether the next attempt may leave out the payload.
   bool is_payload_retained = false;
-  // Over the tickets, and the records that this process received as a member. Empty if none.
+  // Over the records that this process received as a member. Empty if none.
   std::optional<Duration> age;
   // Over the records that this process recovered or backfilled. Empty if none.
   std::optional<Duration> recovered_age;
@@ -68,10 +74,12 @@ struct Conflict {
   // unanswered attempt, which may have appended such a record.
   std::optional<Duration> expired_age;
   Version fence;  // The group's last version when the ages were measured.
-  // The lowest upper bound on the time since a conflicting record or ticket was ordered. So some
-  // conflicting call had not returned that long ago. Empty if there is none.
+  // The lowest upper bound on the time since a conflicting record was ordered. So some conflicting
+  // call had not returned that long ago. Empty if there is none.
   std::optional<Duration> max_age;
-  Duration server_time{};  // When the ages were measured, as in GetFencesReply.
+  std::optional<Duration> ticket_age;  // Over the overlapping tickets. Empty if none.
+  // For each of the request's `compared_ranges`, the lower of `age` and `recovered_age`.
+  std::vector<std::optional<Duration>> range_ages;
 };
 
 struct WriteReply {
@@ -84,6 +92,7 @@ struct WriteReply {
   // known to have no hole left.
   std::optional<uint64_t> append_offset;
   Version record_version;  // Unless there is a conflict.
+  ServerTime server_time;  // Follows the measurement of the ages in `conflict`.
 };
 
 // What a request requires of its group's FileSize.
@@ -122,10 +131,15 @@ struct BasicWriteRequest {
   uint64_t low_water_mark = 0;
   Version fence;
   uint64_t ticket = 0;  // 0 means none.
+  // The attempt passes other tickets, and `ticket` permits it no record above `fence`.
+  bool requires_fence = false;
   uint32_t conflict_count = 0;
   bool has_unanswered_attempt = false;
   Duration elapsed{};  // Since the call started.
   Duration timeout{};  // Until the call fails.
+  // An upper bound on the start of the call, which unlike `elapsed` is independent of this
+  // request's delay. Another process ignores it.
+  std::optional<ServerTime> max_start_time;
   PayloadSource payload_source = PayloadSource::kRequest;
   // The request is not repeated after a conflict, so it gets no ticket.
   bool is_conditional = false;
@@ -138,6 +152,8 @@ struct BasicWriteRequest {
   std::optional<OverhangSeal> seal;  // If the payload is that of a ReadOverhangReply.
   // If not empty, the piece is a RangeList with the bounds `range`.
   RangeTable range_table;
+  // Up to kMaxListRanges ascending parts of the piece, for Conflict::range_ages.
+  std::vector<ByteRange> compared_ranges;
   PayloadType payload;
 };
 

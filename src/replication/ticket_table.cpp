@@ -105,8 +105,7 @@ void TicketTable::merge_into(Conflict& conflict, const FileRange& target, const 
       const WriteId& owner = tickets_.at(number).ticket.write_id;
       if (owner.session == caller.session && owner.request_number <= caller.request_number)
         continue;
-      merge_age(conflict.age, now - start_time);
-      merge_age(conflict.max_age, now - start_time);
+      merge_age(conflict.ticket_age, now - start_time);
       break;
     }
   }

@@ -98,7 +98,7 @@ void WriteAges::merge_into(Conflict& conflict, Version version, const WriteId& c
                                      exact->write_id.request_number < caller.request_number;
     if (is_own_earlier_call) return;
     merge_age(conflict.age, now - exact->start_time);
-    merge_age(conflict.max_age, now - exact->start_time);
+    merge_age(conflict.max_age, now - exact->receive_time);
   } else {
     merge_all_into(conflict, version, now);
   }

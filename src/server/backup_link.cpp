@@ -105,7 +105,8 @@ Admission BackupLink::request_admission(uint64_t cost) {
   return admission;
 }
 
-void BackupLink::send_record(const Record& record, Duration age, bool is_staged, bool is_bulk) {
+void BackupLink::send_record(const Record& record, Duration age, bool is_staged, bool is_bulk,
+                             bool may_delay_write) {
   if (!connection_) return;
   const bool is_busy = std::exchange(is_awaiting_acknowledge_, true);
   connection_->set_flush_delay(is_bulk && is_busy ? kMaxBulkDelay : 0s);
@@ -115,7 +116,7 @@ void BackupLink::send_record(const Record& record, Duration age, bool is_staged,
     connection_->send(AnnounceEpoch{groups_.get_entry(record.group)});
   }
   credit_.spend(get_record_cost(record.extent));
-  Append message{age, is_staged, is_bulk, record};
+  Append message{age, is_staged, may_delay_write, record};
   if (is_staged) message.record.extent.payload.data = {};
   connection_->send(message);
 }

@@ -156,7 +156,7 @@ Status Dispatcher::dispatch_server_message(const std::shared_ptr<Session>& sessi
 
 Task<StatusOr<GetFencesReply>> Dispatcher::handle(GetFencesRequest /*request*/) {
   co_return GetFencesReply{groups_.get_map().get_revision(), writes_.list_fences(),
-                           context_.now().time_since_epoch()};
+                           context_.get_server_time(context_.now())};
 }
 
 Task<StatusOr<RouteDelta>> Dispatcher::handle(GetRoutesRequest request) {

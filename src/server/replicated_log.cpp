@@ -90,16 +90,16 @@ void ReplicatedLog::append(WriteAttempt attempt) {
   };
   const TimePoint now = context_.now();
   const Duration age = now - attempt.get_start_time();
+  const Duration max_write_delay = get_max_write_delay(request.is_bulk, attempt.get_wait_time(now));
   for (const Backup& backup : backups_) {
     backup.link->send_record(record, age, request.payload_source == PayloadSource::kStaged,
-                             request.is_bulk);
+                             request.is_bulk, max_write_delay > 0s);
   }
   const size_t range_count = attempt.target.get_ranges().size();
   uncommitted_range_count_ += range_count;
   if (request.is_bulk) bulk_window_.add_record(record.extent.get_data_size());
   if (range_count > 1) context_.uncommitted_list_ranges.add_amount(now, range_count);
-  const uint64_t sequence =
-      context_.store.append(record, get_max_write_delay(request.is_bulk, age));
+  const uint64_t sequence = context_.store.append(record, max_write_delay);
   uncommitted_.push_back({std::move(attempt), std::move(record), sequence, now});
 }
 
@@ -127,9 +127,9 @@ std::vector<WriteAttempt> ReplicatedLog::commit(uint64_t durable_sequence) {
     if (write.attempt.request.is_bulk) {
       bulk_window_.commit_record(write.record.extent.get_data_size(), context_.now());
     }
-    notice_delay = std::min(notice_delay, get_max_commit_notice_delay(
-                                              write.attempt.request.is_bulk,
-                                              write.order_time - write.attempt.get_start_time()));
+    notice_delay = std::min(
+        notice_delay, get_max_commit_notice_delay(write.attempt.request.is_bulk,
+                                                  write.attempt.get_wait_time(write.order_time)));
     committed.push_back(std::move(write.attempt));
     uncommitted_.pop_front();
     ++commit_index_;
@@ -177,7 +177,7 @@ void ReplicatedLog::resend_record(BackupLink& link, uint64_t index) {
   if (index <= commit_index_ || index > get_last_version().index) return;
   const UncommittedWrite& write = get_write(index);
   link.send_record(write.record, context_.now() - write.attempt.get_start_time(),
-                   /*is_staged=*/false, /*is_bulk=*/false);
+                   /*is_staged=*/false, /*is_bulk=*/false, /*may_delay_write=*/false);
 }
 
 void ReplicatedLog::report_stalls(PeerReports& reports) const {

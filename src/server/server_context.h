@@ -2,6 +2,7 @@
 
 #include "activity/activity_table.h"
 #include "protocol/cluster_map.h"
+#include "protocol/data_messages.h"
 #include "replication/credit.h"
 #include "runtime/runtime.h"
 #include "server/grants/expiring_sum.h"
@@ -35,6 +36,9 @@ struct ServerContext {
   ExpiringSum uncommitted_list_ranges;
 
   TimePoint now() const { return runtime.clock.now(); }
+  ServerTime get_server_time(TimePoint time) const {
+    return {self.boot_id, time.time_since_epoch()};
+  }
   // Counts a successful read or write in the metrics and in `activity`.
   void count_request(const Session& session, const Capability& capability, Access access,
                      uint64_t byte_count, Interval<TimePoint> time) {

@@ -17,6 +17,7 @@ struct WriteAttempt {
   uint64_t request_id = 0;
   std::shared_ptr<void> reservation;
   TimePoint arrival_time;
+  TimePoint max_start_time = TimePoint::max();  // Of the call, from other sources than `elapsed`.
   std::optional<uint64_t> append_offset;
   Version record_version;
   // Set once the copy of an overhang has been reduced to holes: whether it covers all of them.
@@ -24,7 +25,13 @@ struct WriteAttempt {
   bool is_resend_reservation = false;  // It came as a ReserveResendRequest.
 
   // An upper bound on the start of the caller's call.
-  TimePoint get_start_time() const { return arrival_time - clamp_duration(request.elapsed); }
+  TimePoint get_start_time() const {
+    return std::min(max_start_time, arrival_time - clamp_duration(request.elapsed));
+  }
+  // The age of the call at `time`, without this attempt's time in the network.
+  Duration get_wait_time(TimePoint time) const {
+    return time - arrival_time + clamp_duration(request.elapsed);
+  }
   void send_error(const Status& error) const { session->connection->send_error(request_id, error); }
 
   // Returns true, after answering if possible, if the caller is no longer waiting.

@@ -206,7 +206,7 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
 
   context_.metrics.refused_stale_write_count += tickets_.remove_expired(context_.now());
   if (const Ticket* ticket = find_ticket(attempt);
-      ticket && wait_for_priority(attempt.target, ticket))
+      ticket && !attempt.request.requires_fence && wait_for_priority(attempt.target, ticket))
     return Outcome::kDeferred;
   const std::optional<NewerRecords> newer = find_newer_records(attempt);
   if (!newer) {
@@ -268,13 +268,18 @@ std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_newer_records(
     // It replaces nothing, but the delayed pieces of earlier calls must conflict with its record.
     if (*is_repeated) return NewerRecords{{}, has_uncommitted_record(attempt.write_id)};
   }
+  return find_records_above_fence(attempt, attempt.target);
+}
+
+std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_records_above_fence(
+    const WriteAttempt& attempt, const FileRange& target) {
   const Version fence = attempt.request.fence;
-  auto committed = context_.store.find_newer_versions(group_, attempt.target.inode,
-                                                      attempt.target.get_ranges(), fence);
+  auto committed =
+      context_.store.find_newer_versions(group_, target.inode, target.get_ranges(), fence);
   if (!committed) return std::nullopt;
   NewerRecords newer{std::move(*committed)};
   for (const UncommittedWrite& write : log_->get_uncommitted()) {
-    if (!write.attempt.target.overlaps(attempt.target)) continue;
+    if (!write.attempt.target.overlaps(target)) continue;
     if (write.record.extent.version > fence) newer.versions.push_back(write.record.extent.version);
     if (write.record.write_id == attempt.write_id) newer.has_own_uncommitted = true;
   }
@@ -291,9 +296,12 @@ WriteOrderer::Outcome WriteOrderer::resolve_tickets(WriteAttempt& attempt,
     request.payload = *ticket->payload;
     request.payload_source = PayloadSource::kRequest;
   }
-  const bool lacks_ticket = ticket == nullptr && (!newer_versions.empty() ||
-                                                  tickets_.find_priority_deadline(
-                                                      attempt.target, nullptr, context_.now()));
+  const bool lacks_ticket =
+      request.requires_fence
+          ? !newer_versions.empty()
+          : ticket == nullptr &&
+                (!newer_versions.empty() ||
+                 tickets_.find_priority_deadline(attempt.target, nullptr, context_.now()));
   if (request.payload_source == PayloadSource::kTicket || lacks_ticket) {
     send_conflict(attempt, newer_versions);
     return Outcome::kDone;
@@ -329,9 +337,8 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
   tickets_.consume(attempt.target, ticket);
   const WriteId write_id = attempt.write_id;
   // A delay of the resend must not make it look younger than the calls that have waited for it.
-  const TimePoint start_time =
+  const TimePoint start_time = attempt.max_start_time =
       std::min(attempt.get_start_time(), reservations_.get_start_time(write_id));
-  attempt.request.elapsed = attempt.arrival_time - start_time;
   reservations_.remove_write(write_id);
   if (attempt.request.is_truncate && !attempt.request.is_conditional)
     truncates_.add_truncate(attempt.target.inode, write_id, attempt.session->id, context_.now());
@@ -391,6 +398,14 @@ Conflict WriteOrderer::find_record_ages(const WriteAttempt& attempt,
   return conflict;
 }
 
+std::optional<Duration> WriteOrderer::find_range_age(const WriteAttempt& attempt, ByteRange range) {
+  const auto newer = find_records_above_fence(attempt, {attempt.target.inode, range});
+  if (!newer) return 0s;
+  Conflict conflict = find_record_ages(attempt, newer->versions);
+  if (conflict.recovered_age) merge_age(conflict.age, *conflict.recovered_age);
+  return conflict.age;
+}
+
 void WriteOrderer::send_conflict(const WriteAttempt& attempt,
                                  const std::vector<Version>& newer_versions) {
   hit_probe<"server.conflict">();
@@ -399,7 +414,8 @@ void WriteOrderer::send_conflict(const WriteAttempt& attempt,
   Conflict conflict = find_record_ages(attempt, newer_versions);
   conflict.ticket = ++last_ticket_number_;
   conflict.fence = get_fence();
-  conflict.server_time = now.time_since_epoch();
+  for (const ByteRange& range : attempt.request.compared_ranges)
+    conflict.range_ages.push_back(find_range_age(attempt, range));
   tickets_.merge_into(conflict, attempt.target, attempt.write_id, now);
 
   const WriteRequest& request = attempt.request;

@@ -19,7 +19,7 @@ namespace ldfs {
 // 1. The write id is in the log already: success, once that record is committed.
 // 2. No byte in the range has a version above the attempt's fence, or it repeats the last truncate
 //    and cuts nothing: append.
-// 3. The attempt holds a valid ticket: append.
+// 3. The attempt holds a valid ticket, and does not require its fence: append.
 // 4. Otherwise: a conflict, with a new ticket.
 // write_orderer_appends.cpp has the rules for O_APPEND.
 class WriteOrderer {
@@ -85,8 +85,10 @@ class WriteOrderer {
   // Whether an earlier attempt may have appended a record whose write id has expired since.
   bool may_have_expired(const WriteRequest& request) const;
   bool has_uncommitted_record(const WriteId& write_id) const;
-  // These two return nothing if they need a part of the index that is on disk.
+  // These three return nothing if they need a part of the index that is on disk.
   std::optional<NewerRecords> find_newer_records(const WriteAttempt& attempt);
+  std::optional<NewerRecords> find_records_above_fence(const WriteAttempt& attempt,
+                                                       const FileRange& target);
   // Whether a tombstone with the range of `target` is the newest record in all of that range.
   std::optional<bool> is_truncated_already(const FileRange& target);
   // Returns true if an overlapping ticket has priority over `ticket`, which may be null.
@@ -103,6 +105,8 @@ class WriteOrderer {
   // Returns a conflict that has only the ages of the records at `newer_versions`.
   Conflict find_record_ages(const WriteAttempt& attempt,
                             const std::vector<Version>& newer_versions) const;
+  // Returns an element of Conflict::range_ages.
+  std::optional<Duration> find_range_age(const WriteAttempt& attempt, ByteRange range);
   void send_conflict(const WriteAttempt& attempt, const std::vector<Version>& newer_versions);
   Task<> load_index(WriteAttempt attempt);
 

@@ -21,6 +21,19 @@ Status check_append(const WriteRequest& request, uint64_t max_size) {
                     max_size);
 }
 
+Status check_compared_ranges(const WriteRequest& request) {
+  uint64_t offset = request.range.begin;
+  for (const ByteRange& range : request.compared_ranges) {
+    if (range.empty() || range.begin < offset || range.end > request.range.end ||
+        request.compared_ranges.size() > kMaxListRanges) {
+      return make_error(EINVAL, "invalid compared range [{}, {}) among {}", range.begin, range.end,
+                        request.compared_ranges.size());
+    }
+    offset = range.end;
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 WriteService::WriteService(ServerContext& context, GroupTable& groups)
@@ -53,6 +66,7 @@ Status WriteService::validate_request(Session& session, const WriteRequest& requ
       check_access(context_.options.cluster_key, session, request.capability, Access::kWrite));
   const FileLayout& layout = request.capability.layout;
   const ByteRange range = request.range;
+  LDFS_RETURN_IF_ERROR(check_compared_ranges(request));
   if (request.is_truncate) {
     if (range.empty() || range.end != kMaxFileSize || request.group >= layout.group_count ||
         !request.range_table.empty()) {
@@ -102,6 +116,10 @@ Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame
   }
   LDFS_RETURN_IF_ERROR(
       context_.recovery.get_files().record_file(request.capability, request.group));
+  const std::optional<ServerTime> start = request.max_start_time;
+  const TimePoint max_start_time = start && start->boot_id == context_.self.boot_id
+                                       ? TimePoint(std::max(start->time, Duration::zero()))
+                                       : TimePoint::max();
   WriteOrderer& orderer = orderers_.at(request.group);
   orderer.submit({
       .target = {inode, request.range, request.range_table},
@@ -111,6 +129,7 @@ Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame
       .request_id = frame.request_id,
       .reservation = std::move(frame.reservation),
       .arrival_time = frame.arrival_time,
+      .max_start_time = max_start_time,
       .is_resend_reservation = is_resend_reservation,
   });
   return OkStatus();
@@ -126,7 +145,8 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
   WriteReply reply{.map_revision = groups_.get_map().get_revision(),
                    .conflict = conflict,
                    .append_offset = attempt.append_offset,
-                   .record_version = attempt.record_version};
+                   .record_version = attempt.record_version,
+                   .server_time = context_.get_server_time(now)};
   if (now - session.fence_time >= kFenceInterval) {
     session.fence_time = now;
     reply.fences = list_fences();
@@ -135,8 +155,10 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
   }
   context_.recovery.get_files().send_reply(attempt.request.capability.layout.inode,
                                            session.connection, attempt.request_id, reply);
-  if (conflict && conflict->age &&
-      *conflict->age < now - attempt.get_start_time() + kConcurrencyMargin) {
+  const auto is_concurrent = [&](std::optional<Duration> age) {
+    return age && *age < now - attempt.get_start_time() + kConcurrencyMargin;
+  };
+  if (conflict && (is_concurrent(conflict->age) || is_concurrent(conflict->ticket_age))) {
     groups_.get_state(attempt.request.group).conflict_expiry_time = now + kConflictRetentionTime;
   }
   if (!conflict && attempt.request.truncate_signal == TruncateSignal::kNone) {

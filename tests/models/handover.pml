@@ -12,6 +12,7 @@
  * -DNO_CANCELLATION   an append leaves earlier tickets valid
  * -DNO_DELAY_CHECK    a delayed piece always uses its ticket, as in release 0.3.0
  * -DNEWEST_FENCE      a delayed piece raises its fence above that of its conflict
+ * -DNO_REQUIRED_FENCE a late or delayed piece uses its ticket although a younger call has one
  * -DNO_OVERLAP_CHECK  a resend is reserved although the younger call has passed it
  * -DNO_RESERVATION    a reservation does not delay the younger call
  * -DNO_EXPIRY_CHECK   a resend is not late after its reservation has expired */
@@ -44,6 +45,11 @@
 #define CHECKS_DELAY false
 #else
 #define CHECKS_DELAY true
+#endif
+#ifdef NO_REQUIRED_FENCE
+#define REQUIRES_FENCE false
+#else
+#define REQUIRES_FENCE true
 #endif
 #ifdef NEWEST_FENCE
 #define RAISED_FENCE last_index
@@ -91,6 +97,7 @@ bool is_in_flight[2], is_appended[2];
 mtype reply[2] = NONE;
 byte reply_ticket[2];
 bool reply_has_younger[2], reply_has_failover[2];
+bool reply_has_ticket;  /* Whether the older call's conflict had a ticket of the younger one. */
 /* The older call's last conflict: its fence, and whether the piece was delayed by then. */
 byte reply_fence;
 bool is_delayed;
@@ -156,7 +163,8 @@ inline order_attempt(id, number, is_waiting) {
         reply[id] = CONFLICT;
         reply_ticket[id] = last_ticket;
         reply_fence = (id == OLDER -> last_index : reply_fence);
-        reply_has_younger[id] = id == OLDER && (is_applied(YOUNGER) || ticket[YOUNGER] != 0);
+        reply_has_younger[id] = id == OLDER && is_applied(YOUNGER);
+        reply_has_ticket = (id == OLDER -> ticket[YOUNGER] != 0 : reply_has_ticket);
         /* A failover that preceded the call has a greater age. */
         reply_has_failover[id] = fence_epoch[id] < failover_epoch && has_spanned_failover[id]
      :: else
@@ -254,7 +262,7 @@ end:
 active [2] proctype write_piece() {
   byte id = _pid - 1;
   byte conflict_count;
-  bool is_late;
+  bool is_late, requires_fence;
   atomic {
     id == OLDER || has_started[OLDER];
     has_started[id] = true;
@@ -344,8 +352,12 @@ end:
        :: is_late && reply_has_younger[id] -> assert(has_failure[id] || is_delayed); break  /* ESTALE */
        :: conflict_count > MAX_CONFLICTS -> break  /* ETIMEDOUT */
        :: else ->
-          fence[id] = (CHECKS_DELAY && id == OLDER && is_delayed -> RAISED_FENCE : fence[id]);
-          held_ticket[id] = reply_ticket[id];
+          /* Without the priorities of tickets, requiring the fence is the same as having none. */
+          requires_fence = REQUIRES_FENCE && id == OLDER && is_late && reply_has_ticket;
+          fence[id] = (requires_fence || (CHECKS_DELAY && id == OLDER && is_delayed) -> RAISED_FENCE : fence[id]);
+          held_ticket[id] = (requires_fence -> 0 : reply_ticket[id]);
+          requires_fence = false;
+          reply_has_ticket = reply_has_ticket && id != OLDER;
           is_in_flight[id] = true;
           reply[id] = PENDING
        fi

@@ -23,13 +23,20 @@ struct ListCall {
   }
 
   Status finish_calls(const Status& status) {
-    for (const auto& call : calls) call->finish(status);
+    Status first_error;
+    for (size_t index = 0; index < calls.size(); ++index) {
+      const bool is_refused = status.ok() && refused_ranges.contains(ranges[index]);
+      const Status result = is_refused ? make_stale_write_error() : status;
+      calls[index]->finish(result);
+      first_error.Update(result);
+    }
     for (const IoRange& range : ranges) check::fill_content(UINT64_MAX, range.offset, range.bytes);
-    return status;
+    return first_error;
   }
 
   std::string memory;
   std::vector<IoRange> ranges;
+  RefusedRanges refused_ranges;
   std::vector<std::unique_ptr<RecordedCall>> calls;
 };
 
@@ -43,7 +50,7 @@ Task<Status> write_list(HistoryRecorder& recorder, ClientFile file, std::vector<
     check::fill_content(tag, ranges[index].begin, list.ranges[index].bytes);
   }
   co_return list.finish_calls(co_await file.client->get_unrecorded_client().write_list(
-      file.handle, list.ranges, {timeout}));
+      file.handle, list.ranges, {.timeout = timeout, .refused_ranges = &list.refused_ranges}));
 }
 
 Task<Status> read_list(ClientFile file, std::vector<ByteRange> ranges, Duration timeout) {

@@ -87,7 +87,7 @@ TEST_P(BalancingTest, NearlyEqualServersCopyLittle) {
 }
 
 TEST_P(BalancingTest, SlowServerFailsOnlyOvertakenWrites) {
-  check_options_ = check::CheckOptions{.has_failures = false};
+  allow_overtaken_writes(0.01);
   range_count_ = 256;
   start_saturating_load(25);
   run_for(3s);

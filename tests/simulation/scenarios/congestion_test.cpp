@@ -268,7 +268,7 @@ TEST_F(CongestedLoadTest, LostPacketsOfAHeartbeatAndOfOneProbeCauseNoFailover) {
 }
 
 TEST_F(CongestedLoadTest, CappedNetworkThatDropsPacketsFailsOnlyOvertakenWrites) {
-  check_options_ = check::CheckOptions{.has_failures = false};
+  allow_overtaken_writes(0.015);
   range_count_ = 64;
   start_load(32, 0s, 4 * kMiB);
   ServerNode& server = get_server(1);

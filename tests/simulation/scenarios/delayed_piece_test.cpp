@@ -1,5 +1,6 @@
 // Pieces whose round trips take longer than a ticket's lifetime, without any failure.
 
+#include "simulation/harness/list_calls.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ldfs {
@@ -49,6 +50,49 @@ TEST_P(DelayedPieceTest, ResendBehindAStandingQueueReplacesNoYoungerWrite) {
   const Mutation b = write_range(file_b_);
   EXPECT_EQ(wait_for_result(a), ESTALE);
   EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(DelayedPieceTest, OlderCallFromTheSameQueueFailsNoWrite) {
+  for (const ClientFile& file : {file_a_, file_b_})
+    file.client->get_host().set_extra_latency(kQueueTime);
+  const Mutation a = start_write(file_a_);
+  run_for(50ms);
+  const Mutation b = start_write(file_b_);
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_EQ(wait_for_result(b), 0);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(DelayedPieceTest, TicketOfAYoungerCallFailsNoWrite) {
+  write_range(open_file());
+  file_a_.client->get_host().set_extra_latency(kQueueTime);
+  const Mutation a = start_write(file_a_);
+  run_for(kQueueTime / 2);
+  HeldMessages& conflict = proxy_->hold_messages(match_write_replies(file_b_));
+  const Mutation b = start_write(file_b_);
+  wait_until_held(conflict);
+  file_b_.client->pause();
+  conflict.release();
+  EXPECT_EQ(wait_for_result(a), 0);
+  file_b_.client->resume();
+  EXPECT_EQ(wait_for_result(b), 0);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(DelayedPieceTest, OvertakenRangeFailsNoOtherRangeOfItsPiece) {
+  file_a_.client->get_host().set_extra_latency(kQueueTime);
+  const auto list = file_a_.client->start_task(write_list(
+      cluster_->get_recorder(), file_a_, {{0, 100}, {100, 200}, {200, 300}, {400, 500}}, kTimeout));
+  run_for(kQueueTime / 2);
+  write_range(file_b_, {150, 160});
+  wait_until("the list", [&] { return list->has_value(); });
+
+  std::vector<int> errors;
+  for (const check::Operation& call : cluster_->get_recorder().get_history().operations) {
+    if (call.range.size() == 100) errors.push_back(call.error);
+  }
+  EXPECT_EQ(errors, (std::vector{0, ESTALE, 0, 0}));
+  require_ok(read_range(file_b_, {0, 500}).status());  // For the check of the history.
 }
 
 TEST_P(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {

@@ -27,13 +27,21 @@ class LoadScenario : public Scenario {
     run_for(1s);
   }
 
-  // Requires that no write failed.
+  // Up to `max_fraction` of the writes may get ESTALE, if the history shows that each was delayed
+  // and overtaken.
+  void allow_overtaken_writes(double max_fraction) {
+    check_options_ = check::CheckOptions{.has_failures = false};
+    max_stale_write_fraction_ = max_fraction;
+  }
+
+  // Requires that no other write failed.
   void stop_writers() {
     is_stopping_ = true;
     for (const PendingResult<Status>& writer : writers_) {
       wait_until("a writer", [&] { return writer->has_value(); });
       require_ok(writer->value_or(OkStatus()));
     }
+    EXPECT_LE(stale_write_count_, max_stale_write_fraction_ * static_cast<double>(record_count_));
   }
 
   // Also reads every record for the history check.
@@ -96,10 +104,11 @@ class LoadScenario : public Scenario {
       const Status status =
           co_await file.client->write_range(file, get_record_range(record_count_++ % range_count_),
                                             cluster_->get_recorder().allocate_tag(), kTimeout);
-      // The check of the history then requires that the write was delayed and overtaken.
-      const bool is_checked =
-          get_errno(status) == ESTALE && check_options_ && !check_options_->has_failures;
-      if (!status.ok() && !is_checked) co_return status;
+      if (get_errno(status) == ESTALE && max_stale_write_fraction_ > 0) {
+        ++stale_write_count_;
+      } else if (!status.ok()) {
+        co_return status;
+      }
       longest_write_ms_ = std::max(longest_write_ms_, (get_simulator().now() - start) / 1ms);
       co_await sleep_for(file.client->get_clock(), interval);
     }
@@ -108,6 +117,8 @@ class LoadScenario : public Scenario {
 
   std::vector<PendingResult<Status>> writers_;
   uint64_t record_count_ = 0;
+  uint64_t stale_write_count_ = 0;
+  double max_stale_write_fraction_ = 0;
   bool is_stopping_ = false;
 };
 

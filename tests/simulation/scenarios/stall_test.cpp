@@ -163,7 +163,7 @@ TEST_F(StallTest, ShortPausesOfOtherServersDelayNoFailover) {
 }
 
 TEST_F(StallTest, PausesBelowTheFailureTimeoutFailOnlyOvertakenWrites) {
-  check_options_ = check::CheckOptions{.has_failures = false};
+  allow_overtaken_writes(0.005);
   range_count_ = 16;
   start_load(32);
   size_t index = 0;

@@ -230,6 +230,59 @@ TEST_F(CheckerTest, P4EstaleNeedsAFailure) {
   expect_violation(kNeedlessEstale);
 }
 
+class EstaleCheckTest : public CheckerTest {
+ protected:
+  // Whether `other` explains the ESTALE of a write of [100, 200) from 10 s to 20 s.
+  bool is_explained_by(Operation other) {
+    options_.has_failures = false;
+    history_.operations.clear();
+    add_write({10, 20}, kA, {100, 200}, ESTALE).elapsed = 10s;
+    other.elapsed = other.end - other.start;
+    history_.operations.push_back(other);
+    return get_report().find("write [100, 200) with tag 0x1 ") == std::string::npos;
+  }
+
+  Operation make_write(Times times, ByteRange range, int error = 0) {
+    return add_write(times, kB, range, error);
+  }
+  Operation make_truncate(uint64_t size) {
+    add_truncate({11, 12}, size);
+    return history_.operations.back();
+  }
+};
+
+TEST_F(EstaleCheckTest, OtherCallMustOverlap) {
+  EXPECT_TRUE(is_explained_by(make_write({11, 12}, {199, 300})));
+  EXPECT_FALSE(is_explained_by(make_write({11, 12}, {200, 300})));
+  EXPECT_TRUE(is_explained_by(make_truncate(199)));
+  EXPECT_FALSE(is_explained_by(make_truncate(200)));
+}
+
+TEST_F(EstaleCheckTest, OtherCallMustStartDuringTheCall) {
+  EXPECT_TRUE(is_explained_by(make_write({10, 30}, {100, 200})));
+  EXPECT_FALSE(is_explained_by(make_write({9, 15}, {100, 200})));
+  EXPECT_FALSE(is_explained_by(make_write({21, 22}, {100, 200})));
+}
+
+TEST_F(EstaleCheckTest, OtherCallMustPossiblyBeApplied) {
+  EXPECT_TRUE(is_explained_by(make_write({11, 12}, {100, 200}, ETIMEDOUT)));
+  EXPECT_FALSE(is_explained_by(make_write({11, 12}, {100, 200}, EFBIG)));
+  EXPECT_FALSE(is_explained_by(make_write({11, 12}, {100, 200}, ESTALE)));
+  EXPECT_TRUE(is_explained_by(make_write({11, 12}, {100, 2 * kStripeSize}, ESTALE)));
+}
+
+TEST_F(EstaleCheckTest, CallMustBeDelayed) {
+  ASSERT_TRUE(is_explained_by(make_write({10, 11}, {100, 200})));
+  history_.operations.front().end = 10400ms;
+  EXPECT_THAT(get_report(), testing::HasSubstr("ESTALE without a failure"));
+}
+
+TEST_F(EstaleCheckTest, OvertakenRangeOfTheSameListExplainsNothing) {
+  ASSERT_TRUE(is_explained_by(make_write({11, 12}, {100, 200})));
+  add_write({10, 20}, kC, {300, 400}, ESTALE);
+  expect_violation(kNeedlessEstale);
+}
+
 TEST_F(CheckerTest, P5LateWriteIsDetectedOutsideTheOverlap) {
   add_truncate({0, 0}, 200);
   add_write({1, 2}, kA, {0, 200}, ESTALE);

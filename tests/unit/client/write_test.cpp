@@ -96,6 +96,26 @@ TEST_F(WriteTest, OrderlyStopDoesNotMakeAPieceLate) {
   EXPECT_EQ(backup.wait_for_write().ticket, 7);
 }
 
+// The wait would make it a delayed piece.
+TEST_F(WriteTest, TicketOfAStoppedServerDelaysNoResend) {
+  start_write();
+  primary.wait_for_write().send_reply({.conflict = Conflict{7}});
+  primary.wait_for_write().connection->close_with_error(
+      make_refusal(Refusal::kServerStopped, "stopped"));
+  hand_over();
+  backup.wait_for_write().send_reply({.conflict = Conflict{.ticket = 8, .age = 0s}});
+  EXPECT_EQ(backup.wait_for_write().ticket, 8);
+}
+
+TEST_F(WriteTest, LatePiecePassesAYoungerTicketButNoNewerRecord) {
+  start_write();
+  force_resend().send_reply(
+      {.conflict = Conflict{.ticket = 7, .age = 1s, .fence = {1, 5}, .ticket_age = 0s}});
+  const auto resent = primary.wait_for_write();
+  EXPECT_TRUE(resent.requires_fence);
+  EXPECT_EQ(resent.fence, (Version{1, 5}));
+}
+
 TEST_F(WriteTest, OrderlyRestartOfThePrimaryDoesNotMakeAPieceLate) {
   start_write();
   primary.wait_for_write().connection->close_with_error(
@@ -147,7 +167,9 @@ TEST_F(WriteTest, LatePieceAsksAgainAfterASlowReply) {
   start_write();
   const auto resent = force_resend();
   simulator.run_for(1s);
-  resent.send_reply({.conflict = Conflict{.ticket = 7, .age = 500ms}});
+  // No earlier reply has a time on this clock.
+  resent.send_reply(
+      {.conflict = Conflict{.ticket = 7, .age = 500ms}, .server_time = {.boot_id = 1}});
   const auto repeated = primary.wait_for_write();
   EXPECT_EQ(repeated.ticket, 0);
   repeated.send_reply({.conflict = Conflict{.ticket = 8, .age = 1500ms}});

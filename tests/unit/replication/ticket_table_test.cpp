@@ -75,7 +75,7 @@ TEST_F(TicketTableTest, AgeLeavesOutTheCallersOwnTicket) {
   issue_ticket(3, {0, 10});
   Conflict conflict;
   table_.merge_into(conflict, own.target, own.write_id, kStartTime);
-  EXPECT_EQ(conflict.age, 2ms);
+  EXPECT_EQ(conflict.ticket_age, 2ms);
 }
 
 TEST_F(TicketTableTest, RetainsABoundedAmountOfPayload) {

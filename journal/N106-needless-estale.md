@@ -1,0 +1,47 @@
+# N106: a delayed write got ESTALE although no younger write had its bytes
+
+Found by reading, after `test_congested_server_fails_no_overlapping_write` had failed with 97 `ESTALE` since the fix of N16. A review had also
+objected that the checker excused nearly any `ESTALE` of a slow call.
+
+## Symptom
+
+Without a failure, a piece that took over 0.5 s got `ESTALE` in four cases:
+
+1. An *older* call had waited in the same queue.
+2. A younger call held a ticket, but had written nothing.
+3. Another range of the same list piece was overtaken.
+4. Its ticket was on the way to a server that stopped after a handover.
+
+The `ESTALE` results of the failing test were none of these, as far as its history shows: eight clients rewrite the same bytes all the time, so each
+stalled range is really overtaken. That test contradicted N16.
+
+## Cause
+
+1. A server took a call's start as its arrival less the time that the client had counted, which leaves out the network.
+2. The ages of tickets and records were one value.
+3. A piece had one result.
+4. The client waited 500 ms for that ticket to expire, which made the piece delayed.
+
+## Fix
+
+1. The client bounds the server's clock from both sides with each reply (`ServerClock`), and states its call's start on that clock.
+2. The piece raises its fence and passes the ticket (`requires_fence`). If the younger call is appended first, it conflicts again.
+3. The piece asks for the age of each range, and goes on without the overtaken ones. It keeps its write id, so a stray attempt cannot apply a range twice.
+4. A refusal is an answer, also if it closes the connection.
+
+The checker now requires a call that may have been applied, in the failed call's own range, and that started at most 0.25 s before it. The load tests bound the count.
+
+## Failed attempts
+
+Using the closer start also for the delays that batch records cost 3% of the rate in `ldfs_simulate balancing`, so those keep the old age.
+
+Success without effect for an overtaken piece was rejected: a read between the two calls can have seen the old bytes beside the younger ones.
+
+## Cost
+
+About 40 bytes more for each write and its reply. A client whose monotonic clock stands still while its virtual machine is paused makes its
+next call look older, until the next reply.
+
+## Test
+
+`DelayedPieceTest.*FailsNo*`, `WriteTest.TicketOfAStoppedServerDelaysNoResend`, `EstaleCheckTest`, and the variant `NO_REQUIRED_FENCE` of `handover.pml`.
