@@ -6,14 +6,12 @@ Found by an independent test of the clients.
 
 **Cause.** One call was several system calls, each of which resolved the descriptor number again.
 
-**Fix.** A `write` that does not append and fits one request goes through the kernel. Every `ioctl` names the inode that the call started on. After a mismatch, a call without any effect so far runs through the kernel, and any other fails with `EBADF`.
+**Fix.** A call that needs several system calls runs them on a private duplicate of the descriptor. An `ioctl` tells the mount to ignore that duplicate's close, which would release the process's `fcntl` lock, and a child of `fork` closes it. A short `write` goes through the kernel instead while the cached size is the sentinel and the process has no `RLIMIT_FSIZE`. Every `ioctl` names the inode that the call started on, so a single one falls back to the kernel after a `dup2`.
 
-**Rejected.** A private `dup`: its close releases `fcntl` locks, and `fork` inherits it. The kernel for long writes too: it splits pieces.
+**First attempt.** It had no duplicate, and sent every short `write` through the kernel. A long call then failed with `EBADF`, and a `dup2` just before an `lseek` moved the other file's offset. Independent checks also found two regressions: `SIGXFSZ` under `RLIMIT_FSIZE`, and extending writes that waited for each other without the sentinel (N97).
 
-**What remains.** A `dup2` between the check of the descriptor and the next `lseek`, after an append or around a long `write`, can still move the other file's offset. Linux has no conditional `lseek`.
+**Rejected.** The kernel for long writes too: it splits pieces. Making `dup2` wait for running calls: a signal handler's would deadlock, and `freopen` bypasses the wrapper.
 
-**Cost.** Short `write` calls lose the shared memory, and obey `RLIMIT_FSIZE`. The library repeats one that the mount refuses as a possible append. The preload protocol has version 4.
+**Cost.** A call with a duplicate takes two more requests to the mount (not measured). If `dup2` puts a file with an `fcntl` lock on the descriptor just before the duplication, the duplicate stays open. The library repeats a write that the mount refuses as a possible append. The preload protocol has version 4.
 
-**Tests.** `test_write_stays_in_its_file_during_dup2`, `test_preload_library_repeats_a_refused_write`.
-
-An independent check showed that without the sentinel, as under `RLIMIT_FSIZE`, extending `write` calls now wait for each other, so their timeouts add up during an outage.
+**Tests.** `test_preload_descriptors.py`, `test_preload_library_repeats_a_refused_write`.

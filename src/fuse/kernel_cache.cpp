@@ -10,11 +10,13 @@
 
 #include <cstring>
 
+#include "preload/kernel_io.h"
+
 namespace ldfs {
 namespace {
 
-// Sentinels start between this and 1.5 times this.
-constexpr uint64_t kMinSentinel = uint64_t{1} << 62U;
+using preload::kMinSentinel;
+
 // A notification that waits for a page must not delay those of other files.
 constexpr size_t kMaxNotifierCount = 64;
 constexpr Duration kPollInterval = 1ms;

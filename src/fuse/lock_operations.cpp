@@ -78,6 +78,8 @@ Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_fil
 }
 
 Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file) {
+  if (file_system.get_file(file.fh)->take_private_close(request.get_thread_id()))
+    co_return OkStatus();
   const Status status = co_await serve_flush(file_system, request, file.fh);
   file_system.get_file(file.fh)->prepare_unlock(get_lock_owner(file_system, file));
   co_await file_system.get_leases().prepare_close(file_system.get_file(file.fh)->get_description(),

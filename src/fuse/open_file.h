@@ -75,6 +75,9 @@ class OpenFile {
   // See preload::kTakeWriteRefusal.
   void record_write_refusal(pid_t thread_id) { refused_writers_.insert(thread_id); }
   bool take_write_refusal(pid_t thread_id) { return refused_writers_.erase(thread_id) != 0; }
+  // See preload::kAnnouncePrivateClose.
+  void announce_private_close(pid_t thread_id) { private_closers_.insert(thread_id); }
+  bool take_private_close(pid_t thread_id) { return private_closers_.erase(thread_id) != 0; }
 
   // Converts the kernel's owner of an fcntl lock to that of LockRequest.
   uint64_t resolve_lock_owner(uint64_t kernel_owner) const;
@@ -126,6 +129,7 @@ class OpenFile {
   Status write_error_;
   absl::flat_hash_map<pid_t, preload::ReadFailure> read_failures_;
   absl::flat_hash_set<pid_t> refused_writers_;
+  absl::flat_hash_set<pid_t> private_closers_;
   absl::flat_hash_map<pid_t, Buffer> write_remainders_;
   FailedWriteGuard write_guard_;
 };

@@ -34,6 +34,9 @@ inline bool is_request_boundary(std::span<const iovec> vectors, size_t count) {
   return false;
 }
 
+// Sentinels start between this and 1.5 times this; see fuse/kernel_cache.h.
+inline constexpr uint64_t kMinSentinel = uint64_t{1} << 62U;
+
 inline constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
 
 // `status_flags` are those of the descriptor, and `call_flags` those of pwritev2().

@@ -9,6 +9,8 @@
 
 #include "common/types.h"
 #include "preload/crc32c.h"
+#include "preload/jump_guard.h"
+#include "preload/kernel_io.h"
 #include "preload/window.h"
 
 namespace ldfs::preload {
@@ -53,12 +55,13 @@ int run_transfer(int descriptor, Transfer transfer) {
 std::optional<DescriptorState> read_descriptor_state(int descriptor) {
   // This reads cached attributes, and sends no request to any file system. FUSE has major number 0.
   struct statx status;
-  if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) !=
-          0 ||
+  if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO | STATX_SIZE,
+            &status) != 0 ||
       !S_ISREG(status.stx_mode) || status.stx_dev_major != 0) {
     return std::nullopt;
   }
-  return DescriptorState{status.stx_dev_minor, status.stx_ino, fcntl(descriptor, F_GETFL)};
+  return DescriptorState{status.stx_dev_minor, status.stx_ino, fcntl(descriptor, F_GETFL),
+                         status.stx_size >= kMinSentinel};
 }
 
 }  // namespace
@@ -82,15 +85,24 @@ Slot::Slot(Operation operation, int descriptor)
   if (!index) attachment_ = nullptr;
 }
 
-Slot::~Slot() {
+void Slot::abandon_call() {
   if (attachment_ && !is_abandoned_) attachment_->release_slot(index_);
+  private_descriptor_.close_duplicate();
 }
 
-bool Slot::is_descriptor_unchanged() const {
+bool Slot::duplicate_descriptor() {
+  const int duplicate = private_descriptor_.open_duplicate(descriptor_);
+  if (duplicate < 0 || !has_same_state(duplicate)) return false;
+  descriptor_ = duplicate;
+  return true;
+}
+
+bool Slot::has_same_state(int descriptor) const {
   const int saved_errno = errno;
-  const bool is_unchanged = read_descriptor_state(descriptor_) == state_;
+  const std::optional<DescriptorState> state = read_descriptor_state(descriptor);
   errno = saved_errno;
-  return is_unchanged;
+  return state && state->device == state_.device && state->inode == state_.inode &&
+         state->status_flags == state_.status_flags;
 }
 
 uint64_t Slot::get_append_end() const {
@@ -105,6 +117,8 @@ std::optional<ssize_t> Slot::try_window(std::span<const ListRange> ranges,
   Window window(descriptor_, {attachment_->get_token(), index_, operation_, state_.inode},
                 attachment_->get_slot(index_), ranges, memory);
   if (!window.is_usable()) return std::nullopt;
+  const JumpGuard guard(window);
+  is_abandoned_ = true;
   const ssize_t result = window.run_call();
   has_transferred_ |= window.has_started_transfers();
   is_abandoned_ = window.has_running_transfers();
@@ -191,7 +205,7 @@ ssize_t Slot::transfer_batch(std::span<const ListRange> ranges, size_t length,
 
 bool Slot::should_use_kernel() {
   const bool is_other_mount = errno == ENXIO || errno == ENOTTY;
-  if (errno == EXDEV || (is_other_mount && (has_transferred_ || !is_descriptor_unchanged()))) {
+  if (errno == EXDEV || (is_other_mount && (has_transferred_ || !has_same_state(descriptor_)))) {
     errno = EBADF;
     return !has_transferred_;
   }

@@ -2,6 +2,7 @@
 
 #include "preload/attachment.h"
 #include "preload/memory_cursor.h"
+#include "preload/private_descriptor.h"
 
 namespace ldfs::preload {
 
@@ -10,8 +11,7 @@ struct DescriptorState {
   uint32_t device = 0;
   uint64_t inode = 0;
   int status_flags = 0;
-
-  bool operator==(const DescriptorState&) const = default;
+  bool has_sentinel = false;  // As its cached size.
 };
 
 // Returns null unless `descriptor` is a file on a mount, open for `operation`. Otherwise it also
@@ -24,14 +24,19 @@ class Slot {
   Slot(Operation operation, int descriptor);
   Slot(const Slot&) = delete;
   Slot& operator=(const Slot&) = delete;
-  ~Slot();
+  ~Slot() { abandon_call(); }
+
+  // Releases everything, also for a JumpGuard.
+  void abandon_call();
 
   // If false, the call is for the kernel.
   bool is_acquired() const { return attachment_ != nullptr; }
   // Those of the descriptor, such as O_APPEND, which the transfers ignore.
   int get_status_flags() const { return state_.status_flags; }
-  // Whether the descriptor has the file and flags that it had at the start. Leaves errno alone.
-  bool is_descriptor_unchanged() const;
+  bool has_sentinel() const { return state_.has_sentinel; }
+  // Makes the call use a PrivateDescriptor. Returns false on failure.
+  bool duplicate_descriptor();
+  int get_descriptor() const { return descriptor_; }
   // After a transfer to kAppendOffset, returns the offset after its last byte.
   uint64_t get_append_end() const;
   // Has the result and errno of pread or pwrite.
@@ -43,6 +48,8 @@ class Slot {
   bool should_use_kernel();
 
  private:
+  // Whether `descriptor` has the file and flags of the call's start. Leaves errno alone.
+  bool has_same_state(int descriptor) const;
   // Returns nothing if a window cannot run `ranges`. It is not inlined, to keep the window off the
   // stack of short calls.
   [[gnu::noinline]] std::optional<ssize_t> try_window(std::span<const ListRange> ranges,
@@ -53,6 +60,7 @@ class Slot {
 
   Operation operation_;
   int descriptor_;
+  PrivateDescriptor private_descriptor_;
   DescriptorState state_;
   Attachment* attachment_;
   uint32_t index_ = 0;

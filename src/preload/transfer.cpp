@@ -1,5 +1,6 @@
 #include "preload/transfer.h"
 
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/utsname.h>
@@ -10,6 +11,7 @@
 #include <cstring>
 #include <span>
 
+#include "preload/jump_guard.h"
 #include "preload/kernel_io.h"
 #include "preload/mount_lookup.h"
 #include "preload/slot.h"
@@ -56,20 +58,25 @@ void restore_file_offset(int descriptor, off_t end, off_t length) {
   }
 }
 
+// The kernel writes and advances the offset in one step. But it would split the pieces of a long
+// call, apply RLIMIT_FSIZE, and without the sentinel run the node's extending writes one at a time.
+bool should_write_through_kernel(const Slot& slot, const IoCall& call) {
+  rlimit limit{};
+  return slot.has_sentinel() && fits_one_request(get_vectors(call)) &&
+         getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY;
+}
+
 // One relative lseek reserves the range, so writers that share the offset never overlap.
-std::optional<ssize_t> write_at_file_offset(Slot& slot, int descriptor, MemoryCursor memory,
-                                            size_t size) {
+std::optional<ssize_t> write_at_file_offset(Slot& slot, MemoryCursor memory, size_t size) {
   const auto length = static_cast<off_t>(size);
-  const off_t end = lseek(descriptor, length, SEEK_CUR);
+  const off_t end = lseek(slot.get_descriptor(), length, SEEK_CUR);
   if (end < 0) return std::nullopt;
-  const ssize_t result = slot.transfer_range({end - size, size}, memory);
+  // A write through the kernel appends at the offset that its append has left.
+  const bool is_sentinel = end - size >= kMinSentinel;
+  const ssize_t result = is_sentinel ? -1 : slot.transfer_range({end - size, size}, memory);
   if (result >= 0) return result;
-  const bool uses_kernel = slot.should_use_kernel();
-  if (!slot.is_descriptor_unchanged()) {
-    if (uses_kernel) errno = EBADF;
-    return -1;
-  }
-  restore_file_offset(descriptor, end, length);
+  const bool uses_kernel = is_sentinel || slot.should_use_kernel();
+  restore_file_offset(slot.get_descriptor(), end, length);
   return uses_kernel ? std::nullopt : std::optional(result);
 }
 
@@ -77,19 +84,21 @@ std::optional<ssize_t> run_call(const IoCall& call) {
   Slot slot(call.operation, call.descriptor);
   const size_t length = slot.is_acquired() ? compute_total_length(get_vectors(call)) : 0;
   if (length == 0) return std::nullopt;
+  const JumpGuard guard(slot);
   const MemoryCursor memory(get_vectors(call));
   const bool appends =
       call.operation == Operation::kWrite && is_append(slot.get_status_flags(), call.flags);
-  if (!appends && !call.offset) {
-    // Only the kernel writes and advances the offset in one step, but it would split the pieces of
-    // a longer call.
-    if (fits_one_request(get_vectors(call))) return std::nullopt;
-    return write_at_file_offset(slot, call.descriptor, memory, length);
+  if (!call.offset) {
+    if ((!appends && should_write_through_kernel(slot, call)) || !slot.duplicate_descriptor())
+      return std::nullopt;
+    if (!appends) return write_at_file_offset(slot, memory, length);
+  } else if (length > kSlotSize) {
+    slot.duplicate_descriptor();  // Without it, dup2() makes the call fail.
   }
   const uint64_t offset = appends ? kAppendOffset : call.offset.value_or(0);
   const ssize_t result = slot.transfer_range({offset, length}, memory);
-  if (result > 0 && !call.offset && slot.is_descriptor_unchanged()) {
-    lseek(call.descriptor, static_cast<off_t>(slot.get_append_end()), SEEK_SET);
+  if (result > 0 && !call.offset) {
+    lseek(slot.get_descriptor(), static_cast<off_t>(slot.get_append_end()), SEEK_SET);
   }
   return result < 0 && slot.should_use_kernel() ? std::nullopt : std::optional(result);
 }

@@ -56,6 +56,14 @@ Window::~Window() {
   if (is_locked_) pthread_mutex_unlock(&get_window_control(slot_).owner_mutex);
 }
 
+void Window::abandon_call() {
+  WindowMessage message{step_};
+  message.step.started.reset();
+  message.step.min_finished_count = UINT64_MAX;
+  ioctl(descriptor_, kAdvanceWindow, &message);
+  pthread_mutex_unlock(&get_window_control(slot_).owner_mutex);
+}
+
 ssize_t Window::run_call() {
   if (!advance()) return -1;  // This gets the stripe size.
   while (has_more_ranges() || running_.any()) {

@@ -25,6 +25,8 @@ class Window {
   bool is_usable() const { return is_locked_; }
   // As ldfs_preload_transfer_list().
   ssize_t run_call();
+  // For a JumpGuard. Waits for the running transfers, which must not replace later writes.
+  void abandon_call();
   bool has_started_transfers() const { return cursor_.stream_position > 0; }
   // After a failure, whether the mount may still access the slot.
   bool has_running_transfers() const { return running_.any(); }

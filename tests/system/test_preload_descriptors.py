@@ -1,19 +1,92 @@
 """Descriptors that are replaced, closed or mapped while the preload library uses them."""
 
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from harness.mount import build_application
-from harness.mount_scripts import run_script
+from harness.mount_scripts import run_script, start_script
 from harness.mpi import LDFS_RUN
-from harness.process import DEFAULT_TIMEOUT
+from harness.process import DEFAULT_TIMEOUT, wait_until
+
+WITH_SIZE_LIMIT = ("prlimit", f"--fsize={1 << 40}")  # A short write then bypasses the kernel.
 
 
-@pytest.mark.parametrize("mode", ["replace_in_long_write", "rotate"])
-def test_write_stays_in_its_file_during_dup2(mounts, mode):
-    command = [*LDFS_RUN, build_application("shared_descriptor"), mode, mounts[0]]
+def run_shared_descriptor(mode, directory, prefix=()):
+    command = [*prefix, *LDFS_RUN, build_application("shared_descriptor"), mode, directory]
     subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT)
+
+
+@pytest.mark.parametrize(
+    ("mode", "prefix"), [("replace_in_long_write", ()), ("rotate", ()), ("rotate", WITH_SIZE_LIMIT)]
+)
+def test_write_stays_in_its_file_during_dup2(mounts, mode, prefix):
+    run_shared_descriptor(mode, mounts[0], prefix)
+
+
+def test_write_ends_when_a_signal_handler_jumps_out_of_it(mounts):
+    run_shared_descriptor("jump", mounts[0])
+
+
+def test_write_ignores_the_file_size_limit(mounts):
+    source = """
+        inherited = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+        signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (10, 10))
+        for _ in range(2):
+            assert os.write(inherited, b"x" * 100) == 100
+    """
+    run_script(LDFS_RUN, source, mounts[0] / "file")
+    assert (mounts[1] / "file").read_bytes() == b"x" * 200
+
+
+def test_extending_writes_do_not_wait_for_each_other(cluster, start_mount):
+    source = """
+        os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)  # This ends the sentinel.
+        descriptors = [os.open(sys.argv[1], os.O_WRONLY) for _ in range(4)]
+        os.write(descriptors[0], b"x")
+        wait_for_test()
+        for index, descriptor in enumerate(descriptors):
+            os.lseek(descriptor, 10 + index, os.SEEK_SET)
+            threading.Thread(target=os.write, args=(descriptor, b"x")).start()
+    """
+    path = start_mount(cluster.config_path, "--timeout=600s").path / "file"
+    with start_script(LDFS_RUN, source, path) as script:
+        cluster.pause(*cluster.get_node_names("server"))
+        script.resume()
+        paths = Path(f"/proc/{script.pid}/task")
+        wait_until(
+            lambda: sum("request_wait" in path.read_text() for path in paths.glob("*/wchan")) == 4,
+            "the mount has all writes",
+        )
+        cluster.resume(*cluster.get_node_names("server"))
+        assert script.wait(DEFAULT_TIMEOUT) == 0
+
+
+def test_append_keeps_the_fcntl_lock_and_leaves_no_descriptor(mounts):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        remote = os.open(sys.argv[2], os.O_WRONLY)
+        descriptors = os.listdir("/proc/self/fd")
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        os.write(descriptor, b"x")
+        assert os.listdir("/proc/self/fd") == descriptors
+        assert get_error_number(fcntl.lockf, remote, fcntl.LOCK_EX | fcntl.LOCK_NB) == errno.EAGAIN
+
+        def append_bytes():
+            while True:
+                os.write(descriptor, b"x")
+
+        threading.Thread(target=append_bytes, daemon=True).start()
+        for _ in range(20):
+            if os.fork() == 0:
+                os._exit(len(os.listdir("/proc/self/fd")) - len(descriptors))
+            assert os.wait()[1] == 0
+        assert get_error_number(fcntl.lockf, remote, fcntl.LOCK_EX | fcntl.LOCK_NB) == errno.EAGAIN
+        os._exit(0)
+    """
+    run_script(LDFS_RUN, source, *(mount / "file" for mount in mounts))
 
 
 def test_lock_of_a_mapped_description_excludes_later_descriptions(mounts):
