@@ -12,4 +12,4 @@ Found by an independent test of the clients.
 
 **Tests.** `test_programs_on_mount.py`. Its first test hangs without the fix; the MPI job passed before, too.
 
-An independent check measured 16 s for 32 such opens while servers were paused, against 0.7 s before: each lookup waits 0.5 s for the size.
+An independent check found that these waits added up in an outage; see [N97](N97-serial-waits.md).

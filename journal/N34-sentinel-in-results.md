@@ -10,8 +10,12 @@ Found by an independent test of the clients.
 
 **Rejected.** Lowering with `chown` needs the inode's lock, which a write holds while its buffer is paged in.
 
-**Cost.** Each `lseek(SEEK_END)` under the sentinel makes three more calls on the mount. After a lazy unmount, an untraceable one fails each time instead of once.
+**Cost.** Each `lseek(SEEK_END)` under the sentinel makes three more calls on the mount. The first open and the last close on a mount wake a thread, and each reads `/proc`.
 
 **Tests.** `test_mount_cached_size.py`, `test_mount_random_calls.py`.
 
-**Open.** An independent check of this fix showed that the first untraceable `lseek(SEEK_END)` now also gives `EIO` after a lazy unmount, or while a create in the root directory waits for a manager. Trusting the reply there could return the sentinel, so the error stays. `test_untraceable_seek_works_after_a_lazy_unmount` is expected to fail. A descriptor that the mount keeps for each such file would avoid the path, but make the mount busy.
+**A regression.** An independent check showed that an untraceable `lseek(SEEK_END)` now gave `EIO` after a lazy unmount, or while a create in the root directory waited for a manager: the own calls looked their names up in the root, by its path. They now use a hidden directory, whose lock nobody else takes, and a thread keeps that open while a file is in use. That makes the mount busy, so the `FLUSH` of the process that began the use closes it. `RELEASE` would come after `close` has returned, and an immediate unmount would fail. A first version reacted to any `FLUSH`, which every child process sends.
+
+Trusting the reply instead was rejected: a concurrent `stat` can make the kernel discard it, and the call would return the sentinel.
+
+**What remains.** The error stays if a file's opener has closed it, no file has been opened or written since, and the mount is then lazily unmounted. The mount then has no way to reach the inode.

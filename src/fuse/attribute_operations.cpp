@@ -10,9 +10,12 @@
 namespace ldfs {
 namespace {
 
-Task<StatusOr<uint64_t>> query_entry_size(FileSystem& file_system, const LookupReply& entry) {
+Task<StatusOr<uint64_t>> query_entry_size(FileSystem& file_system, const LookupReply& entry,
+                                          bool is_lookup) {
   if (!entry.attributes.is_regular_file()) co_return entry.attributes.link_target.size();
-  const auto size = co_await file_system.get_sizes().query_size_for_cache(entry.capability);
+  SizeReporter& sizes = file_system.get_sizes();
+  const auto size = co_await (is_lookup ? sizes.query_size_for_lookup(entry.capability)
+                                        : sizes.query_size_for_cache(entry.capability));
   co_await file_system.get_kernel_cache().drop_padding(entry.attributes.layout.inode);
   co_return size;
 }
@@ -70,6 +73,23 @@ Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, Inode
   co_return OkStatus();
 }
 
+bool is_change_by_path(const SystemCall& call) {
+  // futimens() passes a null path. The other calls that take a path can get an empty one too, but
+  // rarely do.
+  return call.is_identified && call.number != SYS_fchmod && call.number != SYS_fchown &&
+         (call.number != SYS_utimensat || call.arguments[1] != 0);
+}
+
+// The request of fchmod, fchown or futimens has no handle, so it depends on all locks of `inode`.
+Task<Status> confirm_locks_for_change(FileSystem& file_system, pid_t thread_id, InodeId inode) {
+  for (const std::shared_ptr<OpenFile>& file : file_system.find_locked_files(inode)) {
+    if (file->are_locks_valid()) continue;
+    if (is_change_by_path(co_await file_system.get_callers().read_system_call(thread_id))) break;
+    LDFS_CO_RETURN_IF_ERROR(co_await file->confirm_locks());
+  }
+  co_return OkStatus();
+}
+
 Task<Status> change_attributes(FileSystem& file_system, FuseRequest& request, InodeId inode,
                                AttributeChanges changes) {
   NamespaceClient& names = file_system.get_namespace();
@@ -78,14 +98,18 @@ Task<Status> change_attributes(FileSystem& file_system, FuseRequest& request, In
       co_await file_system.get_modifications().wait_for_updates(context.timeout, inode));
   const StatusOr<LookupReply> entry = co_await names.look_up(context, {.base = inode});
   LDFS_CO_RETURN_IF_ERROR(entry.status());
+  const pid_t thread_id = request.get_thread_id();
+  LDFS_CO_RETURN_IF_ERROR(co_await confirm_locks_for_change(file_system, thread_id, inode));
   const auto attributes = co_await names.set_attributes(context, {.base = inode}, changes);
   LDFS_CO_RETURN_IF_ERROR(attributes.status());
+  LDFS_CO_RETURN_IF_ERROR(co_await confirm_locks_for_change(file_system, thread_id, inode));
   if (const auto open_inode = file_system.find_open_inode(inode)) {
     open_inode->attributes = *attributes;
     // cp -p and tar set the time before they close the file, and closing must not replace it.
     if (changes.modification_time) open_inode->marked_change_count = open_inode->change_count;
   }
-  const StatusOr<uint64_t> size = co_await query_entry_size(file_system, *entry);
+  const StatusOr<uint64_t> size =
+      co_await query_entry_size(file_system, *entry, /*is_lookup=*/false);
   request.reply_attributes(*attributes,
                            size.value_or(file_system.get_kernel_cache().get_last_size(inode)));
   co_return OkStatus();
@@ -134,7 +158,8 @@ Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Locatio
   }
   const InodeId inode = entry->attributes.layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
-  const StatusOr<uint64_t> size = co_await query_entry_size(file_system, *entry);
+  const StatusOr<uint64_t> size =
+      co_await query_entry_size(file_system, *entry, /*is_lookup=*/true);
   request.reply_entry(entry->attributes, size.value_or(cache.get_last_size(inode)));
   if (!size.ok()) cache.record_unknown_size(inode);
   file_system.get_recent_lookups().add_entry(std::move(location), *entry);
@@ -142,7 +167,8 @@ Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Locatio
 }
 
 Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
-                           bool is_size_query) {
+                           std::optional<uint64_t> handle) {
+  const bool is_size_query = handle.has_value();
   StatusOr<LookupReply> entry;
   if (const auto open_inode = file_system.find_open_inode(inode)) {
     if (KernelCache& cache = file_system.get_kernel_cache();
@@ -173,8 +199,14 @@ Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeI
     co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(), size.status());
   }
   LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(size.status()));
-  // The kernel may discard this reply, and during a fallocate even return its cached size instead.
-  if (!is_size_query) co_await file_system.get_kernel_cache().refresh_size(inode);
+  if (handle) {
+    const std::shared_ptr<OpenFile> file = file_system.get_file(*handle);
+    file->add_process_locks(request.get_thread_id());
+    LDFS_CO_RETURN_IF_ERROR(co_await file->confirm_locks());
+  } else {
+    // The kernel may discard this reply, and during a fallocate even return its cached size.
+    co_await file_system.get_kernel_cache().refresh_size(inode);
+  }
   request.reply_attributes(entry->attributes, *size);
   co_return OkStatus();
 }
@@ -188,7 +220,7 @@ Task<Status> serve_setattr(FileSystem& file_system, FuseRequest& request, InodeI
   // chown(path, -1, -1) changes nothing, so it needs no permission.
   if (field_mask == 0) {
     if (open_inode) co_return co_await serve_own_setattr(file_system, request, inode);
-    co_return co_await serve_getattr(file_system, request, inode, /*is_size_query=*/false);
+    co_return co_await serve_getattr(file_system, request, inode, /*handle=*/std::nullopt);
   }
   if ((field_mask & FUSE_SET_ATTR_SIZE) == 0) {
     co_return request_new_lookup_if_deleted(co_await change_attributes(

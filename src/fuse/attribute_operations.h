@@ -7,9 +7,9 @@
 namespace ldfs {
 
 Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Location location);
-// `is_size_query` says that the kernel asks for itself, as for lseek(SEEK_END).
+// `handle` is set if the kernel asks for the size, as for lseek(SEEK_END).
 Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
-                           bool is_size_query);
+                           std::optional<uint64_t> handle);
 // `field_mask` combines FUSE_SET_ATTR_* flags. `handle` is set for ftruncate.
 Task<Status> serve_setattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
                            struct stat values, int field_mask, std::optional<uint64_t> handle);

@@ -20,18 +20,20 @@ class ClientThread {
   ClientThread(EventLoop& loop, int device);
 
   pid_t get_thread_id() const { return thread_id_; }
-  // As WorkerPool::run().
-  template <typename Function>
-  auto run(Function function) {
-    return pool_.run([function = std::move(function)]() mutable {
+  // As those of WorkerPool.
+  void submit(auto function) { pool_.submit(wrap_function(std::move(function))); }
+  auto run(auto function) { return pool_.run(wrap_function(std::move(function))); }
+
+ private:
+  static auto wrap_function(auto function) {
+    return [function = std::move(function)]() mutable {
       // ThreadSanitizer assumes one descriptor table, so it takes equal numbers for a data race.
       ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_BEGIN();
       const absl::Cleanup resume_checks = [] { ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_END(); };
       return function();
-    });
+    };
   }
 
- private:
   std::atomic<pid_t> thread_id_ = -1;
   WorkerPool pool_;
 };

@@ -66,7 +66,7 @@ void clear_capabilities(void* /*user_data*/, fuse_conn_info* connection) { conne
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
     if (is_from_kernel_cache(request)) {
-      start_operation<serve_own_lookup>(request, std::string(name));
+      start_operation<serve_own_lookup>(request, Location{name, parent});
     } else {
       start_operation<serve_lookup>(request, Location{name, parent});
     }
@@ -81,7 +81,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     fuse_reply_none(request);
   };
   operations.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    start_operation<serve_getattr>(request, inode, file != nullptr);
+    start_operation<serve_getattr>(request, inode, file ? std::optional(file->fh) : std::nullopt);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int field_mask,
                           fuse_file_info* file) {

@@ -45,16 +45,23 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
     LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_write_exclusion(open_inode));
   }
   KernelCache& cache = file_system.get_kernel_cache();
+  // The kernel sends no FLUSH request for a program.
+  if (!executes) cache.get_own_calls().add_handle(opened->handle, request.get_thread_id());
   // For any other reader, lseek(SEEK_END) could fail, and sendfile could not be refused.
   if (!executes && !parameters->can_write &&
       (co_await file_system.get_callers().read_system_call(request.get_thread_id()))
           .is_identified) {
     cache.request_sentinel(inode);
   }
-  // The kernel would end a reader's copies and mappings at an outdated size.
-  if (parameters->can_read && cache.is_size_unknown(inode) && !cache.should_use_sentinel(inode)) {
-    LDFS_CO_RETURN_IF_ERROR(
-        (co_await file_system.get_sizes().query_size(opened->capability)).status());
+  if (cache.is_size_unknown(inode)) {
+    SizeReporter& sizes = file_system.get_sizes();
+    // The kernel would end a reader's copies and mappings at an outdated size.
+    const bool needs_size = parameters->can_read && !cache.should_use_sentinel(inode);
+    const StatusOr<uint64_t> size =
+        co_await (needs_size ? sizes.query_size(opened->capability)
+                             : sizes.query_size_for_cache(opened->capability));
+    if (needs_size) LDFS_CO_RETURN_IF_ERROR(size.status());
+    if (size.ok()) cache.record_unreported_size(inode, *size);
   }
   co_await cache.prepare_handle(
       inode, opened->handle, file_system.get_file(opened->handle)->get_inode().handle_count == 1);
@@ -78,6 +85,8 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
       file_system.get_kernel_cache().has_reference(opened->attributes.layout.inode)) {
     co_return make_error(ESTALE, "a file that the kernel knows has been renamed to this name");
   }
+  file_system.get_kernel_cache().get_own_calls().add_handle(opened->handle,
+                                                            request.get_thread_id());
   StatusOr<uint64_t> size = 0;
   if (!opened->is_created) {
     size = co_await prepare_existing_file(file_system, file_system.get_file(opened->handle), flags);
@@ -159,9 +168,15 @@ Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request
   co_return OkStatus();
 }
 
-Task<Status> serve_own_lookup(FileSystem& file_system, FuseRequest& request, std::string name) {
+Task<Status> serve_own_lookup(FileSystem& file_system, FuseRequest& request, Location location) {
+  if (location.base != OwnCalls::kDirectoryInode) {
+    request.reply_entry({.layout = {.inode = OwnCalls::kDirectoryInode}, .mode = S_IFDIR},
+                        /*size=*/0);
+    co_return OkStatus();
+  }
   KernelCache& cache = file_system.get_kernel_cache();
-  const InodeId inode = cache.resolve_own_name(request.get_thread_id(), name.c_str()).value_or(0);
+  const InodeId inode =
+      cache.resolve_own_name(request.get_thread_id(), location.path.c_str()).value_or(0);
   const std::shared_ptr<OpenInode> open_inode = file_system.find_open_inode(inode);
   if (!open_inode) co_return make_error(ENOENT, "inode {} needs no new size", inode);
   request.reply_entry(open_inode->attributes, cache.get_last_size(inode));
@@ -187,7 +202,9 @@ Task<Status> serve_flush(FileSystem& file_system, FuseRequest& request, uint64_t
 
 Task<Status> serve_fsync(FileSystem& file_system, FuseRequest& request, uint64_t handle) {
   LDFS_CO_RETURN_IF_ERROR(co_await serve_flush(file_system, request, handle));
-  co_return co_await file_system.get_file(handle)->check_locks();
+  const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+  file->add_process_locks(request.get_thread_id());
+  co_return co_await file->check_locks();
 }
 
 }  // namespace ldfs

@@ -22,7 +22,7 @@ Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, File
 Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request,
                                    FilePosition source, FilePosition target, size_t length);
 // The requests of KernelCache's own threads.
-Task<Status> serve_own_lookup(FileSystem& file_system, FuseRequest& request, std::string name);
+Task<Status> serve_own_lookup(FileSystem& file_system, FuseRequest& request, Location location);
 Task<Status> serve_own_setattr(FileSystem& file_system, FuseRequest& request, InodeId inode);
 // For close and fsync. Every write is durable when it returns, so there is no data to flush.
 Task<Status> serve_flush(FileSystem& file_system, FuseRequest& request, uint64_t handle);

@@ -42,9 +42,6 @@ Task<> FileSystem::shut_down() {
   operations_.cancel_all();
   preload_regions_.detach_processes();
   co_await get_leases().end_lease();
-  const Status status =
-      co_await get_modifications().wait_for_updates(ModificationMarker::kFinalTimeout);
-  if (!status.ok()) log_warning("{}", get_message(status));
   co_await kernel_cache_.stop_notifications();
 }
 
@@ -86,9 +83,9 @@ Task<StatusOr<OpenResult>> FileSystem::add_file(OpenReply opened, TimePoint star
   if (!inode) inode = std::make_shared<OpenInode>(opened.attributes, opened.capability);
   ++inode->handle_count;
   inode->is_created = opened.is_created;
-  files_.emplace(next_handle_,
-                 std::make_shared<OpenFile>(MountContext{client_, kernel_cache_, device_, timeout_},
-                                            *file, inode));
+  files_.emplace(next_handle_, std::make_shared<OpenFile>(
+                                   MountContext{clock_, client_, kernel_cache_, device_, timeout_},
+                                   *file, inode));
   co_return OpenResult{std::move(opened), next_handle_++};
 }
 
@@ -115,6 +112,8 @@ void FileSystem::remove_file(uint64_t handle) {
   std::erase_if(inode.announced_mappings,
                 [&](const auto& entry) { return entry.second == handle; });
   inode.executing_handles.erase(handle);
+  inode.locking_handles.erase(handle);
+  kernel_cache_.get_own_calls().remove_handle(handle);
   if (mapped_handles_.erase(handle) != 0) get_file(handle)->retire_lock_owners();
   if (--inode.handle_count == 0) {
     kernel_cache_.record_last_release(inode.attributes.layout.inode);
@@ -129,6 +128,14 @@ void FileSystem::remove_file(uint64_t handle) {
 std::shared_ptr<OpenInode> FileSystem::find_open_inode(InodeId inode) const {
   const auto found = open_inodes_.find(inode);
   return found == open_inodes_.end() ? nullptr : found->second;
+}
+
+std::vector<std::shared_ptr<OpenFile>> FileSystem::find_locked_files(InodeId inode) const {
+  std::vector<std::shared_ptr<OpenFile>> files;
+  const std::shared_ptr<OpenInode> open_inode = find_open_inode(inode);
+  if (!open_inode) return files;
+  for (const uint64_t handle : open_inode->locking_handles) files.push_back(get_file(handle));
+  return files;
 }
 
 uint64_t FileSystem::add_directory(CallContext context, InodeId inode) {

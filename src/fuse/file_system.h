@@ -62,6 +62,7 @@ class FileSystem {
   static bool is_mapping_handle(uint64_t handle) { return handle >= kMappingHandleBase; }
   // Returns null unless `inode` is open on this mount.
   std::shared_ptr<OpenInode> find_open_inode(InodeId inode) const;
+  std::vector<std::shared_ptr<OpenFile>> find_locked_files(InodeId inode) const;
 
   uint64_t add_directory(CallContext context, InodeId inode);
   DirectoryStream& get_directory(uint64_t handle) const { return *directories_.at(handle); }

@@ -59,7 +59,7 @@ bool does_invalidation_discard_replies() {
 }  // namespace
 
 KernelCache::KernelCache(EventLoop& loop, CallerReader& callers, int device,
-                         std::string mount_point)
+                         const std::string& mount_point)
     : clock_(loop.get_runtime().clock),
       callers_(callers),
       device_(device),
@@ -67,7 +67,7 @@ KernelCache::KernelCache(EventLoop& loop, CallerReader& callers, int device,
       can_discard_replies_(does_invalidation_discard_replies()),
       size_adjusted_(clock_),
       notifier_(loop, kMaxNotifierCount),
-      own_calls_(loop, device, std::move(mount_point)) {}
+      own_calls_(loop, device, mount_point) {}
 
 void KernelCache::add_reference(const Attributes& attributes) {
   const InodeId inode = attributes.layout.inode;
@@ -235,6 +235,10 @@ void KernelCache::record_unknown_size(InodeId inode) {
 bool KernelCache::is_size_unknown(InodeId inode) {
   const Entry* entry = find_entry(inode);
   return entry != nullptr && entry->is_size_unknown;
+}
+
+void KernelCache::record_unreported_size(InodeId inode, uint64_t size) {
+  if (may_exceed(inode, size)) find_entry(inode)->is_size_too_large = true;
 }
 
 bool KernelCache::may_exceed(InodeId inode, uint64_t size) {

@@ -44,7 +44,7 @@ struct HandleUse {
 class KernelCache {
  public:
   // `device` is the descriptor of /dev/fuse.
-  KernelCache(EventLoop& loop, CallerReader& callers, int device, std::string mount_point);
+  KernelCache(EventLoop& loop, CallerReader& callers, int device, const std::string& mount_point);
 
   // Each reply with an entry adds a reference to its inode, until a FORGET request removes it.
   void add_reference(const Attributes& attributes);
@@ -85,6 +85,8 @@ class KernelCache {
   void record_unknown_size(InodeId inode);
   // Whether no query has succeeded since.
   bool is_size_unknown(InodeId inode);
+  // For the result of such a query, which no reply carries. Call it before prepare_handle().
+  void record_unreported_size(InodeId inode, uint64_t size);
   // The file's size as of the last query or local change.
   uint64_t get_last_size(InodeId inode);
   bool should_use_sentinel(InodeId inode);
@@ -116,6 +118,7 @@ class KernelCache {
   // Makes the cached size `size`, or that of a later reply, while `thread_id` waits in lseek.
   Task<Status> set_size(InodeId inode, uint64_t size, pid_t thread_id);
 
+  OwnCalls& get_own_calls() { return own_calls_; }
   // Whether this object has sent a request. Answer it at once with get_last_size().
   bool is_own_thread(pid_t thread_id) const { return own_calls_.is_own_thread(thread_id); }
   // Returns the inode that the `name` of such a LOOKUP stands for.
@@ -151,7 +154,7 @@ class KernelCache {
         false;                  // To the sentinel, since the last adjustment that lowered the size.
     bool is_adjusting = false;  // adjust_size() runs.
     bool has_failed_adjustment = false;  // The last one.
-    bool is_size_too_large = false;  // A refused write has shown that, since the last adjustment.
+    bool is_size_too_large = false;      // As a query has shown since the last adjustment.
     bool is_lowering = false;  // The kernel may have yet to take the real size from an adjustment.
     bool is_size_unknown = false;
     bool has_pages = false;

@@ -37,6 +37,7 @@ Task<Status> set_lock(FileSystem& file_system, FuseRequest& request, uint64_t ha
   }
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_leases().set_lock(
       file->get_description(), lock, blocks ? kUnlimitedWait : file_system.get_timeout()));
+  file->get_inode().locking_handles.insert(handle);
   if (lock.fcntl_owner) {
     const LockKey key{file->get_capability().layout.inode, LockKind::kFcntl, *lock.fcntl_owner};
     file->get_inode().lock_process_ids[key] = read_process_id(request.get_thread_id());
@@ -85,6 +86,8 @@ Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_fil
   co_await file_system.get_leases().prepare_close(file_system.get_file(file.fh)->get_description(),
                                                   get_lock_owner(file_system, file),
                                                   file_system.get_timeout());
+  co_await file_system.get_kernel_cache().get_own_calls().record_close(file.fh,
+                                                                       request.get_thread_id());
   co_return status;
 }
 

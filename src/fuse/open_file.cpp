@@ -68,10 +68,25 @@ void OpenFile::prepare_unlock(std::optional<uint64_t> fcntl_owner) {
   }
 }
 
+LockKeySet OpenFile::get_lock_keys() const {
+  LockKeySet keys = file_.description->lock_keys;
+  keys.insert(process_lock_keys_.begin(), process_lock_keys_.end());
+  return keys;
+}
+
+bool OpenFile::are_locks_valid() const {
+  return mount_.client.get_leases().get_locks().are_locks_valid(get_lock_keys());
+}
+
 Task<Status> OpenFile::check_locks() {
   const Status status = co_await mount_.client.get_leases().get_locks().confirm_locks(
-      file_.description->lock_keys, /*deadline=*/TimePoint::min());
+      get_lock_keys(), /*deadline=*/TimePoint::min());
   co_return get_errno(status) == ENOLCK ? report_failure(status) : OkStatus();
+}
+
+Task<Status> OpenFile::confirm_locks() {
+  co_return report_failure(co_await mount_.client.get_leases().get_locks().confirm_locks(
+      get_lock_keys(), mount_.clock.now() + mount_.timeout));
 }
 
 template <typename Result, typename Change>
@@ -79,7 +94,7 @@ Task<Result> OpenFile::run_change(ChangeKind kind, IoOptions options, Change cha
   FileHandle file = file_;
   if (!process_lock_keys_.empty()) {
     file.description = std::make_shared<FileDescription>(*file_.description);
-    file.description->lock_keys.insert(process_lock_keys_.begin(), process_lock_keys_.end());
+    file.description->lock_keys = get_lock_keys();
   }
   const TimePoint start_time =
       file.description->lock_keys.empty() ? TimePoint::max() : std::chrono::steady_clock::now();

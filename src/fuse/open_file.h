@@ -33,6 +33,7 @@ struct OpenInode {
   bool is_created = false;  // By its last open.
   bool has_unprivileged_writer = false;
   absl::flat_hash_set<uint64_t> executing_handles;
+  absl::flat_hash_set<uint64_t> locking_handles;  // Some of their locks may have ended.
   TruncateGuard truncate_guard;
   SplitAppend split_append;
   // The handles that a user's thread is about to map. Threads of other pid namespaces share id 0.
@@ -46,6 +47,7 @@ struct OpenInode {
 
 // What the open files of one mount share.
 struct MountContext {
+  Clock& clock;
   Client& client;
   KernelCache& cache;
   int device = -1;  // The descriptor of /dev/fuse.
@@ -90,8 +92,12 @@ class OpenFile {
   void add_process_locks(pid_t thread_id);
   // Call it before anything that can release the lock of `fcntl_owner`, or else the flock lock.
   void prepare_unlock(std::optional<uint64_t> fcntl_owner);
-  // Fails with EIO if a lock of this description is known to be lost.
+  // These three concern the locks of this description, and those of add_process_locks().
+  bool are_locks_valid() const;
+  // Fails with EIO if one is known to be lost.
   Task<Status> check_locks();
+  // Waits until they are known to be held. Fails with EIO if one is lost.
+  Task<Status> confirm_locks();
 
   // As those of Client. The caller keeps this object alive.
   Task<StatusOr<size_t>> read(std::span<char> destination, uint64_t offset,
@@ -112,6 +118,7 @@ class OpenFile {
  private:
   enum class ChangeKind : uint8_t { kWrite, kResize };
 
+  LockKeySet get_lock_keys() const;
   // Adds the timeout, and stops a change once the connection has been aborted.
   IoOptions complete_options(IoOptions options) const;
   // Refuses an offset or size that comes from the sentinel.

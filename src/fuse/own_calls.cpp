@@ -8,64 +8,107 @@
 #include <climits>
 
 #include "common/file_descriptor.h"
+#include "fuse/caller.h"
 
 namespace ldfs {
 
-OwnCalls::OwnCalls(EventLoop& loop, int device, std::string mount_point)
+namespace {
+
+int open_directory(const std::string& path) {
+  return open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
+}
+
+}  // namespace
+
+OwnCalls::OwnCalls(EventLoop& loop, int device, const std::string& mount_point)
     : clock_(loop.get_runtime().clock),
-      mount_point_(std::move(mount_point)),
+      directory_path_(mount_point + "/" + std::string(NAME_MAX + 1, '.')),  // No file's name.
+      directory_thread_(loop, device),
       change_thread_(loop, device),
       query_thread_(loop, device),
       size_thread_(loop, device),
       open_thread_(loop, device) {}
 
+void OwnCalls::add_handle(uint64_t handle, pid_t thread_id) {
+  if (process_ids_.contains(handle)) return;
+  process_ids_[handle] = read_process_id(thread_id);
+  if (process_ids_.size() > 1) return;
+  directory_thread_.submit([this] { directory_descriptor_ = open_directory(directory_path_); });
+}
+
+void OwnCalls::remove_handle(uint64_t handle) {
+  if (process_ids_.erase(handle) == 0 || !process_ids_.empty()) return;
+  directory_thread_.submit(
+      [this] { const FileDescriptor directory(directory_descriptor_.exchange(-1)); });
+}
+
+Task<> OwnCalls::record_close(uint64_t handle, pid_t thread_id) {
+  const auto found = process_ids_.find(handle);
+  if (found == process_ids_.end() || found->second != read_process_id(thread_id)) co_return;
+  remove_handle(handle);
+  if (!process_ids_.empty()) co_return;
+  co_await run_with_timeout(clock_, directory_thread_.run([] { return true; }), kTimeout, false);
+}
+
+template <typename Call>
+auto OwnCalls::run_call(ClientThread& thread, const Target& target, Call call) {
+  return thread.run([this, call, target, thread_id = thread.get_thread_id()] {
+    if (!target.descriptor_path.empty()) return call(AT_FDCWD, target.descriptor_path.c_str());
+    FileDescriptor directory(
+        open_directory(fmt::format("/proc/self/task/{}/fd/{}", directory_thread_.get_thread_id(),
+                                   directory_descriptor_.load())));
+    if (!directory.is_open()) directory = FileDescriptor(open_directory(directory_path_));
+    return call(directory.get(), fmt::format("{}.{}", target.inode, thread_id).c_str());
+  });
+}
+
 Task<bool> OwnCalls::change_attributes(InodeId inode) {
-  return change_thread_.run(
-      [path = make_path({inode}, /*name_index=*/0)] { return chown(path.c_str(), -1, -1) == 0; });
+  return run_call(change_thread_, {inode}, [](int directory, const char* name) {
+    return fchownat(directory, name, -1, -1, 0) == 0;
+  });
 }
 
 // If the kernel discards the first reply for an outdated one, it discards all other outdated ones
 // too.
 Task<> OwnCalls::query_attributes(Target target, Duration timeout) {
-  const auto query_twice = [path = make_path(target, /*name_index=*/1)] {
+  const auto query_twice = [](int directory, const char* name) {
     struct stat status{};
-    stat(path.c_str(), &status);
-    return stat(path.c_str(), &status);
+    fstatat(directory, name, &status, 0);
+    return fstatat(directory, name, &status, 0);
   };
-  co_await run_with_timeout(clock_, query_thread_.run(query_twice), timeout, -1);
+  co_await run_with_timeout(clock_, run_call(query_thread_, target, query_twice), timeout, -1);
 }
 
 Task<std::optional<uint64_t>> OwnCalls::read_cached_size(const Target& target) {
-  const auto read_size = [path = make_path(target, /*name_index=*/2), inode = target.inode] {
+  const auto read_size = [inode = target.inode](int directory, const char* name) {
     struct statx status{};
     const bool is_found =
-        statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE, &status) == 0 &&
+        statx(directory, name, AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE, &status) == 0 &&
         status.stx_ino == inode;
     return is_found ? std::optional<uint64_t>(status.stx_size) : std::nullopt;
   };
-  return run_with_timeout(clock_, size_thread_.run(read_size), kTimeout, std::nullopt);
+  return run_with_timeout(clock_, run_call(size_thread_, target, read_size), kTimeout,
+                          std::nullopt);
 }
 
 Task<> OwnCalls::reopen_file(InodeId inode) {
-  const auto reopen = [path = make_path({inode}, /*name_index=*/3)] {
-    return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)).is_open();
+  const auto reopen = [](int directory, const char* name) {
+    return FileDescriptor(openat(directory, name, O_RDONLY | O_CLOEXEC)).is_open();
   };
-  co_await run_with_timeout(clock_, open_thread_.run(reopen), kTimeout, false);
+  co_await run_with_timeout(clock_, run_call(open_thread_, {inode}, reopen), kTimeout, false);
 }
 
 bool OwnCalls::is_own_thread(pid_t thread_id) const {
   return is_changing_attributes(thread_id) || is_querying_attributes(thread_id) ||
-         thread_id == size_thread_.get_thread_id() || thread_id == open_thread_.get_thread_id();
+         thread_id == size_thread_.get_thread_id() || thread_id == open_thread_.get_thread_id() ||
+         thread_id == directory_thread_.get_thread_id();
 }
 
 std::optional<InodeId> OwnCalls::parse_name(std::string_view name) {
   InodeId inode = 0;
-  return absl::SimpleAtoi(std::string(name), &inode) ? std::optional(inode) : std::nullopt;
-}
-
-std::string OwnCalls::make_path(const Target& target, size_t name_index) const {
-  if (!target.descriptor_path.empty()) return target.descriptor_path;
-  return fmt::format("{}/{:0{}}", mount_point_, target.inode, NAME_MAX + 1 + name_index);
+  return absl::SimpleAtoi(std::string(name.substr(0, name.find('.'))), &inode)
+             ? std::optional(inode)
+             : std::nullopt;
 }
 
 }  // namespace ldfs

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <string>
 
@@ -9,23 +11,32 @@
 namespace ldfs {
 
 // The system calls that the mount process makes on its own files, to read or change the kernel's
-// cache. They reach an inode through a name in the root directory that is too long for any file.
+// cache. They reach an inode through a directory that only they can see. No other call takes its
+// lock, whereas that of the root directory can wait for a manager.
 //
 // Each kind has its own thread, because a call can wait for a lock or a page whose holder waits
 // for a call of another kind.
 class OwnCalls {
  public:
-  // A call can wait for the lock of the root directory, whose holder can wait for the request that
-  // waits for that call.
+  // A call can wait for a lock whose holder waits for the request that waits for that call.
   static constexpr Duration kTimeout = 5s;
+  static constexpr InodeId kDirectoryInode = uint64_t{1} << 61U;
 
   struct Target {
     InodeId inode = 0;
-    std::string descriptor_path;  // In /proc, or empty. Using it takes no lock of a directory.
+    std::string descriptor_path;  // In /proc, or empty. It works without the directory.
   };
 
   // `device` is the descriptor of /dev/fuse.
-  OwnCalls(EventLoop& loop, int device, std::string mount_point);
+  OwnCalls(EventLoop& loop, int device, const std::string& mount_point);
+
+  // While a handle is in use, the directory stays open, so that the calls work without the mount
+  // point's path, as after a lazy unmount. That makes the mount busy.
+  void add_handle(uint64_t handle, pid_t thread_id);
+  void remove_handle(uint64_t handle);
+  // Ends the use if the thread's process has begun it. The release of a handle would be too late,
+  // because an unmount can follow close() at once.
+  Task<> record_close(uint64_t handle, pid_t thread_id);
 
   // Sends a SETATTR request that changes nothing. The kernel takes the inode's lock, and the size
   // in the reply. Returns false on failure.
@@ -49,11 +60,16 @@ class OwnCalls {
   static std::optional<InodeId> parse_name(std::string_view name);
 
  private:
-  // A lookup waits for a running one of the same name, so each thread has its own `name_index`.
-  std::string make_path(const Target& target, size_t name_index) const;
+  // Runs `call(directory_descriptor, name)` on `thread`. A lookup waits for a running one of the
+  // same name, so each thread has its own name for an inode.
+  template <typename Call>
+  auto run_call(ClientThread& thread, const Target& target, Call call);
 
   Clock& clock_;
-  std::string mount_point_;
+  std::string directory_path_;
+  absl::flat_hash_map<uint64_t, uint32_t> process_ids_;  // Of the handles in use.
+  std::atomic<int> directory_descriptor_ = -1;           // In the table of `directory_thread_`.
+  ClientThread directory_thread_;
   ClientThread change_thread_;
   ClientThread query_thread_;
   ClientThread size_thread_;

@@ -6,6 +6,7 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kOptionalSizeTimeout = 500ms;
+constexpr Duration kOutageDuration = 5s;
 
 }  // namespace
 
@@ -22,8 +23,16 @@ Task<StatusOr<uint64_t>> SizeReporter::query_size(Capability capability, Duratio
 
 Task<StatusOr<uint64_t>> SizeReporter::query_size_for_cache(Capability capability) {
   const StatusOr<uint64_t> size = co_await query_size(capability, kOptionalSizeTimeout);
+  if (get_errno(size.status()) == ETIMEDOUT)
+    servers_presumed_down_until_ = clock_.now() + kOutageDuration;
   LDFS_CO_RETURN_IF_ERROR(size.status());
   co_return std::max(*size, cache_.get_last_size(capability.layout.inode));
+}
+
+Task<StatusOr<uint64_t>> SizeReporter::query_size_for_lookup(Capability capability) {
+  if (clock_.now() < servers_presumed_down_until_)
+    co_return make_error(ETIMEDOUT, "a recent size query has timed out");
+  co_return co_await query_size_for_cache(capability);
 }
 
 Task<StatusOr<uint64_t>> SizeReporter::query_servers(Capability capability, Duration timeout) {

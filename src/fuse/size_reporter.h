@@ -16,6 +16,9 @@ class SizeReporter {
   // For replies other than that of getattr, whose size only updates the kernel's cache. Opening and
   // removing a file must work while its servers are down, so it fails after a short time.
   Task<StatusOr<uint64_t>> query_size_for_cache(Capability capability);
+  // The same for a lookup, during which the kernel may lock the directory. So that such waits do
+  // not add up, it fails at once shortly after a timeout.
+  Task<StatusOr<uint64_t>> query_size_for_lookup(Capability capability);
   // For lseek(SEEK_END), which returns the cached size even if the kernel discards the reply.
   Task<StatusOr<uint64_t>> query_size_for_seek(Capability capability, pid_t thread_id);
 
@@ -32,6 +35,7 @@ class SizeReporter {
   Client& client_;
   KernelCache& cache_;
   Duration timeout_;
+  TimePoint servers_presumed_down_until_ = TimePoint::min();
   // The kernel runs one at a time for each inode.
   absl::flat_hash_map<InodeId, std::shared_ptr<Seek>> seeks_;
 };

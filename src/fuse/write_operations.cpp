@@ -177,6 +177,8 @@ Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosi
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
   OpenInode& inode = file->get_inode();
   file->add_process_locks(request.get_thread_id());
+  file_system.get_kernel_cache().get_own_calls().add_handle(position.handle,
+                                                            request.get_thread_id());
   file->take_write_refusal(request.get_thread_id());
   const StatusOr<WriteOutcome> outcome =
       co_await write_or_append(file_system, request, *file, position.offset, data, flags);

@@ -60,3 +60,15 @@ def test_close_without_a_manager_updates_the_time_later(cluster, start_mount, in
     file.close()
     cluster.start("manager-0")
     wait_until(lambda: path.stat().st_mtime > 1, "the modification time is updated")
+
+
+@pytest.mark.xfail(reason="N42: only the managers store times", strict=True)
+def test_exit_in_a_manager_outage_keeps_the_modification_time(cluster, start_mount):
+    path = start_mount(cluster.config_path).path / "file"
+    path.touch()
+    os.utime(path, (1, 1))
+    with cluster.connect() as client, client.open("/file") as file:
+        file.truncate(1)
+        cluster.kill("manager-0")
+    cluster.start("manager-0")
+    assert path.stat().st_mtime > 1

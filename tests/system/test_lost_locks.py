@@ -31,10 +31,16 @@ def test_lost_fcntl_lock_fails_all_descriptors_of_its_process(cluster, start_mou
         wait_for_test()
         assert get_error_number(os.pwrite, other, b"former", 0) == errno.EIO
         assert get_error_number(os.truncate, sys.argv[1], 0) == errno.EIO
-        assert get_error_number(os.fsync, locked) == errno.EIO
+        for descriptor in (locked, other):
+            assert get_error_number(os.fsync, descriptor) == errno.EIO
+            assert get_error_number(os.lseek, descriptor, 0, os.SEEK_END) == errno.EIO
+            assert get_error_number(os.fchmod, descriptor, 0) == errno.EIO
+            assert get_error_number(os.utime, descriptor, (1, 1)) == errno.EIO
+        assert os.stat(sys.argv[1]).st_mode & 0o400
         wait_for_test()
         assert get_error_number(fcntl.lockf, locked, fcntl.LOCK_UN) == errno.ENOLCK
-        os.pwrite(other, b"2", 5)
+        os.fchmod(locked, 0o600)
+        os.pwrite(other, b"2", os.lseek(other, 0, os.SEEK_END))
     """
     shorten_leases(cluster)
     local, remote = (start_mount(cluster.config_path) for _ in range(2))
@@ -49,7 +55,7 @@ def test_lost_fcntl_lock_fails_all_descriptors_of_its_process(cluster, start_mou
         script.resume()
         script.wait_until_paused()
         with (local.path / "file").open("r+b") as file:
-            os.pwrite(file.fileno(), b"1", 4)
+            os.pwrite(file.fileno(), b"1", file.seek(0, os.SEEK_END))
         script.resume()
         assert script.wait(DEFAULT_TIMEOUT) == 0
     assert (remote.path / "file").read_bytes() == b"next12"

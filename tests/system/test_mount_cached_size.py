@@ -1,9 +1,12 @@
 """The kernel's cached size hides no data, and its sentinel shows in no result."""
 
 import contextlib
+import ctypes
 import errno
 import os
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -89,7 +92,6 @@ def test_preload_library_refreshes_the_size_without_shared_memory(mounts):
     check_cached_size(mounts, ["unshare", "--net", *LDFS_RUN], "remote_extension", "mmap")
 
 
-@pytest.mark.xfail(reason="N34: the mount cannot read the lowered size back", strict=True)
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability of a mount")
 def test_untraceable_seek_works_after_a_lazy_unmount(cluster, start_mount):
     mount = start_mount(cluster.config_path, prefix=WITHOUT_TRACING)
@@ -100,6 +102,66 @@ def test_untraceable_seek_works_after_a_lazy_unmount(cluster, start_mount):
             assert file.seek(0, os.SEEK_END) == 4
     finally:
         mount.process.wait(DEFAULT_TIMEOUT)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability of a mount")
+def test_untraceable_seek_works_while_a_create_waits_for_a_manager(cluster, start_mount):
+    source = "wait_for_test(); os.open(sys.argv[1], os.O_CREAT)"
+    path = start_mount(cluster.config_path, prefix=WITHOUT_TRACING).path
+    with (
+        (path / "file").open("wb", buffering=0) as file,
+        start_script([], source, path / "new") as creator,
+    ):
+        file.write(b"data")
+        cluster.pause("manager-0")
+        try:
+            creator.resume_until_blocked()
+            assert file.seek(0, os.SEEK_END) == 4
+        finally:
+            cluster.resume("manager-0")
+
+
+def test_unmount_can_follow_a_close_at_once(cluster, start_mount):
+    if os.geteuid() != 0:
+        pytest.skip("only root can call umount")
+    mount = start_mount(cluster.config_path)
+    (mount.path / "file").write_bytes(b"data")
+    libc = ctypes.CDLL(None, use_errno=True)
+    assert libc.umount(bytes(mount.path)) == 0, os.strerror(ctypes.get_errno())
+    assert mount.process.wait(DEFAULT_TIMEOUT) == 0
+
+
+def test_opens_in_a_server_outage_do_not_wait_for_each_other(cluster, mounts):
+    """The kernel locks the directory during each lookup, which used to wait 0.5 s for the size."""
+    paths = [mounts[0] / str(index) for index in range(40)]
+    for path in paths:
+        (mounts[1] / path.name).write_bytes(b"data")
+    cluster.pause(*cluster.get_node_names("server"))
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(len(paths)) as executor:
+        descriptors = list(
+            executor.map(lambda path: os.open(path, os.O_WRONLY | os.O_CREAT), paths)
+        )
+    duration = time.monotonic() - start_time
+    cluster.resume(*cluster.get_node_names("server"))
+    for descriptor in descriptors:
+        os.close(descriptor)
+    assert duration < 0.25 * len(paths)
+
+
+def test_open_just_after_a_server_outage_finds_the_size(cluster, mounts):
+    for name in ("grown", "truncated"):
+        (mounts[0] / name).write_bytes(b"data")
+    cluster.pause(*cluster.get_node_names("server"))
+    assert os.access(mounts[0] / "grown", os.F_OK)
+    cluster.resume(*cluster.get_node_names("server"))
+    for name, size in (("grown", 10), ("truncated", 1)):
+        os.truncate(mounts[1] / name, size)
+        descriptor = os.open(mounts[0] / name, os.O_WRONLY | os.O_APPEND)
+        os.write(descriptor, b"x")
+        offset = os.lseek(descriptor, 0, os.SEEK_CUR)
+        os.close(descriptor)
+        assert offset == size + 1
 
 
 @pytest.mark.parametrize("is_traceable", [True, False], ids=["traceable", "untraceable"])

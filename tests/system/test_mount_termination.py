@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import signal
+import subprocess
 
 import pytest
 
@@ -107,3 +108,19 @@ def test_signal_ends_a_mount_during_a_page_fault_and_a_close(cluster, start_moun
         mount.process.send_signal(signal.Signals[signal_name])
         assert script.wait(DEFAULT_TIMEOUT) == 0
         assert mount.process.wait(DEFAULT_TIMEOUT) == {"SIGTERM": 0, "SIGKILL": -9}[signal_name]
+
+
+def test_unmount_in_a_manager_outage_keeps_the_modification_time(cluster, start_mount):
+    mount, other_mount = (start_mount(cluster.config_path) for _ in range(2))
+    path = mount.path / "file"
+    path.touch()
+    os.utime(path, (1, 1))
+    with path.open("r+b", buffering=0) as file:
+        cluster.kill("manager-0")
+        file.write(b"data")
+    subprocess.run(["fusermount3", "-u", mount.path], check=True)
+    with pytest.raises(subprocess.TimeoutExpired):
+        mount.process.wait(14)  # The timeout after a signal, and that of the lease's end.
+    cluster.start("manager-0")
+    assert mount.process.wait(DEFAULT_TIMEOUT) == 0
+    assert (other_mount.path / "file").stat().st_mtime > 1

@@ -304,6 +304,8 @@ def test_preload_library_repeats_a_refused_write(cluster, start_mount):
         os.lseek(file.local, len(HEADER), os.SEEK_SET)
         os.pwrite(file.remote, b"remote", len(HEADER))
         source = f"import ctypes; assert ctypes.CDLL(None).write({file.local}, b'x', 1) == 1"
-        subprocess.run([*LDFS_RUN, sys.executable, "-c", source], pass_fds=[file.local], check=True)
+        # In another network namespace, the library gets no shared memory and uses the kernel.
+        command = ["unshare", "--net", *LDFS_RUN, sys.executable, "-c", source]
+        subprocess.run(command, pass_fds=[file.local], check=True)
         assert "refused a write" in file.mount.read_log()
         assert file.read_contents() == HEADER + b"xemote"
