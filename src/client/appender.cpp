@@ -136,7 +136,7 @@ Task<Status> Appender::truncate(const Capability& capability, uint64_t size, IoO
   }
   LDFS_CO_RETURN_IF_ERROR(co_await writer_.truncate(capability, size, std::move(options)));
   for (const uint64_t offset : offsets) {
-    if (offset >= size) break;
+    if (offset >= size || offset - layout.stripe_size > kMaxAppendOffset) break;
     const Status status = co_await move_overhang(call, offset, {});
     // A truncate must work on a full cluster.
     if (!status.ok() && get_errno(status) != ENOSPC) co_return status;

@@ -73,6 +73,13 @@ Task<Status> PieceWriter::write_piece() {
 // newest fence has the same effect without a conflict, after which the payload might be sent twice.
 void PieceWriter::record_first_transmission() {
   first_send_time_ = clock_.now();
+  if (call_.first_send_time != nullptr) {
+    if (*call_.first_send_time != TimePoint::max()) {
+      first_send_time_ = *call_.first_send_time;
+      return;
+    }
+    *call_.first_send_time = first_send_time_;
+  }
   const Version fence = router_.get_routes().get_fence(request_.group);
   if (!request_.is_conditional && fence.epoch == request_.fence.epoch &&
       !route_.has_seen_disconnect()) {

@@ -11,6 +11,8 @@ struct WriteCall {
   IoOptions options;
   // The session's low-water mark, which advances while the call runs.
   const uint64_t& low_water_mark;
+  // Set for an ordered write, whose pieces all count as transmitted with the first one.
+  TimePoint* first_send_time = nullptr;
 
   // Fails with ECANCELED if the caller has died.
   Status check_caller() const;

@@ -46,7 +46,9 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
     return is_truncate ? static_cast<GroupId>(index) : pieces.get_group(index);
   };
 
-  const WriteCall call{router_.get_clock().now(), std::move(options), low_water_mark_};
+  TimePoint first_send_time = TimePoint::max();
+  const WriteCall call{router_.get_clock().now(), std::move(options), low_water_mark_,
+                       modification.is_ordered ? &first_send_time : nullptr};
   std::vector<GroupId> unknown_groups;
   for (size_t index = 0; index < piece_count; ++index) {
     if (router_.lacks_fence(get_group(index))) unknown_groups.push_back(get_group(index));

@@ -90,6 +90,12 @@ Duration WriteAges::get_order_age(Version version, TimePoint now) const {
   return now - time;
 }
 
+TimePoint WriteAges::get_start_time(Version version, TimePoint now) const {
+  const auto exact = std::ranges::lower_bound(exact_entries_, version, {}, &ExactEntry::version);
+  if (exact != exact_entries_.end() && exact->version == version) return exact->start_time;
+  return now - get_order_age(version, now);
+}
+
 void WriteAges::merge_into(Conflict& conflict, Version version, const WriteId& caller,
                            TimePoint now) const {
   const auto exact = std::ranges::lower_bound(exact_entries_, version, {}, &ExactEntry::version);

@@ -24,6 +24,8 @@ class WriteAges {
   std::vector<AgeBound> list_bounds(TimePoint now) const;
   // Returns a lower bound on the time since the records up to `version` were ordered.
   Duration get_order_age(Version version, TimePoint now) const;
+  // Returns an upper bound on the start of the call behind the record at `version`.
+  TimePoint get_start_time(Version version, TimePoint now) const;
 
   // Merges the age of the record at `version` into `conflict`, unless that record is known to come
   // from an earlier call of `caller`'s session.

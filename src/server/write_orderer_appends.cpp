@@ -9,6 +9,15 @@
 namespace ldfs {
 namespace {
 
+constexpr Duration kUnlimitedAge = 365 * 24h;
+
+// A conditional tombstone cuts no visible byte, so to a late piece it stands only for the tombstone
+// that it hides.
+TimePoint get_inherited_start_time(const WriteAges& ages, const FileSize& file, TimePoint now) {
+  return file.newest_tombstone == Version{} ? now - kUnlimitedAge
+                                            : ages.get_start_time(file.newest_tombstone, now);
+}
+
 // Returns the holes in `range`, or more than kMaxListRanges of them. A damaged extent is no hole.
 Task<StatusOr<std::vector<ByteRange>>> find_holes(Store& store, GroupId group, InodeId inode,
                                                   ByteRange range) {
@@ -82,6 +91,9 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
   if (!request.is_truncate) {
     const uint64_t offset = attempt.append_offset.emplace(std::max(end, request.range.begin));
     attempt.target.range = {offset, offset + request.range.size()};
+  } else {
+    attempt.max_start_time =
+        get_inherited_start_time(groups_.get_state(group_).ages, *file, context_.now());
   }
   return try_append_conditionally(attempt);
 }
@@ -89,17 +101,21 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
 WriteOrderer::Outcome WriteOrderer::try_order_conditionally(WriteAttempt& attempt,
                                                             bool has_newer_records) {
   const bool is_copy = attempt.request.seal && !attempt.request.is_truncate;
-  if (!has_newer_records) {
-    if (is_copy && attempt.fills_all_holes != false)
-      attempt.append_offset = attempt.request.range.begin;
-    return try_append_conditionally(attempt);
-  }
   if (is_copy && !attempt.fills_all_holes) {
-    tasks_.spawn(reduce_to_holes(std::move(attempt)));
-  } else {
-    owner_.send_reply(attempt, Conflict{});
+    // Data below the size that a tombstone has set may be older than that tombstone, the fence.
+    const auto file = context_.store.find_file_size(group_, attempt.target.inode);
+    if (has_newer_records || !file || file->size > attempt.target.range.begin) {
+      tasks_.spawn(reduce_to_holes(std::move(attempt)));
+      return Outcome::kDone;
+    }
   }
-  return Outcome::kDone;
+  if (has_newer_records) {
+    owner_.send_reply(attempt, Conflict{});
+    return Outcome::kDone;
+  }
+  if (is_copy && attempt.fills_all_holes != false)
+    attempt.append_offset = attempt.request.range.begin;
+  return try_append_conditionally(attempt);
 }
 
 // The data in the range of an overhang is another copy, or a write that follows the append. The

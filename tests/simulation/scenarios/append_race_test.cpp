@@ -139,6 +139,32 @@ TEST_P(AppendRaceTest, ExtendingTruncateKeepsTheRecordOfADeadWriterWhole) {
   EXPECT_EQ(read_runs(), "15884*o 1000*a 200*0");
 }
 
+TEST_P(AppendRaceTest, TruncateCopiesTheOverhangOfADeadWriterOverNoLaterWrite) {
+  kill_writer_before_its_copy();
+  require_ok(
+      get_simulator().run_task(get_other_client().write(other_.handle, "ww", kStripeSize, {})));
+  EXPECT_EQ(wait_for_result(start_truncate(other_, kStripeSize + 700, kTimeout)), 0);
+  EXPECT_EQ(read_runs(), "15884*o 500*a 2*w 498*a 200*0");
+}
+
+TEST_P(AppendRaceTest, TruncateIntoTheLastStripeSucceeds) {
+  for (const uint64_t size : {kMaxFileSize - kStripeSize - 100, kMaxFileSize - 100})
+    EXPECT_EQ(wait_for_result(start_truncate(other_, size, kTimeout)), 0);
+}
+
+TEST_P(AppendRaceTest, ExtensionFailsNoLateWriteButHidesNoYoungerTruncate) {
+  for (const bool truncates : {false, true}) {
+    HeldMessages& attempt = hold_data(writer_, kStripeSize - 100);
+    const Mutation write = start_write(writer_, {kStripeSize - 100, kStripeSize});
+    wait_until_held(attempt);
+    run_for(10ms);
+    if (truncates) ASSERT_EQ(wait_for_result(start_truncate(other_, 0, kTimeout)), 0);
+    extend_file(kStripeSize - 200);
+    attempt.reset_senders();
+    EXPECT_EQ(wait_for_result(write), truncates ? ESTALE : 0);
+  }
+}
+
 TEST_P(AppendRaceTest, ExtensionKeepsTheRecordOfADeadWriterWhole) {
   kill_writer_before_its_copy();
   extend_file(kStripeSize + 700);

@@ -95,6 +95,20 @@ TEST_P(DelayedPieceTest, OvertakenRangeFailsNoOtherRangeOfItsPiece) {
   require_ok(read_range(file_b_, {0, 500}).status());  // For the check of the history.
 }
 
+TEST_P(DelayedPieceTest, SecondPieceOfAPausedRecordReplacesNoYoungerWrite) {
+  HeldMessages& reply = proxy_->hold_messages(
+      {.type = MessageType::kWrite, .is_reply = true, .destination = file_a_.client});
+  const Mutation a = start_write(file_a_, {kStripeSize - 100, kStripeSize + 100});
+  wait_until_held(reply);
+  file_a_.client->pause();
+  reply.release();
+  run_for(2s);
+  write_range(file_b_, {kStripeSize, kStripeSize + 50});
+  run_for(3s);
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+}
+
 TEST_P(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {
   write_range(file_b_);
   file_a_.client->get_host().set_extra_latency(kQueueTime);

@@ -1,0 +1,22 @@
+# N122: fallocate of other bytes gave a late write ESTALE
+
+Found by an independent test of the fix of N17, which had caused it.
+
+## Symptom
+
+The primary of a write to a new file died. Before the resend, another client extended the file up to the start of that write, which then got `ESTALE`.
+
+## Cause
+
+An extension, a barrier and the removal of an overhang are tombstones up to the largest offset. Each counted as a younger call on all those bytes.
+
+## Fix
+
+Such a tombstone cuts no visible byte, so it inherits the start time of the tombstone that it hides in the index, or counts as very old. Ignoring it would
+let a late write bring back data after a younger truncate.
+
+A primary has exact start times for a group's last 1,024 records. An older extension counts from when it was ordered.
+
+## Test
+
+`AppendRaceTest.ExtensionFailsNoLateWriteButHidesNoYoungerTruncate`.
