@@ -104,6 +104,8 @@ class LogStore final : public Store {
             .is_reclaiming = is_reclaiming() || context_.options.space_share.is_other_reclaiming()};
   }
 
+  uint64_t get_page_memory_bytes() const override { return context_.page_cache.get_cached_bytes(); }
+
   Revision get_map_revision() const override { return context_.map_revision; }
 
   void set_map_revision(Revision revision) override {

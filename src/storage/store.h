@@ -110,6 +110,8 @@ class Store {
   virtual bool is_disk_stalled() const = 0;
   // Takes constant time.
   virtual StoreSpace get_space() const = 0;
+  // The memory of the loaded index pages.
+  virtual uint64_t get_page_memory_bytes() const = 0;
   // The highest cluster map revision that this server has seen.
   virtual Revision get_map_revision() const = 0;
   virtual void set_map_revision(Revision revision) = 0;

@@ -34,6 +34,8 @@ class ExtentIndex {
   std::pair<PagePointer, KeyRange> use_page(IndexKey key);
   // On success all pages that overlap `key_ranges` are loaded, until the caller next suspends.
   Task<Status> load_pages(std::vector<KeyRange> key_ranges);
+  // As load_pages(), for writes, whose number nothing else limits. Each key range is in one page.
+  Task<Status> load_pages_within_budget(std::vector<KeyRange> key_ranges);
   // Loads a few of the pages that have buffered updates, in turn, which merges these.
   Task<Status> load_buffered_pages();
   size_t get_buffered_page_count() const { return buffered_keys_.size(); }

@@ -32,6 +32,12 @@ Task<Status> ExtentIndex::load_pages(std::vector<KeyRange> key_ranges) {
   co_return last_load_error_;
 }
 
+Task<Status> ExtentIndex::load_pages_within_budget(std::vector<KeyRange> key_ranges) {
+  const Semaphore::Permit permit =
+      co_await context_.page_cache.acquire_load_permit(key_ranges.size());
+  co_return co_await load_pages(std::move(key_ranges));
+}
+
 Task<Status> ExtentIndex::verify_page(IndexKey key) {
   LDFS_CO_RETURN_IF_ERROR(co_await load_pages({make_key_range(key)}));
   const PagePointer page = find_page(key).first;
@@ -100,13 +106,9 @@ Task<Status> ExtentIndex::load_buffered_pages() {
 }
 
 Task<> ExtentIndex::merge_buffered_updates() {
-  // Past this limit, waiting would only move the memory use into buffered updates.
-  constexpr size_t kMaxDeferredEntries = 65'536;
   while (true) {
     while (buffered_keys_.empty()) co_await updates_buffered_.wait();
-    if (context_.buffered_entry_count < kMaxDeferredEntries) {
-      co_await context_.page_cache.wait_for_memory();
-    }
+    co_await context_.page_cache.wait_for_memory();
     const Status status = co_await load_buffered_pages();
     if (!status.ok()) co_await sleep_for(context_.clock, kResourceRetryDelay);
   }

@@ -85,7 +85,7 @@ std::optional<std::vector<Version>> find_newer_versions(ExtentIndex& index, Inod
 Task<Status> load_version_pages(ExtentIndex& index, InodeId inode, const RangeList& ranges) {
   const ByteRange bounds = ranges.get_bounds();
   if (ranges.size() > 1 || bounds.end != kMaxFileSize) {
-    return index.load_pages(list_page_keys(index, inode, ranges, 0, SIZE_MAX));
+    return index.load_pages_within_budget(list_page_keys(index, inode, ranges, 0, SIZE_MAX));
   }
   return index.load_pages(
       {make_key_range({inode, bounds.begin}), make_key_range({inode, bounds.end - 1})});

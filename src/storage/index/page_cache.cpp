@@ -38,6 +38,13 @@ Task<> PageCache::wait_for_memory() {
   }
 }
 
+Task<Semaphore::Permit> PageCache::acquire_load_permit(size_t page_count) {
+  Semaphore::Permit permit =
+      co_await load_slots_.acquire(std::min(page_count, kMaxConcurrentLoads));
+  if (is_overloaded()) co_await wait_for_memory();
+  co_return permit;
+}
+
 void PageCache::schedule_eviction() {
   if (cached_bytes_ > budget_bytes_ && !eviction_timer_.is_pending()) {
     eviction_timer_.start(kMinResidency, [this] { evict_pages(); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/semaphore.h"
 #include "storage/index/index_page.h"
 #include "storage/snapshot/snapshot_schedule.h"
 
@@ -17,8 +18,17 @@ class PageCache {
   void remove_page(IndexPage& page);
   // Delays background loading, for a bounded time, while the cache exceeds its budget.
   Task<> wait_for_memory();
+  // Limits the pages that are loaded concurrently, and then waits as wait_for_memory() does.
+  Task<Semaphore::Permit> acquire_load_permit(size_t page_count);
+  uint64_t get_cached_bytes() const { return cached_bytes_; }
+  // Whether pages are changed or loaded faster than they can be written and unloaded.
+  bool is_overloaded() const {
+    return cached_bytes_ > budget_bytes_ + std::max(budget_bytes_ / 4, 4 * kMiB);
+  }
 
  private:
+  static constexpr size_t kMaxConcurrentLoads = 128;
+
   void schedule_eviction();
   void evict_pages();
 
@@ -30,6 +40,7 @@ class PageCache {
   std::list<std::weak_ptr<IndexPage>> pages_;  // Least recently used first.
   Timer eviction_timer_{clock_};
   Condition within_budget_{clock_};
+  Semaphore load_slots_{clock_, kMaxConcurrentLoads};
 };
 
 }  // namespace ldfs::storage

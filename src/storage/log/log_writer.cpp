@@ -14,6 +14,10 @@ constexpr uint64_t kMaxDelayedBytes = 512 * kKiB;
 // A range of a list counts toward the snapshot interval like a record, since it adds as much to the
 // index and to the time of a recovery.
 constexpr uint64_t kRangeWeight = kLogHeaderSize;
+constexpr size_t kMaxBufferedEntries = 65'536;
+// Short enough that the wait for the index does not count as a stall of the server.
+constexpr Duration kMaxIndexWait = 200ms;
+constexpr Duration kIndexPollInterval = 2ms;
 
 uint64_t get_log_cost(const Extent& extent) {
   return get_record_cost(extent.payload.data.size(), extent.range_table) -
@@ -73,6 +77,7 @@ SegmentPosition LogWriter::get_replay_position() const {
 
 void LogWriter::submit_batches() {
   refill_segments();
+  if (should_submit_batch() && delay_for_index()) return;
   while (should_submit_batch()) {
     if (segments_.empty()) {
       hit_probe<"storage.log_waits_for_space">();
@@ -89,6 +94,21 @@ void LogWriter::submit_batches() {
     tasks_.spawn(write_batch(&batch));
     refill_segments();
   }
+}
+
+// A record changes the index only once it is durable, so this bounds the memory of the index.
+bool LogWriter::delay_for_index() {
+  const TimePoint now = context_.clock.now();
+  if (!index_wait_deadline_) index_wait_deadline_ = now + kMaxIndexWait;
+  const bool is_overloaded =
+      context_.page_cache.is_overloaded() || context_.buffered_entry_count > kMaxBufferedEntries;
+  if (!is_overloaded || now >= *index_wait_deadline_) {
+    index_wait_deadline_.reset();
+    return false;
+  }
+  hit_probe<"storage.log_waits_for_index">();
+  index_timer_.start(kIndexPollInterval, [this] { submit_batches(); });
+  return true;
 }
 
 bool LogWriter::should_submit_batch() const {

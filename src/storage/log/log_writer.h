@@ -46,6 +46,8 @@ class LogWriter {
 
   void limit_delay(Duration max_delay);
   void submit_batches();
+  // Returns whether the batches wait because the index exceeds its memory budget.
+  bool delay_for_index();
   bool should_submit_batch() const;
 
   void refill_segments();
@@ -64,6 +66,8 @@ class LogWriter {
   uint64_t queued_cost_ = 0;
   Timer delay_timer_;  // Pending while `queue_` waits for more records.
   TimePoint delay_deadline_;
+  Timer index_timer_{context_.clock};
+  std::optional<TimePoint> index_wait_deadline_;
   std::deque<SegmentId> segments_;  // The current segment, then those prepared ahead.
   uint64_t lookahead_count_ = 0;
   std::deque<Batch> batches_;  // Submitted and not yet retired, in log order.

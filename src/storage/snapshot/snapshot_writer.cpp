@@ -47,6 +47,8 @@ Task<> merge_excess_updates(StoreContext& context, GroupMap& groups) {
     for (size_t count = index.get_buffered_page_count();
          count > 0 && context.buffered_entry_count > kMaxSnapshotEntries; --count) {
       if (!(co_await index.load_buffered_pages()).ok()) co_return;
+      // A dirty page cannot be unloaded.
+      if (context.page_cache.is_overloaded()) co_await write_pages_in_slices(context, group, 8);
     }
   }
 }

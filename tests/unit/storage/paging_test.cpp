@@ -150,5 +150,50 @@ TEST_F(PagingTest, SupportsTheMaximumFileSize) {
   EXPECT_EQ(read_range(kGroup, kInode + 1, {0, 1}).file_size.size, kMaxFileSize);
 }
 
+class PageMemoryTest : public StoreFixture {
+ public:
+  static constexpr uint64_t kListCount = 64;  // The pages of each take about 1 MiB.
+  static constexpr uint64_t kListBytes = 2 * kMaxListRanges;
+
+  // Returns the peak memory.
+  uint64_t write_lists() {
+    options.memory_budget_bytes = 2 * kMiB;
+    open_store();
+    uint64_t peak_bytes = 0;
+    for (uint64_t offset = 0; offset < kListCount * kListBytes; offset += kListBytes) {
+      append_extent(make_list_extent(
+          kInode, make_strided_list({offset, offset + 1}, 2, kMaxListRanges), {1, ++last_index}));
+      commit_all();
+      peak_bytes = std::max(peak_bytes, store->get_page_memory_bytes());
+    }
+    return peak_bytes;
+  }
+};
+
+TEST_F(PageMemoryTest, RecordsWaitUntilChangedPagesAreUnloaded) {
+  EXPECT_LT(write_lists(), 8 * kMiB);
+}
+
+TEST_F(PageMemoryTest, ConflictChecksWaitUntilPagesAreUnloaded) {
+  write_lists();
+  sync_store();
+  reopen_store();
+  std::vector<Task<Status>> loads;
+  for (uint64_t offset = 0; offset < kListCount * kListBytes; offset += 4 * kKiB) {
+    loads.push_back(
+        store->load_index(kGroup, kInode, make_strided_list({offset, offset + 1}, 2 * kKiB, 2)));
+  }
+  const Future<std::vector<Status>> results(process.get_clock());
+  TaskGroup tasks;
+  tasks.spawn(forward_result(wait_for_all(process.get_clock(), std::move(loads)), results));
+  uint64_t peak_bytes = 0;
+  ASSERT_TRUE(simulator.run_until([&] {
+    peak_bytes = std::max(peak_bytes, store->get_page_memory_bytes());
+    return tasks.empty();
+  }));
+  EXPECT_GT(peak_bytes, kMiB);
+  EXPECT_LT(peak_bytes, 16 * kMiB);
+}
+
 }  // namespace
 }  // namespace ldfs
