@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "check/diagnosis.h"
+#include "check/listing_check.h"
 #include "check/lock_check.h"
 #include "check/log_check.h"
 #include "check/order_check.h"
@@ -58,6 +59,7 @@ std::vector<Violation> check_history(const History& history, const CheckOptions&
   }
 
   std::vector<Violation> violations = check_paths(history);
+  check_listings(history, violations);
   std::vector<StripeHistory> stripes;
   std::deque<Operation> fenced_calls;
   for (auto& [inode, operations] : files) {

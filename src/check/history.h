@@ -72,12 +72,24 @@ struct RetriedPiece {
   Duration failover_time{};  // An upper bound on the time of that event.
 };
 
+// The files that a client found in `directory`, in calls that started after `start`.
+struct Listing {
+  std::string directory;
+  std::set<std::string> names;
+  Duration start{};
+};
+
 // Every file starts empty, and `operations` has all of its mutations, in any order.
 struct History {
   std::map<InodeId, uint32_t> stripe_sizes;
   std::vector<Operation> operations;
   // Optional: the files that opens of each path returned. A path that is renamed is not reused.
   std::map<std::string, std::set<InodeId>> inodes_by_path;
+  // Optional. With `listings`, `removed_paths` has every path that a call tried to unlink or
+  // rename.
+  std::vector<Listing> listings;
+  std::set<std::string> removed_paths;
+  std::map<std::string, Duration> first_open_ends;  // By path.
   // Optional, since clients cannot see them. By the pattern of the write.
   std::multimap<uint64_t, RetriedPiece> retried_pieces;
 };

@@ -32,7 +32,8 @@ Status decode_into(const Buffer& bytes, DecodedLog& log) {
     if (const auto* header = std::get_if<LogHeader>(&entry)) log.header = *header;
     if (const auto* sample = std::get_if<ClockSample>(&entry)) log.samples.push_back(*sample);
   }
-  if (log.header.format_version != kLogFormatVersion) {
+  if (log.header.format_version != kLogFormatVersion &&
+      log.header.format_version != kPreviousLogFormatVersion) {
     return make_error(EINVAL, "format version {}, expected {}", log.header.format_version,
                       kLogFormatVersion);
   }
@@ -86,6 +87,12 @@ class LogConverter {
         is_list_ = plan->is_list;
       } else if (const auto* result = std::get_if<CallResult>(&entry)) {
         LDFS_RETURN_IF_ERROR(add_result(*result));
+      } else if (const auto* removal = std::get_if<PlannedRemoval>(&entry)) {
+        history_.removed_paths.insert(removal->path);
+      } else if (const auto* listing = std::get_if<ListingResult>(&entry)) {
+        history_.listings.push_back({listing->directory,
+                                     {listing->names.begin(), listing->names.end()},
+                                     get_lower_bound(log_.samples, listing->start)});
       }
     }
     return add_calls_without_result();
@@ -126,6 +133,9 @@ class LogConverter {
     descriptions_[open.inode] = {history_.operations.size() + 1,
                                  get_lower_bound(log_.samples, open.start)};
     history_.inodes_by_path[open.path].insert(open.inode);
+    const Duration end = std::min(get_upper_bound(log_.samples, open.end), log_.exit_time);
+    Duration& first_end = history_.first_open_ends.try_emplace(open.path, end).first->second;
+    first_end = std::min(first_end, end);
     return add_operation({.kind = OperationKind::kOpen, .inode = open.inode, .error = 0},
                          open.start, open.end);
   }
@@ -204,10 +214,14 @@ StatusOr<History> merge_logs(const std::map<LogId, Buffer>& logs) {
   for (const auto& [id, log] : decoded_logs) LDFS_RETURN_IF_ERROR(apply_exits(log, decoded_logs));
 
   History history;
+  const bool has_all_removals = std::ranges::all_of(decoded_logs, [](const auto& entry) {
+    return entry.second.header.format_version == kLogFormatVersion;
+  });
   for (auto& [id, log] : decoded_logs) {
     LDFS_RETURN_IF_ERROR(add_log_context(LogConverter(log, history).convert_entries(), id));
     log = {};  // Lowers the peak memory use.
   }
+  if (!has_all_removals) history.listings.clear();
   return history;
 }
 

@@ -16,7 +16,9 @@ namespace ldfs::check {
 
 using LogId = uint64_t;  // Random. The log's call number n writes the tag `id + n`.
 
-inline constexpr uint32_t kLogFormatVersion = 2;
+inline constexpr uint32_t kLogFormatVersion = 3;
+// It has neither PlannedRemoval nor ListingResult.
+inline constexpr uint32_t kPreviousLogFormatVersion = 2;
 
 struct LogHeader {
   uint32_t format_version = kLogFormatVersion;
@@ -78,7 +80,20 @@ struct ProcessExit {
   std::optional<uint64_t> log_size;
 };
 
-using LogEntry = std::variant<LogHeader, ClockSample, OpenResult, Plan, CallResult, ProcessExit>;
+// Precedes a plan that unlinks `path`, or renames it.
+struct PlannedRemoval {
+  std::string path;
+};
+
+// The files that a final read found.
+struct ListingResult {
+  std::string directory;
+  std::vector<std::string> names;
+  Duration start{};
+};
+
+using LogEntry = std::variant<LogHeader, ClockSample, OpenResult, Plan, CallResult, ProcessExit,
+                              PlannedRemoval, ListingResult>;
 
 std::string encode_log_entry(const LogEntry& entry);
 // Ignores an incomplete last entry. Fails with EBADMSG on a damaged one.

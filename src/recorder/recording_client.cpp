@@ -130,6 +130,10 @@ class RecordingClient {
     std::erase_if(batch.calls, [&](const PlannedCall& call) {
       return call.kind == OperationKind::kAppend && file.attributes.size >= kMaxLogSize;
     });
+    if (std::ranges::count(batch.calls, OperationKind::kUnlink, &PlannedCall::kind) > 0) {
+      LDFS_RETURN_IF_ERROR(log_.append_entry(PlannedRemoval{
+          get_path(batch.rename_source.empty() ? batch.file_name : batch.rename_source)}));
+    }
     LDFS_RETURN_IF_ERROR(
         log_.append_entry(Plan{file.attributes.inode, batch.calls, batch.is_list}));
     LDFS_RETURN_IF_ERROR(log_.synchronize_log());
@@ -239,24 +243,27 @@ class RecordingClient {
 
   Status read_all_files(uint32_t rank) {
     std::set<std::string> names;
+    ListingResult listing{.directory = options_.directory, .start = read_monotonic_clock()};
     LDFS_RETURN_IF_ERROR(retry_on_timeout([&] { return list_files(names); }));
     for (const std::string& name : names) {
       const uint32_t rank_count = options_.workload.rank_count;
-      if (name == kCheckpointFileName) {
-        LDFS_RETURN_IF_ERROR(read_blocks(name, rank, rank_count));
-      } else if (compute_crc32c(name) % rank_count == rank) {
-        LDFS_RETURN_IF_ERROR(read_blocks(name, 0, 1));
+      const bool is_shared = name == kCheckpointFileName;
+      if (is_shared || compute_crc32c(name) % rank_count == rank) {
+        const Status status = retry_on_timeout([&] { return open_file(Batch{name}, 0); });
+        // A dead client's unlink or rename may take effect after the listing.
+        if (get_errno(status) == ENOENT) continue;
+        LDFS_RETURN_IF_ERROR(status);
+        LDFS_RETURN_IF_ERROR(is_shared ? read_blocks(name, rank, rank_count)
+                                       : read_blocks(name, 0, 1));
       }
+      listing.names.push_back(name);
     }
-    return OkStatus();
+    return log_.append_entry(listing);
   }
 
   // Reads every `stride`-th block of kFinalReadLength bytes, up to and including the end of file.
   Status read_blocks(const std::string& name, uint64_t first_block, uint64_t stride) {
     Batch batch{name};
-    Status status = retry_on_timeout([&] { return open_file(batch, 0); });
-    // A dead client's unlink or rename may take effect after the listing.
-    if (!status.ok()) return get_errno(status) == ENOENT ? OkStatus() : status;
     const uint64_t last_block = files_.at(name).attributes.size / kFinalReadLength;
     for (uint64_t block = first_block; block <= last_block; block += stride) {
       batch.calls = {{name.starts_with("log-") ? OperationKind::kReadLog : OperationKind::kRead,

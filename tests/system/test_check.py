@@ -98,6 +98,31 @@ def test_verify_reports_a_record_that_reverted_to_its_old_bytes(cluster, tmp_pat
     assert f"write [{RECORD_SIZE}, {2 * RECORD_SIZE})" in output
 
 
+@pytest.mark.parametrize("workload", ["checkpoint", "publish"])
+def test_verify_reports_a_vanished_file(cluster, tmp_path, workload):
+    logs = tmp_path / "logs"
+    options = CHECKPOINT_OPTIONS if workload == "checkpoint" else ["--workload=publish"]
+    command = [LDFS_PROGRAM, "check", "record", "/check", "--clients=1", "--output", logs, *options]
+
+    def find_paths():
+        names = cluster.run("ls", "/check", expected_status=None).stdout.split()
+        return [f"/check/{name}" for name in names if name.startswith(workload)]
+
+    with subprocess.Popen(command, env=cluster.environment) as recorder:
+        try:
+            wait_until(find_paths, "the workload has created its file")
+        finally:
+            recorder.terminate()
+    record_history(cluster, logs, "--workload=final-read")
+    cluster.run("check", "verify", logs)
+
+    (path,) = find_paths()
+    cluster.run("rm", path)
+    record_history(cluster, logs, "--workload=final-read")
+    output = cluster.run("check", "verify", logs, expected_status=1).stdout
+    assert f'unreadable data (P7): "{path}" has vanished' in output
+
+
 def test_verify_refuses_an_incomplete_set_of_logs(cluster, tmp_path):
     record_history(cluster, tmp_path / "logs", *CHECKPOINT_OPTIONS)
     client_log = max((tmp_path / "logs").iterdir(), key=lambda path: path.stat().st_size)
