@@ -6,10 +6,10 @@
 
 **Cause.** Placement used the leader's configuration.
 
-**Fix.** It uses the count in the stored target table, and logs an error that names both values.
+**Fix.** Placement, health, the server quorum and the copy of the namespace use the count in the stored target table. The leader logs an error that names both values.
 
 **Failed or rejected.** Refusing to lead would stop failovers for a typing error.
 
 **Cost.** None.
 
-**Tests.** `OperatorErrorTest.LeaderWithAnotherReplicaCountKeepsAllCopies`.
+**Tests.** `OperatorErrorTest.LeaderWithAnotherReplicaCountKeepsAllCopies` and `ManagerHistoryTest.ManagerWithAnotherReplicaCountUsesThatOfTheCluster`.

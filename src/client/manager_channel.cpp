@@ -11,6 +11,17 @@ constexpr size_t kMaxSilenceDoublings = 3;
 constexpr Duration kResendDelayStep = 10ms;
 constexpr Duration kMaxResendDelay = 250ms;
 
+bool is_retryable(const Status& status) {
+  return get_errno(status) == EAGAIN || get_errno(status) == ERESTART;
+}
+
+// On an open connection, EACCES is a file's permission.
+bool is_refusal(const Connection& connection, const Status& status) {
+  const int error_number = get_errno(status);
+  return error_number == EIO || error_number == EPROTONOSUPPORT ||
+         (error_number == EACCES && connection.is_closed());
+}
+
 }  // namespace
 
 ManagerChannel::ManagerChannel(Runtime runtime, ManagerChannelOptions options)
@@ -76,9 +87,8 @@ bool ManagerChannel::finish_attempt(const Connection& connection, const Status& 
   const int error_number = get_errno(status);
   // The call's own timeout says nothing about the manager; silence is detected separately.
   if (error_number == ETIMEDOUT && !connection.is_closed()) return false;
-  // Two errors of the handshake are final: all managers have one cluster key and wire version.
-  if (status.ok() || error_number == EACCES || error_number == EPROTONOSUPPORT ||
-      (error_number != EAGAIN && !connection.is_closed())) {
+  if (status.ok() ||
+      (!connection.is_closed() && !is_refusal(connection, status) && !is_retryable(status))) {
     silent_manager_count_ = 0;
     last_failure_ = OkStatus();
     outage_start_.reset();
@@ -86,6 +96,16 @@ bool ManagerChannel::finish_attempt(const Connection& connection, const Status& 
   }
   if (&connection == connection_.get()) abandon_connection(status);
   return false;
+}
+
+void ManagerChannel::CallFailures::add_result(size_t address_index, const Connection& connection,
+                                              const Status& status) {
+  const int error_number = get_errno(status);
+  refusals.erase(address_index);
+  if (is_refusal(connection, status)) refusals[address_index] = last_answer = status;
+  if (is_retryable(status)) last_answer = status;
+  may_have_effect |= error_number != ECONNREFUSED && error_number != ERESTART &&
+                     error_number != EACCES && error_number != EPROTONOSUPPORT;
 }
 
 Task<> ManagerChannel::wait_before_resend(size_t attempt_count, TimePoint deadline) const {
@@ -98,10 +118,11 @@ Task<> ManagerChannel::wait_before_resend(size_t attempt_count, TimePoint deadli
   if (delay > 0s) co_await sleep_for(runtime_.clock, delay);
 }
 
-Status ManagerChannel::make_timeout_error(Duration timeout) const {
+Status ManagerChannel::make_timeout_error(Duration timeout, const Status& last_answer) const {
+  const Status& cause = last_answer.ok() ? last_failure_ : last_answer;
   return make_error(ETIMEDOUT, "no manager answered within {} ms{}",
                     std::chrono::ceil<std::chrono::milliseconds>(timeout).count(),
-                    last_failure_.ok() ? "" : "; last failure: " + get_message(last_failure_));
+                    cause.ok() ? "" : "; last failure: " + get_message(cause));
 }
 
 }  // namespace ldfs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -24,28 +25,43 @@ class ManagerChannel {
  public:
   ManagerChannel(Runtime runtime, ManagerChannelOptions options);
 
-  // Resends `request` to the next manager after a connection failure, silence or EAGAIN, and fails
-  // with ETIMEDOUT after `timeout`.
+  // Resends `request` to the next manager after a connection failure, silence, EAGAIN or ERESTART,
+  // and fails with ETIMEDOUT after `timeout`. One manager can have an outdated key, release or copy
+  // of the data, so a refused handshake or EIO is final only if no manager serves and most refuse.
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> call(Request request, Duration timeout) {
     const TimePoint deadline = runtime_.clock.now() + timeout;
     const std::shared_ptr<void> call_token = start_monitoring();
+    CallFailures failures;
     for (size_t attempt_count = 1; runtime_.clock.now() < deadline; ++attempt_count) {
       const std::shared_ptr<Connection> connection = get_connection();
+      const size_t address_index = address_index_;
       auto reply = co_await connection->call(request, deadline - runtime_.clock.now());
       if (get_errno(reply.status()) == EKEYREJECTED) {
         co_return make_status(EACCES, get_message(reply.status()));
       }
+      failures.add_result(address_index, *connection, reply.status());
       if (finish_attempt(*connection, reply.status())) co_return reply;
-      if constexpr (requires { request.id.is_resend; }) {
-        if (get_errno(reply.status()) != ECONNREFUSED) request.id.is_resend = true;
+      if (attempt_count >= options_.addresses.size() &&
+          2 * failures.refusals.size() > options_.addresses.size()) {
+        co_return failures.refusals.begin()->second;
       }
+      if constexpr (requires { request.id.is_resend; })
+        request.id.is_resend |= failures.may_have_effect;
       co_await wait_before_resend(attempt_count, deadline);
     }
-    co_return make_timeout_error(timeout);
+    co_return make_timeout_error(timeout, failures.last_answer);
   }
 
  private:
+  struct CallFailures {
+    void add_result(size_t address_index, const Connection& connection, const Status& status);
+
+    std::map<size_t, Status> refusals;  // By address index.
+    Status last_answer;                 // It says more than the failure of a manager that is down.
+    bool may_have_effect = false;
+  };
+
   // The connection is checked for silence while any returned token exists.
   std::shared_ptr<void> start_monitoring();
   void schedule_silence_check();
@@ -55,7 +71,7 @@ class ManagerChannel {
   // Returns whether `status` is the result of the call.
   bool finish_attempt(const Connection& connection, const Status& status);
   Task<> wait_before_resend(size_t attempt_count, TimePoint deadline) const;
-  Status make_timeout_error(Duration timeout) const;
+  Status make_timeout_error(Duration timeout, const Status& last_answer) const;
 
   Runtime runtime_;
   ManagerChannelOptions options_;

@@ -140,7 +140,7 @@ Task<Status> NamespaceClient::remove_directory(CallContext context, Location loc
 Task<Status> NamespaceClient::rename_entry(CallContext context, Location source, Location target,
                                            bool replaces) {
   const TimePoint deadline = clock_.now() + context.timeout;
-  while (true) {
+  for (bool has_priority = false;; has_priority = true) {
     const auto source_version = co_await read_version(context.user, source, deadline);
     LDFS_CO_RETURN_IF_ERROR(source_version.status());
     const auto target_version = co_await read_version(context.user, target, deadline);
@@ -148,8 +148,10 @@ Task<Status> NamespaceClient::rename_entry(CallContext context, Location source,
       LDFS_CO_RETURN_IF_ERROR(target_version.status());
       if (!replaces) co_return make_error(EEXIST, "{:?} already exists", target.path);
     }
-    const RenameRequest request{{},     context.user,    source,
-                                target, *source_version, target_version.value_or(EntryVersion{})};
+    const RenameRequest request{
+        {},          context.user,    source,
+        target,      *source_version, target_version.value_or(EntryVersion{}),
+        has_priority};
     const auto reply = co_await send_mutation(request, deadline - clock_.now());
     if (!reply.ok() || reply->is_applied) co_return reply.status();
   }
@@ -166,11 +168,12 @@ Task<StatusOr<EntryVersion>> NamespaceClient::read_version(std::optional<User> u
 Task<Status> NamespaceClient::remove_entry(CallContext context, Location location,
                                            bool is_directory, EntryVersion known_version) {
   const TimePoint deadline = clock_.now() + context.timeout;
-  while (true) {
+  for (bool has_priority = false;; has_priority = true) {
     StatusOr<EntryVersion> version = std::exchange(known_version, {});
     if (version->revision == 0) version = co_await read_version(context.user, location, deadline);
     LDFS_CO_RETURN_IF_ERROR(version.status());
-    const RemoveEntryRequest request{{}, context.user, location, *version, is_directory};
+    const RemoveEntryRequest request{{},       context.user, location,
+                                     *version, is_directory, has_priority};
     const auto reply = co_await send_mutation(request, deadline - clock_.now());
     if (!reply.ok() || reply->is_applied) co_return reply.status();
   }

@@ -265,6 +265,20 @@ ConfigTable ConfigTable::get_table(std::string_view key) const {
   return table ? *table : *state_->add_child(key, empty_table);
 }
 
+StatusOr<std::string> format_other_keys(const std::string& path, const std::string& text) {
+  const auto file_text = read_text_file(path);
+  LDFS_RETURN_IF_ERROR(file_text.status());
+  auto table = parse_text(*file_text, path);
+  const auto known_keys = parse_text(text, path);
+  LDFS_RETURN_IF_ERROR(table.status());
+  LDFS_RETURN_IF_ERROR(known_keys.status());
+  for (const auto& [key, value] : *known_keys) table->erase(key);
+  if (table->empty()) return "";
+  std::ostringstream stream;
+  stream << toml::toml_formatter(*table, toml::format_flags::allow_unicode_strings) << '\n';
+  return stream.str();
+}
+
 std::string format_toml_string(std::string_view text) {
   std::ostringstream stream;
   stream << toml::toml_formatter(toml::value<std::string>(text),

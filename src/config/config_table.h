@@ -63,6 +63,9 @@ class ConfigTable {
   State* state_;
 };
 
+// Returns the lines of TOML for those keys of the file `path` that the TOML `text` lacks.
+StatusOr<std::string> format_other_keys(const std::string& path, const std::string& text);
+
 // Each returns a TOML value, quoted and escaped.
 std::string format_toml_string(std::string_view text);
 std::string format_toml_strings(const std::vector<std::string>& texts);

@@ -88,7 +88,21 @@ class Manager::Implementation {
     return {
         .get_group_count = [this] { return store_.get_state().get_started_group_count(); },
         .on_files_unlinked = std::bind_front(&LeaseService::report_unlinked_files, &lease_service_),
-        .flush_changes = [this](FlushLevel level) { return flusher_.flush_changes({level}); }};
+        .flush_changes = [this](FlushLevel level) { return flusher_.flush_changes({level}); },
+        .check_replication = [this] { return check_replication(); }};
+  }
+
+  Status check_replication() const {
+    const uint32_t replicas = store_.get_state().get_replicas(options_.replicas);
+    std::set<std::string_view> domains;
+    for (const ServerView& server : monitor_.get_view()) {
+      if (server.is_answering() && server.mode != ServerMode::kRemoved) {
+        domains.insert(server.failure_domain);
+      }
+      if (domains.size() >= replicas) return OkStatus();
+    }
+    return make_error(EAGAIN, "the change needs servers in {} failure domains, but {} run",
+                      replicas, domains.size());
   }
 
   bool is_marker_discarded() const {

@@ -27,7 +27,8 @@ PlacementController::PlacementController(const Dependencies& dependencies)
       monitor_(dependencies.monitor),
       election_(dependencies.election),
       counters_(dependencies.counters),
-      stall_detector_(options_.control, options_.replicas, options_.failure_timeout),
+      stall_detector_(options_.control, state_.get_replicas(options_.replicas),
+                      options_.failure_timeout),
       link_prober_(clock_, monitor_, options_.failure_timeout,
                    {.on_isolation = [this](ServerId server) { handle_isolation(server); },
                     .on_broken_link =
@@ -214,11 +215,8 @@ Task<> PlacementController::update_entry(GroupEntry group) {
   if (!status.ok()) progress_[id].retry_time = clock_.now() + options_.heartbeat_interval;
 }
 
-// A lower value in this manager's configuration would delete copies. A new or recovered cluster has
-// none stored.
 uint32_t PlacementController::get_replicas() const {
-  const uint32_t stored_replicas = state_.targets.parameters.replicas;
-  return stored_replicas != 0 ? stored_replicas : options_.replicas;
+  return state_.get_replicas(options_.replicas);
 }
 
 TargetParameters PlacementController::get_target_parameters() const {

@@ -28,6 +28,11 @@ struct PlacementState {
 
   // Whether the servers have confirmed that this is the newest data.
   bool is_current() const { return lineage.phase == RunPhase::kAccepted && !is_rolled_back; }
+  // One manager's configuration cannot change the count. A new or recovered cluster has none
+  // stored.
+  uint32_t get_replicas(uint32_t configured_replicas) const {
+    return targets.parameters.replicas != 0 ? targets.parameters.replicas : configured_replicas;
+  }
   const ServerRecord* find_server(const std::string& name) const;
   // Returns the largest of `targets.group_counts` whose groups all have members, or 0.
   uint32_t get_started_group_count() const;

@@ -21,8 +21,8 @@ class StatusBuilder {
   ClusterStatus build_status(const Status& store_status) && {
     status_.manager_name = options_.name;
     status_.map_revision = state_.map.get_revision();
-    status_.replicas = options_.replicas;
-    status_.writable_bytes = compute_writable_bytes(view_, options_.replicas);
+    status_.replicas = state_.get_replicas(options_.replicas);
+    status_.writable_bytes = compute_writable_bytes(view_, status_.replicas);
     for (const ServerRecord& server : state_.servers) add_server(server);
     for (const GroupEntry& group : state_.map.get_groups()) add_group(group);
     describe_store(store_status);
@@ -96,7 +96,7 @@ class StatusBuilder {
     } else if (has_unreadable_data(group)) {
       ++counts.unavailable;
       ++unreadable_group_count_;
-    } else if (!group.is_writable() || live_domains_.size() < options_.replicas) {
+    } else if (!group.is_writable() || live_domains_.size() < status_.replicas) {
       ++counts.read_only;
     } else if (!has_all_copies(group)) {
       ++counts.degraded;
@@ -135,8 +135,8 @@ class StatusBuilder {
       if (!server.is_running(member) || server.heartbeat.is_stopping) return false;
       if (server.has_full_copy(group)) domains.insert(server.failure_domain);
     }
-    return domains.size() >= options_.replicas ||
-           count_copies(group, view_, /*needs_proof=*/true) >= options_.replicas;
+    return domains.size() >= status_.replicas ||
+           count_copies(group, view_, /*needs_proof=*/true) >= status_.replicas;
   }
 
   bool is_on_target(const GroupEntry& group) const {
@@ -179,9 +179,9 @@ class StatusBuilder {
       add_problem(fmt::format("only {} of the first {} servers have registered",
                               state_.servers.size(), options_.initial_server_count),
                   "start the other servers with " + format_start_commands("server-N"));
-    } else if (live_domains_.size() < options_.replicas) {
+    } else if (live_domains_.size() < status_.replicas) {
       add_problem(fmt::format("writes need servers in {} failure domains, and {} have one",
-                              options_.replicas, live_domains_.size()),
+                              status_.replicas, live_domains_.size()),
                   "add a server in another failure domain, or start one with " +
                       format_start_commands("server-N"));
     }
@@ -204,7 +204,7 @@ class StatusBuilder {
     }
     if (counts.degraded != 0) {
       add_problem(fmt::format("{} groups have fewer than {} complete copies", counts.degraded,
-                              options_.replicas),
+                              status_.replicas),
                   fmt::format("none needed: backfill starts when the absent server returns, or "
                               "after {} s",
                               options_.backfill_grace_period / 1s));

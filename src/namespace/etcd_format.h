@@ -21,6 +21,10 @@ struct EntryName {
   std::string name;
 };
 
+// In StoredAttributes::mode, from the refusal of a removal or rename with priority until the next
+// change of the entry.
+inline constexpr uint32_t kPendingRemovalFlag = 1U << 16U;
+
 struct StoredAttributes {
   StoredFileLayout layout;
   uint32_t mode = 0;

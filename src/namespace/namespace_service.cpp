@@ -10,12 +10,18 @@
 namespace ldfs {
 namespace {
 
+// A request that gets EINPROGRESS from run_request() has no effect, and is run again.
+constexpr Duration kWaitPollInterval = 50ms;
+constexpr Duration kMaxWaitTime = 5s;
+// Enough for a client's lookups and its next attempt. A dead client delays an open this long.
+constexpr Duration kMaxPendingRemovalTime = 1s;
+
 // Whether the result must be stored. A first attempt that is safe to repeat needs no record, which
 // keeps concurrent opens of one file to a single put. A resend always needs one, so that an earlier
 // attempt that is still in flight has no effect.
 template <typename Request>
 bool needs_stored_result(const Request& request, const StatusOr<typename Request::Reply>& reply) {
-  if (get_errno(reply.status()) == EAGAIN) return false;
+  if (get_errno(reply.status()) == EAGAIN || get_errno(reply.status()) == EINPROGRESS) return false;
   if constexpr (std::is_same_v<Request, OpenRequest>) {
     return request.parameters.creates &&
            (request.id.is_resend || (reply.ok() && reply->is_created));
@@ -31,6 +37,9 @@ template <typename Request>
 std::optional<FlushLevel> get_flush_level([[maybe_unused]] const typename Request::Reply& reply) {
   if constexpr (std::is_same_v<Request, OpenRequest>) {
     if (reply.is_created) return FlushLevel::kReplicatedUnlessFull;
+  }
+  if constexpr (requires { reply.is_applied; }) {
+    if (!reply.is_applied) return std::nullopt;
   }
   if (std::is_same_v<Request, RenameRequest>) return FlushLevel::kReplicated;
   if (std::is_same_v<Request, RemoveEntryRequest>) return FlushLevel::kRunningServers;
@@ -52,7 +61,7 @@ class NamespaceService::Implementation {
         cluster_key_(cluster_key),
         hooks_(std::move(hooks)),
         inode_block_seed_(runtime.random.generate_uint64()),
-        batcher_(runtime.clock, store, options.max_cached_keys),
+        batcher_(runtime.clock, store, options.max_cached_keys, /*conflict_errno=*/ERESTART),
         listing_batcher_(runtime.clock, store, options.max_cached_keys),
         unlink_report_(runtime.clock,
                        [this] { hooks_.on_files_unlinked(std::exchange(unlinked_inodes_, {})); }) {
@@ -87,11 +96,20 @@ class NamespaceService::Implementation {
     std::optional<InodeId> unlinked_inode;
     TransactionBatcher& batcher =
         std::is_same_v<Request, ReadDirectoryRequest> ? listing_batcher_ : batcher_;
-    StatusOr<typename Request::Reply> reply = co_await batcher.execute([&](StoreView& view) {
-      auto result = run_request(view, connection, request);
+    const TimePoint start_time = clock_.now();
+    const auto operation = [&](StoreView& view) {
+      auto result = run_request(view, connection, request, clock_.now() - start_time);
       unlinked_inode = find_unlinked_inode(view.get_accesses().writes);
       return result;
-    });
+    };
+    StatusOr<typename Request::Reply> reply = co_await batcher.execute(operation);
+    while (get_errno(reply.status()) == EINPROGRESS) {
+      if (clock_.now() - start_time >= kMaxWaitTime) {
+        co_return make_status(ERESTART, get_message(reply.status()));
+      }
+      co_await sleep_for(clock_, kWaitPollInterval);
+      reply = co_await batcher.execute(operation);
+    }
     if (reply.ok() && unlinked_inode) {
       unlinked_inodes_.push_back(*unlinked_inode);
       unlink_report_.schedule();
@@ -105,7 +123,7 @@ class NamespaceService::Implementation {
 
   template <typename Request>
   StatusOr<typename Request::Reply> run_request(StoreView& view, const Connection& connection,
-                                                const Request& request) {
+                                                const Request& request, Duration wait_time) {
     if (connection.is_closed()) return make_error(ECONNRESET, "the client has disconnected");
     const Identity& identity = connection.get_peer_identity();
     StatusOr<User> user = User{identity.uid, identity.gids};
@@ -117,8 +135,15 @@ class NamespaceService::Implementation {
         (inode_block_seed_ + batcher_.get_last_failed_round()) % kInodeBlockCount);
     RequestExecutor executor(
         view, {cluster_key_, identity, *user, listings_, clock_.get_wall_time().time_since_epoch(),
-               hooks_.get_group_count(), inode_block_index, store_.get_health().is_full()});
+               hooks_.get_group_count(), inode_block_index, store_.get_health().is_full(),
+               wait_time < kMaxPendingRemovalTime});
     StatusOr<typename Request::Reply> reply = executor.execute(request);
+    // A change that cannot be acknowledged must not take effect.
+    if (reply.ok() && hooks_.check_replication &&
+        get_flush_level<Request>(*reply) > FlushLevel::kRunningServers) {
+      const Status status = hooks_.check_replication();
+      if (!status.ok()) reply = make_status(EINPROGRESS, get_message(status));
+    }
     if (!reply.ok()) view.discard_writes();
     if constexpr (requires { request.id; }) {
       if (needs_stored_result(request, reply)) {

@@ -16,6 +16,8 @@ struct NamespaceHooks {
   absl::AnyInvocable<void(std::vector<InodeId> inodes)> on_files_unlinked;
   // Waits until the servers have the committed changes, or fails with EAGAIN. It may be null.
   absl::AnyInvocable<Task<Status>(FlushLevel)> flush_changes;
+  // Fails while too few servers run for a replicated flush. It may be null.
+  absl::AnyInvocable<Status()> check_replication;
 };
 
 struct NamespaceOptions {

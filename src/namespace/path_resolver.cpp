@@ -119,7 +119,8 @@ Status PathResolver::check_access(const NamespaceEntry& entry, uint32_t access_m
 StatusOr<NamespaceEntry> PathResolver::read_entry(const EntryName& name) {
   const auto stored = read_stored_value<StoredAttributes>(view_, make_entry_key(name));
   LDFS_RETURN_IF_ERROR(stored.status());
-  return NamespaceEntry{name, convert_attributes<Attributes>(stored->value), stored->revision};
+  return NamespaceEntry{name, convert_attributes<Attributes>(stored->value), stored->revision,
+                        (stored->value.mode & kPendingRemovalFlag) != 0};
 }
 
 StatusOr<NamespaceEntry> PathResolver::read_inode(InodeId inode) {

@@ -12,6 +12,7 @@ struct NamespaceEntry {
   EntryName name;
   Attributes attributes;
   Revision revision = 0;
+  bool has_pending_removal = false;
   bool is_name_hidden =
       false;  // The entry was found by its inode, so the user may not know `name`.
 

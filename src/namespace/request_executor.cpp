@@ -125,7 +125,9 @@ StatusOr<ConditionalReply> RequestExecutor::execute(const RemoveEntryRequest& re
   LDFS_RETURN_IF_ERROR(path.status());
   LDFS_RETURN_IF_ERROR(check_removal_permission(*path));
   LDFS_RETURN_IF_ERROR(check_entry_type(path->entry, request.is_directory));
-  if (path->entry.get_version() != request.expected) return refuse_changed_entry(request.id);
+  if (!verify_version(path->entry, request.expected, request.has_priority)) {
+    return refuse_changed_entry(request.id);
+  }
   LDFS_RETURN_IF_ERROR(delete_inode(path->entry));
   write_directory_times(path->parent.get_inode(), environment_.now);
   return ConditionalReply{.is_applied = true};
@@ -137,8 +139,8 @@ StatusOr<ConditionalReply> RequestExecutor::execute(const RenameRequest& request
   LDFS_RETURN_IF_ERROR(source.status());
   LDFS_RETURN_IF_ERROR(target.status());
   LDFS_RETURN_IF_ERROR(check_removal_permission(*source));
-  if (source->entry.get_version() != request.expected_source ||
-      target->entry.get_version() != request.expected_target) {
+  if (!verify_version(source->entry, request.expected_source, request.has_priority) ||
+      !verify_version(target->entry, request.expected_target, request.has_priority)) {
     return refuse_changed_entry(request.id);
   }
   if (source->entry.get_inode() == target->entry.get_inode()) {
@@ -181,6 +183,7 @@ StatusOr<Attributes> RequestExecutor::execute(const MarkModifiedRequest& request
   }
   StatusOr<NamespaceEntry> entry = resolver_.read_inode(capability.layout.inode);
   LDFS_RETURN_IF_ERROR(entry.status());
+  LDFS_RETURN_IF_ERROR(check_no_pending_removal(*entry));
   if (request.clears_set_id ||
       (environment_.identity.role == Role::kUser && environment_.user.uid != 0)) {
     entry->attributes.mode &= ~(S_ISUID | S_ISGID);
@@ -246,8 +249,11 @@ StatusOr<Attributes> RequestExecutor::open_existing_file(const NamespaceEntry& e
   }
   LDFS_RETURN_IF_ERROR(resolver_.check_access(
       entry, (parameters.can_read ? R_OK : 0) | (parameters.can_write ? W_OK : 0)));
-  // The new revision invalidates every delayed removal or rename of this entry.
-  if (parameters.can_write) write_attributes(entry.name, entry.attributes);
+  if (parameters.can_write) {
+    LDFS_RETURN_IF_ERROR(check_no_pending_removal(entry));
+    // The new revision invalidates every delayed removal or rename of this entry.
+    write_attributes(entry.name, entry.attributes);
+  }
   return read_attributes(entry);
 }
 
@@ -270,6 +276,24 @@ StatusOr<Attributes> RequestExecutor::create_entry(const ResolvedPath& path,
   attributes.token = compute_token(*inode);
   link_entry(path.entry.name, attributes);
   return attributes;
+}
+
+Status RequestExecutor::check_no_pending_removal(const NamespaceEntry& entry) const {
+  if (!entry.has_pending_removal || !environment_.yields_to_removals) return OkStatus();
+  return make_error(EINPROGRESS, "{} is being removed or renamed", entry.describe());
+}
+
+// Without the flag, a file that is reopened in each round trip of the client could not be removed.
+bool RequestExecutor::verify_version(const NamespaceEntry& entry, EntryVersion expected,
+                                     bool has_priority) {
+  if (entry.get_version() == expected) return true;
+  if (has_priority && entry.exists() && entry.get_inode() == expected.inode &&
+      entry.attributes.is_regular_file() && !entry.has_pending_removal) {
+    auto attributes = convert_attributes<StoredAttributes>(entry.attributes);
+    attributes.mode |= kPendingRemovalFlag;
+    view_.put_key(make_entry_key(entry.name), encode_stored_value(attributes));
+  }
+  return false;
 }
 
 Status RequestExecutor::check_removal_permission(const ResolvedPath& path) const {

@@ -16,6 +16,8 @@ struct RequestEnvironment {
   uint32_t group_count = 0;
   uint32_t inode_block_index = 0;
   bool is_store_full = false;
+  // If set, a request fails with EINPROGRESS instead of invalidating a pending removal or rename.
+  bool yields_to_removals = false;
 };
 
 // Runs one request against a view. The caller discards the view's writes after an error.
@@ -42,6 +44,9 @@ class RequestExecutor {
                                           const OpenParameters& parameters);
   // Takes the mode, layout and link target from `prototype`.
   StatusOr<Attributes> create_entry(const ResolvedPath& path, const Attributes& prototype);
+  Status check_no_pending_removal(const NamespaceEntry& entry) const;
+  // Returns whether `entry` has the version `expected`, and otherwise applies `has_priority`.
+  bool verify_version(const NamespaceEntry& entry, EntryVersion expected, bool has_priority);
   Status check_removal_permission(const ResolvedPath& path) const;
   Status check_rename(const ResolvedPath& source, const ResolvedPath& target);
   // Checks the move, and updates the heights of both parents.

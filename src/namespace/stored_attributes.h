@@ -11,7 +11,7 @@ To convert_attributes(const From& attributes) {
   return {.layout = {.inode = attributes.layout.inode,
                      .stripe_size = attributes.layout.stripe_size,
                      .group_count = attributes.layout.group_count},
-          .mode = attributes.mode,
+          .mode = attributes.mode & ~kPendingRemovalFlag,
           .uid = attributes.uid,
           .gid = attributes.gid,
           .access_time = attributes.access_time,

@@ -139,8 +139,13 @@ class TransactionBatcher::Batch {
   bool is_full_ = false;
 };
 
-TransactionBatcher::TransactionBatcher(Clock& clock, KeyValueStore& store, size_t max_cached_keys)
-    : clock_(clock), store_(store), max_cached_keys_(max_cached_keys), job_added_(clock) {
+TransactionBatcher::TransactionBatcher(Clock& clock, KeyValueStore& store, size_t max_cached_keys,
+                                       int conflict_errno)
+    : clock_(clock),
+      store_(store),
+      max_cached_keys_(max_cached_keys),
+      conflict_errno_(conflict_errno),
+      job_added_(clock) {
   tasks_.spawn(run_rounds());
 }
 
@@ -205,7 +210,8 @@ void TransactionBatcher::finish_round(const Batch& batch, StatusOr<TransactionRe
       job->result.set_value(
           make_error(EAGAIN, "etcd is unavailable: {}", get_message(result.status())));
     } else if (++job->conflict_count == kMaxConflicts) {
-      job->result.set_value(make_error(EAGAIN, "another manager keeps changing the same entries"));
+      job->result.set_value(
+          make_error(conflict_errno_, "another manager keeps changing the same entries"));
     }
   }
   if (!is_committed) {

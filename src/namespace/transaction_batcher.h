@@ -18,11 +18,13 @@ namespace ldfs {
 // returned all keys that it reads. With a warm cache, either takes one transaction.
 class TransactionBatcher {
  public:
-  TransactionBatcher(Clock& clock, KeyValueStore& store, size_t max_cached_keys);
+  TransactionBatcher(Clock& clock, KeyValueStore& store, size_t max_cached_keys,
+                     int conflict_errno = EAGAIN);
 
   // Runs `operation(StoreView&)`, which returns a StatusOr, one or more times and returns its last
   // result. Its writes are committed even if that is an error. Fails with EAGAIN, with an unknown
-  // outcome, if the store fails or other managers keep changing the same keys.
+  // outcome, if the store fails. Fails with `conflict_errno`, and no effect, if other managers keep
+  // changing the same keys.
   template <typename Operation, typename Result = std::invoke_result_t<Operation, StoreView&>>
   Task<Result> execute(Operation operation) {
     Result result;
@@ -48,6 +50,7 @@ class TransactionBatcher {
   Clock& clock_;
   KeyValueStore& store_;
   size_t max_cached_keys_;
+  int conflict_errno_;
   KeyCache cache_;
   JobList jobs_;        // In arrival order.
   uint64_t round_ = 0;  // The number of transactions sent.

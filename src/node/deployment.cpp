@@ -8,6 +8,7 @@
 #include "common/local_file.h"
 #include "common/units.h"
 #include "config/cluster_key_file.h"
+#include "config/config_table.h"
 
 namespace ldfs {
 namespace {
@@ -178,7 +179,17 @@ class DeploymentBuilder {
     }
     const ManagerConfig config{make_node_config(name, node, kManagerPortCount),
                                {.name = name, .listen_address = format_listen_address(node, 0)}};
-    files_.emplace_back(directory_ / name / kManagerConfigName, format_manager_config(config));
+    std::string text = format_manager_config(config);
+    // A replaced manager keeps its settings, and an added one gets those of the first.
+    for (const std::string& source_name : {name, get_manager_name(0)}) {
+      const fs::path path = directory_ / source_name / kManagerConfigName;
+      if (is_new_ || !fs::exists(path)) continue;
+      const StatusOr<std::string> settings = format_other_keys(path, text);
+      LDFS_RETURN_IF_ERROR(settings.status());
+      text += *settings;
+      break;
+    }
+    files_.emplace_back(directory_ / name / kManagerConfigName, std::move(text));
     return OkStatus();
   }
 

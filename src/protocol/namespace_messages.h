@@ -1,9 +1,10 @@
 // Messages from clients to managers about names and attributes. Any manager serves them.
 //
 // Errors are those of the corresponding system call, and:
-//   EAGAIN  This manager cannot serve the request now, and may have applied it. Resend it to
-//           another one.
-//   ESTALE  A resent removal or rename found an entry changed, and did nothing.
+//   EAGAIN    This manager cannot serve the request now, and may have applied it. Resend it to
+//             another one.
+//   ERESTART  The same, but this attempt has no effect.
+//   ESTALE    A resent removal or rename found an entry changed, and did nothing.
 #pragma once
 
 #include <sys/stat.h>
@@ -165,7 +166,8 @@ struct CreateEntryRequest {
 };
 
 struct ConditionalReply {
-  // False if an entry differs from its expected version. The client may read it and try again.
+  // False if an entry differs from its expected version. The client may read it and try again. If
+  // the request `has_priority`, opens for writing and closes of that file then wait for a moment.
   bool is_applied = false;
 };
 
@@ -178,6 +180,7 @@ struct RemoveEntryRequest {
   Location location;
   EntryVersion expected;
   bool is_directory = false;
+  bool has_priority = false;  // See ConditionalReply.
 };
 
 struct RenameRequest {
@@ -190,6 +193,7 @@ struct RenameRequest {
   Location target;
   EntryVersion expected_source;
   EntryVersion expected_target;
+  bool has_priority = false;  // See ConditionalReply.
 };
 
 struct TimeChange {

@@ -94,6 +94,7 @@ struct AddRecoveryRecordRequest {
   using Reply = EmptyReply;
 
   RecoveryRecord record;
+  GroupId group = 0;  // Selects the shard. A backfill of the group reads only that one's journal.
 };
 
 struct FindKnownInodeReply {

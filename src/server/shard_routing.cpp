@@ -200,6 +200,8 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
       return router.route_by_group<CompareExtentsRequest>();
     case MessageType::kScrub:
       return router.route_by_group<ScrubRequest>();
+    case MessageType::kAddRecoveryRecord:
+      return router.route_by_group<AddRecoveryRecordRequest>();
     case MessageType::kGetFences:
       return router.route_to_all(send_merged_reply<GetFencesReply>);
     case MessageType::kHeartbeat:

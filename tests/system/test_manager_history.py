@@ -10,8 +10,10 @@ from pathlib import Path
 import pytest
 
 from faults.network import ISOLATION_COMMAND
+from harness.cluster import set_config_value
 from harness.etcd import MANAGERS, check_files, create_file, remove_manager
-from harness.process import DEFAULT_TIMEOUT, wait_until
+from harness.metrics import read_node_config
+from harness.process import DEFAULT_TIMEOUT, run_ldfs, wait_until
 
 REFUSAL_TEXTS = ("older than the servers'", "no manager has any data")
 
@@ -76,6 +78,18 @@ def test_restart_keeps_other_entries_of_the_data_directory(start_cluster):
     backup_directory.mkdir()
     cluster.up()
     assert backup_directory.exists()
+
+
+def test_replaced_and_added_managers_keep_the_settings(tmp_path):
+    command = ["cluster", "init", tmp_path]
+    run_ldfs(*command, "--manager=admin1", "--server=store1", "--server=store2")
+    set_config_value(tmp_path / "manager-0/manager.toml", "lease_duration", "2min")
+    run_ldfs(*command, "--manager=admin1", "--manager=admin2", "--manager=admin3")
+    set_config_value(tmp_path / "manager-1/manager.toml", "metadata_limit", "32GiB")
+    run_ldfs(*command, "--manager=admin1", "--manager=10.0.0.4", "--manager=admin3")
+    config = read_node_config(tmp_path / "manager-1")
+    assert (config["lease_duration"], config["metadata_limit"]) == ("2min", "32GiB")
+    assert config["listen_address"].startswith("10.0.0.4:")
 
 
 @pytest.mark.parametrize("trial", ["full_disks", "current_minority", "outdated_minority"])

@@ -7,9 +7,8 @@ namespace {
 
 constexpr Duration kRetryDelay = 50ms;
 
-Status make_timeout_error(uint32_t replicas) {
-  return make_error(EAGAIN, "the change is not yet stored on servers in {} failure domains",
-                    replicas);
+Status make_timeout_error() {
+  return make_error(EAGAIN, "the change has taken effect, but too few servers have stored it");
 }
 
 Task<Status> flush_copier(NamespaceCopier& copier, FlushLevel level) {
@@ -39,7 +38,7 @@ void CopyFlusher::set_leader(const std::string& leader_name, NamespaceCopier* co
 
 Task<Status> CopyFlusher::flush_changes(FlushNamespaceCopyRequest request) {
   return run_with_timeout(runtime_.clock, flush_with_retries(request), options_.request_timeout,
-                          make_timeout_error(options_.replicas));
+                          make_timeout_error());
 }
 
 Task<Status> CopyFlusher::flush_with_retries(FlushNamespaceCopyRequest request) {
@@ -57,7 +56,7 @@ Task<StatusOr<EmptyReply>> CopyFlusher::handle_request(FlushNamespaceCopyRequest
   const Future<Status> result(runtime_.clock);
   local_flushes_.spawn(forward_until_cancelled(
       run_with_timeout(runtime_.clock, flush_copier(*copier_, request.level),
-                       options_.request_timeout, make_timeout_error(options_.replicas)),
+                       options_.request_timeout, make_timeout_error()),
       result));
   LDFS_CO_RETURN_IF_ERROR(co_await result);
   co_return EmptyReply{};

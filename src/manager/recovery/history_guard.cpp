@@ -128,7 +128,7 @@ std::vector<std::string> HistoryGuard::list_awaited_servers(const DiskReports& r
     names.push_back(entry.name);
     domains.insert(entry.failure_domain);
   }
-  if (domains.size() < options_.replicas) names.clear();
+  if (domains.size() < state_.get_replicas(options_.replicas)) names.clear();
   return names;
 }
 

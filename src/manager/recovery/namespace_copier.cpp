@@ -58,7 +58,7 @@ bool NamespaceCopier::has_unfinished_flush() const {
 }
 
 bool NamespaceCopier::may_need_server(ServerId server) const {
-  return initial_size_ == 0 || holders_.size() < options_.replicas ||
+  return initial_size_ == 0 || holders_.size() < get_replicas() ||
          contains_server(holders_, server);
 }
 
@@ -108,19 +108,19 @@ Task<Status> NamespaceCopier::update_copy(bool is_periodic) {
   });
   // Changes wait for a new copy, so no flush starts one only to restore the extra holder.
   const bool lacks_holder =
-      holders_.size() < candidates.size() && (is_periodic || holders_.size() < options_.replicas);
+      holders_.size() < candidates.size() && (is_periodic || holders_.size() < get_replicas());
   const bool is_new = initial_size_ == 0 || lacks_holder ||
                       size_ > 2 * initial_size_ + kMinRewriteBytes ||
                       clock_.now() - start_time_ > kMaxCopyLifetime;
   if (is_new) LDFS_CO_RETURN_IF_ERROR(co_await write_new_copy(candidates));
   // Without holders this only empties the change log, which the next copy does not need.
   LDFS_CO_RETURN_IF_ERROR(co_await move_change_log());
-  if (!is_new && holders_.size() < std::min<size_t>(options_.replicas, candidates.size())) {
+  if (!is_new && holders_.size() < std::min<size_t>(get_replicas(), candidates.size())) {
     initial_size_ = 0;
     co_return co_await update_copy(is_periodic);  // Other servers may take a new copy.
   }
-  // Otherwise the next update may find holders in further failure domains.
-  if (candidates.size() <= options_.replicas) finish_flushes(FlushLevel::kRunningServers);
+  // A server that runs and refuses the copy may obey other managers.
+  if (holders_.size() >= candidates.size()) finish_flushes(FlushLevel::kRunningServers);
   if (holders_.empty()) co_return make_error(EHOSTDOWN, "no server can store it");
   if (is_new) co_await remove_older_copies();
   co_return OkStatus();
@@ -142,7 +142,7 @@ std::vector<Member> NamespaceCopier::choose_holders() const {
   std::set<std::string_view> domains;
   std::vector<Member> holders;
   for (const ServerView* server : servers) {
-    if (holders.size() >= options_.replicas + (server->mode == ServerMode::kActive ? 1 : 0)) break;
+    if (holders.size() >= get_replicas() + (server->mode == ServerMode::kActive ? 1 : 0)) break;
     if (domains.insert(server->failure_domain).second) holders.push_back(server->heartbeat.sender);
   }
   return holders;
@@ -205,7 +205,7 @@ Task<Status> NamespaceCopier::move_change_log() {
     co_await append_frame(std::move(frame));
   }
   if (initial_size_ == 0) initial_size_ = size_;
-  if (holders_.size() >= options_.replicas) finish_flushes(FlushLevel::kReplicated);
+  if (holders_.size() >= get_replicas()) finish_flushes(FlushLevel::kReplicated);
 
   while (!keys.empty()) {
     const auto batch = std::span(keys).last(std::min(keys.size(), size_t{kChangeLogPageSize}));
@@ -248,7 +248,7 @@ Task<> NamespaceCopier::remove_older_copies() {
   std::vector<Task<StatusOr<EmptyReply>>> calls;
   for (ServerId server = 0; server < monitor_.get_view().size(); ++server) {
     if (monitor_.get_view()[server].is_answering() &&
-        (holders_.size() >= options_.replicas || contains_server(holders_, server))) {
+        (holders_.size() >= get_replicas() || contains_server(holders_, server))) {
       calls.push_back(monitor_.call(server, RemoveNamespaceCopiesRequest{id_}));
     }
   }

@@ -24,6 +24,7 @@ class NamespaceCopier {
   bool may_need_server(ServerId server) const;
 
  private:
+  uint32_t get_replicas() const { return placement_.get_state().get_replicas(options_.replicas); }
   Task<> run();
   Task<> wait_for_update(TimePoint due_time);
   Task<Status> update_copy(bool is_periodic);

@@ -1,7 +1,6 @@
 #include "server/recovery/file_recorder.h"
 
 #include "common/probe.h"
-#include "protocol/recovery_messages.h"
 
 namespace ldfs {
 namespace {
@@ -93,7 +92,7 @@ Task<> FileRecorder::replicate_files(GroupId group, GroupQueue& queue) {
     const std::vector<StoredMember> members = journal_.get_state().groups.at(group).members;
     calls.reserve(members.size());
     for (const StoredMember& member : members) {
-      calls.push_back(store_on_member(queue, member.server, record));
+      calls.push_back(store_on_member(queue, member.server, {record, group}));
     }
     co_await wait_for_all(runtime_.clock, std::move(calls));
     if (!queue.wait_start_times.empty()) {
@@ -105,15 +104,16 @@ Task<> FileRecorder::replicate_files(GroupId group, GroupQueue& queue) {
   }
 }
 
-Task<Status> FileRecorder::store_on_member(GroupQueue& queue, ServerId id, RecoveryRecord record) {
+Task<Status> FileRecorder::store_on_member(GroupQueue& queue, ServerId id,
+                                           AddRecoveryRecordRequest request) {
   queue.wait_start_times.try_emplace(id, runtime_.clock.now());
-  const Status status = co_await store_on_server(id, std::move(record));
+  const Status status = co_await store_on_server(id, std::move(request));
   // On a full file system the store may still have free segments. The journal retries its write.
   if (status.ok() || get_errno(status) == ENOSPC) queue.wait_start_times.erase(id);
   co_return status;
 }
 
-Task<Status> FileRecorder::store_on_server(ServerId id, RecoveryRecord record) {
+Task<Status> FileRecorder::store_on_server(ServerId id, AddRecoveryRecordRequest request) {
   const auto& servers = journal_.get_state().servers;
   if (!servers.contains(id)) co_return make_error(EAGAIN, "server {} is not in the map", id);
   const StoredServer& server = servers.at(id);
@@ -124,8 +124,7 @@ Task<Status> FileRecorder::store_on_server(ServerId id, RecoveryRecord record) {
   Channel& channel =
       channels_.try_emplace(id, runtime_, server.address, credential_, Destination::make(id))
           .first->second;
-  co_return (co_await channel.call(AddRecoveryRecordRequest{std::move(record)}, kRequestTimeout))
-      .status();
+  co_return (co_await channel.call(std::move(request), kRequestTimeout)).status();
 }
 
 }  // namespace ldfs

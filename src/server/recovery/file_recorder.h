@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "protocol/control_messages.h"
+#include "protocol/recovery_messages.h"
 #include "server/recovery/recovery_journal.h"
 #include "transport/channel.h"
 
@@ -53,8 +54,8 @@ class FileRecorder {
   bool is_self(ServerId id) const;
   void release_waiters(InodeId inode);
   Task<> replicate_files(GroupId group, GroupQueue& queue);
-  Task<Status> store_on_member(GroupQueue& queue, ServerId id, RecoveryRecord record);
-  Task<Status> store_on_server(ServerId id, RecoveryRecord record);
+  Task<Status> store_on_member(GroupQueue& queue, ServerId id, AddRecoveryRecordRequest request);
+  Task<Status> store_on_server(ServerId id, AddRecoveryRecordRequest request);
 
   Runtime runtime_;
   RecoveryJournal& journal_;

@@ -77,10 +77,28 @@ TEST_F(ManagerHistoryTest, BackupThatLacksOneChangeIsRefused) {
 
 TEST_F(ManagerHistoryTest, ChangeWaitsForReplicasFailureDomains) {
   for (const size_t index : {0, 1, 2}) get_server(index).kill();
+  run_for(1s);
   EXPECT_EQ(make_directory("/first"), ETIMEDOUT);
+  EXPECT_EQ(look_up("/first"), ENOENT);
   EXPECT_EQ(look_up(kPath), 0);
   get_server(0).start();
   EXPECT_EQ(make_directory("/second"), 0);
+}
+
+TEST_F(ManagerHistoryTest, ManagerWithAnotherReplicaCountUsesThatOfTheCluster) {
+  ManagerOptions options = cluster_->get_managers().front().get_options();
+  for (ManagerNode& manager : cluster_->get_managers()) manager.kill();
+  options.name = "edited-manager";
+  options.listen_address = get_node_address(options.name);
+  options.manager_addresses = {{options.name, options.listen_address}};
+  options.replicas = 3;
+  ManagerNode manager(get_simulator(), options);
+  manager.start();
+  run_for(10s);
+  EXPECT_EQ(manager.get_metrics().status.replicas, 2);
+  EXPECT_EQ(manager.get_metrics().status.health, Health::kOk);
+  manager.kill();
+  for (ManagerNode& original : cluster_->get_managers()) original.start();
 }
 
 TEST_F(ManagerHistoryTest, RemovalWorksWithAnyNumberOfServersAndReachesThoseThatRun) {
@@ -209,8 +227,15 @@ TEST_F(ManagerHistoryTest, ServersOfferTheirDataToManagersThatWereAddedLater) {
 }
 
 TEST_F(ManagerHistoryTest, RecoveryWithoutACopyFindsBackfilledFiles) {
-  const ClientFile file = open_file();
-  write_range(file);
+  std::vector<InodeId> inodes;  // Their groups are on all shards.
+  for (int index = 0; index < 32; ++index) {
+    Client& client = client_->get_unrecorded_client();
+    const auto file = get_simulator().run_task(
+        client.open_file({}, {std::to_string(index)}, {.can_write = true, .creates = true}));
+    require_ok(file.status());
+    require_ok(get_simulator().run_task(client.write(*file, "data", 0, {})));
+    inodes.push_back(file->capability.layout.inode);
+  }
   for (const size_t index : {0, 1, 2, 3}) {
     replace_disk(index);
     run_for(2s);
@@ -223,7 +248,7 @@ TEST_F(ManagerHistoryTest, RecoveryWithoutACopyFindsBackfilledFiles) {
     }
   }
   run_recovery();
-  EXPECT_EQ(look_up(fmt::format("/lost+found/{}", file.get_layout().inode)), 0);
+  for (const InodeId inode : inodes) EXPECT_EQ(look_up(fmt::format("/lost+found/{}", inode)), 0);
 }
 
 TEST_F(ManagerHistoryTest, RecoveryCountsAnEmptyDiskAsAbsent) {

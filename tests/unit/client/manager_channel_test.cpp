@@ -61,5 +61,47 @@ TEST_F(ManagerChannelTest, IdlePeriodResetsTheDelay) {
   EXPECT_LT(measure_recovery_delay(100ms), 100ms);
 }
 
+enum class ManagerKind : uint8_t { kServing, kDown, kOtherKey, kOutdatedData };
+
+// Returns the errno of a call to managers of `kinds`.
+int call_managers(const std::vector<ManagerKind>& kinds) {
+  Simulator simulator;
+  std::deque<ConnectionList> connections;
+  std::vector<std::unique_ptr<Acceptor>> acceptors;
+  ManagerChannelOptions options{.credential = issue_credential(kKey, {.role = Role::kNode})};
+  for (const ManagerKind kind : kinds) {
+    const std::string name = fmt::format("manager-{}", options.addresses.size());
+    options.addresses.push_back(name + ":1");
+    const Runtime runtime = simulator.add_process(name).get_runtime();
+    if (kind == ManagerKind::kDown) continue;
+    connections.emplace_back(
+        UINT64_MAX, [kind](const std::shared_ptr<Connection>& connection, const Frame& frame) {
+          if (kind == ManagerKind::kServing) {
+            connection->send_reply(frame.request_id, RouteDelta{});
+          } else {
+            connection->send_error(frame.request_id, make_error(EIO, "the data is outdated"));
+          }
+        });
+    const ClusterKey key = kind == ManagerKind::kOtherKey ? ClusterKey{7, {4}} : kKey;
+    acceptors.push_back(
+        Acceptor::listen(runtime, {name + ":1", key},
+                         std::bind_front(&ConnectionList::add_connection, &connections.back()))
+            .value());
+  }
+  ManagerChannel channel(simulator.add_process("client").get_runtime(), std::move(options));
+  return get_errno(simulator.run_task(channel.call(GetRoutesRequest{}, 10s)).status());
+}
+
+TEST(ManagerRefusalTest, IsFinalOnlyIfNoManagerServesAndMostRefuse) {
+  using enum ManagerKind;
+  for (const auto& [kind, error_number] : {std::pair(kOtherKey, EACCES), {kOutdatedData, EIO}}) {
+    EXPECT_EQ(call_managers({kind, kServing, kServing}), 0);
+    EXPECT_EQ(call_managers({kind, kind, kServing}), 0);
+    EXPECT_EQ(call_managers({kind, kDown, kDown}), ETIMEDOUT);
+    EXPECT_EQ(call_managers({kind, kDown, kind}), error_number);
+    EXPECT_EQ(call_managers({kind}), error_number);
+  }
+}
+
 }  // namespace
 }  // namespace ldfs

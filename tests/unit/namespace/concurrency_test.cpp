@@ -28,6 +28,43 @@ Task<Status> create_and_unlink(NamespaceClient& client, std::string path) {
   co_return co_await client.unlink_file({}, {path});
 }
 
+Task<> reopen_file(NamespaceClient& client, InodeId inode) {
+  while (true) {
+    const auto file = co_await client.open_file({}, {.base = inode}, {.can_write = true});
+    if (file.ok()) (co_await client.mark_modified(file->capability, 1min)).IgnoreError();
+  }
+}
+
+TEST_F(NamespaceTest, RenameAndUnlinkCompleteWhileClientsReopenTheFiles) {
+  TaskGroup writers;
+  for (const char* path : {"/source", "/target"}) {
+    ASSERT_EQ(create_file(path), 0);
+    const InodeId inode = get_inode(path);
+    for (int index = 0; index < 8; ++index) writers.spawn(reopen_file(add_client(1), inode));
+  }
+  context_.timeout = 5s;
+  EXPECT_EQ(rename_entry("/source", "/target"), 0);
+  EXPECT_EQ(unlink_file("/target"), 0);
+}
+
+Task<Status> publish_files(NamespaceClient& client, std::string path) {
+  for (int count = 0; count < 10; ++count) {
+    const OpenParameters parameters{.can_write = true, .creates = true};
+    LDFS_CO_RETURN_IF_ERROR((co_await client.open_file({}, {path}, parameters)).status());
+    LDFS_CO_RETURN_IF_ERROR(co_await client.rename_entry({}, {path}, {"/latest"}));
+  }
+  co_return OkStatus();
+}
+
+TEST_F(NamespaceTest, ConcurrentRenamesThroughAllManagersSucceed) {
+  std::vector<Task<Status>> calls;
+  calls.reserve(24);
+  for (size_t index = 0; index < 24; ++index) {
+    calls.push_back(publish_files(add_client(index % kManagerCount), fmt::format("/{}", index)));
+  }
+  for (const Status& status : await_all(std::move(calls))) EXPECT_EQ(status, OkStatus());
+}
+
 TEST_F(NamespaceTest, CreatesAndUnlinksShareTransactions) {
   constexpr size_t kFileCount = 3000;
   std::vector<Task<Status>> tasks;
