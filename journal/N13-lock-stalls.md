@@ -1,9 +1,9 @@
-# N13: locks timed out without cause (partly fixed)
+# N13: locks timed out without cause
 
-- **Found by:** an independent test of the managers.
-- **Symptom:** Locked writes timed out after two managers failed in turn, and after `lease_duration` was raised.
-- **Cause:** A client dropped its expiry marker if a new leader had not read it. The term was confirmed at the interval of the configured duration, not of the stored leases.
-- **Fix:** The client keeps its marker, and the leader uses the shortest lease. Still open: a dead client without locks prolongs the grace period while group 0 is not writable, and a locked write gives up before its timeout if all nodes pause.
+- **Found by:** independent tests of the managers and of recorded histories.
+- **Symptom:** Locked writes timed out after two managers failed in turn, after `lease_duration` was raised, and long before their timeout after a pause of all nodes. After a leader change, a dead client without locks blocked new locks while group 0 was not writable.
+- **Cause:** A client dropped its expiry marker if a new leader had not read it. The term was confirmed at the interval of the configured duration, not of the stored leases. A resend was cancelled if the lease's renewal was overdue. A new leader could not tell which leases had locks.
+- **Fix:** The client keeps its marker, and the leader uses the shortest lease. A piece waits for the renewal. etcd records each lease before its first lock, and only those need a change of the marker.
 - **Rejected or failed:** The shortest interval alone failed the new test: the wait after a change of the marker used the longest lease. Each lease now has its own.
-- **Cost:** None.
-- **Test:** `LeaseTest.HolderKeepsItsMarkerIfANewLeaderHasNotReadIt` and `test_lock_works_after_lease_duration_is_raised`.
+- **Cost:** One etcd transaction for a client's first lock.
+- **Test:** `LeaseTest.HolderKeepsItsMarkerIfANewLeaderHasNotReadIt`, `LockedWriteOutlastsAPauseOfAllNodes` and `test_lock_failover.py`.

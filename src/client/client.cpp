@@ -121,6 +121,9 @@ Task<Result> Client::run_under_locks(Task<Result> (Client::*call)(Parameters...)
   IoOptions locked_options = options;
   locked_options.timeout = deadline - components_->clock.now();
   locked_options.is_caller_alive = [&] { return locks.are_locks_valid(keys) && is_caller_alive(); };
+  locked_options.confirm_locks = [&](TimePoint piece_deadline) {
+    return locks.confirm_locks(keys, piece_deadline);
+  };
   locked_options.are_locks_checked = true;
   Result result = co_await (this->*call)(file, arguments..., std::move(locked_options));
   LDFS_CO_RETURN_IF_ERROR(
@@ -138,6 +141,10 @@ Task<StatusOr<FileHandle>> Client::open_file(CallContext context, Location locat
   const std::string error_context = fmt::format("cannot open {:?}", location.path);
   if (truncates && !parameters.can_write) {
     co_return make_error(EINVAL, "{}: O_TRUNC needs O_WRONLY or O_RDWR", error_context);
+  }
+  if (parameters.creates) {
+    LDFS_CO_RETURN_IF_ERROR(
+        add_context(co_await get_leases().check_open_limits(deadline), error_context));
   }
   StatusOr<FileHandle> file;
   bool is_created = false;
@@ -161,7 +168,7 @@ Task<StatusOr<FileHandle>> Client::open_file(CallContext context, Location locat
 Task<StatusOr<FileHandle>> Client::finish_open(OpenReply opened, TimePoint start_time,
                                                Duration timeout) {
   const TimePoint deadline = start_time + timeout;
-  const auto description = get_leases().add_description(opened.capability);
+  const auto description = get_leases().add_description(opened.capability, opened.is_created);
   LDFS_CO_RETURN_IF_ERROR(description.status());
   LDFS_CO_RETURN_IF_ERROR(co_await prepare_file(opened.capability, opened.is_created, deadline));
   get_namespace().add_token(opened.attributes);

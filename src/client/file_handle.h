@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/namespace_messages.h"
+#include "runtime/task.h"
 
 namespace ldfs {
 
@@ -71,6 +72,8 @@ struct IoOptions {
   // It is called before each attempt, so after the fences are fixed and after each ticket, which
   // gives P5.
   std::function<bool()> is_caller_alive;
+  // Set by Client. Waits until the deadline for the locks without which the caller counts as dead.
+  std::function<Task<Status>(TimePoint)> confirm_locks;
   bool are_locks_checked = false;  // For Client's own nested calls.
   // The call is one of many that its caller runs at once, so even a single piece is a bulk piece.
   bool is_bulk = false;

@@ -18,6 +18,17 @@ constexpr Duration kEndTimeout = 1s;
 // Longer than the kernel takes from the reply to a close until it releases the description.
 constexpr Duration kClosingDuration = 250ms;
 
+// The managers refuse a lease to the credential, or to this release.
+bool is_final_failure(const Status& status) {
+  const int error_number = get_errno(status);
+  return error_number == EUSERS || error_number == EACCES || error_number == EIO ||
+         error_number == EPROTONOSUPPORT;
+}
+
+Status make_quota_error() {
+  return make_error(ENFILE, "the credential has its share of the cluster's open files");
+}
+
 }  // namespace
 
 StatusOr<LockRequest> make_flock_request(int operation) {
@@ -46,19 +57,35 @@ LeaseClient::LeaseClient(Clock& clock, ManagerChannel& managers, SizeQuerier& si
   tasks_.spawn(watch_expiry_marker());
 }
 
+Status LeaseClient::check_file_count() const {
+  if (files_.size() < kMaxOpenFilesPerLease) return OkStatus();
+  return make_error(EMFILE, "the client has its limit of {} open files", kMaxOpenFilesPerLease);
+}
+
+Task<Status> LeaseClient::check_open_limits(TimePoint deadline) {
+  LDFS_CO_RETURN_IF_ERROR(check_file_count());
+  // The credential's other clients may have opened files since the last reply.
+  if (lease_ != 0 && remaining_file_count_ >= kMaxOpenFilesPerLease) co_return OkStatus();
+  is_renewal_forced_ = true;
+  request_due_.notify_all();
+  for (const uint64_t number = sequence_number_; flushed_sequence_number_ <= number;) {
+    LDFS_CO_RETURN_IF_ERROR(co_await wait_for_reply(deadline));
+  }
+  co_return remaining_file_count_ != 0 ? OkStatus() : make_quota_error();
+}
+
 StatusOr<std::shared_ptr<FileDescription>> LeaseClient::add_description(
-    const Capability& capability) {
+    const Capability& capability, bool is_created) {
   const InodeId inode = capability.layout.inode;
   if (!files_.contains(inode)) {
-    if (files_.size() >= kMaxOpenFilesPerLease) {
-      return make_error(EMFILE, "the client has its limit of {} open files", kMaxOpenFilesPerLease);
-    }
+    if (!is_created) LDFS_RETURN_IF_ERROR(check_file_count());
     files_[inode] = std::make_shared<HeldFile>(capability);
     mark_file_unsent(inode);
   } else if (HeldFile& file = *files_[inode]; std::exchange(file.is_refused, false)) {
     file.deletion_history_start.reset();
     mark_file_unsent(inode);
   }
+  files_[inode]->is_created |= is_created;
   ++files_[inode]->description_count;
   return std::shared_ptr<FileDescription>(
       new FileDescription{files_[inode], ++last_description_number_},
@@ -91,19 +118,29 @@ TimePoint LeaseClient::get_flush_deadline(Duration timeout) const {
   return std::min(now + timeout, unanswered_since_.value_or(now) + kMaxFlushTime);
 }
 
+Task<Status> LeaseClient::wait_for_reply(TimePoint deadline) {
+  if (clock_.now() >= deadline) {
+    co_return make_error(ETIMEDOUT, "the leading manager did not grant a lease{}",
+                         last_failure_.ok() ? "" : ": " + get_message(last_failure_));
+  }
+  co_await reply_applied_.wait_for(deadline - clock_.now());
+  co_return is_final_failure(last_failure_) ? last_failure_ : OkStatus();
+}
+
 Task<Status> LeaseClient::wait_until_registered(const HeldFile& file, TimePoint open_time,
                                                 TimePoint deadline) {
+  const Status status = co_await verify_registration(file, open_time, deadline);
+  if (!file.is_created || get_errno(status) != ENOENT) co_return status;
+  co_return make_error(ETIMEDOUT, "inode {} was created, and deleted before the open completed",
+                       file.capability.layout.inode);
+}
+
+Task<Status> LeaseClient::verify_registration(const HeldFile& file, TimePoint open_time,
+                                              TimePoint deadline) {
   while (!file.deletion_history_start || clock_.now() >= overdue_time_) {
-    if (clock_.now() >= deadline) {
-      co_return make_error(ETIMEDOUT, "the leading manager did not grant a lease{}",
-                           last_failure_.ok() ? "" : ": " + get_message(last_failure_));
-    }
-    co_await reply_applied_.wait_for(deadline - clock_.now());
-    if (get_errno(last_failure_) == EUSERS) co_return last_failure_;
+    LDFS_CO_RETURN_IF_ERROR(co_await wait_for_reply(deadline));
   }
-  if (file.is_refused) {
-    co_return make_error(ENFILE, "the credential has its share of the cluster's open files");
-  }
+  if (file.is_refused) co_return make_quota_error();
   const InodeId inode = file.capability.layout.inode;
   if (file.is_deleted) co_return make_error(ENOENT, "inode {} was deleted during the open", inode);
   if (open_time >= file.deletion_history_start) co_return OkStatus();
@@ -206,7 +243,7 @@ Task<> LeaseClient::send_requests() {
     restore_updates(request);
     renewal_time_ = send_time;
     if (reply.ok()) start_reclaim(*reply);
-    if (get_errno(last_failure_) == EUSERS) reply_applied_.notify_all();
+    if (is_final_failure(last_failure_)) reply_applied_.notify_all();
     co_await sleep_for(clock_, backoff.record_attempt(clock_.now()));
   }
 }
@@ -250,7 +287,8 @@ UpdateLeaseRequest LeaseClient::make_request() {
   while (request.files.size() < kMaxLeaseUpdateCount && !unsent_inodes_.empty()) {
     const InodeId inode = unsent_inodes_.extract(unsent_inodes_.begin()).value();
     const HeldFile* file = find_file(inode);
-    request.files.push_back(file ? FileUpdate{file->capability, true} : FileUpdate{{{inode}}});
+    request.files.push_back(file ? FileUpdate{file->capability, true, file->is_created}
+                                 : FileUpdate{{{inode}}});
   }
   // A lease whose first reply is lost stays until it expires, so it must not get a lock.
   if (lease_ != 0) request.locks = locks_.take_updates(kMaxLeaseUpdateCount - request.files.size());
@@ -269,9 +307,10 @@ void LeaseClient::apply_reply(const UpdateLeaseRequest& request, const UpdateLea
   renewal_time_ = send_time + reply.renewal_interval;
   overdue_time_ = renewal_time_ + reply.renewal_interval;
   unanswered_since_.reset();
+  remaining_file_count_ = reply.remaining_file_count;
   if (!request.has_more) flushed_sequence_number_ = request.sequence_number;
 
-  for (const auto& [capability, is_open] : request.files) {
+  for (const auto& [capability, is_open, is_created] : request.files) {
     HeldFile* file = find_file(capability.layout.inode);
     if (!is_open || !file) continue;
     file->deletion_history_start = clock_.now() - reply.deletion_history;

@@ -14,6 +14,7 @@ struct HeldFile {
   // Set once the leader knows the file as open. If it was deleted since this time, `is_deleted`
   // says so.
   std::optional<TimePoint> deletion_history_start;
+  bool is_created = false;
   bool is_deleted = false;
   bool is_refused = false;  // See UpdateLeaseReply::refused_inodes.
 };
@@ -44,11 +45,17 @@ class LeaseClient {
 
   LockClient& get_locks() { return locks_; }
 
-  // Starts to register the file. The result may outlive this object. Fails with EMFILE.
-  StatusOr<std::shared_ptr<FileDescription>> add_description(const Capability& capability);
+  // Call it before an open that may create its file, so that a limit refuses it without an effect.
+  // Fails with EMFILE, and as wait_until_registered().
+  Task<Status> check_open_limits(TimePoint deadline);
+  // Starts to register the file. The result may outlive this object. Fails with EMFILE, unless the
+  // open has created the file.
+  StatusOr<std::shared_ptr<FileDescription>> add_description(const Capability& capability,
+                                                             bool is_created);
   // Waits until the leader knows `file` as open, on a recently renewed lease. Fails with ETIMEDOUT,
   // with ENOENT if the file has been deleted since `open_time`, and with EUSERS or ENFILE if the
-  // credential has its share of the leases or open files.
+  // credential has its share of the leases or open files. A created file gives ETIMEDOUT instead of
+  // ENOENT, after which the caller would create it again.
   Task<Status> wait_until_registered(const HeldFile& file, TimePoint open_time, TimePoint deadline);
   // Waits until the leader has all earlier changes. It gives up after `timeout`, or earlier if the
   // managers are down; the changes are then sent later.
@@ -69,6 +76,9 @@ class LeaseClient {
   Task<> end_lease();
 
  private:
+  Status check_file_count() const;
+  Task<Status> wait_for_reply(TimePoint deadline);
+  Task<Status> verify_registration(const HeldFile& file, TimePoint open_time, TimePoint deadline);
   void remove_description(FileDescription& description);
   // Returns null unless `inode` is open.
   HeldFile* find_file(InodeId inode);
@@ -103,6 +113,7 @@ class LeaseClient {
   TimePoint renewal_time_ = TimePoint::max();
   TimePoint overdue_time_;  // A whole renewal interval after that.
   bool is_renewal_forced_ = false;
+  uint64_t remaining_file_count_ = 0;  // From the last reply.
   Status last_failure_;
   // When the first request since the last applied one was sent.
   std::optional<TimePoint> unanswered_since_;

@@ -40,10 +40,11 @@ Task<Status> LockClient::acquire_lock(LockKeySet& description, LockKey key, Lock
   // As flock(2) does, so that two upgrades cannot deadlock.
   if (key.kind == LockKind::kFlock && lock.held < mode) clear_lock(key, lock);
   const LockMode previous_mode = lock.held;
-  const auto request = lock.requested_modes.insert(mode);
+  const auto request = lock.requested_modes.emplace(mode, waits);
   bool is_granted = false;
   const absl::Cleanup finish_request = [&] {
     lock.requested_modes.erase(request);
+    if (lock.requested_modes.empty()) lock.waiter_number = 0;
     if (is_granted) return;
     if (lock.requested_modes.empty()) lock.held = std::min(lock.held, lock.reported_mode);
     mark_unsent(key);
@@ -160,7 +161,10 @@ std::vector<LockUpdate> LockClient::take_updates(size_t max_count) {
       update.held = update.requested = lock.held;
       update.is_closing = lock.closing_end_time.has_value();
       if (!lock.requested_modes.empty()) {
-        update.requested = std::max(lock.held, *lock.requested_modes.rbegin());
+        const auto [mode, waits] = *lock.requested_modes.rbegin();
+        update.requested = std::max(lock.held, mode);
+        update.waits = waits;
+        update.waiter_number = lock.waiter_number;
       }
     }
     updates.push_back(update);
@@ -168,12 +172,13 @@ std::vector<LockUpdate> LockClient::take_updates(size_t max_count) {
   return updates;
 }
 
-void LockClient::finish_update(const LockUpdate& update, std::optional<LockResult> result) {
-  if (!result) mark_unsent(update.key);
+void LockClient::finish_update(const LockUpdate& update, std::optional<LockReply> reply) {
+  if (!reply) mark_unsent(update.key);
   // The result of a lock that has changed since says nothing about it.
-  if (!result || unsent_keys_.contains(update.key) || !has_lock(update.key)) return;
+  if (!reply || unsent_keys_.contains(update.key) || !has_lock(update.key)) return;
   Lock& lock = locks_.at(update.key);
-  lock.result = *result;
+  const LockResult result = lock.result = reply->result;
+  lock.waiter_number = reply->waiter_number;
   if (result == LockResult::kGranted) lock.held = update.requested;
   if (result == LockResult::kRefused) mark_lost(lock);
   if (result == LockResult::kQueued || result == LockResult::kClosing ||

@@ -39,8 +39,8 @@ class LockClient {
 
   bool has_unsent_updates() const { return !unsent_keys_.empty(); }
   std::vector<LockUpdate> take_updates(size_t max_count);
-  // Without a `result`, the update is sent again.
-  void finish_update(const LockUpdate& update, std::optional<LockResult> result);
+  // Without a `reply`, the update is sent again.
+  void finish_update(const LockUpdate& update, std::optional<LockReply> reply);
   bool has_waiting_requests() const { return !waiting_keys_.empty(); }
   void resend_locks(const std::vector<LockKey>& keys);
   void resend_all_locks();
@@ -54,7 +54,9 @@ class LockClient {
     Condition changed;  // A handover wakes only the calls that wait for this lock.
     LockMode held = LockMode::kUnlocked;
     LockMode reported_mode = LockMode::kUnlocked;  // What the last successful call left.
-    std::multiset<LockMode> requested_modes;       // Of the running calls.
+    // Of the running calls, each with whether it waits.
+    std::multiset<std::pair<LockMode, bool>> requested_modes;
+    uint64_t waiter_number = 0;
     LockResult result = LockResult::kUndecided;
     std::vector<LockKeySet*> descriptions;
     std::optional<TimePoint> closing_end_time;

@@ -47,6 +47,9 @@ Task<Status> PieceWriter::write_piece() {
         request_.is_bulk && needs_payload() && !needs_ticket && !reservation_.is_resend_pending();
     if (needs_grant && !co_await route_.wait_for_grant(request_.payload.data.size())) continue;
     if (first_send_time_ == TimePoint::max()) record_first_transmission();
+    if (call_.options.confirm_locks) {
+      LDFS_CO_RETURN_IF_ERROR(co_await call_.options.confirm_locks(deadline_));
+    }
     LDFS_CO_RETURN_IF_ERROR(call_.check_caller());
     WriteRequestView attempt = prepare_attempt();
     const TimePoint send_time = clock_.now();

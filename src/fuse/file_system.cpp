@@ -53,6 +53,10 @@ Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Loc
                                                parameters)) {
     opened = *std::move(granted);
   } else {
+    if (parameters.creates) {
+      LDFS_CO_RETURN_IF_ERROR(
+          co_await client_.get_leases().check_open_limits(start_time + timeout_));
+    }
     opened =
         co_await get_namespace().open_file(make_context(request), std::move(location), parameters);
   }

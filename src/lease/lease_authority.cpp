@@ -17,6 +17,8 @@ constexpr int kClockDriftDivisor = 100;
 constexpr Duration kRetryDelay = 100ms;
 // Finds the files whose manager died between the unlink and its report.
 constexpr Duration kUnlinkedScanInterval = 10s;
+// A client registers a file only after it has created it. An unlink meanwhile must not delete it.
+constexpr Duration kCreatorRegistrationTime = 5s;
 constexpr size_t kMaxDeletionsPerTransaction = 128;
 constexpr size_t kMaxDeletionsPerFlush = 16384;
 // Between the background transactions, each of which delays those of opens and unlinks.
@@ -74,14 +76,16 @@ void LeaseAuthority::stop() {
 }
 
 Task<> LeaseAuthority::run_term() {
-  auto durations = co_await store_.start_term();
-  while (!durations.ok()) {
+  auto records = co_await store_.start_term();
+  while (!records.ok()) {
     co_await sleep_for(runtime_.clock, kRetryDelay);
-    durations = co_await store_.start_term();
+    records = co_await store_.start_term();
   }
-  for (const auto& [id, duration] : *durations) {
-    leases_.emplace(id, Lease{duration > 0s ? duration : lease_duration_, serving_time_,
-                              Condition(runtime_.clock)});
+  for (const auto& [id, record] : *records) {
+    leases_.emplace(id, Lease{.duration = record.duration > 0s ? record.duration : lease_duration_,
+                              .renewal_time = serving_time_,
+                              .lock_event = Condition(runtime_.clock),
+                              .may_have_locks = record.may_have_locks});
     unreclaimed_leases_.insert(id);
     shortest_duration_ = std::min(shortest_duration_, leases_.at(id).duration);
   }
@@ -129,12 +133,31 @@ Task<> LeaseAuthority::maintain_marker() {
 
 Task<> LeaseAuthority::find_unlinked_files() {
   while (true) {
-    if (const auto inodes = co_await store_.list_unlinked_files(); inodes.ok()) {
-      for (const InodeId inode : *inodes) open_files_.mark_unlinked(inode);
+    if (const auto files = co_await store_.list_unlinked_files(); files.ok()) {
+      for (const UnlinkedFile& file : *files) mark_unlinked(file);
       deletion_due_.notify_all();
     }
     co_await sleep_for(runtime_.clock, kUnlinkedScanInterval);
+    created_inodes_[1] = std::exchange(created_inodes_[0], {});
   }
+}
+
+void LeaseAuthority::mark_unlinked(const UnlinkedFile& file) {
+  const Duration now = runtime_.clock.get_wall_time().time_since_epoch();
+  const bool is_new = file.access_time > now - kCreatorRegistrationTime &&
+                      file.access_time < now + kCreatorRegistrationTime;
+  if (is_new && !created_inodes_[0].contains(file.inode) &&
+      !created_inodes_[1].contains(file.inode) && open_files_.add_holder(file.inode)) {
+    hit_probe<"lease.new_file_kept">();
+    tasks_.spawn(release_new_file(file.inode, file.access_time + kCreatorRegistrationTime - now));
+  }
+  open_files_.mark_unlinked(file.inode);
+}
+
+Task<> LeaseAuthority::release_new_file(InodeId inode, Duration delay) {
+  co_await sleep_for(runtime_.clock, delay);
+  open_files_.remove_holder(inode);
+  deletion_due_.notify_all();
 }
 
 Task<> LeaseAuthority::delete_unused_files() {
@@ -172,7 +195,7 @@ bool LeaseAuthority::can_delete_files() const {
 
 bool LeaseAuthority::needs_marker_change(LeaseId id, const Lease& lease) const {
   return runtime_.clock.now() < lease.marker_expiry_time.value_or(TimePoint::max()) &&
-         (!lease.lock_keys.empty() || unreclaimed_leases_.contains(id));
+         (!lease.lock_keys.empty() || (lease.may_have_locks && unreclaimed_leases_.contains(id)));
 }
 
 LeaseAuthority::Lease* LeaseAuthority::find_lease(LeaseId id) {
@@ -189,7 +212,7 @@ Task<StatusOr<LeaseId>> LeaseAuthority::create_lease(uint64_t credential_id) {
   }
   const LeaseId id = store_.generate_lease_id(runtime_.random);
   lease_quota_.acquire(credential_id);
-  const Status status = co_await store_.add_lease(id, lease_duration_);
+  const Status status = co_await store_.store_lease(id, {lease_duration_});
   if (!status.ok()) {
     lease_quota_.release(credential_id);
     tasks_.spawn(end_lease(id));
@@ -211,17 +234,31 @@ Task<Status> LeaseAuthority::adopt_lease(const UpdateLeaseRequest& request) {
     if (!lease_quota_.can_reclaim(request.credential_id)) co_return OkStatus();
     lease_quota_.acquire(request.credential_id);
     hit_probe<"lease.adopted">();
-    leases_
-        .emplace(id, Lease{lease_duration_, serving_time_, Condition(runtime_.clock),
-                           request.credential_id})
-        .first->second.is_stored = false;
+    leases_.emplace(id, Lease{.duration = lease_duration_,
+                              .renewal_time = serving_time_,
+                              .lock_event = Condition(runtime_.clock),
+                              .credential_id = request.credential_id,
+                              .may_have_locks = true,
+                              .is_stored = false});
     unreclaimed_leases_.insert(id);
   }
   if (const Lease* lease = find_lease(id); lease == nullptr || lease->is_stored) {
     co_return OkStatus();
   }
-  LDFS_CO_RETURN_IF_ERROR(co_await store_.add_lease(id, lease_duration_));
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await store_.store_lease(id, {lease_duration_, /*may_have_locks=*/true}));
   if (Lease* lease = find_lease(id)) lease->is_stored = true;
+  co_return OkStatus();
+}
+
+// So a later term knows which unreclaimed leases can expire without a change of the marker.
+Task<Status> LeaseAuthority::allow_locks(const UpdateLeaseRequest& request) {
+  Lease* lease = find_lease(request.lease);
+  if (lease == nullptr || lease->may_have_locks || request.locks.empty()) co_return OkStatus();
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await store_.store_lease(request.lease, {lease->duration, /*may_have_locks=*/true}));
+  lease = find_lease(request.lease);
+  if (lease != nullptr) lease->may_have_locks = true;
   co_return OkStatus();
 }
 
@@ -260,6 +297,7 @@ void LeaseAuthority::release_locks(LeaseId id, Lease& lease) {
   if (lease.credential_id) lock_quota_.release(*lease.credential_id, lease.lock_keys.size());
   for (const LockKey& key : std::exchange(lease.lock_keys, {})) locks_.update_lock(id, {key});
   lease.changed_keys.clear();
+  lease.undecided_updates.clear();
   lease.lock_event.notify_all();
   finish_reclaim(id);
 }
@@ -267,7 +305,23 @@ void LeaseAuthority::release_locks(LeaseId id, Lease& lease) {
 void LeaseAuthority::finish_reclaim(LeaseId id) {
   if (unreclaimed_leases_.erase(id) == 0 || is_in_grace_period()) return;
   hit_probe<"lease.grace_period_ended">();
+  queue_undecided_updates();
   for (auto& [other_id, lease] : leases_) lease.lock_event.notify_all();
+}
+
+// The waiters of earlier terms come first. The clients' next updates get the results.
+void LeaseAuthority::queue_undecided_updates() {
+  std::vector<std::pair<LeaseId, LockUpdate>> updates;
+  for (auto& [id, lease] : leases_) {
+    for (const auto& [key, update] : std::exchange(lease.undecided_updates, {})) {
+      if (!lease.is_ending) updates.emplace_back(id, update);
+    }
+  }
+  std::ranges::sort(updates, {}, [](const auto& entry) {
+    const auto& [id, update] = entry;
+    return std::tuple(update.waiter_number == 0, update.waiter_number, id, update.key);
+  });
+  for (const auto& [id, update] : updates) locks_.update_lock(id, update);
 }
 
 bool LeaseAuthority::can_acquire(const CredentialQuota& quota, LeaseId id,
@@ -284,6 +338,7 @@ Task<StatusOr<UpdateLeaseReply>> LeaseAuthority::handle_request(const UpdateLeas
     co_return apply_update(*id, request);
   }
   LDFS_CO_RETURN_IF_ERROR(co_await adopt_lease(request));
+  LDFS_CO_RETURN_IF_ERROR(co_await allow_locks(request));
   const Lease* lease = find_lease(request.lease);
   if (lease == nullptr || request.term != store_.get_term()) {
     // A former leader must neither end a newer lease nor take a client back to its own term.
@@ -319,6 +374,7 @@ UpdateLeaseReply LeaseAuthority::apply_update(LeaseId id, const UpdateLeaseReque
     reply.lock_results.push_back(update_lock(id, lease, lock));
   }
   if (!request.has_more) finish_reclaim(id);
+  reply.remaining_file_count = file_quota_.get_remaining_count(lease.credential_id.value());
   // A client that never completes its reclaim must not prolong the grace period.
   if (!unreclaimed_leases_.contains(id)) {
     lease.renewal_time = serving_time_;
@@ -339,6 +395,7 @@ void LeaseAuthority::update_file(LeaseId id, Lease& lease, const FileUpdate& upd
                                  UpdateLeaseReply& reply) {
   const InodeId inode = update.capability.layout.inode;
   const uint64_t credential_id = lease.credential_id.value();
+  if (update.is_open && update.is_created) created_inodes_[0].insert(inode);
   if (update.is_open == lease.open_inodes.contains(inode)) return;
   if (!update.is_open) {
     lease.open_inodes.erase(inode);
@@ -355,28 +412,32 @@ void LeaseAuthority::update_file(LeaseId id, Lease& lease, const FileUpdate& upd
   }
 }
 
-LockResult LeaseAuthority::update_lock(LeaseId id, Lease& lease, LockUpdate update) {
+LockReply LeaseAuthority::update_lock(LeaseId id, Lease& lease, const LockUpdate& update) {
   const LockMode requested = update.requested;
   const uint64_t credential_id = lease.credential_id.value();
   lease.changed_keys.erase(update.key);
+  lease.undecided_updates.erase(update.key);
   if (requested == LockMode::kUnlocked) {
     lock_quota_.release(credential_id, lease.lock_keys.erase(update.key));
-  } else if (!lease.open_inodes.contains(update.key.inode)) {
-    return LockResult::kRefused;
+  } else if (!lease.may_have_locks || !lease.open_inodes.contains(update.key.inode)) {
+    return {LockResult::kRefused};
   } else if (!lease.lock_keys.contains(update.key)) {
     if (lease.lock_keys.size() >= 2 * kMaxLocksPerLease ||
         !can_acquire(lock_quota_, id, credential_id)) {
-      return LockResult::kRefused;
+      return {LockResult::kRefused};
     }
     lease.lock_keys.insert(update.key);
     lock_quota_.acquire(credential_id);
   }
   if (unreclaimed_leases_.contains(id)) locks_.reclaim_lock(id, update.key, update.held);
-  if (is_in_grace_period()) update.requested = update.held;
-  const LockResult result = locks_.update_lock(id, update);
-  if (result != LockResult::kGranted || update.requested == requested) return result;
+  LockUpdate applied = update;
+  applied.waiter_number = 0;
+  if (is_in_grace_period()) applied.requested = update.held;
+  const LockReply reply = locks_.update_lock(id, applied);
+  if (reply.result != LockResult::kGranted || applied.requested == requested) return reply;
   lease.changed_keys.insert(update.key);
-  return LockResult::kUndecided;
+  lease.undecided_updates[update.key] = update;
+  return {LockResult::kUndecided, update.waiter_number};
 }
 
 Task<StatusOr<EmptyReply>> LeaseAuthority::handle_request(EndLeaseRequest request) {
@@ -419,7 +480,7 @@ Task<StatusOr<TestLockReply>> LeaseAuthority::handle_request(TestLockRequest req
 
 Task<StatusOr<EmptyReply>> LeaseAuthority::handle_request(const ReportUnlinkedRequest& request) {
   LDFS_CO_RETURN_IF_ERROR(check_serving());
-  for (const InodeId inode : request.inodes) open_files_.mark_unlinked(inode);
+  for (const UnlinkedFile& file : request.files) mark_unlinked(file);
   deletion_due_.notify_all();
   co_return EmptyReply{};
 }

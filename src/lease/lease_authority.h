@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 
 #include "lease/expiry_marker.h"
@@ -64,6 +65,8 @@ class LeaseAuthority {
     std::set<LockKey> lock_keys;
     // Those of `lock_keys` that were granted or left undecided since their last update.
     std::set<LockKey> changed_keys;
+    std::map<LockKey, LockUpdate> undecided_updates;  // They wait for the end of the grace period.
+    bool may_have_locks = false;                      // The store says so.
     bool is_ending = false;
     bool is_stored = true;  // False during an adoption.
     // Set by the first change of the marker since the renewal. Until then the client may rely on
@@ -76,6 +79,8 @@ class LeaseAuthority {
   Task<> maintain_marker();
   Task<> find_unlinked_files();
   Task<> delete_unused_files();
+  void mark_unlinked(const UnlinkedFile& file);
+  Task<> release_new_file(InodeId inode, Duration delay);
 
   Status check_serving() const;
   bool is_in_grace_period() const { return !unreclaimed_leases_.empty(); }
@@ -87,17 +92,19 @@ class LeaseAuthority {
   Task<StatusOr<LeaseId>> create_lease(uint64_t credential_id);
   // Takes over a lease of a store that was lost, if its client proves that it kept its locks.
   Task<Status> adopt_lease(const UpdateLeaseRequest& request);
+  Task<Status> allow_locks(const UpdateLeaseRequest& request);
   Task<> expire_lease(LeaseId id, Lease& lease);
   Task<> end_lease(LeaseId id);
   void release_files(Lease& lease);
   void release_locks(LeaseId id, Lease& lease);
   void finish_reclaim(LeaseId id);
+  void queue_undecided_updates();
   // A reclaim may exceed the share that the other credentials now leave.
   bool can_acquire(const CredentialQuota& quota, LeaseId id, uint64_t credential_id) const;
 
   UpdateLeaseReply apply_update(LeaseId id, const UpdateLeaseRequest& request);
   void update_file(LeaseId id, Lease& lease, const FileUpdate& update, UpdateLeaseReply& reply);
-  LockResult update_lock(LeaseId id, Lease& lease, LockUpdate update);
+  LockReply update_lock(LeaseId id, Lease& lease, const LockUpdate& update);
 
   Runtime runtime_;
   Duration lease_duration_;
@@ -113,6 +120,8 @@ class LeaseAuthority {
   CredentialQuota file_quota_;
   CredentialQuota lock_quota_;
   OpenFileTable open_files_;
+  // The files that their creators have registered since the last two scans for unlinked files.
+  std::array<absl::flat_hash_set<InodeId>, 2> created_inodes_;
   LockTable locks_;
   Condition deletion_due_;
   ExpiryMarker marker_;

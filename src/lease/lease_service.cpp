@@ -20,7 +20,7 @@ bool is_final(const Status& status) {
 // Without the right to read or write a file, a client can neither keep it nor lock it.
 void verify_capabilities(const ClusterKey& cluster_key, const Identity& client,
                          UpdateLeaseRequest& request) {
-  for (auto& [capability, is_open] : request.files) {
+  for (auto& [capability, is_open, is_created] : request.files) {
     is_open = is_open && (capability.can_read || capability.can_write) &&
               verify_capability(cluster_key, client, capability);
   }
@@ -118,8 +118,8 @@ bool LeaseService::try_serve(const std::shared_ptr<Connection>& connection, cons
          start_request<ReportUnlinkedRequest>(connection, frame);
 }
 
-void LeaseService::report_unlinked_files(std::vector<InodeId> inodes) {
-  tasks_.spawn(send_report({std::move(inodes)}));
+void LeaseService::report_unlinked_files(std::vector<UnlinkedFile> files) {
+  tasks_.spawn(send_report({std::move(files)}));
 }
 
 Task<> LeaseService::send_report(ReportUnlinkedRequest request) {

@@ -17,8 +17,8 @@ class LeaseService {
 
   // Returns false, and does nothing, if `frame` is not a lease message.
   bool try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame);
-  // The unlinks of `inodes` are committed.
-  void report_unlinked_files(std::vector<InodeId> inodes);
+  // The unlinks of `files` are committed.
+  void report_unlinked_files(std::vector<UnlinkedFile> files);
 
  private:
   template <typename Request>

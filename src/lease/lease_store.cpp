@@ -10,6 +10,8 @@ namespace {
 
 constexpr const char* kTermKey = "leases/term";
 constexpr const char* kBlockKeyPrefix = "leases/block/";
+// The same blocks, with only the leases that may have locks.
+constexpr const char* kLockingKeyPrefix = "leases/locking/";
 constexpr uint32_t kPageSize = 1024;
 constexpr size_t kMaxCachedKeys = 4096;
 
@@ -22,13 +24,14 @@ struct StoredLease {
 };
 using LeaseBlock = std::vector<StoredLease>;
 
-std::string make_block_key(LeaseId lease) {
-  return fmt::format("{}{:016x}", kBlockKeyPrefix, lease >> kBlockShift);
+std::string make_block_key(const char* prefix, LeaseId lease) {
+  return fmt::format("{}{:016x}", prefix, lease >> kBlockShift);
 }
 
 // Removes the lease if `duration` is empty.
-Status write_lease(StoreView& view, LeaseId lease, std::optional<Duration> duration) {
-  const std::string key = make_block_key(lease);
+Status write_lease(StoreView& view, const char* prefix, LeaseId lease,
+                   std::optional<Duration> duration) {
+  const std::string key = make_block_key(prefix, lease);
   auto block = read_stored_value<LeaseBlock>(view, key);
   LDFS_RETURN_IF_ERROR(block.status());
   std::erase_if(block->value, [&](const StoredLease& stored) { return stored.id == lease; });
@@ -44,7 +47,8 @@ Status write_lease(StoreView& view, LeaseId lease, std::optional<Duration> durat
 }  // namespace
 
 Transaction::Put make_placeholder_lease() {
-  return {make_block_key(kPlaceholderLease), encode_stored_value(LeaseBlock{{kPlaceholderLease}})};
+  return {make_block_key(kBlockKeyPrefix, kPlaceholderLease),
+          encode_stored_value(LeaseBlock{{kPlaceholderLease}})};
 }
 
 LeaseStore::LeaseStore(Clock& clock, KeyValueStore& store, TermId term)
@@ -53,14 +57,26 @@ LeaseStore::LeaseStore(Clock& clock, KeyValueStore& store, TermId term)
       confirmation_time_(clock.now()),
       batcher_(clock, store, kMaxCachedKeys) {}
 
-Task<StatusOr<std::map<LeaseId, Duration>>> LeaseStore::start_term() {
+Task<StatusOr<std::map<LeaseId, LeaseRecord>>> LeaseStore::start_term() {
   LDFS_CO_RETURN_IF_ERROR(co_await batcher_.execute([this](StoreView& view) {
     // The read makes the put conditional, so that a delayed attempt ends no later term.
     LDFS_RETURN_IF_ERROR(view.read_key(kTermKey).status());
     view.put_key(kTermKey, encode_stored_value(term_));
     return OkStatus();
   }));
-  const auto pairs = co_await read_numbered_keys(kBlockKeyPrefix);
+  const auto durations = co_await read_leases(kBlockKeyPrefix);
+  LDFS_CO_RETURN_IF_ERROR(durations.status());
+  const auto locking_leases = co_await read_leases(kLockingKeyPrefix);
+  LDFS_CO_RETURN_IF_ERROR(locking_leases.status());
+  std::map<LeaseId, LeaseRecord> records;
+  for (const auto& [lease, duration] : *durations) {
+    records[lease] = {duration, lease == kPlaceholderLease || locking_leases->contains(lease)};
+  }
+  co_return records;
+}
+
+Task<StatusOr<std::map<LeaseId, Duration>>> LeaseStore::read_leases(const char* prefix) {
+  const auto pairs = co_await read_numbered_keys(prefix);
   LDFS_CO_RETURN_IF_ERROR(pairs.status());
   std::map<LeaseId, Duration> durations;
   for (const auto& [number, pair] : *pairs) {
@@ -80,20 +96,31 @@ LeaseId LeaseStore::generate_lease_id(Random& random) {
   return (block_number << kBlockShift) | (random.generate_uint64() >> (64 - kBlockShift)) | 1U;
 }
 
-Task<Status> LeaseStore::add_lease(LeaseId lease, Duration duration) {
-  return run_in_term([=](StoreView& view) { return write_lease(view, lease, duration); });
+Task<Status> LeaseStore::store_lease(LeaseId lease, LeaseRecord record) {
+  return run_in_term([=](StoreView& view) {
+    Status status = write_lease(view, kBlockKeyPrefix, lease, record.duration);
+    if (record.may_have_locks)
+      status.Update(write_lease(view, kLockingKeyPrefix, lease, record.duration));
+    if (!status.ok()) view.discard_writes();
+    return status;
+  });
 }
 
 Task<Status> LeaseStore::remove_lease(LeaseId lease) {
-  return run_in_term([=](StoreView& view) { return write_lease(view, lease, std::nullopt); });
+  return run_in_term([=](StoreView& view) {
+    Status status = write_lease(view, kBlockKeyPrefix, lease, std::nullopt);
+    status.Update(write_lease(view, kLockingKeyPrefix, lease, std::nullopt));
+    if (!status.ok()) view.discard_writes();
+    return status;
+  });
 }
 
-Task<StatusOr<std::vector<InodeId>>> LeaseStore::list_unlinked_files() {
+Task<StatusOr<std::vector<UnlinkedFile>>> LeaseStore::list_unlinked_files() {
   const auto pairs = co_await read_numbered_keys(get_unlinked_key_prefix());
   LDFS_CO_RETURN_IF_ERROR(pairs.status());
-  std::vector<InodeId> inodes;
-  for (const auto& [inode, pair] : *pairs) inodes.push_back(inode);
-  co_return inodes;
+  std::vector<UnlinkedFile> files;
+  for (const auto& [inode, pair] : *pairs) files.push_back(decode_unlinked_file(inode, pair.value));
+  co_return files;
 }
 
 Task<StatusOr<InodeSet>> LeaseStore::delete_unlinked_files(std::vector<InodeId> inodes) {

@@ -14,6 +14,11 @@ namespace ldfs {
 inline constexpr LeaseId kPlaceholderLease = 0;
 Transaction::Put make_placeholder_lease();
 
+struct LeaseRecord {
+  Duration duration{};
+  bool may_have_locks = false;  // Stored before the lease gets its first lock.
+};
+
 // One term's access to the stored leases and unlinked files; see docs/internals/etcd-format.md. A
 // call fails with EAGAIN, and an unknown outcome, while the store is unavailable, and with ESTALE
 // once another term has started.
@@ -26,21 +31,22 @@ class LeaseStore {
   // No other term had started by this time.
   TimePoint get_confirmation_time() const { return confirmation_time_; }
 
-  // Ends the previous term, and returns the duration of each lease.
-  Task<StatusOr<std::map<LeaseId, Duration>>> start_term();
+  // Ends the previous term, and returns its leases.
+  Task<StatusOr<std::map<LeaseId, LeaseRecord>>> start_term();
   Task<Status> confirm_term();
   // Consecutive leases share a key, so that the start of a job writes few keys.
   LeaseId generate_lease_id(Random& random);
-  Task<Status> add_lease(LeaseId lease, Duration duration);
+  Task<Status> store_lease(LeaseId lease, LeaseRecord record);
   Task<Status> remove_lease(LeaseId lease);
 
-  Task<StatusOr<std::vector<InodeId>>> list_unlinked_files();
+  Task<StatusOr<std::vector<UnlinkedFile>>> list_unlinked_files();
   // Returns those of `inodes` that this call deleted.
   Task<StatusOr<InodeSet>> delete_unlinked_files(std::vector<InodeId> inodes);
 
  private:
   // Runs `operation` in a transaction that commits only in this term.
   Task<Status> run_in_term(absl::AnyInvocable<Status(StoreView&)> operation);
+  Task<StatusOr<std::map<LeaseId, Duration>>> read_leases(const char* prefix);
   // Returns the keys that consist of `prefix` and a hexadecimal number, by that number.
   Task<StatusOr<std::map<uint64_t, KeyValue>>> read_numbered_keys(std::string prefix);
 

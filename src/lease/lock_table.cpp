@@ -31,7 +31,7 @@ void LockTable::FileLocks::set_mode(const Owner& owner, LockMode mode) {
 }
 
 void LockTable::FileLocks::remove_waiter(const Owner& owner) {
-  if (const auto number = waiter_numbers.extract(owner)) waiters.erase(number.mapped());
+  if (const auto number = waiter_numbers.extract(owner)) waiters.erase({number.mapped(), owner});
   if (upgrading_owner == owner) upgrading_owner.reset();
 }
 
@@ -42,16 +42,16 @@ void LockTable::reclaim_lock(LeaseId lease, const LockKey& key, LockMode mode) {
   if (file.can_grant({lease, key.owner}, mode)) file.set_mode({lease, key.owner}, mode);
 }
 
-LockResult LockTable::update_lock(LeaseId lease, const LockUpdate& update) {
+LockReply LockTable::update_lock(LeaseId lease, const LockUpdate& update) {
   const auto position = files_.try_emplace({update.key.inode, update.key.kind}).first;
   FileLocks& file = position->second;
   const Owner owner{lease, update.key.owner};
   const LockMode previous_mode = file.get_mode(owner);
   LockResult result = LockResult::kRefused;
   if (update.held <= previous_mode) {
-    result = apply_request(file, owner, update.held, update.requested);
+    result = apply_request(file, owner, update);
   } else {
-    apply_request(file, owner, kUnlocked, kUnlocked);
+    apply_request(file, owner, {update.key});
   }
   file.closing_owners.erase(owner);
   const size_t other_holder_count = file.holders.size() - file.holders.count(owner);
@@ -63,8 +63,10 @@ LockResult LockTable::update_lock(LeaseId lease, const LockUpdate& update) {
   if (file.get_mode(owner) < previous_mode && file.holders.size() < 2) {
     grant_waiters(file, update.key.inode, update.key.kind);
   }
+  const auto waiter = file.waiter_numbers.find(owner);
+  const LockReply reply{result, waiter == file.waiter_numbers.end() ? 0 : waiter->second};
   if (file.holders.empty()) files_.erase(position);
-  return result;
+  return reply;
 }
 
 LockMode LockTable::find_other_mode(LeaseId lease, const LockKey& key) const {
@@ -72,8 +74,9 @@ LockMode LockTable::find_other_mode(LeaseId lease, const LockKey& key) const {
   return found == files_.end() ? kUnlocked : found->second.find_other_mode({lease, key.owner});
 }
 
-LockResult LockTable::apply_request(FileLocks& file, const Owner& owner, LockMode held,
-                                    LockMode requested) {
+LockResult LockTable::apply_request(FileLocks& file, const Owner& owner, const LockUpdate& update) {
+  const LockMode held = update.held;
+  const LockMode requested = update.requested;
   if (file.can_grant(owner, requested)) {
     file.remove_waiter(owner);
     file.set_mode(owner, requested);
@@ -83,22 +86,27 @@ LockResult LockTable::apply_request(FileLocks& file, const Owner& owner, LockMod
   if (file.upgrading_owner == owner) file.upgrading_owner.reset();
   if (held != kUnlocked) {
     if (file.upgrading_owner) return LockResult::kDeadlock;
-    file.upgrading_owner = owner;
+    if (update.waits) file.upgrading_owner = owner;
   }
-  const auto number = file.waiter_numbers.try_emplace(owner, next_waiter_number_++).first;
-  file.waiters[number->second] = {owner, requested};
+  const uint64_t number = file.waiter_numbers
+                              .try_emplace(owner, update.waiter_number != 0 ? update.waiter_number
+                                                                            : next_waiter_number_)
+                              .first->second;
+  next_waiter_number_ = std::max(next_waiter_number_, number + 1);
+  file.waiters[{number, owner}] = requested;
   return LockResult::kQueued;
 }
 
 void LockTable::grant_waiters(FileLocks& file, InodeId inode, LockKind kind) {
   for (auto position = file.waiters.begin(); position != file.waiters.end();) {
-    const Waiter waiter = (position++)->second;
-    if (!file.can_grant(waiter.owner, waiter.mode)) continue;
+    const Owner owner = position->first.second;
+    const LockMode mode = (position++)->second;
+    if (!file.can_grant(owner, mode)) continue;
     hit_probe<"lease.waiter_granted">();
-    file.remove_waiter(waiter.owner);
-    file.set_mode(waiter.owner, waiter.mode);
-    on_grant_(waiter.owner.first, {inode, kind, waiter.owner.second});
-    if (waiter.mode == kExclusive) return;
+    file.remove_waiter(owner);
+    file.set_mode(owner, mode);
+    on_grant_(owner.first, {inode, kind, owner.second});
+    if (mode == kExclusive) return;
   }
 }
 

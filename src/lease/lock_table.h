@@ -21,26 +21,22 @@ class LockTable {
 
   // Restores a lock of an earlier term, unless it conflicts.
   void reclaim_lock(LeaseId lease, const LockKey& key, LockMode mode);
-  // Replaces the owner's previous request. After kRefused the owner has no lock.
-  LockResult update_lock(LeaseId lease, const LockUpdate& update);
+  // Replaces the owner's previous request. After kRefused the owner has no lock. A request that is
+  // not queued yet gets a nonzero `waiter_number` as its position.
+  LockReply update_lock(LeaseId lease, const LockUpdate& update);
   // Returns the strongest lock of the other owners.
   LockMode find_other_mode(LeaseId lease, const LockKey& key) const;
 
  private:
   using Owner = std::pair<LeaseId, uint64_t>;
 
-  struct Waiter {
-    Owner owner;
-    LockMode mode = LockMode::kUnlocked;
-  };
-
   // The locks of one kind on one file.
   struct FileLocks {
     std::map<Owner, LockMode> holders;  // One exclusive holder, or any number of shared ones.
     std::set<Owner> closing_owners;     // Those with LockUpdate::is_closing. All are holders.
-    std::map<uint64_t, Waiter> waiters;
+    std::map<std::pair<uint64_t, Owner>, LockMode> waiters;  // By number.
     std::map<Owner, uint64_t> waiter_numbers;
-    std::optional<Owner> upgrading_owner;  // The waiter that is also a holder.
+    std::optional<Owner> upgrading_owner;  // The holder that blocks in an upgrade.
 
     LockMode get_mode(const Owner& owner) const;
     LockMode find_other_mode(const Owner& owner) const;
@@ -49,12 +45,12 @@ class LockTable {
     void remove_waiter(const Owner& owner);
   };
 
-  LockResult apply_request(FileLocks& file, const Owner& owner, LockMode held, LockMode requested);
+  LockResult apply_request(FileLocks& file, const Owner& owner, const LockUpdate& update);
   void grant_waiters(FileLocks& file, InodeId inode, LockKind kind);
 
   GrantHandler on_grant_;
   std::map<std::pair<InodeId, LockKind>, FileLocks> files_;
-  uint64_t next_waiter_number_ = 0;
+  uint64_t next_waiter_number_ = 1;
 };
 
 }  // namespace ldfs

@@ -88,8 +88,12 @@ class Manager::Implementation {
     return {
         .get_group_count = [this] { return store_.get_state().get_started_group_count(); },
         .on_files_unlinked = std::bind_front(&LeaseService::report_unlinked_files, &lease_service_),
-        .flush_changes = [this](FlushLevel level) { return flusher_.flush_changes({level}); },
+        .flush_changes = std::bind_front(&Implementation::flush_changes, this),
         .check_replication = [this] { return check_replication(); }};
+  }
+
+  Task<Status> flush_changes(FlushLevel level) {
+    co_return (co_await flusher_.flush_changes({level})).status();
   }
 
   Status check_replication() const {
@@ -256,7 +260,7 @@ class Manager::Implementation {
     co_return EmptyReply{};
   }
 
-  Task<StatusOr<EmptyReply>> handle_request(FlushNamespaceCopyRequest request) {
+  Task<StatusOr<FlushNamespaceCopyReply>> handle_request(FlushNamespaceCopyRequest request) {
     if (request.includes_server_modes) LDFS_CO_RETURN_IF_ERROR(co_await store_.refresh());
     co_return co_await flusher_.handle_request(request);
   }
@@ -278,7 +282,34 @@ class Manager::Implementation {
     // A copy, so that the heartbeats are at least as new as the entries that they are held against.
     const PlacementState state = store_.get_state();
     co_await monitor_.poll_all_servers();
-    co_return build_status(state, store_status);
+    ClusterStatus status = build_status(state, store_status);
+    co_await count_namespace_copies(status);
+    co_return status;
+  }
+
+  // `ldfs server drain` waits until the server holds nothing. Only the leader knows the holders.
+  Task<> count_namespace_copies(ClusterStatus& status) {
+    std::vector<ServerId> servers;
+    for (ServerId id = 0; id < status.servers.size(); ++id) {
+      if (status.servers[id].mode == ServerMode::kDraining &&
+          monitor_.get_view()[id].is_answering()) {
+        servers.push_back(id);
+      }
+    }
+    if (servers.empty()) co_return;
+    StatusOr<FlushNamespaceCopyReply> reply = make_error(EAGAIN, "the leader has not answered");
+    if (copier_) {
+      reply = FlushNamespaceCopyReply{copier_->list_needed_servers()};
+    } else if (is_serving()) {
+      const FlushNamespaceCopyRequest flush{FlushLevel::kRunningServers,
+                                            /*includes_server_modes=*/true};
+      reply = co_await run_with_timeout(runtime_.clock, flusher_.flush_changes(flush),
+                                        options_.failure_timeout / 2, reply);
+    }
+    for (const ServerId id : servers) {
+      if (!reply.ok() || absl::c_linear_search(reply->needed_servers, id))
+        ++status.servers[id].holder_count;
+    }
   }
 
   Task<StatusOr<AcceptDataLossReply>> handle_request(AcceptDataLossRequest request) {
@@ -287,6 +318,14 @@ class Manager::Implementation {
     if (!controller_) co_return make_error(EAGAIN, "manager {:?} is not the leader", options_.name);
     const TimePoint deadline = runtime_.clock.now() + options_.request_timeout;
     const std::vector<GroupEntry> lost_groups = find_lost_groups(request.server_name);
+    for (const GroupEntry& group : lost_groups) {
+      for (const Member& member : group.write_members) {
+        if (!history_guard_.is_disk_registering(member)) continue;
+        co_return make_error(EBUSY,
+                             "server {:?} is starting on a disk of group {}; see `ldfs status`",
+                             monitor_.get_view()[member.server].name, group.id);
+      }
+    }
     for (const GroupEntry& group : lost_groups) controller_->accept_data_loss(group.id, deadline);
     for (const GroupEntry& group : lost_groups) {
       while (store_.get_state().map.get_groups()[group.id].first_epoch == group.first_epoch) {
@@ -316,13 +355,6 @@ class Manager::Implementation {
     add_store_health(key_value_store_.get_health(), status);
     status.is_leader = controller_.has_value() && store_status.ok();
     status.failover_count = counters_.failover_count;
-    // `ldfs server drain` waits until the server holds nothing. Only the leader knows the holders.
-    for (ServerId id = 0; id < status.servers.size(); ++id) {
-      if (status.servers[id].mode == ServerMode::kDraining &&
-          monitor_.get_view()[id].is_answering() && (!copier_ || copier_->may_need_server(id))) {
-        ++status.servers[id].holder_count;
-      }
-    }
     if (auto problem = copier_ ? copier_->find_problem() : std::nullopt) {
       status.problems.push_back(*std::move(problem));
     }

@@ -64,7 +64,7 @@ class NamespaceService::Implementation {
         batcher_(runtime.clock, store, options.max_cached_keys, /*conflict_errno=*/ERESTART),
         listing_batcher_(runtime.clock, store, options.max_cached_keys),
         unlink_report_(runtime.clock,
-                       [this] { hooks_.on_files_unlinked(std::exchange(unlinked_inodes_, {})); }) {
+                       [this] { hooks_.on_files_unlinked(std::exchange(unlinked_files_, {})); }) {
     tasks_.spawn(expire_sessions(clock_, batcher_, options.session_retention));
   }
 
@@ -93,13 +93,13 @@ class NamespaceService::Implementation {
                                                         Request request) {
     // Only the writes of the last run are committed. Every effect outside the store derives from
     // them, and none from the request or the reply: a resend gets a reply without any write.
-    std::optional<InodeId> unlinked_inode;
+    std::optional<UnlinkedFile> unlinked_file;
     TransactionBatcher& batcher =
         std::is_same_v<Request, ReadDirectoryRequest> ? listing_batcher_ : batcher_;
     const TimePoint start_time = clock_.now();
     const auto operation = [&](StoreView& view) {
       auto result = run_request(view, connection, request, clock_.now() - start_time);
-      unlinked_inode = find_unlinked_inode(view.get_accesses().writes);
+      unlinked_file = find_unlinked_file(view.get_accesses().writes);
       return result;
     };
     StatusOr<typename Request::Reply> reply = co_await batcher.execute(operation);
@@ -110,8 +110,8 @@ class NamespaceService::Implementation {
       co_await sleep_for(clock_, kWaitPollInterval);
       reply = co_await batcher.execute(operation);
     }
-    if (reply.ok() && unlinked_inode) {
-      unlinked_inodes_.push_back(*unlinked_inode);
+    if (reply.ok() && unlinked_file) {
+      unlinked_files_.push_back(*unlinked_file);
       unlink_report_.schedule();
     }
     if (!reply.ok() || !hooks_.flush_changes) co_return reply;
@@ -162,7 +162,7 @@ class NamespaceService::Implementation {
   // Keeps large reads out of the other requests' transactions.
   TransactionBatcher listing_batcher_;
   ListingCursors listings_;
-  std::vector<InodeId> unlinked_inodes_;
+  std::vector<UnlinkedFile> unlinked_files_;
   DeferredCall unlink_report_;
   TaskGroup tasks_;
 };

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "common/interval_set.h"
+#include "protocol/lease_messages.h"
 #include "protocol/recovery_messages.h"
 #include "runtime/key_value_store.h"
 #include "transport/connection.h"
@@ -13,7 +14,7 @@ struct NamespaceHooks {
   // The group count for new files. While it is 0, creating a file fails with EAGAIN.
   absl::AnyInvocable<uint32_t()> get_group_count;
   // Called once for each committed transaction that unlinked or replaced regular files.
-  absl::AnyInvocable<void(std::vector<InodeId> inodes)> on_files_unlinked;
+  absl::AnyInvocable<void(std::vector<UnlinkedFile> files)> on_files_unlinked;
   // Waits until the servers have the committed changes, or fails with EAGAIN. It may be null.
   absl::AnyInvocable<Task<Status>(FlushLevel)> flush_changes;
   // Fails while too few servers run for a replicated flush. It may be null.

@@ -21,14 +21,20 @@ bool is_unlinked_name(const EntryName& name) {
 
 std::string get_unlinked_key_prefix() { return make_entry_key({0, std::string(kNamePrefix)}); }
 
-std::optional<InodeId> find_unlinked_inode(const WriteSet& writes) {
+UnlinkedFile decode_unlinked_file(InodeId inode, std::string_view value) {
+  const auto attributes = decode_stored_value<StoredAttributes>("", value);
+  return {inode, attributes.ok() ? attributes->access_time : Duration{}};
+}
+
+std::optional<UnlinkedFile> find_unlinked_file(const WriteSet& writes) {
   if (writes.empty()) return std::nullopt;
   const std::string prefix = get_unlinked_key_prefix();
   const auto found = writes.lower_bound(prefix);
   InodeId inode = 0;
   const bool is_found = found != writes.end() && found->first.starts_with(prefix) &&
                         absl::SimpleHexAtoi(found->first.substr(prefix.size()), &inode);
-  return is_found ? std::optional(inode) : std::nullopt;
+  if (!is_found) return std::nullopt;
+  return decode_unlinked_file(inode, found->second.value_or(""));
 }
 
 StatusOr<bool> delete_unlinked_file(StoreView& view, InodeId inode) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "namespace/etcd_format.h"
+#include "protocol/lease_messages.h"
 
 namespace ldfs {
 
@@ -13,7 +14,9 @@ bool is_unlinked_name(const EntryName& name);
 std::string get_unlinked_key_prefix();
 
 // Returns the unlinked file whose entry one request has written, if any.
-std::optional<InodeId> find_unlinked_inode(const WriteSet& writes);
+std::optional<UnlinkedFile> find_unlinked_file(const WriteSet& writes);
+// A value that cannot be decoded counts as that of an old file.
+UnlinkedFile decode_unlinked_file(InodeId inode, std::string_view value);
 
 // Replaces the keys of `inode` with a deletion record, if it is an unlinked file. Returns whether
 // it was one.

@@ -21,6 +21,10 @@ class CredentialQuota {
     const uint64_t count = get_count(credential_id);
     return is_within_share(count + 1, total_count_ - count);
   }
+  uint64_t get_remaining_count(uint64_t credential_id) const {
+    const uint64_t count = get_count(credential_id);
+    return can_acquire(credential_id) ? get_share(capacity_ - (total_count_ - count)) - count : 0;
+  }
   // For a unit that the credential claims to have held before. Unlike can_acquire(), the result
   // does not depend on the order in which the credentials return.
   bool can_reclaim(uint64_t credential_id) const {

@@ -47,6 +47,7 @@ struct LockKey {
 struct FileUpdate {
   Capability capability;
   bool is_open = false;
+  bool is_created = false;  // By an open of this client.
 };
 
 struct LockUpdate {
@@ -54,8 +55,13 @@ struct LockUpdate {
   LockMode held = LockMode::kUnlocked;  // What the owner relies on.
   LockMode requested = LockMode::kUnlocked;
   bool is_closing = false;  // A close() that releases the lock may already have returned.
+  bool waits = true;        // Whether a blocking call has requested it.
+  // From the last reply that queued the request, or 0. A new leader restores the queue by it.
+  uint64_t waiter_number = 0;
 
-  bool is_valid() const { return held <= requested && requested <= LockMode::kExclusive; }
+  bool is_valid() const {
+    return held <= requested && requested <= LockMode::kExclusive && waiter_number <= INT64_MAX;
+  }
 };
 
 enum class LockResult : uint8_t {
@@ -65,6 +71,11 @@ enum class LockResult : uint8_t {
   kDeadlock,   // Another holder of the shared lock waits for the exclusive one.
   kRefused,    // The lease does not have the `held` lock or its file, or there are too many locks.
   kClosing,    // As kQueued, but each conflicting lock `is_closing`.
+};
+
+struct LockReply {
+  LockResult result = LockResult::kRefused;
+  uint64_t waiter_number = 0;  // The request's position in the queue, or 0.
 };
 
 enum class LeaseState : uint8_t {
@@ -94,7 +105,8 @@ struct UpdateLeaseReply {
   Duration deletion_history{};
   // Those that are not registered, because the credential has its share of the open files.
   std::vector<InodeId> refused_inodes;
-  std::vector<LockResult> lock_results;          // In the order of the request's `locks`.
+  uint64_t remaining_file_count = 0;             // Of that share.
+  std::vector<LockReply> lock_results;           // In the order of the request's `locks`.
   std::optional<MarkerReference> expiry_marker;  // Only for a lease that has locks.
 };
 
@@ -149,12 +161,17 @@ struct TestLockRequest {
   LockKey key;
 };
 
+struct UnlinkedFile {
+  InodeId inode = 0;
+  Duration access_time{};  // That of the creation, unless a call has set it.
+};
+
 // From a manager that has committed the unlinks. The leader also finds these files by itself.
 struct ReportUnlinkedRequest {
   static constexpr MessageType kType = MessageType::kReportUnlinked;
   using Reply = EmptyReply;
 
-  std::vector<InodeId> inodes;
+  std::vector<UnlinkedFile> files;
 };
 
 }  // namespace ldfs

@@ -30,11 +30,15 @@ enum class FlushLevel : uint8_t {
   kReplicated,            // On `replicas` failure domains.
 };
 
+struct FlushNamespaceCopyReply {
+  std::vector<ServerId> needed_servers;  // The draining ones whose copy a recovery may need.
+};
+
 // From a manager to the leading one. Waits until the servers' copy of the namespace has every
 // change that was committed before the request.
 struct FlushNamespaceCopyRequest {
   static constexpr MessageType kType = MessageType::kFlushNamespaceCopy;
-  using Reply = EmptyReply;
+  using Reply = FlushNamespaceCopyReply;
 
   FlushLevel level = FlushLevel::kReplicated;
   bool includes_server_modes = false;

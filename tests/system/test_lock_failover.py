@@ -49,7 +49,6 @@ def test_lock_works_after_lease_duration_is_raised(cluster):
         assert file.pwrite(b"data", 0) == 4
 
 
-@pytest.mark.xfail(reason="N13: the grace period waits for group 0", strict=True)
 def test_dead_client_without_locks_delays_no_lock_past_its_lease(cluster):
     run_dying_client(cluster)
     cluster.pause("manager-0")

@@ -4,9 +4,12 @@ A fixture is the directory of `ldfs cluster up --servers 3`, with throwaway keys
 one: add another for each new format version.
 """
 
+import itertools
 import json
 import subprocess
 from pathlib import Path
+
+import pytest
 
 from faults.network import ISOLATION_COMMAND
 from harness.build import LDFS_PROGRAM
@@ -82,3 +85,55 @@ def test_format_version_2_opens(tmp_path):
 def test_managers_recover_from_the_servers_of_format_version_2(tmp_path):
     run_on_fixture(tmp_path, 2, RECOVERY_SCRIPT + CHECKPOINT_SCRIPT + VERSION_2_SCRIPT)
     check_version_2_contents(tmp_path)
+
+
+# Before the first complete start. Each leaves nodes for `cluster up` to start.
+START_SCRIPTS = {
+    "plain": "",
+    "absent_server": """
+for path in cluster/manager-* cluster/server-[01]; do "$0" cluster start cluster "${path#*/}"; done
+ldfs mv /run /moved
+ldfs mv /moved /run
+""",
+    "interrupted": """
+for delay in 0.02 0.05 0.1 0.2 0.4 0.8 1.6; do
+  pids=()
+  for role in manager server; do
+    for path in cluster/$role-*; do
+      "$0" $role run --config "$path/$role.toml" >> "$path/log" 2>&1 &
+      pids+=($!)
+    done
+  done
+  sleep $delay
+  kill -KILL "${pids[@]}"
+  wait
+  for path in cluster/*/data; do flock "$path" true; done
+done
+""",
+}
+EXPECTED_NAMES = {
+    1: ["state", "truncated"],
+    2: ["list", "log", "state", "truncated"],
+    3: ["last", "state", "truncated"],
+}
+
+
+@pytest.mark.parametrize(
+    ("version", "start"),
+    [
+        (3, "plain"),
+        *itertools.product(EXPECTED_NAMES, ["absent_server", "interrupted"]),
+    ],
+)
+def test_first_start_keeps_all_files(tmp_path, version, start):
+    """Version 3 is release 0.3.0 with three managers, killed right after it had written `last`."""
+    script = f"{{ :\n{START_SCRIPTS[start]}}} >&2" + CHECKPOINT_SCRIPT
+    script += "ldfs ls /run; ldfs get /run/truncated -"
+    script += "; ldfs get /run/last -" if version == 3 else ""
+    expected_output = [*EXPECTED_NAMES[version], "hellolast" if version == 3 else "hello"]
+    assert run_on_fixture(tmp_path, version, script).split() == expected_output
+
+
+def test_managers_recover_from_the_servers_of_format_version_3(tmp_path):
+    script = "rm -r cluster/manager-[12]/data" + RECOVERY_SCRIPT + CHECKPOINT_SCRIPT
+    assert run_on_fixture(tmp_path, 3, script + "ldfs get /run/truncated -") == "hello"

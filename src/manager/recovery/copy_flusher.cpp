@@ -36,22 +36,25 @@ void CopyFlusher::set_leader(const std::string& leader_name, NamespaceCopier* co
   }
 }
 
-Task<Status> CopyFlusher::flush_changes(FlushNamespaceCopyRequest request) {
+Task<StatusOr<FlushNamespaceCopyReply>> CopyFlusher::flush_changes(
+    FlushNamespaceCopyRequest request) {
   return run_with_timeout(runtime_.clock, flush_with_retries(request), options_.request_timeout,
                           make_timeout_error());
 }
 
-Task<Status> CopyFlusher::flush_with_retries(FlushNamespaceCopyRequest request) {
+Task<StatusOr<FlushNamespaceCopyReply>> CopyFlusher::flush_with_retries(
+    FlushNamespaceCopyRequest request) {
   while (true) {
-    const StatusOr<EmptyReply> reply =
+    const StatusOr<FlushNamespaceCopyReply> reply =
         co_await (leader_channel_ ? leader_channel_->call(request, options_.request_timeout / 2)
                                   : handle_request(request));
-    if (reply.ok()) co_return OkStatus();
+    if (reply.ok()) co_return reply;
     co_await sleep_for(runtime_.clock, kRetryDelay);
   }
 }
 
-Task<StatusOr<EmptyReply>> CopyFlusher::handle_request(FlushNamespaceCopyRequest request) {
+Task<StatusOr<FlushNamespaceCopyReply>> CopyFlusher::handle_request(
+    FlushNamespaceCopyRequest request) {
   if (copier_ == nullptr) co_return make_error(EAGAIN, "manager {:?} does not lead", options_.name);
   const Future<Status> result(runtime_.clock);
   local_flushes_.spawn(forward_until_cancelled(
@@ -59,7 +62,8 @@ Task<StatusOr<EmptyReply>> CopyFlusher::handle_request(FlushNamespaceCopyRequest
                        options_.request_timeout, make_timeout_error()),
       result));
   LDFS_CO_RETURN_IF_ERROR(co_await result);
-  co_return EmptyReply{};
+  if (copier_ == nullptr) co_return make_error(EAGAIN, "the manager no longer leads");
+  co_return FlushNamespaceCopyReply{copier_->list_needed_servers()};
 }
 
 }  // namespace ldfs

@@ -16,12 +16,12 @@ class CopyFlusher {
   void set_leader(const std::string& leader_name, NamespaceCopier* copier);
 
   // As NamespaceCopier::flush_changes(). Fails with EAGAIN after `request_timeout`.
-  Task<Status> flush_changes(FlushNamespaceCopyRequest request);
+  Task<StatusOr<FlushNamespaceCopyReply>> flush_changes(FlushNamespaceCopyRequest request);
   // Fails with EAGAIN unless this manager leads.
-  Task<StatusOr<EmptyReply>> handle_request(FlushNamespaceCopyRequest request);
+  Task<StatusOr<FlushNamespaceCopyReply>> handle_request(FlushNamespaceCopyRequest request);
 
  private:
-  Task<Status> flush_with_retries(FlushNamespaceCopyRequest request);
+  Task<StatusOr<FlushNamespaceCopyReply>> flush_with_retries(FlushNamespaceCopyRequest request);
 
   Runtime runtime_;
   const ManagerOptions& options_;

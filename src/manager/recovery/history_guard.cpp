@@ -12,6 +12,8 @@ namespace {
 
 // Below the server's timeout. Its next attempt could come a second later.
 constexpr Duration kMaxRegistrationWait = 500ms;
+// A waiting server asks each manager in turn.
+constexpr Duration kMaxAdmissionInterval = 5s;
 constexpr Duration kPollInterval = 20ms;
 // In leader timeouts. Within this time, managers that serve with a higher ballot change the map.
 constexpr int kSupersessionFactor = 4;
@@ -118,11 +120,11 @@ std::vector<std::string> HistoryGuard::list_awaited_servers(const DiskReports& r
                                                             Ballot min_ballot) const {
   std::vector<std::string> names;
   std::set<std::string_view> domains;
-  for (const auto& [entry, mode, disk_id] : state_.servers) {
+  for (const ServerRecord& server : state_.servers) {
+    const auto& [entry, mode, disk_id] = server;
     const auto report = reports.find(entry.name);
-    // A recovery may not know the disk id of a server that it omitted.
     const bool is_present = report != reports.end() &&
-                            (report->second.disk_id == disk_id || disk_id == 0) &&
+                            is_known_disk(server, report->second.disk_id) &&
                             has_ballot(report->second.positions, min_ballot);
     if (is_present || mode == ServerMode::kRemoved) continue;
     names.push_back(entry.name);
@@ -130,6 +132,24 @@ std::vector<std::string> HistoryGuard::list_awaited_servers(const DiskReports& r
   }
   if (domains.size() < state_.get_replicas(options_.replicas)) names.clear();
   return names;
+}
+
+// A recovery may not know the disk id of a server that it omitted. A server that has started once
+// on an unmounted disk has registered the empty directory, while its groups name the original.
+bool HistoryGuard::is_known_disk(const ServerRecord& server, DiskId disk_id) const {
+  if (server.disk_id == disk_id || server.disk_id == 0) return true;
+  return std::ranges::any_of(state_.map.get_groups(), [&](const GroupEntry& group) {
+    return std::ranges::any_of(group.write_members, [&](const Member& member) {
+      return member.server == server.entry.id && member.disk_id == disk_id;
+    });
+  });
+}
+
+bool HistoryGuard::is_disk_registering(const Member& member) const {
+  const auto admission = admissions_.find(state_.servers[member.server].entry.name);
+  return admission != admissions_.end() && admission->second.first == member.disk_id &&
+         runtime_.clock.now() - admission->second.second < kMaxAdmissionInterval &&
+         !monitor_.get_view()[member.server].is_answering();
 }
 
 std::optional<Problem> HistoryGuard::find_problem() const {
@@ -192,6 +212,7 @@ Task<StatusOr<AdmitServerReply>> HistoryGuard::admit_server(AdmitServerRequest r
   LDFS_CO_RETURN_IF_ERROR(co_await store_.refresh());
   const DiskReports reports{{request.name, request.report}};
   LDFS_CO_RETURN_IF_ERROR(add_report(request.name, request.report));
+  admissions_[request.name] = {request.report.disk_id, runtime_.clock.now()};
   LDFS_CO_RETURN_IF_ERROR(co_await verify_reports(reports));
   for (const TimePoint deadline = runtime_.clock.now() + kMaxRegistrationWait;
        runtime_.clock.now() < deadline; co_await sleep_for(runtime_.clock, kPollInterval)) {

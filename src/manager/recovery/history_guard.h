@@ -25,6 +25,8 @@ class HistoryGuard {
   // Set while no server quorum has accepted the history.
   std::optional<Problem> find_problem() const;
 
+  // Returns whether a server with the disk of `member` has just asked for its admission.
+  bool is_disk_registering(const Member& member) const;
   // Fails if the server must count as down.
   Status handle_positions(ServerId server, const DiskReport& report);
   Task<StatusOr<AdmitServerReply>> admit_server(AdmitServerRequest request);
@@ -38,6 +40,7 @@ class HistoryGuard {
   // Returns nothing if a quorum has at least `min_ballot`, or else the names of the other servers.
   std::vector<std::string> list_awaited_servers(const DiskReports& reports,
                                                 Ballot min_ballot) const;
+  bool is_known_disk(const ServerRecord& server, DiskId disk_id) const;
   bool should_propose(const std::vector<HistoryPosition>& positions) const;
   AcceptHistoryRequest make_proposal() const;
   Task<> send_proposal(ServerId server);
@@ -48,6 +51,7 @@ class HistoryGuard {
   const PlacementState& state_ = store_.get_state();
   ServerMonitor& monitor_;
   DiskReports reports_;
+  std::map<std::string, std::pair<DiskId, TimePoint>> admissions_;  // The last one, by server name.
   std::optional<TimePoint> superseded_time_;  // Since when a server has had a higher ballot.
   std::map<ServerId, TaskGroup> proposals_;
 };

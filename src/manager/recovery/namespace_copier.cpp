@@ -14,11 +14,18 @@ constexpr const char* kGuardKey = "namespace/copy_guard";
 constexpr Duration kMaxCopyAge = 1min;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kFlushRetryDelay = 250ms;
+constexpr int kRewritesPerSpaceRetry = 10;
+// How long a frame that `replicas` holders have waits for the extra one, before that is dropped.
+constexpr Duration kMinExtraHolderTimeout = 500ms;
 // A new copy also replaces one that a disk has damaged unnoticed.
 constexpr Duration kMaxCopyLifetime = 6h;
 constexpr uint64_t kMinRewriteBytes = 4 * kMiB;
 constexpr uint32_t kScanPageSize = 2048;
 constexpr uint32_t kChangeLogPageSize = 64;  // A key has up to half of kMaxTransactionBytes.
+
+Task<> report_status(Task<StatusOr<EmptyReply>> call, absl::AnyInvocable<void(Status)> on_result) {
+  on_result((co_await call).status());
+}
 
 }  // namespace
 
@@ -57,9 +64,14 @@ bool NamespaceCopier::has_unfinished_flush() const {
   return !std::ranges::equal(requested_updates_, flushed_updates_, std::less_equal());
 }
 
-bool NamespaceCopier::may_need_server(ServerId server) const {
-  return initial_size_ == 0 || holders_.size() < get_replicas() ||
-         contains_server(holders_, server);
+std::vector<ServerId> NamespaceCopier::list_needed_servers() const {
+  const bool is_replicated = initial_size_ != 0 && holders_.size() >= get_replicas();
+  std::vector<ServerId> servers;
+  for (ServerId id = 0; id < monitor_.get_view().size(); ++id) {
+    if (monitor_.get_view()[id].mode != ServerMode::kDraining) continue;
+    if (!is_replicated || contains_server(holders_, id)) servers.push_back(id);
+  }
+  return servers;
 }
 
 Task<> NamespaceCopier::wait_for_update(TimePoint due_time) {
@@ -101,6 +113,13 @@ Task<> NamespaceCopier::run() {
 
 Task<Status> NamespaceCopier::update_copy(bool is_periodic) {
   std::vector<Member> candidates = choose_holders();
+  // Changes wait for each new copy, so a full server must not cause one after another.
+  const Duration retry_delay = std::max(kRetryDelay, kRewritesPerSpaceRetry * rewrite_duration_);
+  is_out_of_space_ |= 0 != std::erase_if(candidates, [&](const Member& candidate) {
+                        const auto failure = space_failure_times_.find(candidate.server);
+                        return failure != space_failure_times_.end() &&
+                               clock_.now() < failure->second + retry_delay;
+                      });
   std::erase_if(holders_, [&](const Member& holder) {
     const ServerView& server = monitor_.get_view()[holder.server];
     return !server.is_running(holder) ||
@@ -122,7 +141,7 @@ Task<Status> NamespaceCopier::update_copy(bool is_periodic) {
   // A server that runs and refuses the copy may obey other managers.
   if (holders_.size() >= candidates.size()) finish_flushes(FlushLevel::kRunningServers);
   if (holders_.empty()) co_return make_error(EHOSTDOWN, "no server can store it");
-  if (is_new) co_await remove_older_copies();
+  if (is_new) tasks_.spawn(remove_older_copies(list_superseded_servers(), id_));
   co_return OkStatus();
 }
 
@@ -173,6 +192,7 @@ Task<Status> NamespaceCopier::write_new_copy(std::vector<Member> holders) {
     }
   }
   co_await append_frame(std::move(frame));
+  rewrite_duration_ = clock_.now() - start_time_;
   co_return OkStatus();
 }
 
@@ -216,6 +236,30 @@ Task<Status> NamespaceCopier::move_change_log() {
   co_return OkStatus();
 }
 
+Task<std::vector<Status>> NamespaceCopier::call_holders(const AppendNamespaceCopyRequest& request) {
+  const TimePoint start_time = clock_.now();
+  std::vector<Status> results(holders_.size(),
+                              make_error(ETIMEDOUT, "it is slower than the others"));
+  size_t pending_count = results.size();
+  Condition call_finished(clock_);
+  TaskGroup calls;
+  for (size_t index = 0; index < results.size(); ++index) {
+    calls.spawn(
+        report_status(monitor_.call(holders_[index].server, request), [&, index](Status status) {
+          results[index] = std::move(status);
+          --pending_count;
+          call_finished.notify_all();
+        }));
+  }
+  while (pending_count != 0 && std::ranges::count_if(results, &Status::ok) < get_replicas()) {
+    co_await call_finished.wait();
+  }
+  if (pending_count != 0) {
+    co_await call_finished.wait_for(std::max(kMinExtraHolderTimeout, clock_.now() - start_time));
+  }
+  co_return results;
+}
+
 // Drops the holders that fail.
 Task<> NamespaceCopier::append_frame(CopyFrame frame) {
   for (const CopiedChange& change : frame.changes) {
@@ -225,32 +269,41 @@ Task<> NamespaceCopier::append_frame(CopyFrame frame) {
                                            make_payload(encode_block_frame(encode(frame), size_)),
                                            frame.commit.has_value(), last_change_revision_};
   size_ += request.frames.data.size();
-  std::vector<Task<StatusOr<EmptyReply>>> calls;
-  calls.reserve(holders_.size());
-  for (const Member& holder : holders_) calls.push_back(monitor_.call(holder.server, request));
-  const auto replies = co_await wait_for_all(clock_, std::move(calls));
-  auto reply = replies.begin();
+  const std::vector<Status> results = co_await call_holders(request);
+  auto result = results.begin();
   for (const Member& holder : std::exchange(holders_, {})) {
-    if (const Status& status = reply++->status(); status.ok()) {
+    if (const Status& status = *result++; status.ok()) {
       holders_.push_back(holder);
     } else {
       hit_probe<"manager.namespace_copy_failed">();
       log_warning("server {:?} did not store the copy of the namespace: {}",
                   monitor_.get_view()[holder.server].name, get_message(status));
       failure_times_[holder.server] = clock_.now();
-      is_out_of_space_ |= get_errno(status) == ENOSPC || get_errno(status) == EDQUOT;
+      if (get_errno(status) != ENOSPC && get_errno(status) != EDQUOT) continue;
+      is_out_of_space_ = true;
+      space_failure_times_[holder.server] = clock_.now();
     }
   }
 }
 
 // Other servers keep their older copies unless the new one is as redundant as file data.
-Task<> NamespaceCopier::remove_older_copies() {
-  std::vector<Task<StatusOr<EmptyReply>>> calls;
+std::vector<ServerId> NamespaceCopier::list_superseded_servers() const {
+  std::vector<ServerId> servers;
   for (ServerId server = 0; server < monitor_.get_view().size(); ++server) {
     if (monitor_.get_view()[server].is_answering() &&
         (holders_.size() >= get_replicas() || contains_server(holders_, server))) {
-      calls.push_back(monitor_.call(server, RemoveNamespaceCopiesRequest{id_}));
+      servers.push_back(server);
     }
+  }
+  return servers;
+}
+
+// No change waits for it, because it also calls the slow servers.
+Task<> NamespaceCopier::remove_older_copies(std::vector<ServerId> servers, NamespaceCopyId id) {
+  std::vector<Task<StatusOr<EmptyReply>>> calls;
+  calls.reserve(servers.size());
+  for (const ServerId server : servers) {
+    calls.push_back(monitor_.call(server, RemoveNamespaceCopiesRequest{id}));
   }
   co_await wait_for_all(clock_, std::move(calls));
 }

@@ -20,8 +20,8 @@ class NamespaceCopier {
   std::optional<Problem> find_problem() const;
   // Waits until the copy has every change that was committed before the call.
   Task<> flush_changes(FlushLevel level);
-  // Returns whether a recovery may need a copy that `server` has.
-  bool may_need_server(ServerId server) const;
+  // Returns the draining servers whose copy a recovery may need.
+  std::vector<ServerId> list_needed_servers() const;
 
  private:
   uint32_t get_replicas() const { return placement_.get_state().get_replicas(options_.replicas); }
@@ -34,7 +34,9 @@ class NamespaceCopier {
   Task<Status> write_new_copy(std::vector<Member> holders);
   Task<Status> move_change_log();
   Task<> append_frame(CopyFrame frame);
-  Task<> remove_older_copies();
+  Task<std::vector<Status>> call_holders(const AppendNamespaceCopyRequest& request);
+  std::vector<ServerId> list_superseded_servers() const;
+  Task<> remove_older_copies(std::vector<ServerId> servers, NamespaceCopyId id);
   // These fail with ESTALE, and abandon the copy, if another manager has started one.
   Task<StatusOr<TransactionResult>> read_page(RangeCursor& cursor);
   Task<StatusOr<TransactionResult>> execute_guarded(Transaction transaction);
@@ -51,6 +53,7 @@ class NamespaceCopier {
   uint64_t initial_size_ = 0;          // 0 until the copy is complete.
   Revision last_change_revision_ = 0;  // No change in the copy is later.
   TimePoint start_time_;
+  Duration rewrite_duration_{};    // Of the last new copy.
   std::string committed_servers_;  // Encoded.
   bool is_out_of_space_ = false;   // A holder has refused a frame of this update with ENOSPC.
   // Updates are numbered from 1.
@@ -60,6 +63,7 @@ class NamespaceCopier {
   Condition update_requested_{clock_};
   Condition update_flushed_{clock_};
   std::map<ServerId, TimePoint> failure_times_;
+  std::map<ServerId, TimePoint> space_failure_times_;
   TimePoint update_time_;
   Status status_;
   TaskGroup tasks_;

@@ -190,6 +190,8 @@ TEST_F(CredentialQuotaTest, OneCredentialLeavesOpenFilesAndLocksToOthers) {
     EXPECT_EQ(take_lock(files.back(), 1), index < 6 ? 0 : ENOLCK);
   }
   EXPECT_EQ(get_errno(open_path(*clients[0]).status()), ENFILE);
+  EXPECT_EQ(get_errno(open_path(*clients[0], "/new").status()), ENFILE);
+  EXPECT_FALSE(get_simulator().run_task(clients[0]->get_namespace().look_up({}, {"/new"})).ok());
   const ClientFile other_file = open_file();
   EXPECT_EQ(take_lock(other_file, 1), 0);
 

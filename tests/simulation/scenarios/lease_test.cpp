@@ -124,6 +124,39 @@ TEST_F(LeaseTest, OpenThatADeletionOvertakesFails) {
   EXPECT_EQ(get_errno(file->value().status()), ENOENT);
 }
 
+class UnlinkDuringCreateTest : public LeaseTest {
+ protected:
+  // Returns the result of an exclusive create whose registration is delayed past an unlink.
+  StatusOr<FileHandle> create_file(Duration delay) {
+    check_options_.reset();
+    ClientNode& creator = *holder_.client;
+    HeldMessages& updates =
+        proxy_->hold_messages({.type = MessageType::kUpdateLease, .source = &creator}, SIZE_MAX);
+    const auto file = creator.start_task(creator.get_unrecorded_client().open_file(
+        {}, {"/new"}, {.can_write = true, .creates = true, .is_exclusive = true}));
+    wait_until_held(updates);
+    require_ok(get_simulator().run_task(other_.client->get_namespace().unlink_file({}, {"/new"})));
+    run_for(delay);
+    updates.release();
+    wait_until("the open returns", [&] { return file->has_value(); });
+    const auto entry = get_simulator().run_task(creator.get_namespace().look_up({}, {"/new"}));
+    EXPECT_EQ(get_errno(entry.status()), ENOENT);
+    return file->value();
+  }
+};
+
+TEST_F(UnlinkDuringCreateTest, CreatorGetsTheUnlinkedFile) {
+  const StatusOr<FileHandle> file = create_file(1s);
+  ASSERT_EQ(file.status(), OkStatus());
+  run_for(kLease);
+  Client& client = holder_.client->get_unrecorded_client();
+  EXPECT_EQ(get_simulator().run_task(client.write(*file, "data", 0, {})), OkStatus());
+}
+
+TEST_F(UnlinkDuringCreateTest, LateCreatorDoesNotCreateAgain) {
+  EXPECT_EQ(get_errno(create_file(8s).status()), ETIMEDOUT);
+}
+
 TEST_F(LeaseTest, LockedUnlinkedFileWorksThroughAnOutageOfAllManagers) {
   run_for(2s);  // The leader reads the expiry marker once the groups exist.
   ASSERT_EQ(try_lock(holder_, kExclusive), 0);
@@ -308,6 +341,48 @@ TEST_F(LeaseTest, WaitersGetTheLockInArrivalOrder) {
   EXPECT_EQ(wait_for_errno(second_result), 0);
 }
 
+TEST_F(LeaseTest, WaitersKeepTheirOrderAcrossLeaderChanges) {
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  std::vector<std::pair<ClientFile, PendingResult<Status>>> waiters;
+  for (int count = 0; count < 8; ++count) {
+    const ClientFile file = open_file();
+    waiters.emplace_back(file, start_lock(file, {kExclusive, true}));
+    run_for(100ms);
+    if (count % 3 != 2) continue;
+    find_leader().restart();
+    run_for(10s);
+  }
+  ASSERT_EQ(try_lock(holder_, kUnlocked), 0);
+  for (const auto& [file, result] : waiters) {
+    run_for(100ms);
+    ASSERT_EQ(*result, OkStatus());
+    ASSERT_EQ(try_lock(file, kUnlocked), 0);
+  }
+}
+
+TEST_F(LeaseTest, NonblockingUpgradeCausesNoDeadlock) {
+  for (const ClientFile& file : {holder_, other_}) {
+    ASSERT_EQ(wait_for_errno(start_lock(file, {kShared, false, 1})), 0);
+  }
+  const auto attempt = start_lock(other_, {kExclusive, false, 1});
+  run_for(10ms);
+  const auto upgrade = start_lock(holder_, {kExclusive, true, 1});
+  EXPECT_EQ(wait_for_errno(attempt), EAGAIN);
+  ASSERT_EQ(wait_for_errno(start_lock(other_, {kUnlocked, false, 1})), 0);
+  EXPECT_EQ(wait_for_errno(upgrade), 0);
+}
+
+TEST_F(LeaseTest, LockedWriteOutlastsAPauseOfAllNodes) {
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  for (ManagerNode& manager : cluster_->get_managers()) manager.pause();
+  for (ServerNode& server : cluster_->get_servers()) server.pause();
+  const Mutation write = start_write(holder_);
+  run_for(kLease + 5s);
+  for (ServerNode& server : cluster_->get_servers()) server.resume();
+  for (ManagerNode& manager : cluster_->get_managers()) manager.resume();
+  EXPECT_EQ(wait_for_result(write), 0);
+}
+
 TEST_F(LeaseTest, HandoverWithinAClientSendsOnlyTheLocksThatChange) {
   constexpr uint64_t kWaiterCount = 200;
   ASSERT_EQ(wait_for_errno(start_lock(holder_, {kExclusive, false, 0})), 0);
@@ -343,7 +418,8 @@ TEST_F(LeaseTest, SecondUpgradeOfAnFcntlLockIsADeadlock) {
 
 TEST_F(LeaseTest, ForgedCapabilityNeitherLocksNorKeepsAFile) {
   LeaseClient& leases = cluster_->add_client().get_unrecorded_client().get_leases();
-  const auto description = leases.add_description(holder_.get_capability()).value();
+  const auto description =
+      leases.add_description(holder_.get_capability(), /*is_created=*/false).value();
   EXPECT_EQ(get_errno(get_simulator().run_task(leases.set_lock(*description, {kShared}, kTimeout))),
             ENOLCK);
   holder_ = {};

@@ -202,6 +202,68 @@ TEST_F(ManagerHistoryTest, ServerObeysOnlyTheHighestBallotUntilTheManagersRaiseT
   require_ok(cluster_->wait_until_healthy());
 }
 
+TEST_F(ManagerHistoryTest, RemountedDisksCompleteTheQuorum) {
+  const Mutation write = write_range(open_file(), {0, 64 * uint64_t{kStripeSize}});
+  run_for(1s);
+  std::vector<DiskSnapshot> disks;
+  for (const size_t index : {0, 1}) get_server(index).kill();
+  for (const size_t index : {0, 1}) disks.push_back(get_server(index).get_disk().take_snapshot());
+  for (const size_t index : {0, 1}) get_server(index).wipe_disk();
+  for (const size_t index : {0, 1}) get_server(index).start();
+  run_for(5s);
+  for (const size_t index : {0, 1}) get_server(index).kill();
+  require_ok(restart_managers_from(*cluster_, copy_database()));
+  for (const size_t index : {0, 1}) get_server(index).get_disk().restore_snapshot(disks[index]);
+  for (const size_t index : {0, 1}) get_server(index).start();
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_TRUE(is_stored(write));
+}
+
+TEST_F(ManagerHistoryTest, EveryManagerReportsADrainedServerAsEmpty) {
+  set_mode(get_server(0), ServerMode::kDraining);
+  run_for(1min);
+  for (const ManagerNode& manager : cluster_->get_managers()) {
+    Channel channel(client_->get_process().get_runtime(), get_node_address(manager.get_name()),
+                    cluster_->issue_credential(Role::kAdmin, 0));
+    const auto status = get_simulator().run_task(channel.call(GetStatusRequest{}, kTimeout));
+    require_ok(status.status());
+    for (const auto& server : status->servers) EXPECT_EQ(server.holder_count, 0) << server.name;
+  }
+}
+
+TEST_F(ManagerHistoryTest, SlowHolderDelaysOnlyOneChange) {
+  ASSERT_EQ(make_directory("/first"), 0);
+  for (ServerNode& server : cluster_->get_servers()) {
+    SimulatedDiskOptions& disk_options = server.get_disk().get_options();
+    const SimulatedDiskOptions original_options = disk_options;
+    disk_options.min_latency = disk_options.max_latency = 1s;
+    const Duration start_time = get_simulator().now();
+    for (int count = 0; count < 10; ++count) {
+      ASSERT_EQ(make_directory(fmt::format("/{}-{}", server.get_name(), count)), 0);
+    }
+    EXPECT_LT(get_simulator().now() - start_time, 3s);
+    disk_options = original_options;
+    run_for(20s);
+  }
+}
+
+TEST_F(ManagerHistoryTest, FullServerDoesNotMakeEachChangeRewriteTheCopy) {
+  for (const size_t index : {2, 3}) get_server(index).kill();
+  run_for(5s);
+  SimulatedDisk& disk = get_server(0).get_disk();
+  const uint64_t capacity = std::exchange(disk.get_options().capacity, 0);
+  size_t rewrite_count = 0;
+  proxy_->add_observer({.type = MessageType::kAppendNamespaceCopy, .destination = &get_server(1)},
+                       [&](const ObservedMessage& message) {
+                         if (message.decode_body<AppendNamespaceCopyRequest>().offset == 0)
+                           ++rewrite_count;
+                       });
+  for (int count = 0; count < 20; ++count) ASSERT_EQ(make_directory(std::to_string(count)), 0);
+  EXPECT_LE(rewrite_count, 2);
+  disk.get_options().capacity = capacity;
+  require_ok(get_simulator().run_task(get_names().rename_entry({5s}, {"/0"}, {"/renamed"})));
+}
+
 TEST_F(ManagerHistoryTest, RecoveryNeedsNoRemovedServer) {
   ASSERT_EQ(make_directory("/named"), 0);
   for (int count = 0; count < 3; ++count) cluster_->add_server();

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from faults.hosts import Configuration, IsolatedCluster
 from harness.build import LDFS_PROGRAM
-from harness.cluster import copy_directory
+from harness.cluster import copy_directory, set_config_value
 from harness.etcd import MANAGERS, check_files, create_file
 from harness.process import wait_until
 
@@ -63,7 +63,10 @@ def remove_majority_in_partition(cluster: IsolatedCluster, *, is_minority_curren
         "one side refuses its data",
     )
     assert is_minority_current or refused_name == minority
-    assert not run_on_host(refused_name, "mkdir", "/refused")
+    # A minority's refusal is not final, so that call can last until its timeout.
+    config_path = Path(shutil.copy(cluster.config_path, cluster.directory / "short-timeout.toml"))
+    set_config_value(config_path, "timeout", "10s")
+    assert not run_on_host(refused_name, "mkdir", f"--config={config_path}", "/refused")
     assert run_on_host(majority[0] if refused_name == minority else minority, "mkdir", "/later")
 
     cluster.network.remove_rule("partition")

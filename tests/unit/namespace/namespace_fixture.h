@@ -72,8 +72,8 @@ class NamespaceTest : public testing::Test {
     return clients_.emplace_back(client_process_.get_runtime(), std::move(options));
   }
 
-  void record_unlinks(const std::vector<InodeId>& inodes) {
-    for (const InodeId inode : inodes) unlinked_inodes_.insert({inode, inode + 1});
+  void record_unlinks(const std::vector<UnlinkedFile>& files) {
+    for (const auto& [inode, access_time] : files) unlinked_inodes_.insert({inode, inode + 1});
   }
 
   template <typename T>
