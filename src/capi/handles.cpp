@@ -5,10 +5,21 @@
 namespace ldfs::capi {
 namespace {
 
-// It has no destructor, because exit handlers run after those of thread-local objects. The size
-// allows for two paths.
-thread_local std::array<char, 3 * kMaxPathLength> last_error;
+constexpr size_t kMaxErrorSize = 3 * kMaxPathLength;  // It allows for two paths.
 std::atomic<uint64_t> fork_count = 0;
+
+// Returns the thread's buffer of kMaxErrorSize bytes, or null without memory. A thread_local array
+// would shorten the stack of every thread, and exit handlers run after thread_local destructors.
+char* get_error_buffer() {
+  static pthread_key_t key;
+  static const int key_result = pthread_key_create(&key, std::free);
+  if (key_result != 0) return nullptr;
+  if (void* const buffer = pthread_getspecific(key)) return static_cast<char*>(buffer);
+  void* const buffer = std::calloc(kMaxErrorSize, 1);
+  if (pthread_setspecific(key, buffer) == 0) return static_cast<char*>(buffer);
+  std::free(buffer);
+  return nullptr;
+}
 
 void delete_state(ClientState* state) {
   const ThreadCancellationGuard guard;
@@ -34,8 +45,8 @@ StatusOr<std::shared_ptr<ClientState>> get_state(const Handle* handle) {
 }
 
 int report_status(const Status& status) {
-  if (!status.ok()) {
-    last_error[get_message(status).copy(last_error.data(), last_error.size() - 1)] = '\0';
+  if (char* const buffer = status.ok() ? nullptr : get_error_buffer()) {
+    buffer[get_message(status).copy(buffer, kMaxErrorSize - 1)] = '\0';
   }
   return -get_errno(status);
 }
@@ -46,7 +57,10 @@ int report_null_argument(std::string_view parameter_names) {
 
 extern "C" {
 
-const char* ldfs_get_last_error() { return last_error.data(); }
+const char* ldfs_get_last_error() {
+  const char* const buffer = get_error_buffer();
+  return buffer ? buffer : "";
+}
 
 int ldfs_connect(const char* config_path, ldfs_client** client) {
   if (!client) return report_null_argument("client");

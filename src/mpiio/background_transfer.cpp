@@ -17,6 +17,11 @@ void run_alone(BackgroundTransfer& transfer) {
 
 }  // namespace
 
+void BackgroundTransfer::finish() {
+  failures.add_result(access, error);
+  is_finished = true;
+}
+
 bool can_share_list(const BackgroundTransfer& first, const BackgroundTransfer& second) {
   return &first.file == &second.file && first.access.operation == second.access.operation;
 }

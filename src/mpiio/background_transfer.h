@@ -4,18 +4,24 @@
 
 #include "mpiio/access.h"
 #include "mpiio/error.h"
+#include "mpiio/failure_record.h"
 
 namespace ldfs::mpiio {
 
 // The I/O of one nonblocking call.
 struct BackgroundTransfer {
-  const MountFile& file;  // It stays open until `is_finished`.
+  // These two exist until `is_finished`.
+  const MountFile& file;
+  FailureRecord& failures;
   Access access;
   // These two are valid once `is_finished`.
   int64_t byte_count = 0;
   SavedError error;
   std::atomic<bool> is_finished = false;
   bool is_awaited = false;  // Guarded by the mutex of the queue.
+
+  // Records the result, and sets `is_finished`.
+  void finish();
 };
 
 using TransferList = std::vector<std::shared_ptr<BackgroundTransfer>>;

@@ -27,8 +27,6 @@ constexpr std::chrono::seconds kInnerRankWarningDelay{120};
 constexpr int kInodeMismatch = INT_MAX;
 constexpr int kMaxOpenAttemptCount = 32;
 
-constexpr int kLogFlags = O_RDWR | O_APPEND | O_CLOEXEC | O_NOFOLLOW;
-
 // What rank 0 broadcasts.
 struct Announcement {
   bool is_on_mount = false;
@@ -40,7 +38,8 @@ struct Announcement {
   preload::OpenGrant grant;
   TagAssignment tags;
   FileIdentity identity;
-  preload::OpenGrant log_grant;
+  uint64_t directory_inode = 0;
+  preload::OpenGrant record_grant;
   int log_error_class = MPI_SUCCESS;
 };
 
@@ -148,34 +147,56 @@ std::string get_log_name(const Announcement& announcement) {
   return ".ldfs-shared-pointer-" + std::to_string(announcement.random_id);
 }
 
-// Sets `entry` as soon as the log exists.
-FileDescriptor create_log(const char* path, Announcement& announcement, DirectoryEntry& entry) {
-  FileDescriptor directory = open_target_entry(path).directory;
-  const std::string name = get_log_name(announcement);
-  FileDescriptor log(openat(directory.get(), name.c_str(), kLogFlags | O_CREAT | O_EXCL, 0600));
-  check_system_call(log.is_open(), "creation of the shared pointer's file");
-  entry = {std::move(directory), name};
-  // The file itself may be a bind mount, in a directory that other nodes do not share.
-  if (!preload::is_mount_descriptor(log.get())) {
-    throw_with_message(MPI_ERR_UNSUPPORTED_OPERATION,
-                       "the shared file pointer needs the file's directory to be on an ldfs mount");
-  }
-  check_system_call(ioctl(log.get(), preload::kGetOpenGrant, &announcement.log_grant) == 0,
-                    "ioctl");
-  return log;
+bool needs_inode_record(const Announcement& announcement) {
+  return (announcement.access_mode & MPI_MODE_RDONLY) == 0;
 }
 
-FileDescriptor open_log(const char* path, const Announcement& announcement) {
+void prepare_log_on_first_rank(const char* path, Announcement& announcement, PointerLog& log) {
+  FileDescriptor directory = open_target_entry(path).directory;
+  const FileIdentity identity = get_file_identity(directory);
+  // The file itself may be a bind mount, in a directory that other nodes do not share.
+  if (identity.device != announcement.identity.device) {
+    throw_with_message(
+        MPI_ERR_UNSUPPORTED_OPERATION,
+        "the shared file pointer needs the file's directory to be on its ldfs mount");
+  }
+  announcement.directory_inode = identity.inode;
+  log = PointerLog({std::move(directory), get_log_name(announcement)});
+  if (!needs_inode_record(announcement)) return;
+  check_system_call(
+      ioctl(log.create_record().get(), preload::kGetOpenGrant, &announcement.record_grant) == 0,
+      "ioctl");
+}
+
+void prepare_log_on_other_rank(const char* path, const Announcement& announcement,
+                               PointerLog& log) {
   SavedError{announcement.log_error_class, "rank 0 could not create the shared pointer's file"}
       .rethrow();
-  if (const auto mount_path = preload::find_mount_path(make_absolute_path(path).c_str())) {
-    FileDescriptor log = open_grant(*mount_path, announcement.log_grant, kLogFlags);
-    if (log.is_open()) return log;
+  FileDescriptor directory = open_target_entry(path).directory;
+  if (get_file_identity(directory).inode != announcement.directory_inode) {
+    throw_with_message(
+        MPI_ERR_UNSUPPORTED_OPERATION,
+        "the shared file pointer needs the file's directory to be the same on all ranks");
   }
-  const DirectoryEntry entry = open_target_entry(path);
-  FileDescriptor log(openat(entry.directory.get(), get_log_name(announcement).c_str(), kLogFlags));
-  check_system_call(log.is_open(), "open of the shared pointer's file");
-  return log;
+  log = PointerLog({std::move(directory), get_log_name(announcement)});
+  if (!needs_inode_record(announcement)) return;
+  const auto mount_path = preload::find_mount_path(make_absolute_path(path).c_str());
+  log.open_record(mount_path ? open_grant(*mount_path, announcement.record_grant, kPointerLogFlags)
+                             : FileDescriptor());
+}
+
+// Collective. No rank returns while the inode record has a name, and either all ranks can use the
+// log or none can.
+void finish_log(const Communicator& communicator, PointerLog& log, SavedError error) {
+  if (log.has_created_record()) {
+    SavedError removal_error = save_error([&] { log.remove_name(); });
+    if (error.error_class == MPI_SUCCESS) error = std::move(removal_error);
+  }
+  const int error_class =
+      catch_error([&] { communicator.run_collectively([&] { check_result(error.error_class); }); });
+  if (error.error_class == MPI_SUCCESS)
+    error = {error_class, "another rank could not open the shared pointer's file"};
+  if (error_class != MPI_SUCCESS) log.disable(std::move(error));
 }
 
 std::optional<OpenedFile> attempt_open(MPI_Comm communicator, const char* path, int access_mode) {
@@ -187,7 +208,7 @@ std::optional<OpenedFile> attempt_open(MPI_Comm communicator, const char* path, 
   wait_for_other_ranks(communicator, rank, path);
   std::optional<DirectoryEntry> entry_to_delete;
   PointerLog log;
-  DirectoryEntry log_entry;
+  SavedError log_error;
   if (rank == 0) {
     announcement.error_class = catch_error([&] {
       open_on_first_rank(path, file, announcement);
@@ -196,8 +217,8 @@ std::optional<OpenedFile> attempt_open(MPI_Comm communicator, const char* path, 
       int rank_count = 0;
       PMPI_Comm_size(communicator, &rank_count);
       if (rank_count == 1) return;
-      log.error = save_error([&] { log.descriptor = create_log(path, announcement, log_entry); });
-      announcement.log_error_class = log.error.error_class;
+      log_error = save_error([&] { prepare_log_on_first_rank(path, announcement, log); });
+      announcement.log_error_class = log_error.error_class;
     });
     if (announcement.is_on_mount) announcement.tags = assign_tags(communicator);
   }
@@ -211,22 +232,16 @@ std::optional<OpenedFile> attempt_open(MPI_Comm communicator, const char* path, 
 
   auto duplicate = std::make_unique<Communicator>(
       acquire_communicator(communicator, announcement.tags, announcement.random_id));
-  const int error_class = catch_error([&] {
+  const SavedError error = save_error([&] {
     duplicate->run_collectively([&] {
       check_condition(access_mode == announcement.access_mode, MPI_ERR_NOT_SAME);
       if (rank == 0) return;
       open_on_other_rank(path, file, announcement);
-      log.error = save_error([&] { log.descriptor = open_log(path, announcement); });
+      log_error = save_error([&] { prepare_log_on_other_rank(path, announcement, log); });
     });
   });
-  if (log_entry.directory.is_open()) unlinkat(log_entry.directory.get(), log_entry.name.c_str(), 0);
-  // No rank returns while the log has a name, and either all ranks use the log or none does.
-  const int log_error_class = catch_error(
-      [&] { duplicate->run_collectively([&] { check_result(log.error.error_class); }); });
-  if (log_error_class != MPI_SUCCESS && log.descriptor.is_open()) {
-    log = {.error = {log_error_class, "another rank could not open the shared pointer's file"}};
-  }
-  check_result(error_class);
+  finish_log(*duplicate, log, std::move(log_error));
+  error.rethrow();
   return OpenedFile{.communicator = std::move(duplicate),
                     .file = std::move(file),
                     .access_mode = access_mode,

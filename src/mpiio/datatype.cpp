@@ -1,6 +1,5 @@
 #include "mpiio/datatype.h"
 
-#include <mutex>
 #include <unordered_map>
 
 #include "mpiio/error.h"
@@ -293,30 +292,6 @@ TypeLayout decode_datatype(MPI_Datatype handle) {
   Pattern pattern = decode_pattern(handle);
   check_against_library(handle, pattern);
   return {std::move(pattern), extent};
-}
-
-TypeLayout get_cached_layout(MPI_Datatype handle) {
-  if (handle == MPI_DATATYPE_NULL || handle == MPI_Datatype{} ||
-      get_envelope(handle).is_predefined())
-    return decode_datatype(handle);
-  static std::mutex mutex;
-  static int key = MPI_KEYVAL_INVALID;
-  const std::scoped_lock lock(mutex);
-  if (key == MPI_KEYVAL_INVALID) {
-    const auto delete_layout = [](MPI_Datatype /*type*/, int /*key*/, void* layout,
-                                  void* /*state*/) {
-      delete static_cast<TypeLayout*>(layout);
-      return MPI_SUCCESS;
-    };
-    check_result(PMPI_Type_create_keyval(MPI_TYPE_NULL_COPY_FN, delete_layout, &key, nullptr));
-  }
-  void* attribute = nullptr;
-  int is_set = 0;
-  check_result(PMPI_Type_get_attr(handle, key, static_cast<void*>(&attribute), &is_set));
-  if (is_set != 0) return *static_cast<TypeLayout*>(attribute);
-  auto layout = std::make_unique<TypeLayout>(decode_datatype(handle));
-  check_result(PMPI_Type_set_attr(handle, key, layout.get()));
-  return *layout.release();
 }
 
 }  // namespace ldfs::mpiio

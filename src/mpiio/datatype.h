@@ -38,7 +38,5 @@ struct TypeLayout {
 // Throws MPI_ERR_TYPE for a null handle, an unknown combiner, or a result whose size or bounds
 // differ from the MPI library's.
 TypeLayout decode_datatype(MPI_Datatype handle);
-// The same, but all calls for `handle` share one result, which lives as long as the datatype.
-TypeLayout get_cached_layout(MPI_Datatype handle);
 
 }  // namespace ldfs::mpiio

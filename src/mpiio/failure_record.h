@@ -8,24 +8,35 @@
 
 namespace ldfs::mpiio {
 
-// The failed calls of one rank on a writable file. Libraries discard their errors: PnetCDF 1.14
-// moves data by writing the buffer of a read, also if that read has failed.
+// The failed calls of one rank on a file. Libraries discard their errors: PnetCDF 1.14 moves data
+// by writing the buffer of a read, also if that read has failed.
 class FailureRecord {
  public:
-  void add_failed_write(int error_class);
-  void add_failed_read(const Access& access);
-  // Removes the failed reads that the successful read `access` has repeated.
-  void add_successful_read(const Access& access);
+  // A read-only file records nothing.
+  explicit FailureRecord(bool is_writable) : is_writable_(is_writable) {}
 
-  // Throws if a failed read has not been repeated.
+  void add_result(const Access& access, const SavedError& error);
+
+  // Throws unless successful reads have covered every byte of the failed ones.
   void check_reads() const;
   // Throws the error of the first failed write.
   void check_writes() const;
 
  private:
+  struct FailedRead {
+    Pattern view;
+    std::map<int64_t, int64_t> begin_by_end;  // The ranges of positions that are still unread.
+
+    void remove_file_range(int64_t begin_offset, int64_t end_offset);
+  };
+
+  void remove_ranges_of(const Access& access);
+
+  bool is_writable_;
   mutable std::mutex mutex_;
-  int write_error_class_ = MPI_SUCCESS;
-  std::map<std::pair<int64_t, int64_t>, int64_t> failed_read_lengths_;  // By file bounds.
+  SavedError write_error_;
+  std::multimap<int64_t, FailedRead> failed_reads_;  // By lowest file offset.
+  int64_t max_span_ = 0;                             // Of a failed read.
 };
 
 }  // namespace ldfs::mpiio

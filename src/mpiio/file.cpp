@@ -19,6 +19,8 @@ Value& get_output(Value* pointer) {
   return *pointer;
 }
 
+Access make_empty_access(const DataCall& call) { return {call.operation, Pattern(), Pattern()}; }
+
 }  // namespace
 
 File::File(MPI_File handle, OpenedFile opened)
@@ -26,6 +28,7 @@ File::File(MPI_File handle, OpenedFile opened)
       communicator_(std::move(opened.communicator)),
       file_(std::move(opened.file)),
       error_target_(std::make_shared<ErrorTarget>(handle, file_.path)),
+      failures_((opened.access_mode & MPI_MODE_RDONLY) == 0),
       identity_(opened.identity),
       entry_to_delete_(std::move(opened.entry_to_delete)),
       access_mode_(opened.access_mode),
@@ -39,8 +42,8 @@ void File::check_random_access() const {
 Pattern File::decode_memory(const DataCall& call) const {
   check_result(view_error_class_);
   check_condition(call.count >= 0, MPI_ERR_COUNT);
-  const TypeLayout layout =
-      call.is_nonblocking ? get_cached_layout(call.type) : decode_datatype(call.type);
+  TypeLayout layout = decode_datatype(call.type);
+  if (call.is_nonblocking) layout.pattern.deduplicate(std::hash<MPI_Datatype>()(call.type));
   Pattern memory = layout.repeat(call.count).shift(reinterpret_cast<intptr_t>(call.buffer));
   if (call.operation == Operation::kWrite) {
     check_condition(!has_mode(MPI_MODE_RDONLY), MPI_ERR_READ_ONLY);
@@ -70,36 +73,34 @@ Access File::make_access_at(Operation operation, Pattern memory, int64_t positio
   return access;
 }
 
-void File::record_result(const DataCall& call, const Access& access, const auto& transfer) {
-  const int error_class = catch_error(transfer);
-  if (!has_mode(MPI_MODE_RDONLY)) {
-    if (call.operation == Operation::kWrite) {
-      if (error_class != MPI_SUCCESS) failures_.add_failed_write(error_class);
-    } else if (error_class == MPI_SUCCESS) {
-      failures_.add_successful_read(access);
-    } else {
-      failures_.add_failed_read(access);
-    }
-  }
-  check_result(error_class);
+void File::record_result(const Access& access, const auto& transfer) {
+  const SavedError error = save_error(transfer);
+  failures_.add_result(access, error);
+  check_io_result(error);
 }
 
-// After an error on some ranks, HDF5's ranks enter different collective calls and deadlock.
-void File::run_independent_io(const auto& action) const {
-  const int error_class = catch_error(action);
-  if (error_class != MPI_SUCCESS && communicator_->get_rank_count() > 1 && is_called_by_hdf5()) {
-    std::fprintf(stderr, "ldfs: MPI-IO on %s: %s; aborting the job, because HDF5 could deadlock\n",
-                 file_.path.c_str(), take_message().c_str());
+// After an error HDF5 leaves its view set, so its later calls would read and overwrite other
+// offsets. Its ranks can also enter different collective calls, and deadlock.
+void File::check_io_result(const SavedError& error) const {
+  if (error.error_class != MPI_SUCCESS && is_called_by_hdf5()) {
+    std::fprintf(stderr,
+                 "ldfs: MPI-IO on %s: %s; aborting the job, because HDF5 could corrupt the file or "
+                 "deadlock\n",
+                 file_.path.c_str(),
+                 error.message.empty() ? "a read or write failed" : error.message.c_str());
+    // MPICH calls exit(), and HDF5's exit handler would flush the file.
+    std::atexit([] { _exit(EXIT_FAILURE); });
     PMPI_Abort(communicator_->get(), EXIT_FAILURE);
   }
-  check_result(error_class);
+  error.rethrow();
 }
 
 MPI_Request File::start_transfer(DataCall call) {
   call.is_nonblocking = true;
   MPI_Request handle = MPI_REQUEST_NULL;
-  record_result(call, Access(), [&] {
-    const auto transfer = std::make_shared<BackgroundTransfer>(file_, make_access(call));
+  // The transfer records the result of its own I/O.
+  record_result(make_empty_access(call), [&] {
+    const auto transfer = std::make_shared<BackgroundTransfer>(file_, failures_, make_access(call));
     handle = create_request(transfer, error_target_)->handle;
     // The wait or test call reports this refusal, like any I/O error.
     if (call.operation == Operation::kWrite)
@@ -120,19 +121,19 @@ int64_t File::finish_transfer(const DataCall& call, const Pattern& memory, int64
 }
 
 int64_t File::transfer(const DataCall& call) {
-  Access access;
+  Access access = make_empty_access(call);
   int64_t byte_count = 0;
-  record_result(call, access, [&] {
+  record_result(access, [&] {
     access = make_access(call);
-    run_independent_io([&] { byte_count = transfer_independently(file_, access); });
+    byte_count = transfer_independently(file_, access);
   });
   return finish_transfer(call, access.memory, byte_count);
 }
 
 int64_t File::transfer_collectively(const DataCall& call) {
-  Access access;
+  Access access = make_empty_access(call);
   int64_t byte_count = 0;
-  record_result(call, access, [&] {
+  record_result(access, [&] {
     Pattern memory;
     int64_t position = 0;
     const bool is_ordered = call.positioning == Positioning::kShared;
@@ -166,24 +167,26 @@ int64_t File::end_split_transfer() {
 }
 
 void File::check_earlier_calls() {
-  pending_.check_writes();
+  pending_.wait_for_all();
   failures_.check_writes();
   failures_.check_reads();
 }
 
 void File::close() {
-  const int error_class = catch_error([&] {
+  const SavedError error = save_error([&] {
     communicator_->run_collectively([&] {
       check_earlier_calls();
       check_system_call(::close(file_.descriptor.release()) == 0, "close");
     });
+    shared_pointer_.check_log();
   });
+  shared_pointer_.remove_log();
   if (has_mode(MPI_MODE_DELETE_ON_CLOSE)) {
     communicator_->run_collectively([&] {
       if (entry_to_delete_) remove_entry(*entry_to_delete_, identity_);
     });
   }
-  check_result(error_class);
+  error.rethrow();
 }
 
 void File::sync() {
@@ -191,6 +194,7 @@ void File::sync() {
     check_earlier_calls();
     check_system_call(fsync(file_.descriptor.get()) == 0, "fsync");
   });
+  shared_pointer_.check_log();
 }
 
 void File::change_size(MPI_Offset size, int (*resize)(int, off_t), const char* call_name) {
@@ -222,7 +226,7 @@ int64_t File::query_size() {
 }
 
 void File::get_size(MPI_Offset* size) {
-  run_independent_io([&] { get_output(size) = query_size(); });
+  check_io_result(save_error([&] { get_output(size) = query_size(); }));
 }
 
 void File::get_group(MPI_Group* group) {

@@ -74,10 +74,10 @@ class File {
   Access make_access(const DataCall& call);
   // Waits for the nonblocking calls that must precede the result.
   Access make_access_at(Operation operation, Pattern memory, int64_t position);
-  // Runs transfer(), which sets `access` before its I/O, and records the result in `failures_`.
-  void record_result(const DataCall& call, const Access& access, const auto& transfer);
-  // Runs the I/O of an independent call. If it fails for HDF5, aborts the job.
-  void run_independent_io(const auto& action) const;
+  // Runs the blocking transfer(), which sets `access` before its I/O, and records the result.
+  void record_result(const Access& access, const auto& transfer);
+  // Throws `error`, or aborts the job if the caller is HDF5.
+  void check_io_result(const SavedError& error) const;
   // Waits for the nonblocking calls, and throws if an earlier call has left the file incomplete.
   void check_earlier_calls();
   // Returns the count for the status of a call that has transferred `byte_count` bytes.

@@ -23,42 +23,57 @@ const void* get_object_base(const void* address) {
   return object.dli_fbase;
 }
 
-#ifdef __x86_64__
-// Whether `address` is that of a constant string of a loaded object that ends with kDriverMarker.
-bool is_marker_address(uintptr_t address) {
-  const auto check_object = [](dl_phdr_info* object, size_t /*size*/, void* text) {
+// The segments of the loaded object that holds `address`, apart from their zero-filled ends.
+std::vector<std::string_view> list_segments(const void* address) {
+  struct Query {
+    uintptr_t address;
+    std::vector<std::string_view> segments;
+  } query{reinterpret_cast<uintptr_t>(address)};
+  const auto visit_object = [](dl_phdr_info* object, size_t /*size*/, void* data) {
+    Query& query = *static_cast<Query*>(data);
+    query.segments.clear();
+    bool has_address = false;
     for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
-      const uintptr_t offset =
-          reinterpret_cast<uintptr_t>(text) - object->dlpi_addr - segment.p_vaddr;
-      if (segment.p_type != PT_LOAD || (segment.p_flags & (PF_R | PF_W)) != PF_R ||
-          offset >= segment.p_filesz)
-        continue;
-      const auto* const characters = static_cast<const char*>(text);
-      const std::string_view constant(characters, strnlen(characters, segment.p_filesz - offset));
-      return constant.ends_with(kDriverMarker) ? 1 : -1;
+      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_R) == 0) continue;
+      const uintptr_t begin = object->dlpi_addr + segment.p_vaddr;
+      query.segments.emplace_back(reinterpret_cast<const char*>(begin), segment.p_filesz);
+      has_address |= query.address - begin < segment.p_filesz;
     }
-    return 0;
+    return has_address ? 1 : 0;
   };
-  return dl_iterate_phdr(check_object, reinterpret_cast<void*>(address)) == 1;
+  if (dl_iterate_phdr(visit_object, &query) == 0) return {};
+  return query.segments;
 }
 
-// Whether the function that holds `frame` has the marker's address as a RIP-relative or absolute
-// operand. This distinguishes a static HDF5 from the rest of its executable, even without symbols.
+// Whether the function that holds `frame` is a callback in the driver's H5FD_class_t, which has the
+// driver's name before its callbacks. This distinguishes a static HDF5 from the rest of its
+// executable, even without symbols.
 bool is_driver_function(void* frame) {
-  auto* const function = static_cast<char*>(_Unwind_FindEnclosingFunction(frame));
-  if (!function) return false;
-  int32_t operand = 0;
-  for (char* end = function + sizeof(operand); _Unwind_FindEnclosingFunction(end) == function;
-       ++end) {
-    std::memcpy(&operand, end - sizeof(operand), sizeof(operand));
-    if (is_marker_address(reinterpret_cast<uintptr_t>(end) + operand) || is_marker_address(operand))
-      return true;
+  constexpr size_t kMaxClassWordCount = 48;
+  constexpr std::string_view kDriverName{"mpio\0", 5};
+  const auto function = reinterpret_cast<uintptr_t>(_Unwind_FindEnclosingFunction(frame));
+  if (function == 0) return false;
+  const std::vector<std::string_view> segments = list_segments(frame);
+  const auto is_driver_name = [&](uintptr_t address) {
+    return std::ranges::any_of(segments, [&](std::string_view segment) {
+      const uintptr_t offset = address - reinterpret_cast<uintptr_t>(segment.data());
+      return offset < segment.size() && segment.substr(offset).starts_with(kDriverName);
+    });
+  };
+  for (const std::string_view segment : segments) {
+    const size_t padding = -reinterpret_cast<uintptr_t>(segment.data()) % sizeof(uintptr_t);
+    if (segment.size() < padding) continue;
+    const std::span words(reinterpret_cast<const uintptr_t*>(segment.data() + padding),
+                          (segment.size() - padding) / sizeof(uintptr_t));
+    for (size_t index = 0; index < words.size(); ++index) {
+      if (words[index] == function &&
+          std::ranges::any_of(words.first(index).last(std::min(index, kMaxClassWordCount)),
+                              is_driver_name))
+        return true;
+    }
   }
   return false;
 }
-#else
-bool is_driver_function(void* /*frame*/) { return true; }
-#endif
 
 }  // namespace
 

@@ -1,6 +1,8 @@
 #include "mpiio/pattern.h"
 
+#include <mutex>
 #include <ranges>
+#include <unordered_map>
 
 #include "mpiio/error.h"
 
@@ -43,6 +45,32 @@ Pattern Pattern::repeat(int64_t count, int64_t stride) const {
            .last_start = get_last_start() + last_origin,
            .order = get_order_before(get_lowest_offset() + stride)});
   return result;
+}
+
+bool Pattern::are_equal(const Node* first, const Node* second) {
+  if (!first || !second) return first == second;
+  return first->stride == second->stride &&
+         std::ranges::equal(first->parts, second->parts,
+                            [](const auto& left, const auto& right) {
+                              return left.end_position == right.end_position &&
+                                     left.pattern.offset_ == right.pattern.offset_ &&
+                                     are_equal(left.pattern.node_.get(), right.pattern.node_.get());
+                            }) &&
+         first->range_count == second->range_count;
+}
+
+void Pattern::deduplicate(size_t key) {
+  if (!node_) return;
+  static std::mutex mutex;
+  // Never destroyed, because a program may write in an exit handler.
+  static auto& trees = *new std::unordered_map<size_t, std::weak_ptr<const Node>>;
+  static size_t next_removal_size = 0;
+  const std::scoped_lock lock(mutex);
+  if (auto tree = trees[key].lock(); are_equal(tree.get(), node_.get())) node_ = std::move(tree);
+  trees[key] = node_;
+  if (trees.size() < next_removal_size) return;
+  std::erase_if(trees, [](const auto& item) { return item.second.expired(); });
+  next_removal_size = 2 * trees.size();
 }
 
 Order Pattern::get_order_before(int64_t offset) const {

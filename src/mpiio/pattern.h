@@ -22,6 +22,10 @@ class Pattern {
   Pattern shift(int64_t distance) const;
   Pattern repeat(int64_t count, int64_t stride) const;
 
+  // Uses the tree of the previous pattern with the same `key` instead of its own, if that tree
+  // still exists and is equal.
+  void deduplicate(size_t key);
+
   int64_t get_size() const { return size_; }
   bool is_contiguous() const { return !node_; }
   Order get_order() const;
@@ -42,6 +46,8 @@ class Pattern {
 
  private:
   struct Node;
+
+  static bool are_equal(const Node* first, const Node* second);
 
   int64_t get_shortest_length() const;
   int64_t get_last_start() const;

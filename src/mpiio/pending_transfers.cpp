@@ -31,18 +31,13 @@ void PendingTransfers::wait_for_all() {
 }
 
 void PendingTransfers::start(std::shared_ptr<BackgroundTransfer> transfer) {
-  if (transfer->access.get_length() == 0) {
-    transfer->error = {};
-    transfer->is_finished = true;
+  if (transfer->access.get_length() == 0) transfer->error = {};
+  if (transfer->access.get_length() == 0 || transfer->error.error_class != MPI_SUCCESS) {
+    transfer->finish();
     return;
   }
   const auto [begin, end] = transfer->access.get_file_bounds();
   const std::scoped_lock lock(mutex_);
-  if (transfer->error.error_class != MPI_SUCCESS) {
-    if (write_error_.error_class == MPI_SUCCESS) write_error_ = transfer->error;
-    transfer->is_finished = true;
-    return;
-  }
   if (entries_.size() >= next_removal_size_) remove_finished();
   const auto position = entries_.emplace(begin, Entry{end, transfer});
   max_span_ = std::max(max_span_, end - begin);
@@ -54,25 +49,13 @@ void PendingTransfers::start(std::shared_ptr<BackgroundTransfer> transfer) {
   }
 }
 
-void PendingTransfers::check_writes() {
-  wait_for_all();
-  const std::scoped_lock lock(mutex_);
-  write_error_.rethrow();
-}
-
 void PendingTransfers::remove_finished() {
   max_span_ = 0;
   std::erase_if(entries_, [&](const auto& item) {
     const auto& [end_offset, transfer] = item.second;
-    if (!transfer->is_finished) {
-      max_span_ = std::max(max_span_, end_offset - item.first);
-      return false;
-    }
-    if (transfer->access.operation == Operation::kWrite &&
-        write_error_.error_class == MPI_SUCCESS) {
-      write_error_ = transfer->error;
-    }
-    return true;
+    if (transfer->is_finished) return true;
+    max_span_ = std::max(max_span_, end_offset - item.first);
+    return false;
   });
   next_removal_size_ = 2 * entries_.size();
 }

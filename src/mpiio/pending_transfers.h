@@ -16,8 +16,6 @@ class PendingTransfers {
   void wait_for_all();
   // Starts `transfer` in the background, unless it has an error. An empty one always succeeds.
   void start(std::shared_ptr<BackgroundTransfer> transfer);
-  // Waits for all, and throws the error of the first write that has ever failed.
-  void check_writes();
 
  private:
   struct Entry {
@@ -31,7 +29,6 @@ class PendingTransfers {
   std::multimap<int64_t, Entry> entries_;  // By lowest file offset.
   int64_t max_span_ = 0;                   // Of an entry.
   size_t next_removal_size_ = 0;
-  SavedError write_error_;
 };
 
 }  // namespace ldfs::mpiio

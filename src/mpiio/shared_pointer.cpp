@@ -3,11 +3,24 @@
 #include <unistd.h>
 
 namespace ldfs::mpiio {
+namespace {
+
+void add_log_inode(const PointerLog& log, Reduction& values) {
+  if (const auto inode = log.get_inode()) values.set_common_value(static_cast<int64_t>(*inode));
+}
+
+// A log can be replaced unnoticed if the file has no inode record. This reports it afterwards.
+void check_log_inodes(const Reduction& totals) {
+  if (totals.minima[0] >= ~totals.minima[1]) return;
+  throw_with_message(MPI_ERR_IO, "another process has removed the shared pointer's file");
+}
+
+}  // namespace
 
 bool SharedPointer::read_new_entries() {
   std::vector<Entry> entries(4096);
   for (;;) {
-    const ssize_t size = pread(log_.descriptor.get(), entries.data(),
+    const ssize_t size = pread(log_.get_descriptor(), entries.data(),
                                entries.size() * sizeof(Entry), known_.entry_count * sizeof(Entry));
     check_system_call(size >= 0, "read of the shared pointer's file");
     const size_t entry_count = size / sizeof(Entry);
@@ -24,7 +37,7 @@ int64_t SharedPointer::get_position() {
   const std::scoped_lock lock(mutex_);
   check_condition(!is_uncertain_, MPI_ERR_IO);
   if (communicator_.get_rank_count() == 1) return agreed_.position;
-  if (log_.descriptor.is_open()) read_new_entries();
+  if (log_.open(/*creates=*/false)) read_new_entries();
   return known_.position;
 }
 
@@ -34,10 +47,10 @@ int64_t SharedPointer::advance(int64_t length) {
   if (communicator_.get_rank_count() == 1 || length == 0) {
     return std::exchange(agreed_.position, add_checked(agreed_.position, length));
   }
-  log_.error.rethrow();
+  log_.open(/*creates=*/true);
   is_uncertain_ = true;
   const Entry entry{communicator_.get_rank(), length};
-  check_system_call(write(log_.descriptor.get(), &entry, sizeof(entry)) == sizeof(entry),
+  check_system_call(write(log_.get_descriptor(), &entry, sizeof(entry)) == sizeof(entry),
                     "append of the shared pointer's file");
   if (!read_new_entries()) {
     throw_with_message(MPI_ERR_IO, "another process has changed the shared pointer's file");
@@ -52,8 +65,10 @@ Reduction SharedPointer::synchronize(const std::function<void(Reduction&)>& cont
   const Reduction totals = communicator_.reduce_values([&](Reduction& values) {
     check_condition(!is_uncertain_, MPI_ERR_IO);
     values.sums = {own_.entry_count, own_.position};
+    add_log_inode(log_, values);
     contribute(values);
   });
+  check_log_inodes(totals);
   agreed_.entry_count += totals.sums[0];
   agreed_.position += totals.sums[1];
   known_ = agreed_;
@@ -76,6 +91,21 @@ void SharedPointer::seek(const std::function<int64_t()>& get_target, bool is_rel
   const int64_t position = add_checked(target, is_relative ? agreed_.position : 0);
   check_condition(position >= 0, MPI_ERR_ARG);
   known_.position = agreed_.position = position;
+}
+
+void SharedPointer::check_log() const {
+  check_log_inodes(
+      communicator_.reduce_values([&](Reduction& values) { add_log_inode(log_, values); }));
+}
+
+void SharedPointer::remove_log() {
+  const Reduction totals = communicator_.reduce_values(
+      [&](Reduction& values) { values.sums[0] = log_.may_have_name() ? 1 : 0; });
+  if (totals.sums[0] == 0) return;
+  communicator_.run_collectively([&] {
+    // A remaining log does no harm to the file.
+    if (communicator_.get_rank() == 0) save_error([&] { log_.remove_name(); });
+  });
 }
 
 }  // namespace ldfs::mpiio

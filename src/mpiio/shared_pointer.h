@@ -5,14 +5,9 @@
 
 #include "mpiio/access.h"
 #include "mpiio/communicator.h"
+#include "mpiio/pointer_log.h"
 
 namespace ldfs::mpiio {
-
-// An unlinked file that all ranks have opened in MPI_File_open. A single rank needs none.
-struct PointerLog {
-  FileDescriptor descriptor;
-  SavedError error;  // Why `descriptor` is not open.
-};
 
 // The shared file pointer, as a position in the view.
 //
@@ -35,6 +30,9 @@ class SharedPointer {
   int64_t advance_in_rank_order(const std::function<int64_t()>& get_length);
   // Moves to the sum of the ranks' get_target(), plus the current position if `is_relative`.
   void seek(const std::function<int64_t()>& get_target, bool is_relative);
+  // Throws if the ranks have used different logs.
+  void check_log() const;
+  void remove_log();
 
  private:
   struct Entry {
@@ -51,7 +49,7 @@ class SharedPointer {
   // Reads the entries after `known_`, up to this rank's or the end. Returns whether it met this
   // rank's.
   bool read_new_entries();
-  // Adds the entries of all ranks to `agreed_`. `contribute` may set all but the first two sums.
+  // Adds the entries of all ranks to `agreed_`. `contribute` may set the third sum.
   Reduction synchronize(const std::function<void(Reduction&)>& contribute);
 
   const Communicator& communicator_;

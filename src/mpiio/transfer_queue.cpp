@@ -85,7 +85,7 @@ class TransferQueue {
     std::erase_if(queue_, [&](const auto& transfer) {
       if (!can_share_list(failed_transfer, *transfer)) return false;
       transfer->error = failed_transfer.error;
-      transfer->is_finished = true;
+      transfer->finish();
       return true;
     });
   }
@@ -112,7 +112,7 @@ class TransferQueue {
     run_as_one_list(batch);
     lock.lock();
     if (batch.front()->error.error_class == MPI_ERR_IO) fail_queued_transfers(*batch.front());
-    for (const auto& transfer : batch) transfer->is_finished = true;
+    for (const auto& transfer : batch) transfer->finish();
     finished_condition_.notify_all();
     return true;
   }

@@ -25,11 +25,22 @@ namespace {
 
 static_assert(sizeof(off_t) == sizeof(off64_t), "the functions named *64 are aliases");
 
-// Signal handlers may call these, but not dlsym().
+// Signal handlers may call these, but not dlsym(), which would also clear the program's dlerror().
 [[gnu::constructor]] void resolve_signal_safe_functions() {
   get_next_function<::read>("read");
+  get_next_function<::pread>("pread");
+  get_next_function<::readv>("readv");
+  get_next_function<::preadv>("preadv");
+  get_next_function<::preadv2>("preadv2");
   get_next_function<::write>("write");
+  get_next_function<::pwrite>("pwrite");
+  get_next_function<::writev>("writev");
+  get_next_function<::pwritev>("pwritev");
+  get_next_function<::pwritev2>("pwritev2");
   get_next_function<::ftruncate>("ftruncate");
+  get_next_function<::copy_file_range>("copy_file_range");
+  get_next_function<::splice>("splice");
+  get_next_function<::sendfile>("sendfile");
 }
 
 // Runs `call` for the code at `caller`. The kernel gets it through the definition of `name` that

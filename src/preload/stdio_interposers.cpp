@@ -16,6 +16,13 @@
 namespace ldfs::preload {
 namespace {
 
+// A later dlsym() would clear the program's dlerror().
+[[gnu::constructor]] void resolve_stream_functions() {
+  get_next_function<::fopen>("fopen");
+  get_next_function<::fopen64>("fopen64");
+  get_next_function<::fclose>("fclose");
+}
+
 template <auto kInterposer>
 FILE* open_stream(const char* name, const void* caller, const char* path, const char* mode) {
   FILE* const stream = get_next_function<kInterposer>(name)(path, mode);

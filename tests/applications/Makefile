@@ -47,6 +47,9 @@ hdf5_partial_read_static_FLAGS = $(patsubst -lhdf5,-l:libhdf5.a,$(hdf5_FLAGS)) \
 $(BUILD_DIRECTORY)/hdf5_partial_read_%: hdf5_partial_read.c | $(BUILD_DIRECTORY)
 	$(MPICC) $(CFLAGS) -o $@ $< $($(@F)_FLAGS)
 
+$(BUILD_DIRECTORY)/hdf5_failures_%: hdf5_failures.c mpiio_cases.h | $(BUILD_DIRECTORY)
+	$(MPICC) $(CFLAGS) -o $@ $< $(hdf5_partial_read_$*_FLAGS)
+
 $(BUILD_DIRECTORY)/fortran_%: fortran_%.F90 | $(BUILD_DIRECTORY)
 	$(MPIF90) $(FFLAGS) -o $@ $<
 
@@ -84,6 +87,9 @@ $(BUILD_DIRECTORY)/flagged_write: flagged_write.c | $(BUILD_DIRECTORY)
 
 $(BUILD_DIRECTORY)/cached_size: cached_size.c | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -o $@ $< -laio -luring -pthread
+
+$(BUILD_DIRECTORY)/unrelated_calls: unrelated_calls.c | $(BUILD_DIRECTORY)
+	$(CC) $(CFLAGS) -D_GNU_SOURCE -o $@ $< -pthread -ldl
 
 $(BUILD_DIRECTORY)/shared_descriptor: shared_descriptor.c | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -o $@ $< -pthread

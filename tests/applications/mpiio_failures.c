@@ -44,10 +44,44 @@ static void check_write_after_failed_read(void) {
   }
 }
 
+// Reads the integers from `begin` to `end` of the view.
+static int read_values(MPI_File file, int begin, int end, bool is_nonblocking) {
+  static int values[100];
+  if (!is_nonblocking)
+    return MPI_File_read_at(file, begin, values, end - begin, MPI_INT, MPI_STATUS_IGNORE);
+  MPI_Request request;
+  CHECK(MPI_File_iread_at(file, begin, values, end - begin, MPI_INT, &request));
+  return MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+// Any reads that cover the failed one allow writes again.
+static void check_repetition_of_failed_read(void) {
+  for (int variant = 0; variant < 8; variant++) {
+    MPI_File file = create_file(MPI_MODE_RDWR);
+    CHECK(MPI_File_set_size(file, 10000));
+    CHECK(MPI_File_set_view(file, 0, MPI_INT, MPI_INT, "native", MPI_INFO_NULL));
+    if (variant & 4) set_interleaved_view(file, 0, MPI_INT);
+    if (rank == 0) {
+      const int descriptor = find_descriptor(path), duplicate = inject_failure(descriptor);
+      EXPECT_CLASS(read_values(file, 10, 90, variant & 1), MPI_ERR_IO);
+      EXPECT(dup2(duplicate, descriptor) == descriptor && close(duplicate) == 0);
+    }
+    const int parts[][2] = {{30, 40}, {0, 20}, {50, 100}, {20, 49}, {49, 50}};
+    for (int index = 0; index < 5; index++) {
+      EXPECT_CLASS(MPI_File_sync(file), MPI_ERR_IO);
+      CHECK(read_values(file, parts[index][0], parts[index][1], variant & 2));
+    }
+    CHECK(MPI_File_write_at(file, 0, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
+    CHECK(MPI_File_close(&file));
+  }
+}
+
 static void check_failed_shared_write(void) {
   MPI_File file = create_file(MPI_MODE_RDWR);
   CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
   if (rank == 0) {
+    // The first such descriptor is the inode record.
+    inject_failure(find_descriptor(".ldfs-shared-pointer-"));
     inject_failure(find_descriptor(".ldfs-shared-pointer-"));
     EXPECT_CLASS(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE),
                  MPI_ERR_NO_SPACE);
@@ -63,12 +97,70 @@ static void check_shared_pointer_after_rename(void) {
   MPI_File file = create_file(MPI_MODE_RDWR);
   if (rank == 0) {
     CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
-    EXPECT(system("rm -f output/.ldfs-* && mv output previous && mkdir output") == 0);
+    EXPECT(system("mv output previous && mkdir output") == 0);
   }
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank > 0) CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
   MPI_Barrier(MPI_COMM_WORLD);
   EXPECT(get_size(file) == rank_count * 4);
+  CHECK(MPI_File_close(&file));
+}
+
+// The ranks that have not opened the log must not start a second one.
+static void check_removed_pointer_log(void) {
+  enter_parent_directory();
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  if (rank == 0) {
+    CHECK(MPI_File_write_shared(file, &(int){7}, 1, MPI_INT, MPI_STATUS_IGNORE));
+    EXPECT(system("rm .ldfs-*") == 0);
+    CHECK(MPI_File_write_shared(file, &(int){8}, 1, MPI_INT, MPI_STATUS_IGNORE));
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank > 0) {
+    EXPECT(MPI_File_get_position_shared(file, &(MPI_Offset){0}) != MPI_SUCCESS);
+    EXPECT(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE) != MPI_SUCCESS);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  int values[2];
+  CHECK(MPI_File_read_at(file, 0, values, 2, MPI_INT, MPI_STATUS_IGNORE));
+  EXPECT(values[0] == 7 && values[1] == 8 && get_size(file) == sizeof(values));
+  EXPECT(MPI_File_close(&file) != MPI_SUCCESS);
+
+  // A read-only file has no inode record, so only collective calls can report the second log.
+  create_empty_file(path);
+  CHECK(try_open(MPI_MODE_RDONLY, &file));
+  for (int index = 0; index < 2; index++) {
+    if (rank == index) {
+      CHECK(MPI_File_read_shared(file, values, 1, MPI_INT, MPI_STATUS_IGNORE));
+      EXPECT(system("rm .ldfs-*") == 0);
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+  EXPECT_CLASS(MPI_File_close(&file), MPI_ERR_IO);
+}
+
+// $PAUSE_COMMAND is a shell command that returns after the mounts' leases have expired.
+static void check_shared_pointer_after_lease_expiry(void) {
+  MPI_File file;
+  CHECK(try_open(MPI_MODE_CREATE | MPI_MODE_RDWR, &file));
+  if (rank < 2) CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
+  MPI_Barrier(MPI_COMM_WORLD);
+  EXPECT(rank > 0 || system(getenv("PAUSE_COMMAND")) == 0);
+  CHECK(MPI_File_set_atomicity(file, 0));  // Unlike MPI_Barrier, it uses no core meanwhile.
+  CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
+  MPI_Barrier(MPI_COMM_WORLD);
+  EXPECT(get_size(file) == (rank_count + 2) * 4);
+  CHECK(MPI_File_close(&file));
+}
+
+static void check_read_only_open(void) {
+  MPI_File file;
+  CHECK(try_open(MPI_MODE_RDONLY, &file));
+  char byte;
+  CHECK(MPI_File_read_ordered(file, &byte, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  MPI_Offset position;
+  CHECK(MPI_File_get_position_shared(file, &position));
+  EXPECT(byte == '0' + rank && position == rank_count);
   CHECK(MPI_File_close(&file));
 }
 
@@ -143,6 +235,10 @@ static void check_queue_during_outage(void) {
 int main(int argc, char** argv) {
   const Case cases[] = {
       {"write_after_failed_read", check_write_after_failed_read, MPI_THREAD_SINGLE},
+      {"repetition_of_failed_read", check_repetition_of_failed_read, MPI_THREAD_SINGLE},
+      {"removed_pointer_log", check_removed_pointer_log, MPI_THREAD_SINGLE},
+      {"lease_expiry", check_shared_pointer_after_lease_expiry, MPI_THREAD_SINGLE},
+      {"read_only_open", check_read_only_open, MPI_THREAD_SINGLE},
       {"failed_shared_write", check_failed_shared_write, MPI_THREAD_SINGLE},
       {"shared_pointer_after_rename", check_shared_pointer_after_rename, MPI_THREAD_SINGLE},
       {"delete_after_rename", check_delete_after_rename, MPI_THREAD_SINGLE},

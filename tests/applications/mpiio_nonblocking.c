@@ -153,11 +153,12 @@ static void check_errors(void) {
   // From here on, its writes fail with ENOSPC and its reads with EBADF.
   if (rank == 0) dup2(open("/dev/full", O_WRONLY), find_descriptor(path));
   for (int seed = 0; seed < 4 * CALL_COUNT; seed++) {
-    const bool is_write = seed % 4 < 2;
+    // Writes come first, because a failed read makes them fail with another class.
+    const bool is_write = seed < 2 * CALL_COUNT;
     is_write ? start_writes(file, batch, seed) : start_reads(file, batch);
     const int count = add_messages(batch, seed % 2);
     handler_call_count = 0;
-    complete_requests(batch, seed / 4, count);
+    complete_requests(batch, seed / 2 % CALL_COUNT, count);
     EXPECT(rank == 0 ? handler_call_count >= REQUEST_COUNT : handler_call_count == 0);
     for (int index = 0; index < count; index++) {
       const bool fails = rank == 0 && index < REQUEST_COUNT;

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from harness.build import LIBRARY_DIRECTORY
 from harness.mount import APPLICATION_DIRECTORY, build_application
 from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT
@@ -95,3 +96,10 @@ def test_library_hides_no_failure(start_cluster, start_mount, fault):
     cluster = start_cluster(servers=2, capacity="64MiB")
     mount = start_mount(cluster.config_path, "--timeout=4s")
     assert find_wrong_results(cluster, mount, commands, fault) == []
+
+
+@pytest.mark.parametrize("library", ["libldfs_preload.so", "libldfs.so"])
+def test_loaded_library_keeps_dlerror_and_small_stacks(library):
+    command = ["env", f"LD_PRELOAD={LIBRARY_DIRECTORY / library}"]
+    command.append(build_application("unrelated_calls"))
+    subprocess.run(command, timeout=DEFAULT_TIMEOUT, check=True)

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.cluster import set_config_value
 from harness.mount import APPLICATION_DIRECTORY, build_application
 from harness.mpi import LAUNCHERS, LDFS_RUN, OPENMPI5_PREFIX, make_launcher
 from harness.process import DEFAULT_TIMEOUT, wait_until
@@ -91,6 +92,8 @@ def test_nonblocking_calls_return_while_the_servers_are_paused(cluster, start_mo
     "case",
     [
         "write_after_failed_read",
+        "repetition_of_failed_read",
+        "removed_pointer_log",
         "failed_shared_write",
         "shared_pointer_after_rename",
         "delete_after_rename",
@@ -123,6 +126,46 @@ def test_failed_independent_call_of_hdf5_aborts_the_job(cluster, start_mount, tm
     with pytest.raises(AssertionError):
         run_ranks(mpi, *command, OUTAGE_COMMAND=make_outage_command(cluster))
     assert "aborting the job" in (tmp_path / "log").read_text()
+
+
+@pytest.mark.parametrize(
+    ("mpi", "linkage", "operation", "rank_count"),
+    [
+        ("mpich", "shared", "write", 1),
+        ("mpich", "static", "read", 2),
+        ("openmpi", "shared", "read", 2),
+        ("openmpi", "static", "write", 2),
+    ],
+)
+def test_failed_collective_call_of_hdf5_aborts_the_job(
+    mounts, tmp_path, mpi, linkage, operation, rank_count
+):
+    command = ["sh", "-c", 'exec "$@" 2>>"$0"', tmp_path / "log"]
+    command += [build_application(f"hdf5_failures_{linkage}", mpi), operation, mounts[0] / "file"]
+    with pytest.raises(AssertionError):
+        run_ranks(mpi, *command, rank_count=rank_count)
+    messages = (tmp_path / "log").read_text()
+    assert "aborting the job" in messages
+    assert "exit handler" not in messages
+
+
+def test_read_only_open_modifies_nothing(mounts):
+    """So it also works while the cluster accepts no writes."""
+    (mounts[0] / "file").write_text("0123")
+    initial_time = mounts[0].stat().st_mtime_ns
+    check_semantics("mpich", "read_only_open", mounts, "mpiio_failures")
+    assert mounts[0].stat().st_mtime_ns == initial_time
+
+
+def test_shared_pointer_outlasts_the_leases(cluster, start_mount):
+    cluster.terminate("manager-0")
+    set_config_value(cluster.directory / "manager-0/manager.toml", "lease_duration", "4s")
+    cluster.start("manager-0")
+    mount = start_mount(cluster.config_path)
+    pid = mount.process.pid
+    command = f"kill -STOP {pid}; sleep 9; kill -CONT {pid}; sleep 2"
+    check_semantics("mpich", "lease_expiry", [mount.path], "mpiio_failures", PAUSE_COMMAND=command)
+    assert [path.name for path in mount.path.iterdir()] == ["file"]
 
 
 def test_open_mpi_uses_no_semaphore_of_another_job(mounts):

@@ -1,0 +1,8 @@
+# N109: A read-only `MPI_File_open` waited for a writable cluster
+
+Found by an independent test of the clients and connectors. With too few servers for writes, each open took the whole timeout and left a hidden file.
+
+- **Cause.** The fix of N49 created the shared pointer's log in every open.
+- **Fix.** The log's first user creates it (N110). A read-only open modifies nothing. The close removes a file whose create has timed out.
+- **Cost.** An open for writing still waits in that state.
+- **Test.** `test_read_only_open_modifies_nothing` in tests/system/test_mpi_io.py.
