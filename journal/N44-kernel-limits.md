@@ -8,7 +8,7 @@ Found by an independent test of the clients, which reproduced the limits in the 
 
 **Fix.** Identified readers get the sentinel too, so asynchronous reads and copies reach the mount. An ambiguous write of io_uring never fills a hole. Page reads of `fadvise` and `readahead` are refused. An identified positional write completes its last piece from the caller's memory. A program that the mount cannot examine may only repeat a failed write, because gfortran would otherwise write its buffer over other records; for all programs, that rule would end every log at its first error.
 
-**Open.** The first five have a test that is expected to fail. The function names are recalled from `fs/fuse/file.c` and `mm/filemap.c`.
+**Open.** The first five have a test that is expected to fail. The functions are those of Linux 6.12, in `fs/fuse/file.c`, `fs/read_write.c` and `mm/filemap.c`.
 
 | Case | Why the mount can neither fix nor refuse it |
 |---|---|
@@ -16,11 +16,13 @@ Found by an independent test of the clients, which reproduced the limits in the 
 | `sendfile` returns a mapping's pages without root | `filemap_splice_read` finds them without a request. |
 | The offset after an append | `generic_write_checks` takes it from the cached size, and the reply has only a count. |
 | A short count hides an error | `fuse_direct_io` returns the bytes of the earlier requests. Reading the whole call first would take up to 2 GiB for each caller. |
-| An unidentified `RWF_NOAPPEND` at the cached size | Its request equals that of `O_APPEND`, so refusing it would fail ordinary appends. |
+| An untraceable `RWF_NOAPPEND` at the cached size | Its request equals that of `O_APPEND`, so refusing it would fail ordinary appends. |
+| A mapping keeps old data (K6) | A mapped page is read without any call. Refusing mappings would forbid executables. |
+| `FIONREAD`, `AT_STATX_DONT_SYNC` and `losetup` see the sentinel (K9) | They read `i_size` without a request. Without the sentinel, appends would overwrite data. |
 | Split writes, appends into holes and false ends for untraceable callers | The requests equal legitimate ones, and a sentinel could make their seeks and page faults fail. |
 
 A read of over 256 pages outside `ldfs run` can also still read one stripe in two steps. No fix was tried.
 
-**Cost.** `FIONREAD` and `losetup` see the sentinel for readers too. Each write through the kernel and each read-only open reads `/proc` on another thread; the speed was not measured. io_uring gets `EINTR` more often.
+**Cost.** `FIONREAD` and `losetup` see the sentinel for readers too. Each write through the kernel and each read-only open reads `/proc` on another thread; the speed was not measured. Untraceable io_uring gets `EINTR` more often; see [K41](K41-eintr-for-io-uring.md).
 
 **Tests.** `test_mount_kernel_limits.py`, `test_unidentified_writes.py`, `test_mount_failed_writes.py`.

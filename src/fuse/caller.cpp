@@ -162,6 +162,11 @@ Task<Buffer> CallerReader::read_data(pid_t thread_id, std::vector<iovec> vectors
       });
 }
 
+Task<std::string> CallerReader::read_memory_map(pid_t thread_id) {
+  const auto read_map = [thread_id] { return read_thread_file(thread_id, "maps"); };
+  return run_with_timeout(clock_, memory_reader_.run(read_map), kReadTimeout, "");
+}
+
 int read_status_flags(pid_t thread_id, int descriptor) {
   const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
   return static_cast<int>(parse_field(text, "\nflags:", 8));
@@ -180,6 +185,10 @@ bool has_file_size_limit(pid_t thread_id) {
 }
 
 bool is_io_uring_worker(pid_t thread_id) {
+  return read_thread_file(thread_id, "comm").starts_with("iou-wrk");
+}
+
+bool is_io_uring_thread(pid_t thread_id) {
   return read_thread_file(thread_id, "comm").starts_with("iou-");
 }
 

@@ -46,6 +46,8 @@ class CallerReader {
   Task<std::optional<CallerWrite>> read_write_call(pid_t thread_id, uint64_t offset);
   // Returns `range` of the bytes of `vectors`, or fewer if a page is unreadable.
   Task<Buffer> read_data(pid_t thread_id, std::vector<iovec> vectors, ByteRange range);
+  // Returns /proc/TID/maps, or "".
+  Task<std::string> read_memory_map(pid_t thread_id);
 
  private:
   Clock& clock_;
@@ -54,10 +56,11 @@ class CallerReader {
   ClientThread memory_reader_;
 };
 
-// These five return "", 0 or false if /proc does not show the thread.
+// These return "", 0 or false if /proc does not show the thread.
 std::string read_thread_file(pid_t thread_id, std::string_view name);
 int read_status_flags(pid_t thread_id, int descriptor);
 bool has_file_size_limit(pid_t thread_id);
+bool is_io_uring_thread(pid_t thread_id);  // A worker, or the one that polls a queue.
 bool is_io_uring_worker(pid_t thread_id);
 bool is_program_visible(pid_t thread_id);
 

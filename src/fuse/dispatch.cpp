@@ -150,7 +150,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
     if (file->lock_owner == 0) {
       start_operation<serve_page_read>(request, position, length);
     } else {
-      start_operation<serve_read>(request, position, length);
+      start_operation<serve_read>(request, position, length, file->flags);
     }
   };
   operations.write = [](fuse_req_t request, fuse_ino_t, const char* data, size_t length,

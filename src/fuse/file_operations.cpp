@@ -100,14 +100,24 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
 }
 
 Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
-                        size_t length) {
+                        size_t length, int flags) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
+  const auto offset = static_cast<uint64_t>(position.offset);
+  const IoRequest io_request{request.get_thread_id(),
+                             file->get_capability().layout.inode,
+                             {offset, offset + length},
+                             flags};
+  const Status status =
+      co_await file->get_ring_guard().check_read(file_system.get_callers(), io_request);
+  if (get_errno(status) == EOPNOTSUPP)
+    co_return file_system.refuse_request(request, EOPNOTSUPP, get_message(status));
+  LDFS_CO_RETURN_IF_ERROR(status);
   Buffer buffer = Buffer::allocate(length);
   StatusOr<size_t> count = make_status(EINTR, "");  // If a signal cancels this task.
   const absl::Cleanup record_failure = [&, thread_id = request.get_thread_id()] {
+    file->get_ring_guard().record_read(io_request, count.value_or(0));
     if (count.ok() && *count == length) return;
-    file->set_read_failure(thread_id,
-                           {static_cast<uint64_t>(position.offset), get_errno(count.status())});
+    file->set_read_failure(thread_id, {offset, get_errno(count.status())});
   };
   count = co_await file->read(buffer.span(), position.offset);
   if (count.ok()) {

@@ -16,7 +16,7 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
                           int flags, mode_t mode);
 
 Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
-                        size_t length);
+                        size_t length, int flags);
 Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, FilePosition end,
                              int mode);
 Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request,

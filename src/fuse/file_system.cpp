@@ -134,6 +134,16 @@ std::shared_ptr<OpenInode> FileSystem::find_open_inode(InodeId inode) const {
   return found == open_inodes_.end() ? nullptr : found->second;
 }
 
+void FileSystem::prepare_unlock(uint64_t handle, std::optional<uint64_t> fcntl_owner) {
+  const std::shared_ptr<OpenFile> file = get_file(handle);
+  const LockKey key{file->get_capability().layout.inode,
+                    fcntl_owner ? LockKind::kFcntl : LockKind::kFlock,
+                    fcntl_owner.value_or(file->get_description().number)};
+  const LockClient& locks = get_leases().get_locks();
+  if (!locks.has_lock(key) || locks.are_locks_valid({key})) return;
+  for (const auto& entry : files_) entry.second->prepare_unlock(key);
+}
+
 std::vector<std::shared_ptr<OpenFile>> FileSystem::find_locked_files(InodeId inode) const {
   std::vector<std::shared_ptr<OpenFile>> files;
   const std::shared_ptr<OpenInode> open_inode = find_open_inode(inode);

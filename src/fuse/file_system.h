@@ -62,6 +62,8 @@ class FileSystem {
   static bool is_mapping_handle(uint64_t handle) { return handle >= kMappingHandleBase; }
   // Returns null unless `inode` is open on this mount.
   std::shared_ptr<OpenInode> find_open_inode(InodeId inode) const;
+  // Call it before anything that can release the lock of `fcntl_owner`, or else the flock lock.
+  void prepare_unlock(uint64_t handle, std::optional<uint64_t> fcntl_owner);
   std::vector<std::shared_ptr<OpenFile>> find_locked_files(InodeId inode) const;
 
   uint64_t add_directory(CallContext context, InodeId inode);

@@ -5,7 +5,6 @@
 #include <linux/fuse.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
-#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -51,10 +50,7 @@ ssize_t send_invalidation(int device, InodeId inode, std::optional<int64_t> page
 
 // Since Linux 5.8, the kernel discards the attributes of a reply whose request precedes an
 // invalidation.
-bool does_invalidation_discard_replies() {
-  utsname system{};
-  return uname(&system) == 0 && strverscmp(system.release, "5.8") >= 0;
-}
+bool does_invalidation_discard_replies() { return preload::is_kernel_at_least("5.8"); }
 
 }  // namespace
 

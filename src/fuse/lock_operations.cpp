@@ -33,7 +33,7 @@ Task<Status> set_lock(FileSystem& file_system, FuseRequest& request, uint64_t ha
   // The upgrade of a flock lock releases it first.
   if (lock.mode == LockMode::kUnlocked ||
       (!lock.fcntl_owner && lock.mode == LockMode::kExclusive)) {
-    file->prepare_unlock(lock.fcntl_owner);
+    file_system.prepare_unlock(handle, lock.fcntl_owner);
   }
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_leases().set_lock(
       file->get_description(), lock, blocks ? kUnlimitedWait : file_system.get_timeout()));
@@ -82,7 +82,7 @@ Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_fil
   if (file_system.get_file(file.fh)->take_private_close(request.get_thread_id()))
     co_return OkStatus();
   const Status status = co_await serve_flush(file_system, request, file.fh);
-  file_system.get_file(file.fh)->prepare_unlock(get_lock_owner(file_system, file));
+  file_system.prepare_unlock(file.fh, get_lock_owner(file_system, file));
   co_await file_system.get_leases().prepare_close(file_system.get_file(file.fh)->get_description(),
                                                   get_lock_owner(file_system, file),
                                                   file_system.get_timeout());

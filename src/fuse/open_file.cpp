@@ -58,14 +58,9 @@ void OpenFile::add_process_locks(pid_t thread_id) {
   }
 }
 
-void OpenFile::prepare_unlock(std::optional<uint64_t> fcntl_owner) {
-  const LockKey key{file_.capability.layout.inode,
-                    fcntl_owner ? LockKind::kFcntl : LockKind::kFlock,
-                    fcntl_owner.value_or(file_.description->number)};
-  LeaseClient& leases = mount_.client.get_leases();
-  if (leases.get_locks().has_lock(key)) {
-    inode_->lock_loss.prepare_release(leases, {key}, std::chrono::steady_clock::now());
-  }
+void OpenFile::prepare_unlock(const LockKey& key) {
+  if (!file_.description->lock_keys.contains(key) && !process_lock_keys_.contains(key)) return;
+  lock_loss_.prepare_release(mount_.client.get_leases(), {key}, std::chrono::steady_clock::now());
 }
 
 LockKeySet OpenFile::get_lock_keys() const {
@@ -107,8 +102,8 @@ Task<Result> OpenFile::run_change(ChangeKind kind, IoOptions options, Change cha
     }
     if (kind == ChangeKind::kWrite) write_error_.Update(*status);
   };
-  Result result = co_await inode_->lock_loss.run_call(
-      start_time, complete_options(std::move(options)), std::bind_front(change, std::cref(file)));
+  Result result = co_await lock_loss_.run_call(start_time, complete_options(std::move(options)),
+                                               std::bind_front(change, std::cref(file)));
   if constexpr (std::is_same_v<Result, Status>) {
     status = report_failure(result);
   } else {

@@ -9,6 +9,7 @@
 #include "common/buffer.h"
 #include "fuse/failed_write_guard.h"
 #include "fuse/kernel_cache.h"
+#include "fuse/ring_guard.h"
 #include "fuse/truncate_guard.h"
 #include "preload/protocol.h"
 
@@ -42,7 +43,6 @@ struct OpenInode {
   absl::flat_hash_map<uint64_t, uint64_t> lock_owner_generations;
   // The process that has taken each fcntl lock. Some of the locks may have ended.
   std::map<LockKey, uint32_t> lock_process_ids;
-  LockLoss lock_loss;
 };
 
 // What the open files of one mount share.
@@ -74,6 +74,7 @@ class OpenFile {
   void set_write_remainder(pid_t thread_id, Buffer remainder);
   Buffer take_write_remainder(pid_t thread_id);
   FailedWriteGuard& get_write_guard() { return write_guard_; }
+  RingGuard& get_ring_guard() { return ring_guard_; }
   // See preload::kTakeWriteRefusal.
   void record_write_refusal(pid_t thread_id) { refused_writers_.insert(thread_id); }
   bool take_write_refusal(pid_t thread_id) { return refused_writers_.erase(thread_id) != 0; }
@@ -90,8 +91,8 @@ class OpenFile {
   // An fcntl lock belongs to a process. From now on, changes through this description also depend
   // on the locks that the process of `thread_id` has taken through others.
   void add_process_locks(pid_t thread_id);
-  // Call it before anything that can release the lock of `fcntl_owner`, or else the flock lock.
-  void prepare_unlock(std::optional<uint64_t> fcntl_owner);
+  // Call it before anything that can release the lock `key`, of any description.
+  void prepare_unlock(const LockKey& key);
   // These three concern the locks of this description, and those of add_process_locks().
   bool are_locks_valid() const;
   // Fails with EIO if one is known to be lost.
@@ -139,6 +140,8 @@ class OpenFile {
   absl::flat_hash_set<pid_t> private_closers_;
   absl::flat_hash_map<pid_t, Buffer> write_remainders_;
   FailedWriteGuard write_guard_;
+  RingGuard ring_guard_;
+  LockLoss lock_loss_;
 };
 
 }  // namespace ldfs

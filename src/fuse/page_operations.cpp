@@ -11,7 +11,7 @@ namespace {
 // The kernel pads a short reply with zeros, which a copy would return up to the cached size. So
 // this repeats the read until it ends at the last known size, and lowers a larger cached size.
 Task<StatusOr<size_t>> read_pages(FileSystem& file_system, OpenFile& file, std::span<char> pages,
-                                  uint64_t offset, bool may_be_copied) {
+                                  uint64_t offset, bool is_page_fault) {
   const InodeId inode = file.get_capability().layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
   const TimePoint deadline = file_system.get_clock().now() + file_system.get_timeout();
@@ -22,16 +22,13 @@ Task<StatusOr<size_t>> read_pages(FileSystem& file_system, OpenFile& file, std::
     const uint64_t end = offset + *count;
     cache.record_page_read(inode, *count < pages.size() ? std::optional(end) : std::nullopt);
     if (*count == pages.size()) co_return count;
-    if (!may_be_copied) {
-      cache.record_padding(inode, end);
-      co_return count;
-    }
     if (previous_size > end) {  // The file has been truncated.
       LDFS_CO_RETURN_IF_ERROR(
           (co_await file_system.get_sizes().query_size(file.get_capability())).status());
     }
     if (cache.get_last_size(inode) <= end && cache.may_exceed(inode, end)) {
-      LDFS_CO_RETURN_IF_ERROR(co_await cache.lower_size_for_page_read(inode));
+      const Status status = co_await cache.lower_size_for_page_read(inode);
+      if (!is_page_fault) LDFS_CO_RETURN_IF_ERROR(status);  // It would end the program.
     }
     if (cache.get_last_size(inode) <= end) {
       cache.record_padding(inode, end);
@@ -73,7 +70,7 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
   }
   Buffer buffer = Buffer::allocate(length);
   const StatusOr<size_t> count = co_await read_pages(
-      file_system, *file, buffer.span(), position.offset, /*may_be_copied=*/!call.is_identified);
+      file_system, *file, buffer.span(), position.offset, /*is_page_fault=*/call.is_identified);
   LDFS_CO_RETURN_IF_ERROR(count.status());
   request.reply_data(buffer.slice(0, *count));
   co_return OkStatus();

@@ -108,7 +108,7 @@ Task<StatusOr<WriteOutcome>> write_ambiguous_data(FileSystem& file_system, FuseR
   // An untraceable rank of a checkpoint writes at the cached size while other nodes extend the
   // file.
   const HolePolicy hole_policy =
-      cache.is_appended_or_mapped(inode) || is_io_uring_worker(request.get_thread_id())
+      cache.is_appended_or_mapped(inode) || is_io_uring_thread(request.get_thread_id())
           ? HolePolicy::kRefuse
           : HolePolicy::kFill;
   request.mark_as_unrepeatable();
@@ -129,11 +129,19 @@ Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseReques
                                              int flags) {
   const InodeId inode = file.get_capability().layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
+  CallerReader& callers = file_system.get_callers();
+  const ByteRange range{offset, offset + data.size()};
+  const IoRequest io_request{request.get_thread_id(), inode, range, flags};
+  if (const Status status = co_await file.get_ring_guard().check_write(callers, io_request);
+      !status.ok()) {
+    co_return file_system.refuse_request(request, get_errno(status), get_message(status));
+  }
   const WriteKind kind = cache.classify_write(inode, offset);
   std::optional<CallerWrite> call;
-  if (kind != WriteKind::kPositional) {
-    call = co_await file_system.get_callers().read_write_call(request.get_thread_id(), offset);
-  }
+  if (kind != WriteKind::kPositional)
+    call = co_await callers.read_write_call(request.get_thread_id(), offset);
+  if (kind == WriteKind::kUnknown && !call && is_io_uring_thread(request.get_thread_id()))
+    call = co_await find_ring_write(callers, io_request, data.view());
   if ((flags & O_APPEND) != 0) cache.require_exact_size(inode);
   if (kind == WriteKind::kAppend ||
       (kind != WriteKind::kPositional && preload::is_append(flags, call ? call->flags : 0))) {
@@ -148,7 +156,6 @@ Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseReques
         fmt::format("a write at the file offset {}, which an append has left", offset));
   }
   FailedWriteGuard& guard = file.get_write_guard();
-  const ByteRange range{offset, offset + data.size()};
   if (const Status status = guard.check_range(range); !status.ok()) {
     co_return file_system.refuse_request(request, EIO, get_message(status));
   }

@@ -266,7 +266,7 @@ int query_versioned_status(int version, int descriptor, void* status) {
 ssize_t copy_file_range(int source, off_t* source_offset, int target, off_t* target_offset,
                         size_t length, unsigned flags) {
   const auto next = get_next_function<copy_file_range>("copy_file_range");
-  if (!refresh_cached_size(source)) return -1;
+  if (!refresh_cached_pages(source)) return -1;  // A copy to another mount uses the page cache.
   return next(source, source_offset, target, target_offset, length, flags);
 }
 

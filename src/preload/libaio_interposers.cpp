@@ -217,7 +217,7 @@ int io_submit(aio_context_t context, long count, iocb** blocks) {
 
 int io_getevents(aio_context_t context, long min_count, long max_count, io_event* events,
                  timespec* timeout) {
-  const auto next = get_next_function<io_getevents>("io_getevents");
+  const auto next = get_next_function<io_getevents>("io_getevents", "LIBAIO_0.4");
   return add_errors(context, events, next(context, min_count, max_count, events, timeout));
 }
 

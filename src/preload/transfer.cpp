@@ -3,12 +3,10 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <climits>
-#include <cstring>
 #include <span>
 
 #include "preload/jump_guard.h"
@@ -44,9 +42,7 @@ bool fits_one_request(std::span<const iovec> vectors) {
         (reinterpret_cast<uintptr_t>(base) % kPageSize + size + kPageSize - 1) / kPageSize;
   }
   if (page_count <= kMinRequestPages) return true;
-  utsname system{};
-  return page_count <= kMaxRequestPages && uname(&system) == 0 &&
-         strverscmp(system.release, "4.20") >= 0;
+  return page_count <= kMaxRequestPages && is_kernel_at_least("4.20");
 }
 
 // Undoes a call that has advanced the file offset by `length` to `end`. If another call has taken

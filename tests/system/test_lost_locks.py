@@ -61,6 +61,37 @@ def test_lost_fcntl_lock_fails_all_descriptors_of_its_process(cluster, start_mou
     assert (remote.path / "file").read_bytes() == b"next12"
 
 
+def test_exit_of_a_former_holder_fails_no_write_of_the_next_one(cluster, start_mount):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+        wait_for_test()
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        wait_for_test()
+        os.pwrite(descriptor, b"next", 0)
+        os.close(descriptor)
+    """
+    shorten_leases(cluster)
+    local, remote = (start_mount(cluster.config_path) for _ in range(2))
+    path = local.path / "file"
+    with start_script([], source, path) as former, start_script([], source, path) as successor:
+        former.resume()
+        former.wait_until_paused()
+        local.process.send_signal(signal.SIGSTOP)
+        try:
+            with (remote.path / "file").open("r+b") as file:
+                fcntl.lockf(file, fcntl.LOCK_EX)
+        finally:
+            local.process.send_signal(signal.SIGCONT)
+        successor.resume()
+        successor.wait_until_paused()
+        cluster.pause(*cluster.get_node_names("server"))
+        successor.resume_until_blocked()
+        former.kill()
+        former.wait(DEFAULT_TIMEOUT)
+        cluster.resume(*cluster.get_node_names("server"))
+        assert successor.wait(DEFAULT_TIMEOUT) == 0
+
+
 def test_unlock_of_an_expired_lock_fails_the_running_write(cluster):
     shorten_leases(cluster)
     client = cluster.connect()

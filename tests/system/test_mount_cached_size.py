@@ -201,3 +201,25 @@ def test_copy_of_a_growing_file_to_another_mount_has_no_zeros(
                     continue
             assert count >= 100
             assert os.pread(copy.fileno(), count, 0) == b"x" * count
+
+
+def test_padded_page_of_a_mapping_is_never_cached_under_the_sentinel(mounts):
+    """sendfile would copy the padding without a request."""
+    observer = (
+        "descriptor = os.open(sys.argv[1], os.O_PATH)\nprint()\nwhile True: os.fstat(descriptor)"
+    )
+    source = """
+        AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE = 0x1000, 0x4000, 0x200
+        status = ctypes.create_string_buffer(256)
+        for _ in range(100):
+            with open(sys.argv[1]) as file:
+                with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:
+                    mapping.read_byte()
+                    flags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC
+                    assert libc.statx(file.fileno(), b"", flags, STATX_SIZE, status) == 0
+                    assert struct.unpack_from("Q", status, 40) == (4,)
+    """
+    path = mounts[0] / "file"
+    path.write_bytes(b"data")
+    with start_script([], observer, path), start_script([], observer, path):
+        run_script([], source, path)

@@ -9,14 +9,23 @@ from pathlib import Path
 
 import pytest
 
-from harness.mount import build_application
-from harness.mount_scripts import start_script
+from harness.mount import WITHOUT_TRACING, build_application
+from harness.mount_scripts import run_script, start_script
+from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT, wait_for_exit, wait_until
 
 MIB = 1 << 20
 RWF_NOAPPEND = 0x20
 # Makes a mount by root behave as one without CAP_SYS_ADMIN.
 NO_FANOTIFY_SOURCE = "int fanotify_init(unsigned flags, unsigned event_flags) { return -1; }"
+
+
+@pytest.fixture
+def without_fanotify(tmp_path):
+    library = tmp_path / "no_fanotify.so"
+    command = ["clang-19", "-shared", "-fPIC", "-xc", "-o", library, "-"]
+    subprocess.run(command, input=NO_FANOTIFY_SOURCE, text=True, check=True)
+    return ["env", f"LD_PRELOAD={library}"]
 
 
 def expect_failure(reason):
@@ -42,13 +51,12 @@ def test_reader_finds_a_remote_extension_without_fstat(mounts, call):
 @pytest.mark.parametrize(
     "call", ["fadvise", pytest.param("mmap", marks=expect_failure("N44: pages of a mapping"))]
 )
-def test_sendfile_without_fanotify_returns_no_old_pages(cluster, start_mount, tmp_path, call):
-    library = tmp_path / "no_fanotify.so"
-    command = ["clang-19", "-shared", "-fPIC", "-xc", "-o", library, "-"]
-    subprocess.run(command, input=NO_FANOTIFY_SOURCE, text=True, check=True)
+def test_sendfile_without_fanotify_returns_no_old_pages(
+    cluster, start_mount, tmp_path, without_fanotify, call
+):
     remote = cluster.connect().open("/file")
     remote.pwrite(b"old", 0)
-    path = start_mount(cluster.config_path, prefix=["env", f"LD_PRELOAD={library}"]).path / "file"
+    path = start_mount(cluster.config_path, prefix=without_fanotify).path / "file"
     with path.open("rb") as file, (tmp_path / "copy").open("w+b") as copy:
         with path.open("ab"), mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:
             if call == "mmap":
@@ -60,6 +68,36 @@ def test_sendfile_without_fanotify_returns_no_old_pages(cluster, start_mount, tm
             except OSError as error:
                 assert error.errno == errno.EINVAL
         assert os.pread(copy.fileno(), 3, 0) in {b"", b"new"}
+
+
+@pytest.mark.parametrize(
+    ("mount_prefix", "prefix"),
+    [
+        pytest.param((), (), id="traceable"),
+        pytest.param(WITHOUT_TRACING, LDFS_RUN, id="preload"),
+        pytest.param(
+            WITHOUT_TRACING,
+            (),
+            id="untraceable",
+            marks=expect_failure("N44: it equals a page fault"),
+        ),
+    ],
+)
+def test_copy_to_another_mount_without_fanotify_returns_no_old_pages(
+    cluster, start_mount, without_fanotify, mount_prefix, prefix
+):
+    source = """
+        remote, copy = (os.open(path, os.O_RDWR | os.O_CREAT) for path in sys.argv[2:])
+        os.pwrite(remote, b"old", 0)
+        local = os.open(sys.argv[1], os.O_RDONLY)
+        for data in (b"one", b"two"):
+            os.pwrite(remote, data, 0)
+            error_number = get_error_number(os.copy_file_range, local, copy, 3, 0, 0)
+            assert error_number == errno.EXDEV or os.pread(copy, 3, 0) == data
+    """
+    local = start_mount(cluster.config_path, prefix=[*mount_prefix, *without_fanotify]).path
+    remote = start_mount(cluster.config_path).path
+    run_script(prefix, source, local / "file", remote / "file", remote / "copy")
 
 
 @pytest.mark.sanitizer
@@ -114,8 +152,15 @@ def test_stat_is_current_during_fallocate(mounts):
             future.result()
 
 
-@expect_failure("N44: the request equals that of an append")
-def test_io_uring_rwf_noappend_at_the_cached_size_writes_at_its_offset(mounts):
+@pytest.mark.parametrize(
+    "prefix",
+    [(), pytest.param(WITHOUT_TRACING, marks=expect_failure("N44: it equals an append"))],
+    ids=["traceable", "untraceable"],
+)
+def test_io_uring_rwf_noappend_at_the_cached_size_writes_at_its_offset(
+    cluster, start_mount, prefix
+):
+    mounts = [start_mount(cluster.config_path, prefix=prefix).path for _ in range(2)]
     with (mounts[0] / "file").open("ab") as file:
         (mounts[1] / "file").write_bytes(b"remote")
         arguments = map(str, ["io_uring", file.fileno(), 0, RWF_NOAPPEND])

@@ -124,3 +124,22 @@ def test_long_write_past_the_largest_size_changes_nothing(mounts):
     """
     run_script(LDFS_RUN, source, mounts[0] / "file")
     assert (mounts[1] / "file").stat().st_size == 0
+
+
+def test_io_getevents_has_the_version_of_its_wrapper(tmp_path):
+    """Before glibc 2.36, dlsym() returns the oldest version. Here it returns a newer one."""
+    library_source = """
+        asm(".symver return_zero,io_getevents@LIBAIO_0.4");
+        asm(".symver return_error,io_getevents@@OTHER");
+        int return_zero(void) { return 0; }
+        int return_error(void) { return -1; }
+    """
+    library, versions = tmp_path / "mock_aio.so", tmp_path / "versions"
+    versions.write_text("LIBAIO_0.4 {}; OTHER {};")
+    command = ["clang-19", "-shared", "-fPIC", f"-Wl,--version-script={versions}", "-o", library]
+    subprocess.run([*command, "-xc", "-"], input=library_source, text=True, check=True)
+    source = """
+        ctypes.CDLL(sys.argv[1], ctypes.RTLD_GLOBAL)
+        assert libc.io_getevents(None, 0, 0, None, None) == 0
+    """
+    run_script(LDFS_RUN, source, library)

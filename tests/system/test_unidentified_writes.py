@@ -54,6 +54,7 @@ class SharedFile:
         self.start_mount = lambda: start_mount(cluster.config_path, prefix=prefix)
         self.exit_stack = exit_stack
         self.interface = interface
+        self.is_traceable = not prefix
         self.mount = self.start_mount()
         self.path = self.mount.path / "file"
         self.remote_path = self.start_mount().path / "file"
@@ -127,13 +128,14 @@ class SharedFile:
         return os.pread(self.remote, 8 * MIB, 0)
 
 
-@pytest.fixture(params=["io_uring", "untraceable"])
+@pytest.fixture(params=["io_uring", "untraceable_io_uring", "untraceable"])
 def file(request, cluster, start_mount):
-    if request.param == "untraceable" and os.geteuid() != 0:
+    prefix = WITHOUT_TRACING if "untraceable" in request.param else ()
+    if prefix and os.geteuid() != 0:
         pytest.skip("only root can start a mount with fewer capabilities")
-    arguments = ("io_uring", ()) if request.param == "io_uring" else ("pwritev2", WITHOUT_TRACING)
+    interface = "io_uring" if "io_uring" in request.param else "pwritev2"
     with contextlib.ExitStack() as stack:
-        yield SharedFile(cluster, start_mount, stack, *arguments)
+        yield SharedFile(cluster, start_mount, stack, interface, prefix)
 
 
 @pytest.mark.sanitizer
@@ -151,6 +153,12 @@ def test_append_follows_a_remote_hole(file, state):
     os.pwrite(file.remote, RECORD, MIB)
     file.write_after_refusal(b"one", 0, os.RWF_APPEND)
     assert file.read_contents() == HEADER.ljust(MIB, b"\0") + RECORD + b"one"
+
+
+@pytest.mark.parametrize("state", STATES[:2])
+@pytest.mark.parametrize("file", ["io_uring", "untraceable_io_uring"], indirect=True)
+def test_io_uring_append_follows_a_remote_hole(file, state):
+    test_append_follows_a_remote_hole(file, state)
 
 
 @pytest.mark.parametrize("state", STATES)
@@ -189,7 +197,8 @@ def test_rank_writes_at_the_cached_size_below_remote_records(file, state, is_pre
     os.pwrite(file.remote, RECORD, len(HEADER + data))
     if is_presized:
         os.ftruncate(file.remote, len(HEADER + data + RECORD))
-    if file.interface == "io_uring":
+    if file.interface == "io_uring" and not file.is_traceable:
+        # The request equals that of test_io_uring_append_follows_a_remote_hole.
         file.write_after_refusal(data, len(HEADER))
     else:
         assert file.write_once(data, len(HEADER)) == len(data)
@@ -200,7 +209,10 @@ def test_rank_writes_at_the_cached_size_below_remote_records(file, state, is_pre
 def test_overwrite_at_the_cached_size_succeeds_when_repeated(file, state):
     file.enter_state(state)
     os.pwrite(file.remote, RECORD, len(HEADER))
-    file.write_after_refusal(b"x", len(HEADER))
+    if file.is_traceable:
+        assert file.write_once(b"x", len(HEADER)) == 1
+    else:
+        file.write_after_refusal(b"x", len(HEADER))
     assert file.write_once(b"y", 0) == 1
     assert file.read_contents() == b"y" + HEADER[1:] + b"x" + RECORD[1:]
 

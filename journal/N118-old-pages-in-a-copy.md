@@ -1,0 +1,15 @@
+# N118: `copy_file_range` to another mount returned overwritten data
+
+Found by an independent test of the clients.
+
+**Symptom.** On a mount without root, a second copy of a range had the bytes of the first, despite another node's write.
+
+**Cause.** The kernel splices such a copy through the page cache, and the pages stayed there.
+
+**Fix.** The mount refuses its page reads; see [N100](N100-copy-to-another-mount.md). For untraceable callers, the preload library drops the pages first, as for `sendfile`.
+
+**Open.** Without `ldfs run`, an untraceable caller on a mount without root still gets the old pages. Its first request equals a page fault, and the second copy sends none.
+
+**Cost.** One `mmap` for each preloaded copy.
+
+**Test.** `test_copy_to_another_mount_without_fanotify_returns_no_old_pages`.

@@ -1,0 +1,58 @@
+"""Calls through io_uring, whose offsets the kernel does not advance on FUSE."""
+
+import ctypes
+import errno
+import os
+import subprocess
+
+import pytest
+
+from harness.mount import KERNEL_VERSION, WITHOUT_TRACING, build_application
+from harness.process import DEFAULT_TIMEOUT
+
+MIB = 1 << 20
+
+
+@pytest.fixture(params=[(), WITHOUT_TRACING], ids=["traceable", "untraceable"])
+def path(request, cluster, start_mount):
+    if request.param and os.geteuid() != 0:
+        pytest.skip("only root can start a mount with fewer capabilities")
+    return start_mount(cluster.config_path, prefix=request.param).path / "file"
+
+
+def run_program(name, *arguments, **options):
+    command = [build_application(name), *map(str, arguments)]
+    return list(
+        map(int, subprocess.check_output(command, timeout=DEFAULT_TIMEOUT, **options).split())
+    )
+
+
+def test_read_stops_at_the_end_of_the_file(path):
+    for size in (5000, MIB, 3 * MIB // 2):
+        path.write_bytes(b"x" * size)
+        lengths = [size + 3192, size + 3192, 3192, 2 * size, size, 4 * MIB, 4 * MIB]
+        assert run_program("ring_read", path, 0, *lengths) == [min(size, n) for n in lengths]
+
+
+def test_pread_that_resembles_a_continuation_succeeds(path):
+    libc = ctypes.CDLL(None)  # Unlike os.pread(), it repeats no call.
+    buffer = ctypes.create_string_buffer(2 * MIB)
+    path.write_bytes(b"x" * 5000)
+    with path.open("rb") as file:
+        for length in (8192, 3192, 2 * MIB, 2 * MIB):
+            assert libc.pread(file.fileno(), buffer, length, ctypes.c_long(0)) == min(length, 5000)
+
+
+def test_call_at_the_file_offset_advances_it_or_fails(request, path):
+    if "untraceable" in request.node.name and KERNEL_VERSION > (6, 12):
+        reason = "N119: the request equals that of a call at an explicit offset"
+        request.applymarker(pytest.mark.xfail(reason=reason))
+    with path.open("w+b") as file:
+        arguments = ["io_uring", file.fileno(), -1, 0]
+        results = [
+            run_program("flagged_write", *arguments, input=data, pass_fds=[file.fileno()])
+            for data in (b"a", b"b")
+        ]
+    assert (results, path.read_bytes()) in [([[1], [1]], b"ab"), ([[-errno.EOPNOTSUPP]] * 2, b"")]
+    path.write_bytes(b"abc")
+    assert run_program("ring_read", path, -1, 2, 2) in [[2, 1], [-errno.EOPNOTSUPP] * 2]
