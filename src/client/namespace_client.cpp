@@ -130,15 +130,17 @@ Task<StatusOr<Attributes>> NamespaceClient::set_attributes(CallContext context, 
 Task<Status> NamespaceClient::unlink_file(CallContext context, Location location,
                                           EntryVersion known_version) {
   return remove_entry(std::move(context), std::move(location), /*is_directory=*/false,
-                      known_version);
+                      known_version, /*expected_inode=*/0);
 }
 
-Task<Status> NamespaceClient::remove_directory(CallContext context, Location location) {
-  return remove_entry(std::move(context), std::move(location), /*is_directory=*/true, {});
+Task<Status> NamespaceClient::remove_directory(CallContext context, Location location,
+                                               InodeId expected_inode) {
+  return remove_entry(std::move(context), std::move(location), /*is_directory=*/true, {},
+                      expected_inode);
 }
 
 Task<Status> NamespaceClient::rename_entry(CallContext context, Location source, Location target,
-                                           bool replaces) {
+                                           bool replaces, InodeId expected_inode) {
   const TimePoint deadline = clock_.now() + context.timeout;
   for (bool has_priority = false;; has_priority = true) {
     const auto source_version = co_await read_version(context.user, source, deadline);
@@ -148,6 +150,8 @@ Task<Status> NamespaceClient::rename_entry(CallContext context, Location source,
       LDFS_CO_RETURN_IF_ERROR(target_version.status());
       if (!replaces) co_return make_error(EEXIST, "{:?} already exists", target.path);
     }
+    LDFS_CO_RETURN_IF_ERROR(co_await check_not_moved(
+        context.user, expected_inode, target_version.value_or(EntryVersion{}).inode, deadline));
     const RenameRequest request{
         {},          context.user,    source,
         target,      *source_version, target_version.value_or(EntryVersion{}),
@@ -165,13 +169,25 @@ Task<StatusOr<EntryVersion>> NamespaceClient::read_version(std::optional<User> u
   co_return reply->get_version();
 }
 
+Task<Status> NamespaceClient::check_not_moved(std::optional<User> user, InodeId expected_inode,
+                                              InodeId found_inode, TimePoint deadline) {
+  if (expected_inode == 0 || expected_inode == found_inode) co_return OkStatus();
+  const auto version = co_await read_version(std::move(user), {.base = expected_inode}, deadline);
+  if (get_errno(version.status()) == ENOENT) co_return OkStatus();
+  LDFS_CO_RETURN_IF_ERROR(version.status());
+  co_return make_error(ESTALE, "inode {} has been renamed", expected_inode);
+}
+
 Task<Status> NamespaceClient::remove_entry(CallContext context, Location location,
-                                           bool is_directory, EntryVersion known_version) {
+                                           bool is_directory, EntryVersion known_version,
+                                           InodeId expected_inode) {
   const TimePoint deadline = clock_.now() + context.timeout;
   for (bool has_priority = false;; has_priority = true) {
     StatusOr<EntryVersion> version = std::exchange(known_version, {});
     if (version->revision == 0) version = co_await read_version(context.user, location, deadline);
     LDFS_CO_RETURN_IF_ERROR(version.status());
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await check_not_moved(context.user, expected_inode, version->inode, deadline));
     const RemoveEntryRequest request{{},       context.user, location,
                                      *version, is_directory, has_priority};
     const auto reply = co_await send_mutation(request, deadline - clock_.now());

@@ -59,10 +59,11 @@ class NamespaceClient {
 
   // A `known_version` from a recent look_up() saves a round trip.
   Task<Status> unlink_file(CallContext context, Location location, EntryVersion known_version = {});
-  Task<Status> remove_directory(CallContext context, Location location);
+  // These two fail with ESTALE if `expected_inode`, the entry to remove, now has another name.
+  Task<Status> remove_directory(CallContext context, Location location, InodeId expected_inode = 0);
   // Atomic. Without `replaces`, fails with EEXIST if `target` exists.
   Task<Status> rename_entry(CallContext context, Location source, Location target,
-                            bool replaces = true);
+                            bool replaces = true, InodeId expected_inode = 0);
 
  private:
   template <typename Request>
@@ -78,7 +79,9 @@ class NamespaceClient {
   Task<StatusOr<EntryVersion>> read_version(std::optional<User> user, Location location,
                                             TimePoint deadline);
   Task<Status> remove_entry(CallContext context, Location location, bool is_directory,
-                            EntryVersion known_version);
+                            EntryVersion known_version, InodeId expected_inode);
+  Task<Status> check_not_moved(std::optional<User> user, InodeId expected_inode,
+                               InodeId found_inode, TimePoint deadline);
 
   Clock& clock_;
   ManagerChannel channel_;

@@ -3,6 +3,16 @@
 #include "fuse/attribute_operations.h"
 
 namespace ldfs {
+namespace {
+
+// After a removal, the kernel refuses all calls in the directory that it has looked up, even if
+// another node has moved that one. Returns 0 for any other entry.
+InodeId find_cached_directory(FileSystem& file_system, const Location& location) {
+  const InodeId inode = file_system.get_node_aliases().find_inode(location);
+  return file_system.get_kernel_cache().find_directory(inode) ? inode : 0;
+}
+
+}  // namespace
 
 Task<Status> serve_mkdir(FileSystem& file_system, FuseRequest& request, Location location,
                          mode_t mode) {
@@ -34,7 +44,7 @@ Task<Status> serve_unlink(FileSystem& file_system, FuseRequest& request, Locatio
 
 Task<Status> serve_rmdir(FileSystem& file_system, FuseRequest& request, Location location) {
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_namespace().remove_directory(
-      file_system.make_context(request), location));
+      file_system.make_context(request), location, find_cached_directory(file_system, location)));
   file_system.get_node_aliases().remove_name(location);
   co_return OkStatus();
 }
@@ -45,7 +55,8 @@ Task<Status> serve_rename(FileSystem& file_system, FuseRequest& request, Locatio
     co_return make_error(EINVAL, "rename flags {:#x} are not supported", flags);
   }
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_namespace().rename_entry(
-      file_system.make_context(request), source, target, flags == 0));
+      file_system.make_context(request), source, target, flags == 0,
+      find_cached_directory(file_system, target)));
   file_system.get_node_aliases().record_rename(source, target);
   co_return OkStatus();
 }

@@ -85,9 +85,6 @@ $(BUILD_DIRECTORY)/asynchronous_io: asynchronous_io.c checkpoint.h | $(BUILD_DIR
 $(BUILD_DIRECTORY)/flagged_write: flagged_write.c | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -D_GNU_SOURCE -o $@ $< -luring
 
-$(BUILD_DIRECTORY)/ring_read: ring_read.c | $(BUILD_DIRECTORY)
-	$(CC) $(CFLAGS) -D_GNU_SOURCE -o $@ $< -luring
-
 $(BUILD_DIRECTORY)/cached_size: cached_size.c | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -o $@ $< -laio -luring -pthread
 

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness.mount import KERNEL_VERSION, WITHOUT_TRACING, build_application
+from harness.mount import APPLICATION_DIRECTORY, KERNEL_VERSION, WITHOUT_TRACING, build_application
 from harness.process import DEFAULT_TIMEOUT
 
 MIB = 1 << 20
@@ -20,18 +20,25 @@ def path(request, cluster, start_mount):
     return start_mount(cluster.config_path, prefix=request.param).path / "file"
 
 
-def run_program(name, *arguments, **options):
-    command = [build_application(name), *map(str, arguments)]
+@pytest.fixture
+def ring_read(tmp_path):
+    program, source = tmp_path / "ring_read", APPLICATION_DIRECTORY / "ring_read.c"
+    subprocess.run(["clang-19", "-D_GNU_SOURCE", "-o", program, source, "-luring"], check=True)
+    return program
+
+
+def run_program(program, *arguments, **options):
+    command = [program, *map(str, arguments)]
     return list(
         map(int, subprocess.check_output(command, timeout=DEFAULT_TIMEOUT, **options).split())
     )
 
 
-def test_read_stops_at_the_end_of_the_file(path):
+def test_read_stops_at_the_end_of_the_file(path, ring_read):
     for size in (5000, MIB, 3 * MIB // 2):
         path.write_bytes(b"x" * size)
         lengths = [size + 3192, size + 3192, 3192, 2 * size, size, 4 * MIB, 4 * MIB]
-        assert run_program("ring_read", path, 0, *lengths) == [min(size, n) for n in lengths]
+        assert run_program(ring_read, path, 0, *lengths) == [min(size, n) for n in lengths]
 
 
 def test_pread_that_resembles_a_continuation_succeeds(path):
@@ -43,16 +50,18 @@ def test_pread_that_resembles_a_continuation_succeeds(path):
             assert libc.pread(file.fileno(), buffer, length, ctypes.c_long(0)) == min(length, 5000)
 
 
-def test_call_at_the_file_offset_advances_it_or_fails(request, path):
+def test_call_at_the_file_offset_advances_it_or_fails(request, path, ring_read):
     if "untraceable" in request.node.name and KERNEL_VERSION > (6, 12):
         reason = "N119: the request equals that of a call at an explicit offset"
         request.applymarker(pytest.mark.xfail(reason=reason))
     with path.open("w+b") as file:
         arguments = ["io_uring", file.fileno(), -1, 0]
         results = [
-            run_program("flagged_write", *arguments, input=data, pass_fds=[file.fileno()])
+            run_program(
+                build_application("flagged_write"), *arguments, input=data, pass_fds=[file.fileno()]
+            )
             for data in (b"a", b"b")
         ]
     assert (results, path.read_bytes()) in [([[1], [1]], b"ab"), ([[-errno.EOPNOTSUPP]] * 2, b"")]
     path.write_bytes(b"abc")
-    assert run_program("ring_read", path, -1, 2, 2) in [[2, 1], [-errno.EOPNOTSUPP] * 2]
+    assert run_program(ring_read, path, -1, 2, 2) in [[2, 1], [-errno.EOPNOTSUPP] * 2]

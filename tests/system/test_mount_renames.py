@@ -1,13 +1,16 @@
 """Renames of files and directories that another node renames too."""
 
 import os
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from harness.mount import WITHOUT_TRACING
-from harness.mount_scripts import run_script
+from harness.mount_scripts import run_script, start_script
+from harness.process import DEFAULT_TIMEOUT, wait_until
 
 
 @pytest.fixture(params=[(), WITHOUT_TRACING], ids=["traceable", "untraceable"])
@@ -95,3 +98,42 @@ def test_parent_follows_a_move_by_another_node(request, mounts):
     request.addfinalizer(lambda: os.close(descriptor))
     (mounts[1] / "first/work").rename(mounts[1] / "second/work")
     assert os.lstat("..", dir_fd=descriptor).st_ino == (mounts[1] / "second").stat().st_ino
+
+
+@pytest.mark.parametrize("call", ["rmdir", "rename"])
+def test_directory_that_is_moved_during_its_removal_stays_usable(cluster, start_mount, call):
+    # The kernel locks a directory between its lookup and its removal. This listing holds that lock.
+    lister_source = """
+        with open(sys.argv[2], "rb") as file:
+            mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)
+        buffer = (ctypes.c_char * 4096).from_buffer(mapping)
+        directory = os.open(sys.argv[1], os.O_RDONLY)
+        wait_for_test()
+        libc.getdents64(directory, buffer, 4096)
+        wait_for_test()
+    """
+    remover_source = """
+        os.chdir(sys.argv[1])
+        wait_for_test()
+        os.rmdir("name") if sys.argv[2] == "rmdir" else os.rename("source", "name")
+    """
+    local, remote, slow = (start_mount(cluster.config_path) for _ in range(3))
+    for name in ("name", "source"):
+        (local.path / name).mkdir()
+    (slow.path / "buffer").write_bytes(bytes(4096))
+    with (
+        start_script([], lister_source, local.path / "name", slow.path / "buffer") as lister,
+        start_script([], remover_source, local.path, call) as remover,
+    ):
+        slow.process.send_signal(signal.SIGSTOP)
+        try:
+            lister.resume_until_blocked()
+            remover.resume()
+            status = Path(f"/proc/{remover.pid}/status")
+            wait_until(lambda: "disk sleep" in status.read_text(), "the removal waits for the lock")
+            (remote.path / "name").rename(remote.path / "moved")
+            (remote.path / "name").mkdir()
+        finally:
+            slow.process.send_signal(signal.SIGCONT)
+        assert remover.wait(DEFAULT_TIMEOUT) == 0
+        (local.path / "moved/file").touch()
