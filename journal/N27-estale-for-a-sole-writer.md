@@ -1,21 +1,26 @@
-# N27: ESTALE for a sole writer after a restart (open)
+# N27: ESTALE for a sole writer after a restart, and from a planned stop
 
 Found by independent tests of replication and of histories.
 
 ## Symptom
 
-A client overwrites bytes that another client wrote after its open. All servers restart during the call, which gets `ESTALE`.
-Overlapping writers also get it when a server that relays their connection stops.
+1. A client overwrites bytes that another client wrote after its open. All servers restart during the call, which gets `ESTALE`.
+2. Overlapping writers get it when a server stops that has relayed their connection since a short break of a link.
 
 ## Cause
 
-The ages of records are in memory only, so after the restart the older write is not provably older. The end of a tunnel counts as a lost connection.
+1. The ages of records are in memory only, so after the restart the older write is not provably older.
+2. A busy client kept its tunnel forever, and the end of a tunnel is a lost connection. The fix of N16 added the wait for a stopped server's ticket (N106).
 
-## Attempts
+## Fix
 
-None was built. Stored wall-clock times would let a clock step bring back older data. Fences that servers push would reach a C API client only
-during its next call, and would fill its socket until then.
+2. A client probes the direct link once a second while it uses a tunnel. When that answers, new requests wait for up to 100 ms until no piece is in flight, and the client switches.
+
+## Failed attempts
+
+None was built. Stored wall-clock times would let a clock step bring back older data. Fences that servers push would fill the socket of an idle client.
+A switch with resend reservations would hold a range for the 500 ms in which a ticket expires, and so delay other writers.
 
 ## Test
 
-`tests/system/test_sole_writer.py`, an expected failure.
+`TunnelTest.StopOfAFormerRelayFailsNoOverlappingWrite`, and `tests/system/test_sole_writer.py`.

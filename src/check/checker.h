@@ -43,6 +43,8 @@ struct CheckOptions {
   // If false, the cluster had at most planned changes, and only a call that was delayed, and
   // overtaken in its own range by a call that may be younger, may fail with ESTALE.
   bool has_failures = true;
+  // A write may be younger than another if it started at most this much earlier.
+  Duration start_resolution = 250ms;
   // If set, no client or link to a client delayed a call for longer, and servers failed one at a
   // time. A write that waits longer while a younger one passes it is then a retry.
   std::optional<Duration> max_delay;

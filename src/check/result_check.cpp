@@ -10,9 +10,6 @@
 namespace ldfs::check {
 namespace {
 
-// Clients and servers may fail to tell the order of two starts within this time.
-constexpr Duration kStartTimeResolution = kTicketLifetime / 2;
-
 // Returns the interval in which the file may have been unlinked. Either bound may be kNever.
 Interval<Duration> find_unlink_interval(const std::vector<const Operation*>& operations) {
   Duration last_open_start = Duration::min();
@@ -47,7 +44,7 @@ bool may_be_applied(const Operation& call, uint32_t stripe_size) {
 
 // Whether `call` was delayed while a call that may be younger modified its bytes.
 bool may_be_overtaken(const Operation& call, const std::vector<const Operation*>& operations,
-                      uint32_t stripe_size) {
+                      uint32_t stripe_size, Duration start_resolution) {
   if (call.end - call.start < kTicketLifetime * 99 / 100) return false;
   return std::ranges::any_of(operations, [&](const Operation* other) {
     if (other == &call || other->start > call.end || other->end < call.start ||
@@ -58,7 +55,7 @@ bool may_be_overtaken(const Operation& call, const std::vector<const Operation*>
     // A server tells a truncate only when the last conflicting record was ordered. An append is
     // several requests, each with its own start.
     return call.kind == OperationKind::kTruncate || other->kind != OperationKind::kWrite ||
-           other->end - other->elapsed >= call.start - kStartTimeResolution;
+           call.start - (other->end - other->elapsed) <= start_resolution;
   });
 }
 
@@ -81,7 +78,7 @@ void check_results(const std::vector<const Operation*>& operations, uint32_t str
                                 operation->timeout / 1ms, operation->elapsed / 1ms));
     }
     if (operation->is_mutation() && operation->error == ESTALE && !options.has_failures &&
-        !may_be_overtaken(*operation, operations, stripe_size)) {
+        !may_be_overtaken(*operation, operations, stripe_size, options.start_resolution)) {
       add_violation(ViolationKind::kNeedlessEstale, "a write or truncate was refused as a retry");
     }
     if (operation->is_read() && operation->error == EIO && !options.is_eio_allowed) {

@@ -33,6 +33,8 @@ class ConnectionProber {
   // Call it for each liveness check that the server fails. It starts probes at growing intervals,
   // since the server may be overloaded.
   void handle_failed_check();
+  // Ends the last direct probe, and starts another.
+  void probe_direct_link() { start_probe(direct_probe_, Path::kDirect); }
   // Its connection is null if there is none.
   const Candidate& get_candidate() const { return candidate_; }
   void close_candidate();

@@ -64,7 +64,7 @@ Task<Status> PieceWriter::write_piece() {
     result_ = {reply->append_offset, reply->record_version};
     if (!reply->conflict) co_return OkStatus();
     const Status status = handle_conflict({*reply->conflict, send_time, reply->server_time.time});
-    if (get_errno(status) == ESTALE && !parts_.empty()) {
+    if (get_errno(status) == ESTALE && call_.options.refused_ranges != nullptr) {
       for (const IoRange& part : parts_) call_.options.refused_ranges->add_part(part);
       co_return OkStatus();
     }

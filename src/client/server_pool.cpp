@@ -15,6 +15,7 @@ constexpr Duration kMaxQueryTime = 1s;
 // A slow server always has some keepalive unanswered, and a replacement of its connection would
 // resend all requests into the same queue. So a silence must be this many round trips long.
 constexpr int kMinSilentRoundTrips = 4;
+constexpr Duration kDirectProbeInterval = 1s;
 
 }  // namespace
 
@@ -164,8 +165,44 @@ void ServerPool::try_replace_connection(ServerId server) {
   query_fences(server);
 }
 
+// A tunnel ends with its relay, even in a planned stop, which makes its pieces late. The switch
+// waits until no piece that could become late is in flight.
+bool ServerPool::leave_tunnel(ServerId server) {
+  Link& link = *std::ranges::find(links_, links_[server].connection, &Link::connection);
+  const TimePoint now = runtime_.clock.now();
+  if (!link.direct_prober) {
+    link.direct_probe_time = now;
+    link.direct_prober = std::make_unique<ConnectionProber>(
+        runtime_.clock,
+        ConnectionProber::Handlers{std::bind_front(&ServerPool::open_probe, this, server),
+                                   [this, index = &link - links_.data()] {
+                                     links_[index].direct_probe_time = runtime_.clock.now();
+                                   }});
+  }
+  const std::shared_ptr<Connection> successor = link.direct_prober->get_candidate().connection;
+  if (!successor) {
+    if (now >= link.direct_probe_time + kDirectProbeInterval) {
+      link.direct_probe_time = now;
+      link.direct_prober->probe_direct_link();
+    }
+    return false;
+  }
+  if (!successor->is_closed() &&
+      handlers_.reserve_resends(server, nullptr) == Reservations::kGranted) {
+    hit_probe<"client.tunnel_left">();
+    reset_connection(server, make_error(ECONNRESET, "the direct link works again"),
+                     /*is_planned=*/true);
+    adopt_connection(server, successor);
+    return true;
+  }
+  if (now < link.direct_probe_time + options_.stall_threshold) return true;
+  link.direct_prober->close_candidate();
+  return false;
+}
+
 bool ServerPool::is_connection_fresh(ServerId server) {
-  if (links_[server].connection->get_idle_time() < kMaxIdleTime) return true;
+  if (links_[server].connection->get_idle_time() < kMaxIdleTime)
+    return !links_[server].relay || !leave_tunnel(server);
   if (links_[server].relay) {
     try_reset_connection(server, make_error(ECONNRESET, "the direct link may work again"));
   }
@@ -307,6 +344,7 @@ void ServerPool::reset_connection(ServerId server, const Status& reason, bool is
     link.silence = {};
     link.silent_time = {};
     link.relay.reset();
+    link.direct_prober.reset();
     link.has_fence_query = false;
     link.has_route_query = false;
     routes_.deactivate_server(id);

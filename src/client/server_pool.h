@@ -75,7 +75,7 @@ class ServerPool {
   // get_check_interval() has an effect.
   void check_liveness(ServerId server);
   Duration get_check_interval() const { return options_.stall_threshold / 2; }
-  // Whether the connection can carry a request without a query first.
+  // Whether the connection can carry a request now. If not, query the fences, and ask again.
   bool is_connection_fresh(ServerId server);
   // Whether a keepalive is unanswered.
   bool is_silent(ServerId server) const;
@@ -107,6 +107,9 @@ class ServerPool {
     Backoff backoff;  // Of connection attempts and fence queries.
     SilenceDetector silence;
     std::unique_ptr<ConnectionProber> prober;  // While the server fails its liveness checks.
+    // While `connection` is a tunnel. The time is that of its last probe or answer.
+    std::unique_ptr<ConnectionProber> direct_prober;
+    TimePoint direct_probe_time;
     TimePoint check_time = TimePoint::min();
     Duration silent_time{};      // At `check_time`.
     Duration round_trip{};       // The longest recent silence that ended with an answer.
@@ -121,6 +124,8 @@ class ServerPool {
   std::shared_ptr<Connection> open_connection(ServerId server, Network& network);
   void adopt_connection(ServerId server, std::shared_ptr<Connection> connection);
   std::shared_ptr<Connection> open_probe(ServerId server, ConnectionProber::Path path);
+  // Replaces a tunnel once the direct link works. Returns whether new requests must wait for that.
+  bool leave_tunnel(ServerId server);
   bool may_be_in_backoff(ServerId server) const;
   void record_query(ServerId server);
   bool is_unreachable(ServerId server) const;

@@ -148,7 +148,27 @@ TEST_P(DelayedWriteTest, StoppingServerWaitsUntilItsCloseReasonHasArrived) {
   EXPECT_TRUE(is_stored(b));
 }
 
-using TunnelTest = LoadScenario;
+class TunnelTest : public LoadScenario {
+ protected:
+  // Breaks a link for the duration of one write, and returns the server that relays it.
+  ServerNode& open_tunnel(const ClientFile& file) {
+    proxy_->add_observer({.type = MessageType::kOpenRelay}, [this](const ObservedMessage& message) {
+      for (ServerNode& server : cluster_->get_servers()) {
+        if (&server.get_host() == &message.flow.get_destination()) relay_ = &server;
+      }
+    });
+    // Only the two servers outside the group can relay.
+    for (const size_t index : {0, 1})
+      get_network().partition(file.client->get_host(), find_member(index).get_host());
+    write_range(file);
+    get_network().heal_all();
+    LDFS_CHECK(relay_ != nullptr);
+    return *relay_;
+  }
+
+ private:
+  ServerNode* relay_ = nullptr;
+};
 
 TEST_F(TunnelTest, ResumedServerGetsNoTunnel) {
   options_.manager.replicas = 1;  // No other server can take over.
@@ -169,23 +189,28 @@ TEST_F(TunnelTest, ResumedServerGetsNoTunnel) {
   EXPECT_EQ(get_probe_count("client.connection_replaced"), 0);
 }
 
+TEST_F(TunnelTest, StopOfAFormerRelayFailsNoOverlappingWrite) {
+  start_cluster();
+  const ClientFile file_a = open_file();
+  const ClientFile file_b = open_file();
+  ServerNode& relay = open_tunnel(file_a);
+  for (int count = 0; count < 100; ++count) {
+    write_range(file_a);
+    run_for(20ms);
+  }
+  proxy_->hold_messages({.type = MessageType::kWriteRelay, .source = file_a.client});
+  const Mutation a = start_write(file_a);
+  run_for(10ms);
+  write_range(file_b);
+  relay.request_stop();
+  EXPECT_EQ(wait_for_result(a), 0);
+}
+
 TEST_F(TunnelTest, WriteIsLateOnceItsRelayHasFailedOver) {
   start_cluster();
   const ClientFile file_a = open_file();
   const ClientFile file_b = open_file();
-  Node* relay = nullptr;
-  proxy_->add_observer({.type = MessageType::kOpenRelay}, [&](const ObservedMessage& message) {
-    for (ServerNode& server : cluster_->get_servers()) {
-      if (&server.get_host() == &message.flow.get_destination()) relay = &server;
-    }
-  });
-  // Only the two servers outside the group can relay.
-  for (const size_t index : {0, 1})
-    get_network().partition(file_a.client->get_host(), find_member(index).get_host());
-  write_range(file_a);
-  get_network().heal_all();
-  ASSERT_NE(relay, nullptr);
-  relay->pause();
+  open_tunnel(file_a).pause();
   const Mutation a = start_write(file_a, kRange, 5s);
   run_for(50ms);
   const Mutation b = write_range(file_b);

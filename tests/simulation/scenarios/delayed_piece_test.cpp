@@ -81,17 +81,24 @@ TEST_P(DelayedPieceTest, TicketOfAYoungerCallFailsNoWrite) {
 
 TEST_P(DelayedPieceTest, OvertakenRangeFailsNoOtherRangeOfItsPiece) {
   file_a_.client->get_host().set_extra_latency(kQueueTime);
-  const auto list = file_a_.client->start_task(write_list(
-      cluster_->get_recorder(), file_a_, {{0, 100}, {100, 200}, {200, 300}, {400, 500}}, kTimeout));
+  const auto list = file_a_.client->start_task(write_list(cluster_->get_recorder(), file_a_,
+                                                          {{0, 100},
+                                                           {100, 200},
+                                                           {200, 300},
+                                                           {400, 500},
+                                                           {kStripeSize, kStripeSize + 100},
+                                                           {kStripeSize + 100, kStripeSize + 200}},
+                                                          kTimeout));
   run_for(kQueueTime / 2);
   write_range(file_b_, {150, 160});
+  write_range(file_b_, {kStripeSize + 90, kStripeSize + 110});
   wait_until("the list", [&] { return list->has_value(); });
 
   std::vector<int> errors;
   for (const check::Operation& call : cluster_->get_recorder().get_history().operations) {
     if (call.range.size() == 100) errors.push_back(call.error);
   }
-  EXPECT_EQ(errors, (std::vector{0, ESTALE, 0, 0}));
+  EXPECT_EQ(errors, (std::vector{0, ESTALE, 0, 0, ESTALE, ESTALE}));
   require_ok(read_range(file_b_, {0, 500}).status());  // For the check of the history.
 }
 

@@ -60,8 +60,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SwarmOptions& opti
   if (options.mode == SwarmMode::kPlannedChanges) {
     enabled_faults_ = {&Self::add_server, &Self::drain_server, &Self::stop_server_once,
                        &Self::step_wall_clock};
-    for (const Fault fault :
-         {&Self::congest_server, &Self::congest_link, &Self::delay_retransmissions}) {
+    for (const Fault fault : {&Self::congest_server, &Self::congest_link,
+                              &Self::delay_retransmissions, &Self::queue_client_packets}) {
       enabled_faults_.insert(enabled_faults_.end(), random_.draw_choice({0U, 0U, 2U}), fault);
     }
   }
@@ -312,6 +312,14 @@ void FaultInjector::congest_server(Node& node) {
 }
 
 void FaultInjector::congest_link(Node& node) { limit_link_rate(node, draw_congested_rate()); }
+
+// Each direction alone outlasts a ticket.
+void FaultInjector::queue_client_packets(Node& /*node*/) {
+  ClientNode& client = random_.draw_element(cluster_.get_clients());
+  log_info("queueing the packets of {}", client.get_name());
+  client.get_host().set_extra_latency(700ms);
+  schedule_undo([&client] { client.get_host().set_extra_latency(0s); });
+}
 
 // A full queue has dropped a packet, and perhaps its first two retransmissions.
 void FaultInjector::delay_retransmissions(Node& node) {

@@ -53,6 +53,7 @@ class FaultInjector {
   void slow_down_link(Node& node);
   void congest_server(Node& node);
   void congest_link(Node& node);
+  void queue_client_packets(Node& node);
   void delay_retransmissions(Node& node);
   void break_link(Node& node);
   void hold_flows(Node& node);
