@@ -13,4 +13,4 @@ have to identify every descriptor before it is closed.
 **Cost.** In these modes a program cannot handle the error. A failed read of the format's signature in `nc_open` ends it in every mode. With a static netCDF, the executable's
 own calls count as the library's (K21).
 
-**Test.** `test_library_hides_no_failure`, cases `netcdf-share-*` and `netcdf-diskless-*`.
+**Test.** `test_library_hides_no_failure`, cases `*-netcdf-share-*`, `*-netcdf-diskless-*` and `unknown-netcdf-*`.

@@ -4,8 +4,8 @@
 
 **Cause.** gfortran and flang take any failure of `access` or `stat` for an absent file. The guard covered only calls on descriptors.
 
-**Fix.** A runtime's `access` or `stat` on a mount ends the program, unless its error describes the path, as `ENOENT` and `EACCES` do. No other design was tried.
+**Fix.** A runtime's `access` or `stat` on a mount ends the program, unless its error describes the path, as `ENOENT` and `EACCES` do. `EINTR` and `ESTALE` need no fault, so the call is repeated first.
 
 **Cost.** With a static runtime, such a failure in the executable's C code ends it too (K21). Fully static programs remain unguarded (K12).
 
-**Test.** `test_library_hides_no_failure`, cases `*-exist` and `*-size`.
+**Test.** `test_library_hides_no_failure`, cases `*-exist-*` and `*-size-*`; `test_fortran_inquire_repeats_an_interrupted_lookup`.

@@ -9,4 +9,4 @@ already seen stays an exception. No other design was tried.
 
 **Cost.** One `statx` of cached attributes for each `fclose` with buffered output.
 
-**Test.** `test_library_hides_no_failure`, case `numpy-write`.
+**Test.** `test_library_hides_no_failure`, case `default-numpy-write`.

@@ -16,6 +16,8 @@ namespace {
 constexpr std::string_view kGfortranMarker = "GFORTRAN_UNBUFFERED_PRECONNECTED";
 constexpr std::string_view kFlangMarker = "fatal Fortran runtime error";
 
+constexpr int kMaxLookupAttemptCount = 100;
+
 bool is_fortran_call(int descriptor, const void* caller) {
   // With a static libgfortran, this excludes most files of the program's C code.
   const bool can_be_gfortran_unit =
@@ -39,11 +41,15 @@ void exit_if_fortran_call(const char* function, int descriptor, const void* call
   errno = error_number;
 }
 
-void exit_if_fortran_lookup(const char* function, const char* path, const void* caller) {
+bool check_fortran_lookup(const char* function, const char* path, const void* caller,
+                          int attempt_count) {
   const int error_number = errno;
   if (is_mount_failure(path, error_number)) {
     caller = skip_interposers(function, caller);
     if (has_constant(caller, kGfortranMarker) || has_constant(caller, kFlangMarker)) {
+      if ((error_number == EINTR || error_number == ESTALE) &&
+          attempt_count < kMaxLookupAttemptCount)
+        return true;
       exit_with_error(
           "Fortran %s of %s failed: %s. Ending the program, because its runtime could report that "
           "the file does not exist.",
@@ -51,6 +57,7 @@ void exit_if_fortran_lookup(const char* function, const char* path, const void* 
     }
   }
   errno = error_number;
+  return false;
 }
 
 }  // namespace ldfs::preload

@@ -28,13 +28,20 @@ std::atomic<int (*)(int, const char*, void*)> next_versioned_stat = nullptr;
   dlerror();
 }
 
+int run_lookup(const char* name, const void* caller, const char* path, const auto& call) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    const auto result = static_cast<int>(call());
+    if (result >= 0 || !check_fortran_lookup(name, path, caller, attempt_count)) return result;
+  }
+}
+
 template <typename Function>
 int run_stat(const char* name, Function next, const void* caller, const char* path, void* status,
              auto... version) {
-  const int result = next ? next(version..., path, status)
-                          : static_cast<int>(syscall(SYS_newfstatat, AT_FDCWD, path, status, 0));
-  if (result < 0) exit_if_fortran_lookup(name, path, caller);
-  return result;
+  return run_lookup(name, caller, path, [&] {
+    return next ? next(version..., path, status)
+                : syscall(SYS_newfstatat, AT_FDCWD, path, status, 0);
+  });
 }
 
 }  // namespace
@@ -52,11 +59,9 @@ int query_versioned_path_status(int version, const char* path, void* status) asm
 
 int check_path_access(const char* path, int mode) {
   const auto next = ldfs::preload::next_access.load();
-  const int result =
-      next ? next(path, mode) : static_cast<int>(syscall(SYS_faccessat, AT_FDCWD, path, mode));
-  if (result < 0)
-    ldfs::preload::exit_if_fortran_lookup("access", path, __builtin_return_address(0));
-  return result;
+  return ldfs::preload::run_lookup("access", __builtin_return_address(0), path, [&] {
+    return next ? next(path, mode) : syscall(SYS_faccessat, AT_FDCWD, path, mode);
+  });
 }
 
 int query_path_status(const char* path, void* status) {

@@ -32,8 +32,9 @@ $(BUILD_DIRECTORY)/%_checkpoint: %_checkpoint.c checkpoint.h checkpoint_mpi.h | 
 $(BUILD_DIRECTORY)/fortran_checkpoint: fortran_checkpoint.f90 | $(BUILD_DIRECTORY)
 	$(MPIF90) $(FFLAGS) -o $@ $<
 
+mpiio_failures_FLAGS = -rdynamic
 $(BUILD_DIRECTORY)/mpiio_%: mpiio_%.c mpiio_cases.h random_datatype.h | $(BUILD_DIRECTORY)
-	$(MPICC) $(CFLAGS) -o $@ $<
+	$(MPICC) $(CFLAGS) -o $@ $< $($(@F)_FLAGS)
 
 profiler_darshan_FLAGS = -DLIKE_DARSHAN
 profiler_opaque_FLAGS = -DOPAQUE
@@ -69,11 +70,11 @@ $(BUILD_DIRECTORY)/fortran_restore_%: fortran_restore.f90 | $(BUILD_DIRECTORY)
 $(BUILD_DIRECTORY)/fortran_steps_%: fortran_steps.f90 | $(BUILD_DIRECTORY)
 	$($*_FORTRAN) -o $@ $<
 
-$(BUILD_DIRECTORY)/stdio_profiler.so: stdio_profiler.c | $(BUILD_DIRECTORY)
+$(BUILD_DIRECTORY)/%.so: %.c | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -D_GNU_SOURCE -shared -fPIC -o $@ $<
 
 restore_openmpi_FLAGS = -DHAS_PNETCDF $(pnetcdf_FLAGS)
-$(BUILD_DIRECTORY)/parallel_restore: parallel_restore.c checkpoint.h | $(BUILD_DIRECTORY)
+$(BUILD_DIRECTORY)/parallel_%: parallel_%.c checkpoint.h wait_for_line.h | $(BUILD_DIRECTORY)
 	$(MPICC) $(CFLAGS) -o $@ $< $(hdf5_FLAGS) $(restore_$(MPI)_FLAGS)
 
 $(BUILD_DIRECTORY)/posix_restore: posix_restore.c checkpoint.h | $(BUILD_DIRECTORY)

@@ -6,19 +6,29 @@ exits with WRONG_RESULT_STATUS if a successful read returns anything else.
 """
 
 import os
+import resource
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
-from netcdf_operations import NC_WRITE, Dataset, call_netcdf, create_object
+from netcdf_operations import NC_64BIT_OFFSET, NC_WRITE, Dataset, call_netcdf, create_object
 
 NEW_VALUES = b"n" * 2000
 WRONG_RESULT_STATUS = 99
-NETCDF_MODES = {"buffered": 0, "share": 0x800, "diskless": 0x4008}
+NETCDF_MODES = {"buffered": 0, "share": 0x800, "diskless": 0x4008, "hdf5": 0}
+NC_NETCDF4 = 0x1000
+
+
+def wait_for_line() -> None:
+    input("\n")
+    if "REACHES_DESCRIPTOR_LIMIT" in os.environ:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
 
 
 def run_netcdf(path: str, mode: str, operation: str) -> bytes:
     ranges = [range(len(NEW_VALUES) // 4)]
-    dataset = Dataset(path, creates=True)
+    file_format = NC_NETCDF4 if mode == "hdf5" else NC_64BIT_OFFSET
+    dataset = Dataset(path, creates=True, file_format=file_format)
     dataset.define_variable(len(ranges[0]), has_records=False)
     call_netcdf("nc_enddef", dataset.id)
     if operation == "read":
@@ -26,7 +36,7 @@ def run_netcdf(path: str, mode: str, operation: str) -> bytes:
     call_netcdf("nc_close", dataset.id)
     flags = NETCDF_MODES[mode] | (NC_WRITE if operation == "write" else 0)
     dataset.id = create_object("nc_open", dataset.path, flags)
-    input("\n")
+    wait_for_line()
     if operation == "read":
         return dataset.transfer_values("nc_get_vara_int", 0, ranges, bytes(len(NEW_VALUES)))
     dataset.transfer_values("nc_put_vara_int", 0, ranges, NEW_VALUES)
@@ -40,17 +50,30 @@ def run_numpy(path: str, operation: str) -> bytes:
     Path(path).write_bytes(NEW_VALUES if operation == "read" else b"")
     # As in a script that leaves its file open, no close reports an error.
     with os.fdopen(os.open(path, os.O_RDWR), "r+b", buffering=0, closefd=False) as file:
-        input("\n")
+        wait_for_line()
         if operation == "read":
             return numpy.fromfile(file, "u1", len(NEW_VALUES)).tobytes()
         numpy.frombuffer(NEW_VALUES, "u1").tofile(file)
     return NEW_VALUES
 
 
+def run_python(path: str, operation: str) -> bytes:
+    Path(path).write_bytes(NEW_VALUES if operation == "read" else b"")
+    with Path(path).open("r+b") as file:
+        wait_for_line()
+        if operation == "read":
+            return file.read()
+        file.write(NEW_VALUES)
+    return NEW_VALUES
+
+
 if __name__ == "__main__":
     library, *options = sys.argv[1].split("-")
-    if library == "netcdf":
-        values = run_netcdf(sys.argv[2], *options)
-    else:
-        values = run_numpy(sys.argv[2], *options)
+    functions: dict[str, Callable[..., bytes]]
+    functions = {"netcdf": run_netcdf, "numpy": run_numpy, "python": run_python}
+    try:
+        values = functions[library](sys.argv[2], *options)
+    except OSError as error:
+        print(error, file=sys.stderr, flush=True)
+        os._exit(1)  # Each call of HDF5's exit handler would wait for its own timeout.
     sys.exit(0 if values == NEW_VALUES else WRONG_RESULT_STATUS)

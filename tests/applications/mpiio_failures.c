@@ -3,6 +3,7 @@
 #include <libgen.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include "mpiio_cases.h"
 
@@ -185,6 +186,82 @@ static void check_delete_after_rename(void) {
   EXPECT(access(path, F_OK) == 0);
 }
 
+static bool has_pending_replacement;
+
+static void replace_file_once(const char* name) {
+  if (!has_pending_replacement || strcmp(name, path) != 0) return;
+  has_pending_replacement = false;
+  create_empty_file("replacement");
+  EXPECT(rename("replacement", path) == 0);
+}
+
+// These two replace the file just before the library changes its name.
+int unlinkat(int directory, const char* name, int flags) {
+  replace_file_once(name);
+  return syscall(SYS_unlinkat, directory, name, flags);
+}
+
+int renameat(int directory, const char* name, int new_directory, const char* new_name) {
+  replace_file_once(name);
+  return syscall(SYS_renameat2, directory, name, new_directory, new_name, 0);
+}
+
+static void check_delete_during_rename(void) {
+  enter_parent_directory();
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  has_pending_replacement = rank == 0;
+  CHECK(MPI_File_close(&file));
+  EXPECT(!has_pending_replacement && access(path, F_OK) == 0);
+  EXPECT(system("! ls -A | grep ldfs") == 0);
+}
+
+static void replace_file_with_version(int version) {
+  const int descriptor = creat("replacement", 0600);
+  EXPECT(write(descriptor, &version, sizeof(version)) == sizeof(version) && close(descriptor) == 0);
+  EXPECT(rename("replacement", path) == 0);
+}
+
+// The last rank replaces the file while the others open it.
+static void check_open_during_renames(void) {
+  enum { OPEN_COUNT = 30 };
+  enter_parent_directory();
+  const bool is_writer = rank == rank_count - 1;
+  if (is_writer) replace_file_with_version(0);
+  MPI_Comm readers;
+  MPI_Comm_split(MPI_COMM_WORLD, is_writer, 0, &readers);
+  for (int version = 1; is_writer && access("done", F_OK) != 0; version++, usleep(2000))
+    replace_file_with_version(version);
+  if (is_writer) return;
+  // With another spelling of the path, a rank does not use the grant of rank 0.
+  if (rank > 0) path = "./file";
+  for (int open_count = 0; open_count < OPEN_COUNT;) {
+    MPI_File file;
+    const int result = MPI_File_open(readers, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &file);
+    if (get_error_class(result) == MPI_ERR_NOT_SAME) continue;
+    CHECK(result);
+    int version, max_version;
+    CHECK(MPI_File_read_at_all(file, 0, &version, 1, MPI_INT, MPI_STATUS_IGNORE));
+    MPI_Allreduce(&version, &max_version, 1, MPI_INT, MPI_MAX, readers);
+    EXPECT(version == max_version);
+    CHECK(MPI_File_close(&file));
+    open_count++;
+  }
+  if (rank == 0) create_empty_file("done");
+}
+
+// $DETACH_COMMAND is a shell command that unmounts lazily.
+static void check_open_on_detached_mount(void) {
+  enter_parent_directory();
+  MPI_Barrier(MPI_COMM_WORLD);
+  EXPECT(rank > 0 || system(getenv("DETACH_COMMAND")) == 0);
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  EXPECT_CLASS(MPI_File_set_atomicity(file, 1), MPI_ERR_UNSUPPORTED_OPERATION);
+  CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
+  CHECK(MPI_File_sync(file));
+  EXPECT(get_size(file) == rank_count * 4);
+  CHECK(MPI_File_close(&file));
+}
+
 static void check_different_files(void) {
   enter_parent_directory();
   path = rank == 1 ? "second" : "first";
@@ -242,6 +319,9 @@ int main(int argc, char** argv) {
       {"failed_shared_write", check_failed_shared_write, MPI_THREAD_SINGLE},
       {"shared_pointer_after_rename", check_shared_pointer_after_rename, MPI_THREAD_SINGLE},
       {"delete_after_rename", check_delete_after_rename, MPI_THREAD_SINGLE},
+      {"delete_during_rename", check_delete_during_rename, MPI_THREAD_SINGLE},
+      {"open_during_renames", check_open_during_renames, MPI_THREAD_SINGLE},
+      {"detached_mount", check_open_on_detached_mount, MPI_THREAD_SINGLE},
       {"different_files", check_different_files, MPI_THREAD_SINGLE},
       {"request_memory", check_request_memory, MPI_THREAD_SINGLE},
       {"queue_during_outage", check_queue_during_outage, MPI_THREAD_SINGLE},

@@ -18,7 +18,9 @@ import zlib
 from collections.abc import Callable
 from ctypes import byref, c_int, c_size_t
 
-NETCDF = ctypes.CDLL(os.environ.get("NETCDF_LIBRARY", "libnetcdf.so"))
+NETCDF = ctypes.CDLL(
+    os.environ.get("NETCDF_LIBRARY", "libnetcdf.so"), int(os.environ.get("NETCDF_DLOPEN_MODE", "0"))
+)
 NC_WRITE, NC_64BIT_OFFSET, NC_INT, NC_GLOBAL = 0x1, 0x200, 4, -1
 RECORD_COUNT, VALUE_COUNT = 16, 131_072
 
@@ -38,11 +40,11 @@ def create_object(name: str, *arguments: object) -> int:
 class Dataset:
     """A file whose variables are one-dimensional, or have the record dimension before that."""
 
-    def __init__(self, path: str, *, creates: bool) -> None:
+    def __init__(self, path: str, *, creates: bool, file_format: int = NC_64BIT_OFFSET) -> None:
         self.path = os.fsencode(path)
         self.variables: list[tuple[bool, int]] = []  # Whether it has records, and its length.
         if creates:
-            self.id = create_object("nc_create", self.path, NC_64BIT_OFFSET)
+            self.id = create_object("nc_create", self.path, file_format)
             create_object("nc_def_dim", self.id, b"time", c_size_t(0))
         else:
             self.open_file()

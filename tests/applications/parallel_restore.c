@@ -10,6 +10,7 @@
 #endif
 
 #include "checkpoint.h"
+#include "wait_for_line.h"
 
 enum { INDEPENDENT, COLLECTIVE, NONBLOCKING, HDF5, HDF5_COLLECTIVE, PNETCDF };
 static const char* const MODE_NAMES[] = {"independent",     "collective", "nonblocking", "hdf5",
@@ -18,20 +19,6 @@ enum { FILE_BYTES = 8 << 20 };
 
 static char bytes[FILE_BYTES];
 static int rank;
-
-// Unlike MPI_Barrier, it uses no core meanwhile.
-static void wait_for_line(void) {
-  MPI_Barrier(MPI_COMM_WORLD);
-  if (rank == 0) {
-    puts("");
-    fflush(stdout);
-    getchar();
-  }
-  MPI_Request request;
-  MPI_Ibarrier(MPI_COMM_WORLD, &request);
-  for (int is_complete = 0; !is_complete; usleep(20000))
-    MPI_Test(&request, &is_complete, MPI_STATUS_IGNORE);
-}
 
 // These return 0 on success.
 static int read_with_mpiio(int mode, const char* path, MPI_Offset offset, int length) {

@@ -1,15 +1,19 @@
-"""Each serial library and mode meets each failure. It gives the right bytes or an error."""
+"""Each library and mode meets each failure. It gives the right bytes or an error."""
 
 import contextlib
 import errno
 import itertools
+import os
+import re
 import subprocess
+import sysconfig
+from pathlib import Path
 
 import pytest
 
 from harness.build import LIBRARY_DIRECTORY
 from harness.mount import APPLICATION_DIRECTORY, build_application
-from harness.mpi import LDFS_RUN
+from harness.mpi import LDFS_RUN, make_launcher
 from harness.process import DEFAULT_TIMEOUT
 
 # As in library_steps.py.
@@ -17,19 +21,57 @@ NEW_VALUES = b"n" * 2000
 WRONG_RESULT_STATUS = 99
 
 
-def list_commands():
-    """Return the command of each case by its name."""
+OPERATIONS = ("read", "write")
+STEPS_COMMAND = [*LDFS_RUN, APPLICATION_DIRECTORY / "library_steps.py"]
+
+# These return the command of each case by its name.
+
+
+def copy_netcdf_with_unknown_version(directory):
+    """The preload library does not replace the buffer of the resulting library."""
+    path = Path("/usr/lib", sysconfig.get_config_var("MULTIARCH"), "libnetcdf.so")
+    contents, count = re.subn(rb"4(\.\d+\.\d+ of )", rb"9\1", path.read_bytes())
+    assert count > 0
+    (directory / path.name).write_bytes(contents)
+    return directory / path.name
+
+
+def list_python_commands(directory):
+    netcdf_modes = [f"netcdf-{mode}" for mode in ("buffered", "share", "diskless", "hdf5")]
+    unknown_netcdf = copy_netcdf_with_unknown_version(directory)
+    variants = {
+        "default": ([], [*netcdf_modes, "numpy", "python"]),
+        "profiled": ([f"LD_PRELOAD={build_application('stdio_profiler.so')}"], ["numpy"]),
+        "unknown": ([f"NETCDF_LIBRARY={unknown_netcdf}"], ["netcdf-buffered"]),
+        "limited": (["REACHES_DESCRIPTOR_LIMIT=1"], ["netcdf-share"]),
+    }
+    return {
+        f"{variant}-{case}": ["env", *variables, *STEPS_COMMAND, case]
+        for variant, (variables, libraries) in variants.items()
+        for case in map("-".join, itertools.product(libraries, OPERATIONS))
+    }
+
+
+def list_fortran_commands(_directory):
+    cases = [*itertools.product(OPERATIONS, ("stream", "direct", "sequential", "formatted"))]
+    cases += [("exist", "stream"), ("size", "stream")]
     commands = {}
-    profiler = ["env", f"LD_PRELOAD={build_application('stdio_profiler.so')}"]
-    for operation in ("read", "write"):
-        for library in ("netcdf-buffered", "netcdf-share", "netcdf-diskless", "numpy"):
-            name = f"{library}-{operation}"
-            commands[name] = [*LDFS_RUN, APPLICATION_DIRECTORY / "library_steps.py", name]
-        commands[f"profiled-numpy-{operation}"] = [*profiler, *commands[f"numpy-{operation}"]]
     for linkage in ("shared", "static_runtime", "flang"):
         program = build_application(f"fortran_steps_{linkage}")
-        for operation in ("read", "write", "exist", "size"):
-            commands[f"{linkage}-{operation}"] = [*LDFS_RUN, program, operation]
+        commands |= {"-".join([linkage, *case]): [*LDFS_RUN, program, *case] for case in cases}
+    return commands
+
+
+def list_parallel_commands(_directory):
+    interfaces = {
+        "mpich": ["independent", "nonblocking", "shared", "ordered", "hdf5"],
+        "openmpi": ["collective", "hdf5-collective", "pnetcdf"],
+    }
+    commands = {}
+    for mpi, names in interfaces.items():
+        command = [*make_launcher(mpi, 2), *LDFS_RUN, build_application("parallel_steps", mpi)]
+        for case in itertools.product(names, OPERATIONS):
+            commands["-".join(case)] = [*command, *case]
     return commands
 
 
@@ -58,7 +100,8 @@ def start_fault(cluster, mount, fault):
         mount.kill()
 
 
-def find_wrong_results(cluster, mount, commands, fault):
+def run_steps(cluster, mount, commands, fault):
+    """Return the exit status of each case by its name."""
     with contextlib.ExitStack() as stack:
         processes = {}
         for name, command in commands.items():
@@ -69,14 +112,19 @@ def find_wrong_results(cluster, mount, commands, fault):
                 cwd=mount.path,
                 bufsize=0,
             )
-            stack.callback(processes[name].kill)
-            assert processes[name].stdout.readline(), name
+            stack.callback(processes[name].terminate)
+        for name, process in processes.items():
+            assert process.stdout.readline(), name
         start_fault(cluster, mount, fault)
         if fault == "dead_mount":
             stack.callback(mount.kill)
         for process in processes.values():
             process.stdin.write(b"\n")
-        statuses = {name: process.wait(DEFAULT_TIMEOUT) for name, process in processes.items()}
+        return {name: process.wait(DEFAULT_TIMEOUT) for name, process in processes.items()}
+
+
+def find_wrong_results(cluster, mount, commands, fault):
+    statuses = run_steps(cluster, mount, commands, fault)
     assert any(statuses.values()) == (fault != "none"), statuses
     cluster.up()
     client = cluster.connect()
@@ -91,11 +139,68 @@ def find_wrong_results(cluster, mount, commands, fault):
 @pytest.mark.parametrize(
     "fault", ["none", "server", "manager", "full", "detached_mount", "dead_mount", "removed_mount"]
 )
-def test_library_hides_no_failure(start_cluster, start_mount, fault):
-    commands = list_commands()
+@pytest.mark.parametrize(
+    "list_commands",
+    [list_python_commands, list_fortran_commands, list_parallel_commands],
+    ids=["python", "fortran", "parallel"],
+)
+def test_library_hides_no_failure(start_cluster, start_mount, tmp_path, list_commands, fault):
+    commands = list_commands(tmp_path)
     cluster = start_cluster(servers=2, capacity="64MiB")
     mount = start_mount(cluster.config_path, "--timeout=4s")
     assert find_wrong_results(cluster, mount, commands, fault) == []
+
+
+def list_unguarded_commands(case):
+    netcdf_case = "netcdf-share-write"
+    open_mpi = [*make_launcher("openmpi", 2), build_application("parallel_steps", "openmpi")]
+    deep_binding = ["env", f"NETCDF_DLOPEN_MODE={os.RTLD_DEEPBIND}"]
+    commands = {
+        "open_mpi": [*open_mpi, "independent", "read"],
+        "netcdf": [STEPS_COMMAND[-1], netcdf_case],
+        "deep_binding": [*deep_binding, *STEPS_COMMAND, netcdf_case],
+        "static_fortran": [*LDFS_RUN, build_application("fortran_steps_static"), "exist", "stream"],
+    }
+    return {case: commands[case], "guarded": [*STEPS_COMMAND, netcdf_case]}
+
+
+@pytest.mark.xfail(reason="K11, K12: no guard sees the calls", strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    ("case", "fault"),
+    [
+        ("open_mpi", "dead_mount"),
+        ("netcdf", "full"),
+        ("deep_binding", "full"),
+        ("static_fortran", "dead_mount"),
+    ],
+)
+def test_unguarded_library_hides_no_failure(start_cluster, start_mount, case, fault):
+    cluster = start_cluster(servers=2, capacity="64MiB")
+    mount = start_mount(cluster.config_path, "--timeout=4s")
+    assert find_wrong_results(cluster, mount, list_unguarded_commands(case), fault) == []
+
+
+@pytest.mark.parametrize(
+    "linkage",
+    [
+        "shared",
+        pytest.param(
+            "static_runtime",
+            marks=pytest.mark.xfail(reason="K21: the call counts as the runtime's", strict=True),
+        ),
+    ],
+)
+def test_own_failed_call_of_a_fortran_program_returns(cluster, start_mount, linkage):
+    mount = start_mount(cluster.config_path)
+    command = [*LDFS_RUN, build_application(f"fortran_steps_{linkage}"), "own_call", "stream"]
+    assert run_steps(cluster, mount, {"file": command}, "removed_mount") == {"file": 0}
+
+
+def test_fortran_inquire_repeats_an_interrupted_lookup(mounts):
+    script = f'LD_PRELOAD="$LD_PRELOAD {build_application("interrupted_lookups.so")}" exec "$@"'
+    command = [*LDFS_RUN, "sh", "-c", script, "sh", build_application("fortran_steps_shared")]
+    command += ["exist", "stream", mounts[0] / "file"]
+    subprocess.run(command, input=b"\n", timeout=DEFAULT_TIMEOUT, check=True)
 
 
 @pytest.mark.parametrize("library", ["libldfs_preload.so", "libldfs.so"])

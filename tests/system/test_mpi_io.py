@@ -14,6 +14,7 @@ from harness.mpi import LAUNCHERS, LDFS_RUN, OPENMPI5_PREFIX, make_launcher
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
 GET_OPEN_GRANT = 0x8200D76E  # kGetOpenGrant of src/preload/protocol.h
+TIMEOUT_STATUS = 124  # Of the command `timeout`.
 
 needs_openmpi5 = pytest.mark.skipif(
     not Path(OPENMPI5_PREFIX, "bin/mpiexec").exists(), reason="OPENMPI5_PREFIX has no Open MPI"
@@ -97,12 +98,23 @@ def test_nonblocking_calls_return_while_the_servers_are_paused(cluster, start_mo
         "failed_shared_write",
         "shared_pointer_after_rename",
         "delete_after_rename",
+        "delete_during_rename",
         "different_files",
         "request_memory",
     ],
 )
 def test_failures_and_renames(mounts, mpi, case):
     check_semantics(mpi, case, mounts, "mpiio_failures")
+
+
+def test_ranks_open_the_same_file_during_renames(mounts):
+    check_semantics("mpich", "open_during_renames", mounts, "mpiio_failures")
+
+
+@pytest.mark.parametrize("mpi", LAUNCHERS)
+def test_open_after_a_lazy_unmount(mounts, mpi):
+    command = f"fusermount3 -uz {mounts[0]}"
+    check_semantics(mpi, "detached_mount", mounts[:1], "mpiio_failures", DETACH_COMMAND=command)
 
 
 def make_outage_command(cluster):
@@ -171,6 +183,9 @@ def test_shared_pointer_outlasts_the_leases(cluster, start_mount):
 def test_open_mpi_uses_no_semaphore_of_another_job(mounts):
     """In a private /dev/shm, directories take the place of another user's semaphores."""
     script = "mount -t tmpfs tmpfs /dev/shm && mkdir $(seq -f /dev/shm/sem.OMPIO_%g 0 200)"
+    # That hides a mount below /dev/shm, and mpiexec would then start the ranks in $HOME.
+    script += " && mkdir /dev/shm/mount && mount --no-canonicalize --bind . /dev/shm/mount"
+    script += " && cd /dev/shm/mount"
     command = ["unshare", "--mount", "sh", "-c", f'{script} && exec "$@"', "sh"]
     command += [*make_launcher("openmpi"), *LDFS_RUN]
     command += [build_application("mpiio_semantics", "openmpi"), "shared_pointer", "file"]
@@ -237,6 +252,14 @@ def test_job_with_only_some_ranks_under_ldfs_run_names_the_cause(tmp_path, mpi):
     finally:
         job.terminate()
         job.wait()
+
+
+@pytest.mark.xfail(reason="K18: a missing rank looks like a slow one", strict=True)
+def test_job_with_only_some_ranks_under_ldfs_run_ends(tmp_path):
+    command = [build_application("mpiio_semantics"), "pass_through", tmp_path / "file"]
+    job = [*make_launcher("mpich", 1), *command, ":", "-n", "1", *LDFS_RUN, *command]
+    result = subprocess.run(["timeout", "15", *job], stdin=subprocess.DEVNULL, check=False)
+    assert result.returncode != TIMEOUT_STATUS
 
 
 @for_each_mpi
