@@ -38,6 +38,20 @@ void start_operation(fuse_req_t request, Arguments... arguments) {
       run_operation<kOperation>(request, std::move(arguments)...));
 }
 
+template <auto kOperation, typename... Arguments>
+Task<Status> serve_query(FileSystem& file_system, FuseRequest& request, Arguments... arguments) {
+  const Status status = co_await kOperation(file_system, request, std::move(arguments)...);
+  if (!status.ok())
+    co_await file_system.get_fortran_guard().handle_query_failure(request.get_thread_id(), status);
+  co_return status;
+}
+
+// For the requests behind stat() and access().
+template <auto kOperation, typename... Arguments>
+void start_query(fuse_req_t request, Arguments... arguments) {
+  start_operation<serve_query<kOperation, Arguments...>>(request, std::move(arguments)...);
+}
+
 bool is_from_kernel_cache(fuse_req_t request) {
   return get_file_system(request).get_kernel_cache().is_own_thread(fuse_req_ctx(request)->pid);
 }
@@ -68,7 +82,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     if (is_from_kernel_cache(request)) {
       start_operation<serve_own_lookup>(request, Location{name, parent});
     } else {
-      start_operation<serve_lookup>(request, Location{name, parent});
+      start_query<serve_lookup>(request, Location{name, parent});
     }
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t inode, uint64_t count) {
@@ -81,7 +95,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     fuse_reply_none(request);
   };
   operations.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    start_operation<serve_getattr>(request, inode, file ? std::optional(file->fh) : std::nullopt);
+    start_query<serve_getattr>(request, inode, file ? std::optional(file->fh) : std::nullopt);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int field_mask,
                           fuse_file_info* file) {
@@ -96,7 +110,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
                            size_t max_size) {
     start_operation<serve_getxattr>(request, inode, std::string(name), max_size);
   };
-  operations.access = start_operation<serve_access>;
+  operations.access = start_query<serve_access>;
   operations.readlink = start_operation<serve_readlink>;
   operations.statfs = [](fuse_req_t request, fuse_ino_t) {
     start_operation<serve_statfs>(request);

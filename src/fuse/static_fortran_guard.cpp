@@ -5,6 +5,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 
 #include "common/local_file.h"
@@ -29,6 +31,14 @@ Task<> StaticFortranGuard::handle_failure(pid_t thread_id, Status status) {
       "thread {}: sending SIGBUS, because its static Fortran runtime could hide this error: {}",
       thread_id, get_message(status));
   syscall(SYS_tkill, thread_id, SIGBUS);
+}
+
+Task<> StaticFortranGuard::handle_query_failure(pid_t thread_id, Status status) {
+  // These describe the path, or need no fault.
+  constexpr std::array kOrdinaryErrors{ENOENT,       ENOTDIR, EACCES, EPERM,  ELOOP,
+                                       ENAMETOOLONG, EROFS,   EINVAL, ESTALE, EINTR};
+  if (std::ranges::count(kOrdinaryErrors, get_errno(status)) > 0) co_return;
+  co_await handle_failure(thread_id, std::move(status));
 }
 
 bool StaticFortranGuard::is_static_fortran_program(pid_t thread_id) {

@@ -13,6 +13,8 @@ class StaticFortranGuard {
   // For a call on an open file by `thread_id` that has failed with `status`, before its reply.
   // Sends SIGBUS if the thread belongs to such a program.
   Task<> handle_failure(pid_t thread_id, Status status);
+  // The same for a query of a path, whose failure INQUIRE would report as an absent file.
+  Task<> handle_query_failure(pid_t thread_id, Status status);
 
  private:
   // Runs on `thread_`, because the program may be on this mount.

@@ -151,6 +151,14 @@ def test_library_hides_no_failure(start_cluster, start_mount, tmp_path, list_com
     assert find_wrong_results(cluster, mount, commands, fault) == []
 
 
+@pytest.mark.parametrize("fault", ["none", "server", "manager"])
+def test_static_fortran_inquire_hides_no_failure(cluster, start_mount, fault):
+    command = [*LDFS_RUN, build_application("fortran_steps_static")]
+    commands = {operation: [*command, operation, "stream"] for operation in ("exist", "size")}
+    mount = start_mount(cluster.config_path, "--timeout=4s")
+    assert find_wrong_results(cluster, mount, commands, fault) == []
+
+
 def list_unguarded_commands(case):
     netcdf_case = "netcdf-share-write"
     open_mpi = [*make_launcher("openmpi", 2), build_application("parallel_steps", "openmpi")]
