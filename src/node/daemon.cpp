@@ -91,12 +91,12 @@ Status run_node(EventLoop& loop, const NodeConfig& config, auto& node, auto expo
 }  // namespace
 
 Status run_server(EventLoop& loop, const ServerConfig& config) {
+  const size_t disk_count = 1 + config.additional_data_directories.size();
+  LDFS_RETURN_IF_ERROR(check_descriptor_limit(disk_count));
   const ThreadBlockCache block_cache;
   auto loops = ThreadedLoopGroup::create(
-      loop,
-      config.thread_count != 0
-          ? config.thread_count
-          : choose_thread_count(get_core_count(), 1 + config.additional_data_directories.size()));
+      loop, config.thread_count != 0 ? config.thread_count
+                                     : choose_thread_count(get_core_count(), disk_count));
   if (!loops.ok()) return loops.status();
   ServerProcess server(*std::move(loops), config);
   return run_node(loop, config, server, export_server_metrics);

@@ -99,7 +99,7 @@ ServerProcess::ServerProcess(std::unique_ptr<ThreadedLoopGroup> loops, const Ser
   for (const std::string& directory : config.additional_data_directories) {
     disks.push_back(open_shards(directory, disks.size(), config));
   }
-  const DescriptorBudget budget = get_descriptor_budget();
+  const DescriptorBudget budget = get_descriptor_budget(disks.size());
   ServerOptions options = config.server;
   options.max_client_connections = budget.client_connection_count;
   options.store.max_open_files =
