@@ -211,9 +211,11 @@ Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
   }
   const bool is_deferred = (change.plan.defers_backfill && !incomplete.empty()) ||
                            should_defer_backfill(change.context, members, incomplete);
+  const bool awaits_copy = members.empty() && !change.plan.discards_data;
   members.insert(members.end(), incomplete.begin(), incomplete.end());
   GroupEntry successor = make_writable_successor(tail.group, members, tail.end_index);
   successor.is_backfill_deferred = is_deferred;
+  successor.awaits_copy = awaits_copy;
   // Backfill tries the holders in this order.
   std::ranges::partition(successor.holders,
                          [&](ServerId holder) { return change.context.view[holder].is_healthy(); });

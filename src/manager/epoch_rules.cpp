@@ -38,6 +38,7 @@ void start_next_epoch(GroupEntry& group, const std::vector<Member>& members) {
   group.members = members;
   group.is_backfill_deferred = false;
   group.is_lost = false;
+  group.awaits_copy = false;
 }
 
 }  // namespace
@@ -51,7 +52,10 @@ bool is_epoch_sealed(const GroupEntry& group, const std::vector<Member>& senders
 bool can_fix_end_index(const GroupEntry& group, const std::vector<Member>& senders,
                        const ClusterView& view) {
   const std::vector<Member>& members = group.write_members;
-  if (members.empty() || std::ranges::find_first_of(senders, members) != senders.end()) return true;
+  if (members.empty() || group.awaits_copy ||
+      std::ranges::find_first_of(senders, members) != senders.end()) {
+    return true;
+  }
   return covers_remaining_disks(members, senders, view) &&
          std::ranges::any_of(senders,
                              [&](const Member& sender) { return contains_disk(members, sender); });

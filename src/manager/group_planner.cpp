@@ -102,8 +102,8 @@ class MemberSelector {
   // Returns an empty list if too few failure domains have an eligible server.
   std::vector<Member> select_members() {
     add_complete_server();
-    // The empty targets may only have unmounted disks. If they became the only members, no
-    // member would remain to end that epoch when those disks return.
+    // The empty targets may only have unmounted disks, which must not get the only copy of the
+    // tail.
     const bool keeps_members = lacks_copy(context_.group, view_);
     for (const ServerId server : candidates_) {
       if (keeps_members && is_member(server) && get_rank(server) != Rank::kIneligible &&
@@ -378,7 +378,8 @@ bool choose_servers_to_seal(const PlanningContext& context, EpochPlan& plan) {
 
 // A group stays lost while the servers that lost its disks are merely unknown to this manager.
 bool are_all_disks_lost(const GroupEntry& group, const ClusterView& view) {
-  return group.epoch != 0 && std::ranges::all_of(group.write_members, [&](const Member& member) {
+  return group.epoch != 0 && !group.awaits_copy &&
+         std::ranges::all_of(group.write_members, [&](const Member& member) {
            const ServerView& server = view[member.server];
            return server.has_lost_disk(member) || (group.is_lost && !server.has_answered);
          });
@@ -436,7 +437,8 @@ bool is_group_settled(const PlanningContext& context) {
            std::ranges::none_of(group.members, shares_domain);
   };
   return group.is_writable() && !group.is_lost && !group.is_backfill_deferred &&
-         group.holders.empty() && group.epoch_ends.size() <= kRetainedEpochEndCount &&
+         !group.awaits_copy && group.holders.empty() &&
+         group.epoch_ends.size() <= kRetainedEpochEndCount &&
          group.members.size() == context.replicas && context.target.size() == context.replicas &&
          group.members[0].server == context.assignment.primary.value_or(context.target[0]) &&
          std::ranges::all_of(group.members, is_settled);
@@ -475,10 +477,11 @@ std::optional<GroupEntry> plan_entry_update(const PlanningContext& context) {
   const size_t retained_count = std::min<size_t>(group.epoch_ends.size(), kRetainedEpochEndCount);
   const bool drops_history = (!group.holders.empty() || retained_count < group.epoch_ends.size()) &&
                              !are_holders_needed(group, context.view);
-  if (is_lost == group.is_lost && is_deferred == group.is_backfill_deferred && !drops_history) {
-    return std::nullopt;
-  }
   GroupEntry updated = group;
+  if (group.awaits_copy) {
+    const ServerView& primary = context.view[group.members.front().server];
+    updated.awaits_copy = !primary.is_running(group.members.front()) || !primary.is_complete(group);
+  }
   updated.is_lost = is_lost;
   updated.is_backfill_deferred = is_deferred;
   if (drops_history) {
@@ -486,6 +489,7 @@ std::optional<GroupEntry> plan_entry_update(const PlanningContext& context) {
     const auto retained = std::span(group.epoch_ends).last(retained_count);
     updated.epoch_ends.assign(retained.begin(), retained.end());
   }
+  if (updated == group) return std::nullopt;
   return updated;
 }
 

@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMaxPeerCount = 3;
 // One peer cannot tell an isolated server from a broken link.
 constexpr size_t kMinPeerCount = 2;
+constexpr Duration kMinQueueLatency = kLargeProbeTimeout / 8;
 
 }  // namespace
 
@@ -24,6 +25,7 @@ void LinkProber::start_probes() {
   for (ServerId id = 0; id < view_.size(); ++id) {
     const LoadSample& sample = monitor_.get_meter().get_samples()[id];
     if (sample.has_progress || sample.delay > 0s) progress_[id].last_answer_time = clock_.now();
+    if (sample.mean_latency >= kMinQueueLatency) progress_[id].last_queue_time = clock_.now();
     if (view_[id].silent_round_count > 1 || !view_[id].is_answering()) {
       progress_[id].last_silence_time = clock_.now();
     }
@@ -80,51 +82,89 @@ std::vector<ServerId> LinkProber::select_peers(ServerId server,
   return peers;
 }
 
-Task<bool> LinkProber::probe_link(ServerId caller, ServerId target) {
-  SealRequest request{.needs_sync = false, .probed_peers = {target}};
+Task<bool> LinkProber::probe_link(ServerId caller, ServerId target, bool is_large) {
+  SealRequest request{.needs_sync = false, .probed_peers = {target}, .has_large_probes = is_large};
+  const Duration timeout = is_large ? kLargeProbeTimeout + timeout_ : timeout_;
   const auto reply = co_await run_with_timeout(clock_, monitor_.call(caller, std::move(request)),
-                                               timeout_, make_error(ETIMEDOUT, "no answer"));
+                                               timeout, make_error(ETIMEDOUT, "no answer"));
   co_return reply.ok();
 }
 
-// A server is isolated if it answers none of several peers, each of which reaches another server.
-Task<> LinkProber::check_isolation(ServerId server) {
+// A server is unreachable if it answers none of several peers, each of which reaches another
+// server.
+Task<LinkProber::Verdict> LinkProber::probe_small_packets(ServerId server,
+                                                          std::vector<ServerId>& answered_peers) {
   const TimePoint start_time = clock_.now();
+  const std::vector<ServerId> peers = select_peers(server, view_[server].address);
+  if (peers.empty()) co_return Verdict::kReachable;
   std::vector<Task<bool>> probes;
-  for (const ServerId peer : select_peers(server, view_[server].address)) {
+  for (const ServerId peer : peers) {
     const std::vector<ServerId> others = select_peers(peer, view_[server].address);
     probes.push_back(probe_link(peer, server));
     probes.push_back(probe_link(peer, others.empty() ? server : others.front()));
   }
   const std::vector<bool> answers = co_await wait_for_all(clock_, std::move(probes));
-  bool is_reachable = false;
   size_t connected_peer_count = 0;
-  for (size_t index = 0; index < answers.size(); index += 2) {
-    is_reachable |= answers[index];
-    if (answers[index + 1]) ++connected_peer_count;
+  for (size_t index = 0; index < peers.size(); ++index) {
+    if (answers[2 * index]) answered_peers.push_back(peers[index]);
+    if (answers[(2 * index) + 1]) ++connected_peer_count;
   }
   if (connected_peer_count < kMinPeerCount) progress_[server].peer_offset += kMaxPeerCount;
-  if ((is_reachable || answers.empty()) && std::exchange(view_[server].is_isolated, false)) {
+  if (!answered_peers.empty()) co_return Verdict::kReachable;
+  // A refused connection fails a probe at once, before the heartbeats can show a restart.
+  co_await sleep_until(start_time + timeout_);
+  const bool is_proven =
+      connected_peer_count >= kMinPeerCount && progress_[server].last_answer_time < start_time;
+  co_return is_proven ? Verdict::kUnreachable : Verdict::kUnknown;
+}
+
+// A long queue also fails these probes, but shows in the latency of records.
+Task<LinkProber::Verdict> LinkProber::probe_large_packets(ServerId server,
+                                                          std::vector<ServerId> peers) {
+  const TimePoint start_time = clock_.now();
+  std::vector<Task<bool>> probes;
+  probes.reserve(peers.size());
+  for (const ServerId peer : peers) probes.push_back(probe_link(peer, server, /*is_large=*/true));
+  const std::vector<bool> answers = co_await wait_for_all(clock_, std::move(probes));
+  if (std::ranges::count(answers, true) != 0) co_return Verdict::kReachable;
+  co_await sleep_until(start_time + kLargeProbeTimeout);
+  const bool is_proven =
+      peers.size() >= kMinPeerCount && progress_[server].last_queue_time < start_time;
+  co_return is_proven ? Verdict::kUnreachable : Verdict::kUnknown;
+}
+
+Task<> LinkProber::sleep_until(TimePoint time) {
+  co_await sleep_for(clock_, std::max<Duration>(time - clock_.now(), 0s));
+}
+
+Task<> LinkProber::check_isolation(ServerId server) {
+  const TimePoint start_time = clock_.now();
+  std::vector<ServerId> answered_peers;
+  Verdict verdict = co_await probe_small_packets(server, answered_peers);
+  const bool has_answered = !answered_peers.empty();
+  if (has_answered) verdict = co_await probe_large_packets(server, answered_peers);
+  if (verdict == Verdict::kReachable && std::exchange(view_[server].is_isolated, false)) {
     log_info("server {:?} is no longer isolated", view_[server].name);
   }
-  // A refused connection fails a probe at once, before the heartbeats can show a restart.
-  co_await sleep_for(clock_, std::max<Duration>(start_time + timeout_ - clock_.now(), 0s));
-  ServerProgress& progress = progress_[server];
-  progress.is_probing = false;
-  if (is_reachable || connected_peer_count < kMinPeerCount || view_[server].is_isolated ||
-      std::max(progress.last_answer_time, progress.last_silence_time) >= start_time ||
+  co_await sleep_until(start_time + timeout_);
+  progress_[server].is_probing = false;
+  if (verdict != Verdict::kUnreachable || view_[server].is_isolated ||
+      progress_[server].last_silence_time >= start_time ||
       2 * (std::ranges::count_if(view_, &ServerView::is_isolated) + 1) > std::ssize(view_)) {
     co_return;
   }
   hit_probe<"manager.isolated_server_evicted">();
-  log_warning("avoiding server {:?}: no other server reaches it", view_[server].name);
+  log_warning("avoiding server {:?}: {}", view_[server].name,
+              has_answered ? "its links to other servers drop large packets; check the MTU"
+                           : "no other server reaches it");
   view_[server].is_isolated = view_[server].is_stalled = true;
   handlers_.on_isolation(server);
 }
 
 Task<> LinkProber::check_backfill_link(ServerId server, ServerId source) {
   const TimePoint start_time = clock_.now();
-  const bool is_reachable = co_await probe_link(server, source);
+  bool is_reachable = co_await probe_link(server, source);
+  if (is_reachable) is_reachable = co_await probe_link(server, source, /*is_large=*/true);
   co_await sleep_for(clock_, timeout_);
   probed_backfill_links_.erase({server, source});
   if (!is_reachable && std::max(progress_[server].last_silence_time,

@@ -28,14 +28,20 @@ class LinkProber {
     bool is_probing = false;
     size_t peer_offset = 0;
     TimePoint last_answer_time;   // To or from another server.
+    TimePoint last_queue_time;    // When its records last took long to be acknowledged.
     TimePoint last_silence_time;  // Towards this manager.
   };
+
+  enum class Verdict : uint8_t { kReachable, kUnknown, kUnreachable };
 
   void start_backfill_probes(ServerId server);
   std::set<ServerId> find_suspects() const;
   std::vector<ServerId> select_peers(ServerId server, std::string_view excluded_address) const;
   // Returns whether `target` has answered `caller`.
-  Task<bool> probe_link(ServerId caller, ServerId target);
+  Task<bool> probe_link(ServerId caller, ServerId target, bool is_large = false);
+  Task<Verdict> probe_small_packets(ServerId server, std::vector<ServerId>& answered_peers);
+  Task<Verdict> probe_large_packets(ServerId server, std::vector<ServerId> peers);
+  Task<> sleep_until(TimePoint time);
   Task<> check_isolation(ServerId server);
   Task<> check_backfill_link(ServerId server, ServerId source);
 

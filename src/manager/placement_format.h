@@ -12,8 +12,8 @@
 namespace ldfs {
 
 inline constexpr uint32_t kPlacementFormatVersion = 3;
-// Version 2 lacks the history. Version 1 also differs in its groups, which are a bare StoredGroup.
-// Each keeps that form until it changes.
+// Version 2 lacks the history, and its groups are a StoredVersion2Group. Those of version 1 are a
+// bare StoredGroup. Each keeps that form until it changes.
 inline constexpr uint32_t kOldestPlacementFormatVersion = 1;
 
 struct StoredPlacementHead {
@@ -37,9 +37,15 @@ struct StoredHistory {
   bool is_valid() const { return phase <= RunPhase::kAccepted; }
 };
 
+struct StoredVersion2Group {
+  StoredGroup group;
+  Epoch failover_epoch = 0;
+};
+
 struct StoredPlacementGroup {
   StoredGroup group;
   Epoch failover_epoch = 0;
+  bool awaits_copy = false;
 };
 
 struct StoredTargetServer {

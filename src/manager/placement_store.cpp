@@ -42,18 +42,26 @@ Status decode_values(const std::vector<KeyValue>& pairs, std::vector<T>& values)
   return OkStatus();
 }
 
-// A value must be decoded whole, so it has only one of the two forms.
+// A value must be decoded whole, so it has the form of only one version.
+StatusOr<StoredPlacementGroup> decode_group(const KeyValue& pair) {
+  StatusOr<StoredPlacementGroup> stored = decode_value<StoredPlacementGroup>(pair);
+  if (stored.ok()) return stored;
+  if (const auto version_2 = decode<StoredVersion2Group>(pair.value); version_2.ok()) {
+    return StoredPlacementGroup{version_2->group, version_2->failover_epoch};
+  }
+  if (const auto version_1 = decode<StoredGroup>(pair.value); version_1.ok()) {
+    return StoredPlacementGroup{*version_1, version_1->epoch};
+  }
+  return stored;
+}
+
 Status decode_groups(const std::vector<KeyValue>& pairs, std::vector<GroupEntry>& groups) {
   for (const KeyValue& pair : pairs) {
-    const auto stored = decode_value<StoredPlacementGroup>(pair);
-    if (stored.ok()) {
-      groups.emplace_back(convert_from_stored(stored->group)).failover_epoch =
-          stored->failover_epoch;
-      continue;
-    }
-    const auto version_1_group = decode<StoredGroup>(pair.value);
-    if (!version_1_group.ok()) return stored.status();
-    groups.push_back(convert_from_stored(*version_1_group));
+    const StatusOr<StoredPlacementGroup> stored = decode_group(pair);
+    if (!stored.ok()) return stored.status();
+    GroupEntry& group = groups.emplace_back(convert_from_stored(stored->group));
+    group.failover_epoch = stored->failover_epoch;
+    group.awaits_copy = stored->awaits_copy;
   }
   return OkStatus();
 }
@@ -114,9 +122,10 @@ std::vector<Transaction::Put> make_puts(const StateChange& change) {
                     encode(convert_to_stored(*change.server))});
   }
   if (change.group) {
-    puts.push_back({make_key(kGroupDirectory, change.group->id),
-                    encode(StoredPlacementGroup{convert_to_stored(*change.group),
-                                                change.group->failover_epoch})});
+    puts.push_back(
+        {make_key(kGroupDirectory, change.group->id),
+         encode(StoredPlacementGroup{convert_to_stored(*change.group), change.group->failover_epoch,
+                                     change.group->awaits_copy})});
   }
   if (change.targets) {
     puts.push_back({kTargetsKey, encode(convert_to_stored(*change.targets))});

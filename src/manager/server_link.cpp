@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "protocol/peer_messages.h"
+
 namespace ldfs {
 
 constexpr uint64_t kHeartbeatsPerPositionRequest = 4;
@@ -99,6 +101,10 @@ void ServerLink::send_heartbeat() {
       if (has_connection_answered_) reconnect();
     };
     connection_ = open_connection({.on_close = on_close});
+    // The heartbeat of a server without groups is small. If only small packets pass, the server
+    // would count as up until it has groups again.
+    connection_->start_call(make_large_probe(),
+                            [](const StatusOr<ConfirmEpochsReply>& /*reply*/) {});
   }
   const Ballot ballot = observer_.get_ballot();
   if (std::exchange(sent_ballot_, ballot) != ballot || !has_connection_answered_ ||

@@ -39,7 +39,7 @@ struct GroupEntry {
   Revision revision = 0;  // Of the entry's last change, which need not change the epoch.
 
   // The current epoch, or 0 before the first. Its primary is members[0], which serves once it is
-  // complete. A read-only epoch has one member and no records.
+  // complete. A read-only epoch has no records.
   Epoch epoch = 0;
   std::vector<Member> members;
   // The latest writable epoch and its members. Only the next writable epoch fixes its end index.
@@ -64,6 +64,9 @@ struct GroupEntry {
   Epoch failover_epoch = 0;
   // The ManagerRun that committed `revision`. It is derived from the history, and is not stored.
   uint64_t run_id = 0;
+  // This writable epoch began without a complete member. It takes no record until a manager
+  // clears this, so until then it can end empty without the disks of its members.
+  bool awaits_copy = false;
 
   bool operator==(const GroupEntry&) const = default;
   bool is_writable() const { return epoch != 0 && epoch == write_epoch; }

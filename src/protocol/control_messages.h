@@ -70,7 +70,7 @@ struct PeerReport {
   uint64_t confirmation_count = 0;  // Answered ConfirmEpochsRequests.
   // How long the primary has been waiting for the peer without any answer; 0 if it is not waiting.
   Duration stall_time{};
-  // A client has lately asked for a tunnel to the peer, which has not answered in it.
+  // A client has lately asked for a tunnel to the peer, which has not answered a probe in it.
   bool has_unanswered_tunnel = false;
 };
 
@@ -141,6 +141,9 @@ struct SealReply {
   std::vector<SealResult> results;  // In the order of the request's `groups`.
 };
 
+// Only time tells a link that drops large packets from a long queue.
+inline constexpr Duration kLargeProbeTimeout = 4s;
+
 // The server adopts each entry, and then never orders, accepts, commits or confirms anything in its
 // `epoch`.
 struct SealRequest {
@@ -153,6 +156,7 @@ struct SealRequest {
   bool needs_sync = true;
   // The request fails unless these servers answer this one.
   std::vector<ServerId> probed_peers;
+  bool has_large_probes = false;
 };
 
 // The records in (commit_index, end_index] of `group.write_epoch`, which sealed `source` holds.

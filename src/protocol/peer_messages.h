@@ -101,15 +101,21 @@ struct EpochConfirmation {
 
 struct ConfirmEpochsReply {
   std::vector<GroupId> refused_groups;
+  std::string padding;
 };
 
-// A member confirms an epoch unless it has restarted, sealed it, or learned of a later one.
+// A member confirms an epoch unless it has restarted, sealed it, or learned of a later one. A
+// request without epochs probes the link.
 struct ConfirmEpochsRequest {
   static constexpr MessageType kType = MessageType::kConfirmEpochs;
   using Reply = ConfirmEpochsReply;
 
   std::vector<EpochConfirmation> epochs;
+  std::string padding;  // The reply repeats it.
 };
+
+// It exceeds a jumbo frame, so it fails on a link whose MTU is wrong.
+inline ConfirmEpochsRequest make_large_probe() { return {.padding = std::string(9 * kKiB, '\0')}; }
 
 struct FetchTailReply {
   std::vector<Record> records;  // Consecutive from the first requested one; at least one.

@@ -20,6 +20,7 @@ ControlService::ControlService(ServerContext& context, GroupTable& groups)
     : context_(context),
       groups_(groups),
       channels_(context, groups),
+      large_probe_channels_(context, groups),
       sync_finished_(context.runtime.clock) {}
 
 Task<StatusOr<HeartbeatReply>> ControlService::handle(HeartbeatRequest /*request*/) {
@@ -134,8 +135,11 @@ Task<StatusOr<SealReply>> ControlService::handle(SealRequest request) {
   SealReply reply{context_.self};
   for (const GroupEntry& entry : request.groups) reply.results.push_back(describe_log(entry));
   for (const ServerId peer : request.probed_peers) {
-    LDFS_CO_RETURN_IF_ERROR(
-        (co_await channels_.call(peer, ConfirmEpochsRequest{}, kProbeTimeout)).status());
+    Task<StatusOr<ConfirmEpochsReply>> probe =
+        request.has_large_probes
+            ? large_probe_channels_.call(peer, make_large_probe(), kLargeProbeTimeout)
+            : channels_.call(peer, ConfirmEpochsRequest{}, kProbeTimeout);
+    LDFS_CO_RETURN_IF_ERROR((co_await probe).status());
   }
   if (request.needs_sync) {
     const Status status = co_await context_.store.try_sync();

@@ -47,6 +47,7 @@ class ControlService {
   ServerContext& context_;
   GroupTable& groups_;
   PeerChannels channels_;
+  PeerChannels large_probe_channels_;  // A dropped large packet blocks its whole connection.
   SyncedStates synced_states_;
   FullDetector full_detector_;
   Condition sync_finished_;

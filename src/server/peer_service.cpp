@@ -67,7 +67,7 @@ struct Comparison {
 }  // namespace
 
 Task<StatusOr<ConfirmEpochsReply>> PeerService::handle(ConfirmEpochsRequest request) {
-  ConfirmEpochsReply reply;
+  ConfirmEpochsReply reply{.padding = std::move(request.padding)};
   for (const auto& [group, epoch, boot_id] : request.epochs) {
     // A process that has not heard of the epoch cannot have sealed it.
     const bool is_current =

@@ -14,6 +14,7 @@ constexpr uint64_t kConnectionsPerTunnel = 5;
 // Unwritten bytes hold request memory, so a tunnel whose server stops reading ends.
 constexpr Duration kWriteTimeout = 2s;
 constexpr Duration kReportDuration = 1s;
+constexpr uint64_t kMaxPacketSize = 1500;
 
 }  // namespace
 
@@ -121,7 +122,9 @@ void RelayService::answer_read(Tunnel& tunnel) {
   if (!size.ok()) {
     close_tunnel(tunnel, size.status());
   } else if (*size > 0) {
-    unanswered_open_times_.erase(tunnel.server);
+    // The handshake also passes a link that drops large packets, unlike the client's probe.
+    tunnel.read_bytes += *size;
+    if (tunnel.read_bytes > kMaxPacketSize) unanswered_open_times_.erase(tunnel.server);
     tunnel.session->connection->send_reply(tunnel.read_request_ids.front(),
                                            ReadRelayReply{bytes.slice(0, *size)});
     tunnel.read_request_ids.pop_front();

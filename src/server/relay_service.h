@@ -29,6 +29,7 @@ class RelayService {
     std::unique_ptr<Stream> stream;
     std::deque<Frame> writes;  // Each body has the bytes that are still to be written.
     std::deque<uint64_t> read_request_ids;
+    uint64_t read_bytes = 0;
     Timer write_timer;
   };
 

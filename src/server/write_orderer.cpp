@@ -98,7 +98,7 @@ void WriteOrderer::handle_group_change() {
     for (WriteAttempt& attempt : waiting_) forward_payload(attempt.request);
     for (WriteAttempt& attempt : bulk_queue_) forward_payload(attempt.request);
   }
-  is_active_ = log_ && groups_.is_active(group_, log_->get_epoch());
+  is_active_ = log_ && !entry.awaits_copy && groups_.is_active(group_, log_->get_epoch());
   if (log_ && !is_active_) {
     // The sealed log no longer grows, and may wait indefinitely for a successor.
     for (UncommittedWrite& write : log_->get_uncommitted()) write.attempt.reservation.reset();

@@ -53,6 +53,7 @@ void SimulatedNetwork::heal(const SimulatedHost& host) {
 void SimulatedNetwork::heal_all() {
   isolated_hosts_.clear();
   partitions_.clear();
+  small_packet_links_.clear();
   retransmit_blocked();
 }
 

@@ -89,6 +89,11 @@ class SimulatedNetwork {
 
   void partition(const SimulatedHost& first, const SimulatedHost& second);
   void partition_one_way(const SimulatedHost& source, const SimulatedHost& destination);
+  // Blocks each connection from its first write of a full packet on, as a wrong MTU does. Only
+  // heal_all() ends it.
+  void drop_large_packets(const SimulatedHost& source, const SimulatedHost& destination) {
+    small_packet_links_.emplace(&source, &destination);
+  }
   // Partitions `host` from all others, including those added later.
   void isolate(const SimulatedHost& host);
   // Ends the partitions between two hosts; the partitions and isolation of one; all of them.
@@ -111,6 +116,9 @@ class SimulatedNetwork {
   };
 
   bool is_reachable(const SimulatedHost& source, const SimulatedHost& destination) const;
+  bool drops_large_packets(const SimulatedHost& source, const SimulatedHost& destination) const {
+    return small_packet_links_.contains({&source, &destination});
+  }
   // Returns when the bytes have passed all rate limits between the hosts.
   Duration add_transfer(SimulatedHost& source, SimulatedHost& destination, size_t size);
   void retransmit_blocked();
@@ -124,6 +132,7 @@ class SimulatedNetwork {
   std::map<std::string, SimulatedHost*> hosts_;
   std::map<std::string, Binding> bindings_;  // By address; never erased.
   absl::flat_hash_set<std::pair<const SimulatedHost*, const SimulatedHost*>> partitions_;
+  absl::flat_hash_set<std::pair<const SimulatedHost*, const SimulatedHost*>> small_packet_links_;
   absl::flat_hash_map<std::pair<const SimulatedHost*, const SimulatedHost*>, RateLimit>
       link_limits_;
   absl::flat_hash_set<const SimulatedHost*> isolated_hosts_;

@@ -70,7 +70,7 @@ void SimulatedSocket::close() {
   if (std::exchange(state_, State::kClosed) == State::kClosed) return;
   host_->sockets_.erase(host_position_);
   SimulatedNetwork& network = get_network();
-  const bool is_reachable = network.is_reachable(*host_, *peer_->host_);
+  const bool is_reachable = peer_->is_reachable_from_peer();
   if (!peer_->is_held_ &&
       (!is_reachable || network.random_.draw_bool(network.options_.discard_on_close_probability))) {
     const uint64_t end_offset = network.random_.draw_between(
@@ -87,7 +87,7 @@ void SimulatedSocket::retransmit() {
   const Duration now = network.events_.now();
   if (!is_blocked_) block_time_ = now;
   is_blocked_ = true;
-  if (!network.is_reachable(*peer_->host_, *host_)) {
+  if (!is_reachable_from_peer()) {
     network.blocked_receivers_.push_back(share());
     return;
   }
@@ -111,6 +111,11 @@ void SimulatedSocket::retransmit() {
 size_t SimulatedSocket::get_free_space() const {
   const size_t capacity = get_network().options_.buffer_size;
   return capacity - std::min(capacity, get_sent_offset() - read_offset_);
+}
+
+bool SimulatedSocket::is_reachable_from_peer() const {
+  return get_network().is_reachable(*peer_->host_, *host_) &&
+         !(has_dropped_packet_ && get_network().drops_large_packets(*peer_->host_, *host_));
 }
 
 bool SimulatedSocket::is_readable() const {
@@ -166,6 +171,7 @@ StatusOr<size_t> SimulatedSocket::write(std::span<const std::string_view> source
     network.events_.extend_trace(compute_crc32c({accepted.data(), size}));
     host_->sent_bytes_ += size;
     if (size > kMaxUnqueuedSize) {
+      peer_->has_dropped_packet_ |= network.drops_large_packets(*host_, *peer_->host_);
       peer_->last_arrival_time_ =
           std::max(peer_->last_arrival_time_, network.add_transfer(*host_, *peer_->host_, size));
     }
@@ -208,7 +214,7 @@ void SimulatedSocket::schedule_arrival() {
 
 void SimulatedSocket::deliver_arrivals() {
   if (is_held_ || is_blocked_) return;
-  if (!get_network().is_reachable(*peer_->host_, *host_)) {
+  if (!is_reachable_from_peer()) {
     retransmit();
     return;
   }

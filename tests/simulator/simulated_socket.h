@@ -30,6 +30,7 @@ class SimulatedSocket {
   std::shared_ptr<SimulatedSocket> share() { return {allocation_.lock(), this}; }
   uint64_t get_sent_offset() const { return buffer_offset_ + buffer_.size(); }
   size_t get_free_space() const;
+  bool is_reachable_from_peer() const;
   bool is_readable() const;
   bool is_writable() const;
   Status make_reset_error() const;
@@ -71,6 +72,7 @@ class SimulatedSocket {
   bool is_reset_delivered_ = false;
   bool is_held_ = false;
   bool is_blocked_ = false;
+  bool has_dropped_packet_ = false;
   bool is_refused_ = false;
   bool is_reading_enabled_ = true;
   bool is_waiting_to_write_ = false;

@@ -29,6 +29,41 @@ TEST_F(OperatorErrorTest, DisksThatWereUnmountedAfterAFailoverRestoreTheirGroups
   EXPECT_TRUE(is_stored(write));
 }
 
+TEST_F(OperatorErrorTest, GroupsReturnAfterUnmountedDisksWereTheirOnlyMembers) {
+  start_cluster();
+  const Mutation write = write_range(open_file(), {0, 64 * uint64_t{kStripeSize}});
+  const std::array unmounted_servers{&find_member(0), &find_member(1)};
+  unmounted_servers[0]->kill();
+  wait_for_failover(*unmounted_servers[0]);
+  run_for(1s);
+  std::vector<DiskSnapshot> disks;
+  for (ServerNode* server : unmounted_servers) {
+    server->kill();
+    disks.push_back(server->get_disk().take_snapshot());
+    server->wipe_disk();
+    server->start();
+  }
+  // The other servers fail before they can complete the copies of any group.
+  HeldMessages& backfills = proxy_->hold_messages({.type = MessageType::kScan}, SIZE_MAX);
+  for (ServerNode& server : cluster_->get_servers()) {
+    run_for(3s);
+    if (std::ranges::count(unmounted_servers, &server) == 0) server.kill();
+  }
+  wait_for_group([&](const GroupEntry& /*group*/) {
+    return std::ranges::is_permutation(unmounted_servers,
+                                       std::array{&find_member(0), &find_member(1)});
+  });
+  for (size_t index = 0; index < disks.size(); ++index) {
+    unmounted_servers[index]->kill();
+    unmounted_servers[index]->get_disk().restore_snapshot(disks[index]);
+  }
+  backfills.release();
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  run_for(1s);
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_TRUE(is_stored(write));
+}
+
 TEST_F(OperatorErrorTest, NewClusterServesAfterOneOfItsFirstServersIsRemoved) {
   cluster_.emplace(options_);
   get_server(3).kill();

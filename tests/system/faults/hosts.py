@@ -31,6 +31,7 @@ class Configuration:
     # Without proxies a dead server refuses connections, which is detected in another way.
     has_proxies: bool
     contended_workload: str
+    disk_count: int = 1  # Of each server host.
 
     def get_client_options(self) -> list[list[str]]:
         """Return each client host's options.
@@ -112,10 +113,12 @@ class IsolatedCluster(Cluster):
             *(f"--server={self.network.addresses[name]}:{SERVER_PORT}" for name in names),
         ]
         self.run("cluster", "init", self.directory, *options, *init_options)
+        disks = [f"data/disk-{index}" for index in range(1, self.configuration.disk_count)]
         # By default, so small a capacity would give every server one shard.
         for index, name in enumerate(names):
             with (self.directory / name / "server.toml").open("a") as config:
                 config.write(f"threads = 3\nshards = {3 - index % 3}\n")
+                config.write(f"additional_data_directories = {disks}\n")
         for name in names:
             if self.configuration.has_proxies:
                 self._start_proxy(name)

@@ -49,8 +49,10 @@ class Network:
         """Return the prefix that runs a command on host `name`, without an extra process."""
         return ["nsenter", f"--net=/run/netns/{name}"]
 
-    def drop_packets(self, rule_name: str, links: Iterable[tuple[str, str]]) -> None:
-        """Silently drop what the first host of each link sends to the second."""
+    def drop_packets(
+        self, rule_name: str, links: Iterable[tuple[str, str]], min_size: int = 0
+    ) -> None:
+        """Silently drop packets of at least `min_size` bytes from each link's first host."""
         pairs = ", ".join(
             f"{self.addresses[source]} . {self.addresses[destination]}"
             for source, destination in links
@@ -58,7 +60,8 @@ class Network:
         commands = [
             f"add table ip {rule_name}",
             f"add chain ip {rule_name} links {{ type filter hook forward priority 0; }}",
-            f"add rule ip {rule_name} links ip saddr . ip daddr {{ {pairs} }} drop",
+            f"add rule ip {rule_name} links ip saddr . ip daddr {{ {pairs} }}"
+            f" meta length >= {min_size} drop",
         ]
         run_script(["/usr/sbin/nft", "-f", "-"], commands)
 

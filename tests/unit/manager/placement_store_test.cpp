@@ -72,6 +72,23 @@ TEST_F(PlacementStoreTest, OtherManagersLoadTheFailoverEpoch) {
   EXPECT_EQ(second.get_state().map.get_groups()[0].failover_epoch, 3);
 }
 
+TEST_F(PlacementStoreTest, OtherManagersLoadThatAGroupAwaitsACopy) {
+  create_groups(1);
+  ASSERT_EQ(run_task(first.commit({.group = GroupEntry{.epoch = 5, .awaits_copy = true}})), 0);
+  ASSERT_EQ(run_task(second.refresh()), 0);
+  EXPECT_TRUE(second.get_state().map.get_groups()[0].awaits_copy);
+}
+
+TEST_F(PlacementStoreTest, GroupOfVersion2KeepsItsFailoverEpoch) {
+  create_groups(1);
+  simulator.get_database().apply_transaction(
+      {.puts = {{"placement/head", encode(StoredPlacementHead{2, kClusterId, 2})},
+                {"placement/groups/00000000",
+                 encode(StoredVersion2Group{{.revision = 2, .epoch = 5}, 3})}}});
+  ASSERT_EQ(run_task(second.refresh()), 0);
+  EXPECT_EQ(second.get_state().map.get_groups()[0].failover_epoch, 3);
+}
+
 TEST_F(PlacementStoreTest, GroupOfVersion1CountsAsFailedOver) {
   create_groups(1);
   simulator.get_database().apply_transaction(
