@@ -330,4 +330,8 @@ Task<StatusOr<uint64_t>> Client::get_size(const FileHandle& file, IoOptions opti
   co_return add_context(snapshot.status(), "cannot get the size of " + describe_file(file));
 }
 
+Task<StatusOr<uint64_t>> Client::get_min_size(const FileHandle& file, Duration timeout) {
+  return components_->sizes.query_min_size(file.capability, components_->clock.now() + timeout);
+}
+
 }  // namespace ldfs

@@ -63,6 +63,8 @@ class Client {
   // Makes the size at least `size`, and never cuts or replaces the bytes of a concurrent write.
   Task<Status> extend(const FileHandle& file, uint64_t size, IoOptions options);
   Task<StatusOr<uint64_t>> get_size(const FileHandle& file, IoOptions options);
+  // The size according to the groups that have not lost the file's data. It ignores locks.
+  Task<StatusOr<uint64_t>> get_min_size(const FileHandle& file, Duration timeout);
 
  private:
   struct Components;

@@ -12,6 +12,20 @@ Task<SizeQuerier::Result> SizeQuerier::query_size(const Capability& capability,
                            std::bind_front(&SizeQuerier::run_query, this, capability));
 }
 
+Task<StatusOr<uint64_t>> SizeQuerier::query_min_size(Capability capability, TimePoint deadline) {
+  Query query{capability, deadline};
+  query.snapshot.groups.resize(capability.layout.group_count);
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(capability.layout.group_count);
+  for (GroupId group = 0; group < capability.layout.group_count; ++group) {
+    tasks.push_back(query_primary(query, {group}));
+  }
+  for (const Status& status : co_await wait_for_all(router_.get_clock(), std::move(tasks))) {
+    if (get_errno(status) != EIO) LDFS_CO_RETURN_IF_ERROR(status);
+  }
+  co_return query.snapshot.size;
+}
+
 Task<SizeQuerier::Result> SizeQuerier::run_query(Capability capability, TimePoint deadline) {
   std::vector<GroupId> groups(capability.layout.group_count);
   std::iota(groups.begin(), groups.end(), 0);

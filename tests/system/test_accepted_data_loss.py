@@ -5,8 +5,9 @@ import pytest
 from harness.process import wait_until
 
 
-@pytest.mark.xfail(reason="N65: a size query needs every group", strict=True, raises=AssertionError)
-def test_intact_files_stay_readable(start_cluster):
+@pytest.fixture
+def get_results(start_cluster):
+    """The results of `ldfs get PATH -` for files with one stripe that are older than the loss."""
     cluster = start_cluster(servers=6, capacity="64MiB")
     paths = [f"/file-{index}" for index in range(8)]
     for path in paths:
@@ -23,4 +24,17 @@ def test_intact_files_stay_readable(start_cluster):
     wait_until(is_loss_known, "some groups are lost")
     cluster.run("server", "accept-data-loss")
     cluster.wait_until_health()
-    assert "data" in [cluster.run("get", path, "-", expected_status=None).stdout for path in paths]
+    return [cluster.run("get", path, "-", expected_status=None) for path in paths]
+
+
+def test_intact_files_stay_readable(get_results):
+    assert "data" in [result.stdout for result in get_results]
+    for result in get_results:
+        assert result.stdout in ("", "data")
+        assert result.returncode == 1
+        assert f"wrote the first {len(result.stdout)} bytes" in result.stderr
+
+
+@pytest.mark.xfail(reason="N65: a size query needs every group", strict=True, raises=AssertionError)
+def test_intact_files_keep_their_size(get_results):
+    assert 0 in [result.returncode for result in get_results]

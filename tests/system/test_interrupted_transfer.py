@@ -14,9 +14,11 @@ def list_temporary_files(cluster):
 
 
 @contextlib.contextmanager
-def start_put(cluster):
+def start_put(cluster, **options):
     command = [str(LDFS_PROGRAM), "put", "-", "/file"]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, env=cluster.environment) as process:
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, env=cluster.environment, **options
+    ) as process:
         wait_until(lambda: list_temporary_files(cluster), "put has created its file")
         yield process
 
@@ -47,6 +49,25 @@ def test_signal_after_the_copy_preserves_destination(cluster):
         assert process.wait(DEFAULT_TIMEOUT) == 1
     assert cluster.run("get", "/file", "-").stdout == "old"
     assert list_temporary_files(cluster) == []
+
+
+def test_failed_put_says_that_it_may_have_replaced_the_destination(start_cluster):
+    cluster = start_cluster(servers=2)
+    cluster.run("put", "-", "/file", input="old")
+    with start_put(cluster, stderr=subprocess.PIPE) as process:
+        # The rename waits for this server's copy of the namespace.
+        cluster.pause("server-1")
+        process.stdin.close()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(2)
+        process.terminate()
+        assert process.wait(DEFAULT_TIMEOUT) == 1
+        message = process.stderr.read()
+    cluster.resume("server-1")
+    if cluster.run("get", "/file", "-").stdout != "old":
+        assert b"replaced the destination" in message
+    else:
+        assert b"has replaced" not in message
 
 
 def test_get_refuses_a_dangling_link(cluster, tmp_path):

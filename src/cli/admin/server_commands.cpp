@@ -48,8 +48,10 @@ Task<Status> accept_data_loss(AdminSession& session, std::optional<std::string> 
   if (reply->group_count == 0) {
     fmt::print("no group is known to be lost; nothing was discarded\n");
   } else {
-    fmt::print("{} groups restarted empty; their stripes of existing files read as EIO\n",
-               reply->group_count);
+    fmt::print(
+        "{} groups restarted empty; their stripes of existing files read as EIO, and the sizes of "
+        "all existing files are unknown\n",
+        reply->group_count);
   }
   co_return OkStatus();
 }

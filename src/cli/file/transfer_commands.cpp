@@ -79,15 +79,23 @@ Task<Status> upload_file(const FileSession& session, LocalStream& source, uint64
   if (status.ok()) status = co_await interrupts.run_task(upload.copy_from(source, expected_size));
   // A signal to a whole pipeline also ends the producer, which looks like the end of the source.
   if (status.ok()) status = interrupts.check_signals();
+  bool may_be_renamed = false;
   if (status.ok()) {
     status = co_await interrupts.run_task(
         session.names.rename_entry(session.context, temporary, {target}), kCleanupTimeout);
+    may_be_renamed = get_errno(status) == EINTR || get_errno(status) == ETIMEDOUT;
   }
   if (status.ok()) co_return status;
   const Status removal = co_await session.names.unlink_file({kCleanupTimeout}, temporary);
-  if (removal.ok() || get_errno(removal) == ENOENT) co_return status;
-  co_return make_error(get_errno(status), "{}; the temporary file {:?} may remain",
-                       get_message(status), temporary.path);
+  const bool is_missing = get_errno(removal) == ENOENT;
+  if (removal.ok() || (is_missing && !may_be_renamed)) co_return status;
+  if (is_missing) {
+    co_return make_error(get_errno(status), "{}; the complete file has replaced the destination",
+                         get_message(status));
+  }
+  co_return make_error(get_errno(status), "{}; the temporary file {:?} may remain{}",
+                       get_message(status), temporary.path,
+                       may_be_renamed ? ", or may have replaced the destination" : "");
 }
 
 Task<Status> put_file(const FileSession& session, const TransferArguments& arguments) {
@@ -169,16 +177,31 @@ Task<Status> download_atomically(const Download& download, fs::path target, uint
   co_return status;
 }
 
+// It always fails, because a lost group may have had stripes beyond the bytes that remain.
+Task<Status> download_remaining_bytes(const FileSession& session, FileHandle file,
+                                      Status size_error) {
+  const auto size = co_await session.client.get_min_size(file, session.io_options.timeout);
+  if (!size.ok()) co_return size.status();
+  const Download download{session, std::move(file), *size};
+  LDFS_CO_RETURN_IF_ERROR(co_await download.copy_to("-", FileDescriptor(dup(STDOUT_FILENO))));
+  co_return make_error(EIO, "{}; wrote the first {} bytes, and the file may have had more",
+                       get_message(size_error), *size);
+}
+
 Task<Status> get_file(const FileSession& session, const TransferArguments& arguments) {
   const auto file =
       co_await session.client.open_file(session.context, {arguments.path}, {.can_read = true});
   if (!file.ok()) co_return file.status();
   const auto size = co_await session.client.get_size(*file, session.io_options);
+  const bool is_stdout = arguments.uses_standard_stream() || arguments.local_path == "/dev/stdout";
+  if (get_errno(size.status()) == EIO) {
+    if (is_stdout) co_return co_await download_remaining_bytes(session, *file, size.status());
+    co_return make_error(EIO, "{}; `ldfs get PATH -` writes the bytes that remain",
+                         get_message(size.status()));
+  }
   if (!size.ok()) co_return size.status();
   const Download download{session, *file, *size};
-  if (arguments.uses_standard_stream() || arguments.local_path == "/dev/stdout") {
-    co_return co_await download.copy_to("-", FileDescriptor(dup(STDOUT_FILENO)));
-  }
+  if (is_stdout) co_return co_await download.copy_to("-", FileDescriptor(dup(STDOUT_FILENO)));
 
   // If the status of `target` is unavailable, creating the file reports the cause.
   std::error_code error;

@@ -1,0 +1,14 @@
+# N65: After `accept-data-loss`, `get` and `stat` failed for every older file
+
+- **Found by:** an independent test of the operator's tools
+- **Symptom:** 3 of 96 groups were given up, and `get` failed for 20 of 20 files of one stripe.
+- **Cause:** A file's size is the maximum over all groups, and a group that was given up refuses older files.
+- **Why the size stays unknown:** Take a file of 1,000 bytes, and the same file with one more write to a stripe of the
+  lost group. That write reaches only the group's members, so the surviving state is the same for both. Any answer but an
+  error is wrong for one of them.
+- **Fix, in part:** `ldfs get PATH -` writes the bytes up to the size that the other groups know, and then fails with a
+  message that the file may have had more. `stat`, reads that reach the end, and `get` to a file still give `EIO`.
+- **Rejected:** The size of the other groups as the file's size: a sparse file would be cut without an error. A record
+  of each file's groups in the managers: it puts them into the write path.
+- **Cost:** None.
+- **Tests:** `test_intact_files_stay_readable`; `test_intact_files_keep_their_size` is expected to fail.
