@@ -6,8 +6,8 @@
 - **Cause:** Directory blocks, applied blocks and root files were read only at a start, and segments through cached
   descriptors.
 - **Fix:** `Store::verify_metadata` reads all their copies, reopens the files by name, and rewrites damage from memory.
-  The reply waits until the repairs are durable. The recovery files (`recovery.*`, `namespace-*`) are still not
-  verified.
+  The reply waits until the repairs are durable. Once for each shard, it also reads the `recovery.*` files, and
+  rewrites damaged ones from memory.
 - **Cost:** A directory listing and the metadata reads for each scrubbed group. Each shard keeps its last snapshot in
   memory.
-- **Tests:** `test_disk_loss_after_scrub_loses_nothing`, `VerificationTest`
+- **Tests:** `test_disk_loss_after_scrub_loses_nothing`, `test_scrub_rewrites_recovery_files`, `VerificationTest`

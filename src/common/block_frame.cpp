@@ -31,8 +31,9 @@ std::vector<BlockFrame> find_block_frames(const Buffer& contents, uint64_t file_
   for (uint64_t offset = 0; offset < contents.size();) {
     Decoder decoder(contents.slice(offset, contents.size() - offset));
     StoredFrame<Buffer> frame;
+    // Zeros in place of the checksum and the length would pass as an empty body.
     if (!decoder.read(frame) || frame.magic != kMagic || frame.offset != file_offset + offset ||
-        frame.checksum != compute_crc32c(frame.body.view())) {
+        frame.body.empty() || frame.checksum != compute_crc32c(frame.body.view())) {
       offset += kBlockSize;
       continue;
     }

@@ -14,7 +14,7 @@ struct BlockFrame {
   Buffer body;
 };
 
-// The result is aligned for direct I/O, and is valid only at `offset`.
+// `body` is not empty. The result is aligned for direct I/O, and is valid only at `offset`.
 Buffer encode_block_frame(std::string_view body, uint64_t offset);
 // Returns the intact frames, in order, of the part of a file that starts at the block boundary
 // `file_offset`.

@@ -1,5 +1,7 @@
 #include "runtime/posix_disk.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <dirent.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
@@ -216,18 +218,24 @@ StatusOr<OpenFile> open_for_direct_io(const OpenFile& directory, const std::stri
   return OpenFile{path, std::move(descriptor)};
 }
 
-StatusOr<std::vector<FileEntry>> list_regular_files(const fs::path& directory) {
+// The path may lead to another directory by now, as after a mount over it.
+StatusOr<std::vector<FileEntry>> list_regular_files(const OpenFile& directory) {
+  const int parent = directory.descriptor.get();
+  dirent** entries = nullptr;
+  const int count = scandirat(parent, ".", &entries, nullptr, nullptr);
+  if (count < 0) return make_path_error("list", directory.path);
+  const absl::Cleanup free_entries = [&] {
+    std::for_each(entries, entries + count, free);
+    free(static_cast<void*>(entries));
+  };
   std::vector<FileEntry> files;
-  std::error_code error;
-  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator();
-       entry.increment(error)) {
+  for (const dirent* entry : std::span(entries, count)) {
     struct stat status{};
-    if (stat(entry->path().c_str(), &status) != 0 && errno != ENOENT) {
-      return make_path_error("stat", entry->path());
+    if (fstatat(parent, entry->d_name, &status, 0) != 0 && errno != ENOENT) {
+      return make_path_error("stat", directory.path / entry->d_name);
     }
-    if (S_ISREG(status.st_mode)) files.emplace_back(entry->path().filename(), status.st_size);
+    if (S_ISREG(status.st_mode)) files.emplace_back(entry->d_name, status.st_size);
   }
-  if (error) return make_path_error("list", directory, error.value());
   std::ranges::sort(files, {}, &FileEntry::name);
   return files;
 }
@@ -265,7 +273,7 @@ class PosixDisk final : public Disk {
 
   Task<StatusOr<std::vector<FileEntry>>> list_files() override {
     return state_->metadata_workers.run(
-        [&directory = state_->directory] { return list_regular_files(directory.path); });
+        [&directory = state_->directory] { return list_regular_files(directory); });
   }
 
   Task<StatusOr<uint64_t>> get_free_bytes() override {

@@ -103,6 +103,12 @@ Task<StatusOr<ScrubReply>> Repairer::handle(ScrubRequest request) {
     if (store.get_loss_count(group) == loss_count) co_return result;
   }
   if (groups_.holds_copy(group)) {
+    // A scrub of the cluster visits the groups in ascending order, and needs these files only once.
+    if (group <= std::exchange(last_requested_group_, group) || is_first_held_group(group)) {
+      const StatusOr<uint64_t> recovery_bytes = co_await context_.recovery.verify_files();
+      LDFS_CO_RETURN_IF_ERROR(recovery_bytes.status());
+      reply.repaired_bytes += *recovery_bytes;
+    }
     const bool has_lost_extents = store.get_loss_count(group) != initial_loss_count;
     if (has_lost_extents || groups_.is_primary(group)) co_await wait_for_backfill(group);
     LDFS_CO_RETURN_IF_ERROR(co_await store.sync_repairs());
@@ -112,6 +118,10 @@ Task<StatusOr<ScrubReply>> Repairer::handle(ScrubRequest request) {
   }
   reply.copy_servers = list_copy_servers(groups_.get_entry(group));
   co_return reply;
+}
+
+bool Repairer::is_first_held_group(GroupId group) const {
+  return !groups_.get_held_groups().empty() && *groups_.get_held_groups().begin() == group;
 }
 
 Task<> Repairer::wait_for_backfill(GroupId group) {
@@ -200,6 +210,7 @@ Task<> Repairer::run_periodic_scrub() {
     const GroupId group =
         *std::next(held_groups.begin(), static_cast<int64_t>(turn % held_groups.size()));
     (co_await scrub_group(group, ScrubMode::kBackground)).IgnoreError();
+    if (is_first_held_group(group)) (co_await context_.recovery.verify_files()).IgnoreError();
   }
 }
 

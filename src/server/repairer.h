@@ -36,6 +36,7 @@ class Repairer {
   };
 
   Task<StatusOr<ScrubReply>> scrub_group(GroupId group, ScrubMode mode);
+  bool is_first_held_group(GroupId group) const;
   // Returns once this copy is complete, or its backfill is blocked, deferred or not needed.
   Task<> wait_for_backfill(GroupId group);
   // Adds the repaired and unrecoverable bytes to `reply`, and returns RepairResult::install_status.
@@ -48,6 +49,7 @@ class Repairer {
   ServerContext& context_;
   GroupTable& groups_;
   PeerChannels& channels_;
+  GroupId last_requested_group_ = std::numeric_limits<GroupId>::max();
   TaskGroup tasks_;
 };
 

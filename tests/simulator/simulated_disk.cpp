@@ -236,8 +236,8 @@ Status SimulatedDisk::inject_error(double probability, std::string_view operatio
 Status SimulatedDisk::check_space(const FileImage& image, uint64_t new_size) const {
   if (new_size > image.get_size() &&
       get_used_bytes() + new_size - image.get_size() > options_.capacity) {
-    return make_error(ENOSPC, "capacity={} is exhausted: {}", options_.capacity,
-                      kInjectedErrorText);
+    return make_error(options_.no_space_error_number, "capacity={} is exhausted: {}",
+                      options_.capacity, kInjectedErrorText);
   }
   return OkStatus();
 }

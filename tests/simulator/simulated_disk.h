@@ -18,6 +18,7 @@ inline constexpr std::array kBlockLayerErrors = {
 // They may change at any time.
 struct SimulatedDiskOptions {
   uint64_t capacity = 1024 * kGiB;  // Of the sum of the file sizes; ENOSPC beyond it.
+  int no_space_error_number = ENOSPC;
   Duration min_latency = 50us;
   Duration max_latency = 500us;
   uint64_t bytes_per_second = 2 * kGiB;

@@ -77,6 +77,31 @@ def test_disk_loss_after_scrub_loses_nothing(start_cluster, pattern, damage):
     assert get_file(cluster) == contents
 
 
+@pytest.mark.parametrize("damage", ["overwrite", "remove", "replace"])
+@pytest.mark.parametrize("pattern", ["recovery.journal", "recovery.history"])
+def test_scrub_rewrites_recovery_files(start_cluster, pattern, damage):
+    cluster = start_cluster(servers=2, capacity="256MiB")
+    contents = put_file(cluster)
+    damage_files(cluster, "server-0", pattern, damage)
+    assert cluster.run_json("scrub")["repaired_bytes"] > 0
+    assert cluster.run_json("scrub")["repaired_bytes"] == 0
+    restart_cluster(cluster, wiped_server="server-1")
+    assert get_file(cluster) == contents
+
+
+@pytest.mark.parametrize("pattern", ["recovery.journal", "recovery.history"])
+def test_server_starts_with_a_zeroed_frame_header(start_cluster, pattern):
+    cluster = start_cluster(servers=2, capacity="256MiB")
+    cluster.kill("server-0")
+    for path in cluster.get_data_directory("server-0").rglob(pattern):
+        with path.open("r+b") as file:
+            file.seek(16)  # The checksum and the length.
+            file.write(bytes(8))
+    cluster.start("server-0")
+    cluster.wait_until_health()
+    assert cluster.run_json("scrub")["skipped_copies"] == 0
+
+
 def test_scrub_that_discovers_a_lost_index_fails(start_cluster):
     cluster = start_cluster(servers=2, capacity="256MiB")
     put_file(cluster)

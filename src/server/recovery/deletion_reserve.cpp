@@ -2,6 +2,7 @@
 
 #include "common/block_frame.h"
 #include "common/codec.h"
+#include "common/log.h"
 #include "server/recovery/preallocated_file.h"
 
 namespace ldfs {
@@ -50,6 +51,21 @@ Task<InodeSet> DeletionReserve::record_deletions(InodeSet inodes) {
     if ((co_await write_copies(contents)).ok()) stored_inodes_ = std::move(contents);
   }
   co_return inodes.subtract(unsynced_inodes.subtract(stored_inodes_));
+}
+
+Task<StatusOr<uint64_t>> DeletionReserve::verify_file() {
+  const Semaphore::Permit lock = co_await mutex_.acquire(1);
+  if (!file_) co_return 0;
+  LDFS_CO_RETURN_IF_ERROR(co_await allocate_file());
+  if (stored_inodes_.empty()) co_return 0;
+  const StatusOr<Buffer> contents = co_await file_->read(0, kCopyCount * kCopyBytes);
+  LDFS_CO_RETURN_IF_ERROR(contents.status());
+  const std::vector<BlockFrame> frames = find_block_frames(*contents);
+  if (frames.size() == kCopyCount) co_return 0;
+  log_warning("{} is damaged; rewriting it", kFileName);
+  if (!frames.empty()) next_copy_index_ = (frames[0].range.begin / kCopyBytes + 1) % kCopyCount;
+  LDFS_CO_RETURN_IF_ERROR(co_await write_copies(stored_inodes_));
+  co_return kCopyCount* kCopyBytes;
 }
 
 Task<Status> DeletionReserve::allocate_file() {

@@ -16,6 +16,8 @@ class DeletionReserve {
   Task<Status> load_file();
   // Adds `inodes` to the journal, and returns those of them whose deletion is now durable.
   Task<InodeSet> record_deletions(InodeSet inodes);
+  // Reads the file, and rewrites it from memory if it is damaged. Returns the damaged size.
+  Task<StatusOr<uint64_t>> verify_file();
 
  private:
   Task<Status> allocate_file();

@@ -2,6 +2,7 @@
 
 #include "common/block_frame.h"
 #include "common/codec.h"
+#include "common/log.h"
 #include "server/recovery/preallocated_file.h"
 
 namespace ldfs {
@@ -72,6 +73,22 @@ Task<Status> HistoryFile::sync_store_revision() {
   LDFS_CO_RETURN_IF_ERROR(co_await write_slot(slot));
   stored_.store_revision = slot.store_revision;
   co_return OkStatus();
+}
+
+Task<StatusOr<uint64_t>> HistoryFile::verify_file() {
+  const Semaphore::Permit lock = co_await mutex_.acquire(1);
+  if (!file_ || is_changing_ || stored_.history.ballot == 0) co_return 0;
+  LDFS_CO_RETURN_IF_ERROR(co_await allocate_file());
+  const StatusOr<Buffer> contents = co_await file_->read(0, kSlotCount * kBlockSize);
+  LDFS_CO_RETURN_IF_ERROR(contents.status());
+  const std::vector<BlockFrame> frames = find_block_frames(*contents);
+  if (frames.size() == kSlotCount) co_return 0;
+  log_warning("{} is damaged; rewriting it", kFileName);
+  if (!frames.empty()) next_slot_index_ = (frames[0].range.begin / kBlockSize + 1) % kSlotCount;
+  for (uint64_t count = 0; count < kSlotCount; ++count) {
+    LDFS_CO_RETURN_IF_ERROR(co_await write_slot(stored_));
+  }
+  co_return kSlotCount* kBlockSize;
 }
 
 Task<Status> HistoryFile::allocate_file() {

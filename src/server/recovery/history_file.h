@@ -25,6 +25,8 @@ class HistoryFile {
   Task<Status> accept_history(ManagerHistory history, std::function<Revision()> get_map_revision);
   // Takes effect on get_position() at once.
   Task<Status> raise_store_revision(Revision revision);
+  // Reads the file, and rewrites it from memory if it is damaged. Returns the damaged size.
+  Task<StatusOr<uint64_t>> verify_file();
 
  private:
   // Both numbers only rise, so the slot with the higher ones is the newer.

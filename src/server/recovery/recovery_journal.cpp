@@ -56,12 +56,33 @@ Task<Status> RecoveryJournal::sync() {
   co_return write_status_;
 }
 
+Task<StatusOr<uint64_t>> RecoveryJournal::verify_file() {
+  const Semaphore::Permit lock = co_await file_mutex_.acquire(1);
+  if (end_offset_ == 0) co_return 0;
+  const auto file = co_await disk_.open_file(kFileName, OpenMode::kCreateIfMissing);
+  LDFS_CO_RETURN_IF_ERROR(file.status());
+  const StatusOr<Buffer> contents = co_await (*file)->read(0, end_offset_);
+  LDFS_CO_RETURN_IF_ERROR(contents.status());
+  uint64_t damaged_bytes = end_offset_;
+  for (const BlockFrame& frame : find_block_frames(*contents)) damaged_bytes -= frame.range.size();
+  if (damaged_bytes == 0) {
+    file_ = *file;
+    co_return 0;
+  }
+  log_warning("{} is damaged; rewriting it", kFileName);
+  LDFS_CO_RETURN_IF_ERROR(co_await compact_file());
+  LDFS_CO_RETURN_IF_ERROR(co_await disk_.sync_directory());
+  co_return damaged_bytes;
+}
+
 Task<> RecoveryJournal::write_records() {
   while (!unwritten_.empty()) {
     const RecoveryRecord record = std::exchange(unwritten_, {}).make_record();
+    Semaphore::Permit lock = co_await file_mutex_.acquire(1);
     const bool is_compacted =
         end_offset_ > 2 * compacted_bytes_ + kMinCompactionBytes && (co_await compact_file()).ok();
     const Status status = co_await append_record(is_compacted ? RecoveryRecord{} : record);
+    lock.reset();
     if (std::exchange(write_status_, status).ok() && !status.ok()) {
       log_warning("cannot write {}: {}", kFileName, get_message(status));
     }

@@ -2,7 +2,7 @@
 
 #include "protocol/recovery_state.h"
 #include "runtime/disk.h"
-#include "runtime/future.h"
+#include "runtime/semaphore.h"
 
 namespace ldfs {
 
@@ -18,6 +18,8 @@ class RecoveryJournal {
   RecoveryRecord add_record(RecoveryRecord record);
   // Waits until all earlier records are durable, or a write has failed.
   Task<Status> sync();
+  // Reads the file, and rewrites it from memory if it is damaged. Returns the damaged size.
+  Task<StatusOr<uint64_t>> verify_file();
   const InodeSet& get_unsynced_deletions() const { return unsynced_deletions_; }
 
  private:
@@ -38,6 +40,7 @@ class RecoveryJournal {
   uint64_t finished_write_count_ = 0;
   Status write_status_;
   Condition write_finished_;
+  Semaphore file_mutex_{clock_, 1};
   TaskGroup writer_;
 };
 

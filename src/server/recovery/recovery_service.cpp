@@ -169,6 +169,19 @@ Task<StatusOr<FindKnownInodeReply>> RecoveryService::handle(FindKnownInodeReques
   co_return FindKnownInodeReply{inode};
 }
 
+Task<StatusOr<uint64_t>> RecoveryService::verify_files() {
+  std::vector<Task<StatusOr<uint64_t>>> steps;
+  steps.push_back(journal_.verify_file());
+  steps.push_back(deletion_reserve_.verify_file());
+  steps.push_back(history_.verify_file());
+  uint64_t damaged_bytes = 0;
+  for (const StatusOr<uint64_t>& size : co_await wait_for_all(runtime_.clock, std::move(steps))) {
+    LDFS_CO_RETURN_IF_ERROR(size.status());
+    damaged_bytes += *size;
+  }
+  co_return damaged_bytes;
+}
+
 Task<> RecoveryService::watch_managers() {
   while (true) {
     co_await sleep_for(runtime_.clock, kOfferInterval);

@@ -38,6 +38,9 @@ class RecoveryService {
   // Records the deletion, and then deletes the data from the store.
   Task<> delete_inodes(InodeSet inodes);
 
+  // Reads the recovery files, repairs the damaged ones, and returns the damaged size.
+  Task<StatusOr<uint64_t>> verify_files();
+
   HistoryPosition get_position() const { return history_.get_position(get_map_revision()); }
   // Returns whether `entry`, which a peer may have sent, belongs to the accepted history.
   bool is_in_history(const GroupEntry& entry) const;

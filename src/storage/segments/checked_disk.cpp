@@ -36,6 +36,9 @@ std::invoke_result_t<StartOperation&> retry_transient_errors(Clock& clock,
   Duration delay = kFirstRetryDelay;
   for (int retry_count = 0;; ++retry_count, delay *= 2) {
     auto result = co_await start_operation();
+    if (get_errno(get_status(result)) == EDQUOT) {
+      co_return make_status(ENOSPC, get_message(get_status(result)));
+    }
     if (!is_transient_error(get_status(result)) || retry_count == kMaxRetryCount) co_return result;
     hit_probe<"storage.transient_error_retried">();
     co_await sleep_for(clock, delay);

@@ -7,6 +7,7 @@ namespace ldfs::storage {
 
 // Handles the errors of a data directory, for all of its files:
 // - An operation that fails with EAGAIN or EINTR is repeated, unless it is a sync.
+// - EDQUOT becomes ENOSPC.
 // - A block that stays unreadable while the device answers reads as zeros, whatever the errno, so
 //   that checksums confine the damage. Once the disk has failed, such a read returns EAGAIN.
 // - A failed sync fails the disk. So does a failed write, unless it reports a resource shortage.

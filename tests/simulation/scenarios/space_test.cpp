@@ -219,6 +219,29 @@ TEST_P(ClusterSpaceTest, OtherServersTakeOverFromAFullFileSystem) {
   EXPECT_TRUE(is_stored(checkpoint));
 }
 
+TEST_P(ClusterSpaceTest, ExhaustedQuotaBlocksNoWriteToANewFile) {
+  options_.server_count = 2;
+  options_.server.store.segment_bytes = 512 * kKiB;
+  start_cluster();
+  ClientNode& client = cluster_->add_client();
+  std::vector<ClientFile> files;
+  while (files.size() < 32) {
+    const std::string path = fmt::format("/file-{}", files.size());
+    files.push_back(
+        get_simulator().run_task(client.create_file(path, kStripeSize, kTimeout)).value());
+  }
+  write_range(open_file(), kCheckpointRange);
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.get_disk().get_options().capacity = server.get_disk().get_used_bytes();
+    server.get_disk().get_options().no_space_error_number = EDQUOT;
+  }
+  // Each of these writes takes a block of the recovery journals, but fits into the open segments.
+  for (const ClientFile& file : files) {
+    ASSERT_EQ(wait_for_result(start_write(file, kRange, 10s)), 0);
+  }
+  EXPECT_GT(get_probe_count("server.recovery_journal_write_failed"), 0);
+}
+
 TEST_P(ClusterSpaceTest, BackfillLeavesSpaceForWrites) {
   options_.server_count = 4;
   options_.manager.groups_per_server = 16;

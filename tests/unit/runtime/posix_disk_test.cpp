@@ -79,6 +79,17 @@ TEST_P(PosixDiskTest, AllocatesRenamesListsAndRemoves) {
   EXPECT_GT(loop_->run_task(disk_->get_free_bytes()).value(), 0);
 }
 
+// A mount over the directory has the same effect.
+TEST_P(PosixDiskTest, ListsItsOwnDirectoryAfterThePathHasChanged) {
+  std::filesystem::rename(directory_.get_path() + "/server", directory_.get_path() + "/moved");
+  std::filesystem::create_directories(path_);
+  for (int count = 0; count < 2; ++count) {
+    const auto files = loop_->run_task(disk_->list_files()).value();
+    ASSERT_EQ(files.size(), 1);
+    EXPECT_EQ(files[0].name, "first");
+  }
+}
+
 TEST_P(PosixDiskTest, DirectoryStaysLockedUntilLastFileIsClosed) {
   disk_.reset();
   EXPECT_EQ(get_errno(open_posix_disk(*loop_, path_).status()), EBUSY);
