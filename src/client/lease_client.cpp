@@ -306,6 +306,10 @@ void LeaseClient::apply_reply(const UpdateLeaseRequest& request, const UpdateLea
   renewal_interval_ = reply.renewal_interval;
   renewal_time_ = send_time + reply.renewal_interval;
   overdue_time_ = renewal_time_ + reply.renewal_interval;
+  // Without a marker, the locks would not outlast an outage of the managers.
+  if (!expiry_marker_ && locks_.has_locks()) {
+    renewal_time_ = std::min(renewal_time_, send_time + kMinRenewalInterval);
+  }
   unanswered_since_.reset();
   remaining_file_count_ = reply.remaining_file_count;
   if (!request.has_more) flushed_sequence_number_ = request.sequence_number;

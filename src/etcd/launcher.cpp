@@ -80,11 +80,13 @@ Task<Status> Launcher::run() {
   for (;; co_await sleep_for(runtime_.clock, kRetryInterval)) {
     Status status = co_await start_member();
     if (status.ok()) {
+      is_full_ = false;
       wait_reason_ = make_error(EAGAIN, "the member needs a second voter, or is being verified");
       status = co_await supervise_member();
     }
     const bool is_full = get_errno(status) == ENOSPC || get_errno(status) == EDQUOT;
     if (is_full) {
+      is_full_ = true;
       status = make_error(EAGAIN, "free space for a second copy of the data directory of {}: {}",
                           options_.local.name, get_message(status));
     }
@@ -126,7 +128,15 @@ Task<Status> Launcher::recover_cluster(Reports reports) {
   if (!source.ok()) {
     co_return options_.peers.empty() ? source.status() : make_retryable(source.status());
   }
-  if (*source != options_.local.name) co_return make_error(EAGAIN, "{} starts first", *source);
+  if (*source != options_.local.name) {
+    // Otherwise a manager that has space again would wait for one that has none.
+    const std::optional<std::filesystem::path> path = directory_.get_current_member();
+    if (is_full_ && path && std::ranges::find(reports, *source, &LauncherReport::name)->is_full) {
+      LDFS_CO_RETURN_IF_ERROR(check_free_space(*path));
+      is_full_ = false;
+    }
+    co_return make_error(EAGAIN, "{} starts first", *source);
+  }
   // Equal second reports show that all members were stopped at one time. Changing the phase first
   // keeps any other launcher from reaching the same conclusion.
   set_phase(Phase::kStarting);
@@ -445,6 +455,7 @@ LauncherReport Launcher::make_report() const {
                         .phase_id = phase_id_,
                         .log = log_,
                         .is_damaged = is_damaged_,
+                        .is_full = is_full_,
                         .may_bootstrap = !directory_.get_current_member() &&
                                          access(options_.bootstrap_path.c_str(), F_OK) == 0,
                         .manager_names = {options_.local.name},

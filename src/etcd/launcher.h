@@ -84,6 +84,7 @@ class Launcher {
   uint64_t phase_id_ = 0;
   LogSummary log_;
   bool is_damaged_ = false;
+  bool is_full_ = false;
   bool is_ready_ = false;
   int stalled_join_count_ = 0;  // Since the last successful one.
   Status wait_reason_ = make_error(EAGAIN, "the member is starting");

@@ -91,7 +91,7 @@ Status check_free_space(const fs::path& member_directory) {
   const uint64_t size = kLogReserveBytes + read_database_activity(member_directory).byte_count;
   const int error_number = posix_fallocate(file->get(), 0, static_cast<off_t>(size));
   if (error_number != ENOSPC && error_number != EDQUOT) return OkStatus();
-  return make_error(error_number, "etcd has exited with less than {} MiB free", size / kMiB);
+  return make_error(error_number, "less than {} MiB are free", size / kMiB);
 }
 
 Status copy_member_files(const fs::path& source, const fs::path& destination) {

@@ -120,7 +120,7 @@ struct LogState {
       uncommitted_writes.pop_back();
     }
     const std::optional<Revision> base_revision = parse_token_key(find_compared_key(data));
-    if (base_revision && *base_revision >= get_revision()) {
+    if (base_revision && *base_revision >= get_last_write().revision) {
       uncommitted_writes.push_back({position, *base_revision + 1});
     }
   }
@@ -139,8 +139,8 @@ struct LogState {
     }
   }
 
-  Revision get_revision() const {
-    return (uncommitted_writes.empty() ? committed_write : uncommitted_writes.back()).revision;
+  const LoggedWrite& get_last_write() const {
+    return uncommitted_writes.empty() ? committed_write : uncommitted_writes.back();
   }
 
   std::string encode_frame(RecordType type, const std::string& data) {
@@ -193,8 +193,9 @@ StatusOr<LogState> read_log(const fs::path& member_directory) {
 StatusOr<LogSummary> read_log_summary(const fs::path& member_directory) {
   const StatusOr<LogState> state = read_log(member_directory);
   if (!state.ok()) return state.status();
+  const LoggedWrite& last_write = state->get_last_write();
   return LogSummary{state->last_entry, state->committed_snapshot, state->committed_write.position,
-                    state->get_revision()};
+                    std::max(last_write.position, state->committed_snapshot), last_write.revision};
 }
 
 Status prepare_forced_start(const fs::path& member_directory, uint64_t min_term) {

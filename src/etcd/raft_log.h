@@ -21,6 +21,7 @@ struct LogSummary {
   LogPosition end;
   LogPosition snapshot;         // The last committed raft snapshot.
   LogPosition committed_write;  // The last commit of an EtcdStore below the stored commit index.
+  LogPosition last_write;       // No later entry is a commit of an EtcdStore.
   Revision revision = 0;        // Of the head after all entries; 0 if none of them changes it.
 
   bool operator==(const LogSummary&) const = default;

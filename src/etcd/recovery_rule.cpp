@@ -54,9 +54,10 @@ auto compute_rank(std::span<const LauncherReport> reports, const LauncherReport&
 }
 
 auto compute_rank(std::span<const LauncherReport> reports, const LauncherReport& report) {
-  const bool is_growing = report.phase == Phase::kRunning;
-  return compute_rank(reports, report,
-                      is_growing ? LogPosition{UINT64_MAX, UINT64_MAX} : report.log.end);
+  if (report.phase == Phase::kRunning)
+    return compute_rank(reports, report, {UINT64_MAX, UINT64_MAX});
+  // A full manager cannot start the cluster, so it yields to any log that has all of its writes.
+  return compute_rank(reports, report, report.is_full ? report.log.last_write : report.log.end);
 }
 
 }  // namespace
@@ -70,11 +71,12 @@ StatusOr<std::string> choose_recovery_source(std::span<const LauncherReport> rep
       return make_error(EAGAIN, "the etcd member of {} runs without a quorum", report.name);
     }
   }
-  const LauncherReport& source =
-      *absl::c_max_element(reports, [&](const auto& left, const auto& right) {
-        return std::tuple(right.is_damaged, compute_rank(reports, left), left.log.end, right.name) <
-               std::tuple(left.is_damaged, compute_rank(reports, right), right.log.end, left.name);
-      });
+  const LauncherReport& source = *absl::c_max_element(reports, [&](const auto& left,
+                                                                   const auto& right) {
+    return std::tuple(right.is_damaged, compute_rank(reports, left), right.is_full, left.log.end,
+                      right.name) < std::tuple(left.is_damaged, compute_rank(reports, right),
+                                               left.is_full, right.log.end, left.name);
+  });
   for (const LauncherReport& report : reports) {
     if (report.is_damaged &&
         (source.is_damaged || compute_rank(reports, source) <

@@ -100,6 +100,12 @@ Task<Status> change_attributes(FileSystem& file_system, FuseRequest& request, In
   LDFS_CO_RETURN_IF_ERROR(entry.status());
   const pid_t thread_id = request.get_thread_id();
   LDFS_CO_RETURN_IF_ERROR(co_await confirm_locks_for_change(file_system, thread_id, inode));
+  // The close would record the earlier writes, and so clear these bits.
+  if (const auto open_inode = file_system.find_open_inode(inode);
+      open_inode && open_inode->change_count != open_inode->marked_change_count &&
+      (changes.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0 && !changes.modification_time) {
+    changes.modification_time = TimeChange{};
+  }
   const auto attributes = co_await names.set_attributes(context, {.base = inode}, changes);
   LDFS_CO_RETURN_IF_ERROR(attributes.status());
   LDFS_CO_RETURN_IF_ERROR(co_await confirm_locks_for_change(file_system, thread_id, inode));

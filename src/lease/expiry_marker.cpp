@@ -20,20 +20,21 @@ ExpiryMarker::ExpiryMarker(Runtime runtime, const ClusterKey& cluster_key,
                             {.layout = kLayout, .can_write = true})},
       is_discarded_(std::move(is_discarded)) {}
 
-Task<> ExpiryMarker::read_value() { return update_value(std::nullopt); }
+Task<> ExpiryMarker::read_value() { return update_value(/*is_change=*/false); }
 
-Task<> ExpiryMarker::change_value() {
-  return update_value(runtime_.random.generate_uint64() % kMaxFileSize);
-}
+Task<> ExpiryMarker::change_value() { return update_value(/*is_change=*/true); }
 
-Task<> ExpiryMarker::update_value(std::optional<uint64_t> new_value) {
+Task<> ExpiryMarker::update_value(bool is_change) {
   value_.reset();
   while (true) {
+    // A failed attempt may have stored its value, which a later leader may have given to clients.
+    std::optional<uint64_t> new_value;
+    if (is_change) new_value = runtime_.random.generate_uint64() % kMaxFileSize;
     const StatusOr<uint64_t> value = co_await access_file(new_value);
     if (value.ok()) value_ = *value;
-    if (value.ok() || (get_errno(value.status()) == EIO && (!new_value || is_discarded_())))
+    if (value.ok() || (get_errno(value.status()) == EIO && (!is_change || is_discarded_())))
       co_return;
-    if (new_value) {
+    if (is_change) {
       log_warning("the locks of expired leases stay until group 0 is writable: {}",
                   get_message(value.status()));
     }

@@ -26,7 +26,7 @@ class ExpiryMarker {
  private:
   // Stores `new_value` if it is set, and returns the stored value.
   Task<StatusOr<uint64_t>> access_file(std::optional<uint64_t> new_value);
-  Task<> update_value(std::optional<uint64_t> new_value);
+  Task<> update_value(bool is_change);
 
   Runtime runtime_;
   ClientOptions client_options_;

@@ -147,6 +147,9 @@ StatusOr<NamespaceEntry> PathResolver::read_inode(InodeId inode) {
 }
 
 StatusOr<NamespaceEntry> PathResolver::read_base(const Location& location) {
+  if (location.base == 0) {
+    return location.path.empty() ? make_error(ENOENT, "the path is empty") : read_inode(kRootInode);
+  }
   StatusOr<NamespaceEntry> base = read_inode(location.base);
   if (!base.ok() || identity_.role != Role::kUser) return base;
   if (base->attributes.is_unlinked && base->attributes.uid != user_.uid) {

@@ -42,10 +42,11 @@ struct User {
 using InodeToken = uint64_t;
 
 // `path` is relative to the directory `base` unless it starts with a slash. An empty `path` names
-// `base` itself, which may then be of any type.
+// `base` itself, which may then be of any type. Without a `base`, `path` starts at the root
+// directory, and an empty one gives ENOENT.
 struct Location {
   std::string path;
-  InodeId base = kRootInode;
+  InodeId base = 0;
   InodeToken base_token = 0;  // NamespaceClient sets it.
 
   bool operator==(const Location&) const = default;

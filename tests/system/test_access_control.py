@@ -104,3 +104,19 @@ def test_node_mount_checks_each_local_user(cluster, start_mount):
     assert not is_allowed("cat secret", 2000)
     assert is_allowed("touch program && chmod 6777 program", 1000)
     assert is_allowed("{ echo x && test ! -u program -a ! -g program; } 1<> program", 2000)
+
+
+def test_close_keeps_a_mode_that_was_set_after_the_last_write(mounts):
+    source = """
+import os
+for name in ("kept", "cleared"):
+    with open(name, "wb", buffering=0) as file:
+        file.write(b"data")
+        os.chmod(name, 0o2755)
+        if name == "cleared":
+            file.write(b"data")
+"""
+    command = ["/usr/bin/python3", "-Ic", source]
+    subprocess.run(command, user=1000, group=1000, cwd=mounts[0], check=True, timeout=60)
+    modes = [(mounts[1] / name).stat().st_mode & 0o7777 for name in ("kept", "cleared")]
+    assert modes == [0o2755, 0o755]

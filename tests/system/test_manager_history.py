@@ -1,36 +1,18 @@
 """Old, empty, full and partitioned managers lose no acknowledged name or byte (P8)."""
 
 import os
-import random
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
 
+from faults.manager_disks import is_refused, recover_on, stop_nodes
 from faults.network import ISOLATION_COMMAND
 from harness.cluster import set_config_value
 from harness.etcd import MANAGERS, check_files, create_file, remove_manager
 from harness.metrics import read_node_config
 from harness.process import DEFAULT_TIMEOUT, run_ldfs, wait_until
-
-REFUSAL_TEXTS = ("older than the servers'", "no manager has any data")
-
-
-def is_refused(cluster):
-    status = str(cluster.get_status())
-    return any(text in status for text in REFUSAL_TEXTS)
-
-
-def stop_nodes(cluster, *names):
-    cluster.kill(*filter(cluster.is_running, names))
-    for name in names:  # A manager's etcd process holds the lock until it has exited.
-        subprocess.run(["flock", cluster.get_data_directory(name), "true"], check=True)
-
-
-def recover_on(cluster, name):
-    cluster.run("manager", "recover", "--config", cluster.directory / name / "manager.toml")
 
 
 def test_one_current_directory_ends_a_refusal(start_cluster):
@@ -92,51 +74,21 @@ def test_replaced_and_added_managers_keep_the_settings(tmp_path):
     assert config["listen_address"].startswith("10.0.0.4:")
 
 
+def run_isolated(module, *arguments, timeout=4 * DEFAULT_TIMEOUT):
+    command = [*ISOLATION_COMMAND, sys.executable, "-m", module, *map(str, arguments)]
+    environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parent)}
+    subprocess.run(command, env=environment, check=True, timeout=timeout)
+
+
 @pytest.mark.parametrize("trial", ["full_disks", "current_minority", "outdated_minority"])
 def test_isolated_trial(tmp_path, trial):
-    command = [*ISOLATION_COMMAND, sys.executable, "-m", "faults.manager_trials", trial, tmp_path]
-    environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parent)}
-    subprocess.run(command, env=environment, check=True, timeout=4 * DEFAULT_TIMEOUT)
-
-
-def start_in_random_order(cluster, generator):
-    names = [name for name in cluster.get_node_names() if not cluster.is_running(name)]
-    cluster.start(*generator.sample(names, len(names)))
+    run_isolated("faults.manager_trials", trial, tmp_path)
 
 
 @pytest.mark.parametrize("manager_count", [1, 3, 5])
-def test_random_disk_faults_lose_no_acknowledged_change(start_cluster, manager_count):
+def test_random_disk_faults_lose_no_acknowledged_change(tmp_path, manager_count):
     """LDFS_MANAGER_FAULT_ROUNDS lengthens the run, and LDFS_MANAGER_FAULT_SEED varies it."""
-    generator = random.Random(f"{os.environ.get('LDFS_MANAGER_FAULT_SEED')} {manager_count}")
-    cluster = start_cluster(servers=3, managers=manager_count, capacity="64MiB")
-    managers, servers = cluster.get_node_names("manager"), cluster.get_node_names("server")
-    snapshots: dict[str, list[Path]] = {name: [] for name in managers}
-    paths = []
-    for index in range(int(os.environ.get("LDFS_MANAGER_FAULT_ROUNDS", "4"))):
-        paths.append(f"/checkpoint-{index:03}")
-        cluster.run("put", "-", "/partial", input=paths[-1])
-        cluster.run("mv", "/partial", paths[-1])
-        stop_nodes(cluster, *managers, *generator.sample(servers, generator.randint(0, 3)))
-        faulty_names = generator.sample(managers, generator.choice([1, manager_count]))
-        for name in managers:
-            snapshots[name].append(cluster.snapshot_disk(name))
-        for name in faulty_names:
-            cluster.restore_disk(name, generator.choice(snapshots[name]))
-        for name in faulty_names[1:]:
-            if generator.random() < 0.5:
-                cluster.wipe_disk(name)
-        for _ in range(generator.randint(0, 2)):
-            start_in_random_order(cluster, generator)
-            time.sleep(generator.uniform(0, 1.5))  # Selects the step that is interrupted.
-            stop_nodes(cluster, *managers)
-
-        start_in_random_order(cluster, generator)
-        wait_until(lambda: cluster.get_health() == "ok" or is_refused(cluster), "they decide")
-        if is_refused(cluster):
-            assert len(faulty_names) == manager_count
-            stop_nodes(cluster, *managers)
-            recover_on(cluster, generator.choice(managers))
-            start_in_random_order(cluster, generator)
-            cluster.wait_until_health()
-        assert cluster.run("ls", "/").stdout.split() == [path[1:] for path in paths]
-        check_files(cluster, *paths)
+    seed = os.environ.get("LDFS_MANAGER_FAULT_SEED")
+    round_count = int(os.environ.get("LDFS_MANAGER_FAULT_ROUNDS", "6"))
+    arguments = [tmp_path / "cluster", manager_count, seed, round_count]
+    run_isolated("faults.manager_disks", *arguments, timeout=round_count * DEFAULT_TIMEOUT)

@@ -35,6 +35,12 @@ StoredHistory end_run(const PlacementStore& store) {
 
 }  // namespace
 
+bool has_been_registered(const std::vector<HistoryPosition>& positions) {
+  return std::ranges::all_of(positions, [](const HistoryPosition& position) {
+    return position.revisions.map_revision != 0;
+  });
+}
+
 Task<Status> end_manager_run(Clock& clock, KeyValueStore& store, ClusterId cluster_id) {
   PlacementStore placement(clock, store, cluster_id, [] {});
   LDFS_CO_RETURN_IF_ERROR(co_await placement.refresh());
@@ -120,11 +126,13 @@ std::vector<std::string> HistoryGuard::list_awaited_servers(const DiskReports& r
                                                             Ballot min_ballot) const {
   std::vector<std::string> names;
   std::set<std::string_view> domains;
-  for (const ServerRecord& server : state_.servers) {
-    const auto& [entry, mode, disk_id] = server;
+  for (const auto& [entry, mode, disk_id] : state_.servers) {
     const auto report = reports.find(entry.name);
+    // A recovery may not know the disk id of a server that it omitted. A server that has started
+    // on an unmounted disk has registered the empty directory, and then returns with the original.
     const bool is_present = report != reports.end() &&
-                            is_known_disk(server, report->second.disk_id) &&
+                            (report->second.disk_id == disk_id || disk_id == 0 ||
+                             has_been_registered(report->second.positions)) &&
                             has_ballot(report->second.positions, min_ballot);
     if (is_present || mode == ServerMode::kRemoved) continue;
     names.push_back(entry.name);
@@ -132,17 +140,6 @@ std::vector<std::string> HistoryGuard::list_awaited_servers(const DiskReports& r
   }
   if (domains.size() < state_.get_replicas(options_.replicas)) names.clear();
   return names;
-}
-
-// A recovery may not know the disk id of a server that it omitted. A server that has started once
-// on an unmounted disk has registered the empty directory, while its groups name the original.
-bool HistoryGuard::is_known_disk(const ServerRecord& server, DiskId disk_id) const {
-  if (server.disk_id == disk_id || server.disk_id == 0) return true;
-  return std::ranges::any_of(state_.map.get_groups(), [&](const GroupEntry& group) {
-    return std::ranges::any_of(group.write_members, [&](const Member& member) {
-      return member.server == server.entry.id && member.disk_id == disk_id;
-    });
-  });
 }
 
 bool HistoryGuard::is_disk_registering(const Member& member) const {

@@ -14,6 +14,9 @@ namespace ldfs {
 // Call it whenever `store` may have been restarted from an old copy, before any manager uses it.
 Task<Status> end_manager_run(Clock& clock, KeyValueStore& store, ClusterId cluster_id);
 
+// Returns whether the disk whose shards have `positions` has served in the cluster.
+bool has_been_registered(const std::vector<HistoryPosition>& positions);
+
 class HistoryGuard {
  public:
   HistoryGuard(Runtime runtime, const ManagerOptions& options, PlacementStore& store,
@@ -40,7 +43,6 @@ class HistoryGuard {
   // Returns nothing if a quorum has at least `min_ballot`, or else the names of the other servers.
   std::vector<std::string> list_awaited_servers(const DiskReports& reports,
                                                 Ballot min_ballot) const;
-  bool is_known_disk(const ServerRecord& server, DiskId disk_id) const;
   bool should_propose(const std::vector<HistoryPosition>& positions) const;
   AcceptHistoryRequest make_proposal() const;
   Task<> send_proposal(ServerId server);

@@ -41,6 +41,14 @@ NamespaceCopier::NamespaceCopier(Clock& clock, const ManagerOptions& options, Ke
 }
 
 std::optional<Problem> NamespaceCopier::find_problem() const {
+  const auto index = static_cast<size_t>(FlushLevel::kReplicated);
+  if (holders_.size() < get_replicas() && !holder_failure_.ok() &&
+      flushed_updates_[index] < requested_updates_[index]) {
+    return Problem{
+        fmt::format("renames wait, because too few servers store the copy of the namespace: {}",
+                    get_message(holder_failure_)),
+        "start the servers, or free space on their file systems"};
+  }
   const Duration age = clock_.now() - update_time_;
   if (age <= kMaxCopyAge) return std::nullopt;
   return Problem{fmt::format("the servers' copy of the namespace was not updated for {} s: {}",
@@ -276,8 +284,9 @@ Task<> NamespaceCopier::append_frame(CopyFrame frame) {
       holders_.push_back(holder);
     } else {
       hit_probe<"manager.namespace_copy_failed">();
-      log_warning("server {:?} did not store the copy of the namespace: {}",
-                  monitor_.get_view()[holder.server].name, get_message(status));
+      holder_failure_ =
+          add_context(status, fmt::format("server {:?}", monitor_.get_view()[holder.server].name));
+      log_warning("the copy of the namespace was not stored on {}", get_message(holder_failure_));
       failure_times_[holder.server] = clock_.now();
       if (get_errno(status) != ENOSPC && get_errno(status) != EDQUOT) continue;
       is_out_of_space_ = true;

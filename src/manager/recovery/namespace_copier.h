@@ -16,7 +16,7 @@ class NamespaceCopier {
   NamespaceCopier(Clock& clock, const ManagerOptions& options, KeyValueStore& store,
                   PlacementStore& placement, ServerMonitor& monitor);
 
-  // Set if the copy is more than a minute old.
+  // Set if the copy is more than a minute old, or renames wait for it.
   std::optional<Problem> find_problem() const;
   // Waits until the copy has every change that was committed before the call.
   Task<> flush_changes(FlushLevel level);
@@ -66,6 +66,7 @@ class NamespaceCopier {
   std::map<ServerId, TimePoint> space_failure_times_;
   TimePoint update_time_;
   Status status_;
+  Status holder_failure_;  // The last one.
   TaskGroup tasks_;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "common/log.h"
+#include "manager/recovery/history_guard.h"
 #include "protocol/admin_messages.h"
 
 namespace ldfs {
@@ -246,13 +247,11 @@ Status RecoveryCollector::check_disks(const std::set<std::string>& removed_names
     if (const auto found = state_.disks.find(server.name); found != state_.disks.end()) {
       const CollectedDisk& disk = found->second;
       member_disks[id].erase(disk.disk_id);
-      const bool has_registered = std::ranges::all_of(disk.positions, [](const auto& position) {
-        return position.revisions.map_revision != 0;
-      });
       // A server may lose power between its registration and its first map.
       const bool is_expected = image == nullptr || id >= image->commit.servers.size() ||
                                image->commit.servers[id].disk_id == disk.disk_id;
-      if ((has_registered || is_expected) && member_disks[id].empty()) continue;
+      if ((has_been_registered(disk.positions) || is_expected) && member_disks[id].empty())
+        continue;
       replaced_names.insert(server.name);
     }
     absent_domains.insert(server.failure_domain);

@@ -1,5 +1,6 @@
 // Unlinked open files and locks while clients and managers die, pause and are cut off.
 
+#include "lease/expiry_marker.h"
 #include "simulation/harness/manager_loss.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -291,6 +292,41 @@ TEST_F(LeaseTest, HolderKeepsItsMarkerIfANewLeaderHasNotReadIt) {
   for (ManagerNode& manager : cluster_->get_managers()) manager.kill();
   run_for(2 * kLease);
   write_range(holder_);
+}
+
+TEST_F(LeaseTest, HolderGetsAMarkerThatTheLeaderReadsLate) {
+  for (ServerNode& server : cluster_->get_servers()) server.pause();
+  find_leader().restart();
+  const auto lock = start_lock(holder_, {kExclusive, true});
+  ASSERT_EQ(wait_for_errno(lock), 0);
+  for (ServerNode& server : cluster_->get_servers()) server.resume();
+  run_for(3s);
+  for (ManagerNode& manager : cluster_->get_managers()) manager.pause();
+  run_for(2 * kLease);
+  EXPECT_EQ(wait_for_result(start_write(holder_, kRange, 5s)), 0);
+  for (ManagerNode& manager : cluster_->get_managers()) manager.resume();
+}
+
+TEST_F(LeaseTest, FormerLeaderRestoresNoMarker) {
+  const ManagerOptions& options = find_leader().get_options();
+  const auto make_marker = [&](const ClientNode& node) {
+    return ExpiryMarker(node.get_process().get_runtime(), options.cluster_key,
+                        {options.listen_address}, [] { return false; });
+  };
+  ExpiryMarker former = make_marker(*holder_.client);
+  ExpiryMarker current = make_marker(*other_.client);
+  HeldMessages& replies = proxy_->hold_messages(match_write_replies(holder_), SIZE_MAX);
+  TaskGroup tasks;
+  tasks.spawn(former.change_value());
+  wait_until_held(replies);
+  get_simulator().run_task(current.read_value());
+  const std::optional<uint64_t> revoked_value = current.get_value();
+  get_simulator().run_task(current.change_value());
+  run_for(1min);
+  replies.release();
+  wait_until("the former leader has changed the marker", [&] { return tasks.empty(); });
+  get_simulator().run_task(current.read_value());
+  EXPECT_NE(current.get_value(), revoked_value);
 }
 
 TEST_F(LeaseTest, CloseOfADescriptionKeepsTheLockOfAReusedOwnerId) {

@@ -260,8 +260,16 @@ TEST_F(ManagerHistoryTest, FullServerDoesNotMakeEachChangeRewriteTheCopy) {
                        });
   for (int count = 0; count < 20; ++count) ASSERT_EQ(make_directory(std::to_string(count)), 0);
   EXPECT_LE(rewrite_count, 2);
+  const auto rename = client_->start_task(get_names().rename_entry({10s}, {"/0"}, {"/renamed"}));
+  run_for(500ms);
+  const auto names_renames = [](const ManagerNode& manager) {
+    return std::ranges::any_of(manager.get_metrics().status.problems, [](const Problem& problem) {
+      return problem.description.starts_with("renames wait");
+    });
+  };
+  EXPECT_TRUE(std::ranges::any_of(cluster_->get_managers(), names_renames));
   disk.get_options().capacity = capacity;
-  require_ok(get_simulator().run_task(get_names().rename_entry({5s}, {"/0"}, {"/renamed"})));
+  EXPECT_EQ(wait_for_result({.result = rename}), 0);
 }
 
 TEST_F(ManagerHistoryTest, RecoveryNeedsNoRemovedServer) {

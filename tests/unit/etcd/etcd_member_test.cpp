@@ -1,5 +1,6 @@
 // Tests of the store and the log reader against a real etcd process.
 #include <fstream>
+#include <thread>
 
 #include "etcd/raft_log.h"
 #include "unit/etcd/etcd_fixture.h"
@@ -145,6 +146,38 @@ TEST_F(EtcdMemberTest, SendsNoTransactionToASingleVoterUnlessAllowed) {
   EXPECT_EQ(get_transaction_errno({.puts = {{"key", "value"}}}), EAGAIN);
   allows_single_voter_ = true;
   EXPECT_THAT(execute_transaction({.reads = {{"key"}}}).reads[0], testing::IsEmpty());
+}
+
+TEST_F(EtcdMemberTest, WithholdsTheResponseIfTheSecondVoterWasRemoved) {
+  LauncherOptions options = create_deployment("peer");
+  options.tls_files = options_.tls_files;
+  options.local.name = "peer";
+  DataDirectory directory = DataDirectory::open(directory_ / "peer-data", 0, "peer").value();
+  LocalMember peer(*loop_, options, directory, [] { return true; });
+  Membership& membership = member_->get_membership();
+  const std::string url = options_.local.get_client_url();
+  const auto retry_call = [&](const auto& make_call) {
+    for (int count = 0; count < 600; ++count) {
+      if (loop_->run_task(make_call()).ok()) return true;
+      std::this_thread::sleep_for(100ms);
+    }
+    return false;
+  };
+  ASSERT_TRUE(loop_->run_task(membership.add_learner(url, options.local.get_peer_url())).ok());
+  const std::string members =
+      fmt::format("--initial-cluster=peer={},{}={}", options.local.get_peer_url(),
+                  options_.local.name, options_.local.get_peer_url());
+  ASSERT_EQ(peer.start_process(directory.prepare_next_member().value(),
+                               {"--initial-cluster-state=existing", members}),
+            OkStatus());
+  const uint64_t id = loop_->run_task(peer.wait_until_serving()).value().id;
+  ASSERT_TRUE(retry_call([&] { return membership.promote_member(url, id); }));
+  allows_single_voter_ = false;
+  ASSERT_TRUE(retry_call([&] { return client_->execute({}); }));
+
+  ASSERT_TRUE(retry_call([&] { return membership.remove_member(url, id); }));
+  EXPECT_EQ(get_errno(loop_->run_task(client_->execute({.puts = {{"key", "value"}}})).status()),
+            EIO);
 }
 
 TEST_F(EtcdMemberTest, RefusesTheCertificateOfAnotherCluster) {

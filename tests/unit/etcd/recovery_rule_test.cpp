@@ -73,6 +73,18 @@ TEST(RecoveryRuleTest, SkipsADamagedManagerOnlyIfAnotherHasItsCommittedWrites) {
   EXPECT_THAT(describe_choice(reports), HasSubstr("ldfs manager recover"));
 }
 
+TEST(RecoveryRuleTest, SkipsAFullManagerOnlyIfAnotherHasAllItsWrites) {
+  std::vector reports{make_report("a", {2, 9}), make_report("b", {2, 7}), make_report("c", {2, 6})};
+  reports[0].is_full = true;
+  reports[0].log.last_write = {2, 8};
+  EXPECT_EQ(describe_choice(reports), "a");
+  reports[0].log.last_write = {2, 7};
+  EXPECT_EQ(describe_choice(reports), "b");
+  reports[1].phase = Phase::kRunning;
+  reports[1].origin = {.start_id = 2, .is_confirmed = false, .confirmed_end = {2, 7}};
+  EXPECT_TRUE(check_not_outranked(reports, "b").ok());
+}
+
 TEST(RecoveryRuleTest, WaitsForAnAbsentManagerUntilAllOthersMarkItRemoved) {
   std::vector reports{make_report("a", {2, 9}), make_report("b", {2, 8})};
   reports[0].removed_names = {"c"};

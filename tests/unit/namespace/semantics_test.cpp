@@ -6,6 +6,12 @@
 namespace ldfs {
 namespace {
 
+TEST_F(NamespaceTest, EmptyPathNamesNoEntry) {
+  EXPECT_EQ(look_up(""), ENOENT);
+  EXPECT_EQ(set_attributes("", {.mode = 0}), ENOENT);
+  EXPECT_EQ(await_errno(client_.look_up({}, {.base = kRootInode})), 0);
+}
+
 TEST_F(NamespaceTest, OpenFollowsFlags) {
   EXPECT_EQ(open_file("/file", O_RDWR), ENOENT);
   OpenParameters parameters = make_parameters(O_WRONLY | O_CREAT, 0640);
