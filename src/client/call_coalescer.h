@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 
 #include "common/status.h"
 #include "runtime/future.h"
@@ -21,12 +22,12 @@ class CallCoalescer {
 
   Task<Result> run_call(Key key, TimePoint deadline, Call call) {
     const Future<Result> result(clock_);
-    Timer timer(clock_);
-    timer.start(std::max(deadline - clock_.now(), 0ns) + kTimeoutSlack, [&result] {
+    auto timer = std::make_unique<Timer>(clock_);
+    timer->start(std::max(deadline - clock_.now(), 0ns), [result] {
       result.set_value(make_error(ETIMEDOUT, "timed out waiting for a shared request"));
     });
     const auto [position, is_first] = next_waiters_.try_emplace(std::move(key));
-    position->second.push_back({result, deadline});
+    position->second.push_back({result, deadline, std::move(timer)});
     if (is_first) calls_.spawn(serve_waiters(position, std::move(call)));
     co_return co_await result;
   }
@@ -35,17 +36,19 @@ class CallCoalescer {
   struct Waiter {
     Future<Result> result;
     TimePoint deadline;
+    std::unique_ptr<Timer> timer;
   };
   using WaiterMap = std::map<Key, std::vector<Waiter>>;
-
-  // Lets a call with the same deadline report its error, which names the peer, first.
-  static constexpr Duration kTimeoutSlack = 1ms;
 
   Task<> serve_waiters(WaiterMap::iterator position, Call call) {
     while (!position->second.empty()) {
       const std::vector<Waiter> waiters = std::exchange(position->second, {});
-      const Result result =
-          co_await call(std::ranges::max(waiters, {}, &Waiter::deadline).deadline);
+      const TimePoint deadline = std::ranges::max_element(waiters, {}, &Waiter::deadline)->deadline;
+      // These callers get the call's own timeout error, which names the cause.
+      for (const Waiter& waiter : waiters) {
+        if (waiter.deadline == deadline) waiter.timer->cancel();
+      }
+      const Result result = co_await call(deadline);
       for (const Waiter& waiter : waiters) waiter.result.set_value(result);
     }
     next_waiters_.erase(position);

@@ -104,7 +104,7 @@ def test_job_survives_hosts_that_fail_during_its_stages(tmp_path):
         kill -STOP "$(cat state/127.0.1.5/node.pid)"
         (wait_for_file state/127.0.1.5/benchmark.pid && kill_host 5) &
         (wait_for_file state/127.0.1.4/recorder.pid && sleep 1
-         for host in 2 4; do kill_host $host && run_host $host recover; done) &
+         for host in 2 4; do { kill_host $host && run_host $host recover; } & done; wait) &
         run_job checkpoint restore overwrite:overwrite-duration=5
     """
     status, output = run_script(tmp_path, script, servers=3, clients=3)
