@@ -6,10 +6,10 @@ Suspected by an independent test of the clients, and reproduced during this fix.
 
 **Cause.** Handlers run between the `ioctl` calls of a window, and `longjmp` runs no destructor.
 
-**Fix.** `JumpGuard` registers a cleanup routine that glibc's `longjmp` runs. It waits for the window's transfers, and closes the private descriptor.
+**Fix.** A call of several system calls blocks the signals that have a handler, so they are delivered when it returns. Blocking all would hide `SIGTERM` from the mount, which must also see `SIGINT`, `SIGQUIT` and `SIGABRT`. For their handlers, `JumpGuard` registers a cleanup routine that glibc's `longjmp` runs. It waits for the window's transfers, and closes the private descriptor.
 
-**Rejected.** Blocking signals for the whole call: the kernel would not tell the mount of `SIGINT` or `SIGTERM`.
+A first version had only that routine. An independent check showed that the file offset then stayed at the end of the whole range, so the next `write` followed a hole. That remains for those three signals, whose call may be partly applied anyway.
 
-**Cost.** The slot of an abandoned window is not used again.
+**Cost.** Such a call queries each signal's disposition. The slot of an abandoned window is not used again.
 
 **Test.** `test_write_ends_when_a_signal_handler_jumps_out_of_it`.

@@ -6,7 +6,7 @@ Found by an independent test of the clients.
 
 **Cause.** `fuse_direct_IO` advances a copy of the call's offset. Linux 6.12 uses that function for asynchronous calls with `O_DIRECT`, and 7.3 for all. `__io_read` continues a short read that it has issued inline, here at the same offset, and `kiocb_done` stores that offset as the file offset.
 
-**Fix.** `RingGuard` remembers short reads. It fails their continuation with `EINTR`, on which io_uring returns the count so far. A call that only resembles one can be repeated, and gets the error only if its process may have a ring and it is not known to be another call. For the file offset, the mount looks at the submission queue on a description's first call, and whenever an offset repeats. It refuses such a call with `EOPNOTSUPP`, with `O_DIRECT` or after Linux 6.12. The kernel that made the change is unknown.
+**Fix.** `RingGuard` remembers short reads. It fails their continuation with `EINTR`, on which io_uring returns the count so far. A call that only resembles one can be repeated, and gets the error only if its process may have a ring and it is not known to be another call. For the file offset, the mount looks at the submission queue for each request that may come from a ring. It refuses such a call with `EOPNOTSUPP`, with `O_DIRECT` or after Linux 6.12. The kernel that made the change is unknown.
 
 | Rejected | Why |
 |---|---|
@@ -14,8 +14,10 @@ Found by an independent test of the clients.
 | Answer the continuation with 0 | A call that resembles one would get a false end of file. |
 | Answer `POLL` with "not ready", so that a worker runs each read | By the source, each call would first poll 256 times, also each write. |
 
-**Open.** The mount cannot read an untraceable caller's queue, and its request at the file offset equals one at that explicit offset. If even its memory map is hidden, a continuation of over 1 MiB equals a repeated `pread`. One of a read with over 256 vectors is not recognized.
+A first version looked at the queue only for a description's first call or a repeated offset, expected `io_uring_enter` as the system call, and judged a request's completeness by its bytes. An independent check broke each of the three.
 
-**Cost.** A read of `/proc` for a description's first read and write, and for each repeated offset.
+**Open.** The mount cannot read an untraceable caller's queue, and its request at the file offset equals one at that explicit offset. The continuation of its read with many vectors equals a repeated `pread`, and so does one of over 1 MiB if even its memory map is hidden.
+
+**Cost.** Each read through the kernel reads `/proc`, and each request of a ring reads the process's memory map and queues. The speed was not measured.
 
 **Tests.** `test_mount_io_uring.py`.

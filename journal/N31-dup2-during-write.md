@@ -10,8 +10,12 @@ Found by an independent test of the clients.
 
 **First attempt.** It had no duplicate, and sent every short `write` through the kernel. A long call then failed with `EBADF`, and a `dup2` just before an `lseek` moved the other file's offset. Independent checks also found two regressions: `SIGXFSZ` under `RLIMIT_FSIZE`, and extending writes that waited for each other without the sentinel (N97).
 
+**Second attempt.** It duplicated always. An independent check showed that `execve` closes the duplicate without the announcement, and so released the lock. A process that has an `fcntl` lock on the file now gets no duplicate.
+
+**Open.** For such a process, and one without a free descriptor, the first attempt's limits remain. A lock that is taken during a call is still lost if `execve` interrupts that same call.
+
 **Rejected.** The kernel for long writes too: it splits pieces. Making `dup2` wait for running calls: a signal handler's would deadlock, and `freopen` bypasses the wrapper.
 
-**Cost.** A call with a duplicate takes two more requests to the mount (not measured). If `dup2` puts a file with an `fcntl` lock on the descriptor just before the duplication, the duplicate stays open. The library repeats a write that the mount refuses as a possible append. The preload protocol has version 4.
+**Cost.** A call with a duplicate takes three more requests to the mount (not measured). If `dup2` puts a file with an `fcntl` lock on the descriptor just before the duplication, the duplicate stays open. The library repeats a write that the mount refuses as a possible append. The preload protocol has version 4.
 
 **Tests.** `test_preload_descriptors.py`, `test_preload_library_repeats_a_refused_write`.

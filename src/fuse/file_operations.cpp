@@ -107,15 +107,15 @@ Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosit
                              file->get_capability().layout.inode,
                              {offset, offset + length},
                              flags};
-  const Status status =
+  const auto call =
       co_await file->get_ring_guard().check_read(file_system.get_callers(), io_request);
-  if (get_errno(status) == EOPNOTSUPP)
-    co_return file_system.refuse_request(request, EOPNOTSUPP, get_message(status));
-  LDFS_CO_RETURN_IF_ERROR(status);
+  if (get_errno(call.status()) == EOPNOTSUPP)
+    co_return file_system.refuse_request(request, EOPNOTSUPP, get_message(call.status()));
+  LDFS_CO_RETURN_IF_ERROR(call.status());
   Buffer buffer = Buffer::allocate(length);
   StatusOr<size_t> count = make_status(EINTR, "");  // If a signal cancels this task.
   const absl::Cleanup record_failure = [&, thread_id = request.get_thread_id()] {
-    file->get_ring_guard().record_read(io_request, count.value_or(0));
+    file->get_ring_guard().record_read(io_request, *call, count.value_or(0));
     if (count.ok() && *count == length) return;
     file->set_read_failure(thread_id, {offset, get_errno(count.status())});
   };

@@ -213,7 +213,9 @@ Task<StatusOr<uint64_t>> KernelCache::run_size_query(InodeId inode,
   const auto position = size_queries_.emplace(inode, SizeQuery{});
   const absl::Cleanup finish_query = [&] { size_queries_.erase(position); };
   const StatusOr<uint64_t> size = co_await query;
-  if (!size.ok() || position->second.is_outdated) co_return size;
+  if (!size.ok()) co_return size;
+  // No reply may exceed the last size, and the later query has run within this one.
+  if (position->second.is_outdated) co_return find_entry(inode) ? get_last_size(inode) : *size;
   for (auto earlier = size_queries_.lower_bound(inode); earlier != position; ++earlier) {
     earlier->second.is_outdated = true;
   }

@@ -91,6 +91,7 @@ class OpenFile {
   // An fcntl lock belongs to a process. From now on, changes through this description also depend
   // on the locks that the process of `thread_id` has taken through others.
   void add_process_locks(pid_t thread_id);
+  bool has_process_locks() const { return !process_lock_keys_.empty(); }
   // Call it before anything that can release the lock `key`, of any description.
   void prepare_unlock(const LockKey& key);
   // These three concern the locks of this description, and those of add_process_locks().

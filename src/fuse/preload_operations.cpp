@@ -170,6 +170,10 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
         file_system.get_file(handle)->take_write_refusal(request.get_thread_id()) ? 1 : 0);
     co_return OkStatus();
   }
+  if (command == preload::kHasProcessLock) {
+    request.reply_ioctl(file_system.get_file(handle)->has_process_locks() ? 1 : 0);
+    co_return OkStatus();
+  }
   if (command == preload::kAnnouncePrivateClose) {
     file_system.get_file(handle)->announce_private_close(request.get_thread_id());
     request.reply_ioctl(0);

@@ -1,6 +1,7 @@
 #include "fuse/ring_guard.h"
 
 #include <absl/strings/str_split.h>
+#include <sys/syscall.h>
 
 #include <bit>
 #include <climits>
@@ -12,6 +13,7 @@ namespace ldfs {
 namespace {
 
 constexpr size_t kMaxShortReadCount = 64;
+constexpr size_t kMaxThreadCount = 4096;
 
 // These are from <linux/io_uring.h>, which Linux 4.18 lacks.
 constexpr long kRingEnterCall = 426;
@@ -93,9 +95,35 @@ Task<std::vector<iovec>> read_vectors(CallerReader& callers, pid_t thread_id, Ri
   co_return vectors;
 }
 
-Task<bool> may_use_ring(CallerReader& callers, pid_t thread_id) {
-  const SystemCall call = co_await callers.read_system_call(thread_id);
-  co_return !call.is_identified || call.number == kRingEnterCall;
+bool may_keep_offset(const IoRequest& request) {
+  static const bool is_always_asynchronous = preload::is_kernel_at_least("6.13");
+  return is_always_asynchronous || (request.status_flags & O_DIRECT) != 0;
+}
+
+bool is_read_call(const SystemCall& call) {
+  return call.number == SYS_read || call.number == SYS_pread64 || call.number == SYS_readv ||
+         call.number == SYS_preadv || call.number == SYS_preadv2;
+}
+
+// io_uring can issue a read at the end of any system call, such as the read of a pipe.
+bool may_read_through_ring(const IoRequest& request, const SystemCall& call) {
+  if (!is_read_call(call)) return call.number != SYS_io_submit && call.number != SYS_execve;
+  return !read_file_offset(request.thread_id, static_cast<int>(call.arguments[0]), request.inode);
+}
+
+Task<Status> check_file_offset(CallerReader& callers, IoRequest request, bool is_write) {
+  const uint64_t offset = request.range.begin;
+  const std::vector<RingEntry> entries = co_await read_entries(callers, request, is_write);
+  const auto has_offset = [&](const RingEntry& entry) { return entry.offset == offset; };
+  const auto uses_file_offset = [&](const RingEntry& entry) {
+    return entry.offset == kUsesFileOffset &&
+           !(is_write && preload::is_append(request.status_flags, entry.call_flags)) &&
+           (entry.has_fixed_file() ||
+            read_file_offset(request.thread_id, entry.descriptor, request.inode) == offset);
+  };
+  if (std::ranges::any_of(entries, has_offset) || std::ranges::none_of(entries, uses_file_offset))
+    co_return OkStatus();
+  co_return make_status(EOPNOTSUPP, "an io_uring call at the file offset, which would not advance");
 }
 
 }  // namespace
@@ -119,77 +147,79 @@ Task<std::optional<CallerWrite>> find_ring_write(CallerReader& callers, IoReques
   co_return std::nullopt;
 }
 
-Task<Status> RingGuard::check_read(CallerReader& callers, IoRequest request) {
-  // The continuation's failure leaves the call with its short count. Any other call can be
-  // repeated.
-  if (co_await is_continuation(callers, request))
+Task<StatusOr<SystemCall>> RingGuard::check_read(CallerReader& callers, IoRequest request) {
+  if (!may_keep_offset(request)) co_return SystemCall{};
+  const SystemCall call = co_await callers.read_system_call(request.thread_id);
+  // A failed continuation leaves the call with its short count. Any other call can be repeated.
+  if (co_await is_continuation(callers, request, call))
     co_return make_status(EINTR, "io_uring would return these bytes twice");
-  co_return co_await check_file_offset(callers, request, /*is_write=*/false, last_read_);
+  if (call.is_identified ? !is_read_call(call) && may_read_through_ring(request, call)
+                         : is_ring_thread(request.thread_id)) {
+    LDFS_CO_RETURN_IF_ERROR(co_await check_file_offset(callers, request, /*is_write=*/false));
+  }
+  co_return call;
 }
 
+// Only with O_DIRECT does the submitting thread run a write itself.
 Task<Status> RingGuard::check_write(CallerReader& callers, IoRequest request) {
-  return check_file_offset(callers, request, /*is_write=*/true, last_write_);
+  if (!may_keep_offset(request)) co_return OkStatus();
+  if (is_ring_thread(request.thread_id) ||
+      ((request.status_flags & O_DIRECT) != 0 &&
+       (co_await callers.read_system_call(request.thread_id)).number == kRingEnterCall)) {
+    co_return co_await check_file_offset(callers, request, /*is_write=*/true);
+  }
+  co_return OkStatus();
 }
 
-void RingGuard::record_read(const IoRequest& request, size_t count) {
+void RingGuard::record_read(const IoRequest& request, const SystemCall& call, size_t count) {
+  if (!may_keep_offset(request)) return;
   const auto [offset, requested_end] = request.range;
+  // A request of many vectors can have any length. But a count of 0 usually starts a call.
+  const bool may_have_any_length = call.is_identified && count > 0;
   const auto running = running_reads_.extract(request.thread_id);
-  const uint64_t min_offset =
-      running && running.mapped().end == offset ? running.mapped().begin : offset;
+  const bool continues_call = running && running.mapped().range.end == offset &&
+                              (running.mapped().is_full || may_have_any_length);
+  const uint64_t min_offset = continues_call ? running.mapped().range.begin : offset;
   const uint64_t end = offset + count;
   const bool is_full = is_full_request(request.range);
   if (end == requested_end) {
-    if (is_full) running_reads_[request.thread_id] = {min_offset, end};
-  } else if (end > min_offset) {
+    if (running_reads_.size() == kMaxThreadCount) running_reads_.clear();
+    running_reads_[request.thread_id] = {{min_offset, end}, is_full};
+  } else if (end > min_offset && may_read_through_ring(request, call)) {
     if (short_reads_.size() == kMaxShortReadCount) short_reads_.pop_front();
     short_reads_.push_back({request.thread_id, min_offset, count > 0 ? offset : offset - 1, end,
-                            is_full ? std::nullopt : std::optional(requested_end - end)});
+                            is_full ? std::nullopt : std::optional(requested_end - end),
+                            may_have_any_length});
   }
 }
 
-Task<bool> RingGuard::is_continuation(CallerReader& callers, IoRequest request) {
+bool RingGuard::is_ring_thread(pid_t thread_id) {
+  if (is_ring_thread_.size() == kMaxThreadCount) is_ring_thread_.clear();
+  const auto [entry, is_new] = is_ring_thread_.try_emplace(thread_id);
+  if (is_new) entry->second = is_io_uring_thread(thread_id);
+  return entry->second;
+}
+
+Task<bool> RingGuard::is_continuation(CallerReader& callers, IoRequest request, SystemCall call) {
   const auto [offset, end] = request.range;
   const auto found = std::ranges::find_if(short_reads_, [&](const ShortRead& read) {
-    return read.thread_id == request.thread_id && offset >= read.min_offset &&
-           (offset <= read.max_offset || offset == read.end) &&
-           read.remaining_length.value_or(end - offset) == end - offset;
+    if (read.thread_id != request.thread_id) return false;
+    const bool has_length = read.remaining_length.value_or(end - offset) == end - offset;
+    // A kernel that advances the offset continues at the end.
+    if (offset == read.end) return has_length;
+    return offset >= read.min_offset && offset <= read.max_offset &&
+           (has_length || read.is_identified);
   });
   if (found == short_reads_.end()) co_return false;
   const ShortRead read = *found;
   short_reads_.erase(found);
   // A worker continues no read.
   if (offset == read.end || is_io_uring_worker(request.thread_id) ||
-      !co_await may_use_ring(callers, request.thread_id)) {
+      !may_read_through_ring(request, call)) {
     co_return false;
   }
   const auto rings = co_await find_rings(callers, request.thread_id);
   co_return rings ? !rings->empty() : read.remaining_length.has_value();
-}
-
-Task<Status> RingGuard::check_file_offset(CallerReader& callers, IoRequest request, bool is_write,
-                                          LastCall& last_call) {
-  static const bool is_always_asynchronous = preload::is_kernel_at_least("6.13");
-  if (!is_always_asynchronous && (request.status_flags & O_DIRECT) == 0) co_return OkStatus();
-  const uint64_t offset = request.range.begin;
-  // Only the first call, and one that repeats an offset, are worth a look at the queue.
-  if (last_call.offset.value_or(offset) == offset &&
-      co_await may_use_ring(callers, request.thread_id)) {
-    const std::vector<RingEntry> entries = co_await read_entries(callers, request, is_write);
-    const auto has_offset = [&](const RingEntry& entry) { return entry.offset == offset; };
-    const auto uses_file_offset = [&](const RingEntry& entry) {
-      return entry.offset == kUsesFileOffset &&
-             !(is_write && preload::is_append(request.status_flags, entry.call_flags)) &&
-             (entry.has_fixed_file() ||
-              read_file_offset(request.thread_id, entry.descriptor, request.inode) == offset);
-    };
-    if (std::ranges::none_of(entries, has_offset) && std::ranges::any_of(entries, uses_file_offset))
-      co_return make_status(EOPNOTSUPP,
-                            "an io_uring call at the file offset, which would not advance");
-  }
-  if (last_call.next_request_offset != offset) last_call.offset = offset;
-  last_call.next_request_offset =
-      is_full_request(request.range) ? std::optional(request.range.end) : std::nullopt;
-  co_return OkStatus();
 }
 
 }  // namespace ldfs

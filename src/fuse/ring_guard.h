@@ -28,9 +28,10 @@ Task<std::optional<CallerWrite>> find_ring_write(CallerReader& callers, IoReques
 // such requests of one file description.
 class RingGuard {
  public:
-  Task<Status> check_read(CallerReader& callers, IoRequest request);
+  // Returns the caller's system call, for record_read().
+  Task<StatusOr<SystemCall>> check_read(CallerReader& callers, IoRequest request);
   // `count` is 0 after a failure.
-  void record_read(const IoRequest& request, size_t count);
+  void record_read(const IoRequest& request, const SystemCall& call, size_t count);
   Task<Status> check_write(CallerReader& callers, IoRequest request);
 
  private:
@@ -40,24 +41,22 @@ class RingGuard {
     uint64_t min_offset = 0;  // These two bound the call's offset.
     uint64_t max_offset = 0;
     uint64_t end = 0;
-    std::optional<uint64_t> remaining_length;
+    std::optional<uint64_t> remaining_length;  // Unknown if the kernel may have cut the request.
+    bool is_identified = false;
   };
 
-  // The last call of one direction that was accepted.
-  struct LastCall {
-    std::optional<uint64_t> offset;
-    std::optional<uint64_t> next_request_offset;
+  struct RunningRead {
+    ByteRange range;
+    bool is_full = false;  // Its last request.
   };
 
-  Task<bool> is_continuation(CallerReader& callers, IoRequest request);
-  static Task<Status> check_file_offset(CallerReader& callers, IoRequest request, bool is_write,
-                                        LastCall& last_call);
+  bool is_ring_thread(pid_t thread_id);
+  Task<bool> is_continuation(CallerReader& callers, IoRequest request, SystemCall call);
 
   // For each thread, its last requests if they may be the first ones of a running call.
-  absl::flat_hash_map<pid_t, ByteRange> running_reads_;
+  absl::flat_hash_map<pid_t, RunningRead> running_reads_;
   std::deque<ShortRead> short_reads_;  // The oldest is first.
-  LastCall last_read_;
-  LastCall last_write_;
+  absl::flat_hash_map<pid_t, bool> is_ring_thread_;
 };
 
 }  // namespace ldfs

@@ -74,6 +74,8 @@ void close_inherited_duplicates() {
 }  // namespace
 
 int PrivateDescriptor::open_duplicate(int descriptor) {
+  // execve() would close the duplicate without an announcement.
+  if (ioctl(descriptor, kHasProcessLock) != 0) return -1;
   const CriticalSection section;
   for (std::atomic<int>& entry : duplicates) {
     if (int unused = 0; entry.compare_exchange_strong(unused, -1)) {

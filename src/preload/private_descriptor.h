@@ -14,7 +14,7 @@ class PrivateDescriptor {
   PrivateDescriptor& operator=(const PrivateDescriptor&) = delete;
   ~PrivateDescriptor() { close_duplicate(); }
 
-  // Returns the duplicate, or -1.
+  // Returns the duplicate. Returns -1 on failure, and if the process has an fcntl lock on the file.
   int open_duplicate(int descriptor);
   // Leaves errno alone.
   void close_duplicate();

@@ -145,6 +145,9 @@ inline constexpr unsigned kGetReadFailure = _IOR(0xd7, 0x6a, ReadFailure);
 // EINTR because it could have been an append, and otherwise 0.
 inline constexpr unsigned kTakeWriteRefusal = _IO(0xd7, 0x6b);
 
+// Returns 1 if the calling process may have an fcntl lock on the file, and otherwise 0.
+inline constexpr unsigned kHasProcessLock = _IO(0xd7, 0x66);
+
 // The calling thread's next close of this description is that of a PrivateDescriptor. The mount
 // ignores it, so the process keeps its fcntl lock.
 inline constexpr unsigned kAnnouncePrivateClose = _IO(0xd7, 0x67);

@@ -51,6 +51,26 @@ int run_transfer(int descriptor, Transfer transfer) {
   return ioctl(descriptor, kTransfer, &transfer);
 }
 
+// Blocks the signals that have a handler, and returns those that were not blocked. The exceptions
+// are faults, and the signals on which the mount cancels a call.
+sigset_t block_caught_signals() {
+  constexpr std::array kExceptions = {SIGINT, SIGQUIT, SIGABRT, SIGSEGV, SIGBUS, SIGSYS, SIGTRAP};
+  sigset_t blocked_signals;
+  pthread_sigmask(SIG_BLOCK, nullptr, &blocked_signals);
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (int number = 1; number < NSIG; ++number) {
+    struct sigaction action{};
+    if (sigismember(&blocked_signals, number) == 0 &&
+        std::ranges::count(kExceptions, number) == 0 && sigaction(number, nullptr, &action) == 0 &&
+        action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) {
+      sigaddset(&signals, number);
+    }
+  }
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
 // Returns nothing for a descriptor that cannot be a file on a mount.
 std::optional<DescriptorState> read_descriptor_state(int descriptor) {
   // This reads cached attributes, and sends no request to any file system. FUSE has major number 0.
@@ -88,9 +108,11 @@ Slot::Slot(Operation operation, int descriptor)
 void Slot::abandon_call() {
   if (attachment_ && !is_abandoned_) attachment_->release_slot(index_);
   private_descriptor_.close_duplicate();
+  if (deferred_signals_) pthread_sigmask(SIG_UNBLOCK, &*deferred_signals_, nullptr);
 }
 
-bool Slot::duplicate_descriptor() {
+bool Slot::isolate_call() {
+  deferred_signals_ = block_caught_signals();
   const int duplicate = private_descriptor_.open_duplicate(descriptor_);
   if (duplicate < 0 || !has_same_state(duplicate)) return false;
   descriptor_ = duplicate;
@@ -205,7 +227,7 @@ ssize_t Slot::transfer_batch(std::span<const ListRange> ranges, size_t length,
 
 bool Slot::should_use_kernel() {
   const bool is_other_mount = errno == ENXIO || errno == ENOTTY;
-  if (errno == EXDEV || (is_other_mount && (has_transferred_ || !has_same_state(descriptor_)))) {
+  if (errno == EXDEV || (is_other_mount && (has_transferred_ || !is_descriptor_unchanged()))) {
     errno = EBADF;
     return !has_transferred_;
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <csignal>
+
 #include "preload/attachment.h"
 #include "preload/memory_cursor.h"
 #include "preload/private_descriptor.h"
@@ -34,8 +36,11 @@ class Slot {
   // Those of the descriptor, such as O_APPEND, which the transfers ignore.
   int get_status_flags() const { return state_.status_flags; }
   bool has_sentinel() const { return state_.has_sentinel; }
-  // Makes the call use a PrivateDescriptor. Returns false on failure.
-  bool duplicate_descriptor();
+  // For a call of several system calls. It defers signal handlers, and returns whether the call has
+  // got a PrivateDescriptor.
+  bool isolate_call();
+  // Whether the descriptor has the file and flags that it had at the start. Leaves errno alone.
+  bool is_descriptor_unchanged() const { return has_same_state(descriptor_); }
   int get_descriptor() const { return descriptor_; }
   // After a transfer to kAppendOffset, returns the offset after its last byte.
   uint64_t get_append_end() const;
@@ -48,7 +53,6 @@ class Slot {
   bool should_use_kernel();
 
  private:
-  // Whether `descriptor` has the file and flags of the call's start. Leaves errno alone.
   bool has_same_state(int descriptor) const;
   // Returns nothing if a window cannot run `ranges`. It is not inlined, to keep the window off the
   // stack of short calls.
@@ -61,6 +65,7 @@ class Slot {
   Operation operation_;
   int descriptor_;
   PrivateDescriptor private_descriptor_;
+  std::optional<sigset_t> deferred_signals_;
   DescriptorState state_;
   Attachment* attachment_;
   uint32_t index_ = 0;

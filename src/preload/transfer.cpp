@@ -54,12 +54,11 @@ void restore_file_offset(int descriptor, off_t end, off_t length) {
   }
 }
 
-// The kernel writes and advances the offset in one step. But it would split the pieces of a long
-// call, apply RLIMIT_FSIZE, and without the sentinel run the node's extending writes one at a time.
-bool should_write_through_kernel(const Slot& slot, const IoCall& call) {
+// The kernel would split the pieces of a long call, and apply RLIMIT_FSIZE.
+bool can_write_through_kernel(const IoCall& call) {
   rlimit limit{};
-  return slot.has_sentinel() && fits_one_request(get_vectors(call)) &&
-         getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY;
+  return fits_one_request(get_vectors(call)) && getrlimit(RLIMIT_FSIZE, &limit) == 0 &&
+         limit.rlim_cur == RLIM_INFINITY;
 }
 
 // One relative lseek reserves the range, so writers that share the offset never overlap.
@@ -72,6 +71,10 @@ std::optional<ssize_t> write_at_file_offset(Slot& slot, MemoryCursor memory, siz
   const ssize_t result = is_sentinel ? -1 : slot.transfer_range({end - size, size}, memory);
   if (result >= 0) return result;
   const bool uses_kernel = is_sentinel || slot.should_use_kernel();
+  if (!slot.is_descriptor_unchanged()) {
+    if (uses_kernel) errno = EBADF;
+    return -1;
+  }
   restore_file_offset(slot.get_descriptor(), end, length);
   return uses_kernel ? std::nullopt : std::optional(result);
 }
@@ -84,16 +87,19 @@ std::optional<ssize_t> run_call(const IoCall& call) {
   const MemoryCursor memory(get_vectors(call));
   const bool appends =
       call.operation == Operation::kWrite && is_append(slot.get_status_flags(), call.flags);
-  if (!call.offset) {
-    if ((!appends && should_write_through_kernel(slot, call)) || !slot.duplicate_descriptor())
+  if (!call.offset && !appends) {
+    // The kernel writes and advances the offset in one step. But without the sentinel, it runs the
+    // node's extending writes one at a time.
+    const bool may_use_kernel = can_write_through_kernel(call);
+    if (may_use_kernel && slot.has_sentinel()) return std::nullopt;
+    if (!slot.isolate_call() && (may_use_kernel || !slot.is_descriptor_unchanged()))
       return std::nullopt;
-    if (!appends) return write_at_file_offset(slot, memory, length);
-  } else if (length > kSlotSize) {
-    slot.duplicate_descriptor();  // Without it, dup2() makes the call fail.
+    return write_at_file_offset(slot, memory, length);
   }
+  if (!call.offset || length > kSlotSize) slot.isolate_call();
   const uint64_t offset = appends ? kAppendOffset : call.offset.value_or(0);
   const ssize_t result = slot.transfer_range({offset, length}, memory);
-  if (result > 0 && !call.offset) {
+  if (result > 0 && !call.offset && slot.is_descriptor_unchanged()) {
     lseek(slot.get_descriptor(), static_cast<off_t>(slot.get_append_end()), SEEK_SET);
   }
   return result < 0 && slot.should_use_kernel() ? std::nullopt : std::optional(result);

@@ -185,6 +185,7 @@ def test_copy_of_a_growing_file_to_another_mount_has_no_zeros(
     with (
         start_script([], appender, paths[appender_index]),
         start_script([], observer, paths[0]),
+        start_script([], observer, paths[0]),
         paths[1].with_name("copy").open("w+b") as copy,
     ):
         for _ in range(150):

@@ -34,11 +34,20 @@ def run_program(program, *arguments, **options):
     )
 
 
-def test_read_stops_at_the_end_of_the_file(path, ring_read):
+def expect_failure_if_untraceable(request, reason):
+    if "untraceable" in request.node.name and KERNEL_VERSION > (6, 12):
+        request.applymarker(pytest.mark.xfail(reason=f"N119: {reason}"))
+
+
+@pytest.mark.parametrize("mode", ["plain", "vectors", "linked"])
+def test_read_stops_at_the_end_of_the_file(request, path, ring_read, mode):
+    if mode == "vectors":
+        expect_failure_if_untraceable(request, "the continuation equals a repeated pread")
     for size in (5000, MIB, 3 * MIB // 2):
         path.write_bytes(b"x" * size)
-        lengths = [size + 3192, size + 3192, 3192, 2 * size, size, 4 * MIB, 4 * MIB]
-        assert run_program(ring_read, path, 0, *lengths) == [min(size, n) for n in lengths]
+        lengths = [size + 3192, size + 3192, 3192, 2 * size, size, 10**6, 4 * MIB, 4 * MIB]
+        expected = [min(size, length) for length in lengths]
+        assert run_program(ring_read, mode, path, 0, *lengths) == expected
 
 
 def test_pread_that_resembles_a_continuation_succeeds(path):
@@ -51,17 +60,12 @@ def test_pread_that_resembles_a_continuation_succeeds(path):
 
 
 def test_call_at_the_file_offset_advances_it_or_fails(request, path, ring_read):
-    if "untraceable" in request.node.name and KERNEL_VERSION > (6, 12):
-        reason = "N119: the request equals that of a call at an explicit offset"
-        request.applymarker(pytest.mark.xfail(reason=reason))
-    with path.open("w+b") as file:
-        arguments = ["io_uring", file.fileno(), -1, 0]
-        results = [
-            run_program(
-                build_application("flagged_write"), *arguments, input=data, pass_fds=[file.fileno()]
-            )
-            for data in (b"a", b"b")
-        ]
-    assert (results, path.read_bytes()) in [([[1], [1]], b"ab"), ([[-errno.EOPNOTSUPP]] * 2, b"")]
+    expect_failure_if_untraceable(request, "the request equals one at an explicit offset")
+    with path.open("w+b", buffering=0) as file:
+        file.write(b"a")
+        arguments = [build_application("flagged_write"), "io_uring", file.fileno(), -1, 0]
+        [result] = run_program(*arguments, input=b"b", pass_fds=[file.fileno()])
+        file.write(b"c")
+    assert (result, path.read_bytes()) in [(1, b"abc"), (-errno.EOPNOTSUPP, b"ac")]
     path.write_bytes(b"abc")
-    assert run_program(ring_read, path, -1, 2, 2) in [[2, 1], [-errno.EOPNOTSUPP] * 2]
+    assert run_program(ring_read, "plain", path, -1, 2, 2) in [[2, 1], [-errno.EOPNOTSUPP] * 2]

@@ -1,5 +1,6 @@
 """Descriptors that are replaced, closed or mapped while the preload library uses them."""
 
+import fcntl
 import subprocess
 from pathlib import Path
 
@@ -25,8 +26,31 @@ def test_write_stays_in_its_file_during_dup2(mounts, mode, prefix):
     run_shared_descriptor(mode, mounts[0], prefix)
 
 
-def test_write_ends_when_a_signal_handler_jumps_out_of_it(mounts):
-    run_shared_descriptor("jump", mounts[0])
+@pytest.mark.parametrize("mode", ["jump", "jump_after_sigint"])
+def test_write_ends_when_a_signal_handler_jumps_out_of_it(mounts, mode):
+    run_shared_descriptor(mode, mounts[0])
+
+
+def test_exec_during_an_append_keeps_the_fcntl_lock(cluster, mounts):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        os.set_inheritable(descriptor, True)
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        os.write(descriptor, b"x")
+        wait_for_test()
+        threading.Thread(target=os.write, args=(descriptor, b"x")).start()
+        wait_for_test()
+        os.execvp("sh", ["sh", "-c", "echo; read -r line"])
+    """
+    with start_script(LDFS_RUN, source, mounts[0] / "file") as script:
+        cluster.pause(*cluster.get_node_names("server"))
+        script.resume_until_blocked()
+        script.wait_until_paused()
+        script.resume()
+        script.wait_until_paused()
+        cluster.resume(*cluster.get_node_names("server"))
+        with (mounts[1] / "file").open("ab") as file, pytest.raises(BlockingIOError):
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 def test_write_ignores_the_file_size_limit(mounts):
@@ -64,15 +88,12 @@ def test_extending_writes_do_not_wait_for_each_other(cluster, start_mount):
         assert script.wait(DEFAULT_TIMEOUT) == 0
 
 
-def test_append_keeps_the_fcntl_lock_and_leaves_no_descriptor(mounts):
+def test_append_leaves_no_descriptor_in_a_child(mounts):
     source = """
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-        remote = os.open(sys.argv[2], os.O_WRONLY)
         descriptors = os.listdir("/proc/self/fd")
-        fcntl.lockf(descriptor, fcntl.LOCK_EX)
         os.write(descriptor, b"x")
         assert os.listdir("/proc/self/fd") == descriptors
-        assert get_error_number(fcntl.lockf, remote, fcntl.LOCK_EX | fcntl.LOCK_NB) == errno.EAGAIN
 
         def append_bytes():
             while True:
@@ -83,10 +104,36 @@ def test_append_keeps_the_fcntl_lock_and_leaves_no_descriptor(mounts):
             if os.fork() == 0:
                 os._exit(len(os.listdir("/proc/self/fd")) - len(descriptors))
             assert os.wait()[1] == 0
-        assert get_error_number(fcntl.lockf, remote, fcntl.LOCK_EX | fcntl.LOCK_NB) == errno.EAGAIN
         os._exit(0)
     """
-    run_script(LDFS_RUN, source, *(mount / "file" for mount in mounts))
+    run_script(LDFS_RUN, source, mounts[0] / "file")
+
+
+def test_lock_that_is_taken_during_an_append_outlives_it(cluster, mounts):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        fcntl.lockf(descriptor, fcntl.LOCK_UN)
+        os.write(descriptor, b"x")
+        thread = threading.Thread(target=os.write, args=(descriptor, b"x"))
+        wait_for_test()
+        thread.start()
+        wait_for_test()
+        threading.Timer(0, print).start()
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        thread.join()
+        wait_for_test()
+    """
+    with start_script(LDFS_RUN, source, mounts[0] / "file") as script:
+        cluster.pause(*cluster.get_node_names("server"))
+        script.resume_until_blocked()
+        script.wait_until_paused()
+        script.resume()
+        script.wait_until_paused()
+        cluster.resume(*cluster.get_node_names("server"))
+        script.wait_until_paused()
+        with (mounts[1] / "file").open("ab") as file, pytest.raises(BlockingIOError):
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 def test_lock_of_a_mapped_description_excludes_later_descriptions(mounts):
