@@ -146,7 +146,7 @@ bool HistoryGuard::is_disk_registering(const Member& member) const {
   const auto admission = admissions_.find(state_.servers[member.server].entry.name);
   return admission != admissions_.end() && admission->second.first == member.disk_id &&
          runtime_.clock.now() - admission->second.second < kMaxAdmissionInterval &&
-         !monitor_.get_view()[member.server].is_answering();
+         monitor_.get_view()[member.server].heartbeat_time <= admission->second.second;
 }
 
 std::optional<Problem> HistoryGuard::find_problem() const {

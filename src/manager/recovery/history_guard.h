@@ -28,7 +28,8 @@ class HistoryGuard {
   // Set while no server quorum has accepted the history.
   std::optional<Problem> find_problem() const;
 
-  // Returns whether a server with the disk of `member` has just asked for its admission.
+  // Returns whether a server with the disk of `member` has just asked for its admission, and has
+  // answered no heartbeat since.
   bool is_disk_registering(const Member& member) const;
   // Fails if the server must count as down.
   Status handle_positions(ServerId server, const DiskReport& report);
