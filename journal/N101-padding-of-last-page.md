@@ -4,12 +4,16 @@ Found by an independent test of the clients.
 
 **Symptom.** A copy of a growing file ended with zeros in place of a record.
 
-**Cause.** The mount cannot refuse such a page read, because it equals a page fault. The kernel pads the last page with zeros. An append or a `stat` then raised the cached size within that page.
+**Cause.** The mount served such a page read, because its request equals a page fault. The kernel pads the last page with zeros. An append or a `stat` then raised the cached size within that page.
 
-**Fix.** A short page read is repeated if the file has grown meanwhile. The mount records where the padding starts, and drops those pages before it lets anything raise the cached size. It does that by a notification, since closing its own descriptor would wait for the lock that an append holds.
+**First attempt.** A short page read is repeated if the file has grown meanwhile. The mount records where the padding starts, and drops those pages before it lets anything raise the cached size. It does that by a notification, since closing its own descriptor would wait for the lock that an append holds.
 
-**What remains.** `filemap_splice_read` reads the size just after it has unlocked the page. A thread that is preempted between the two, for as long as the notification and the raise take, can still copy padding. The mount sees neither step. That was not observed.
+An independent check still found zeros in 3% of the copies on a loaded machine, beside `stat` calls. Keeping slow size queries from exceeding the last size changed nothing. The likely cause is that `filemap_splice_read` holds a reference to the page while it reads the size, and the mount sees neither step.
 
-**Cost.** One notification for the first extension after a read of the last page.
+**Fix.** Yama hides a thread's system call, but not its memory map. A page read of a process that does not map the file is no page fault, and gets `EINVAL`.
 
-**Test.** `test_copy_of_a_growing_file_to_another_mount_has_no_zeros`.
+**Open.** The first attempt alone protects a caller that also maps the file, or whose memory map is hidden, as in another pid namespace.
+
+**Cost.** An untraceable page read reads the memory map until one is a page fault. An untraceable debugger cannot read a mapped page that its target has not touched. One notification follows the first extension after a read of the last page.
+
+**Tests.** `test_copy_of_a_growing_file_to_another_mount_has_no_zeros`, and the untraceable case of `test_copy_to_another_mount_without_fanotify_returns_no_old_pages`.

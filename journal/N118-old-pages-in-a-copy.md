@@ -6,9 +6,9 @@ Found by an independent test of the clients.
 
 **Cause.** The kernel splices such a copy through the page cache, and the pages stayed there.
 
-**Fix.** The mount refuses its page reads; see [N100](N100-copy-to-another-mount.md). For untraceable callers, the preload library drops the pages first, as for `sendfile`.
+**Fix.** The mount refuses its page reads; see [N100](N100-copy-to-another-mount.md) and [N101](N101-padding-of-last-page.md). The preload library drops the pages first, as for `sendfile`.
 
-**Open.** Without `ldfs run`, an untraceable caller on a mount without root still gets the old pages. Its first request equals a page fault, and the second copy sends none.
+**Open.** Without `ldfs run`, an untraceable caller on a mount without root still gets the old pages if it also maps the file, or if its memory map is hidden. Its first request equals a page fault, and the second copy sends none.
 
 **Cost.** One `mmap` for each preloaded copy.
 

@@ -164,7 +164,7 @@ Task<Buffer> CallerReader::read_data(pid_t thread_id, std::vector<iovec> vectors
 
 Task<std::string> CallerReader::read_memory_map(pid_t thread_id) {
   const auto read_map = [thread_id] { return read_thread_file(thread_id, "maps"); };
-  return run_with_timeout(clock_, memory_reader_.run(read_map), kReadTimeout, "");
+  return run_with_timeout(clock_, call_readers_.run(read_map), kReadTimeout, "");
 }
 
 int read_status_flags(pid_t thread_id, int descriptor) {

@@ -74,6 +74,9 @@ class OpenFile {
   void set_write_remainder(pid_t thread_id, Buffer remainder);
   Buffer take_write_remainder(pid_t thread_id);
   FailedWriteGuard& get_write_guard() { return write_guard_; }
+  // Whether an unidentified page read has had to be taken for a page fault.
+  bool may_be_mapped() const { return may_be_mapped_; }
+  void mark_as_mapped() { may_be_mapped_ = true; }
   RingGuard& get_ring_guard() { return ring_guard_; }
   // See preload::kTakeWriteRefusal.
   void record_write_refusal(pid_t thread_id) { refused_writers_.insert(thread_id); }
@@ -143,6 +146,7 @@ class OpenFile {
   FailedWriteGuard write_guard_;
   RingGuard ring_guard_;
   LockLoss lock_loss_;
+  bool may_be_mapped_ = false;
 };
 
 }  // namespace ldfs

@@ -1,5 +1,6 @@
 #include "fuse/page_operations.h"
 
+#include <absl/strings/str_split.h>
 #include <sys/syscall.h>
 
 #include "fuse/caller.h"
@@ -7,6 +8,19 @@
 
 namespace ldfs {
 namespace {
+
+// A mount that may not trace a process can often still read its memory map.
+Task<bool> may_map_file(FileSystem& file_system, pid_t thread_id, InodeId inode) {
+  const std::string map = co_await file_system.get_callers().read_memory_map(thread_id);
+  for (const absl::string_view line : absl::StrSplit(map, '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 5));
+    // The fifth is the inode. overlayfs can set its high bits.
+    if (fields.size() > 4 && static_cast<uint32_t>(std::strtoull(fields[4].c_str(), nullptr, 10)) ==
+                                 static_cast<uint32_t>(inode))
+      co_return true;
+  }
+  co_return map.empty();
+}
 
 // The kernel pads a short reply with zeros, which a copy would return up to the cached size. So
 // this repeats the read until it ends at the last known size, and lowers a larger cached size.
@@ -60,6 +74,13 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
   const Capability& capability = file->get_capability();
   const InodeId inode = capability.layout.inode;
+  if (!call.is_identified && !file->may_be_mapped()) {
+    if (!co_await may_map_file(file_system, request.get_thread_id(), inode)) {
+      co_return file_system.refuse_request(
+          request, EINVAL, "a copy through the page cache, which would return outdated bytes");
+    }
+    file->mark_as_mapped();
+  }
   KernelCache& cache = file_system.get_kernel_cache();
   SizeReporter& sizes = file_system.get_sizes();
   co_await file_system.get_splice_guard().add_inode(inode);

@@ -3,7 +3,9 @@
 import contextlib
 import ctypes
 import errno
+import mmap
 import os
+import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -83,7 +85,11 @@ def test_untraceable_sendfile_during_stat_stops_at_the_end_of_the_file(cluster, 
             stack.enter_context(start_script([], source, path))
         copy = stack.enter_context(os.fdopen(os.memfd_create("copy"), "wb"))
         for _ in range(50):
-            with path.open("r+b", buffering=0) as file:
+            # With the mapping, the mount cannot tell the page reads from page faults.
+            with (
+                path.open("r+b", buffering=0) as file,
+                mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE),
+            ):
                 assert os.sendfile(copy.fileno(), file.fileno(), 0, 1 << 20) == 1000
 
 
@@ -198,7 +204,7 @@ def test_copy_of_a_growing_file_to_another_mount_has_no_zeros(
                     else:
                         count = os.copy_file_range(file.fileno(), copy.fileno(), 65536, offset, 0)
                 except OSError as error:
-                    assert error.errno == (errno.EINVAL if call == "sendfile" else errno.EXDEV)
+                    assert error.errno in {errno.EINVAL, errno.EXDEV}
                     continue
             assert count >= 100
             assert os.pread(copy.fileno(), count, 0) == b"x" * count
@@ -224,3 +230,12 @@ def test_padded_page_of_a_mapping_is_never_cached_under_the_sentinel(mounts):
     path.write_bytes(b"data")
     with start_script([], observer, path), start_script([], observer, path):
         run_script([], source, path)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability of a mount")
+def test_untraceable_program_runs_from_the_mount(cluster, start_mount):
+    path = start_mount(cluster.config_path, prefix=WITHOUT_TRACING).path / "program"
+    shutil.copy("/bin/true", path)
+    subprocess.run([path], check=True)
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
+        assert mapping[:] == file.read()

@@ -71,33 +71,36 @@ def test_sendfile_without_fanotify_returns_no_old_pages(
 
 
 @pytest.mark.parametrize(
-    ("mount_prefix", "prefix"),
+    ("mount_prefix", "prefix", "is_mapped"),
     [
-        pytest.param((), (), id="traceable"),
-        pytest.param(WITHOUT_TRACING, LDFS_RUN, id="preload"),
+        pytest.param((), (), True, id="traceable"),
+        pytest.param(WITHOUT_TRACING, LDFS_RUN, True, id="preload"),
+        pytest.param(WITHOUT_TRACING, (), False, id="untraceable"),
         pytest.param(
             WITHOUT_TRACING,
             (),
-            id="untraceable",
+            True,
+            id="mapped",
             marks=expect_failure("N44: it equals a page fault"),
         ),
     ],
 )
 def test_copy_to_another_mount_without_fanotify_returns_no_old_pages(
-    cluster, start_mount, without_fanotify, mount_prefix, prefix
+    cluster, start_mount, without_fanotify, mount_prefix, prefix, is_mapped
 ):
     source = """
-        remote, copy = (os.open(path, os.O_RDWR | os.O_CREAT) for path in sys.argv[2:])
+        remote, copy = (os.open(path, os.O_RDWR | os.O_CREAT) for path in sys.argv[2:4])
         os.pwrite(remote, b"old", 0)
         local = os.open(sys.argv[1], os.O_RDONLY)
+        mapping = sys.argv[4] == "True" and mmap.mmap(local, 0, mmap.MAP_PRIVATE)
         for data in (b"one", b"two"):
             os.pwrite(remote, data, 0)
             error_number = get_error_number(os.copy_file_range, local, copy, 3, 0, 0)
-            assert error_number == errno.EXDEV or os.pread(copy, 3, 0) == data
+            assert error_number in {errno.EXDEV, errno.EINVAL} or os.pread(copy, 3, 0) == data
     """
     local = start_mount(cluster.config_path, prefix=[*mount_prefix, *without_fanotify]).path
     remote = start_mount(cluster.config_path).path
-    run_script(prefix, source, local / "file", remote / "file", remote / "copy")
+    run_script(prefix, source, local / "file", remote / "file", remote / "copy", is_mapped)
 
 
 @pytest.mark.sanitizer
