@@ -4,6 +4,8 @@
 
 #include <cerrno>
 #include <climits>
+#include <cstdlib>
+#include <memory>
 
 #include "preload/slot.h"
 
@@ -23,16 +25,32 @@ bool is_valid_list(std::span<const ListRange> ranges, std::span<const iovec> vec
   return total_length == 0;
 }
 
+// Makes one call for the start of a range. Short vectors are combined in a buffer, because each
+// call waits for the servers.
+ssize_t transfer_part(Operation operation, int descriptor, ListRange range, MemoryCursor memory) {
+  constexpr size_t kMaxBufferSize = size_t{1} << 20U;
+  std::span<char> bytes = MemoryCursor(memory).take_bytes(range.length);
+  const size_t buffer_size = std::min<size_t>(range.length, kMaxBufferSize);
+  const std::unique_ptr<char, decltype(&std::free)> buffer(
+      bytes.size() < buffer_size ? static_cast<char*>(std::malloc(buffer_size)) : nullptr,
+      std::free);
+  if (buffer) bytes = {buffer.get(), buffer_size};
+  const auto offset = static_cast<off_t>(range.offset);
+  if (operation == Operation::kWrite) {
+    if (buffer) memory.gather_bytes(bytes.data(), bytes.size());
+    return pwrite(descriptor, bytes.data(), bytes.size(), offset);
+  }
+  const ssize_t count = pread(descriptor, bytes.data(), bytes.size(), offset);
+  if (buffer && count > 0) memory.scatter_bytes(bytes.data(), count);
+  return count;
+}
+
 ssize_t transfer_through_kernel(Operation operation, int descriptor,
                                 std::span<const ListRange> ranges, MemoryCursor& memory) {
   ssize_t total_count = 0;
   for (auto [offset, length] : ranges) {
     while (length > 0) {
-      const std::span<char> bytes = MemoryCursor(memory).take_bytes(length);
-      const auto file_offset = static_cast<off_t>(offset);
-      const ssize_t count = operation == Operation::kRead
-                                ? pread(descriptor, bytes.data(), bytes.size(), file_offset)
-                                : pwrite(descriptor, bytes.data(), bytes.size(), file_offset);
+      const ssize_t count = transfer_part(operation, descriptor, {offset, length}, memory);
       if (count < 0 && errno == EINTR) continue;
       if (count < 0) return -1;
       if (count == 0 && operation == Operation::kRead) break;

@@ -6,7 +6,7 @@
 #include "preload/protocol.h"
 
 // Reads or writes `ranges` of the file. `vectors` is one stream of bytes, in the order of `ranges`
-// and of the same total length. Neither count is limited, and no memory is used beyond one slot.
+// and of the same total length. Neither count is limited, and it uses at most one slot and 1 MiB.
 // Ascending offsets are fastest: they pass through a sliding window. Writes that overlap apply in
 // list order.
 //

@@ -294,6 +294,32 @@ static void check_request_memory(void) {
   CHECK(MPI_File_close(&file));
 }
 
+static long count_io_calls(void) {
+  long read_count, write_count;
+  FILE* const stream = fopen("/proc/self/io", "r");
+  EXPECT(fscanf(stream, "rchar: %*d wchar: %*d syscr: %ld syscw: %ld", &read_count, &write_count) ==
+         2);
+  fclose(stream);
+  return read_count + write_count;
+}
+
+// For a process without slots, whose calls go through the kernel.
+static void check_short_vectors(void) {
+  enum { LENGTH = 1000 };
+  static char bytes[2 * LENGTH], read_bytes[2 * LENGTH];
+  for (int index = 0; index < LENGTH; index++) bytes[2 * index] = 1 + index % 101;
+  MPI_Datatype type;
+  MPI_Type_create_resized(MPI_BYTE, 0, 2, &type);
+  MPI_Type_commit(&type);
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  const long initial_count = count_io_calls();
+  CHECK(MPI_File_write_at(file, 0, bytes, LENGTH - 1, type, MPI_STATUS_IGNORE));
+  CHECK(MPI_File_read_at(file, 0, read_bytes, LENGTH, type, MPI_STATUS_IGNORE));
+  EXPECT(count_io_calls() - initial_count < 50);
+  EXPECT(memcmp(bytes, read_bytes, 2 * (LENGTH - 1)) == 0 && read_bytes[2 * (LENGTH - 1)] == 0);
+  CHECK(MPI_File_close(&file));
+}
+
 // $OUTAGE_COMMAND is a shell command that stops the servers.
 static void check_queue_during_outage(void) {
   enum { LENGTH = 8 << 20, REQUEST_COUNT = 2000 };
@@ -322,6 +348,7 @@ int main(int argc, char** argv) {
       {"delete_during_rename", check_delete_during_rename, MPI_THREAD_SINGLE},
       {"open_during_renames", check_open_during_renames, MPI_THREAD_SINGLE},
       {"detached_mount", check_open_on_detached_mount, MPI_THREAD_SINGLE},
+      {"short_vectors", check_short_vectors, MPI_THREAD_SINGLE},
       {"different_files", check_different_files, MPI_THREAD_SINGLE},
       {"request_memory", check_request_memory, MPI_THREAD_SINGLE},
       {"queue_during_outage", check_queue_during_outage, MPI_THREAD_SINGLE},

@@ -117,6 +117,13 @@ def test_open_after_a_lazy_unmount(mounts, mpi):
     check_semantics(mpi, "detached_mount", mounts[:1], "mpiio_failures", DETACH_COMMAND=command)
 
 
+def test_list_without_a_slot_combines_short_vectors(mounts):
+    command = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    command += [*make_launcher("mpich", 1), *LDFS_RUN, build_application("mpiio_failures")]
+    command += ["short_vectors", mounts[0] / "file"]
+    subprocess.run(command, stdin=subprocess.DEVNULL, timeout=DEFAULT_TIMEOUT, check=True)
+
+
 def make_outage_command(cluster):
     pids = [str(cluster.get_pid(name)) for name in cluster.get_node_names("server")]
     return f"kill -KILL {' '.join(pids)}"
