@@ -8,5 +8,5 @@ Found by an independent test of the clients and connectors. After a pause of the
 - **Rejected.** A named log from the open on would remain after every killed job, although few use the shared pointer. A message from the log's creator, or a window on
   rank 0, needs progress on other ranks. A lock on the data file would conflict with the program's.
 - **Cost.** Each rank resolves the directory in the open. If the log is removed, ranks that have not opened it get errors. If it is removed and there is no record
-  (a read-only file, or expired leases), only the next collective call with the pointer, sync or close reports that.
+  (a read-only file, or expired leases), only the next collective call with the pointer, sync or close reports that (`test_shared_reads_after_the_removal_of_their_log`, expected to fail).
 - **Test.** `test_shared_pointer_outlasts_the_leases` and `test_failures_and_renames[removed_pointer_log]` in tests/system/test_mpi_io.py.

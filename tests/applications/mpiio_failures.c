@@ -1,6 +1,7 @@
 // Usage: mpiio_failures CASE PATH...
 // Checks MPI-IO after failed calls and changes of names. main() lists the cases.
 #include <libgen.h>
+#include <stdarg.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -165,6 +166,28 @@ static void check_read_only_open(void) {
   CHECK(MPI_File_close(&file));
 }
 
+// The mount's timeout is 5 s.
+static void check_duration_of_writable_open(void) {
+  MPI_File file;
+  const double start_time = MPI_Wtime();
+  CHECK(try_open(MPI_MODE_RDWR, &file));
+  EXPECT(MPI_Wtime() - start_time < 4);
+  CHECK(MPI_File_close(&file));
+}
+
+static void check_shared_reads_after_removal(void) {
+  enter_parent_directory();
+  MPI_File file;
+  CHECK(try_open(MPI_MODE_RDONLY, &file));
+  for (int index = 0; index < 2; index++) {
+    char byte;
+    if (rank == index && !MPI_File_read_shared(file, &byte, 1, MPI_CHAR, MPI_STATUS_IGNORE))
+      EXPECT(byte == '0' + index && system("rm -f .ldfs-*") == 0);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+  MPI_File_close(&file);
+}
+
 static void check_delete_after_rename(void) {
   enter_parent_directory();
   EXPECT(rank > 0 || mkdir("run", 0700) == 0);
@@ -221,32 +244,31 @@ static void replace_file_with_version(int version) {
   EXPECT(rename("replacement", path) == 0);
 }
 
-// The last rank replaces the file while the others open it.
+static int pending_version_count;
+
+// Replaces the file between the opens of rank 0 and of this rank.
+int open(const char* name, int flags, ...) {
+  va_list arguments;
+  va_start(arguments, flags);
+  const int mode = va_arg(arguments, int);
+  va_end(arguments);
+  if (pending_version_count > 0 && strcmp(name, path) == 0)
+    replace_file_with_version(pending_version_count--);
+  return openat(AT_FDCWD, name, flags, mode);
+}
+
 static void check_open_during_renames(void) {
-  enum { OPEN_COUNT = 30 };
   enter_parent_directory();
-  const bool is_writer = rank == rank_count - 1;
-  if (is_writer) replace_file_with_version(0);
-  MPI_Comm readers;
-  MPI_Comm_split(MPI_COMM_WORLD, is_writer, 0, &readers);
-  for (int version = 1; is_writer && access("done", F_OK) != 0; version++, usleep(2000))
-    replace_file_with_version(version);
-  if (is_writer) return;
+  if (rank == 0) replace_file_with_version(0);
   // With another spelling of the path, a rank does not use the grant of rank 0.
-  if (rank > 0) path = "./file";
-  for (int open_count = 0; open_count < OPEN_COUNT;) {
-    MPI_File file;
-    const int result = MPI_File_open(readers, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &file);
-    if (get_error_class(result) == MPI_ERR_NOT_SAME) continue;
-    CHECK(result);
-    int version, max_version;
-    CHECK(MPI_File_read_at_all(file, 0, &version, 1, MPI_INT, MPI_STATUS_IGNORE));
-    MPI_Allreduce(&version, &max_version, 1, MPI_INT, MPI_MAX, readers);
-    EXPECT(version == max_version);
-    CHECK(MPI_File_close(&file));
-    open_count++;
-  }
-  if (rank == 0) create_empty_file("done");
+  if (rank == 1) path = "./file";
+  pending_version_count = rank == 1 ? 5 : 0;
+  MPI_File file;
+  CHECK(try_open(MPI_MODE_RDONLY, &file));
+  int version;
+  CHECK(MPI_File_read_at_all(file, 0, &version, 1, MPI_INT, MPI_STATUS_IGNORE));
+  EXPECT(version == 1 && pending_version_count == 0);
+  CHECK(MPI_File_close(&file));
 }
 
 // $DETACH_COMMAND is a shell command that unmounts lazily.
@@ -349,6 +371,8 @@ int main(int argc, char** argv) {
       {"open_during_renames", check_open_during_renames, MPI_THREAD_SINGLE},
       {"detached_mount", check_open_on_detached_mount, MPI_THREAD_SINGLE},
       {"short_vectors", check_short_vectors, MPI_THREAD_SINGLE},
+      {"writable_open", check_duration_of_writable_open, MPI_THREAD_SINGLE},
+      {"shared_reads_after_removal", check_shared_reads_after_removal, MPI_THREAD_SINGLE},
       {"different_files", check_different_files, MPI_THREAD_SINGLE},
       {"request_memory", check_request_memory, MPI_THREAD_SINGLE},
       {"queue_during_outage", check_queue_during_outage, MPI_THREAD_SINGLE},

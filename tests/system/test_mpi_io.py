@@ -176,6 +176,21 @@ def test_read_only_open_modifies_nothing(mounts):
     assert mounts[0].stat().st_mtime_ns == initial_time
 
 
+@pytest.mark.xfail(reason="N109: the open creates the inode record", strict=True)
+def test_writable_open_does_not_wait_for_a_writable_cluster(start_cluster, start_mount):
+    cluster = start_cluster(servers=3, replicas=3)
+    mount = start_mount(cluster.config_path, "--timeout=5s").path
+    (mount / "file").write_text("0123")
+    cluster.kill("server-0")
+    check_semantics("mpich", "writable_open", [mount], "mpiio_failures")
+
+
+@pytest.mark.xfail(reason="N110: a read-only file has no inode record", strict=True)
+def test_shared_reads_after_the_removal_of_their_log(mounts):
+    (mounts[0] / "file").write_text("0123")
+    check_semantics("mpich", "shared_reads_after_removal", mounts, "mpiio_failures")
+
+
 def test_shared_pointer_outlasts_the_leases(cluster, start_mount):
     cluster.terminate("manager-0")
     set_config_value(cluster.directory / "manager-0/manager.toml", "lease_duration", "4s")
