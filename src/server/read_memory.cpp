@@ -13,6 +13,11 @@ constexpr Duration kStallTimeout = 1s;
 // A close makes the connection's writes late, so it waits as long as the client does for
 // keepalives.
 constexpr Duration kWriterStallTimeout = 10s;
+constexpr Duration kSlowReplyTime = 1s;
+// Much shorter, because a slow session holds less, which then leaves sooner.
+constexpr Duration kFastReplyTime = 250ms;
+// How long a slow session counts as such after its last reply.
+constexpr Duration kSlowSessionRetention = 10s;
 // A connection does not announce that it has sent its replies.
 constexpr Duration kWaitingPollInterval = 1ms;
 constexpr Duration kIdlePollInterval = 100ms;
@@ -48,7 +53,7 @@ Task<std::unique_ptr<ReadMemory::Reservation>> ReadMemory::reserve_bytes(const S
   if (!timer_.is_pending()) timer_.start(kIdlePollInterval, [this] { serve_waiters(); });
   release_sent_replies(account);
   auto reservation = std::make_unique<Reservation>(*this, account, size);
-  if (waiter_count_ == 0 && has_share(account, size) && has_memory(size)) {
+  if (waiter_count_ == 0 && !account.is_slow && has_share(account, size) && has_memory(size)) {
     grant_reservation(*reservation);
   } else {
     hit_probe<"server.read_waits_for_memory">();
@@ -67,9 +72,24 @@ void ReadMemory::release_sent_replies(Account& account) {
   if (std::exchange(account.unsent_bytes, unsent_bytes) != unsent_bytes) {
     account.progress_time = clock_.now();
   }
-  if (unsent_bytes < account.reply_bytes) {
-    used_bytes_ -= std::exchange(account.reply_bytes, unsent_bytes) - unsent_bytes;
+  const uint64_t sent_bytes = account.reply_bytes - std::min(unsent_bytes, account.reply_bytes);
+  account.reply_bytes -= sent_bytes;
+  used_bytes_ -= sent_bytes;
+  update_sample(account, sent_bytes);
+}
+
+void ReadMemory::update_sample(Account& account, uint64_t sent_bytes) {
+  const TimePoint now = clock_.now();
+  if (account.sample_bytes == 0) account.sample_time = now;
+  const Duration elapsed_time = now - account.sample_time;
+  account.is_slow |= elapsed_time >= kSlowReplyTime;
+  if (sent_bytes < account.sample_bytes) {
+    account.sample_bytes -= sent_bytes;
+    return;
   }
+  if (account.sample_bytes != 0 && elapsed_time < kFastReplyTime) account.is_slow = false;
+  account.sample_bytes = account.reply_bytes;
+  account.sample_time = now;
 }
 
 bool ReadMemory::has_share(const Account& account, uint64_t size) const {
@@ -96,7 +116,9 @@ void ReadMemory::serve_waiters() {
       account.waiters.front()->size_ = 0;
       grant_reservation(*account.waiters.front());
     }
-    const bool is_idle = account.reply_bytes == 0 && account.reservation_count == 0;
+    const bool is_idle =
+        account.reply_bytes == 0 && account.reservation_count == 0 &&
+        (!account.is_slow || clock_.now() >= account.sample_time + kSlowSessionRetention);
     next = is_idle ? accounts_.erase(next) : std::next(next);
   }
   if (!grant_in_turns()) close_stalled_connections();
@@ -108,22 +130,33 @@ void ReadMemory::serve_waiters() {
 bool ReadMemory::grant_in_turns() {
   // The sessions that may get another turn, starting with the one whose turn it is.
   std::deque<std::pair<uint64_t, Account*>> queue;
+  uint64_t slow_bytes = 0;
   auto next = accounts_.lower_bound(next_session_id_);
   for (size_t count = 0; count < accounts_.size(); ++count, ++next) {
     if (next == accounts_.end()) next = accounts_.begin();
-    if (!next->second.waiters.empty()) queue.emplace_back(next->first, &next->second);
+    Account& account = next->second;
+    if (account.is_slow) slow_bytes += account.reserved_bytes + account.reply_bytes;
+    if (!account.waiters.empty()) queue.emplace_back(next->first, &account);
   }
+  bool has_served_all = true;
   for (; !queue.empty(); queue.pop_front()) {
     const auto [session_id, account] = queue.front();
     Reservation& reservation = *account->waiters.front();
     if (!has_share(*account, reservation.size_)) continue;
+    if (account->is_slow) {
+      if (slow_bytes != 0 && slow_bytes + reservation.size_ > limit_bytes_ / 2) {
+        has_served_all = false;
+        continue;
+      }
+      slow_bytes += reservation.size_;
+    }
     next_session_id_ = session_id;
     if (!has_memory(reservation.size_)) return false;
     ++next_session_id_;
     grant_reservation(reservation);
     if (!account->waiters.empty()) queue.emplace_back(session_id, account);
   }
-  return true;
+  return has_served_all;
 }
 
 void ReadMemory::close_stalled_connections() {

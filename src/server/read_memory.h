@@ -9,8 +9,9 @@
 namespace ldfs {
 
 // Bounds the memory of reads, from their start until their replies have left the process. Sessions
-// take turns, and each has an equal share. While reads wait for memory, a connection that holds
-// some and has stopped receiving is closed; its client resends.
+// take turns, and each has an equal share. Those that receive slowly get at most half together.
+// While reads wait for memory, a connection that holds some and has stopped receiving is closed;
+// its client resends.
 class ReadMemory {
   struct Account;
 
@@ -52,9 +53,14 @@ class ReadMemory {
     // The last result of get_unsent_bytes(), and when it was first seen.
     uint64_t unsent_bytes = 0;
     TimePoint progress_time;
+    // What remains of the reply bytes that it held at `sample_time`.
+    uint64_t sample_bytes = 0;
+    TimePoint sample_time;
+    bool is_slow = false;  // Its samples take long to leave.
   };
 
   void release_sent_replies(Account& account);
+  void update_sample(Account& account, uint64_t sent_bytes);
   bool has_share(const Account& account, uint64_t size) const;
   bool has_memory(uint64_t size) const {
     return used_bytes_ == 0 || used_bytes_ + size <= limit_bytes_;
