@@ -134,7 +134,19 @@ void Router::schedule_check() {
   check_timer_.start(pool_.get_check_interval(), [this] { check_requests(); });
 }
 
+// The wait for a grant is no sign of a stall.
+GroupStall Router::find_longest_stall() const {
+  GroupStall longest;
+  for (const PendingRequest& request : requests_) {
+    const Duration wait_time = clock_.now() - request.start_time;
+    if (!request.grant && wait_time > longest.wait_time)
+      longest = {request.groups.front(), wait_time};
+  }
+  return longest;
+}
+
 void Router::check_requests() {
+  pool_.set_longest_stall(find_longest_stall());
   if (requests_.empty()) return;
   const TimePoint now = clock_.now();
   const Duration bulk_threshold =

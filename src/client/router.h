@@ -72,6 +72,7 @@ class Router {
   bool has_moved(const PendingRequest& request);
   void add_request(PendingRequest& request);
   void schedule_check();
+  GroupStall find_longest_stall() const;
   void check_requests();
   void handle_disconnect(ServerId server, bool is_lost);
   bool is_write_on_connection(const PendingRequest& request, ServerId server) const;

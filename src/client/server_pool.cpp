@@ -243,7 +243,7 @@ void ServerPool::query_routes(ServerId server, Duration max_wait, Callback on_fi
   record_query(server);
   links_[server].has_route_query = true;
   connect(server).start_call(
-      GetRoutesRequest{routes_.get_revision(), max_wait},
+      GetRoutesRequest{routes_.get_revision(), max_wait, longest_stall_},
       [this, server, on_finish = std::move(on_finish)](StatusOr<RouteDelta> delta) mutable {
         links_[server].has_route_query = false;
         links_[server].last_failure = delta.status();

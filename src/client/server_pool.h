@@ -67,6 +67,8 @@ class ServerPool {
   void query_routes(ServerId server, Duration max_wait, Callback on_finish = nullptr);
   // Starts a long poll. Returns false if one is unanswered or the server is unlikely to answer.
   bool poll_routes(ServerId server, Duration max_wait);
+  // The polls carry it.
+  void set_longest_stall(GroupStall stall) { longest_stall_ = stall; }
   bool has_route_query(ServerId server) const { return links_[server].has_route_query; }
   uint64_t get_route_reply_count() const { return route_reply_count_; }
 
@@ -136,6 +138,7 @@ class ServerPool {
   SessionId session_nonce_;
   RouteTable routes_;
   Revision requested_revision_ = 0;
+  GroupStall longest_stall_;
   uint64_t route_reply_count_ = 0;
   uint64_t relay_rotation_;
   Condition changed_;

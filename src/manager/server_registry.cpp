@@ -43,15 +43,52 @@ bool may_hold_only_copy(const GroupEntry& group, const ClusterView& view, Server
          !has_copy_without(group, view, server);
 }
 
+// The bytes of copies, the stored included, that backfill can bring `server` up to.
+uint64_t compute_backfill_capacity(const ServerView& server) {
+  // Backfill starts no new copy in the last sixteenth of a disk.
+  const uint64_t bytes = server.heartbeat.available_bytes;
+  return bytes - std::min(bytes, server.heartbeat.capacity_bytes / 16) + server.get_live_bytes();
+}
+
 // Returns how much file data, the stored included, fits on the live servers except `server`.
 uint64_t compute_capacity_without(ClusterView view, ServerId server, uint32_t replicas) {
   view[server].mode = ServerMode::kDraining;
-  for (ServerView& other : view) {
-    // Backfill starts no new copy in the last sixteenth of a disk.
-    uint64_t& bytes = other.heartbeat.available_bytes;
-    bytes = bytes - std::min(bytes, other.heartbeat.capacity_bytes / 16) + other.get_live_bytes();
-  }
+  for (ServerView& other : view) other.heartbeat.available_bytes = compute_backfill_capacity(other);
   return compute_writable_bytes(view, replicas);
+}
+
+// Groups move whole, and only to their targets, so free space elsewhere does not help.
+Status check_new_targets(const PlacementState& state, const ClusterView& view, ServerId server) {
+  TargetParameters parameters = state.targets.parameters;
+  parameters.servers.clear();
+  for (ServerId id = 0; id < view.size(); ++id) {
+    if (id != server && view[id].mode == ServerMode::kActive) {
+      parameters.servers.push_back({id, view[id].failure_domain});
+    }
+  }
+  assign_weights(parameters.servers, state.targets.parameters.servers, view);
+  const TargetTable table = balance_targets(state.targets, parameters);
+  std::vector<uint64_t> needed_bytes(view.size());
+  std::set<ServerId> receivers;
+  for (const GroupEntry& group : state.map.get_groups()) {
+    const uint64_t group_bytes = estimate_group_bytes(group, view);
+    const std::vector<ServerId> copy_servers = list_copy_servers(group);
+    for (const ServerId target : table.groups.at(group.id)) {
+      needed_bytes[target] += group_bytes;
+      if (group_bytes == 0 || absl::c_linear_search(copy_servers, target)) continue;
+      needed_bytes[target] += group_bytes / 32;  // For headers and the index.
+      if (absl::c_linear_search(copy_servers, server)) receivers.insert(target);
+    }
+  }
+  for (const ServerId id : receivers) {
+    const uint64_t capacity_bytes = compute_backfill_capacity(view[id]);
+    if (!view[id].is_answering() || needed_bytes[id] <= capacity_bytes) continue;
+    return make_error(EBUSY,
+                      "draining server {:?} needs space for {} bytes of file data on server {:?}, "
+                      "which can store {}; delete files or add a server",
+                      view[server].name, needed_bytes[id], view[id].name, capacity_bytes);
+  }
+  return OkStatus();
 }
 
 Status check_drain(const PlacementState& state, const ClusterView& view, ServerId server) {
@@ -78,7 +115,9 @@ Status check_drain(const PlacementState& state, const ClusterView& view, ServerI
                       "domains of the other running servers can store {}",
                       view[server].name, data_bytes, capacity_bytes);
   }
-  return OkStatus();
+  return has_copy && !state.targets.parameters.servers.empty()
+             ? check_new_targets(state, view, server)
+             : OkStatus();
 }
 
 }  // namespace

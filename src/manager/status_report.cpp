@@ -1,6 +1,7 @@
 #include "manager/status_report.h"
 
 #include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
 
 #include <set>
 
@@ -12,6 +13,8 @@ namespace ldfs {
 namespace {
 
 constexpr const char* kSpaceRemedy = "delete files (`ldfs rm`) or add servers";
+// Longer than a failover.
+constexpr Duration kMinReportedStallTime = 3s;
 
 class StatusBuilder {
  public:
@@ -30,6 +33,8 @@ class StatusBuilder {
     // Until then, no server can register.
     if (state_.is_current()) {
       for (const ServerRecord& server : state_.servers) describe_server(server.entry.id);
+      describe_stalled_calls();
+      describe_stalled_link();
     }
 
     const GroupCounts& counts = status_.groups;
@@ -64,6 +69,7 @@ class StatusBuilder {
   void add_group(const GroupEntry& group) {
     const uint64_t group_bytes = estimate_group_bytes(group, view_);
     bool has_damage = false;
+    bool has_blocked_backfill = false;
     bool has_full_member = false;
     for (const Member& member : group.members) {
       ++status_.servers[member.server].member_count;
@@ -71,9 +77,11 @@ class StatusBuilder {
       const GroupReport* report = view_[member.server].find_report(group);
       if (report == nullptr) continue;
       has_damage |= report->has_damage;
+      has_blocked_backfill |= report->is_backfill_blocked;
       if (!report->is_complete)
         status_.backfill_remaining_bytes += group_bytes - report->live_bytes;
     }
+    if (has_blocked_backfill) ++blocked_group_count_;
     if (has_damage) ++damaged_group_count_;
     if (has_full_member) ++full_group_count_;
     if (!group.members.empty()) ++status_.servers[group.members.front().server].primary_count;
@@ -209,6 +217,12 @@ class StatusBuilder {
                               "after {} s",
                               options_.backfill_grace_period / 1s));
     }
+    if (blocked_group_count_ != 0) {
+      add_problem(fmt::format("the backfill of {} groups is blocked, and a drain waits for it",
+                              blocked_group_count_),
+                  fmt::format("start the servers that are down, or {}; the servers log the reason",
+                              kSpaceRemedy));
+    }
     if (full_group_count_ != 0) {
       add_problem(fmt::format("{} groups have a full server, so writes may fail with ENOSPC",
                               full_group_count_),
@@ -218,6 +232,47 @@ class StatusBuilder {
       add_problem(fmt::format("{} groups have a damaged copy", damaged_group_count_),
                   "run `ldfs scrub`");
     }
+  }
+
+  void describe_stalled_calls() {
+    const std::vector<GroupEntry>& groups = state_.map.get_groups();
+    GroupStall longest;
+    for (const ServerView& server : view_) {
+      const GroupStall& stall = server.heartbeat.longest_stall;
+      if (server.is_answering() && stall.group < groups.size() &&
+          stall.wait_time > longest.wait_time) {
+        longest = stall;
+      }
+    }
+    if (longest.wait_time < kMinReportedStallTime) return;
+    std::vector<std::string_view> names;
+    for (const Member& member : groups[longest.group].members)
+      names.push_back(view_[member.server].name);
+    add_problem(fmt::format("a call has waited {} s for group {} on {}", longest.wait_time / 1s,
+                            longest.group, fmt::join(names, ", ")),
+                "solve the other problems, or check those servers' logs, disks and networks");
+  }
+
+  // Also covers calls whose timeouts are too short to be reported.
+  void describe_stalled_link() {
+    const ServerView* waiting_server = nullptr;
+    PeerReport longest{.stall_time = kMinReportedStallTime};
+    for (const ServerView& server : view_) {
+      for (const PeerReport& peer : server.heartbeat.peers) {
+        if (server.is_answering() && peer.server < view_.size() &&
+            peer.stall_time >= longest.stall_time) {
+          waiting_server = &server;
+          longest = peer;
+        }
+      }
+    }
+    if (waiting_server == nullptr) return;
+    const ServerView& peer = view_[longest.server];
+    add_problem(fmt::format("server {} has waited {} s for {}", waiting_server->name,
+                            longest.stall_time / 1s,
+                            &peer == waiting_server ? "its disk" : "server " + peer.name),
+                "check their disks and the network between them, or add a server in another "
+                "failure domain");
   }
 
   void describe_server(ServerId id) {
@@ -256,6 +311,7 @@ class StatusBuilder {
   uint32_t damaged_group_count_ = 0;
   uint32_t unreadable_group_count_ = 0;
   uint32_t full_group_count_ = 0;
+  uint32_t blocked_group_count_ = 0;
 };
 
 }  // namespace

@@ -94,6 +94,12 @@ struct GroupRoute {
   bool has_holders = false;  // So a backup is probably incomplete, and would refuse a read.
 };
 
+// How long a client's request to `group` has been waiting.
+struct GroupStall {
+  GroupId group = 0;
+  Duration wait_time{};
+};
+
 // As MapDelta, for clients.
 struct RouteDelta {
   Revision revision = 0;

@@ -96,6 +96,7 @@ struct HeartbeatReply {
   uint64_t backlog_byte_microseconds = 0;
   // Clients that wait for new routes, because one of their requests has stalled.
   uint32_t waiting_client_count = 0;
+  GroupStall longest_stall;  // That those clients have reported in the last second.
   std::vector<GroupReport> groups;
   std::vector<PeerReport> peers;
 };

@@ -57,6 +57,7 @@ struct GetRoutesRequest {
 
   Revision known_revision = 0;
   Duration max_wait{};
+  GroupStall longest_stall;  // For `ldfs status`.
 };
 
 // Ages are lower bounds on the time since the youngest conflicting call started.

@@ -13,7 +13,7 @@ class ControlService {
  public:
   ControlService(ServerContext& context, GroupTable& groups);
 
-  // Leaves `is_stopping`, `waiting_client_count` and `peers` to the caller.
+  // Leaves `is_stopping`, `waiting_client_count`, `longest_stall` and `peers` to the caller.
   Task<StatusOr<HeartbeatReply>> handle(HeartbeatRequest request);
   Task<StatusOr<UpdateMapReply>> handle(UpdateMapRequest request);
   Task<StatusOr<SealReply>> handle(SealRequest request);

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMaxRequestsPerSession = 8192;
 constexpr Duration kMaxRouteWait = 10s;
+constexpr Duration kStallReportDuration = 1s;
 // Lets the last replies leave before the connections are reset.
 constexpr Duration kFinalFlushDelay = 50ms;
 
@@ -162,6 +163,11 @@ Task<StatusOr<GetFencesReply>> Dispatcher::handle(GetFencesRequest /*request*/) 
 Task<StatusOr<RouteDelta>> Dispatcher::handle(GetRoutesRequest request) {
   const TimePoint deadline =
       context_.now() + std::min(clamp_duration(request.max_wait), kMaxRouteWait);
+  if (context_.now() >= stall_expiry_time_ ||
+      request.longest_stall.wait_time > longest_stall_.wait_time) {
+    longest_stall_ = request.longest_stall;
+    stall_expiry_time_ = context_.now() + kStallReportDuration;
+  }
   ++waiting_client_count_;
   while (groups_.get_map().get_revision() <= request.known_revision && context_.now() < deadline) {
     co_await groups_.get_map_condition().wait_for(deadline - context_.now());
@@ -175,6 +181,7 @@ Task<StatusOr<HeartbeatReply>> Dispatcher::handle(HeartbeatRequest request) {
   if (!reply.ok()) co_return reply;
   reply->is_stopping = is_stopping_;
   reply->waiting_client_count = waiting_client_count_;
+  if (context_.now() < stall_expiry_time_) reply->longest_stall = longest_stall_;
   PeerReports reports = writes_.get_peer_reports();
   confirmer_.report_stalls(reports);
   context_.recovery.get_files().report_stalls(reports);

@@ -53,6 +53,8 @@ class Dispatcher {
   RelayService relays_{context_, groups_};
   bool is_stopping_ = false;
   uint32_t waiting_client_count_ = 0;
+  GroupStall longest_stall_;
+  TimePoint stall_expiry_time_ = TimePoint::min();
   TaskGroup requests_;
 };
 

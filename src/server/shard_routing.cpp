@@ -80,6 +80,8 @@ void merge_reply(HeartbeatReply& total, const HeartbeatReply& part) {
   total.read_bytes += part.read_bytes;
   total.backlog_byte_microseconds += part.backlog_byte_microseconds;
   total.waiting_client_count += part.waiting_client_count;
+  total.longest_stall =
+      std::ranges::max(total.longest_stall, part.longest_stall, {}, &GroupStall::wait_time);
   // A full shard stops the writes to the disk, whatever remains in the open segments of the others.
   total.available_bytes = total.is_full ? std::min(total.available_bytes, part.available_bytes)
                                         : total.available_bytes + part.available_bytes;

@@ -14,6 +14,18 @@ def test_refused_drain_of_several_servers_drains_none(start_cluster):
     assert {server["mode"] for server in cluster.get_status()["servers"]} == {"active"}
 
 
+@pytest.mark.parametrize("file_count", [40, 54])
+def test_drain_of_a_nearly_full_cluster_finishes_or_is_refused(start_cluster, file_count):
+    cluster = start_cluster(servers=5, capacity="64MiB")
+    client = cluster.connect()
+    for index in range(file_count):
+        client.open(f"/file-{index}").pwrite(DATA[: 2 << 20], 0)
+    result = cluster.run("server", "drain", "server-0", expected_status=None)
+    if result.returncode != 0:
+        assert file_count == 54
+        assert "needs space for" in result.stderr
+
+
 @pytest.mark.xfail(reason="N74: a group that is sealed when the quorum is lost waits", strict=False)
 def test_open_file_works_after_the_quorum_is_lost_during_a_drain(start_cluster):
     cluster = start_cluster(managers=3)

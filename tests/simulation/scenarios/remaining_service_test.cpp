@@ -64,6 +64,35 @@ TEST_F(RemainingServiceTest, LeaderThatHasJustLostItsQuorumSealsNoWorkingGroup) 
   EXPECT_EQ(wait_for_result(start_write(file, kAllGroups, 5s)), 0);
 }
 
+// N74. The correct result is OkStatus().
+TEST_F(RemainingServiceTest, KnownFailureGroupThatIsSealedWhenTheQuorumIsLostWaits) {
+  start_cluster();
+  const ClientFile file = open_file();
+  write_range(file, kAllGroups);
+  HeldMessages& prepares = proxy_->hold_messages({.type = MessageType::kPrepare});
+  ASSERT_EQ(set_mode(get_server(0), ServerMode::kDraining), 0);
+  wait_until_held(prepares);
+  get_simulator().get_database().get_options().is_available = false;
+  prepares.release();
+  EXPECT_EQ(get_errno(read_range(file, kAllGroups, 5s).status()), ETIMEDOUT);
+  get_simulator().get_database().get_options().is_available = true;
+  EXPECT_EQ(read_range(file, kAllGroups).status(), OkStatus());
+}
+
+// K39. The correct result is the write's content.
+TEST_F(RemainingServiceTest, KnownFailureLastCopyWithholdsAWriteWhoseCommitNoticeIsLost) {
+  options_.server_count = 2;
+  start_cluster();
+  const ClientFile file = open_file();
+  ServerNode& primary = find_member(0);
+  proxy_->hold_messages({.type = MessageType::kCommit, .source = &primary}, SIZE_MAX);
+  const Mutation write = write_range(file);
+  primary.lose_power();
+  EXPECT_EQ(get_errno(read_range(file, kRange, 10s).status()), ETIMEDOUT);
+  primary.start();
+  EXPECT_TRUE(is_stored(write));
+}
+
 TEST_F(RemainingServiceTest, ClientLinkToAHostWithSeveralDisksIsRelayedPromptly) {
   options_.server_count = 3;
   options_.topology.disk_count = 4;
