@@ -129,6 +129,7 @@ TEST_P(ConnectionTest, NoCallbackRunsAfterLastReferenceIsDropped) {
 }
 
 TEST_P(ConnectionTest, FullMemoryPausesOnlyLargeClientFrames) {
+  simulator.get_network().get_options().buffer_size = 64 * kKiB;
   start_server({.cluster_key = kClusterKey, .request_memory_bytes = 100'000});
   const auto paused = connect();
   for (int index = 0; index < 5; ++index) paused->send(HeldRequest{make_filled_buffer(47'008)});
@@ -142,8 +143,12 @@ TEST_P(ConnectionTest, FullMemoryPausesOnlyLargeClientFrames) {
   })) << "no keepalive arrived";
   EXPECT_EQ(held_frames.size(), 3);
 
-  held_frames.clear();
-  ASSERT_TRUE(run_until([&] { return held_frames.size() == 2; }));
+  // The fourth frame may keep a buffer that fills the memory before the fifth has arrived whole.
+  size_t frame_count = 0;
+  ASSERT_TRUE(run_until([&] {
+    frame_count += std::exchange(held_frames, {}).size();
+    return frame_count == 5;
+  }));
   EXPECT_FALSE(acceptor->is_memory_exhausted());
 }
 
