@@ -1,5 +1,6 @@
 """Renames of files and directories that another node renames too."""
 
+import contextlib
 import os
 import signal
 import threading
@@ -100,9 +101,10 @@ def test_parent_follows_a_move_by_another_node(request, mounts):
     assert os.lstat("..", dir_fd=descriptor).st_ino == (mounts[1] / "second").stat().st_ino
 
 
-@pytest.mark.parametrize("call", ["rmdir", "rename"])
-def test_directory_that_is_moved_during_its_removal_stays_usable(cluster, start_mount, call):
-    # The kernel locks a directory between its lookup and its removal. This listing holds that lock.
+@contextlib.contextmanager
+def block_call(cluster, start_mount, directory, call):
+    """Run `call` in the parent of `directory`, and make it wait for the lock of `directory`."""
+    # A listing holds that lock while its buffer is paged in from a paused mount.
     lister_source = """
         with open(sys.argv[2], "rb") as file:
             mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)
@@ -112,28 +114,50 @@ def test_directory_that_is_moved_during_its_removal_stays_usable(cluster, start_
         libc.getdents64(directory, buffer, 4096)
         wait_for_test()
     """
-    remover_source = """
-        os.chdir(sys.argv[1])
-        wait_for_test()
-        os.rmdir("name") if sys.argv[2] == "rmdir" else os.rename("source", "name")
-    """
-    local, remote, slow = (start_mount(cluster.config_path) for _ in range(3))
-    for name in ("name", "source"):
-        (local.path / name).mkdir()
+    caller_source = f"os.chdir(sys.argv[1]); wait_for_test(); {call}"
+    slow = start_mount(cluster.config_path)
     (slow.path / "buffer").write_bytes(bytes(4096))
     with (
-        start_script([], lister_source, local.path / "name", slow.path / "buffer") as lister,
-        start_script([], remover_source, local.path, call) as remover,
+        start_script([], lister_source, directory, slow.path / "buffer") as lister,
+        start_script([], caller_source, directory.parent) as caller,
     ):
         slow.process.send_signal(signal.SIGSTOP)
         try:
             lister.resume_until_blocked()
-            remover.resume()
-            status = Path(f"/proc/{remover.pid}/status")
-            wait_until(lambda: "disk sleep" in status.read_text(), "the removal waits for the lock")
-            (remote.path / "name").rename(remote.path / "moved")
-            (remote.path / "name").mkdir()
+            caller.resume()
+            status = Path(f"/proc/{caller.pid}/status")
+            wait_until(lambda: "disk sleep" in status.read_text(), "the call waits for the lock")
+            yield
         finally:
             slow.process.send_signal(signal.SIGCONT)
-        assert remover.wait(DEFAULT_TIMEOUT) == 0
-        (local.path / "moved/file").touch()
+        assert caller.wait(DEFAULT_TIMEOUT) == 0
+
+
+@pytest.mark.parametrize(
+    "call", ["os.rmdir('name')", "os.rename('source', 'name')"], ids=["rmdir", "rename"]
+)
+def test_directory_that_is_moved_during_its_removal_stays_usable(
+    request, cluster, start_mount, mounts, call
+):
+    local, remote = mounts
+    for name in ("name", "source"):
+        (local / name).mkdir()
+    descriptor = os.open(local / "name", os.O_RDONLY)
+    request.addfinalizer(lambda: os.close(descriptor))
+    # The kernel locks a directory between its lookup and its removal.
+    with block_call(cluster, start_mount, local / "name", call):
+        (remote / "name").rename(remote / "moved")
+        (remote / "name").mkdir()
+    (local / "moved/file").touch()
+
+
+@pytest.mark.xfail(reason="N135: the kernel cannot move its entry during any rename", strict=True)
+def test_moved_directory_is_usable_during_an_unrelated_rename(cluster, start_mount, mounts):
+    local, remote = mounts
+    for name in ("queued", "queued/job", "done", "other", "other/source", "other/target"):
+        (local / name).mkdir()
+    (local / "other/source/file").touch()
+    (remote / "queued/job").rename(remote / "done/job")
+    call = "os.rename('source/file', 'target/file')"
+    with block_call(cluster, start_mount, local / "other/target", call):
+        (local / "done/job").stat()
