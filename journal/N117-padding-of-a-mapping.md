@@ -6,7 +6,7 @@ Found by an independent test of the clients. The fix of N44 caused it.
 
 **Cause.** Readers now had the sentinel. The mount lowered it before a short page read only for unidentified callers, so a page fault cached the padded last page under the sentinel, where `sendfile` found it.
 
-**Fix.** Every short page read waits for the lowered size. If that fails, an identified page fault still succeeds, since an error would end the program.
+**Fix.** Every short page read waits for the lowered size. If that fails, the read still succeeds, since an error would end the program.
 
 **Rejected.** Giving readers no sentinel: writers have the same fault, and asynchronous reads would get false ends of file again.
 

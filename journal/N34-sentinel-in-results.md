@@ -6,7 +6,7 @@ Found by an independent test of the clients.
 
 **Cause.** The mount predicted which replies the kernel would take, and missed its own invalidations. Preloaded writes were not compared with the sentinel.
 
-**Fix.** `KernelCache::lower_size` repeats its own `stat` until `statx(AT_STATX_DONT_SYNC)` on another thread shows the real size, and otherwise gives `EIO`. Seeks and short unidentified page reads wait for it. The second thread is needed because `fuse_change_attributes` stores the size and then waits for the locked pages. `OpenFile` refuses any change at a sentinel with `EFBIG`.
+**Fix.** `KernelCache::lower_size` repeats its own `stat` until `statx(AT_STATX_DONT_SYNC)` on another thread shows the real size, and otherwise gives `EIO`. Seeks and short page reads wait for it. The second thread is needed because `fuse_change_attributes` stores the size and then waits for the locked pages. `OpenFile` refuses any change at a sentinel with `EFBIG`.
 
 **Rejected.** Lowering with `chown` needs the inode's lock, which a write holds while its buffer is paged in.
 

@@ -14,6 +14,8 @@ namespace ldfs {
 
 namespace {
 
+constexpr size_t kQueryThreadCount = 16;
+
 int open_directory(const std::string& path) {
   return open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
 }
@@ -25,9 +27,10 @@ OwnCalls::OwnCalls(EventLoop& loop, int device, const std::string& mount_point)
       directory_path_(mount_point + "/" + std::string(NAME_MAX + 1, '.')),  // No file's name.
       directory_thread_(loop, device),
       change_thread_(loop, device),
-      query_thread_(loop, device),
       size_thread_(loop, device),
-      open_thread_(loop, device) {}
+      open_thread_(loop, device) {
+  while (query_threads_.size() < kQueryThreadCount) query_threads_.emplace_back(loop, device);
+}
 
 void OwnCalls::add_handle(uint64_t handle, pid_t thread_id) {
   if (process_ids_.contains(handle)) return;
@@ -68,15 +71,23 @@ Task<bool> OwnCalls::change_attributes(InodeId inode) {
   });
 }
 
+size_t OwnCalls::choose_query_thread() const {
+  const auto get_count = [](const QueryThread& query) { return query.query_count.load(); };
+  return std::ranges::min_element(query_threads_, {}, get_count) - query_threads_.begin();
+}
+
 // If the kernel discards the first reply for an outdated one, it discards all other outdated ones
 // too.
-Task<> OwnCalls::query_attributes(Target target, Duration timeout) {
-  const auto query_twice = [](int directory, const char* name) {
+Task<> OwnCalls::query_attributes(size_t thread_index, Target target, Duration timeout) {
+  QueryThread& query = query_threads_[thread_index];
+  const auto query_twice = [&query](int directory, const char* name) {
     struct stat status{};
     fstatat(directory, name, &status, 0);
-    return fstatat(directory, name, &status, 0);
+    fstatat(directory, name, &status, 0);
+    return --query.query_count;
   };
-  co_await run_with_timeout(clock_, run_call(query_thread_, target, query_twice), timeout, -1);
+  ++query.query_count;
+  co_await run_with_timeout(clock_, run_call(query.thread, target, query_twice), timeout, 0);
 }
 
 Task<std::optional<uint64_t>> OwnCalls::read_cached_size(const Target& target) {
@@ -96,6 +107,12 @@ Task<> OwnCalls::reopen_file(InodeId inode) {
     return FileDescriptor(openat(directory, name, O_RDONLY | O_CLOEXEC)).is_open();
   };
   co_await run_with_timeout(clock_, run_call(open_thread_, {inode}, reopen), kTimeout, false);
+}
+
+bool OwnCalls::is_querying_attributes(pid_t thread_id) const {
+  return std::ranges::any_of(query_threads_, [thread_id](const QueryThread& query) {
+    return query.thread.get_thread_id() == thread_id;
+  });
 }
 
 bool OwnCalls::is_own_thread(pid_t thread_id) const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <optional>
 #include <string>
 
@@ -41,9 +42,12 @@ class OwnCalls {
   // Sends a SETATTR request that changes nothing. The kernel takes the inode's lock, and the size
   // in the reply. Returns false on failure.
   Task<bool> change_attributes(InodeId inode);
+  // Returns the `thread_index` for a series of queries. An earlier query can wait for the page
+  // whose read needs this one.
+  size_t choose_query_thread() const;
   // Sends GETATTR requests, whose replies the kernel may discard. It takes the size from one before
   // it waits for locked pages. This waits at most for `timeout`.
-  Task<> query_attributes(Target target, Duration timeout);
+  Task<> query_attributes(size_t thread_index, Target target, Duration timeout);
   // Returns nothing on failure. It waits for no page if the reply to its lookup is discarded.
   Task<std::optional<uint64_t>> read_cached_size(const Target& target);
   // Opens and closes the file, on which the kernel drops its pages.
@@ -53,13 +57,18 @@ class OwnCalls {
   bool is_changing_attributes(pid_t thread_id) const {
     return thread_id == change_thread_.get_thread_id();
   }
-  bool is_querying_attributes(pid_t thread_id) const {
-    return thread_id == query_thread_.get_thread_id();
-  }
+  bool is_querying_attributes(pid_t thread_id) const;
   // Returns the inode that the `name` in such a thread's LOOKUP request stands for.
   static std::optional<InodeId> parse_name(std::string_view name);
 
  private:
+  struct QueryThread {
+    QueryThread(EventLoop& loop, int device) : thread(loop, device) {}
+
+    std::atomic<size_t> query_count = 0;  // Of the unfinished ones.
+    ClientThread thread;
+  };
+
   // Runs `call(directory_descriptor, name)` on `thread`. A lookup waits for a running one of the
   // same name, so each thread has its own name for an inode.
   template <typename Call>
@@ -71,7 +80,7 @@ class OwnCalls {
   std::atomic<int> directory_descriptor_ = -1;           // In the table of `directory_thread_`.
   ClientThread directory_thread_;
   ClientThread change_thread_;
-  ClientThread query_thread_;
+  std::deque<QueryThread> query_threads_;
   ClientThread size_thread_;
   ClientThread open_thread_;
 };

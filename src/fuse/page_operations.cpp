@@ -25,7 +25,7 @@ Task<bool> may_map_file(FileSystem& file_system, pid_t thread_id, InodeId inode)
 // The kernel pads a short reply with zeros, which a copy would return up to the cached size. So
 // this repeats the read until it ends at the last known size, and lowers a larger cached size.
 Task<StatusOr<size_t>> read_pages(FileSystem& file_system, OpenFile& file, std::span<char> pages,
-                                  uint64_t offset, bool is_page_fault) {
+                                  uint64_t offset) {
   const InodeId inode = file.get_capability().layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
   const TimePoint deadline = file_system.get_clock().now() + file_system.get_timeout();
@@ -41,8 +41,8 @@ Task<StatusOr<size_t>> read_pages(FileSystem& file_system, OpenFile& file, std::
           (co_await file_system.get_sizes().query_size(file.get_capability())).status());
     }
     if (cache.get_last_size(inode) <= end && cache.may_exceed(inode, end)) {
-      const Status status = co_await cache.lower_size_for_page_read(inode);
-      if (!is_page_fault) LDFS_CO_RETURN_IF_ERROR(status);  // It would end the program.
+      // An error would end the program. The kernel usually lowers the size by itself.
+      (co_await cache.lower_size_for_page_read(inode)).IgnoreError();
     }
     if (cache.get_last_size(inode) <= end) {
       cache.record_padding(inode, end);
@@ -90,8 +90,8 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
     LDFS_CO_RETURN_IF_ERROR((co_await sizes.query_size(capability)).status());
   }
   Buffer buffer = Buffer::allocate(length);
-  const StatusOr<size_t> count = co_await read_pages(
-      file_system, *file, buffer.span(), position.offset, /*is_page_fault=*/call.is_identified);
+  const StatusOr<size_t> count =
+      co_await read_pages(file_system, *file, buffer.span(), position.offset);
   LDFS_CO_RETURN_IF_ERROR(count.status());
   request.reply_data(buffer.slice(0, *count));
   co_return OkStatus();

@@ -239,3 +239,29 @@ def test_untraceable_program_runs_from_the_mount(cluster, start_mount):
     subprocess.run([path], check=True)
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
         assert mapping[:] == file.read()
+
+
+@pytest.mark.parametrize("prefix", [(), WITHOUT_TRACING], ids=["traceable", "untraceable"])
+def test_page_fault_does_not_wait_for_a_seek(cluster, start_mount, prefix):
+    if prefix and os.geteuid() != 0:
+        pytest.skip("only root can drop a capability of a mount")
+    seeker = """
+        print()
+        while True:
+            with open(sys.argv[1], "r+b", buffering=0) as file:
+                file.seek(0, os.SEEK_END)
+    """
+    mapper = """
+        import time
+        for _ in range(250):
+            with open(sys.argv[1]) as file:
+                mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)
+            with mapping:
+                start_time = time.monotonic()
+                assert mapping[:] == b"x" * 5000
+                assert time.monotonic() - start_time < 4.9  # A deadlock ends after 5 s.
+    """
+    path = start_mount(cluster.config_path, prefix=prefix).path / "file"
+    path.write_bytes(b"x" * 5000)
+    with start_script([], seeker, path):
+        run_script([], mapper, path)
