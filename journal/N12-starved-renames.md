@@ -6,4 +6,4 @@
 - **Fix:** A repeated attempt that is refused flags the entry, and opens for writing and closes wait up to 1 s for the next attempt. A conflict gives `ERESTART`, which says that the attempt had no effect.
 - **Rejected or failed:** Accepting a changed revision until the client's deadline would let a killed client's rename hit a reopened file. A flag in one manager's memory misses the clients of the others. Reading again after any refused resend could remove a second file once `ldfs manager recover` has lost the first result.
 - **Cost:** One open waits 1 s if the renaming client dies between two attempts.
-- **Test:** `NamespaceTest.RenameAndUnlinkCompleteWhileClientsReopenTheFiles` and `ConcurrentRenamesThroughAllManagersSucceed`.
+- **Test:** `NamespaceTest.RenameAndUnlinkCompleteWhileClientsReopenTheFiles` and `RenameSucceedsAfterConflictsWithAnotherManager`.

@@ -184,8 +184,10 @@ StatusOr<Attributes> RequestExecutor::execute(const MarkModifiedRequest& request
   StatusOr<NamespaceEntry> entry = resolver_.read_inode(capability.layout.inode);
   LDFS_RETURN_IF_ERROR(entry.status());
   LDFS_RETURN_IF_ERROR(check_no_pending_removal(*entry));
+  // A mode that was set since the open may be newer than the writes.
+  const bool is_unchanged = entry->attributes.change_time == capability.owner.change_time;
   if (request.clears_set_id ||
-      (environment_.identity.role == Role::kUser && environment_.user.uid != 0)) {
+      (is_unchanged && environment_.identity.role == Role::kUser && environment_.user.uid != 0)) {
     entry->attributes.mode &= ~(S_ISUID | S_ISGID);
   }
   entry->attributes.modification_time = environment_.now;

@@ -12,8 +12,8 @@ namespace {
 
 // Below the server's timeout. Its next attempt could come a second later.
 constexpr Duration kMaxRegistrationWait = 500ms;
-// A waiting server asks each manager in turn.
-constexpr Duration kMaxAdmissionInterval = 5s;
+// A waiting server asks up to five managers in turn, each for up to 16 s.
+constexpr Duration kMaxAdmissionInterval = 90s;
 constexpr Duration kPollInterval = 20ms;
 // In leader timeouts. Within this time, managers that serve with a higher ballot change the map.
 constexpr int kSupersessionFactor = 4;

@@ -219,6 +219,32 @@ TEST_F(ManagerHistoryTest, RemountedDisksCompleteTheQuorum) {
   EXPECT_TRUE(is_stored(write));
 }
 
+TEST_F(ManagerHistoryTest, LossIsNotAcceptedWhileAnOriginalDiskRegisters) {
+  const Mutation write = write_range(open_file(), {0, 64 * uint64_t{kStripeSize}});
+  run_for(1s);
+  std::vector<DiskSnapshot> disks;
+  for (ServerNode& server : cluster_->get_servers()) server.kill();
+  for (ServerNode& server : cluster_->get_servers()) {
+    disks.push_back(server.get_disk().take_snapshot());
+    server.wipe_disk();
+    server.start();
+  }
+  run_for(5s);
+  HeldMessages& registrations =
+      proxy_->hold_messages({.type = MessageType::kRegisterServer}, SIZE_MAX);
+  for (size_t index = 0; index < disks.size(); ++index) {
+    get_server(index).kill();
+    get_server(index).get_disk().restore_snapshot(disks[index]);
+    get_server(index).start();
+  }
+  run_for(10s);
+  const auto reply = get_simulator().run_task(cluster_->call_manager(AcceptDataLossRequest{}));
+  EXPECT_THAT(get_message(reply.status()), HasSubstr("is starting on a disk"));
+  registrations.release();
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_TRUE(is_stored(write));
+}
+
 TEST_F(ManagerHistoryTest, EveryManagerReportsADrainedServerAsEmpty) {
   set_mode(get_server(0), ServerMode::kDraining);
   run_for(1min);

@@ -47,22 +47,18 @@ TEST_F(NamespaceTest, RenameAndUnlinkCompleteWhileClientsReopenTheFiles) {
   EXPECT_EQ(unlink_file("/target"), 0);
 }
 
-Task<Status> publish_files(NamespaceClient& client, std::string path) {
-  for (int count = 0; count < 10; ++count) {
-    const OpenParameters parameters{.can_write = true, .creates = true};
-    LDFS_CO_RETURN_IF_ERROR((co_await client.open_file({}, {path}, parameters)).status());
-    LDFS_CO_RETURN_IF_ERROR(co_await client.rename_entry({}, {path}, {"/latest"}));
-  }
-  co_return OkStatus();
-}
-
-TEST_F(NamespaceTest, ConcurrentRenamesThroughAllManagersSucceed) {
-  std::vector<Task<Status>> calls;
-  calls.reserve(24);
-  for (size_t index = 0; index < 24; ++index) {
-    calls.push_back(publish_files(add_client(index % kManagerCount), fmt::format("/{}", index)));
-  }
-  for (const Status& status : await_all(std::move(calls))) EXPECT_EQ(status, OkStatus());
+TEST_F(NamespaceTest, RenameSucceedsAfterConflictsWithAnotherManager) {
+  ASSERT_EQ(create_file("/source"), 0);
+  ASSERT_EQ(create_file("/target"), 0);
+  KeyValueDatabase& database = simulator_.get_database();
+  const std::string key = make_entry_key({kRootInode, "target"});
+  managers_[0].store.set_fault_selector([&](const Transaction& transaction) {
+    if (!transaction.puts.empty()) {
+      database.apply_transaction({.puts = {{key, database.get_entries().at(key).value}}});
+    }
+    return TransactionFault::kNone;
+  });
+  EXPECT_EQ(rename_entry("/source", "/target"), 0);
 }
 
 TEST_F(NamespaceTest, CreatesAndUnlinksShareTransactions) {

@@ -130,6 +130,16 @@ TEST_F(NamespaceTest, ErrorsNameNoEntryThatWasFoundByInode) {
   }
 }
 
+TEST_F(NamespaceTest, UsersCloseClearsOnlySetIdBitsFromBeforeTheOpen) {
+  NamespaceClient& user = add_client(0, Role::kUser);
+  const OpenParameters parameters = make_parameters(O_RDWR | O_CREAT);
+  const Capability first = await_value(user.open_file({}, {"/file"}, parameters)).capability;
+  ASSERT_EQ(set_attributes("/file", {.mode = 02755}), 0);
+  EXPECT_EQ(await_value(user.mark_modified(first, 1s)).mode & ALLPERMS, 02755U);
+  const Capability second = await_value(user.open_file({}, {"/file"}, parameters)).capability;
+  EXPECT_EQ(await_value(user.mark_modified(second, 1s)).mode & ALLPERMS, 0755U);
+}
+
 TEST_F(NamespaceTest, LookupGrantsOnlySizeQueries) {
   const OpenReply file =
       await_value(client_.open_file({}, {"/file"}, make_parameters(O_RDWR | O_CREAT, 0600)));
