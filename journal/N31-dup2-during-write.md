@@ -12,7 +12,7 @@ Found by an independent test of the clients.
 
 **Second attempt.** It duplicated always. An independent check showed that `execve` closes the duplicate without the announcement, and so released the lock. A process that has an `fcntl` lock on the file now gets no duplicate.
 
-**Open.** For such a process, and one without a free descriptor, the first attempt's limits remain. A lock that is taken during a call is still lost if `execve` interrupts that same call.
+**Open.** For such a process, and one without a free descriptor, the first attempt's limits remain; `test_write_of_a_lock_holder_finishes_during_dup2` is expected to fail. A lock that is taken during a call is still lost if `execve` interrupts that same call.
 
 **Rejected.** The kernel for long writes too: it splits pieces. Making `dup2` wait for running calls: a signal handler's would deadlock, and `freopen` bypasses the wrapper.
 

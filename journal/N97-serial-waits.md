@@ -10,4 +10,4 @@ Found by an independent check of the fixes of N29 and N31.
 
 **What remains.** The kernel still runs a node's creates of new files in one directory one at a time (`open_last_lookups`), and its appends, truncates and extending writes without the sentinel (`fuse_dio_lock`, `do_truncate`). Each gets a whole timeout, because the mount learns of a call only when it has the lock. Shortening the timeouts that follow a timeout was rejected: it would also fail calls that have just started.
 
-**Tests.** `test_opens_in_a_server_outage_do_not_wait_for_each_other`, `test_open_just_after_a_server_outage_finds_the_size`, `test_extending_writes_do_not_wait_for_each_other`.
+**Tests.** `test_opens_in_a_server_outage_do_not_wait_for_each_other`, `test_open_just_after_a_server_outage_finds_the_size`, `test_extending_writes_do_not_wait_for_each_other`. `test_timeouts_of_appends_do_not_add_up` is expected to fail.

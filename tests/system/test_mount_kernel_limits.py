@@ -1,9 +1,11 @@
 """Calls that the kernel splits, or answers from its cache. The expected failures remain open."""
 
+import contextlib
 import errno
 import mmap
 import os
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -211,3 +213,38 @@ def test_sigkill_ends_an_append_that_waits_for_another(cluster, start_mount):
         wait_until(lambda: "disk sleep" in status.read_text(), "the second append waits")
         second.kill()
         assert wait_for_exit(second.pid, 3)
+
+
+@expect_failure("N97: the mount learns of an append only when it has the inode's lock")
+def test_timeouts_of_appends_do_not_add_up(cluster, start_mount):
+    path = start_mount(cluster.config_path, "--timeout=1s").path / "file"
+    descriptors = [os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) for _ in range(4)]
+    cluster.pause(*cluster.get_node_names("server"))
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(len(descriptors)) as executor:
+        for descriptor in descriptors:
+            executor.submit(os.write, descriptor, b"line")
+    duration = time.monotonic() - start_time
+    cluster.resume(*cluster.get_node_names("server"))
+    for descriptor in descriptors:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+    assert duration < 3
+
+
+@pytest.mark.xfail(reason="N140: the first call finds a mapping's pages", raises=OSError)
+def test_sendfile_is_refused_only_at_its_first_call(cluster, start_mount, without_fanotify):
+    path = start_mount(cluster.config_path, prefix=without_fanotify).path / "file"
+    path.write_bytes(bytes(8 * MIB))
+    with (
+        path.open("rb") as file,
+        mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) as mapping,
+        os.fdopen(os.memfd_create("copy"), "wb") as copy,
+    ):
+        mapping.read_byte()
+        try:
+            os.sendfile(copy.fileno(), file.fileno(), 0, 1)
+        except OSError as error:
+            assert error.errno == errno.EINVAL
+        else:
+            assert os.sendfile(copy.fileno(), file.fileno(), 7 * MIB, 1) == 1

@@ -26,6 +26,11 @@ def test_write_stays_in_its_file_during_dup2(mounts, mode, prefix):
     run_shared_descriptor(mode, mounts[0], prefix)
 
 
+@pytest.mark.xfail(reason="N31: the holder of an fcntl lock gets no duplicate", strict=False)
+def test_write_of_a_lock_holder_finishes_during_dup2(mounts):
+    run_shared_descriptor("replace_in_locked_write", mounts[0])
+
+
 @pytest.mark.parametrize("mode", ["jump", "jump_after_sigint"])
 def test_write_ends_when_a_signal_handler_jumps_out_of_it(mounts, mode):
     run_shared_descriptor(mode, mounts[0])
