@@ -13,11 +13,15 @@ counted as stalled after 4 times the last known delay, although that delay was s
 
 ## Fix
 
-While none of a server's links answers, the factor is 8. The limit of 10 s stays.
+If a server's last delay was at least 0.4 s, and none of its links answers, they get the longest timeout, 10 s.
+
+## Failed attempts
+
+A factor of 8 failed again after an unrelated change, with a queue of 8 s.
 
 ## Cost
 
-A broken link of a server that is already slow, and has no other active link, takes up to twice as long to detect.
+A broken link of a server that is already slow, and has no other active link, takes 10 s to detect.
 
 ## Test
 

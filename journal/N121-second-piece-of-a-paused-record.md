@@ -12,11 +12,15 @@ The second piece waits for the first one's reply. It then took the newest fence,
 
 ## Fix
 
-It keeps the fence of the call's start, and counts from the first transmission of the call.
+It keeps the fence of the call's start, and counts from that start. So does a truncate that first queries the size of all groups.
+A delayed piece gives the benefit of the doubt only to a record whose call started at most 0.5 s after its own transmission.
 
 ## Failed attempts
 
-None was built. Counting from the call's start for all pieces would make a long overwrite send each payload twice, since its fences could not advance.
+The first fix counted from the first piece's transmission. An independent test of it let that piece wait for an unavailable group, and found the same in truncates.
+It also restarted a server, whose loose bounds on the younger record's age then left the comparison open, and the record was replaced after 13 s.
+
+Counting from the call's start for all pieces would make a long overwrite send each payload twice, since its fences could not advance.
 
 ## Cost
 
@@ -24,4 +28,5 @@ The second piece of an overwrite meets a conflict slightly more often.
 
 ## Test
 
-`DelayedPieceTest.SecondPieceOfAPausedRecordReplacesNoYoungerWrite`.
+`DelayedPieceTest.SecondPieceOfAPausedRecordReplacesNoYoungerWrite`, `SecondPieceCountsTheWaitOfTheFirstForItsPrimary`, `TruncateThatWaitsForItsSizeQueryCutsNoYoungerWrite`, and
+`WriteTest.DelayedPieceReplacesNoRecordThatMayBeSecondsYounger`.

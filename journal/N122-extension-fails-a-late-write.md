@@ -15,7 +15,10 @@ An extension, a barrier and the removal of an overhang are tombstones up to the 
 Such a tombstone cuts no visible byte, so it inherits the start time of the tombstone that it hides in the index, or counts as very old. Ignoring it would
 let a late write bring back data after a younger truncate.
 
-A primary has exact start times for a group's last 1,024 records. An older extension counts from when it was ordered.
+## Failed attempts
+
+The first fix held only for a group's last 1,024 records, as an independent test of it showed. Members now keep the last 512 or more tombstones apart from the
+other records. On a server that has restarted or joined since, an extension still counts from when it was ordered.
 
 ## Test
 

@@ -27,7 +27,7 @@ and a resend replaced a write after 4 s. The client now also bounds the server's
 ## Cost
 
 Overtaken writers get `ESTALE` without any failure: under saturation, or when a server pauses for over 0.5 s. Load tests that allowed no `ESTALE` now allow it for a call that was delayed and overtaken; see also [N106](N106-needless-estale.md).
-Two windows remain: the first second after a transmission, and a write that precedes the first conflict while all recent requests on the connection were slow. Without synchronized clocks, the second cannot be told from a sole writer after `O_TRUNC`.
+Two windows remain: the first second after a transmission, and a write that precedes the first conflict and was ordered within the error of the ages (see also [N121](N121-second-piece-of-a-paused-record.md)). Without synchronized clocks, the second cannot be told from a sole writer after `O_TRUNC`.
 
 ## Test
 

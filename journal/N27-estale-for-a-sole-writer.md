@@ -14,6 +14,8 @@ Found by independent tests of replication and of histories.
 
 ## Fix
 
+1. Each shard saves bounds on its records' ages once a second and at a planned stop (`WriteAgeFile`). After a restart it adds the time since the save, from `CLOCK_BOOTTIME` if the kernel's boot id is the same.
+   A record of the last second before a kill still looks young, and after a reboot the outage is not counted.
 2. A client probes the direct link once a second while it uses a tunnel. When that answers, new requests wait for up to 100 ms until no piece is in flight, and the client switches.
 
 ## Failed attempts
@@ -21,6 +23,10 @@ Found by independent tests of replication and of histories.
 None was built. Stored wall-clock times would let a clock step bring back older data. Fences that servers push would fill the socket of an idle client.
 A switch with resend reservations would hold a range for the 500 ms in which a ticket expires, and so delay other writers.
 
+## Cost
+
+One unsynced write of a few KiB each second for each busy shard.
+
 ## Test
 
-`TunnelTest.StopOfAFormerRelayFailsNoOverlappingWrite`, and `tests/system/test_sole_writer.py`.
+`GroupRestartTest`, `TunnelTest.StopOfAFormerRelayFailsNoOverlappingWrite`, and `tests/system/test_sole_writer.py`.

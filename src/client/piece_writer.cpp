@@ -76,13 +76,6 @@ Task<Status> PieceWriter::write_piece() {
 // newest fence has the same effect without a conflict, after which the payload might be sent twice.
 void PieceWriter::record_first_transmission() {
   first_send_time_ = clock_.now();
-  if (call_.first_send_time != nullptr) {
-    if (*call_.first_send_time != TimePoint::max()) {
-      first_send_time_ = *call_.first_send_time;
-      return;
-    }
-    *call_.first_send_time = first_send_time_;
-  }
   const Version fence = router_.get_routes().get_fence(request_.group);
   if (!request_.is_conditional && fence.epoch == request_.fence.epoch &&
       !route_.has_seen_disconnect()) {
@@ -191,8 +184,13 @@ Status PieceWriter::handle_conflict(const ReceivedConflict& conflict) {
 // O_TRUNC, is not provably older. It precedes the first conflict, and no comparison shows it to be
 // younger.
 Status PieceWriter::handle_delayed_conflict(const ReceivedConflict& conflict) {
-  const bool is_overtaken = conflict.server_time - conflict.max_age.value_or(0s) >
-                            get_server_clock().get_upper_bound(first_send_time_);
+  const Duration min_elapsed =
+      conflict.server_time - get_server_clock().get_upper_bound(first_send_time_);
+  // The bounds on the age of an old record can be seconds apart.
+  const bool is_overtaken =
+      conflict.max_age.value_or(0s) < min_elapsed ||
+      select_younger(conflict.age, conflict.recovered_age).value_or(0s) + kTicketLifetime <
+          min_elapsed;
   if (is_overtaken || open_comparison_count_ == 0 || request_.fence >= first_conflict_fence_)
     return repeat_comparison(conflict, !is_overtaken, first_send_time_);
   hit_probe<"client.fence_raised_to_first_conflict">();

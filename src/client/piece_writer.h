@@ -11,8 +11,6 @@ struct WriteCall {
   IoOptions options;
   // The session's low-water mark, which advances while the call runs.
   const uint64_t& low_water_mark;
-  // Set for an ordered write, whose pieces all count as transmitted with the first one.
-  TimePoint* first_send_time = nullptr;
 
   // Fails with ECANCELED if the caller has died.
   Status check_caller() const;
@@ -43,6 +41,9 @@ class PieceWriter {
   PieceWriter(Router& router, const WriteCall& call, WriteRequestView request, TimePoint deadline,
               std::vector<IoRange> parts = {});
 
+  // For a piece that has waited for another group: it keeps its fence, and counts as transmitted at
+  // the start of its call.
+  void mark_held_back() { first_send_time_ = call_.start_time; }
   // A conflict fails a conditional request with Refusal::kConditionFailed.
   Task<Status> write_piece();
   const WriteResult& get_result() const { return result_; }

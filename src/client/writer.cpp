@@ -10,8 +10,17 @@ Task<Status> Writer::write(const Capability& capability, std::span<const IoRange
   return apply_modification({capability, ranges, 0, is_ordered}, std::move(options));
 }
 
-Task<Status> Writer::truncate(const Capability& capability, uint64_t size, IoOptions options) {
-  return apply_modification({capability, {}, size}, std::move(options));
+Writer::TruncateStart Writer::record_truncate_start(const FileLayout& layout) const {
+  TruncateStart start{router_.get_clock().now()};
+  for (GroupId group = 0; group < layout.group_count; ++group)
+    start.fences.push_back(router_.get_routes().get_fence(group));
+  return start;
+}
+
+Task<Status> Writer::truncate(const Capability& capability, uint64_t size, IoOptions options,
+                              const TruncateStart* start) {
+  return apply_modification({.capability = capability, .truncated_size = size, .start = start},
+                            std::move(options));
 }
 
 Task<StatusOr<WriteResult>> Writer::write_conditionally(WriteRequestView request,
@@ -46,9 +55,9 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
     return is_truncate ? static_cast<GroupId>(index) : pieces.get_group(index);
   };
 
-  TimePoint first_send_time = TimePoint::max();
-  const WriteCall call{router_.get_clock().now(), std::move(options), low_water_mark_,
-                       modification.is_ordered ? &first_send_time : nullptr};
+  const TruncateStart* const start = modification.start;
+  const WriteCall call{start != nullptr ? start->time : router_.get_clock().now(),
+                       std::move(options), low_water_mark_};
   std::vector<GroupId> unknown_groups;
   for (size_t index = 0; index < piece_count; ++index) {
     if (router_.lacks_fence(get_group(index))) unknown_groups.push_back(get_group(index));
@@ -59,7 +68,8 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
   }
   absl::InlinedVector<Version, 2> fences(piece_count);
   for (size_t index = 0; index < piece_count; ++index) {
-    fences[index] = router_.get_routes().get_fence(get_group(index));
+    fences[index] =
+        start != nullptr ? start->fences[index] : router_.get_routes().get_fence(get_group(index));
   }
 
   const uint64_t first_number = reserve_numbers(piece_count);
@@ -84,7 +94,8 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
     // The two pieces of an ordered write share one timeout.
     const TimePoint deadline =
         modification.is_ordered ? call.start_time + call.options.timeout : clock.now() + timeout;
-    return write_piece(call, std::move(request), pieces, index, deadline);
+    const bool is_held_back = start != nullptr || (modification.is_ordered && index > 0);
+    return write_piece(call, std::move(request), pieces, index, deadline, is_held_back);
   };
   const uint64_t window_bytes =
       modification.is_ordered ? 0 : router_.get_options().call_window_bytes;
@@ -110,7 +121,8 @@ void Writer::finish_truncate(const Capability& capability, uint64_t first_number
 }
 
 Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request,
-                                 const PieceList& pieces, size_t index, TimePoint deadline) {
+                                 const PieceList& pieces, size_t index, TimePoint deadline,
+                                 bool is_held_back) {
   const IoLoops::Call io_call(request.is_truncate ? nullptr : router_.get_options().io_loops);
   if (!request.is_truncate) {
     request.range_table = pieces.get_ranges(index).get_table();
@@ -126,6 +138,7 @@ Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request
   if (call.options.refused_ranges != nullptr)
     pieces.visit_memory(index, [&](const IoRange& part) { parts.push_back(part); });
   PieceWriter writer(router_, call, std::move(request), deadline, std::move(parts));
+  if (is_held_back) writer.mark_held_back();
   co_return co_await writer.write_piece();
 }
 

@@ -138,11 +138,12 @@ Duration StallDetector::get_link_timeout(const ServerView& server, const History
   const bool needs_long_timeout = (history.is_blocked && !is_disk) || server.has_recent_conflict();
   const double fraction =
       std::min((needs_long_timeout ? 2 : kLinkTimeoutFraction) / capacity, kMaxLinkTimeoutFraction);
-  // While none of its links answers, the last delay is outdated, and its queue may have grown.
-  const int delay_ratio = history.has_delay ? kStallDelayRatio : 2 * kStallDelayRatio;
-  return std::max(
-      std::chrono::duration_cast<Duration>(fraction * failure_timeout_),
-      std::min(delay_ratio * history.recent_delay, kMaxStallFailureTimeouts * failure_timeout_));
+  // While none of its links answers, nothing shows how far a long queue has grown since.
+  if (!history.has_delay && history.recent_delay >= kLinkTimeoutFraction * failure_timeout_)
+    return kMaxStallFailureTimeouts * failure_timeout_;
+  return std::max(std::chrono::duration_cast<Duration>(fraction * failure_timeout_),
+                  std::min(kStallDelayRatio * history.recent_delay,
+                           kMaxStallFailureTimeouts * failure_timeout_));
 }
 
 bool StallDetector::is_link_stalled(const ClusterView& view, ServerId primary,

@@ -19,11 +19,28 @@ void merge_age(std::optional<Duration>& age, Duration candidate) {
 }
 
 void WriteAges::add_record(Version version, const WriteId& write_id, TimePoint start_time,
-                           TimePoint now) {
+                           TimePoint now, ExtentKind kind) {
+  ++change_count_;
   exact_entries_.push_back({version, write_id, start_time, now});
+  if (kind == ExtentKind::kTombstone) {
+    if (tombstone_entries_.size() == kMaxExactEntries) {
+      tombstone_entries_.erase(tombstone_entries_.begin(),
+                               tombstone_entries_.begin() + kMaxExactEntries / 2);
+    }
+    tombstone_entries_.push_back(exact_entries_.back());
+  }
   if (exact_entries_.size() <= kMaxExactEntries) return;
   add_coarse_entry(exact_entries_.front());
   exact_entries_.pop_front();
+}
+
+const WriteAges::ExactEntry* WriteAges::find_exact_entry(Version version) const {
+  const auto find_entry = [version](const auto& entries) {
+    const auto entry = std::ranges::lower_bound(entries, version, {}, &ExactEntry::version);
+    return entry != entries.end() && entry->version == version ? &*entry : nullptr;
+  };
+  const ExactEntry* entry = find_entry(exact_entries_);
+  return entry != nullptr ? entry : find_entry(tombstone_entries_);
 }
 
 // A coarse entry uses receive times: a record's receipt follows the start of the calls behind all
@@ -61,6 +78,7 @@ std::vector<WriteAges::TimeBound> WriteAges::reduce_bounds(std::vector<TimeBound
 }
 
 void WriteAges::add_bounds(const std::vector<AgeBound>& bounds, TimePoint now) {
+  ++change_count_;
   for (const auto& [end, age] : bounds) bounds_.push_back({end, now - age});
   bounds_ = reduce_bounds(std::move(bounds_), now);
 }
@@ -91,15 +109,13 @@ Duration WriteAges::get_order_age(Version version, TimePoint now) const {
 }
 
 TimePoint WriteAges::get_start_time(Version version, TimePoint now) const {
-  const auto exact = std::ranges::lower_bound(exact_entries_, version, {}, &ExactEntry::version);
-  if (exact != exact_entries_.end() && exact->version == version) return exact->start_time;
+  if (const ExactEntry* exact = find_exact_entry(version)) return exact->start_time;
   return now - get_order_age(version, now);
 }
 
 void WriteAges::merge_into(Conflict& conflict, Version version, const WriteId& caller,
                            TimePoint now) const {
-  const auto exact = std::ranges::lower_bound(exact_entries_, version, {}, &ExactEntry::version);
-  if (exact != exact_entries_.end() && exact->version == version) {
+  if (const ExactEntry* exact = find_exact_entry(version)) {
     const bool is_own_earlier_call = exact->write_id.session == caller.session &&
                                      exact->write_id.request_number < caller.request_number;
     if (is_own_earlier_call) return;
@@ -111,8 +127,7 @@ void WriteAges::merge_into(Conflict& conflict, Version version, const WriteId& c
 }
 
 void WriteAges::merge_all_into(Conflict& conflict, Version version, TimePoint now) const {
-  const auto exact = std::ranges::lower_bound(exact_entries_, version, {}, &ExactEntry::version);
-  if (exact != exact_entries_.end() && exact->version == version) {
+  if (const ExactEntry* exact = find_exact_entry(version)) {
     merge_age(conflict.age, now - exact->receive_time);
     merge_age(conflict.max_age, now - exact->receive_time);
     return;

@@ -12,16 +12,20 @@ namespace ldfs {
 void merge_age(std::optional<Duration>& age, Duration candidate);
 
 // Upper bounds on the times at which the calls behind one group's records started, in bounded
-// memory. Recent records have exact entries; older ones share a coarser, later bound.
+// memory. Recent records and recent tombstones have exact entries; older ones share a coarser,
+// later bound.
 class WriteAges {
  public:
   // Notes a record that this process received as a member. Versions must increase.
-  void add_record(Version version, const WriteId& write_id, TimePoint start_time, TimePoint now);
+  void add_record(Version version, const WriteId& write_id, TimePoint start_time, TimePoint now,
+                  ExtentKind kind = ExtentKind::kData);
   // Notes the ages of records that this process gets by recovery, tail copy or backfill.
   void add_bounds(const std::vector<AgeBound>& bounds, TimePoint now);
   // Returns all that this process knows, for the members of the next epoch. It understates an age
   // by at most a fifth, so its size is logarithmic in the age of the oldest record.
   std::vector<AgeBound> list_bounds(TimePoint now) const;
+  // Counts the calls of add_record() and add_bounds().
+  uint64_t get_change_count() const { return change_count_; }
   // Returns a lower bound on the time since the records up to `version` were ordered.
   Duration get_order_age(Version version, TimePoint now) const;
   // Returns an upper bound on the start of the call behind the record at `version`.
@@ -54,10 +58,14 @@ class WriteAges {
 
   static std::vector<TimeBound> reduce_bounds(std::vector<TimeBound> bounds, TimePoint now);
   void add_coarse_entry(const ExactEntry& entry);
+  const ExactEntry* find_exact_entry(Version version) const;
 
   std::deque<ExactEntry> exact_entries_;
+  // A tombstone conflicts with all writes past its size, however many records follow it.
+  std::vector<ExactEntry> tombstone_entries_;
   std::deque<CoarseEntry> coarse_entries_;
   std::vector<TimeBound> bounds_;  // Both fields increase.
+  uint64_t change_count_ = 0;
 };
 
 }  // namespace ldfs

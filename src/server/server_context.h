@@ -14,6 +14,8 @@
 
 namespace ldfs {
 
+class WriteAgeFile;
+
 // The state that the parts of a registered shard share. It outlives all of them.
 struct ServerContext {
   Runtime runtime;
@@ -22,6 +24,7 @@ struct ServerContext {
   Member self;
   Store& store;
   RecoveryService& recovery;
+  WriteAgeFile& age_file;
   ServerMetrics& metrics;
   GrantScheduler& grant_scheduler;  // Shared by the disk's shards.
   CreditPool credit_pool;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "protocol/credential.h"
+#include "server/host_time.h"
 #include "storage/store_options.h"
 
 namespace ldfs {
@@ -36,6 +38,7 @@ struct ServerOptions {
   Duration scrub_interval = 24h;
   // How long a stopping server waits for the handover of its groups.
   Duration handover_timeout = 3s;
+  std::function<HostTime()> read_host_time = read_boot_time;
   // Of the whole process. Further clients are refused with EMFILE.
   uint64_t max_client_connections = UINT64_MAX;
 };

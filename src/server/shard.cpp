@@ -1,6 +1,7 @@
 #include "server/shard.h"
 
 #include "server/dispatcher.h"
+#include "server/write_age_file.h"
 
 namespace ldfs {
 
@@ -39,6 +40,8 @@ Task<StatusOr<Shard::StoredState>> Shard::open_store(uint32_t shard_count) {
   recovery_ = std::make_unique<RecoveryService>(runtime_, store_->get_disk(), *store_, options_,
                                                 credential_, shard_index_, shard_count);
   LDFS_CO_RETURN_IF_ERROR(co_await recovery_->start());
+  age_file_ = std::make_unique<WriteAgeFile>(runtime_.clock, store_->get_disk(), options_);
+  co_await age_file_->load_file();
   co_return StoredState{store_->get_disk_id(), recovery_->get_position()};
 }
 
@@ -49,18 +52,21 @@ Task<StatusOr<HistoryPosition>> Shard::accept_history(AcceptHistoryRequest reque
 
 void Shard::start_serving(Member self, const MapDelta& map) {
   dispatcher_ = std::make_unique<Dispatcher>(
-      ServerContext{runtime_, options_, credential_, self, *store_, *recovery_, metrics_,
-                    *grant_scheduler_, CreditPool{options_.replication_window_bytes}, shard_index_},
+      ServerContext{runtime_, options_, credential_, self, *store_, *recovery_, *age_file_,
+                    metrics_, *grant_scheduler_, CreditPool{options_.replication_window_bytes},
+                    shard_index_},
       map);
 }
 
 Task<Status> Shard::hand_over() {
   co_await dispatcher_->hand_over();
+  co_await age_file_->save_ages();
   co_return co_await store_->try_sync();
 }
 
 void Shard::shut_down() {
   calls_.cancel_all();
+  age_file_.reset();
   dispatcher_.reset();
   recovery_.reset();
   store_.reset();

@@ -343,9 +343,10 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
   if (attempt.request.is_truncate && !attempt.request.is_conditional)
     truncates_.add_truncate(attempt.target.inode, write_id, attempt.session->id, context_.now());
   attempt.record_version = {log_->get_epoch(), log_->get_last_version().index + 1};
+  const ExtentKind kind = attempt.request.is_truncate ? ExtentKind::kTombstone : ExtentKind::kData;
   log_->append(std::move(attempt));
   groups_.get_state(group_).ages.add_record(log_->get_last_version(), write_id, start_time,
-                                            context_.now());
+                                            context_.now(), kind);
   return Outcome::kDone;
 }
 

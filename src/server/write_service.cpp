@@ -1,6 +1,7 @@
 #include "server/write_service.h"
 
 #include "protocol/layout.h"
+#include "server/write_age_file.h"
 
 namespace ldfs {
 namespace {
@@ -49,7 +50,9 @@ WriteService::WriteService(ServerContext& context, GroupTable& groups)
                 if (log != nullptr) log->resend_record(link, request.version.index);
               },
       },
-      advancing_(context.runtime.clock, [this] { advance_orderers(); }) {}
+      advancing_(context.runtime.clock, [this] { advance_orderers(); }) {
+  context.age_file.attach_groups(groups);
+}
 
 // The first orderers get scarce space and credit first, so the start rotates.
 void WriteService::advance_orderers() {

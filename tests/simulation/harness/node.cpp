@@ -25,6 +25,7 @@ void Node::restart() {
 
 void Node::lose_power() {
   log_info("{} loses power", get_name());
+  ++power_loss_count_;
   process_.lose_power();
   if (std::exchange(is_running_, false)) destroy_program();
 }

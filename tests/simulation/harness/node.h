@@ -26,6 +26,7 @@ class Node {
   void kill();
   void restart();
   void lose_power();
+  uint32_t get_power_loss_count() const { return power_loss_count_; }
   void pause();
   void resume();
 
@@ -40,6 +41,7 @@ class Node {
  private:
   bool is_running_ = false;
   Duration pause_start_{};
+  uint32_t power_loss_count_ = 0;
 };
 
 }  // namespace ldfs

@@ -23,6 +23,9 @@ class ServerNode final : public Node {
   ServerNode(Simulator& simulator, ServerOptions options, ServerTopology topology,
              const DiskDecorator& decorate_disk)
       : Node(simulator, options.name), options_(std::move(options)), topology_(topology) {
+    options_.read_host_time = [this, &simulator] {
+      return HostTime{std::to_string(get_power_loss_count()), simulator.now()};
+    };
     for (size_t index = 0; index < topology.disk_count; ++index) {
       add_disk(decorate_disk ? *disk_views_.emplace_back(decorate_disk(get_disk(index)))
                              : get_disk(index));

@@ -160,6 +160,9 @@ TEST_P(AppendRaceTest, ExtensionFailsNoLateWriteButHidesNoYoungerTruncate) {
     run_for(10ms);
     if (truncates) ASSERT_EQ(wait_for_result(start_truncate(other_, 0, kTimeout)), 0);
     extend_file(kStripeSize - 200);
+    writer_.client->pause();
+    for (int count = 0; count < 1100; ++count) write_range(other_, {0, 1});
+    writer_.client->resume();
     attempt.reset_senders();
     EXPECT_EQ(wait_for_result(write), truncates ? ESTALE : 0);
   }

@@ -116,16 +116,23 @@ TEST_P(DelayedWriteTest, ShortageOfReadMemoryClosesNoDelayedWritersConnection) {
   start_read(file_a);
   wait_until_held(reply);
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
+  const auto resend_count = std::make_shared<int>();
+  proxy_->add_observer(match_attempts(file_a), [resend_count](const ObservedMessage& message) {
+    if (message.decode_body<WriteRequest>().has_unanswered_attempt) ++*resend_count;
+  });
   const Mutation a = start_write(file_a);
   wait_until_held(attempt);
-  write_range(file_b);
+  run_for(10ms);
+  const Mutation b = write_range(file_b);
   start_read(file_b);
   run_for(kRecoveryTime);
   EXPECT_GT(get_probe_count("server.read_waits_for_memory"), 0);
   reply.release();
   attempt.release();
 
-  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_EQ(wait_for_result(a), ESTALE);  // It is delayed, and B has overtaken it.
+  EXPECT_TRUE(is_stored(b));
+  EXPECT_EQ(*resend_count, 0);
   for (const auto& read : reads) wait_until("a read ends", [&] { return read->has_value(); });
 }
 
@@ -293,7 +300,7 @@ TEST_F(CongestedLoadTest, LostPacketsOfAHeartbeatAndOfOneProbeCauseNoFailover) {
 }
 
 TEST_F(CongestedLoadTest, CappedNetworkThatDropsPacketsFailsOnlyOvertakenWrites) {
-  allow_overtaken_writes(0.015);
+  allow_overtaken_writes();
   range_count_ = 64;
   start_load(32, 0s, 4 * kMiB);
   ServerNode& server = get_server(1);

@@ -17,6 +17,15 @@ class DelayedPieceTest : public RouteScenario {
     file_b_ = open_file();
   }
 
+  // The last data record loses its exact entry in WriteAges.
+  void verify_overwrite_in_a_busy_group() {
+    file_a_.client->get_host().set_extra_latency(kQueueTime);
+    const Mutation a = start_write(file_a_);
+    for (int count = 0; count < 1100; ++count) start_write(file_b_, {2000U + count, 2001U + count});
+    EXPECT_EQ(wait_for_result(a), 0);
+    EXPECT_TRUE(is_stored(a));
+  }
+
   ClientFile file_a_;
   ClientFile file_b_;
 };
@@ -34,12 +43,12 @@ TEST_P(DelayedPieceTest, SoleWriterOverwritesAnOldRecordBehindALongQueue) {
 
 TEST_P(DelayedPieceTest, SoleWriterDirectlyAfterATruncateSucceedsBehindALongQueue) {
   ASSERT_EQ(wait_for_result(start_truncate(file_b_, 0, kTimeout)), 0);
-  file_a_.client->get_host().set_extra_latency(kQueueTime);
-  const Mutation a = start_write(file_a_);
-  // The truncate loses its exact entry in WriteAges.
-  for (int count = 0; count < 1100; ++count) start_write(file_b_, {2000U + count, 2001U + count});
-  EXPECT_EQ(wait_for_result(a), 0);
-  EXPECT_TRUE(is_stored(a));
+  verify_overwrite_in_a_busy_group();
+}
+
+TEST_P(DelayedPieceTest, SoleWriterDirectlyAfterAWriteSucceedsBehindALongQueue) {
+  write_range(file_b_);
+  verify_overwrite_in_a_busy_group();
   EXPECT_GT(get_probe_count("client.fence_raised_to_first_conflict"), 0);
 }
 
@@ -114,6 +123,34 @@ TEST_P(DelayedPieceTest, SecondPieceOfAPausedRecordReplacesNoYoungerWrite) {
   run_for(3s);
   file_a_.client->resume();
   EXPECT_EQ(wait_for_result(a), ESTALE);
+}
+
+TEST_P(DelayedPieceTest, TruncateThatWaitsForItsSizeQueryCutsNoYoungerWrite) {
+  const Mutation truncate = start_truncate(file_a_, kStripeSize + 1, kTimeout);
+  file_a_.client->pause();
+  run_for(2s);
+  const Mutation b = write_range(file_b_, {2 * kStripeSize, 2 * kStripeSize + 50});
+  run_for(3s);
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(truncate), ESTALE);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(DelayedPieceTest, SecondPieceCountsTheWaitOfTheFirstForItsPrimary) {
+  const ByteRange record{kStripeSize - 100, kStripeSize + 100};
+  run_for(61s);  // The first piece must confirm its idle connection.
+  HeldMessages& query = proxy_->hold_messages(
+      {.type = MessageType::kGetFences, .is_reply = true, .destination = file_a_.client});
+  const Mutation a = start_write(file_a_, record);
+  wait_until_held(query);
+  file_a_.client->pause();
+  query.release();
+  run_for(2s);
+  const Mutation b = write_range(file_b_, {kStripeSize, kStripeSize + 50});
+  run_for(3s);
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
 }
 
 TEST_P(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {

@@ -64,6 +64,62 @@ TEST_P(OverwriteTest, NewPrimaryKnowsTheAgeOfBackfilledRecords) {
   });
 }
 
+// The writer's fence is older than a record, and all members restart during its call.
+class GroupRestartTest : public RouteScenario {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    file_ = open_file();
+    other_file_ = open_file();
+  }
+
+  int interrupt_write(void (Node::*stop)(), absl::FunctionRef<void()> before_stop = [] {}) {
+    const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_));
+    const Mutation write = start_write(file_);
+    wait_until_held(attempt);
+    file_.client->pause();  // It would otherwise replace the connection.
+    before_stop();
+    const std::array members{&find_member(0), &find_member(1)};
+    for (ServerNode* member : members) (member->*stop)();
+    run_for(10s);
+    for (ServerNode* member : members) member->start();
+    file_.client->resume();
+    return wait_for_result(write);
+  }
+
+  ClientFile file_;
+  ClientFile other_file_;
+};
+LDFS_INSTANTIATE_ROUTES(GroupRestartTest);
+
+TEST_P(GroupRestartTest, SoleWriterSurvivesAKill) {
+  write_range(other_file_);
+  run_for(2s);
+  EXPECT_EQ(interrupt_write(&Node::kill), 0);
+}
+
+TEST_P(GroupRestartTest, YoungerWriteStands) {
+  Mutation younger;
+  const auto write_younger = [&] {
+    run_for(10ms);
+    younger = write_range(other_file_);
+    run_for(2s);
+  };
+  EXPECT_EQ(interrupt_write(&Node::kill, write_younger), ESTALE);
+  EXPECT_TRUE(is_stored(younger));
+}
+
+TEST_P(GroupRestartTest, SoleWriterOfAnOldRecordSurvivesAPowerLoss) {
+  write_range(other_file_);
+  file_.client->pause();  // It does not learn the new fence.
+  run_for(40s);
+  file_.client->resume();
+  for (const ServerNode& server : cluster_->get_servers())
+    server.get_disk().get_options().keep_probability = 1;
+  EXPECT_EQ(interrupt_write(&Node::lose_power), 0);
+  EXPECT_GT(get_probe_count("server.conflict"), 0);
+}
+
 struct CheckpointFault : NamedVariant {
   void (Node::*inject)() = nullptr;
   bool reopens = false;

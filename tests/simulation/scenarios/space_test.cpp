@@ -231,6 +231,7 @@ TEST_P(ClusterSpaceTest, ExhaustedQuotaBlocksNoWriteToANewFile) {
         get_simulator().run_task(client.create_file(path, kStripeSize, kTimeout)).value());
   }
   write_range(open_file(), kCheckpointRange);
+  run_for(2s);  // The stores allocate their spare segments.
   for (ServerNode& server : cluster_->get_servers()) {
     server.get_disk().get_options().capacity = server.get_disk().get_used_bytes();
     server.get_disk().get_options().no_space_error_number = EDQUOT;

@@ -116,6 +116,19 @@ TEST_F(WriteTest, LatePiecePassesAYoungerTicketButNoNewerRecord) {
   EXPECT_EQ(resent.fence, (Version{1, 5}));
 }
 
+TEST_F(WriteTest, DelayedPieceReplacesNoRecordThatMayBeSecondsYounger) {
+  const auto result = start_write();
+  const auto attempt = primary.wait_for_write();
+  client_process.pause();
+  simulator.run_for(15s);
+  const Conflict conflict{.ticket = 7, .recovered_age = 13s, .fence = {1, 5}, .max_age = 16s};
+  attempt.send_reply({.conflict = conflict, .server_time = {.time = 15s}});
+  client_process.resume();
+  simulator.run_for(10ms);
+  EXPECT_EQ(primary.get_queued_count(MessageType::kWrite), 0);
+  EXPECT_EQ(wait_for_errno(result), ESTALE);
+}
+
 TEST_F(WriteTest, OrderlyRestartOfThePrimaryDoesNotMakeAPieceLate) {
   start_write();
   primary.wait_for_write().connection->close_with_error(

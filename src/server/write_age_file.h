@@ -1,0 +1,45 @@
+#pragma once
+
+#include "runtime/semaphore.h"
+#include "server/group_table.h"
+
+namespace ldfs {
+
+// Carries the WriteAges of a shard across a restart, so that a resent overwrite can tell old
+// records from those of younger calls. Its bounds stay true when the file is outdated, and without
+// them a record only looks young. So the file is not synced, and errors are ignored.
+class WriteAgeFile {
+ public:
+  WriteAgeFile(Clock& clock, Disk& disk, const ServerOptions& options)
+      : clock_(clock), disk_(disk), options_(options), mutex_(clock, 1) {}
+
+  Task<> load_file();
+  // Gives the loaded ages to `groups`, and saves theirs periodically. `groups` must outlive the
+  // tasks of this object.
+  void attach_groups(GroupTable& groups);
+  Task<> save_ages();
+
+ private:
+  struct GroupAges {
+    GroupId group = 0;
+    std::vector<AgeBound> bounds;
+  };
+  struct Contents {
+    HostTime save_time;
+    std::vector<GroupAges> groups;
+  };
+
+  uint64_t count_changes() const;
+  Task<> save_periodically();
+
+  Clock& clock_;
+  Disk& disk_;
+  const ServerOptions& options_;
+  Semaphore mutex_;
+  GroupTable* groups_ = nullptr;
+  Contents loaded_;
+  std::shared_ptr<File> file_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs
