@@ -3,6 +3,6 @@
 Found by an independent test of the clients and connectors. With too few servers for writes, each open took the whole timeout and left a hidden file.
 
 - **Cause.** The fix of N49 created the shared pointer's log in every open.
-- **Fix.** The log's first user creates it (N110). A read-only open modifies nothing. The close removes a file whose create has timed out.
+- **Fix.** The log's first user creates it (N110). A read-only open modifies nothing. The close tries to remove a file whose create has timed out, but that create can take effect later.
 - **Cost.** An open for writing still waits in that state (`test_writable_open_does_not_wait_for_a_writable_cluster`, expected to fail). Without its record, N49 would return.
 - **Test.** `test_read_only_open_modifies_nothing` in tests/system/test_mpi_io.py.

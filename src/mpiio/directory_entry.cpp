@@ -1,14 +1,12 @@
 #include "mpiio/directory_entry.h"
 
 #include <fcntl.h>
-#include <sys/random.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
 #include <array>
 #include <cerrno>
 #include <climits>
-#include <cstdio>
 
 #include "mpiio/error.h"
 
@@ -23,13 +21,6 @@ bool read_identity(int directory, const char* name, FileIdentity& identity) {
     return false;
   identity = {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
   return true;
-}
-
-bool resolves_to(int directory, const std::string& name, FileIdentity identity) {
-  FileIdentity current_identity;
-  const bool exists = read_identity(directory, name.c_str(), current_identity);
-  check_system_call(exists || errno == ENOENT, "statx");
-  return exists && current_identity == identity;
 }
 
 DirectoryEntry open_entry_at(int base_directory, const std::string& path) {
@@ -61,24 +52,13 @@ DirectoryEntry open_target_entry(const std::string& path) {
   return entry;
 }
 
-// Another client can replace the entry after its comparison. So it first gets a private name, under
-// which it is compared again.
 void remove_entry(const DirectoryEntry& entry, FileIdentity identity) {
-  const int directory = entry.directory.get();
-  if (!resolves_to(directory, entry.name, identity)) return;
-  uint64_t random_id = 0;
-  check_system_call(getentropy(&random_id, sizeof(random_id)) == 0, "getentropy");
-  const std::string private_name = ".ldfs-deleted-" + std::to_string(random_id);
-  if (renameat(directory, entry.name.c_str(), directory, private_name.c_str()) != 0) {
-    check_system_call(errno == ENOENT, "rename");
-  } else if (resolves_to(directory, private_name, identity)) {
-    check_system_call(unlinkat(directory, private_name.c_str(), 0) == 0 || errno == ENOENT,
-                      "unlink");
-  } else {
-    const std::string call_name = "restoring another file's name from " + private_name;
-    check_system_call(renameat2(directory, private_name.c_str(), directory, entry.name.c_str(),
-                                RENAME_NOREPLACE) == 0,
-                      call_name.c_str());
+  FileIdentity current_identity;
+  if (!read_identity(entry.directory.get(), entry.name.c_str(), current_identity)) {
+    check_system_call(errno == ENOENT, "statx");
+  } else if (current_identity == identity) {
+    check_system_call(
+        unlinkat(entry.directory.get(), entry.name.c_str(), 0) == 0 || errno == ENOENT, "unlink");
   }
 }
 

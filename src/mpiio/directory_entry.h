@@ -27,7 +27,7 @@ struct DirectoryEntry {
 DirectoryEntry open_entry(const std::string& path);
 // As open_entry(), but follows symbolic links in the last component.
 DirectoryEntry open_target_entry(const std::string& path);
-// Removes `entry` only if it resolves to the file `identity`.
+// Does nothing unless `entry` resolves to the file `identity`.
 void remove_entry(const DirectoryEntry& entry, FileIdentity identity);
 
 }  // namespace ldfs::mpiio

@@ -80,14 +80,17 @@ void File::record_result(const Access& access, const auto& transfer) {
 }
 
 // After an error HDF5 leaves its view set, so its later calls would read and overwrite other
-// offsets. Its ranks can also enter different collective calls, and deadlock.
+// offsets. Its ranks can also enter different collective calls, and deadlock. PnetCDF discards
+// some errors, and then uses the offsets of a header that it has not stored.
 void File::check_io_result(const SavedError& error) const {
-  if (error.error_class != MPI_SUCCESS && is_called_by_hdf5()) {
+  if (error.error_class == MPI_SUCCESS) return;
+  if (const bool is_hdf5 = is_called_by_hdf5(); is_hdf5 || is_called_by_pnetcdf()) {
     std::fprintf(stderr,
-                 "ldfs: MPI-IO on %s: %s; aborting the job, because HDF5 could corrupt the file or "
+                 "ldfs: MPI-IO on %s: %s; aborting the job, because %s could corrupt the file or "
                  "deadlock\n",
                  file_.path.c_str(),
-                 error.message.empty() ? "a read or write failed" : error.message.c_str());
+                 error.message.empty() ? "a read or write failed" : error.message.c_str(),
+                 is_hdf5 ? "HDF5" : "PnetCDF");
     // MPICH calls exit(), and HDF5's exit handler would flush the file.
     std::atexit([] { _exit(EXIT_FAILURE); });
     PMPI_Abort(communicator_->get(), EXIT_FAILURE);

@@ -76,7 +76,7 @@ class File {
   Access make_access_at(Operation operation, Pattern memory, int64_t position);
   // Runs the blocking transfer(), which sets `access` before its I/O, and records the result.
   void record_result(const Access& access, const auto& transfer);
-  // Throws `error`, or aborts the job if the caller is HDF5.
+  // Throws `error`, or aborts the job if the caller is HDF5 or PnetCDF.
   void check_io_result(const SavedError& error) const;
   // Waits for the nonblocking calls, and throws if an earlier call has left the file incomplete.
   void check_earlier_calls();

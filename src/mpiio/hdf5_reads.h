@@ -11,6 +11,9 @@ namespace ldfs::mpiio {
 // Whether HDF5's MPI-IO driver, shared or linked statically, is on the calling thread's stack.
 bool is_called_by_hdf5();
 
+// Whether a program or library that contains PnetCDF is on the calling thread's stack.
+bool is_called_by_pnetcdf();
+
 // Zeroes the bytes of `memory` from `position` on.
 void fill_with_zeros(const Pattern& memory, int64_t position);
 

@@ -51,8 +51,8 @@ bool check_fortran_lookup(const char* function, const char* path, const void* ca
           attempt_count < kMaxLookupAttemptCount)
         return true;
       exit_with_error(
-          "Fortran %s of %s failed: %s. Ending the program, because its runtime could report that "
-          "the file does not exist.",
+          "Fortran %s of %s failed: %s. Ending the program, because its runtime could hide the "
+          "error, delete the file or report that it does not exist.",
           function, path, std::strerror(error_number));
     }
   }

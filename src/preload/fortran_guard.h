@@ -11,7 +11,7 @@ namespace ldfs::preload {
 // failed fstat() in OPEN, and gfortran then finds no record in a direct-access file.
 void exit_if_fortran_call(const char* function, int descriptor, const void* caller);
 
-// The same for a failed lookup of `path`, which INQUIRE would report as an absent file. Returns
+// The same for a failed call on `path`; see lookup_interposers.cpp. Returns
 // whether to repeat it: a signal or a concurrent rename can fail a lookup on a healthy cluster.
 bool check_fortran_lookup(const char* function, const char* path, const void* caller,
                           int attempt_count);

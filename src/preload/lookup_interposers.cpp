@@ -1,10 +1,12 @@
-// The libc functions with which Fortran runtimes answer INQUIRE for a file name.
+// The libc functions that Fortran runtimes call with a file name. INQUIRE takes any failure for an
+// absent file. flang deletes the file after a failed open(), and ignores a failed unlink().
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <cstdarg>
 
 #include "preload/fortran_guard.h"
 
@@ -14,6 +16,8 @@ namespace {
 // Allocators and signal handlers may call these, but not dlsym(). Each is null until the library
 // has been initialized, or if libc lacks it.
 std::atomic<int (*)(const char*, int)> next_access = nullptr;
+std::atomic<int (*)(const char*, int, ...)> next_open = nullptr;
+std::atomic<int (*)(const char*)> next_unlink = nullptr;
 std::atomic<int (*)(const char*, void*)> next_stat = nullptr;
 std::atomic<int (*)(int, const char*, void*)> next_versioned_stat = nullptr;
 
@@ -23,6 +27,8 @@ std::atomic<int (*)(int, const char*, void*)> next_versioned_stat = nullptr;
     next = reinterpret_cast<Function>(dlsym(RTLD_NEXT, name));
   };
   resolve_function(next_access, "access");
+  resolve_function(next_open, "open");
+  resolve_function(next_unlink, "unlink");
   resolve_function(next_stat, "stat");
   resolve_function(next_versioned_stat, "__xstat");
   dlerror();
@@ -54,6 +60,8 @@ extern "C" {
 
 // These have other names here, as fstat() has in interposers.cpp.
 int check_path_access(const char* path, int mode) asm("access");
+int open_path(const char* path, int flags, ...) asm("open");
+int unlink_path(const char* path) asm("unlink");
 int query_path_status(const char* path, void* status) asm("stat");
 int query_versioned_path_status(int version, const char* path, void* status) asm("__xstat");
 
@@ -61,6 +69,25 @@ int check_path_access(const char* path, int mode) {
   const auto next = ldfs::preload::next_access.load();
   return ldfs::preload::run_lookup("access", __builtin_return_address(0), path, [&] {
     return next ? next(path, mode) : syscall(SYS_faccessat, AT_FDCWD, path, mode);
+  });
+}
+
+int open_path(const char* path, int flags, ...) {
+  va_list arguments;
+  va_start(arguments, flags);
+  const bool has_mode = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
+  const mode_t mode = has_mode ? va_arg(arguments, mode_t) : 0;
+  va_end(arguments);
+  const auto next = ldfs::preload::next_open.load();
+  return ldfs::preload::run_lookup("open", __builtin_return_address(0), path, [&] {
+    return next ? next(path, flags, mode) : syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+  });
+}
+
+int unlink_path(const char* path) {
+  const auto next = ldfs::preload::next_unlink.load();
+  return ldfs::preload::run_lookup("unlink", __builtin_return_address(0), path, [&] {
+    return next ? next(path) : syscall(SYS_unlinkat, AT_FDCWD, path, 0);
   });
 }
 
@@ -74,6 +101,7 @@ int query_versioned_path_status(int version, const char* path, void* status) {
                   path, status, version);
 }
 
+[[gnu::alias("open")]] int open_path64(const char* path, int flags, ...) asm("open64");
 [[gnu::alias("stat")]] int query_path_status64(const char* path, void* status) asm("stat64");
 [[gnu::alias("__xstat")]] int query_versioned_path_status64(int version, const char* path,
                                                             void* status) asm("__xstat64");

@@ -121,8 +121,8 @@ std::optional<MountPath> find_mount_path(const char* path) {
 }
 
 bool is_mount_failure(const char* path, int error_number) {
-  constexpr std::array kPathErrors{ENOENT, ENOTDIR, EACCES, EPERM,  ELOOP,  ENAMETOOLONG,
-                                   EROFS,  ETXTBSY, EEXIST, EISDIR, EINVAL, EFAULT};
+  constexpr std::array kPathErrors{ENOENT,  ENOTDIR, EACCES, EPERM,  ELOOP,  ENAMETOOLONG, EROFS,
+                                   ETXTBSY, EEXIST,  EISDIR, EINVAL, EFAULT, EOPNOTSUPP,   EBUSY};
   return std::ranges::count(kPathErrors, error_number) == 0 && find_mount_path(path);
 }
 

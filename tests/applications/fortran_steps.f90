@@ -1,4 +1,4 @@
-! Usage: fortran_steps write|read|exist|size|own_call stream|direct|sequential|formatted PATH
+! Usage: fortran_steps write|read|exist|size|open|delete|own_call stream|direct|sequential|formatted PATH
 ! The Fortran cases of library_steps.py. "exist" and "size" use INQUIRE, and "own_call" expects
 ! that a call of libc fails.
 program fortran_steps
@@ -28,7 +28,7 @@ program fortran_steps
     call write_values()
     close (file_unit)
   end if
-  if (operation == 'read') call open_unit()
+  if (operation == 'read' .or. operation == 'delete') call open_unit()
   print *
   flush (output_unit)
   read *
@@ -52,6 +52,12 @@ program fortran_steps
   case ('size')
     inquire (file=path, size=file_size)
     if (file_size /= len(new_values)) stop 99
+  case ('open')
+    open (newunit=file_unit, file=path, status='old', action='read', iostat=io_status)
+    if (io_status /= 0) stop 99
+  case ('delete')
+    close (file_unit, status='delete', iostat=io_status)
+    if (io_status /= 0) stop 1
   case ('own_call')
     if (check_access(trim(path)//c_null_char, 0) == 0) stop 99
   end select

@@ -218,15 +218,10 @@ static void replace_file_once(const char* name) {
   EXPECT(rename("replacement", path) == 0);
 }
 
-// These two replace the file just before the library changes its name.
+// Replaces the file just before the library unlinks it.
 int unlinkat(int directory, const char* name, int flags) {
   replace_file_once(name);
   return syscall(SYS_unlinkat, directory, name, flags);
-}
-
-int renameat(int directory, const char* name, int new_directory, const char* new_name) {
-  replace_file_once(name);
-  return syscall(SYS_renameat2, directory, name, new_directory, new_name, 0);
 }
 
 static void check_delete_during_rename(void) {

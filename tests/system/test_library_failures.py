@@ -159,6 +159,22 @@ def test_static_fortran_inquire_hides_no_failure(cluster, start_mount, fault):
     assert find_wrong_results(cluster, mount, commands, fault) == []
 
 
+def test_failed_open_or_unlink_ends_a_flang_program(cluster, start_mount):
+    """It would delete the file after a failed OPEN, and report a failed deletion as success."""
+    command = [*LDFS_RUN, build_application("fortran_steps_flang")]
+    commands = {operation: [*command, operation, "stream"] for operation in ("open", "delete")}
+    mount = start_mount(cluster.config_path, "--timeout=4s")
+    assert run_steps(cluster, mount, commands, "removed_mount") == {"open": 1, "delete": 1}
+
+
+def test_failed_write_of_pnetcdf_aborts_the_job(cluster, start_mount):
+    """The program ignores the write's result, and would exit with 2 after its close."""
+    command = [*make_launcher("openmpi", 2), *LDFS_RUN]
+    command += [build_application("parallel_steps", "openmpi"), "pnetcdf", "write"]
+    mount = start_mount(cluster.config_path, "--timeout=4s")
+    assert run_steps(cluster, mount, {"file": command}, "removed_mount") == {"file": 1}
+
+
 def list_unguarded_commands(case):
     netcdf_case = "netcdf-share-write"
     open_mpi = [*make_launcher("openmpi", 2), build_application("parallel_steps", "openmpi")]

@@ -98,13 +98,17 @@ def test_nonblocking_calls_return_while_the_servers_are_paused(cluster, start_mo
         "failed_shared_write",
         "shared_pointer_after_rename",
         "delete_after_rename",
-        "delete_during_rename",
         "different_files",
         "request_memory",
     ],
 )
 def test_failures_and_renames(mounts, mpi, case):
     check_semantics(mpi, case, mounts, "mpiio_failures")
+
+
+@pytest.mark.xfail(reason="N50: the comparison and the unlink are two calls", strict=True)
+def test_delete_on_close_keeps_a_file_that_arrives_meanwhile(mounts):
+    check_semantics("mpich", "delete_during_rename", mounts, "mpiio_failures")
 
 
 def test_ranks_open_the_same_file_during_renames(mounts):
