@@ -20,7 +20,13 @@ def run_shared_descriptor(mode, directory, prefix=()):
 
 
 @pytest.mark.parametrize(
-    ("mode", "prefix"), [("replace_in_long_write", ()), ("rotate", ()), ("rotate", WITH_SIZE_LIMIT)]
+    ("mode", "prefix"),
+    [
+        ("replace_in_long_write", ()),
+        ("replace_in_long_pwrite", ()),
+        ("rotate", ()),
+        ("rotate", WITH_SIZE_LIMIT),
+    ],
 )
 def test_write_stays_in_its_file_during_dup2(mounts, mode, prefix):
     run_shared_descriptor(mode, mounts[0], prefix)
