@@ -105,8 +105,10 @@ class Manager::Implementation {
       }
       if (domains.size() >= replicas) return OkStatus();
     }
-    return make_error(EAGAIN, "the change needs servers in {} failure domains, but {} run",
-                      replicas, domains.size());
+    // Only the leader's links matter, so a follower does not hold the request.
+    return make_error(copier_ ? EINPROGRESS : ERESTART,
+                      "the change needs servers in {} failure domains, but {} run", replicas,
+                      domains.size());
   }
 
   bool is_marker_discarded() const {

@@ -21,7 +21,9 @@ constexpr Duration kMaxPendingRemovalTime = 1s;
 // attempt that is still in flight has no effect.
 template <typename Request>
 bool needs_stored_result(const Request& request, const StatusOr<typename Request::Reply>& reply) {
-  if (get_errno(reply.status()) == EAGAIN || get_errno(reply.status()) == EINPROGRESS) return false;
+  const int error_number = get_errno(reply.status());
+  if (error_number == EAGAIN || error_number == EINPROGRESS || error_number == ERESTART)
+    return false;
   if constexpr (std::is_same_v<Request, OpenRequest>) {
     return request.parameters.creates &&
            (request.id.is_resend || (reply.ok() && reply->is_created));
@@ -142,7 +144,7 @@ class NamespaceService::Implementation {
     if (reply.ok() && hooks_.check_replication &&
         get_flush_level<Request>(*reply) > FlushLevel::kRunningServers) {
       const Status status = hooks_.check_replication();
-      if (!status.ok()) reply = make_status(EINPROGRESS, get_message(status));
+      if (!status.ok()) reply = status;
     }
     if (!reply.ok()) view.discard_writes();
     if constexpr (requires { request.id; }) {

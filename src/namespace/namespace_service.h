@@ -17,7 +17,8 @@ struct NamespaceHooks {
   absl::AnyInvocable<void(std::vector<UnlinkedFile> files)> on_files_unlinked;
   // Waits until the servers have the committed changes, or fails with EAGAIN. It may be null.
   absl::AnyInvocable<Task<Status>(FlushLevel)> flush_changes;
-  // Fails while too few servers run for a replicated flush. It may be null.
+  // Fails while too few servers run for a replicated flush: with EINPROGRESS if the request should
+  // wait, else with ERESTART. It may be null.
   absl::AnyInvocable<Status()> check_replication;
 };
 

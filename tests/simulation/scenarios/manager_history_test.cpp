@@ -257,6 +257,22 @@ TEST_F(ManagerHistoryTest, EveryManagerReportsADrainedServerAsEmpty) {
   }
 }
 
+TEST_F(ManagerHistoryTest, FollowerThatReachesNoServerDelaysNoChange) {
+  ManagerNode& follower = cluster_->get_managers().front();
+  follower.kill();
+  run_for(5s);
+  follower.start();
+  run_for(5s);
+  for (const ServerNode& server : cluster_->get_servers()) {
+    get_network().partition(follower.get_host(), server.get_host());
+  }
+  run_for(10s);
+  ASSERT_FALSE(follower.get_metrics().status.is_leader);
+  NamespaceClient& names = cluster_->add_client().get_namespace();
+  EXPECT_EQ(get_simulator().run_task(names.make_directory({1s}, {"/new"}, 0700)).status(),
+            OkStatus());
+}
+
 TEST_F(ManagerHistoryTest, SlowHolderDelaysOnlyOneChange) {
   ASSERT_EQ(make_directory("/first"), 0);
   for (ServerNode& server : cluster_->get_servers()) {
