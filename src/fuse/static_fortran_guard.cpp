@@ -1,6 +1,8 @@
 #include "fuse/static_fortran_guard.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -20,6 +22,20 @@ namespace {
 constexpr std::string_view kGfortranMarker = "GFORTRAN_UNBUFFERED_PRECONN";
 constexpr std::string_view kFlangMarker = "fatal Fortran runtime err";
 
+// Sends no request to a mount.
+bool is_program_on_mount(pid_t thread_id) {
+  struct statx status{};
+  const std::string path = fmt::format("/proc/{}/exe", thread_id);
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0) return true;
+  const StatusOr<std::string> table = read_local_file(fmt::format("/proc/{}/mountinfo", thread_id));
+  if (!table.ok()) return true;
+  const std::string device = fmt::format(" {}:{} ", status.stx_dev_major, status.stx_dev_minor);
+  const std::vector<std::string> lines = absl::StrSplit(*table, '\n');
+  return std::ranges::any_of(lines, [&](const std::string& line) {
+    return absl::StrContains(line, device) && absl::StrContains(line, " - fuse.ldfs ");
+  });
+}
+
 }  // namespace
 
 Task<> StaticFortranGuard::handle_failure(pid_t thread_id, Status status) {
@@ -38,6 +54,9 @@ Task<> StaticFortranGuard::handle_query_failure(pid_t thread_id, Status status) 
   constexpr std::array kOrdinaryErrors{ENOENT,       ENOTDIR, EACCES, EPERM,  ELOOP,
                                        ENAMETOOLONG, EROFS,   EINVAL, ESTALE, EINTR};
   if (std::ranges::count(kOrdinaryErrors, get_errno(status)) > 0) co_return;
+  if (thread_id == 0 || thread_id == thread_.get_thread_id()) co_return;
+  // Reading such a program would time out too, and every unreadable program counts as Fortran.
+  if (co_await thread_.run([thread_id] { return is_program_on_mount(thread_id); })) co_return;
   co_await handle_failure(thread_id, std::move(status));
 }
 

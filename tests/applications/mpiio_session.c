@@ -2,6 +2,7 @@
 // Each rank writes its number in the sessions model, which has no MPI_COMM_SELF. It does so in two
 // consecutive sessions, between which the MPI library discards its state.
 #include <mpi.h>
+#include <stdio.h>
 
 static int run_session(const char* path, const char* tag) {
   MPI_Session session;
@@ -16,9 +17,13 @@ static int run_session(const char* path, const char* tag) {
   MPI_Datatype type;
   MPI_Type_contiguous(1, MPI_INT, &type);
   MPI_Type_commit(&type);
+  char missing_path[4200];
+  snprintf(missing_path, sizeof(missing_path), "%s.missing", path);
   MPI_File file;
   MPI_Request request;
   if (MPI_File_open(communicator, path, 0, MPI_INFO_NULL, &file) == MPI_SUCCESS ||
+      MPI_File_open(communicator, missing_path, MPI_MODE_RDONLY, MPI_INFO_NULL, &file) ==
+          MPI_SUCCESS ||
       MPI_File_open(communicator, path, MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file) ||
       MPI_File_write_at_all(file, rank * sizeof(rank), &(int){-1}, 1, MPI_INT, MPI_STATUS_IGNORE) ||
       MPI_File_iwrite_at(file, rank * sizeof(rank), &rank, 1, type, &request) ||

@@ -5,6 +5,7 @@ import errno
 import itertools
 import os
 import re
+import shutil
 import subprocess
 import sysconfig
 from pathlib import Path
@@ -88,6 +89,8 @@ def fill_cluster(cluster):
 def start_fault(cluster, mount, fault):
     if fault in ("server", "manager"):
         cluster.kill(*cluster.get_node_names(fault))
+    elif fault == "all_nodes":
+        cluster.kill(*cluster.get_node_names())
     elif fault == "full":
         fill_cluster(cluster)
     elif fault == "detached_mount":
@@ -157,6 +160,20 @@ def test_static_fortran_inquire_hides_no_failure(cluster, start_mount, fault):
     commands = {operation: [*command, operation, "stream"] for operation in ("exist", "size")}
     mount = start_mount(cluster.config_path, "--timeout=4s")
     assert find_wrong_results(cluster, mount, commands, fault) == []
+
+
+def test_failed_lookup_returns_to_a_static_c_program_on_the_mount(cluster, start_mount):
+    source = b"""#include <unistd.h>
+        int main(void) {
+          char byte;
+          return access("absent", 0) == 0 || write(1, "\\n", 1) < 0 || read(0, &byte, 1) < 0 ||
+                 access("absent", 0) == 0;
+        }"""
+    mount = start_mount(cluster.config_path, "--timeout=4s")
+    program = cluster.directory / "program"
+    subprocess.run(["cc", "-static", "-xc", "-o", program, "-"], input=source, check=True)
+    command = [*LDFS_RUN, shutil.copy(program, mount.path)]
+    assert run_steps(cluster, mount, {"file": command}, "all_nodes") == {"file": 0}
 
 
 def test_failed_open_or_unlink_ends_a_flang_program(cluster, start_mount):
