@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -10,6 +11,7 @@ import pytest
 
 from harness.cluster import set_config_value
 from harness.etcd import create_file
+from harness.process import is_stopped, wait_for_exit, wait_until
 
 DYING_CLIENT = """
 import os, sys
@@ -17,6 +19,18 @@ from pathlib import Path
 from harness.client import Client
 Client(Path(sys.argv[1])).open("/file")
 os._exit(0)
+"""
+HOLDER = """
+import fcntl, os, signal, sys
+from pathlib import Path
+from harness.client import Client
+file = Client(Path(sys.argv[1])).open("/file")
+file.flock(fcntl.LOCK_EX)
+os.kill(os.getpid(), signal.SIGSTOP)
+try:
+    file.pwrite(b"stale", 0)
+finally:
+    os._exit(0)
 """
 
 
@@ -57,3 +71,33 @@ def test_dead_client_without_locks_delays_no_lock_past_its_lease(cluster):
     with cluster.connect(timeout_ms=15_000).open("/file", os.O_RDONLY) as file:
         file.flock(fcntl.LOCK_SH)
         assert file.pread(5, 0) == b"/file"
+
+
+@pytest.mark.xfail(
+    reason="N147: a recovery does not know the old lease_duration",
+    raises=AssertionError,
+    strict=False,
+)
+def test_recovery_with_a_shorter_lease_duration_gives_no_second_holder(cluster):
+    restart_manager(cluster, "60s")
+    command = [sys.executable, "-c", HOLDER, cluster.config_path]
+    environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parent)}
+    holder = subprocess.Popen(command, env=environment)
+    try:
+        wait_until(lambda: is_stopped(holder.pid), "the holder has its lock")
+        cluster.kill("manager-0")
+        config_path = cluster.directory / "manager-0/manager.toml"
+        set_config_value(config_path, "lease_duration", "4s")
+        cluster.run("manager", "recover", "--config", config_path)
+        cluster.start("manager-0")
+        with cluster.connect(timeout_ms=100_000).open("/file") as file:
+            file.flock(fcntl.LOCK_EX)
+            file.pwrite(b"newer", 0)
+            cluster.pause("manager-0")
+            holder.send_signal(signal.SIGCONT)
+            wait_for_exit(holder.pid, 5)
+            cluster.resume("manager-0")
+            assert file.pread(5, 0) == b"newer"
+    finally:
+        holder.kill()
+        holder.wait()
