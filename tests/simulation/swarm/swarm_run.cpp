@@ -74,6 +74,7 @@ class SwarmRun {
     // A rename could otherwise change which file an unlink below removes.
     if (!simulator_.run_until([&] { return !workload.is_replacing_file(); }))
       return make_error(ETIMEDOUT, "a replacement of a file has not ended");
+    LDFS_RETURN_IF_ERROR(read_all_files(cluster_.get_clients().front()));
     // The capacity is sized for the files in use, without those that failed replacements left
     // behind.
     LDFS_RETURN_IF_ERROR(unlink_files(cluster_.get_clients().front(), [&](const std::string& path) {
