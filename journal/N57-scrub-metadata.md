@@ -7,7 +7,8 @@
   descriptors.
 - **Fix:** `Store::verify_metadata` reads all their copies, reopens the files by name, and rewrites damage from memory.
   The reply waits until the repairs are durable. Once for each shard, it also reads the `recovery.*` files, and
-  rewrites damaged ones from memory.
+  rewrites damaged ones from memory. For a damaged `namespace-*` file, it has the leader write a new copy.
 - **Cost:** A directory listing and the metadata reads for each scrubbed group. Each shard keeps its last snapshot in
   memory.
-- **Tests:** `test_disk_loss_after_scrub_loses_nothing`, `test_scrub_rewrites_recovery_files`, `VerificationTest`
+- **Tests:** `test_disk_loss_after_scrub_loses_nothing`, `test_scrub_rewrites_recovery_files`,
+  `test_recovery_after_scrub_finds_the_namespace`, `VerificationTest`

@@ -42,6 +42,8 @@ struct FlushNamespaceCopyRequest {
 
   FlushLevel level = FlushLevel::kReplicated;
   bool includes_server_modes = false;
+  // From a server whose scrub has found this copy damaged. The leader then writes a new one.
+  std::optional<NamespaceCopyId> damaged_copy;
 
   bool is_valid() const { return level <= FlushLevel::kReplicated; }
 };

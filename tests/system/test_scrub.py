@@ -89,6 +89,20 @@ def test_scrub_rewrites_recovery_files(start_cluster, pattern, damage):
     assert get_file(cluster) == contents
 
 
+@pytest.mark.parametrize("damage", ["overwrite", "remove"])
+def test_recovery_after_scrub_finds_the_namespace(start_cluster, damage):
+    cluster = start_cluster(servers=2, capacity="256MiB")
+    contents = put_file(cluster)
+    for server in cluster.get_node_names("server"):
+        damage_files(cluster, server, "namespace-*", damage)
+    assert cluster.run_json("scrub")["repaired_bytes"] > 0
+    cluster.kill("manager-0")
+    cluster.wipe_disk("manager-0")
+    cluster.run("manager", "recover", "--config", cluster.directory / "manager-0/manager.toml")
+    cluster.start("manager-0")
+    assert get_file(cluster) == contents
+
+
 @pytest.mark.parametrize("pattern", ["recovery.journal", "recovery.history"])
 def test_server_starts_with_a_zeroed_frame_header(start_cluster, pattern):
     cluster = start_cluster(servers=2, capacity="256MiB")

@@ -56,6 +56,7 @@ Task<StatusOr<FlushNamespaceCopyReply>> CopyFlusher::flush_with_retries(
 Task<StatusOr<FlushNamespaceCopyReply>> CopyFlusher::handle_request(
     FlushNamespaceCopyRequest request) {
   if (copier_ == nullptr) co_return make_error(EAGAIN, "manager {:?} does not lead", options_.name);
+  if (request.damaged_copy) copier_->report_damage(*request.damaged_copy);
   const Future<Status> result(runtime_.clock);
   local_flushes_.spawn(forward_until_cancelled(
       run_with_timeout(runtime_.clock, flush_copier(*copier_, request.level),

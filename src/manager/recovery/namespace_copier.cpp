@@ -136,7 +136,7 @@ Task<Status> NamespaceCopier::update_copy(bool is_periodic) {
   // Changes wait for a new copy, so no flush starts one only to restore the extra holder.
   const bool lacks_holder =
       holders_.size() < candidates.size() && (is_periodic || holders_.size() < get_replicas());
-  const bool is_new = initial_size_ == 0 || lacks_holder ||
+  const bool is_new = initial_size_ == 0 || lacks_holder || damaged_id_ == id_ ||
                       size_ > 2 * initial_size_ + kMinRewriteBytes ||
                       clock_.now() - start_time_ > kMaxCopyLifetime;
   if (is_new) LDFS_CO_RETURN_IF_ERROR(co_await write_new_copy(candidates));

@@ -20,6 +20,8 @@ class NamespaceCopier {
   std::optional<Problem> find_problem() const;
   // Waits until the copy has every change that was committed before the call.
   Task<> flush_changes(FlushLevel level);
+  // Makes the next update write a new copy, if `id` is the current one.
+  void report_damage(NamespaceCopyId id) { damaged_id_ = std::max(damaged_id_, id); }
   // Returns the draining servers whose copy a recovery may need.
   std::vector<ServerId> list_needed_servers() const;
 
@@ -49,6 +51,7 @@ class NamespaceCopier {
 
   NamespaceCopyId id_;           // Its `store_revision` is that of the guard key.
   std::vector<Member> holders_;  // The processes that have all of the copy.
+  NamespaceCopyId damaged_id_;
   uint64_t size_ = 0;
   uint64_t initial_size_ = 0;          // 0 until the copy is complete.
   Revision last_change_revision_ = 0;  // No change in the copy is later.

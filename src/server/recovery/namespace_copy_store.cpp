@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "common/checksum.h"
+
 namespace ldfs {
 namespace {
 
@@ -49,11 +51,13 @@ Task<StatusOr<EmptyReply>> NamespaceCopyStore::handle(AppendNamespaceCopyRequest
     open_copy_.is_complete = true;
   }
   open_copy_.size += frames.size();
+  open_copy_.checksum = compute_crc32c(frames.view(), open_copy_.checksum);
   co_return EmptyReply{};
 }
 
 Task<StatusOr<EmptyReply>> NamespaceCopyStore::handle(RemoveNamespaceCopiesRequest request) {
   const Semaphore::Permit lock = co_await mutex_.acquire(1);
+  if (open_copy_.id < request.first_retained_id) open_copy_ = {open_copy_.id};
   const auto ids = co_await list_copies();
   LDFS_CO_RETURN_IF_ERROR(ids.status());
   for (const NamespaceCopyId id : *ids) {
@@ -79,6 +83,20 @@ Task<StatusOr<Buffer>> NamespaceCopyStore::read_copy(NamespaceCopyId id, uint64_
   const auto file = co_await disk_.open_file(get_file_name(id), OpenMode::kExisting);
   LDFS_CO_RETURN_IF_ERROR(file.status());
   co_return co_await (*file)->read(offset, length);
+}
+
+Task<StatusOr<uint64_t>> NamespaceCopyStore::verify_open_copy() {
+  const OpenCopy copy = open_copy_;
+  if (!copy.is_complete) co_return 0;
+  uint32_t checksum = 0;
+  for (uint64_t offset = 0; offset < copy.size; offset += kMiB) {
+    const auto page = co_await read_copy(copy.id, offset, std::min(kMiB, copy.size - offset));
+    if (get_errno(page.status()) == ENOENT) break;
+    LDFS_CO_RETURN_IF_ERROR(page.status());
+    checksum = compute_crc32c(page->view(), checksum);
+  }
+  const Semaphore::Permit lock = co_await mutex_.acquire(1);
+  co_return checksum != copy.checksum&& open_copy_.id == copy.id&& open_copy_.file ? copy.size : 0;
 }
 
 }  // namespace ldfs

@@ -1,5 +1,6 @@
 #include "server/recovery/recovery_service.h"
 
+#include "common/log.h"
 #include "common/probe.h"
 #include "protocol/control_messages.h"
 #include "storage/store.h"
@@ -12,6 +13,7 @@ constexpr Duration kOfferInterval = 1s;
 // Silence is counted in intervals, so that a pause of this process adds only one.
 constexpr uint32_t kSilentIntervalsBeforeOffer = 3;
 constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kRewriteTimeout = 6s;
 constexpr size_t kPageBytes = kMiB;
 constexpr Duration kSyncRetryDelay = 100ms;
 
@@ -174,12 +176,29 @@ Task<StatusOr<uint64_t>> RecoveryService::verify_files() {
   steps.push_back(journal_.verify_file());
   steps.push_back(deletion_reserve_.verify_file());
   steps.push_back(history_.verify_file());
+  steps.push_back(verify_namespace_copy());
   uint64_t damaged_bytes = 0;
   for (const StatusOr<uint64_t>& size : co_await wait_for_all(runtime_.clock, std::move(steps))) {
     LDFS_CO_RETURN_IF_ERROR(size.status());
     damaged_bytes += *size;
   }
   co_return damaged_bytes;
+}
+
+// Only the leading manager has the contents.
+Task<StatusOr<uint64_t>> RecoveryService::verify_namespace_copy() {
+  const FlushNamespaceCopyRequest request{.level = FlushLevel::kRunningServers,
+                                          .damaged_copy = copies_.get_open_copy_id()};
+  const StatusOr<uint64_t> damaged_bytes = co_await copies_.verify_open_copy();
+  if (!damaged_bytes.ok() || *damaged_bytes == 0) co_return damaged_bytes;
+  log_warning("the copy of the namespace is damaged; requesting a new one");
+  std::vector<std::string> addresses;
+  std::ranges::transform(manager_channels_, std::back_inserter(addresses), &Channel::get_address);
+  for (const std::string& address : addresses) {
+    Channel channel(runtime_, address, credential_);
+    if ((co_await channel.call(request, kRewriteTimeout)).ok()) co_return damaged_bytes;
+  }
+  co_return make_error(EIO, "no manager has replaced the damaged copy of the namespace");
 }
 
 Task<> RecoveryService::watch_managers() {
