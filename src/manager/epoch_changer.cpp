@@ -180,7 +180,12 @@ Task<Status> EpochChanger::start_writable_epoch(Change& change) {
 }
 
 Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
-  const TailCopy tail = choose_tail(change.context.group, change.seals);
+  TailCopy tail = choose_tail(change.context.group, change.seals);
+  if (change.plan.discards_tail &&
+      absl::c_linear_search(list_senders(change.seals), tail.group.write_members.front())) {
+    hit_probe<"manager.tail_discarded">();
+    tail.end_index = tail.commit_index;
+  }
   std::vector<Future<Answer<PrepareResult>>> answers;
   for (const Member& member : change.plan.members) {
     const bool is_empty = tail.commit_index == tail.end_index;

@@ -376,6 +376,21 @@ bool choose_servers_to_seal(const PlanningContext& context, EpochPlan& plan) {
   return false;
 }
 
+// A member that has failed and has no replacement may lack the space for the tail, whose undecided
+// records would then block the reads of a read-only epoch. The primary has acknowledged none of
+// them.
+void plan_tail_discard(const PlanningContext& context, EpochPlan& plan) {
+  const auto has_failed = [&](const Member& member) {
+    return absl::c_linear_search(context.avoided_servers, member.server);
+  };
+  if (context.group.write_members.empty() || std::ranges::none_of(plan.members, has_failed)) return;
+  const Member& primary = context.group.write_members.front();
+  if (!absl::c_linear_search(plan.members, primary)) return;
+  plan.discards_tail = true;
+  if (!absl::c_linear_search(plan.servers_to_seal, primary))
+    plan.servers_to_seal.push_back(primary);
+}
+
 // A group stays lost while the servers that lost its disks are merely unknown to this manager.
 bool are_all_disks_lost(const GroupEntry& group, const ClusterView& view) {
   return group.epoch != 0 && !group.awaits_copy &&
@@ -460,6 +475,7 @@ std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
     if (!plan.discards_data && !needs_writable_epoch(context, plan.members)) return std::nullopt;
   }
   if (!choose_servers_to_seal(context, plan)) return std::nullopt;
+  plan_tail_discard(context, plan);
   plan.defers_backfill = can_members_defer(context, plan.members);
   plan.is_failover = std::ranges::any_of(context.group.members, [&](const Member& member) {
     const ServerView& server = context.view[member.server];

@@ -42,6 +42,8 @@ struct EpochPlan {
   // Holds even if the absent target returns during the change, since it then replaces the spare.
   bool defers_backfill = false;
   bool is_retry = false;  // Some server has failed a recent change of this group.
+  // Ends the epoch at its commit index, if the process that ordered the tail answers the seal.
+  bool discards_tail = false;
   bool discards_data = false;
 };
 

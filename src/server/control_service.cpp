@@ -69,7 +69,13 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
         context_.grant_scheduler.get_backlog(context_.now()).byte_microseconds;
   }
   SyncedStates unsynced_states;
+  const bool is_log_blocked = reply.is_full && !store.has_reserve(get_record_cost(0));
   for (const GroupId group : groups_.get_held_groups()) {
+    // Records that wait for space can be discarded only while their primary still runs.
+    if (is_log_blocked && groups_.is_active(group, groups_.get_entry(group).write_epoch) &&
+        !store.list_pending(group).empty()) {
+      groups_.seal(group);
+    }
     const GroupReport report{
         .group = group,
         .epoch = groups_.get_entry(group).epoch,
@@ -223,7 +229,7 @@ Task<Status> ControlService::copy_tail(TailCopy tail) {
   }
   // No snapshot is needed: recovery finds these records in the log, and the end index in the map
   // commits them. Holders keep their copies until a heartbeat reports the coverage as synced.
-  co_return co_await store.sync_pending(group);
+  co_return co_await store.sync_pending(group, {tail.group.write_epoch, tail.end_index});
 }
 
 bool ControlService::will_be_complete(const TailCopy& tail) const {

@@ -28,6 +28,15 @@ Task<bool> start_shard(Shard& shard, Member self, std::shared_ptr<const MapDelta
   co_return true;
 }
 
+Task<Status> publish_file_bytes(Disk& disk, SpaceShare share) {
+  const StatusOr<std::vector<FileEntry>> listing = co_await disk.list_files();
+  LDFS_CO_RETURN_IF_ERROR(listing.status());
+  uint64_t file_bytes = 0;
+  for (const FileEntry& file : *listing) file_bytes += file.size;
+  share.publish_state(file_bytes, /*is_reclaiming=*/false);
+  co_return OkStatus();
+}
+
 }  // namespace
 
 std::string format_store_name(const std::string& server_name, uint32_t shard_index,
@@ -53,6 +62,7 @@ DiskServer::DiskServer(LoopGroup& loops, Host& host, const DiskDirectories& dire
   const auto grant_scheduler = std::make_shared<GrantScheduler>(options_.min_grant_window_bytes);
   for (const auto& [loop_index, disk] : *directories) {
     shard_options.store.space_share = shares[shards_.size()];
+    shard_spaces_.emplace_back(&*disk, shard_options.store.space_share);
     shard_options.store.server_name = format_store_name(options_.name, shards_.size(), shard_count);
     const auto on_failure = [this, loop_index](const Status& error) {
       loops_.send(loop_index, 0, [this, error] {
@@ -86,6 +96,13 @@ Task<Status> DiskServer::start() {
       .address = options_.advertised_address,
       .failure_domain = options_.failure_domain,
       .boot_id = make_boot_id(runtime_.random.generate_uint64(), shards_.size())};
+  // Each store derives its reserves from the total of the disk.
+  auto next_space = shard_spaces_.begin();
+  for (Shard* shard : shards_) {
+    LDFS_CO_RETURN_IF_ERROR(co_await shard->call([space = *next_space++](Shard&) {
+      return publish_file_bytes(*space.first, space.second);
+    }));
+  }
   const auto states = co_await call_shards(
       [count = shards_.size()](Shard& shard) { return shard.open_store(count); });
   for (const StatusOr<Shard::StoredState>& state : states) {

@@ -61,6 +61,7 @@ class DiskServer {
   Future<Status> exit_status_;
   std::deque<Shard> owned_shards_;
   std::vector<Shard*> shards_;
+  std::vector<std::pair<Disk*, SpaceShare>> shard_spaces_;
   std::vector<HistoryPosition> positions_;  // Of the shards, until the disk has registered.
   TaskGroup tasks_;
 };

@@ -123,9 +123,10 @@ class LogStore final : public Store {
 
   Task<Status> try_sync() override { return fail_on_shortage(sync(), kShortageTimeout); }
 
-  Task<Status> sync_pending(GroupId group) override {
+  Task<Status> sync_pending(GroupId group, Version last_version) override {
     uint64_t sequence = 0;
     for (const PendingRecord* pending : get_group(group).list_pending()) {
+      if (pending->record.extent.version > last_version) break;
       sequence = std::max(sequence, pending->header.sequence);
     }
     return fail_on_shortage(wait_until_durable(sequence), kShortageTimeout);
@@ -443,8 +444,11 @@ Task<StatusOr<std::unique_ptr<Store>>> Store::open(Runtime runtime, Disk& disk,
 
   const StatusOr<uint64_t> free_bytes = co_await disk.get_free_bytes();
   LDFS_CO_RETURN_IF_ERROR(free_bytes.status());
-  uint64_t capacity_bytes = options.space_share.divide_bytes(*free_bytes);
+  // The reserves follow this number. If it grew with the store's own files, a restart on a full
+  // disk would raise them above the free space.
+  uint64_t capacity_bytes = *free_bytes + options.space_share.get_other_file_bytes();
   for (const FileEntry& file : *listing) capacity_bytes += file.size;
+  capacity_bytes = options.space_share.divide_bytes(capacity_bytes);
   if (options.capacity_bytes != 0)
     capacity_bytes =
         std::min(capacity_bytes, options.space_share.divide_bytes(options.capacity_bytes));

@@ -119,8 +119,9 @@ class Store {
   virtual Task<Status> sync() = 0;
   // As sync(), but fails with ENOSPC once writes have waited for space for 600 ms.
   virtual Task<Status> try_sync() = 0;
-  // As try_sync(), but only for the current pending records of `group`. It starts no write.
-  virtual Task<Status> sync_pending(GroupId group) = 0;
+  // As try_sync(), but only for the pending records of `group` up to `last_version`. It starts no
+  // write.
+  virtual Task<Status> sync_pending(GroupId group, Version last_version) = 0;
 
   // Adds a pending record, starts to write it, and returns an increasing sequence number. The
   // caller has verified its checksum and accounted for its space; it may dip into the reserve. Its

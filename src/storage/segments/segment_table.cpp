@@ -129,20 +129,28 @@ void SegmentTable::free_segment(SegmentId id) {
 }
 
 uint64_t SegmentTable::get_writable_bytes() const {
-  return get_log_space(limits_.internal_reserve_bytes);
+  return get_log_space(limits_.internal_reserve_bytes, limits_.segment_bytes);
 }
 
 uint64_t SegmentTable::get_max_writable_bytes() const {
-  return get_log_space(limits_.internal_reserve_bytes -
-                       std::min(totals_.index_garbage_bytes, limits_.index_reserve_bytes));
+  const uint64_t garbage_bytes = std::min(totals_.index_garbage_bytes, limits_.index_reserve_bytes);
+  // The internal use of all stores lowers each one's share. A full store writes hardly any log, so
+  // it needs little of the reserve for the index entries of the log.
+  const uint64_t reserve_bytes =
+      limits_.internal_reserve_bytes - (limits_.snapshot_interval_bytes / 8);
+  // A store's share can be below a segment while the disk has several. The segment that such a
+  // store frees is divided too, so it would never get its reserve back.
+  const SpaceShare& share = files_.get_space_share();
+  return std::max(get_log_space(reserve_bytes - garbage_bytes, limits_.segment_bytes),
+                  get_log_space(reserve_bytes - share.divide_bytes(garbage_bytes),
+                                share.divide_bytes(limits_.segment_bytes)));
 }
 
-uint64_t SegmentTable::get_log_space(uint64_t reserve_bytes) const {
+uint64_t SegmentTable::get_log_space(uint64_t reserve_bytes, uint64_t segment_cost) const {
   if (files_.is_blocked()) return 0;
   const uint64_t unallocated_bytes =
       subtract_saturating(get_usable_bytes(), totals_.file_bytes + reserve_bytes);
-  return unallocated_bytes - (unallocated_bytes % limits_.segment_bytes) +
-         totals_.unwritten_log_bytes;
+  return (unallocated_bytes / segment_cost * limits_.segment_bytes) + totals_.unwritten_log_bytes;
 }
 
 uint64_t SegmentTable::get_available_bytes() const {

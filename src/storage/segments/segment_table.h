@@ -97,7 +97,8 @@ class SegmentTable {
   // What the log can still take, its reserve excluded.
   uint64_t get_available_bytes() const;
   // Like get_writable_bytes(), but charges the garbage of index segments to the internal reserve.
-  // That garbage would otherwise displace the log's reserve until it is compacted.
+  // That garbage would otherwise displace the log's reserve until it is compacted. It also
+  // counts what the disk's other stores do not need for their internal reserves.
   uint64_t get_max_writable_bytes() const;
   // A segment that no record waits for stays within get_writable_bytes().
   bool can_allocate_log_segment(bool has_waiting_record) const;
@@ -120,8 +121,9 @@ class SegmentTable {
   void modify_segment(SegmentId id, Modifier modify);
   template <typename Operation>
   void update_totals(SegmentId id, const Segment& segment, Operation operation);
-  // What the log can take while it leaves `reserve_bytes` unallocated.
-  uint64_t get_log_space(uint64_t reserve_bytes) const;
+  // What the log can take while it leaves `reserve_bytes` unallocated, if each new segment takes
+  // `segment_cost` of this store's share.
+  uint64_t get_log_space(uint64_t reserve_bytes, uint64_t segment_cost) const;
 
   SegmentFiles& files_;
   SpaceLimits limits_;

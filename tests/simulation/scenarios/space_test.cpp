@@ -58,6 +58,23 @@ class ClusterSpaceTest : public RouteScenario {
     const auto next_file = simulator.run_task(client.create_file(kPath, kStripeSize, kTimeout));
     EXPECT_TRUE(is_stored(write_range(next_file.value(), kCheckpointRange)));
   }
+
+  // The member has no space for records that are ordered already.
+  void verify_reads_after_member_fills_up(size_t member_index) {
+    options_.server_count = 2;
+    start_cluster();
+    ServerNode& primary = find_member(0);
+    SimulatedDisk& disk = find_member(member_index).get_disk();
+    const ClientFile file = open_file();
+    const Mutation write = write_range(file);
+    const std::vector<ByteRange> stripes = list_group_stripes(file, kMiB);
+    disk.get_options().capacity = disk.get_used_bytes();
+    for (const ByteRange range : std::span(stripes).subspan(1)) start_write(file, range, 1s);
+    run_for(30s);
+    primary.restart();
+    EXPECT_TRUE(is_stored(write));
+    require_ok(read_range(open_file(), {0, stripes.back().end}).status());
+  }
 };
 LDFS_INSTANTIATE_ROUTES(ClusterSpaceTest);
 
@@ -241,6 +258,14 @@ TEST_P(ClusterSpaceTest, ExhaustedQuotaBlocksNoWriteToANewFile) {
     ASSERT_EQ(wait_for_result(start_write(file, kRange, 10s)), 0);
   }
   EXPECT_GT(get_probe_count("server.recovery_journal_write_failed"), 0);
+}
+
+TEST_P(ClusterSpaceTest, RecordsThatThePrimaryCannotStoreBlockNoRead) {
+  verify_reads_after_member_fills_up(0);
+}
+
+TEST_P(ClusterSpaceTest, RecordsThatTheBackupCannotStoreBlockNoRead) {
+  verify_reads_after_member_fills_up(1);
 }
 
 TEST_P(ClusterSpaceTest, BackfillLeavesSpaceForWrites) {

@@ -54,7 +54,7 @@ TEST_F(FullFileSystemTest, SyncOfRecordWithoutSpaceFails) {
   fill_file_system();
   append_data(kInode, {0, kMaxStripeSize});
   EXPECT_EQ(get_errno(simulator.run_task(store->try_sync())), ENOSPC);
-  EXPECT_EQ(get_errno(simulator.run_task(store->sync_pending(kGroup))), ENOSPC);
+  EXPECT_EQ(get_errno(simulator.run_task(store->sync_pending(kGroup, {1, last_index}))), ENOSPC);
 }
 
 TEST_F(FullFileSystemTest, InstallReclaimsGarbageUnderLoad) {

@@ -78,7 +78,7 @@ TEST_F(LogWriterTest, LargeBatchIsNotDelayed) {
 TEST_F(LogWriterTest, SyncCancelsDelay) {
   append_delayed_record(1h);
   const Duration start_time = simulator.now();
-  EXPECT_TRUE(simulator.run_task(store->sync_pending(kGroup)).ok());
+  EXPECT_TRUE(simulator.run_task(store->sync_pending(kGroup, {1, last_index})).ok());
   EXPECT_LT(simulator.now() - start_time, 5ms);
 }
 

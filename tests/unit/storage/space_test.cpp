@@ -51,6 +51,37 @@ TEST_F(SpaceTest, IndexGarbageDoesNotTakeTheReserveForTombstones) {
   EXPECT_EQ(count_intact_bytes(kInode, {0, file_size}), file_size);
 }
 
+TEST_F(SpaceTest, StoreKeepsAReserveWhileItsShareIsBelowASegment) {
+  constexpr uint64_t kStoreCount = 4;
+  const std::vector<SpaceShare> shares = SpaceShare::divide_disk(kStoreCount);
+  options.space_share = shares[0];
+  options.segment_bytes = 64 * kKiB;
+  open_store();
+  uint64_t other_bytes = 0;
+  while (store->get_space().available_bytes > 0) {
+    shares[1].publish_state(other_bytes += options.segment_bytes, false);
+  }
+  // The other stores prepare log segments for as long as their shares have a whole one.
+  shares[1].publish_state(other_bytes + (kStoreCount * options.segment_bytes), false);
+  // This takes the store's open segment.
+  write_data(kInode, {0, options.segment_bytes - kKiB});
+  ASSERT_TRUE(store->has_reserve(get_record_cost(0)));
+  append_extent(make_tombstone(kInode, 100, {1, ++last_index}));
+  commit_all();
+  EXPECT_EQ(count_intact_bytes(kInode, {0, kBlockSize}), 100);
+}
+
+TEST_F(SpaceTest, RestartOfTheLargestStoreOfAFullDiskKeepsItsReserve) {
+  options.space_share = SpaceShare::divide_disk(2)[0];
+  disk.get_options().capacity = std::exchange(options.capacity_bytes, 0);
+  open_store();
+  write_file(kInode, kGiB);
+  sync_store();
+  reopen_store();
+  simulator.run_for(5s);
+  EXPECT_TRUE(store->has_reserve(get_record_cost(0)));
+}
+
 // Its index takes about half of the capacity, in pages that are smaller than a directory block.
 class FragmentedIndexTest : public StoreFixture, public testing::WithParamInterface<uint64_t> {
  public:
