@@ -29,7 +29,25 @@ stalled range is really overtaken. That test contradicted N16.
 3. The piece asks for the age of each range, and goes on without the overtaken ones. It keeps its write id, so a stray attempt cannot apply a range twice.
 4. A refusal is an answer, also if it closes the connection.
 
-The checker now requires a call that may have been applied, in the failed call's own range, and that started at most 0.25 s before it. The load tests bound the count.
+The checker now requires a call that may have been applied, in the failed call's own range, and that started at most 0.25 s before it. The load tests bound the count:
+
+| Test | Counts in 20 seeds | Limit |
+|---|---|---|
+| `HandoverTest`, saturated | 0 to 23 of about 4,000 writes | 30 |
+| `BalancingTest`, slow network | 56 to 63 of 15,000 | 70 |
+| `CongestedLoadTest` | 15 to 21 of 2,250 | 26 |
+| `StallTest` | 3 to 7 of 4,600 | 10 |
+
+The first limit of `HandoverTest`, 0.3% of the writes, came from one seed, and another had 15.
+
+A piece that raises its fence remembers that it is late, because a fence of the new epoch hides the failover from its later conflicts. A review of the fix found that.
+
+## What remains
+
+A server that has just joined a group knows only when its records were ordered, so an older call can still cause `ESTALE` there. With the rule on the order of starts, 2 of about 1,700
+randomized runs with planned changes failed for that reason (seeds 12795 and 16347 at the time), so those runs require only a concurrent call.
+
+A handover that delays a piece by over 0.5 s gives it `ESTALE` if a younger call has overtaken it. Exempting the handover's pause would let the piece replace a write that was acknowledged before the pause, which is N16.
 
 ## Failed attempts
 
@@ -44,4 +62,4 @@ next call look older, until the next reply.
 
 ## Test
 
-`DelayedPieceTest.*FailsNo*`, `WriteTest.TicketOfAStoppedServerDelaysNoResend`, `EstaleCheckTest`, and the variant `NO_REQUIRED_FENCE` of `handover.pml`.
+`DelayedPieceTest.*FailsNo*`, `WriteTest.TicketOfAStoppedServerDelaysNoResend`, `WriteTest.PieceStaysLateWhenItsRaisedFenceHidesTheFailover`, `EstaleCheckTest`, and the variant `NO_REQUIRED_FENCE` of `handover.pml`.

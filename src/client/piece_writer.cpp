@@ -167,6 +167,7 @@ Status PieceWriter::handle_conflict(const ReceivedConflict& conflict) {
       (is_late(conflict) && !has_started_before(conflict, conflict.ticket_age, call_.start_time));
   if (is_delayed || requires_fence) {
     hit_probe<"client.fence_raised">();
+    is_known_late_ = is_late(conflict);
     request_.fence = std::max(request_.fence, conflict.fence);
   }
 
@@ -232,7 +233,7 @@ bool PieceWriter::remove_overtaken_parts(const ReceivedConflict& conflict, TimeP
 }
 
 bool PieceWriter::is_late(const ReceivedConflict& conflict) const {
-  return reservation_.has_lost_attempt() || route_.has_seen_disconnect() ||
+  return is_known_late_ || reservation_.has_lost_attempt() || route_.has_seen_disconnect() ||
          !has_started_before(conflict, conflict.failover_age, call_.start_time);
 }
 
@@ -240,7 +241,7 @@ std::optional<Duration> PieceWriter::get_limiting_age(const Conflict& conflict) 
   // A first transmission may replace recovered records, so that an overwrite survives an outage.
   std::optional<Duration> age =
       is_resent_ ? select_younger(conflict.age, conflict.recovered_age) : conflict.age;
-  if (!reservation_.has_lost_attempt() && !route_.has_seen_disconnect()) {
+  if (!is_known_late_ && !reservation_.has_lost_attempt() && !route_.has_seen_disconnect()) {
     // The piece is not late if the last failover preceded its call.
     age = age && conflict.failover_age ? std::max(age, conflict.failover_age) : std::nullopt;
   }

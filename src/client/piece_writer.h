@@ -97,6 +97,7 @@ class PieceWriter {
   std::optional<HeldTicket> ticket_;
   std::shared_ptr<Connection> conflict_connection_;  // On which the last conflict arrived.
   bool is_resent_ = false;                           // Other than in answer to a conflict.
+  bool is_known_late_ = false;  // A raised fence hides a failover from later conflicts.
   uint32_t open_comparison_count_ = 0;
   bool is_comparison_pending_ = false;  // The next attempt only asks for the ages.
   TimePoint first_send_time_ = TimePoint::max();

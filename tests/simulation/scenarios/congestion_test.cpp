@@ -300,7 +300,7 @@ TEST_F(CongestedLoadTest, LostPacketsOfAHeartbeatAndOfOneProbeCauseNoFailover) {
 }
 
 TEST_F(CongestedLoadTest, CappedNetworkThatDropsPacketsFailsOnlyOvertakenWrites) {
-  allow_overtaken_writes();
+  allow_overtaken_writes(26);
   range_count_ = 64;
   start_load(32, 0s, 4 * kMiB);
   ServerNode& server = get_server(1);

@@ -17,7 +17,7 @@ class HandoverTest : public LoadScenario, public testing::WithParamInterface<boo
       return;
     }
     // A write that these queues delay may be overtaken.
-    allow_overtaken_writes();
+    allow_overtaken_writes(30);
     start_load(128, 0s, 2 * kMiB);
     for (const ServerNode& server : cluster_->get_servers()) {
       server.get_disk().get_options().bytes_per_second = kGiB;

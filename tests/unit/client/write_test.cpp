@@ -129,6 +129,16 @@ TEST_F(WriteTest, DelayedPieceReplacesNoRecordThatMayBeSecondsYounger) {
   EXPECT_EQ(wait_for_errno(result), ESTALE);
 }
 
+TEST_F(WriteTest, PieceStaysLateWhenItsRaisedFenceHidesTheFailover) {
+  const auto result = start_write();
+  primary.wait_for_write().send_reply(
+      {.conflict = Conflict{.ticket = 7, .failover_age = 0s, .fence = {2, 5}, .ticket_age = 0s}});
+  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 8, .age = 0s}});
+  simulator.run_for(10ms);
+  ASSERT_TRUE(result.is_ready());
+  EXPECT_EQ(wait_for_errno(result), ESTALE);
+}
+
 TEST_F(WriteTest, OrderlyRestartOfThePrimaryDoesNotMakeAPieceLate) {
   start_write();
   primary.wait_for_write().connection->close_with_error(
