@@ -32,3 +32,4 @@ Two windows remain: the first second after a transmission, and a write that prec
 ## Test
 
 `PlantedBugTest.PausedWriterReplacesAYoungerWrite`, `DelayedPieceTest`, `DelayedWriteTest.OvertakenAttemptKeepsItsConnection`, and the variants `NO_DELAY_CHECK` and `NEWEST_FENCE` of `handover.pml`.
+`DelayedPieceTest.KnownFailure*` shows the first window.

@@ -24,4 +24,4 @@ A size query and a read for each truncate to more than one stripe.
 
 ## Test
 
-`AppendRaceTest.*KeepsTheRecordOfADeadWriterWhole`.
+`AppendRaceTest.*KeepsTheRecordOfADeadWriterWhole`. `AppendRaceTest.KnownFailureWriteFarPastTheEnd*` shows what remains.

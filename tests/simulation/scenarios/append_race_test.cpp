@@ -202,6 +202,16 @@ TEST_P(AppendRaceTest, KnownFailureTruncateThatIsPausedFor30SecondsLeavesAHole) 
   EXPECT_EQ(read_runs(), "16384*0 1000*a");
 }
 
+// An expected failure, which docs/guarantees.md describes. A fix must reverse the last check.
+TEST_P(AppendRaceTest, KnownFailureWriteFarPastTheEndLeavesTheRecordOfADeadWriterPartial) {
+  kill_writer_before_its_copy();
+  const uint64_t offset = uint64_t{kStripeSize} * other_.get_layout().group_count;
+  require_ok(get_simulator().run_task(get_other_client().write(other_.handle, "w", offset, {})));
+  EXPECT_EQ(wait_for_result(start_append(other_, 'b', 10)), 0);
+  EXPECT_EQ(describe_runs(read_range(other_, {0, kStripeSize + kPartSize}).value()),
+            "15884*o 500*a 500*0");
+}
+
 TEST_P(AppendRaceTest, AppenderOfWholeStripesDoesNotBlockOthers) {
   ASSERT_EQ(wait_for_result(start_truncate(other_, 0, kTimeout)), 0);
   ASSERT_EQ(wait_for_result(start_append(writer_, 'a', kStripeSize)), 0);

@@ -153,6 +153,18 @@ TEST_P(DelayedPieceTest, SecondPieceCountsTheWaitOfTheFirstForItsPrimary) {
   EXPECT_TRUE(is_stored(b));
 }
 
+// An expected failure, which docs/guarantees.md describes. A fix must reverse the last two checks.
+TEST_P(DelayedPieceTest, KnownFailureResendWithinATicketsLifetimeReplacesAYoungerWrite) {
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+  const Mutation a = start_write(file_a_);
+  wait_until_held(attempt);
+  run_for(10ms);
+  write_range(file_b_);
+  attempt.release();
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_TRUE(is_stored(a));
+}
+
 TEST_P(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {
   write_range(file_b_);
   file_a_.client->get_host().set_extra_latency(kQueueTime);
