@@ -13,4 +13,5 @@
 - **What remains:** If the primary restarts before that retry, nobody can prove that the tail was not acknowledged, and
   reads of it wait as before.
 - **Cost:** Such a retry makes clients resend the discarded writes.
-- **Tests:** `ClusterSpaceTest.RecordsThatThePrimaryCannotStoreBlockNoRead`, and `...TheBackupCannotStore...`
+- **Tests:** `ClusterSpaceTest.RecordsThatThePrimaryCannotStoreBlockNoRead`, and `RecordsThatTheBackupCannotStoreBlockNoRead`;
+  `KnownFailureRecordsThatOutliveTheirPrimaryBlockReads` shows what remains.

@@ -60,7 +60,8 @@ class ClusterSpaceTest : public RouteScenario {
   }
 
   // The member has no space for records that are ordered already.
-  void verify_reads_after_member_fills_up(size_t member_index) {
+  // Returns the result of a read of their ranges after the primary's restart.
+  Status read_after_member_fills_up(size_t member_index, Duration restart_delay) {
     options_.server_count = 2;
     start_cluster();
     ServerNode& primary = find_member(0);
@@ -70,10 +71,10 @@ class ClusterSpaceTest : public RouteScenario {
     const std::vector<ByteRange> stripes = list_group_stripes(file, kMiB);
     disk.get_options().capacity = disk.get_used_bytes();
     for (const ByteRange range : std::span(stripes).subspan(1)) start_write(file, range, 1s);
-    run_for(30s);
+    run_for(restart_delay);
     primary.restart();
     EXPECT_TRUE(is_stored(write));
-    require_ok(read_range(open_file(), {0, stripes.back().end}).status());
+    return read_range(open_file(), {0, stripes.back().end}).status();
   }
 };
 LDFS_INSTANTIATE_ROUTES(ClusterSpaceTest);
@@ -261,11 +262,16 @@ TEST_P(ClusterSpaceTest, ExhaustedQuotaBlocksNoWriteToANewFile) {
 }
 
 TEST_P(ClusterSpaceTest, RecordsThatThePrimaryCannotStoreBlockNoRead) {
-  verify_reads_after_member_fills_up(0);
+  require_ok(read_after_member_fills_up(0, 30s));
 }
 
 TEST_P(ClusterSpaceTest, RecordsThatTheBackupCannotStoreBlockNoRead) {
-  verify_reads_after_member_fills_up(1);
+  require_ok(read_after_member_fills_up(1, 30s));
+}
+
+// K32: only the process that ordered the records knows that it has not acknowledged them.
+TEST_P(ClusterSpaceTest, KnownFailureRecordsThatOutliveTheirPrimaryBlockReads) {
+  EXPECT_EQ(get_errno(read_after_member_fills_up(1, 5ms)), ETIMEDOUT);
 }
 
 TEST_P(ClusterSpaceTest, BackfillLeavesSpaceForWrites) {

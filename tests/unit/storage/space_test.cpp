@@ -63,9 +63,9 @@ TEST_F(SpaceTest, StoreKeepsAReserveWhileItsShareIsBelowASegment) {
   }
   // The other stores prepare log segments for as long as their shares have a whole one.
   shares[1].publish_state(other_bytes + (kStoreCount * options.segment_bytes), false);
-  // This takes the store's open segment.
-  write_data(kInode, {0, options.segment_bytes - kKiB});
-  ASSERT_TRUE(store->has_reserve(get_record_cost(0)));
+  // The store's own share has only its open segment.
+  ASSERT_TRUE(store->has_reserve(3 * options.segment_bytes));
+  write_data(kInode, {0, 2 * options.segment_bytes});
   append_extent(make_tombstone(kInode, 100, {1, ++last_index}));
   commit_all();
   EXPECT_EQ(count_intact_bytes(kInode, {0, kBlockSize}), 100);
@@ -249,6 +249,23 @@ TEST_F(SpaceTest, SpaceOfDroppedGroupIsReclaimedWhenIdle) {
   EXPECT_LT(store->get_space().used_bytes, store->get_live_bytes(kGroup) * 105 / 100);
   EXPECT_FALSE(store->get_space().is_reclaiming);
   EXPECT_EQ(count_intact_bytes(kInode, {0, kGiB}), 400 * kRecordSize);
+}
+
+// K49: the snapshot does not record that a group was dropped.
+TEST_F(SpaceTest, KnownFailureSpaceOfDroppedGroupStaysUsedAfterARestart) {
+  open_store();
+  for (uint64_t record = 0; record < 400; ++record) {
+    const ByteRange range = get_record_range(record, kRecordSize / 4);
+    store->append(
+        {.group = kGroup + 1, .extent = make_data_extent(kInode, range, {1, record + 1})});
+    write_data(kInode, get_record_range(record));
+  }
+  store->commit(kGroup + 1, {1, 400});
+  store->drop_group(kGroup + 1);
+  sync_store();
+  reopen_store();
+  simulator.run_for(10s);
+  EXPECT_GT(store->get_space().used_bytes, store->get_live_bytes(kGroup) * 105 / 100);
 }
 
 TEST_F(SpaceTest, SegmentIsNotReusedDuringRead) {
