@@ -10,7 +10,7 @@
 - **Fix:** A record that is ordered, and a tombstone, may take whole segments from the sum of the shares, and half of
   the reserve for index entries. The reserves follow the total of the disk, divided by the shards.
 - **Failed attempts:** The first fix alone, and with either of the others, still failed the original case. With all
-  three it passed 9 of 9 runs.
+  three it passed 8 of 9 runs. The ninth, with restarts, was stopped after 200 s on a loaded machine, and not examined.
 - **Cost:** One directory listing for each shard at the start.
 - **Tests:** `SpaceTest.StoreKeepsAReserveWhileItsShareIsBelowASegment`,
   `SpaceTest.RestartOfTheLargestStoreOfAFullDiskKeepsItsReserve`
