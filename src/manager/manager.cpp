@@ -357,6 +357,9 @@ class Manager::Implementation {
     add_store_health(key_value_store_.get_health(), status);
     status.is_leader = controller_.has_value() && store_status.ok();
     status.failover_count = counters_.failover_count;
+    if (status.health == Health::kOk && copier_ && copier_->lacks_replicas()) {
+      status.health = Health::kDegraded;
+    }
     if (auto problem = copier_ ? copier_->find_problem() : std::nullopt) {
       status.problems.push_back(*std::move(problem));
     }

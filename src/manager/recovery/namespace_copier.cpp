@@ -50,7 +50,13 @@ std::optional<Problem> NamespaceCopier::find_problem() const {
         "start the servers, or free space on their file systems"};
   }
   const Duration age = clock_.now() - update_time_;
-  if (age <= kMaxCopyAge) return std::nullopt;
+  if (age <= kMaxCopyAge) {
+    // With too few failure domains, the status has that problem.
+    if (!lacks_replicas() || choose_holders().size() < get_replicas()) return std::nullopt;
+    return Problem{
+        fmt::format("only {} servers have the copy of the namespace", count_running_holders()),
+        "wait, or free space on the servers' file systems"};
+  }
   return Problem{fmt::format("the servers' copy of the namespace was not updated for {} s: {}",
                              age / 1s, status_.ok() ? "the update is slow" : get_message(status_)),
                  "start the servers, or free space on their file systems"};
@@ -82,12 +88,27 @@ std::vector<ServerId> NamespaceCopier::list_needed_servers() const {
   return servers;
 }
 
+size_t NamespaceCopier::count_running_holders() const {
+  if (!complete_holders_) return 0;
+  return std::ranges::count_if(*complete_holders_, [&](const Member& holder) {
+    return monitor_.get_view()[holder.server].is_running(holder);
+  });
+}
+
+bool NamespaceCopier::lacks_replicas() const {
+  return complete_holders_ && count_running_holders() < get_replicas();
+}
+
+bool NamespaceCopier::should_restore_replicas() const {
+  const Duration delay = std::max(kRetryDelay, kRewritesPerSpaceRetry * rewrite_duration_);
+  return lacks_replicas() && clock_.now() >= start_time_ + delay &&
+         choose_holders().size() > count_running_holders();
+}
+
 Task<> NamespaceCopier::wait_for_update(TimePoint due_time) {
   while (clock_.now() < due_time && std::ranges::max(requested_updates_) <= started_update_) {
-    const Duration delay = due_time - clock_.now();
-    if (!co_await update_requested_.wait_for(
-            has_unfinished_flush() ? std::min(delay, kFlushRetryDelay) : delay))
-      break;
+    co_await update_requested_.wait_for(std::min(due_time - clock_.now(), kFlushRetryDelay));
+    if (has_unfinished_flush() || should_restore_replicas()) break;
   }
 }
 
@@ -146,6 +167,7 @@ Task<Status> NamespaceCopier::update_copy(bool is_periodic) {
     initial_size_ = 0;
     co_return co_await update_copy(is_periodic);  // Other servers may take a new copy.
   }
+  complete_holders_ = holders_;
   // A server that runs and refuses the copy may obey other managers.
   if (holders_.size() >= candidates.size()) finish_flushes(FlushLevel::kRunningServers);
   if (holders_.empty()) co_return make_error(EHOSTDOWN, "no server can store it");

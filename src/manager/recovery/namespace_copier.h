@@ -16,8 +16,10 @@ class NamespaceCopier {
   NamespaceCopier(Clock& clock, const ManagerOptions& options, KeyValueStore& store,
                   PlacementStore& placement, ServerMonitor& monitor);
 
-  // Set if the copy is more than a minute old, or renames wait for it.
+  // Set if the copy is more than a minute old, lacks replicas, or renames wait for it.
   std::optional<Problem> find_problem() const;
+  // Returns whether fewer than `replicas` holders of this leader's last complete copy still run.
+  bool lacks_replicas() const;
   // Waits until the copy has every change that was committed before the call.
   Task<> flush_changes(FlushLevel level);
   // Makes the next update write a new copy, if `id` is the current one.
@@ -28,6 +30,8 @@ class NamespaceCopier {
  private:
   uint32_t get_replicas() const { return placement_.get_state().get_replicas(options_.replicas); }
   Task<> run();
+  size_t count_running_holders() const;
+  bool should_restore_replicas() const;
   Task<> wait_for_update(TimePoint due_time);
   Task<Status> update_copy(bool is_periodic);
   void finish_flushes(FlushLevel highest_level);
@@ -52,6 +56,7 @@ class NamespaceCopier {
   NamespaceCopyId id_;           // Its `store_revision` is that of the guard key.
   std::vector<Member> holders_;  // The processes that have all of the copy.
   NamespaceCopyId damaged_id_;
+  std::optional<std::vector<Member>> complete_holders_;  // Those after the last update.
   uint64_t size_ = 0;
   uint64_t initial_size_ = 0;          // 0 until the copy is complete.
   Revision last_change_revision_ = 0;  // No change in the copy is later.

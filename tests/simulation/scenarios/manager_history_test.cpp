@@ -245,6 +245,21 @@ TEST_F(ManagerHistoryTest, LossIsNotAcceptedWhileAnOriginalDiskRegisters) {
   EXPECT_TRUE(is_stored(write));
 }
 
+TEST_F(ManagerHistoryTest, HealthyClusterHasReplicasOfTheNamespace) {
+  ASSERT_EQ(make_directory("/named"), 0);
+  for (const size_t index : {0, 1, 2, 3}) {
+    replace_disk(index);
+    run_for(1s);
+    require_ok(cluster_->wait_until_healthy());
+    const auto has_copy = [](const ServerNode& server) {
+      return std::ranges::any_of(server.get_disk().get_files(), [](const auto& file) {
+        return file.first.find("namespace-") != std::string::npos;
+      });
+    };
+    EXPECT_GE(std::ranges::count_if(cluster_->get_servers(), has_copy), 2);
+  }
+}
+
 TEST_F(ManagerHistoryTest, EveryManagerReportsADrainedServerAsEmpty) {
   set_mode(get_server(0), ServerMode::kDraining);
   run_for(1min);
