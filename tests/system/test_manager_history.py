@@ -89,6 +89,6 @@ def test_isolated_trial(tmp_path, trial):
 def test_random_disk_faults_lose_no_acknowledged_change(tmp_path, manager_count):
     """LDFS_MANAGER_FAULT_ROUNDS lengthens the run, and LDFS_MANAGER_FAULT_SEED varies it."""
     seed = os.environ.get("LDFS_MANAGER_FAULT_SEED")
-    round_count = int(os.environ.get("LDFS_MANAGER_FAULT_ROUNDS", "6"))
+    round_count = int(os.environ.get("LDFS_MANAGER_FAULT_ROUNDS", "8"))
     arguments = [tmp_path / "cluster", manager_count, seed, round_count]
     run_isolated("faults.manager_disks", *arguments, timeout=round_count * DEFAULT_TIMEOUT)

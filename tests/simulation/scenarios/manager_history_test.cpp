@@ -77,7 +77,7 @@ TEST_F(ManagerHistoryTest, BackupThatLacksOneChangeIsRefused) {
 
 TEST_F(ManagerHistoryTest, ChangeWaitsForReplicasFailureDomains) {
   for (const size_t index : {0, 1, 2}) get_server(index).kill();
-  run_for(1s);
+  EXPECT_EQ(make_directory("/undetected"), ETIMEDOUT);  // It may wait after its commit.
   EXPECT_EQ(make_directory("/first"), ETIMEDOUT);
   EXPECT_EQ(look_up("/first"), ENOENT);
   EXPECT_EQ(look_up(kPath), 0);

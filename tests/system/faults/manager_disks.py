@@ -86,6 +86,7 @@ class Trial:
             recover_on(self.cluster, self.generator.choice(self.managers))
         else:
             self.check_contents()
+            self.cluster.wait_until_health()
 
     def restore_one_old_disk(self) -> None:
         self.restore_old_disks([self.generator.choice(self.managers)])
@@ -175,8 +176,7 @@ class Trial:
 
     def run_rounds(self, round_count: int) -> None:
         faults = [
-            self.restore_one_old_disk,
-            self.restore_all_old_disks,
+            *[self.restore_one_old_disk, self.restore_all_old_disks] * 2,
             self.remove_manager,
             self.hide_manager_disks,
             self.hide_server_disks,
