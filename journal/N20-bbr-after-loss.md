@@ -27,4 +27,5 @@ Throughput may differ on hosts whose default is BBR. It was not measured.
 
 ## Test
 
-`TcpNetworkTest.ConnectingSocketDoesNotUseBbr`, on a host whose default is BBR.
+`TcpNetworkTest.ConnectingSocketDoesNotUseBbr` and, for accepted sockets, `TcpNetworkTest.KnownFailure*`, on a host whose default is BBR.
+They check the algorithm, not the rate after loss.

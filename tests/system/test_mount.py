@@ -4,8 +4,10 @@ import configparser
 import errno
 import os
 import shlex
+import signal
 import stat
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -112,6 +114,38 @@ def test_open_never_misses_a_file_that_is_being_replaced(mounts):
             except OSError as error:  # The kernel repeats the lookup only once.
                 assert error.errno == errno.ESTALE
         publisher.result()
+
+
+@pytest.mark.xfail(
+    reason="K43: the kernel repeats the lookup only once", raises=AssertionError, strict=False
+)
+def test_open_of_a_file_that_is_replaced_repeatedly_succeeds(cluster, start_mount):
+    writer, reader = (start_mount(cluster.config_path) for _ in range(2))
+    deadline = time.monotonic() + 10
+
+    def open_repeatedly():
+        while time.monotonic() < deadline:
+            try:
+                os.close(os.open(reader.path / "file", os.O_RDONLY))
+            except OSError as error:
+                if error.errno != errno.ESTALE:
+                    raise
+                return error
+        return None
+
+    (writer.path / "file").touch()
+    with ThreadPoolExecutor(1) as executor:
+        opener = executor.submit(open_repeatedly)
+        while not opener.done():
+            # The pauses put replacements between the lookups and the opens of one call.
+            reader.process.send_signal(signal.SIGSTOP)
+            try:
+                (writer.path / "new").touch()
+                (writer.path / "new").rename(writer.path / "file")
+            finally:
+                reader.process.send_signal(signal.SIGCONT)
+            time.sleep(0.0002)
+    assert opener.result() is None
 
 
 def test_open_file_works_after_rename_and_without_managers(cluster, mounts):

@@ -113,6 +113,53 @@ TEST_P(AccessControlTest, ClientCredentialsCannotActAsServer) {
   EXPECT_THAT(call_node(manager, other_credential_, drain), is_denied());
 }
 
+class StagedPayloadTest : public Scenario {
+ protected:
+  StagedPayloadTest() : Scenario(PayloadRoute::kDirect) {}
+
+  void SetUp() override {
+    start_cluster();
+    file_ = open_file();
+    write_range(file_);
+  }
+
+  ClientFile file_;
+};
+
+// K50. The correct result is that the other client's write takes a few milliseconds.
+TEST_F(StagedPayloadTest, KnownFailureWithheldPayloadDelaysOtherWriters) {
+  const ClientFile other_file = open_file();
+  EXPECT_EQ(wait_for_result(start_write(other_file, kNeighborRange, 50ms)), 0);
+  const HeldMessages& payload =
+      proxy_->hold_messages({.type = MessageType::kStagePayload, .source = file_.client});
+  const Mutation write = start_write(file_);
+  wait_until_held(payload);
+  run_for(10ms);
+  const Duration start_time = get_simulator().now();
+  write_range(other_file, kNeighborRange);
+  EXPECT_GT(get_simulator().now() - start_time, 150ms);
+  EXPECT_EQ(wait_for_result(write), 0);
+}
+
+// K50. The correct result is the same bytes before and after the failover.
+TEST_F(StagedPayloadTest, KnownFailurePayloadWithTheSameChecksumMakesCopiesDiffer) {
+  check_options_.reset();  // The last read violates the history.
+  proxy_->add_observer({.type = MessageType::kStagePayload}, [](ObservedMessage& message) {
+    // Adding the generator polynomial to a message preserves its CRC32C.
+    constexpr std::string_view kPolynomial = "\xf1\x76\xec\x05\x01";
+    char* next = message.body.data() + (message.body.size() / 2);
+    for (const char byte : kPolynomial) *next++ ^= byte;
+  });
+  const std::string content = make_content(write_range(file_).tag, kRange);
+  EXPECT_EQ(read_range(file_).value(), content);
+  ServerNode& primary = find_member(0);
+  primary.kill();
+  wait_for_failover(primary);
+  const std::string backup_content = read_range(file_).value();
+  EXPECT_EQ(backup_content.size(), content.size());
+  EXPECT_NE(backup_content, content);
+}
+
 class CredentialQuotaTest : public Scenario {
  protected:
   CredentialQuotaTest() : Scenario(PayloadRoute::kForward) {

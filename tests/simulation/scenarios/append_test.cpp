@@ -76,6 +76,47 @@ TEST_P(AppendTest, NoAppenderStarves) {
   for (const Mutation& result : results) EXPECT_EQ(wait_for_result(result), 0);
 }
 
+struct AppendOrder {
+  uint64_t started_count = 0;
+  std::vector<uint64_t> finished_indexes;  // Each append's start index, in the order of completion.
+};
+
+Task<Status> record_append_order(ClientFile file, int append_count,
+                                 std::shared_ptr<AppendOrder> order) {
+  const std::string record(file.get_layout().stripe_size / 3, 'x');
+  while (append_count-- > 0) {
+    const uint64_t index = order->started_count++;
+    const auto end =
+        co_await file.client->get_unrecorded_client().append(file.handle, record, {60s});
+    LDFS_CO_RETURN_IF_ERROR(end.status());
+    order->finished_indexes.push_back(index);
+  }
+  co_return OkStatus();
+}
+
+// K45. In arrival order, each other client could overtake an append at most once.
+TEST_P(AppendTest, KnownFailureAppendsAreNotServedInArrivalOrder) {
+  std::vector<ClientFile> files;
+  while (files.size() < 48) files.push_back(open_file());
+  check_options_.reset();  // The appends are not recorded.
+  const auto order = std::make_shared<AppendOrder>();
+  std::vector<Mutation> results;
+  results.reserve(files.size());
+  for (const ClientFile& file : files) {
+    results.push_back({.result = file.client->start_task(record_append_order(file, 10, order))});
+  }
+  for (const Mutation& result : results) EXPECT_EQ(wait_for_result(result), 0);
+
+  size_t max_overtaking_count = 0;
+  const std::vector<uint64_t>& indexes = order->finished_indexes;
+  for (auto next = indexes.begin(); next != indexes.end(); ++next) {
+    const size_t count =
+        std::count_if(indexes.begin(), next, [&](uint64_t index) { return index > *next; });
+    max_overtaking_count = std::max(max_overtaking_count, count);
+  }
+  EXPECT_GT(max_overtaking_count, files.size());
+}
+
 TEST_P(AppendTest, NextAppendCompletesTheRecordOfADeadWriter) {
   append_record(writer_, kFirstSize);
   const HeldMessages& copies = hold_second_stripe();

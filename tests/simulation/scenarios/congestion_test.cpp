@@ -155,6 +155,136 @@ TEST_P(DelayedWriteTest, StoppingServerWaitsUntilItsCloseReasonHasArrived) {
   EXPECT_TRUE(is_stored(b));
 }
 
+// Call B overtakes call A, whose delay is under the 500 ms in which it may still succeed. Each
+// known failure has a control without its trigger, and its correct result is that of the control.
+class ShortDelayTest : public RouteScenario {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    file_a_ = open_file();
+    file_b_ = open_file();
+  }
+
+  // Returns the errno of A, whose connection is held during `delay`.
+  int run_overtaken_write(absl::FunctionRef<void()> delay) {
+    HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+    const Mutation a = start_write(file_a_);
+    wait_until_held(attempt);
+    run_for(10ms);
+    write_range(file_b_);
+    delay();
+    attempt.release();
+    return wait_for_result(a);
+  }
+
+  // Returns the errno of A, which starts 850 ms after its connection has stalled with read replies.
+  int run_write_behind_stalled_reads(bool has_earlier_write) {
+    for (ServerNode& server : cluster_->get_servers()) {
+      server.get_options().read_memory_bytes = kKiB;
+      server.restart();
+    }
+    require_ok(cluster_->wait_until_healthy());
+    get_network().get_options().buffer_size = 2 * kKiB;
+    constexpr ByteRange kStripe{0, kStripeSize};
+    file_b_ = open_file();
+    write_range(file_b_, kStripe);
+    file_a_ = open_file();
+    if (has_earlier_write) write_range(file_a_);
+    HeldMessages& reply = proxy_->hold_messages(
+        {.type = MessageType::kRead, .is_reply = true, .destination = file_a_.client});
+    std::vector<PendingResult<StatusOr<std::string>>> reads;
+    const auto start_read = [&](const ClientFile& file) {
+      reads.push_back(file.client->start_task(file.client->read_range(file, kStripe, kTimeout)));
+    };
+    start_read(file_a_);
+    start_read(file_a_);
+    wait_until_held(reply);
+    Mutation a;
+    // This earlier overtaken write keeps the client from replacing the connection.
+    run_overtaken_write([&] {
+      start_read(file_b_);
+      run_for(840ms);
+      a = start_write(file_a_, kNeighborRange);
+      run_for(10ms);
+      write_range(file_b_, kNeighborRange);
+      run_for(400ms);
+      reply.release();
+    });
+    for (const auto& read : reads) wait_until("a read ends", [&] { return read->has_value(); });
+    return wait_for_result(a);
+  }
+
+  ClientFile file_a_;
+  ClientFile file_b_;
+};
+LDFS_INSTANTIATE_ROUTES(ShortDelayTest);
+
+TEST_P(ShortDelayTest, OvertakenWriteSucceeds) {
+  EXPECT_EQ(run_overtaken_write([&] { run_for(400ms); }), 0);
+}
+
+// K24.
+TEST_P(ShortDelayTest, KnownFailureShortSilenceOfThePrimaryFailsAnOvertakenWrite) {
+  const ServerNode& primary = find_member(0);
+  const auto silence_primary = [&] {
+    for (const ManagerNode& manager : cluster_->get_managers())
+      get_network().partition(manager.get_host(), primary.get_host());
+    for (const ServerNode& server : cluster_->get_servers()) {
+      if (&server != &primary) get_network().partition(server.get_host(), primary.get_host());
+    }
+    run_for(400ms);
+    get_network().heal_all();
+  };
+  EXPECT_EQ(run_overtaken_write(silence_primary), ESTALE);
+  EXPECT_GT(get_probe_count("manager.silent_server_suspected"), 0);
+}
+
+// K25.
+TEST_P(ShortDelayTest, KnownFailureTimeoutOfAnotherWriteFailsAnOvertakenWrite) {
+  Mutation other_write;
+  const auto time_out_other_write = [&] {
+    other_write = start_write(file_a_, kNeighborRange, 100ms);
+    run_for(400ms);
+  };
+  EXPECT_EQ(run_overtaken_write(time_out_other_write), ESTALE);
+  EXPECT_EQ(wait_for_result(other_write), ETIMEDOUT);
+}
+
+TEST_P(ShortDelayTest, ShortageOfReadMemoryFailsNoWriteOfAKnownWriter) {
+  EXPECT_EQ(run_write_behind_stalled_reads(/*has_earlier_write=*/true), 0);
+  EXPECT_EQ(get_probe_count("server.stalled_reader_closed"), 0);
+}
+
+// K26.
+TEST_P(ShortDelayTest, KnownFailureShortageOfReadMemoryFailsAWriteOfANewWriter) {
+  EXPECT_EQ(run_write_behind_stalled_reads(/*has_earlier_write=*/false), ESTALE);
+  EXPECT_GT(get_probe_count("server.stalled_reader_closed"), 0);
+}
+
+using BrokenLinkTest = RouteScenario;
+LDFS_INSTANTIATE_ROUTES(BrokenLinkTest);
+
+// K31. The correct result is that both calls end within 1 s.
+TEST_P(BrokenLinkTest, KnownFailureOvertakenWriteBlocksItsConnectionForSeconds) {
+  start_cluster();
+  const ClientFile file_a = open_file();
+  const ClientFile file_b = open_file();
+  write_range(file_a);
+  get_network().partition(file_a.client->get_host(), find_member(0).get_host());
+  const Mutation a = start_write(file_a);
+  const Mutation disjoint_write = start_write(file_a, kNeighborRange);
+  run_for(10ms);
+  const Mutation b = write_range(file_b);
+  run_for(8s);
+  EXPECT_FALSE(a.result->has_value());
+  EXPECT_FALSE(disjoint_write.result->has_value());
+
+  EXPECT_GT(get_probe_count("server.resend_reservation_refused"), 0);
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_EQ(wait_for_result(disjoint_write), 0);
+  EXPECT_TRUE(is_stored(b));
+}
+
 class TunnelTest : public LoadScenario {
  protected:
   // Breaks a link for the duration of one write, and returns the server that relays it.

@@ -67,6 +67,24 @@ TEST_P(HandoverTest, RollingRestartFailsNoOverlappingWrite) {
   check_handovers();
 }
 
+using SaturatedHandoverTest = HandoverTest;
+INSTANTIATE_TEST_SUITE_P(, SaturatedHandoverTest, testing::Values(true),
+                         [](const auto& /*info*/) { return "Saturated"; });
+
+// N27, K29. The correct result is no ESTALE. One handover can have none, so they are repeated.
+TEST_P(SaturatedHandoverTest, KnownFailureHandoversFailOverlappingWrites) {
+  const uint64_t initial_count = get_stale_write_count();
+  for (size_t round = 0; round < 20 && get_stale_write_count() == initial_count; ++round) {
+    ASSERT_EQ(set_mode(get_server(round % 4), ServerMode::kDraining), 0);
+    run_for(2s);
+    ASSERT_EQ(set_mode(get_server(round % 4), ServerMode::kActive), 0);
+  }
+  EXPECT_GT(get_stale_write_count(), initial_count);
+  allow_overtaken_writes(UINT64_MAX);
+  finish_load();
+  EXPECT_EQ(get_probe_count("client.former_primary_abandoned"), 0);
+}
+
 // A is sent to a primary that has moved, and B starts after A and is ordered before it.
 class StaleRouteTest : public LoadScenario {
  protected:

@@ -53,6 +53,8 @@ class LoadScenario : public Scenario {
     }
   }
 
+  uint64_t get_stale_write_count() const { return stale_write_count_; }
+
   uint64_t count_writes(Duration duration) {
     const uint64_t initial_count = record_count_;
     run_for(duration);

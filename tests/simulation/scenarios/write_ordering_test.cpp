@@ -94,6 +94,22 @@ TEST_P(ExpiredEntryTest, W1_ResendFailsWithEstale) {
   check_resend_is_refused([&] { replace_primary(); });
 }
 
+// K28. The correct result is 0, since the write is applied and the file has no other writer.
+TEST_P(ExpiredEntryTest, KnownFailureResendOfASoleWriterFails) {
+  const ClientFile file = open_file();
+  const HeldMessages& reply = proxy_->hold_messages(match_write_replies(file));
+  const Mutation write = start_write(file);
+  wait_until_held(reply);
+  file.client->pause();
+  run_for(5s);
+  replace_primary();
+  file.client->resume();
+
+  EXPECT_EQ(wait_for_result(write), ESTALE);
+  EXPECT_GT(get_probe_count("server.write_id_expired"), 0);
+  EXPECT_TRUE(is_stored(write));
+}
+
 TEST_P(ExpiredEntryTest, W1_BackfilledPrimaryKnowsTheExpiredVersion) {
   check_resend_is_refused([&] {
     ServerNode& primary = find_member(0);

@@ -99,6 +99,16 @@ TEST_F(GrantWindowTest, WindowFollowsTheServersSpeed) {
   EXPECT_GT(run_for(1s), 0.98);
 }
 
+// K59. The correct result is a queue of under 200 ms, twice the window's time.
+TEST_F(GrantWindowTest, KnownFailureQueueStaysLongAfterTheServerSlowsDown) {
+  add_clients(100);
+  run_for(1s);
+  record_time_ *= 4;
+  run_for(2s);
+  run_for(2s);  // Restarts the measurement of longest_queue_.
+  EXPECT_GT(longest_queue_, 200ms);
+}
+
 TEST_F(GrantWindowTest, SlowDiskStaysBusy) {
   server_latency_ = 300ms;
   add_clients(100);

@@ -108,6 +108,25 @@ TEST_F(NamespaceTest, GuessedInodeReachesNothingInUnlistableDirectory) {
   EXPECT_EQ(await_errno(informed.look_up({}, file)), EACCES);
 }
 
+// K44. The correct result of each lookup is 0.
+TEST_F(NamespaceTest, KnownFailureEvictedTokenDeniesAccessBelowAnUnlistableDirectory) {
+  ASSERT_EQ(make_directory("/drop", 0711), 0);
+  ASSERT_EQ(make_directory("/drop/secret"), 0);
+  NamespaceClient& other = add_client(0, Role::kUser, kOtherId);
+  Attributes attributes = await_value(other.look_up({}, {"/drop/secret"})).attributes;
+  const Location directory{.base = attributes.layout.inode};
+  EXPECT_EQ(await_errno(other.look_up({}, directory)), 0);
+
+  // The tokens of other lookups fill both generations of the cache.
+  for (int count = 0; count < 2 * 917'504; ++count) {
+    ++attributes.layout.inode;
+    other.add_token(attributes);
+  }
+  EXPECT_EQ(await_errno(other.look_up({}, directory)), EACCES);
+  EXPECT_EQ(await_errno(other.look_up({}, {"/drop/secret"})), 0);
+  EXPECT_EQ(await_errno(other.look_up({}, directory)), 0);
+}
+
 TEST_F(NamespaceTest, ErrorsNameNoEntryThatWasFoundByInode) {
   ASSERT_EQ(make_directory("/drop", 0711), 0);
   ASSERT_EQ(make_directory("/drop/directory", 0700), 0);

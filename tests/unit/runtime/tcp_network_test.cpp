@@ -2,13 +2,23 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "common/file_descriptor.h"
 #include "runtime/event_loop.h"
 
 namespace ldfs {
 namespace {
 
-// It can fail only on a host whose default is BBR.
-TEST(TcpNetworkTest, ConnectingSocketDoesNotUseBbr) {
+std::string get_congestion_control(int descriptor) {
+  std::array<char, 16> name{};
+  socklen_t size = name.size() - 1;
+  EXPECT_EQ(getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size), 0);
+  return name.data();
+}
+
+// Opens a connection, and lists the algorithms of the established sockets for which `get_address`
+// returns the listener's port: getpeername selects the connecting end, getsockname the accepted
+// one.
+std::vector<std::string> list_congestion_controls(int (*get_address)(int, sockaddr*, socklen_t*)) {
   const std::unique_ptr<EventLoop> loop = EventLoop::create().value();
   Network& network = loop->get_runtime().network;
   std::unique_ptr<Stream> accepted;
@@ -19,23 +29,32 @@ TEST(TcpNetworkTest, ConnectingSocketDoesNotUseBbr) {
   const auto stream = network.connect(fmt::format("127.0.0.1:{}", listener.value()->get_port()));
   loop->run();
 
-  int socket_count = 0;
+  std::vector<std::string> names;
   for (int descriptor = 3; descriptor < 1024; ++descriptor) {
     tcp_info info{};
     socklen_t size = sizeof(info);
     getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
     if (info.tcpi_state != TCP_ESTABLISHED) continue;
-    sockaddr_in peer{};
-    size = sizeof(peer);
-    getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer), &size);
-    if (ntohs(peer.sin_port) != listener.value()->get_port()) continue;
-    std::array<char, 16> name{};
-    size = name.size() - 1;
-    ASSERT_EQ(getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size), 0);
-    EXPECT_THAT(name.data(), testing::Not(testing::StartsWith("bbr")));
-    ++socket_count;
+    sockaddr_in address{};
+    size = sizeof(address);
+    get_address(descriptor, reinterpret_cast<sockaddr*>(&address), &size);
+    if (ntohs(address.sin_port) != listener.value()->get_port()) continue;
+    names.push_back(get_congestion_control(descriptor));
   }
-  EXPECT_EQ(socket_count, 1);
+  return names;
+}
+
+// It can fail only on a host whose default is BBR.
+TEST(TcpNetworkTest, ConnectingSocketDoesNotUseBbr) {
+  EXPECT_THAT(list_congestion_controls(getpeername),
+              testing::ElementsAre(testing::Not(testing::StartsWith("bbr"))));
+}
+
+// N20. On a host whose default is BBR, the correct result is another algorithm.
+TEST(TcpNetworkTest, KnownFailureAcceptedSocketKeepsTheDefaultEvenIfItIsBbr) {
+  const FileDescriptor default_socket(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  EXPECT_THAT(list_congestion_controls(getsockname),
+              testing::ElementsAre(get_congestion_control(default_socket.get())));
 }
 
 }  // namespace
