@@ -28,6 +28,10 @@ bool is_fortran_call(int descriptor, const void* caller) {
 
 }  // namespace
 
+bool is_fortran_code(const void* address) {
+  return has_constant(address, kGfortranMarker) || has_constant(address, kFlangMarker);
+}
+
 void exit_if_fortran_call(const char* function, int descriptor, const void* caller) {
   const int error_number = errno;
   // The runtimes repeat the call after EINTR.
@@ -46,7 +50,10 @@ bool check_fortran_lookup(const char* function, const char* path, const void* ca
   const int error_number = errno;
   if (is_mount_failure(path, error_number)) {
     caller = skip_interposers(function, caller);
-    if (has_constant(caller, kGfortranMarker) || has_constant(caller, kFlangMarker)) {
+    // gfortran reports a descriptor limit correctly. flang deletes the file even then.
+    const bool is_descriptor_limit =
+        std::strcmp(function, "open") == 0 && (error_number == EMFILE || error_number == ENFILE);
+    if (is_descriptor_limit ? has_constant(caller, kFlangMarker) : is_fortran_code(caller)) {
       if ((error_number == EINTR || error_number == ESTALE) &&
           attempt_count < kMaxLookupAttemptCount)
         return true;

@@ -2,6 +2,9 @@
 
 namespace ldfs::preload {
 
+// Whether the object that holds `address` contains a Fortran runtime. Allocates no memory.
+bool is_fortran_code(const void* address);
+
 // To be called when the libc `function` has failed for the code at `caller`. Ends the process if
 // that is a Fortran runtime and `descriptor` is on a mount. Leaves errno alone.
 //

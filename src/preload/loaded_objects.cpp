@@ -85,6 +85,11 @@ const void* skip_interposers(const char* function, const void* caller) {
   return caller;
 }
 
+bool is_interposed(const char* function) {
+  return get_object_name(dlsym(RTLD_DEFAULT, function)) !=
+         get_object_name(reinterpret_cast<void*>(find_symbol));
+}
+
 bool imports_symbol(const void* address, const char* symbol) {
   Dl_info object{};
   link_map* map = nullptr;

@@ -16,6 +16,9 @@ bool defines_symbol(const void* address, const char* symbol);
 // Returns an address in that caller.
 const void* skip_interposers(const char* function, const void* caller);
 
+// Whether the program or a library that precedes this one defines `function`, as this one does.
+bool is_interposed(const char* function);
+
 // Whether the library that holds `address` refers to `symbol` without defining it.
 bool imports_symbol(const void* address, const char* symbol);
 

@@ -6,9 +6,12 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cerrno>
 #include <cstdarg>
 
 #include "preload/fortran_guard.h"
+#include "preload/loaded_objects.h"
+#include "preload/mount_lookup.h"
 
 namespace ldfs::preload {
 namespace {
@@ -20,11 +23,13 @@ std::atomic<int (*)(const char*, int, ...)> next_open = nullptr;
 std::atomic<int (*)(const char*)> next_unlink = nullptr;
 std::atomic<int (*)(const char*, void*)> next_stat = nullptr;
 std::atomic<int (*)(int, const char*, void*)> next_versioned_stat = nullptr;
+std::atomic<bool> has_preceding_interposer = false;
 
 [[gnu::constructor]] void resolve_lookup_functions() {
   const auto resolve_function = []<typename Function>(std::atomic<Function>& next,
                                                       const char* name) {
     next = reinterpret_cast<Function>(dlsym(RTLD_NEXT, name));
+    if (is_interposed(name)) has_preceding_interposer = true;
   };
   resolve_function(next_access, "access");
   resolve_function(next_open, "open");
@@ -37,7 +42,10 @@ std::atomic<int (*)(int, const char*, void*)> next_versioned_stat = nullptr;
 int run_lookup(const char* name, const void* caller, const char* path, const auto& call) {
   for (int attempt_count = 1;; ++attempt_count) {
     const auto result = static_cast<int>(call());
-    if (result >= 0 || !check_fortran_lookup(name, path, caller, attempt_count)) return result;
+    if (result >= 0 || is_path_error(errno)) return result;
+    // The other checks allocate memory and need a large stack, so only Fortran runtimes get them.
+    if (!has_preceding_interposer && !is_fortran_code(caller)) return result;
+    if (!check_fortran_lookup(name, path, caller, attempt_count)) return result;
   }
 }
 

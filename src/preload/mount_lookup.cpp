@@ -120,10 +120,14 @@ std::optional<MountPath> find_mount_path(const char* path) {
   return std::nullopt;
 }
 
-bool is_mount_failure(const char* path, int error_number) {
+bool is_path_error(int error_number) {
   constexpr std::array kPathErrors{ENOENT,  ENOTDIR, EACCES, EPERM,  ELOOP,  ENAMETOOLONG, EROFS,
                                    ETXTBSY, EEXIST,  EISDIR, EINVAL, EFAULT, EOPNOTSUPP,   EBUSY};
-  return std::ranges::count(kPathErrors, error_number) == 0 && find_mount_path(path);
+  return std::ranges::count(kPathErrors, error_number) > 0;
+}
+
+bool is_mount_failure(const char* path, int error_number) {
+  return !is_path_error(error_number) && find_mount_path(path);
 }
 
 }  // namespace ldfs::preload

@@ -92,6 +92,9 @@ $(BUILD_DIRECTORY)/cached_size: cached_size.c | $(BUILD_DIRECTORY)
 $(BUILD_DIRECTORY)/unrelated_calls: unrelated_calls.c | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -D_GNU_SOURCE -o $@ $< -pthread -ldl
 
+$(BUILD_DIRECTORY)/failed_open: failed_open.c | $(BUILD_DIRECTORY)
+	$(CC) $(CFLAGS) -o $@ $< -pthread -Wl,-z,now
+
 $(BUILD_DIRECTORY)/shared_descriptor: shared_descriptor.c | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -o $@ $< -pthread
 

@@ -8,6 +8,7 @@ import re
 import shutil
 import subprocess
 import sysconfig
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -249,3 +250,46 @@ def test_loaded_library_keeps_dlerror_and_small_stacks(library):
     command = ["env", f"LD_PRELOAD={LIBRARY_DIRECTORY / library}"]
     command.append(build_application("unrelated_calls"))
     subprocess.run(command, timeout=DEFAULT_TIMEOUT, check=True)
+
+
+@pytest.mark.parametrize("case", ["stack", "allocation"])
+@pytest.mark.parametrize(
+    "has_profiler",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(reason="N148: the profiler hides the caller", strict=True)
+        ),
+    ],
+)
+def test_failed_open_of_a_c_program_is_signal_safe(tmp_path, case, has_profiler):
+    environment = dict(os.environ)
+    if has_profiler:
+        source = b"""#include <dlfcn.h>
+            int open(const char* path, int flags, int mode) {
+              return ((int (*)(const char*, int, ...))dlsym(RTLD_NEXT, "open"))(path, flags, mode);
+            }"""
+        environment["LD_PRELOAD"] = str(tmp_path / "profiler.so")
+        compiler = ["cc", "-D_GNU_SOURCE", "-shared", "-fPIC", "-o", environment["LD_PRELOAD"]]
+        subprocess.run([*compiler, "-xc", "-"], input=source, check=True)
+    # Only a file system without a device makes the guard read the mount table.
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        os.mkfifo(f"{directory}/fifo")
+        command = [*LDFS_RUN, build_application("failed_open"), case, f"{directory}/fifo"]
+        subprocess.run(command, env=environment, timeout=DEFAULT_TIMEOUT, check=True)
+
+
+def test_gfortran_open_reports_the_descriptor_limit(mounts, tmp_path):
+    source = b"""character(8) :: name
+        do index = 100, 200
+          write (name, '(i0)') index
+          open (index, file=name, iostat=io_status)
+          if (io_status /= 0) stop 7
+        end do
+        end"""
+    program = tmp_path / "program"
+    compiler = ["gfortran", "-ffree-form", "-xf95", "-o", program, "-"]
+    subprocess.run(compiler, input=source, check=True)
+    command = [*LDFS_RUN, "prlimit", "--nofile=32", program]
+    result = subprocess.run(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT, check=False)
+    assert result.returncode == 7
