@@ -44,6 +44,9 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   if (executes || parameters->can_write) {
     LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_write_exclusion(open_inode));
   }
+  if (executes) {
+    co_await file_system.get_fortran_guard().examine_program(file_system.get_file(opened->handle));
+  }
   KernelCache& cache = file_system.get_kernel_cache();
   // The kernel sends no FLUSH request for a program.
   if (!executes) cache.get_own_calls().add_handle(opened->handle, request.get_thread_id());

@@ -61,6 +61,7 @@ shared_FORTRAN = gfortran $(FFLAGS)
 static_runtime_FORTRAN = $(shared_FORTRAN) -static-libgfortran -s
 static_FORTRAN = $(shared_FORTRAN) -static
 flang_FORTRAN = flang-new-19 -O2 -L/usr/lib/llvm-19/lib
+static_flang_FORTRAN = $(flang_FORTRAN) -static
 $(BUILD_DIRECTORY)/fortran_failed_write_%: fortran_failed_write.f90 | $(BUILD_DIRECTORY)
 	$($*_FORTRAN) -o $@ $<
 

@@ -6,6 +6,7 @@ import itertools
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sysconfig
 import tempfile
@@ -163,18 +164,50 @@ def test_static_fortran_inquire_hides_no_failure(cluster, start_mount, fault):
     assert find_wrong_results(cluster, mount, commands, fault) == []
 
 
-def test_failed_lookup_returns_to_a_static_c_program_on_the_mount(cluster, start_mount):
-    source = b"""#include <unistd.h>
-        int main(void) {
+def build_static_c_program(directory):
+    """It exits with 0 if its last call fails: a read of the file "read", or else a lookup."""
+    source = b"""#include <fcntl.h>
+        #include <unistd.h>
+        int main(int count, char** arguments) {
           char byte;
-          return access("absent", 0) == 0 || write(1, "\\n", 1) < 0 || read(0, &byte, 1) < 0 ||
-                 access("absent", 0) == 0;
+          const int file = open(arguments[1], O_CREAT | O_RDWR, 0600);
+          return write(file, "x", 1) < 0 || access("absent", 0) == 0 || write(1, "\\n", 1) < 0 ||
+                 read(0, &byte, 1) < 0 ||
+                 (*arguments[1] == 'r' ? pread(file, &byte, 1, 0) : access("absent", 0)) >= 0;
         }"""
-    mount = start_mount(cluster.config_path, "--timeout=4s")
-    program = cluster.directory / "program"
+    program = directory / "program"
     subprocess.run(["cc", "-static", "-xc", "-o", program, "-"], input=source, check=True)
-    command = [*LDFS_RUN, shutil.copy(program, mount.path)]
-    assert run_steps(cluster, mount, {"file": command}, "all_nodes") == {"file": 0}
+    return program
+
+
+@pytest.mark.parametrize(
+    "is_on_other_mount",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(reason="N151: the program is unreadable", strict=True)
+        ),
+    ],
+)
+def test_failed_call_returns_to_a_static_c_program_on_the_mount(
+    cluster, start_mount, is_on_other_mount
+):
+    mount = start_mount(cluster.config_path, "--timeout=4s")
+    program_mount = start_mount(cluster.config_path, "--timeout=4s") if is_on_other_mount else mount
+    program = shutil.copy(build_static_c_program(cluster.directory), program_mount.path)
+    commands = {name: [*LDFS_RUN, program] for name in ("lookup", "read")}
+    assert run_steps(cluster, mount, commands, "all_nodes") == {"lookup": 0, "read": 0}
+
+
+def test_failed_lookup_ends_a_static_fortran_program_on_the_mount(cluster, start_mount):
+    """gfortran would report an absent file, and flang would delete it."""
+    mount = start_mount(cluster.config_path, "--timeout=4s")
+    commands = {}
+    for linkage, operation in (("static", "exist"), ("static_flang", "open")):
+        program = shutil.copy(build_application(f"fortran_steps_{linkage}"), mount.path)
+        commands[operation] = [*LDFS_RUN, program, operation, "stream"]
+    statuses = run_steps(cluster, mount, commands, "manager")
+    assert statuses == dict.fromkeys(commands, -signal.SIGBUS)
 
 
 def test_failed_open_or_unlink_ends_a_flang_program(cluster, start_mount):
