@@ -162,7 +162,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
                        fuse_file_info* file) {
     const FilePosition position{file->fh, offset};
     if (file->lock_owner == 0) {
-      start_operation<serve_page_read>(request, position, length);
+      start_operation<serve_page_read>(request, position, length, file->flags);
     } else {
       start_operation<serve_read>(request, position, length, file->flags);
     }

@@ -61,10 +61,11 @@ Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Loc
         co_await get_namespace().open_file(make_context(request), std::move(location), parameters);
   }
   LDFS_CO_RETURN_IF_ERROR(opened.status());
-  if (parameters.can_write)
-    opened->capability.opener_pid = read_process_id(request.get_thread_id());
+  const uint32_t process_id = read_process_id(request.get_thread_id());
+  if (parameters.can_write) opened->capability.opener_pid = process_id;
   const StatusOr<OpenResult> result = co_await add_file(*opened, start_time);
   if (!result.ok()) co_return result;
+  get_file(result->handle)->set_opener_process_id(static_cast<pid_t>(process_id));
   const Capability& capability = result->capability;
   kernel_cache_.record_open(
       capability.layout.inode, result->handle,

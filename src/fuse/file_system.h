@@ -37,6 +37,7 @@ class FileSystem {
   CallerReader& get_callers() { return callers_; }
   StaticFortranGuard& get_fortran_guard() { return fortran_guard_; }
   SizeReporter& get_sizes() { return sizes_; }
+  const std::string& get_mount_point() const { return splice_guard_.get_mount_point(); }
   OpenGrants& get_open_grants() { return open_grants_; }
   RecentLookups& get_recent_lookups() { return recent_lookups_; }
   NodeAliases& get_node_aliases() { return node_aliases_; }

@@ -77,6 +77,8 @@ class OpenFile {
   // Whether an unidentified page read has had to be taken for a page fault.
   bool may_be_mapped() const { return may_be_mapped_; }
   void mark_as_mapped() { may_be_mapped_ = true; }
+  pid_t get_opener_process_id() const { return opener_process_id_; }
+  void set_opener_process_id(pid_t process_id) { opener_process_id_ = process_id; }
   RingGuard& get_ring_guard() { return ring_guard_; }
   // See preload::kTakeWriteRefusal.
   void record_write_refusal(pid_t thread_id) { refused_writers_.insert(thread_id); }
@@ -146,6 +148,7 @@ class OpenFile {
   FailedWriteGuard write_guard_;
   RingGuard ring_guard_;
   LockLoss lock_loss_;
+  pid_t opener_process_id_ = 0;
   bool may_be_mapped_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "fuse/page_operations.h"
 
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include "fuse/caller.h"
@@ -9,17 +10,36 @@
 namespace ldfs {
 namespace {
 
-// A mount that may not trace a process can often still read its memory map.
-Task<bool> may_map_file(FileSystem& file_system, pid_t thread_id, InodeId inode) {
-  const std::string map = co_await file_system.get_callers().read_memory_map(thread_id);
+bool has_mapping(const std::string& map, InodeId inode) {
   for (const absl::string_view line : absl::StrSplit(map, '\n')) {
     const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 5));
     // The fifth is the inode. overlayfs can set its high bits.
     if (fields.size() > 4 && static_cast<uint32_t>(std::strtoull(fields[4].c_str(), nullptr, 10)) ==
                                  static_cast<uint32_t>(inode))
-      co_return true;
+      return true;
   }
-  co_return map.empty();
+  return false;
+}
+
+// A mount that may not trace a process can often still read its memory map. The page fault of
+// process_vm_readv() comes from the reader, whereas the mapping belongs to the opener of `file`.
+Task<bool> may_be_page_fault(CallerReader& callers, pid_t thread_id, const OpenFile& file) {
+  const InodeId inode = file.get_capability().layout.inode;
+  const std::string map = co_await callers.read_memory_map(thread_id);
+  if (map.empty() || has_mapping(map, inode)) co_return true;
+  co_return has_mapping(co_await callers.read_memory_map(file.get_opener_process_id()), inode);
+}
+
+// The copy-up of overlayfs splices, and has no fallback. It opens a lower file with O_NOATIME.
+// overlayfs requires that such a file does not change, so its pages cannot be outdated.
+bool may_be_overlay_read(const std::string& mount_point, pid_t thread_id, int flags) {
+  if ((flags & O_NOATIME) == 0) return false;
+  const std::string mounts = read_thread_file(thread_id, "mountinfo");
+  for (const absl::string_view line : absl::StrSplit(mounts, '\n')) {
+    const size_t position = line.find(" - overlay ");
+    if (position != line.npos && line.find(mount_point, position) != line.npos) return true;
+  }
+  return false;
 }
 
 // The kernel pads a short reply with zeros, which a copy would return up to the cached size. So
@@ -55,7 +75,7 @@ Task<StatusOr<size_t>> read_pages(FileSystem& file_system, OpenFile& file, std::
 }  // namespace
 
 Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
-                             size_t length) {
+                             size_t length, int flags) {
   const SystemCall call =
       co_await file_system.get_callers().read_system_call(request.get_thread_id());
   if (call.number == SYS_sendfile || call.number == SYS_splice) {
@@ -74,8 +94,9 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
   const Capability& capability = file->get_capability();
   const InodeId inode = capability.layout.inode;
-  if (!call.is_identified && !file->may_be_mapped()) {
-    if (!co_await may_map_file(file_system, request.get_thread_id(), inode)) {
+  if (!call.is_identified && !file->may_be_mapped() &&
+      !may_be_overlay_read(file_system.get_mount_point(), request.get_thread_id(), flags)) {
+    if (!co_await may_be_page_fault(file_system.get_callers(), request.get_thread_id(), *file)) {
       co_return file_system.refuse_request(
           request, EINVAL, "a copy through the page cache, which would return outdated bytes");
     }

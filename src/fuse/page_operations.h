@@ -7,7 +7,7 @@
 namespace ldfs {
 
 Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
-                             size_t length);
+                             size_t length, int flags);
 
 // The two steps of preload/mapping_protocol.h. The second returns false for any other open.
 Task<Status> serve_mapping_announcement(FileSystem& file_system, FuseRequest& request,

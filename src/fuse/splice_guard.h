@@ -26,6 +26,7 @@ class SpliceGuard {
   Task<> add_inode(InodeId inode);
   // Call it once `inode` is no longer open.
   void remove_inode(InodeId inode);
+  const std::string& get_mount_point() const { return mount_point_; }
   bool is_own_thread(pid_t thread_id) const {
     return thread_id == mark_thread_.get_thread_id() || thread_id == event_thread_.get_thread_id();
   }

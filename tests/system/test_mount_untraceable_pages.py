@@ -1,0 +1,80 @@
+"""A mount that cannot trace its callers serves the page reads that have no fallback."""
+
+import os
+
+import pytest
+
+from harness.mount import WITHOUT_TRACING
+from harness.mount_scripts import run_script
+from harness.mpi import LDFS_RUN
+
+pytestmark = pytest.mark.skipif(
+    os.geteuid() != 0, reason="only root can drop a capability of a mount"
+)
+KNOWN_FAILURE = pytest.mark.xfail(reason="N152: it equals a sendfile", strict=True)
+
+
+@pytest.fixture
+def path(cluster, start_mount):
+    path = start_mount(cluster.config_path, prefix=WITHOUT_TRACING).path / "lower" / "file"
+    path.parent.mkdir()
+    path.write_bytes(b"data")
+    return path
+
+
+@pytest.mark.parametrize(
+    ("prefix", "opener"),
+    [((), "child"), (LDFS_RUN, "child"), pytest.param((), "parent", marks=KNOWN_FAILURE)],
+    ids=["plain", "preload", "inherited"],
+)
+def test_other_process_reads_an_untouched_mapping(path, prefix, opener):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_RDONLY) if sys.argv[2] == "parent" else None
+        read_end, write_end = os.pipe()
+        child_id = os.fork()
+        if child_id == 0:
+            signal.alarm(60)
+            descriptor = descriptor or os.open(sys.argv[1], os.O_RDONLY)
+            mapping = mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE)
+            address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+            os.write(write_end, struct.pack("PN", address, 4))
+            signal.pause()
+        try:
+            os.close(write_end)
+            buffer = ctypes.create_string_buffer(4)
+            local, remote = struct.pack("PN", ctypes.addressof(buffer), 4), os.read(read_end, 16)
+            one, zero = ctypes.c_ulong(1), ctypes.c_ulong(0)
+            assert libc.process_vm_readv(child_id, local, one, remote, one, zero) == 4
+            assert buffer.raw == b"data"
+        finally:
+            os.kill(child_id, signal.SIGKILL)
+            os.waitpid(child_id, 0)
+    """
+    run_script(prefix, source, path, opener)
+
+
+@pytest.mark.parametrize("is_absolute", [True, pytest.param(False, marks=KNOWN_FAILURE)])
+def test_overlayfs_copies_a_file_up(path, tmp_path, is_absolute):
+    source = """
+        top, mount_point, lower = sys.argv[1:]
+        assert libc.mount(b"tmpfs", top.encode(), b"tmpfs", 0, None) == 0
+        for name in ("upper", "work", "merged"):
+            os.mkdir(f"{top}/{name}")
+        os.chdir(mount_point)
+        options = f"lowerdir={lower},upperdir={top}/upper,workdir={top}/work".encode()
+        assert libc.mount(b"overlay", f"{top}/merged".encode(), b"overlay", 0, options) == 0
+        with open(f"{top}/merged/file", "r+b") as file:
+            assert file.read() == b"data"
+    """
+    top = tmp_path / "overlay"
+    top.mkdir()
+    lower = path.parent if is_absolute else path.parent.name
+    run_script(["unshare", "--mount"], source, top, path.parent.parent, lower)
+
+
+def test_sendfile_with_o_noatime_is_refused_without_an_overlayfs(path):
+    source = """
+        descriptor, copy = os.open(sys.argv[1], os.O_NOATIME), os.memfd_create("copy")
+        assert get_error_number(os.sendfile, copy, descriptor, 0, 4) == errno.EINVAL
+    """
+    run_script([], source, path)
