@@ -8,7 +8,7 @@ Suspected by an independent test of the clients, and reproduced during this fix.
 
 **Fix.** A call of several system calls blocks the signals that have a handler, so they are delivered when it returns. Blocking all would hide `SIGTERM` from the mount, which must also see `SIGINT`, `SIGQUIT` and `SIGABRT`. For their handlers, `JumpGuard` registers a cleanup routine that glibc's `longjmp` runs. It waits for the window's transfers, and closes the private descriptor.
 
-A first version had only that routine. An independent check showed that the file offset then stayed at the end of the whole range, so the next `write` followed a hole. That remains for those three signals, whose call may be partly applied anyway.
+A first version had only that routine. An independent check showed that the file offset then stayed at the end of the whole range, so the next `write` followed a hole. For those three signals, see [N153](N153-offset-after-jump.md).
 
 **Cost.** Such a call queries each signal's disposition. The slot of an abandoned window is not used again.
 

@@ -5,8 +5,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <climits>
+#include <csignal>
 #include <span>
 
 #include "preload/jump_guard.h"
@@ -61,10 +63,33 @@ bool can_write_through_kernel(const IoCall& call) {
          limit.rlim_cur == RLIM_INFINITY;
 }
 
+// The range that a write has taken from the file offset.
+struct ReservedRange {
+  int descriptor = -1;
+  off_t end = 0;
+  off_t length = 0;
+
+  // For a JumpGuard. Returns the part past the end of the file, so that the next write follows no
+  // hole. The transfers of a call start in ascending order, and have finished by now.
+  void abandon_call() const {
+    struct stat status;
+    const off_t size = fstat(descriptor, &status) == 0 ? status.st_size : 0;
+    if (size < end) restore_file_offset(descriptor, end, std::min(end - size, length));
+  }
+};
+
 // One relative lseek reserves the range, so writers that share the offset never overlap.
 std::optional<ssize_t> write_at_file_offset(Slot& slot, MemoryCursor memory, size_t size) {
   const auto length = static_cast<off_t>(size);
+  // No handler may run between the reservation and its guard.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
   const off_t end = lseek(slot.get_descriptor(), length, SEEK_CUR);
+  ReservedRange range{slot.get_descriptor(), end, length};
+  const JumpGuard guard(range);
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   if (end < 0) return std::nullopt;
   // A write through the kernel appends at the offset that its append has left.
   const bool is_sentinel = end - size >= kMinSentinel;

@@ -42,6 +42,11 @@ def test_write_ends_when_a_signal_handler_jumps_out_of_it(mounts, mode):
     run_shared_descriptor(mode, mounts[0])
 
 
+@pytest.mark.xfail(reason="N153: the file size does not show how far the call got", strict=False)
+def test_file_offset_is_exact_after_a_jump_out_of_an_overwrite(mounts):
+    run_shared_descriptor("jump_in_overwrite", mounts[0])
+
+
 def test_exec_during_an_append_keeps_the_fcntl_lock(cluster, mounts):
     source = """
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
