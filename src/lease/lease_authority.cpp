@@ -81,21 +81,42 @@ Task<> LeaseAuthority::run_term() {
     co_await sleep_for(runtime_.clock, kRetryDelay);
     records = co_await store_.start_term();
   }
+  Duration longest_duration = lease_duration_;
   for (const auto& [id, record] : *records) {
-    leases_.emplace(id, Lease{.duration = record.duration > 0s ? record.duration : lease_duration_,
-                              .renewal_time = serving_time_,
-                              .lock_event = Condition(runtime_.clock),
-                              .may_have_locks = record.may_have_locks});
+    longest_duration = std::max(longest_duration, record.duration);
+    if (id == kPlaceholderLease) adoption_duration_ = std::max(lease_duration_, record.duration);
+    leases_.emplace(
+        id, Lease{.duration = id == kPlaceholderLease ? adoption_duration_ : record.duration,
+                  .renewal_time = serving_time_,
+                  .lock_event = Condition(runtime_.clock),
+                  .may_have_locks = record.may_have_locks});
     unreclaimed_leases_.insert(id);
     shortest_duration_ = std::min(shortest_duration_, leases_.at(id).duration);
   }
   // The previous term could delete files until now.
   open_files_ = OpenFileTable(runtime_.clock.now());
+  copied_duration_ = store_.get_longest_lease().copied_duration;
   is_serving_ = true;
+  tasks_.spawn(record_longest_lease(longest_duration));
   tasks_.spawn(maintain_marker());
   tasks_.spawn(find_unlinked_files());
   tasks_.spawn(delete_unused_files());
   co_await expire_leases();
+}
+
+Task<> LeaseAuthority::record_longest_lease(Duration duration) {
+  copied_duration_ = std::min(copied_duration_, duration);
+  while (store_.get_longest_lease().duration != duration) {
+    const Status status = co_await store_.store_longest_lease({duration, copied_duration_});
+    if (!status.ok()) co_await sleep_for(runtime_.clock, kRetryDelay);
+  }
+  if (copied_duration_ == duration) co_return;
+  co_await hooks_.flush_namespace_copy(FlushLevel::kReplicated);
+  copied_duration_ = duration;
+  // So that later terms need no flush.
+  while (!(co_await store_.store_longest_lease({duration, duration})).ok()) {
+    co_await sleep_for(runtime_.clock, kRetryDelay);
+  }
 }
 
 Task<> LeaseAuthority::expire_leases() {
@@ -166,7 +187,7 @@ Task<> LeaseAuthority::delete_unused_files() {
       co_await deletion_due_.wait();
     }
     std::vector<InodeId> inodes = open_files_.start_deletion(kMaxDeletionsPerFlush);
-    co_await hooks_.flush_namespace_copy();
+    co_await hooks_.flush_namespace_copy(FlushLevel::kReplicatedUnlessFull);
     for (std::span remainder(inodes); !remainder.empty();) {
       const auto batch = remainder.first(std::min(remainder.size(), kMaxDeletionsPerTransaction));
       auto deleted = co_await store_.delete_unlinked_files({batch.begin(), batch.end()});
@@ -191,6 +212,10 @@ Status LeaseAuthority::check_serving() const {
 bool LeaseAuthority::can_delete_files() const {
   return std::ranges::all_of(unreclaimed_leases_,
                              [this](LeaseId id) { return leases_.at(id).is_ending; });
+}
+
+Duration LeaseAuthority::get_recoverable_duration(const Lease& lease) const {
+  return std::min(lease.duration, copied_duration_);
 }
 
 bool LeaseAuthority::needs_marker_change(LeaseId id, const Lease& lease) const {
@@ -234,7 +259,7 @@ Task<Status> LeaseAuthority::adopt_lease(const UpdateLeaseRequest& request) {
     if (!lease_quota_.can_reclaim(request.credential_id)) co_return OkStatus();
     lease_quota_.acquire(request.credential_id);
     hit_probe<"lease.adopted">();
-    leases_.emplace(id, Lease{.duration = lease_duration_,
+    leases_.emplace(id, Lease{.duration = adoption_duration_,
                               .renewal_time = serving_time_,
                               .lock_event = Condition(runtime_.clock),
                               .credential_id = request.credential_id,
@@ -246,7 +271,7 @@ Task<Status> LeaseAuthority::adopt_lease(const UpdateLeaseRequest& request) {
     co_return OkStatus();
   }
   LDFS_CO_RETURN_IF_ERROR(
-      co_await store_.store_lease(id, {lease_duration_, /*may_have_locks=*/true}));
+      co_await store_.store_lease(id, {adoption_duration_, /*may_have_locks=*/true}));
   if (Lease* lease = find_lease(id)) lease->is_stored = true;
   co_return OkStatus();
 }
@@ -340,6 +365,12 @@ Task<StatusOr<UpdateLeaseReply>> LeaseAuthority::handle_request(const UpdateLeas
   LDFS_CO_RETURN_IF_ERROR(co_await adopt_lease(request));
   LDFS_CO_RETURN_IF_ERROR(co_await allow_locks(request));
   const Lease* lease = find_lease(request.lease);
+  if (lease != nullptr && lease->may_have_locks &&
+      get_recoverable_duration(*lease) < lease->duration) {
+    // The periodic confirmations can be too far apart for the shortened validity.
+    LDFS_CO_RETURN_IF_ERROR(co_await store_.confirm_term());
+    lease = find_lease(request.lease);
+  }
   if (lease == nullptr || request.term != store_.get_term()) {
     // A former leader must neither end a newer lease nor take a client back to its own term.
     LDFS_CO_RETURN_IF_ERROR(co_await store_.confirm_term());
@@ -365,9 +396,13 @@ UpdateLeaseReply LeaseAuthority::apply_update(LeaseId id, const UpdateLeaseReque
   if (!lease.credential_id)
     lease_quota_.acquire(lease.credential_id.emplace(request.credential_id));
   const Duration history = now - open_files_.get_history_start();
+  const Duration duration = get_recoverable_duration(lease);
+  // A client relies on one read of the marker for a renewal interval.
+  const Duration renewal_interval =
+      get_renewal_interval(id, lease.may_have_locks ? duration : lease.duration);
   UpdateLeaseReply reply{.lease = id,
                          .term = store_.get_term(),
-                         .renewal_interval = get_renewal_interval(id, lease.duration),
+                         .renewal_interval = renewal_interval,
                          .deletion_history = history - history / kClockDriftDivisor};
   for (const FileUpdate& file : request.files) update_file(id, lease, file, reply);
   for (const LockUpdate& lock : request.locks) {
@@ -383,8 +418,8 @@ UpdateLeaseReply LeaseAuthority::apply_update(LeaseId id, const UpdateLeaseReque
       reply.expiry_marker = {.size = *size};
     }
     // Another term may have started right after the last confirmation.
-    reply.validity = lease.duration - (now - store_.get_confirmation_time()) -
-                     get_validity_margin(lease.duration);
+    reply.validity =
+        duration - (now - store_.get_confirmation_time()) - get_validity_margin(duration);
   }
   if (open_files_.has_deletable_files()) deletion_due_.notify_all();
   return reply;

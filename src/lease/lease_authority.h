@@ -9,6 +9,7 @@
 #include "lease/lock_table.h"
 #include "lease/open_file_table.h"
 #include "protocol/credential_quota.h"
+#include "protocol/recovery_messages.h"
 #include "runtime/runtime.h"
 
 namespace ldfs {
@@ -24,9 +25,9 @@ struct LeaseOptions {
 };
 
 struct DeletionHooks {
-  // Waits until the servers' copy of the namespace has the earlier unlinks. Otherwise `ldfs manager
-  // recover` would lose a name that was moved from a deleted file to a new one.
-  std::function<Task<>()> flush_namespace_copy;
+  // Waits until the servers' copy of the namespace has the earlier changes. Otherwise `ldfs manager
+  // recover` would lose a name that was moved from a deleted file to a new one, or a LongestLease.
+  std::function<Task<>(FlushLevel)> flush_namespace_copy;
   // Tells the servers about inodes whose deletion records are committed.
   std::function<Task<>(InodeSet)> announce_deletions;
 };
@@ -75,6 +76,7 @@ class LeaseAuthority {
   };
 
   Task<> run_term();
+  Task<> record_longest_lease(Duration duration);
   Task<> expire_leases();
   Task<> maintain_marker();
   Task<> find_unlinked_files();
@@ -85,6 +87,8 @@ class LeaseAuthority {
   Status check_serving() const;
   bool is_in_grace_period() const { return !unreclaimed_leases_.empty(); }
   bool can_delete_files() const;
+  // Returns the part of the lease's duration for which a recovery of the managers would wait.
+  Duration get_recoverable_duration(const Lease& lease) const;
   // Whether the client may still rely on a lock because the marker is unchanged.
   bool needs_marker_change(LeaseId id, const Lease& lease) const;
   // Returns null if the lease has ended or is ending.
@@ -109,6 +113,8 @@ class LeaseAuthority {
   Runtime runtime_;
   Duration lease_duration_;
   Duration shortest_duration_ = lease_duration_;  // Leases of earlier terms keep their durations.
+  Duration adoption_duration_ = lease_duration_;  // That of the placeholder.
+  Duration copied_duration_{};                    // As in LongestLease.
   DeletionHooks hooks_;
   LeaseStore store_;
   bool is_serving_ = false;

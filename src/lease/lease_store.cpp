@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "common/probe.h"
+#include "namespace/change_log.h"
 #include "namespace/unlinked_files.h"
 
 namespace ldfs {
@@ -46,9 +47,9 @@ Status write_lease(StoreView& view, const char* prefix, LeaseId lease,
 
 }  // namespace
 
-Transaction::Put make_placeholder_lease() {
+Transaction::Put make_placeholder_lease(Duration duration) {
   return {make_block_key(kBlockKeyPrefix, kPlaceholderLease),
-          encode_stored_value(LeaseBlock{{kPlaceholderLease}})};
+          encode_stored_value(LeaseBlock{{kPlaceholderLease, duration}})};
 }
 
 LeaseStore::LeaseStore(Clock& clock, KeyValueStore& store, TermId term)
@@ -59,8 +60,11 @@ LeaseStore::LeaseStore(Clock& clock, KeyValueStore& store, TermId term)
 
 Task<StatusOr<std::map<LeaseId, LeaseRecord>>> LeaseStore::start_term() {
   LDFS_CO_RETURN_IF_ERROR(co_await batcher_.execute([this](StoreView& view) {
+    const auto longest_lease = read_stored_value<LongestLease>(view, std::string(kLongestLeaseKey));
     // The read makes the put conditional, so that a delayed attempt ends no later term.
     LDFS_RETURN_IF_ERROR(view.read_key(kTermKey).status());
+    LDFS_RETURN_IF_ERROR(longest_lease.status());
+    longest_lease_ = longest_lease->value;
     view.put_key(kTermKey, encode_stored_value(term_));
     return OkStatus();
   }));
@@ -89,6 +93,15 @@ Task<StatusOr<std::map<LeaseId, Duration>>> LeaseStore::read_leases(const char* 
 
 Task<Status> LeaseStore::confirm_term() {
   return run_in_term([](StoreView& /*view*/) { return OkStatus(); });
+}
+
+Task<Status> LeaseStore::store_longest_lease(LongestLease longest_lease) {
+  LDFS_CO_RETURN_IF_ERROR(co_await run_in_term([&](StoreView& view) {
+    view.put_key(std::string(kLongestLeaseKey), encode_stored_value(longest_lease));
+    return OkStatus();
+  }));
+  longest_lease_ = longest_lease;
+  co_return OkStatus();
 }
 
 LeaseId LeaseStore::generate_lease_id(Random& random) {

@@ -9,10 +9,18 @@
 
 namespace ldfs {
 
-// Stands for the leases of a store that was lost. It has duration 0, and no client reclaims it, so
-// the next term starts with a whole grace period.
+// The value of kLongestLeaseKey, which the servers' copy of the namespace includes. The defaults
+// apply while that key is absent.
+struct LongestLease {
+  Duration duration = kDefaultLeaseDuration;  // No stored lease is longer.
+  // The servers' copy has at least this `duration`, so a recovery waits at least this long.
+  Duration copied_duration = kDefaultLeaseDuration;
+};
+
+// Stands for the leases of a store that was lost. It has the duration of the longest, and no client
+// reclaims it, so the next term starts with a whole grace period.
 inline constexpr LeaseId kPlaceholderLease = 0;
-Transaction::Put make_placeholder_lease();
+Transaction::Put make_placeholder_lease(Duration duration);
 
 struct LeaseRecord {
   Duration duration{};
@@ -34,6 +42,9 @@ class LeaseStore {
   // Ends the previous term, and returns its leases.
   Task<StatusOr<std::map<LeaseId, LeaseRecord>>> start_term();
   Task<Status> confirm_term();
+  // Valid after start_term().
+  const LongestLease& get_longest_lease() const { return longest_lease_; }
+  Task<Status> store_longest_lease(LongestLease longest_lease);
   // Consecutive leases share a key, so that the start of a job writes few keys.
   LeaseId generate_lease_id(Random& random);
   Task<Status> store_lease(LeaseId lease, LeaseRecord record);
@@ -55,6 +66,7 @@ class LeaseStore {
   uint64_t generated_id_count_ = 0;
   bool is_superseded_ = false;
   TimePoint confirmation_time_;
+  LongestLease longest_lease_;
   TransactionBatcher batcher_;
 };
 

@@ -119,7 +119,7 @@ class Manager::Implementation {
   // Only the leader calls them.
   DeletionHooks make_deletion_hooks() {
     return {.flush_namespace_copy =
-                [this] { return copier_.value().flush_changes(FlushLevel::kReplicatedUnlessFull); },
+                [this](FlushLevel level) { return copier_.value().flush_changes(level); },
             .announce_deletions =
                 [this](InodeSet inodes) {
                   return announce_deletions(runtime_.clock, monitor_, std::move(inodes),

@@ -8,9 +8,10 @@ namespace ldfs {
 
 inline constexpr std::string_view kChangeLogPrefix = "namespace/changes/";
 inline constexpr std::string_view kRevokedCredentialsKey = "credentials/revoked";
+inline constexpr std::string_view kLongestLeaseKey = "leases/longest";
 // All other keys of the namespace are temporary, or can be derived from these.
 inline constexpr std::array kCopiedKeyPrefixes{kEntryKeyPrefix, kTimesKeyPrefix, kInodeCounterKey,
-                                               kRevokedCredentialsKey};
+                                               kRevokedCredentialsKey, kLongestLeaseKey};
 
 bool is_copied_key(std::string_view key);
 

@@ -73,11 +73,6 @@ def test_dead_client_without_locks_delays_no_lock_past_its_lease(cluster):
         assert file.pread(5, 0) == b"/file"
 
 
-@pytest.mark.xfail(
-    reason="N147: a recovery does not know the old lease_duration",
-    raises=AssertionError,
-    strict=False,
-)
 def test_recovery_with_a_shorter_lease_duration_gives_no_second_holder(cluster):
     restart_manager(cluster, "60s")
     command = [sys.executable, "-c", HOLDER, cluster.config_path]

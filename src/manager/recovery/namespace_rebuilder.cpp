@@ -62,7 +62,7 @@ class NamespaceRebuilder {
     delete_unknown_inodes();
     adopt_orphans();
     write_keys();
-    result_.contents.push_back(make_placeholder_lease());
+    result_.contents.push_back(make_placeholder_lease(longest_lease_.duration));
     return std::move(result_);
   }
 
@@ -83,6 +83,11 @@ class NamespaceRebuilder {
       const auto ids = decode_stored_value<std::vector<uint64_t>>(key, value);
       LDFS_RETURN_IF_ERROR(ids.status());
       revoked_credential_ids_.insert(ids->begin(), ids->end());
+    } else if (key == kLongestLeaseKey) {
+      const auto longest_lease = decode_stored_value<LongestLease>(key, value);
+      LDFS_RETURN_IF_ERROR(longest_lease.status());
+      longest_lease_ = *longest_lease;
+      result_.contents.push_back({key, value});
     } else if (key.starts_with(kTimesKeyPrefix)) {
       result_.contents.push_back({key, value});
     }
@@ -163,6 +168,7 @@ class NamespaceRebuilder {
   const RecoveryState& journals_;
   bool has_copy_ = false;
   Duration now_;
+  LongestLease longest_lease_;
   InodeSet deleted_inodes_;
   std::set<uint64_t> revoked_credential_ids_;
   absl::btree_map<InodeId, Entry> entries_;

@@ -53,6 +53,15 @@ class LeaseTest : public Scenario {
       return manager.is_running() && manager.get_metrics().status.is_leader;
     });
   }
+  // Restarts the managers.
+  void set_lease_duration(Duration duration) {
+    for (ManagerNode& manager : cluster_->get_managers()) {
+      manager.kill();
+      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): the next start reads the options.
+      const_cast<ManagerOptions&>(manager.get_options()).lease_duration = duration;
+    }
+    for (ManagerNode& manager : cluster_->get_managers()) manager.start();
+  }
   void partition_from_managers(const Node& node) {
     for (const ManagerNode& manager : cluster_->get_managers()) {
       get_network().partition(node.get_host(), manager.get_host());
@@ -200,6 +209,54 @@ TEST_F(LeaseTest, RecoveryOfTheManagersRestoresNoExpiredLock) {
   require_ok(recover_managers(*cluster_).status());
   holder_.client->resume();
   EXPECT_EQ(wait_for_result(start_write(holder_)), ENOLCK);
+}
+
+TEST_F(LeaseTest, RecoveryWaitsForTheLongestEarlierLease) {
+  set_lease_duration(3 * kLease);
+  holder_ = open_file();
+  run_for(kLease);
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  partition_from_managers(*holder_.client);
+  set_lease_duration(kLease);
+  for (int recovery_count = 0; recovery_count < 2; ++recovery_count) {
+    run_for(3s);
+    lose_manager_data(*cluster_);
+    require_ok(recover_managers(*cluster_).status());
+  }
+  ASSERT_EQ(wait_for_lock(other_), 0);
+  EXPECT_NE(wait_for_result(start_write(holder_, kRange, 5s)), 0);
+}
+
+TEST_F(LeaseTest, AdoptedLeaseKeepsTheLongestEarlierDuration) {
+  set_lease_duration(3 * kLease);
+  holder_ = open_file();
+  run_for(2 * kLease);
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  set_lease_duration(kLease);
+  lose_manager_data(*cluster_);
+  require_ok(recover_managers(*cluster_).status());
+  run_for(4 * kLease);
+  partition_from_managers(*holder_.client);
+  run_for(2 * kLease);
+  EXPECT_EQ(try_lock(other_, kExclusive), EAGAIN);
+  ASSERT_EQ(wait_for_lock(other_), 0);
+  EXPECT_NE(wait_for_result(start_write(holder_, kRange, 5s)), 0);
+}
+
+TEST_F(LeaseTest, HolderReliesOnNoDurationThatTheCopyLacks) {
+  run_for(kLease);
+  proxy_->hold_messages({.type = MessageType::kAppendNamespaceCopy}, SIZE_MAX);
+  set_lease_duration(30 * kLease);
+  holder_ = open_file();
+  run_for(kLease);
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  write_range(holder_);
+  partition_from_managers(*holder_.client);
+  set_lease_duration(kLease);
+  lose_manager_data(*cluster_);
+  require_ok(recover_managers(*cluster_).status());
+  ASSERT_EQ(wait_for_lock(other_), 0);
+  EXPECT_NE(wait_for_result(start_write(holder_, kRange, 5s)), 0);
 }
 
 TEST_F(LeaseTest, PauseOfAllManagersExpiresNoLease) {
