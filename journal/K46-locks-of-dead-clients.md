@@ -6,4 +6,4 @@
 - **Fix:** None. A dead client without locks no longer waits for the marker ([N13](N13-lock-stalls.md)).
 - **Rejected or failed:** Passing the lock on without a change of the marker gave two holders ([N10](N10-expired-lock.md)). Without the marker, held locks would not outlast an outage of the managers.
 - **Cost:** None.
-- **Test:** `LeaseTest.LockStaysWhileTheDisksOfTheExpiryMarkerMayReturn` requires the wait.
+- **Test:** `LeaseTest.LockStaysWhileTheDisksOfTheExpiryMarkerMayReturn` requires the wait. `LeaseTest.KnownFailure*` show the first and the last symptom.

@@ -85,6 +85,14 @@ def test_isolated_trial(tmp_path, trial):
     run_isolated("faults.manager_trials", trial, tmp_path)
 
 
+@pytest.mark.xfail(
+    reason="N9: a removed manager that reaches no server answers lookups", raises=AssertionError
+)
+def test_removed_manager_gives_no_stale_listing(tmp_path):
+    run_isolated("faults.manager_trials", "removed_majority", tmp_path)
+    assert (tmp_path / "listing").read_text().split() in ([], ["file", "later"])
+
+
 @pytest.mark.parametrize("manager_count", [1, 3, 5])
 def test_random_disk_faults_lose_no_acknowledged_change(tmp_path, manager_count):
     """LDFS_MANAGER_FAULT_ROUNDS lengthens the run, and LDFS_MANAGER_FAULT_SEED varies it."""

@@ -259,6 +259,33 @@ TEST_F(LeaseTest, HolderReliesOnNoDurationThatTheCopyLacks) {
   EXPECT_NE(wait_for_result(start_write(holder_, kRange, 5s)), 0);
 }
 
+// K46. The correct result is 0.
+TEST_F(LeaseTest, KnownFailureLockOfADeadClientStaysWhileGroupZeroIsNotWritable) {
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  holder_.client->lose_power();
+  for (ServerNode& server : cluster_->get_servers()) server.kill();
+  run_for(3 * kLease);
+  EXPECT_EQ(try_lock(other_, kExclusive), EAGAIN);
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  EXPECT_EQ(wait_for_lock(other_), 0);
+}
+
+// K46. The correct result is 0.
+TEST_F(LeaseTest, KnownFailureRecoveryTakesALiveLockIfAnotherWasExpiring) {
+  run_for(1min);
+  ASSERT_EQ(try_lock(other_, kShared), 0);
+  other_.client->lose_power();
+  run_for(kLease / 2 - 2s);
+  ASSERT_EQ(try_lock(holder_, kShared), 0);
+  holder_.client->pause();  // It misses only the renewal that has the changed marker.
+  run_for(5s);
+  lose_manager_data(*cluster_);
+  require_ok(recover_managers(*cluster_).status());
+  holder_.client->resume();
+  run_for(kLease / 2);
+  EXPECT_EQ(wait_for_result(start_write(holder_)), ENOLCK);
+}
+
 TEST_F(LeaseTest, PauseOfAllManagersExpiresNoLease) {
   ASSERT_EQ(try_lock(holder_, kExclusive), 0);
   for (ManagerNode& manager : cluster_->get_managers()) manager.pause();

@@ -75,6 +75,32 @@ def remove_majority_in_partition(cluster: IsolatedCluster, *, is_minority_curren
     assert cluster.run("ls", "/").stdout.split() == expected_names
 
 
+def list_on_removed_manager(cluster: IsolatedCluster) -> None:
+    """Stores in `listing` what a removed manager without links to servers lists after a mkdir."""
+
+    def run_on_host(name: str, *arguments: str, check: bool = True) -> str:
+        command = [*cluster.network.get_command_prefix(name), str(LDFS_PROGRAM), *arguments]
+        return subprocess.run(
+            command, env=cluster.environment, check=check, stdout=subprocess.PIPE, text=True
+        ).stdout
+
+    managers = zip(MANAGERS, cluster.get_status()["managers"], strict=True)
+    minority = next(name for name, manager in managers if manager["state"] != "leader")
+    majority = [name for name in MANAGERS if name != minority]
+    others = [minority, *(f"server-{index}" for index in range(3))]
+    links = [(name, other) for name in majority for other in others]
+    cluster.network.drop_packets("partition", [*links, *((other, name) for name, other in links)])
+    for name in majority:
+        run_on_host(minority, "manager", "remove", name)
+    run_on_host(minority, "mkdir", "/later")
+    config_path = Path(shutil.copy(cluster.config_path, cluster.directory / "short-timeout.toml"))
+    set_config_value(config_path, "timeout", "10s")
+    listing = run_on_host(majority[0], "ls", f"--config={config_path}", "/", check=False)
+    (cluster.directory / "listing").write_text(listing)
+    cluster.network.remove_rule("partition")
+    cluster.wait_until_health()
+
+
 def main() -> None:
     trial, directory = sys.argv[1:]
     cluster = IsolatedCluster(Path(directory), Configuration(2, "forward", False, "mixed"))
@@ -89,7 +115,12 @@ def main() -> None:
             restart_on_full_disks(cluster)
         else:
             cluster.run("mv", "/file", "/file")  # Flushes the time that the close has set.
-            remove_majority_in_partition(cluster, is_minority_current=trial == "current_minority")
+            if trial == "removed_majority":
+                list_on_removed_manager(cluster)
+            else:
+                remove_majority_in_partition(
+                    cluster, is_minority_current=trial == "current_minority"
+                )
         check_files(cluster, "/file")
         assert not cluster.find_crash_reports()
     finally:
