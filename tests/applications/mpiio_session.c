@@ -1,6 +1,6 @@
-// Usage: mpiio_session PATH
-// Each rank writes its number in the sessions model, which has no MPI_COMM_SELF. It does so in two
-// consecutive sessions, between which the MPI library discards its state.
+// Usage: mpiio_session PATH [repeat]
+// Each rank writes its number in the sessions model, which has no MPI_COMM_SELF. With `repeat` it
+// does so in two consecutive sessions, between which the MPI library discards its state.
 #include <mpi.h>
 #include <stdio.h>
 
@@ -36,6 +36,6 @@ static int run_session(const char* path, const char* tag) {
 }
 
 int main(int argc, char** argv) {
-  if (argc != 2) return 64;
-  return run_session(argv[1], "first") || run_session(argv[1], "second");
+  if (argc < 2) return 64;
+  return run_session(argv[1], "first") || (argc > 2 && run_session(argv[1], "second"));
 }

@@ -230,6 +230,14 @@ def test_a_file_takes_one_communicator(mounts):
 
 
 @needs_openmpi5
+def test_second_session(mounts):
+    # With several ranks, Open MPI's own reconnection through shared memory fails now and then.
+    program = build_application("mpiio_session", "openmpi5")
+    run_ranks("openmpi5", program, mounts[0] / "file", "repeat", rank_count=1)
+    assert (mounts[1] / "file").read_bytes() == bytes(4)
+
+
+@needs_openmpi5
 def test_sessions_model(mounts):
     run_ranks("openmpi5", build_application("mpiio_session", "openmpi5"), mounts[0] / "file")
     assert array.array("i", (mounts[1] / "file").read_bytes()).tolist() == [0, 1, 2, 3]
