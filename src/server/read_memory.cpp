@@ -1,7 +1,5 @@
 #include "server/read_memory.h"
 
-#include <deque>
-
 #include "common/probe.h"
 
 namespace ldfs {
@@ -127,34 +125,55 @@ void ReadMemory::serve_waiters() {
                [this] { serve_waiters(); });
 }
 
-bool ReadMemory::grant_in_turns() {
-  // The sessions that may get another turn, starting with the one whose turn it is.
-  std::deque<std::pair<uint64_t, Account*>> queue;
-  uint64_t slow_bytes = 0;
-  auto next = accounts_.lower_bound(next_session_id_);
+ReadMemory::SessionQueue ReadMemory::list_waiting_sessions(uint64_t first_session_id) {
+  SessionQueue queue;
+  auto next = accounts_.lower_bound(first_session_id);
   for (size_t count = 0; count < accounts_.size(); ++count, ++next) {
     if (next == accounts_.end()) next = accounts_.begin();
-    Account& account = next->second;
-    if (account.is_slow) slow_bytes += account.reserved_bytes + account.reply_bytes;
-    if (!account.waiters.empty()) queue.emplace_back(next->first, &account);
+    if (!next->second.waiters.empty()) queue.emplace_back(next->first, &next->second);
   }
+  return queue;
+}
+
+bool ReadMemory::grant_in_turns() {
+  uint64_t slow_bytes = 0;
+  for (const auto& [session_id, account] : accounts_) {
+    if (account.is_slow) slow_bytes += account.reserved_bytes + account.reply_bytes;
+  }
+  SessionQueue turns = list_waiting_sessions(next_session_id_);
+  // Each turn of a slow session goes to the front of `slow_queue`, which keeps that position while
+  // slow sessions are at their limit. `turns` never has more slow sessions than `slow_queue`.
+  SessionQueue slow_queue = list_waiting_sessions(next_slow_session_id_);
+  std::erase_if(slow_queue, [](const auto& entry) { return !entry.second->is_slow; });
   bool has_served_all = true;
-  for (; !queue.empty(); queue.pop_front()) {
-    const auto [session_id, account] = queue.front();
+  for (; !turns.empty(); turns.pop_front()) {
+    const auto turn = turns.front();
+    const bool is_slow = turn.second->is_slow;
+    const auto [session_id, account] = is_slow ? slow_queue.front() : turn;
     Reservation& reservation = *account->waiters.front();
-    if (!has_share(*account, reservation.size_)) continue;
-    if (account->is_slow) {
+    if (!has_share(*account, reservation.size_)) {
+      if (is_slow) slow_queue.pop_front();
+      continue;
+    }
+    if (is_slow) {
+      next_slow_session_id_ = session_id;
       if (slow_bytes != 0 && slow_bytes + reservation.size_ > limit_bytes_ / 2) {
         has_served_all = false;
         continue;
       }
-      slow_bytes += reservation.size_;
     }
-    next_session_id_ = session_id;
+    next_session_id_ = turn.first;
     if (!has_memory(reservation.size_)) return false;
     ++next_session_id_;
+    if (is_slow) {
+      ++next_slow_session_id_;
+      slow_bytes += reservation.size_;
+      slow_queue.pop_front();
+    }
     grant_reservation(reservation);
-    if (!account->waiters.empty()) queue.emplace_back(session_id, account);
+    if (account->waiters.empty()) continue;
+    turns.push_back(turn);
+    if (is_slow) slow_queue.emplace_back(session_id, account);
   }
   return has_served_all;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 
@@ -58,6 +59,7 @@ class ReadMemory {
     TimePoint sample_time;
     bool is_slow = false;  // Its samples take long to leave.
   };
+  using SessionQueue = std::deque<std::pair<uint64_t, Account*>>;
 
   void release_sent_replies(Account& account);
   void update_sample(Account& account, uint64_t sent_bytes);
@@ -67,6 +69,8 @@ class ReadMemory {
   }
   void grant_reservation(Reservation& reservation);
   void serve_waiters();
+  // Returns the sessions with waiters in cyclic id order, starting at `first_session_id`.
+  SessionQueue list_waiting_sessions(uint64_t first_session_id);
   // Returns false if the memory ran out.
   bool grant_in_turns();
   void close_stalled_connections();
@@ -77,6 +81,7 @@ class ReadMemory {
   size_t waiter_count_ = 0;
   std::map<uint64_t, Account> accounts_;  // By session id.
   uint64_t next_session_id_ = 0;          // Whose turn it is.
+  uint64_t next_slow_session_id_ = 0;     // Whose turn it is among the slow sessions.
   DeferredCall serving_;
   Timer timer_;
 };
