@@ -26,6 +26,41 @@ class DelayedPieceTest : public RouteScenario {
     EXPECT_TRUE(is_stored(a));
   }
 
+  // Returns the errno of a truncate that starts 0.5 s after the last write of the bytes that it
+  // cuts, and is paused for 40 s. Writes below the new size keep the group busy.
+  int run_paused_truncate(bool restarts_primary) {
+    const auto write_for = [this](Duration duration) {
+      const Duration end_time = get_simulator().now() + duration;
+      while (get_simulator().now() < end_time) {
+        write_range(file_b_, {0, 1});
+        run_for(200ms);
+      }
+    };
+    // A truncate to this size waits for a size query, so its piece sees no lost connection.
+    constexpr uint64_t kSize = kStripeSize + 1;
+    uint64_t offset = 2 * uint64_t{kStripeSize};
+    while (locate_group(file_b_.get_layout(), offset) != group_) offset += kStripeSize;
+    write_for(2s);
+    const ClientFile file = open_file();
+    file.client->pause();  // It does not learn the new fence.
+    write_range(file_b_, {offset, offset + 50});
+    write_for(500ms);
+    file.client->resume();
+    const Mutation truncate = start_truncate(file, kSize, kTimeout);
+    file.client->pause();
+    write_for(35s);
+    if (restarts_primary) {
+      ServerNode& primary = find_member(0);
+      primary.kill();
+      wait_for_failover(primary);
+      primary.start();
+      require_ok(cluster_->wait_until_healthy());
+    }
+    write_for(5s);
+    file.client->resume();
+    return wait_for_result(truncate);
+  }
+
   ClientFile file_a_;
   ClientFile file_b_;
 };
@@ -163,6 +198,30 @@ TEST_P(DelayedPieceTest, KnownFailureResendWithinATicketsLifetimeReplacesAYounge
   attempt.release();
   EXPECT_EQ(wait_for_result(a), 0);
   EXPECT_TRUE(is_stored(a));
+}
+
+// An expected failure (N16). After a fix, `a` gets ESTALE and `b` is stored.
+TEST_P(DelayedPieceTest, KnownFailureWritePausedInItsFenceQueryReplacesAYoungerWrite) {
+  run_for(61s);  // The piece must confirm its idle connection.
+  HeldMessages& query = proxy_->hold_messages(
+      {.type = MessageType::kGetFences, .is_reply = true, .destination = file_a_.client});
+  const Mutation a = start_write(file_a_);
+  wait_until_held(query);
+  file_a_.client->pause();
+  query.release();
+  run_for(2s);
+  write_range(file_b_);
+  run_for(5s);
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_TRUE(is_stored(a));
+}
+
+// An expected failure (N155). After a fix, the second truncate succeeds too.
+TEST_P(DelayedPieceTest, KnownFailureRestartOfThePrimaryFailsAPausedTruncateOfOlderData) {
+  check_options_ = check::CheckOptions{};
+  EXPECT_EQ(run_paused_truncate(/*restarts_primary=*/false), 0);
+  EXPECT_EQ(run_paused_truncate(/*restarts_primary=*/true), ESTALE);
 }
 
 TEST_P(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {

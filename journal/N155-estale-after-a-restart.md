@@ -1,0 +1,18 @@
+# N155: a delayed call gets `ESTALE` without a younger call (open)
+
+**Found by.** An independent test of the fixes of the write path. It is a regression: 0.3.0 gives no error.
+
+**Symptom.** One client wrote a file and closed it. 0.5 s later another started writes that cross stripes, or truncates, and was
+paused for 40 s. Near the end one server was restarted, while a third client wrote to another file throughout. 16 of 48 writes and
+4 of 4 truncates got `ESTALE`. With 12 servers, a new open after the close did not help the truncates. Without the restart or
+without the other traffic there was no error. No data was wrong.
+
+**Cause.** The restarted primary has only the bounds of `WriteAges::list_bounds`, which understate an age by up to a fifth in a
+busy group. `PieceWriter::handle_delayed_conflict` takes a record for younger if its understated age is more than
+`kTicketLifetime` below the piece's delay. By reading: with over 8 primaries an open loads no fences, and
+`Writer::record_truncate_start` reads them before `load_fences`, so a truncate conflicts with old data however recent the open is.
+
+**Fix.** None was attempted. The comparison protects younger writes ([N16](N16-delayed-resend.md)), so a fix needs tighter bounds on the ages.
+
+**Test.** `DelayedPieceTest.KnownFailureRestartOfThePrimaryFailsAPausedTruncateOfOlderData`, with a control without the restart.
+It does not cover writes or the new open.
