@@ -128,9 +128,11 @@ Task<StatusOr<Attributes>> NamespaceClient::set_attributes(CallContext context, 
 }
 
 Task<Status> NamespaceClient::unlink_file(CallContext context, Location location,
-                                          EntryVersion known_version) {
+                                          EntryVersion known_version, InodeId expected_inode) {
+  // An outdated version must not decide that the entry is another inode.
+  if (expected_inode != 0 && known_version.inode != expected_inode) known_version = {};
   return remove_entry(std::move(context), std::move(location), /*is_directory=*/false,
-                      known_version, /*expected_inode=*/0);
+                      known_version, expected_inode);
 }
 
 Task<Status> NamespaceClient::remove_directory(CallContext context, Location location,
@@ -186,6 +188,8 @@ Task<Status> NamespaceClient::remove_entry(CallContext context, Location locatio
     StatusOr<EntryVersion> version = std::exchange(known_version, {});
     if (version->revision == 0) version = co_await read_version(context.user, location, deadline);
     LDFS_CO_RETURN_IF_ERROR(version.status());
+    if (!is_directory && expected_inode != 0 && version->inode != expected_inode)
+      co_return make_error(ENOENT, "{:?} is no longer inode {}", location.path, expected_inode);
     LDFS_CO_RETURN_IF_ERROR(
         co_await check_not_moved(context.user, expected_inode, version->inode, deadline));
     const RemoveEntryRequest request{{},       context.user, location,

@@ -57,8 +57,10 @@ class NamespaceClient {
   Task<StatusOr<Attributes>> set_attributes(CallContext context, Location location,
                                             AttributeChanges changes);
 
-  // A `known_version` from a recent look_up() saves a round trip.
-  Task<Status> unlink_file(CallContext context, Location location, EntryVersion known_version = {});
+  // A `known_version` from a recent look_up() saves a round trip. Fails with ENOENT if the entry is
+  // not a nonzero `expected_inode` at the time of its removal.
+  Task<Status> unlink_file(CallContext context, Location location, EntryVersion known_version = {},
+                           InodeId expected_inode = 0);
   // These two fail with ESTALE if `expected_inode`, the entry to remove, now has another name.
   Task<Status> remove_directory(CallContext context, Location location, InodeId expected_inode = 0);
   // Atomic. Without `replaces`, fails with EEXIST if `target` exists.

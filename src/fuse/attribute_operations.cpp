@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "fuse/caller.h"
 #include "fuse/file_operations.h"
+#include "preload/conditional_name.h"
 
 namespace ldfs {
 namespace {
@@ -133,6 +134,28 @@ Task<LookupReply> look_up_open_inode(FileSystem& file_system, const FuseRequest&
   co_return LookupReply{.attributes = inode.attributes, .capability = inode.capability};
 }
 
+Task<> reply_with_entry(FileSystem& file_system, FuseRequest& request, Location location,
+                        const LookupReply& entry) {
+  const InodeId inode = entry.attributes.layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  const StatusOr<uint64_t> size = co_await query_entry_size(file_system, entry, /*is_lookup=*/true);
+  request.reply_entry(entry.attributes, size.value_or(cache.get_last_size(inode)));
+  if (!size.ok()) cache.record_unknown_size(inode);
+  file_system.get_recent_lookups().add_entry(std::move(location), entry);
+}
+
+Task<Status> serve_conditional_lookup(FileSystem& file_system, FuseRequest& request,
+                                      Location location, InodeId inode) {
+  const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
+      file_system.make_context(request), location, /*follows_last_link=*/false);
+  LDFS_CO_RETURN_IF_ERROR(entry.status());
+  // The kernel would move a directory's only entry to the conditional name.
+  if (entry->attributes.layout.inode != inode || entry->attributes.is_directory())
+    co_return make_error(ENOENT, "{:?} is not the file with inode {}", location.path, inode);
+  co_await reply_with_entry(file_system, request, std::move(location), *entry);
+  co_return OkStatus();
+}
+
 }  // namespace
 
 Status request_new_lookup_if_deleted(const Status& status) {
@@ -140,6 +163,10 @@ Status request_new_lookup_if_deleted(const Status& status) {
 }
 
 Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Location location) {
+  if (auto condition = preload::decode_conditional_name(location.path)) {
+    location.path = std::move(condition->name);
+    co_return co_await serve_conditional_lookup(file_system, request, location, condition->inode);
+  }
   if (OpenGrants::is_grant(location.path)) {
     const User user = file_system.make_context(request).user.value_or(User{request.get_uid()});
     const StatusOr<Attributes> granted =
@@ -162,13 +189,7 @@ Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Locatio
     request.reply_alias(entry->attributes, *alias);
     co_return OkStatus();
   }
-  const InodeId inode = entry->attributes.layout.inode;
-  KernelCache& cache = file_system.get_kernel_cache();
-  const StatusOr<uint64_t> size =
-      co_await query_entry_size(file_system, *entry, /*is_lookup=*/true);
-  request.reply_entry(entry->attributes, size.value_or(cache.get_last_size(inode)));
-  if (!size.ok()) cache.record_unknown_size(inode);
-  file_system.get_recent_lookups().add_entry(std::move(location), *entry);
+  co_await reply_with_entry(file_system, request, std::move(location), *entry);
   co_return OkStatus();
 }
 
@@ -242,6 +263,11 @@ Task<Status> serve_getxattr(FileSystem& file_system, FuseRequest& request, Inode
   const auto open_inode = file_system.find_open_inode(inode);
   if (open_inode && name == "security.capability" && max_size == 0) {
     open_inode->truncate_guard.announce_truncate(request.get_thread_id());
+  }
+  if (const auto value = file_system.get_fortran_guard().find_attribute(inode, name);
+      value && max_size > 0) {
+    request.reply_data(Buffer::copy_from({&*value, 1}));
+    co_return OkStatus();
   }
   // After ENOSYS the kernel would never ask again.
   co_return make_error(EOPNOTSUPP, "extended attributes are not supported");

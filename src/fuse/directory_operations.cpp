@@ -1,6 +1,7 @@
 #include "fuse/directory_operations.h"
 
 #include "fuse/attribute_operations.h"
+#include "preload/conditional_name.h"
 
 namespace ldfs {
 namespace {
@@ -35,10 +36,13 @@ Task<Status> serve_symlink(FileSystem& file_system, FuseRequest& request, Locati
 }
 
 Task<Status> serve_unlink(FileSystem& file_system, FuseRequest& request, Location location) {
+  const auto condition = preload::decode_conditional_name(location.path);
+  if (condition) location.path = condition->name;
   const EntryVersion version = file_system.get_recent_lookups().find_version(location);
   LDFS_CO_RETURN_IF_ERROR(co_await file_system.get_namespace().unlink_file(
-      file_system.make_context(request), location, version));
-  file_system.get_node_aliases().remove_name(location);
+      file_system.make_context(request), location, version, condition ? condition->inode : 0));
+  // The kernel drops only the name that it was given.
+  if (!condition) file_system.get_node_aliases().remove_name(location);
   co_return OkStatus();
 }
 

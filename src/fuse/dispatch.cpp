@@ -46,7 +46,7 @@ Task<Status> serve_query(FileSystem& file_system, FuseRequest& request, Argument
   co_return status;
 }
 
-// For the requests behind stat() and access().
+// For the requests behind the calls that Fortran runtimes make on a path.
 template <auto kOperation, typename... Arguments>
 void start_query(fuse_req_t request, Arguments... arguments) {
   start_operation<serve_query<kOperation, Arguments...>>(request, std::move(arguments)...);
@@ -111,7 +111,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     start_operation<serve_getxattr>(request, inode, std::string(name), max_size);
   };
   operations.access = start_query<serve_access>;
-  operations.readlink = start_operation<serve_readlink>;
+  operations.readlink = start_query<serve_readlink>;
   operations.statfs = [](fuse_req_t request, fuse_ino_t) {
     start_operation<serve_statfs>(request);
   };
@@ -126,7 +126,7 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
     start_operation<serve_symlink>(request, Location{name, parent}, std::string(target));
   };
   operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    start_operation<serve_unlink>(request, Location{name, parent});
+    start_query<serve_unlink>(request, Location{name, parent});
   };
   operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
     start_operation<serve_rmdir>(request, Location{name, parent});
@@ -151,11 +151,11 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    if (!try_open_for_own_thread(request)) start_operation<serve_open>(request, inode, file->flags);
+    if (!try_open_for_own_thread(request)) start_query<serve_open>(request, inode, file->flags);
   };
   operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                          fuse_file_info* file) {
-    start_operation<serve_create>(request, Location{name, parent}, file->flags, mode);
+    start_query<serve_create>(request, Location{name, parent}, file->flags, mode);
   };
   // Only a direct read has a lock owner.
   operations.read = [](fuse_req_t request, fuse_ino_t, size_t length, off_t offset,

@@ -1,12 +1,10 @@
 #include "fuse/static_fortran_guard.h"
 
 #include <absl/strings/match.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <elf.h>
-#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,9 +15,12 @@
 #include "common/local_file.h"
 #include "common/log.h"
 #include "fuse/caller.h"
+#include "preload/path_errors.h"
 
 namespace ldfs {
 namespace {
+
+using enum FortranRuntime;
 
 // Only the beginnings of the preload library's markers, or it would take this program for Fortran.
 constexpr std::string_view kGfortranMarker = "GFORTRAN_UNBUFFERED_PRECONN";
@@ -27,9 +28,12 @@ constexpr std::string_view kFlangMarker = "fatal Fortran runtime err";
 
 constexpr size_t kScanBufferSize = 4 * kMiB;
 
-bool contains_marker(std::string_view bytes) {
-  return bytes.find(kGfortranMarker) != std::string_view::npos ||
-         bytes.find(kFlangMarker) != std::string_view::npos;
+// The kernel checks no permission for a name with this prefix.
+constexpr const char* kRuntimeAttribute = "system.ldfs_fortran_runtime";
+
+FortranRuntime find_marker(std::string_view bytes) {
+  if (bytes.find(kFlangMarker) != std::string_view::npos) return kFlang;
+  return bytes.find(kGfortranMarker) != std::string_view::npos ? kGfortran : kNone;
 }
 
 bool lacks_preload_library(pid_t thread_id) {
@@ -71,20 +75,21 @@ uint64_t compute_code_size(const std::vector<Elf64_Phdr>& segments) {
   return end - begin;
 }
 
-Task<StatusOr<bool>> search_segments(std::shared_ptr<OpenFile> file,
-                                     std::vector<Elf64_Phdr> segments) {
+Task<StatusOr<FortranRuntime>> search_segments(std::shared_ptr<OpenFile> file,
+                                               std::vector<Elf64_Phdr> segments) {
   constexpr size_t kOverlap = std::max(kGfortranMarker.size(), kFlangMarker.size());
+  FortranRuntime runtime = kNone;
   for (const Elf64_Phdr& segment : segments) {
     if ((segment.p_flags & PF_W) != 0) continue;
     for (uint64_t offset = 0; offset < segment.p_filesz; offset += kScanBufferSize - kOverlap) {
       Buffer buffer = Buffer::allocate(std::min(kScanBufferSize, segment.p_filesz - offset));
       const StatusOr<size_t> count = co_await file->read(buffer.span(), segment.p_offset + offset);
       LDFS_CO_RETURN_IF_ERROR(count.status());
-      if (contains_marker({buffer.data(), *count})) co_return true;
+      runtime = std::max(runtime, find_marker({buffer.data(), *count}));
       if (*count < kScanBufferSize) break;
     }
   }
-  co_return false;
+  co_return runtime;
 }
 
 }  // namespace
@@ -92,21 +97,38 @@ Task<StatusOr<bool>> search_segments(std::shared_ptr<OpenFile> file,
 Task<> StaticFortranGuard::examine_program(std::shared_ptr<OpenFile> file) {
   const std::vector<Elf64_Phdr> segments = co_await read_static_segments(file);
   if (segments.empty()) co_return;
-  for (auto& [key, program] : programs_)
+  for (auto& [inode, program] : programs_)
     std::erase_if(program.files, [](const auto& other_file) { return other_file.expired(); });
   std::erase_if(programs_, [](const auto& entry) { return entry.second.files.empty(); });
-  const ProgramKey key{file->get_capability().layout.inode, compute_code_size(segments)};
-  if (!programs_.contains(key)) {
-    const StatusOr<bool> is_fortran = co_await search_segments(file, segments);
-    if (!is_fortran.ok()) co_return;
-    programs_[key].is_fortran = *is_fortran;
+  const InodeId inode = file->get_capability().layout.inode;
+  const uint64_t code_size = compute_code_size(segments);
+  if (!programs_.contains(inode) || programs_[inode].code_size != code_size) {
+    const StatusOr<FortranRuntime> runtime = co_await search_segments(file, segments);
+    if (!runtime.ok()) {
+      if (programs_[inode].code_size != code_size) programs_.erase(inode);
+      co_return;
+    }
+    programs_[inode].runtime = std::max(programs_[inode].runtime, *runtime);
+    programs_[inode].code_size = code_size;
   }
-  programs_[key].files.push_back(file);
+  programs_[inode].files.push_back(file);
+}
+
+std::optional<char> StaticFortranGuard::find_attribute(InodeId inode, std::string_view name) const {
+  const auto entry = programs_.find(inode);
+  if (name != kRuntimeAttribute || entry == programs_.end() ||
+      std::ranges::all_of(entry->second.files, &std::weak_ptr<OpenFile>::expired)) {
+    return std::nullopt;
+  }
+  return static_cast<char>(entry->second.runtime);
 }
 
 Task<> StaticFortranGuard::handle_failure(pid_t thread_id, Status status) {
   if (status.ok() || thread_id == 0 || thread_id == thread_.get_thread_id()) co_return;
-  if (!co_await is_static_fortran_program(thread_id)) co_return;
+  const FortranRuntime runtime =
+      co_await thread_.run([this, thread_id] { return find_static_runtime(thread_id); });
+  if (runtime == kNone || (runtime == kGfortran && preload::is_descriptor_limit(get_errno(status))))
+    co_return;
   log_error(
       "thread {}: sending SIGBUS, because its static Fortran runtime could hide this error: {}",
       thread_id, get_message(status));
@@ -114,55 +136,26 @@ Task<> StaticFortranGuard::handle_failure(pid_t thread_id, Status status) {
 }
 
 Task<> StaticFortranGuard::handle_query_failure(pid_t thread_id, Status status) {
-  // These describe the path, or need no fault.
-  constexpr std::array kOrdinaryErrors{ENOENT,       ENOTDIR, EACCES, EPERM,  ELOOP,
-                                       ENAMETOOLONG, EROFS,   EINVAL, ESTALE, EINTR};
-  if (std::ranges::count(kOrdinaryErrors, get_errno(status)) > 0) co_return;
+  const int error_number = get_errno(status);
+  // The last two need no fault.
+  if (preload::is_path_error(error_number) || error_number == ESTALE || error_number == EINTR)
+    co_return;
   co_await handle_failure(thread_id, std::move(status));
 }
 
-Task<bool> StaticFortranGuard::is_static_fortran_program(pid_t thread_id) {
-  if (!co_await thread_.run([thread_id] { return lacks_preload_library(thread_id); })) {
-    co_return false;
-  }
-  const ProgramKey key = co_await thread_.run([thread_id] { return read_program_key(thread_id); });
-  const auto entry = programs_.find(key);
-  if (entry != programs_.end() &&
-      !std::ranges::all_of(entry->second.files, &std::weak_ptr<OpenFile>::expired)) {
-    co_return entry->second.is_fortran;
-  }
-  co_return co_await thread_.run([this, thread_id] { return may_contain_fortran(thread_id); });
-}
-
-StaticFortranGuard::ProgramKey StaticFortranGuard::read_program_key(pid_t thread_id) {
-  // The index of startcode among the fields from the last character of the command name on.
-  constexpr size_t kStartCodeIndex = 24;
-  const std::string text = read_thread_file(thread_id, "stat");
-  const std::vector<std::string> fields =
-      absl::StrSplit(text.substr(std::min(text.rfind(')'), text.size())), ' ');
+FortranRuntime StaticFortranGuard::find_static_runtime(pid_t thread_id) {
+  if (!lacks_preload_library(thread_id)) return kNone;
   const std::string path = fmt::format("/proc/{}/exe", thread_id);
-  struct statx status{};
-  uint64_t begin = 0;
-  uint64_t end = 0;
-  if (fields.size() <= kStartCodeIndex + 1 || !absl::SimpleAtoi(fields[kStartCodeIndex], &begin) ||
-      !absl::SimpleAtoi(fields[kStartCodeIndex + 1], &end) ||
-      statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) {
-    return {};
-  }
-  return {status.stx_ino, end - begin};
-}
-
-bool StaticFortranGuard::may_contain_fortran(pid_t thread_id) {
-  const std::string path = fmt::format("/proc/{}/exe", thread_id);
+  FortranRuntime runtime = kNone;
+  if (getxattr(path.c_str(), kRuntimeAttribute, &runtime, sizeof(runtime)) > 0) return runtime;
   struct stat status{};
   const bool is_known = stat(path.c_str(), &status) == 0;
-  if (is_known && last_program_ == std::pair(status.st_dev, status.st_ino))
-    return is_last_program_fortran_;
+  if (is_known && last_program_ == std::pair(status.st_dev, status.st_ino)) return last_runtime_;
   const StatusOr<std::string> program = read_local_file(path);
-  if (!program.ok()) return true;
+  if (!program.ok()) return kFlang;  // Any other assumption could lose data.
   last_program_ = {status.st_dev, status.st_ino};
-  is_last_program_fortran_ = contains_marker(*program);
-  return is_last_program_fortran_;
+  last_runtime_ = find_marker(*program);
+  return last_runtime_;
 }
 
 }  // namespace ldfs

@@ -144,7 +144,7 @@ void open_on_other_rank(const char* path, MountFile& file, const Announcement& a
 }
 
 std::string get_log_name(const Announcement& announcement) {
-  return ".ldfs-shared-pointer-" + std::to_string(announcement.random_id);
+  return preload::kPointerLogPrefix + std::to_string(announcement.random_id);
 }
 
 bool needs_inode_record(const Announcement& announcement) {
@@ -152,8 +152,8 @@ bool needs_inode_record(const Announcement& announcement) {
 }
 
 void prepare_log_on_first_rank(const char* path, Announcement& announcement, PointerLog& log) {
-  FileDescriptor directory = open_target_entry(path).directory;
-  const FileIdentity identity = get_file_identity(directory);
+  auto directory = open_target_entry(path).directory;
+  const FileIdentity identity = get_file_identity(*directory);
   // The file itself may be a bind mount, in a directory that other nodes do not share.
   if (identity.device != announcement.identity.device) {
     throw_with_message(
@@ -172,8 +172,8 @@ void prepare_log_on_other_rank(const char* path, const Announcement& announcemen
                                PointerLog& log) {
   SavedError{announcement.log_error_class, "rank 0 could not create the shared pointer's file"}
       .rethrow();
-  FileDescriptor directory = open_target_entry(path).directory;
-  if (get_file_identity(directory).inode != announcement.directory_inode) {
+  auto directory = open_target_entry(path).directory;
+  if (get_file_identity(*directory).inode != announcement.directory_inode) {
     throw_with_message(
         MPI_ERR_UNSUPPORTED_OPERATION,
         "the shared file pointer needs the file's directory to be the same on all ranks");

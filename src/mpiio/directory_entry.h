@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 
 #include "common/file_descriptor.h"
@@ -19,7 +20,7 @@ FileIdentity get_file_identity(const FileDescriptor& descriptor);
 
 // A name in an open directory. Unlike a path, it is unaffected by chdir() and renamed directories.
 struct DirectoryEntry {
-  FileDescriptor directory;
+  std::shared_ptr<const FileDescriptor> directory;  // The entries of a directory share it.
   std::string name;
 };
 

@@ -79,12 +79,14 @@ bool is_driver_function(void* frame) {
 bool has_caller(std::string_view marker, bool (*is_match)(void* frame)) {
   std::array<void*, 32> frames{};
   const int frame_count = backtrace(frames.data(), frames.size());
-  const void* const own_base = get_object_base(kDriverMarker.data());  // It has the markers too.
+  // These have markers too.
+  const void* const own_base = get_object_base(kDriverMarker.data());
+  const void* const preload_base = get_object_base(reinterpret_cast<void*>(preload::has_constant));
   const void* previous_base = nullptr;
   bool has_marker = false;
   for (void* frame : std::span(frames).first(frame_count)) {
     const void* const base = get_object_base(frame);
-    if (base == own_base) continue;
+    if (base == own_base || base == preload_base) continue;
     if (std::exchange(previous_base, base) != base)
       has_marker = preload::has_constant(frame, marker);
     if (has_marker && is_match(frame)) return true;
@@ -96,9 +98,8 @@ bool has_caller(std::string_view marker, bool (*is_match)(void* frame)) {
 
 bool is_called_by_hdf5() { return has_caller(kDriverMarker, is_driver_function); }
 
-// Its internal functions have this prefix, and name themselves in error messages.
 bool is_called_by_pnetcdf() {
-  return has_caller("ncmpio_", [](void* /*frame*/) { return true; });
+  return has_caller(preload::kPnetcdfMarker, [](void* /*frame*/) { return true; });
 }
 
 void fill_with_zeros(const Pattern& memory, int64_t position) {

@@ -1,5 +1,6 @@
 #include "mpiio/pointer_log.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -9,8 +10,16 @@ namespace ldfs::mpiio {
 FileDescriptor PointerLog::open_name(int flags) {
   // A create that has timed out can take effect.
   if ((flags & O_CREAT) != 0) may_have_name_ = true;
-  return FileDescriptor(
-      openat(entry_.directory.get(), entry_.name.c_str(), kPointerLogFlags | flags, 0600));
+  constexpr mode_t kMode = S_IRUSR | S_IWUSR;
+  const int directory = entry_.directory->get();
+  const auto open_log = [&] {
+    return FileDescriptor(openat(directory, entry_.name.c_str(), kPointerLogFlags | flags, kMode));
+  };
+  FileDescriptor log = open_log();
+  if (log.is_open() || errno != EACCES) return log;
+  // The umask of the rank that created the file may have cleared the owner's permissions.
+  fchmodat(directory, entry_.name.c_str(), kMode, AT_SYMLINK_NOFOLLOW);
+  return open_log();
 }
 
 const FileDescriptor& PointerLog::create_record() {
@@ -26,7 +35,7 @@ void PointerLog::open_record(FileDescriptor granted_record) {
 
 void PointerLog::remove_name() {
   check_system_call(
-      unlinkat(entry_.directory.get(), entry_.name.c_str(), 0) == 0 || errno == ENOENT,
+      unlinkat(entry_.directory->get(), entry_.name.c_str(), 0) == 0 || errno == ENOENT,
       "unlink of the shared pointer's file");
   may_have_name_ = false;
 }

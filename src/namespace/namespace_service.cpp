@@ -36,9 +36,13 @@ bool needs_stored_result(const Request& request, const StatusOr<typename Request
 // nothing if a recovery undoes it: the deletion of its data waits for the replicated copy. Times
 // that `close` sets are not flushed.
 template <typename Request>
-std::optional<FlushLevel> get_flush_level([[maybe_unused]] const typename Request::Reply& reply) {
+std::optional<FlushLevel> get_flush_level([[maybe_unused]] const Request& request,
+                                          [[maybe_unused]] const typename Request::Reply& reply) {
   if constexpr (std::is_same_v<Request, OpenRequest>) {
-    if (reply.is_created) return FlushLevel::kReplicatedUnlessFull;
+    if (reply.is_created) {
+      return request.parameters.is_temporary ? FlushLevel::kRunningServers
+                                             : FlushLevel::kReplicatedUnlessFull;
+    }
   }
   if constexpr (requires { reply.is_applied; }) {
     if (!reply.is_applied) return std::nullopt;
@@ -117,7 +121,7 @@ class NamespaceService::Implementation {
       unlink_report_.schedule();
     }
     if (!reply.ok() || !hooks_.flush_changes) co_return reply;
-    if (const std::optional<FlushLevel> level = get_flush_level<Request>(*reply)) {
+    if (const std::optional<FlushLevel> level = get_flush_level(request, *reply)) {
       LDFS_CO_RETURN_IF_ERROR(co_await hooks_.flush_changes(*level));
     }
     co_return reply;
@@ -142,7 +146,7 @@ class NamespaceService::Implementation {
     StatusOr<typename Request::Reply> reply = executor.execute(request);
     // A change that cannot be acknowledged must not take effect.
     if (reply.ok() && hooks_.check_replication &&
-        get_flush_level<Request>(*reply) > FlushLevel::kRunningServers) {
+        get_flush_level(request, *reply) > FlushLevel::kRunningServers) {
       const Status status = hooks_.check_replication();
       if (!status.ok()) reply = status;
     }

@@ -8,6 +8,7 @@
 #include "preload/fatal_error.h"
 #include "preload/loaded_objects.h"
 #include "preload/mount_lookup.h"
+#include "preload/path_errors.h"
 
 namespace ldfs::preload {
 namespace {
@@ -28,10 +29,6 @@ bool is_fortran_call(int descriptor, const void* caller) {
 
 }  // namespace
 
-bool is_fortran_code(const void* address) {
-  return has_constant(address, kGfortranMarker) || has_constant(address, kFlangMarker);
-}
-
 void exit_if_fortran_call(const char* function, int descriptor, const void* caller) {
   const int error_number = errno;
   // The runtimes repeat the call after EINTR.
@@ -45,26 +42,22 @@ void exit_if_fortran_call(const char* function, int descriptor, const void* call
   errno = error_number;
 }
 
-bool check_fortran_lookup(const char* function, const char* path, const void* caller,
-                          int attempt_count) {
-  const int error_number = errno;
-  if (is_mount_failure(path, error_number)) {
-    caller = skip_interposers(function, caller);
-    // gfortran reports a descriptor limit correctly. flang deletes the file even then.
-    const bool is_descriptor_limit =
-        std::strcmp(function, "open") == 0 && (error_number == EMFILE || error_number == ENFILE);
-    if (is_descriptor_limit ? has_constant(caller, kFlangMarker) : is_fortran_code(caller)) {
-      if ((error_number == EINTR || error_number == ESTALE) &&
-          attempt_count < kMaxLookupAttemptCount)
-        return true;
-      exit_with_error(
-          "Fortran %s of %s failed: %s. Ending the program, because its runtime could hide the "
-          "error, delete the file or report that it does not exist.",
-          function, path, std::strerror(error_number));
-    }
-  }
-  errno = error_number;
-  return false;
+bool is_fortran_lookup(const void* caller, std::optional<int> open_flags, int error_number) {
+  // gfortran always passes O_CLOEXEC.
+  const bool affects_gfortran =
+      !open_flags || ((*open_flags & O_CLOEXEC) != 0 && !is_descriptor_limit(error_number));
+  return (affects_gfortran && has_constant(caller, kGfortranMarker)) ||
+         has_constant(caller, kFlangMarker);
+}
+
+void exit_unless_repeatable(const char* function, const char* path, int error_number,
+                            int attempt_count) {
+  if ((error_number == EINTR || error_number == ESTALE) && attempt_count < kMaxLookupAttemptCount)
+    return;
+  exit_with_error(
+      "Fortran %s of %s failed: %s. Ending the program, because its runtime could hide the "
+      "error, delete the file or report that it does not exist.",
+      function, path, std::strerror(error_number));
 }
 
 }  // namespace ldfs::preload

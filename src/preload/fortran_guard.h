@@ -1,9 +1,8 @@
 #pragma once
 
-namespace ldfs::preload {
+#include <optional>
 
-// Whether the object that holds `address` contains a Fortran runtime. Allocates no memory.
-bool is_fortran_code(const void* address);
+namespace ldfs::preload {
 
 // To be called when the libc `function` has failed for the code at `caller`. Ends the process if
 // that is a Fortran runtime and `descriptor` is on a mount. Leaves errno alone.
@@ -14,9 +13,13 @@ bool is_fortran_code(const void* address);
 // failed fstat() in OPEN, and gfortran then finds no record in a direct-access file.
 void exit_if_fortran_call(const char* function, int descriptor, const void* caller);
 
-// The same for a failed call on `path`; see lookup_interposers.cpp. Returns
-// whether to repeat it: a signal or a concurrent rename can fail a lookup on a healthy cluster.
-bool check_fortran_lookup(const char* function, const char* path, const void* caller,
-                          int attempt_count);
+// Whether a failed call on a path by the code at `caller` can be one that a Fortran runtime would
+// mishandle. `open_flags` is set for open(). Allocates no memory.
+bool is_fortran_lookup(const void* caller, std::optional<int> open_flags, int error_number);
+
+// Ends the process after such a call has failed on a mount, unless the call should be repeated: a
+// signal or a concurrent rename can fail a lookup on a healthy cluster.
+void exit_unless_repeatable(const char* function, const char* path, int error_number,
+                            int attempt_count);
 
 }  // namespace ldfs::preload

@@ -1,11 +1,10 @@
 #include "preload/loaded_objects.h"
 
 #include <dlfcn.h>
-#include <execinfo.h>
 #include <link.h>
+#include <unwind.h>
 
 #include <algorithm>
-#include <array>
 #include <cstring>
 #include <span>
 
@@ -18,6 +17,81 @@ void visit_objects(Visitor visit) {
   dl_iterate_phdr([](dl_phdr_info* object, size_t /*size*/,
                      void* data) { return (*static_cast<Visitor*>(data))(*object) ? 1 : 0; },
                   &visit);
+}
+
+std::span<const ElfW(Phdr)> get_segments(const dl_phdr_info& object) {
+  return {object.dlpi_phdr, object.dlpi_phnum};
+}
+
+// Whether an object holds `address` and satisfies `predicate`.
+bool test_object(const void* address, const auto& predicate) {
+  bool is_satisfied = false;
+  visit_objects([&](const dl_phdr_info& object) {
+    const auto holds_address = [&](const ElfW(Phdr) & segment) {
+      const uintptr_t offset = reinterpret_cast<uintptr_t>(address) - object.dlpi_addr;
+      return segment.p_type == PT_LOAD && offset - segment.p_vaddr < segment.p_memsz;
+    };
+    if (std::ranges::none_of(get_segments(object), holds_address)) return false;
+    is_satisfied = predicate(object);
+    return true;
+  });
+  return is_satisfied;
+}
+
+// Returns the table that the dynamic section has under `tag`, or null.
+template <typename Entry>
+const Entry* find_dynamic_table(const dl_phdr_info& object, int64_t tag) {
+  for (const ElfW(Phdr) & segment : get_segments(object)) {
+    if (segment.p_type != PT_DYNAMIC) continue;
+    for (const auto* entry = reinterpret_cast<ElfW(Dyn)*>(object.dlpi_addr + segment.p_vaddr);
+         entry->d_tag != DT_NULL; ++entry) {
+      if (entry->d_tag != tag) continue;
+      ElfW(Addr) address = entry->d_un.d_ptr;
+      // The loader does not relocate a read-only dynamic section.
+      if (address < object.dlpi_addr) address += object.dlpi_addr;
+      return reinterpret_cast<const Entry*>(address);
+    }
+  }
+  return nullptr;
+}
+
+// Only the hash tables record the size of the symbol table.
+size_t count_dynamic_symbols(const dl_phdr_info& object) {
+  if (const auto* const table = find_dynamic_table<Elf_Symndx>(object, DT_HASH)) return table[1];
+  struct GnuHashHeader {
+    uint32_t bucket_count;
+    uint32_t first_hashed_index;
+    uint32_t filter_word_count;
+    uint32_t filter_shift;
+  };
+  const auto* const header = find_dynamic_table<GnuHashHeader>(object, DT_GNU_HASH);
+  if (!header || header->bucket_count == 0) return 0;
+  const auto* const filter = reinterpret_cast<const ElfW(Addr)*>(header + 1);
+  const auto* const buckets = reinterpret_cast<const uint32_t*>(filter + header->filter_word_count);
+  const uint32_t* const chains = buckets + header->bucket_count;
+  size_t index = *std::max_element(buckets, chains);
+  if (index < header->first_hashed_index) return header->first_hashed_index;
+  // The lowest bit marks the last entry of a chain.
+  while ((chains[index - header->first_hashed_index] & 1U) == 0) ++index;
+  return index + 1;
+}
+
+const ElfW(Sym) * find_dynamic_symbol(const dl_phdr_info& object, const char* symbol) {
+  const char* const names = find_dynamic_table<char>(object, DT_STRTAB);
+  for (const ElfW(Sym) & entry :
+       std::span(find_dynamic_table<ElfW(Sym)>(object, DT_SYMTAB), count_dynamic_symbols(object))) {
+    if (std::strcmp(names + entry.st_name, symbol) == 0) return &entry;
+  }
+  return nullptr;
+}
+
+// Whether a library holds `address` and exports `symbol`. Unlike dlopen(), it allocates no memory.
+bool defines_symbol(const void* address, const char* symbol) {
+  return test_object(address, [&](const dl_phdr_info& object) {
+    if (object.dlpi_name[0] == '\0') return false;
+    const ElfW(Sym)* const entry = find_dynamic_symbol(object, symbol);
+    return entry && entry->st_shndx != SHN_UNDEF;
+  });
 }
 
 const char* get_object_name(const void* address) {
@@ -71,60 +145,38 @@ void* find_symbol_beside(const void* address, const char* symbol) {
   return get_object_name(symbol_address) == name ? symbol_address : nullptr;
 }
 
-bool defines_symbol(const void* address, const char* symbol) {
-  return find_symbol_beside(address, symbol) != nullptr;
-}
-
 const void* skip_interposers(const char* function, const void* caller) {
   if (!defines_symbol(caller, function)) return caller;
-  std::array<void*, 16> frames{};
-  backtrace(frames.data(), frames.size());
-  for (const void* frame : frames) {
-    if (!defines_symbol(frame, function)) return frame;
-  }
+  auto visit_frame = [&](const void* frame) {
+    if (defines_symbol(frame, function)) return _URC_NO_REASON;
+    caller = frame;
+    return _URC_END_OF_STACK;
+  };
+  // backtrace() would load libgcc_s, which allocates memory.
+  _Unwind_Backtrace(
+      [](_Unwind_Context* context, void* data) {
+        return (*static_cast<decltype(&visit_frame)>(data))(
+            reinterpret_cast<void*>(_Unwind_GetIP(context)));
+      },
+      &visit_frame);
   return caller;
 }
 
-bool is_interposed(const char* function) {
-  return get_object_name(dlsym(RTLD_DEFAULT, function)) !=
-         get_object_name(reinterpret_cast<void*>(find_symbol));
-}
-
 bool imports_symbol(const void* address, const char* symbol) {
-  Dl_info object{};
-  link_map* map = nullptr;
-  if (dladdr1(address, &object, reinterpret_cast<void**>(&map), RTLD_DL_LINKMAP) == 0) return false;
-  ElfW(Addr) names_address = 0;
-  size_t names_size = 0;
-  for (const ElfW(Dyn)* entry = map->l_ld; entry->d_tag != DT_NULL; ++entry) {
-    if (entry->d_tag == DT_STRTAB) names_address = entry->d_un.d_ptr;
-    if (entry->d_tag == DT_STRSZ) names_size = entry->d_un.d_val;
-  }
-  // The loader does not relocate a read-only dynamic section.
-  if (names_address < map->l_addr) names_address += map->l_addr;
-  return memmem(reinterpret_cast<void*>(names_address), names_size, symbol,
-                std::strlen(symbol) + 1) != nullptr &&
-         !defines_symbol(address, symbol);
+  return test_object(address, [&](const dl_phdr_info& object) {
+    const ElfW(Sym)* const entry = find_dynamic_symbol(object, symbol);
+    return entry && entry->st_shndx == SHN_UNDEF;
+  });
 }
 
 bool has_constant(const void* address, std::string_view text) {
-  bool is_found = false;
-  visit_objects([&](const dl_phdr_info& object) {
-    const auto holds_address = [&](const ElfW(Phdr) & segment) {
-      const uintptr_t offset = reinterpret_cast<uintptr_t>(address) - object.dlpi_addr;
-      return segment.p_type == PT_LOAD && offset - segment.p_vaddr < segment.p_memsz;
-    };
-    const auto holds_text = [&](const ElfW(Phdr) & segment) {
+  return test_object(address, [&](const dl_phdr_info& object) {
+    return std::ranges::any_of(get_segments(object), [&](const ElfW(Phdr) & segment) {
       return segment.p_type == PT_LOAD && (segment.p_flags & (PF_R | PF_W)) == PF_R &&
              memmem(reinterpret_cast<void*>(object.dlpi_addr + segment.p_vaddr), segment.p_filesz,
                     text.data(), text.size()) != nullptr;
-    };
-    const std::span segments(object.dlpi_phdr, object.dlpi_phnum);
-    if (std::ranges::none_of(segments, holds_address)) return false;
-    is_found = std::ranges::any_of(segments, holds_text);
-    return true;
+    });
   });
-  return is_found;
 }
 
 }  // namespace ldfs::preload

@@ -5,19 +5,16 @@
 
 namespace ldfs::preload {
 
+// PnetCDF's internal functions have this prefix, and name themselves in error messages.
+inline constexpr std::string_view kPnetcdfMarker = "ncmpio_";
+
 // Returns a dlopen() handle of the library whose `symbol` the code at `caller` would use without
 // the preload library, or null.
 void* open_hidden_library(const char* symbol, const void* caller);
 
-// Whether the library that holds `address` exports `symbol`.
-bool defines_symbol(const void* address, const char* symbol);
-
 // A library that precedes this one, such as an I/O profiler, calls `function` for the real caller.
-// Returns an address in that caller.
+// Returns an address in that caller. Allocates no memory.
 const void* skip_interposers(const char* function, const void* caller);
-
-// Whether the program or a library that precedes this one defines `function`, as this one does.
-bool is_interposed(const char* function);
 
 // Whether the library that holds `address` refers to `symbol` without defining it.
 bool imports_symbol(const void* address, const char* symbol);

@@ -1,5 +1,6 @@
-// The libc functions that Fortran runtimes call with a file name. INQUIRE takes any failure for an
-// absent file. flang deletes the file after a failed open(), and ignores a failed unlink().
+// The libc functions that Fortran runtimes and PnetCDF call with a file name. INQUIRE and
+// ncmpi_create() take any failure for an absent file. flang deletes the file after a failed open(),
+// and ignores a failed unlink().
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -8,111 +9,193 @@
 #include <atomic>
 #include <cerrno>
 #include <cstdarg>
+#include <utility>
 
 #include "preload/fortran_guard.h"
 #include "preload/loaded_objects.h"
 #include "preload/mount_lookup.h"
+#include "preload/path_errors.h"
 
 namespace ldfs::preload {
 namespace {
 
+// Another library may wrap only one name of a function.
+constexpr auto kFunctionNames = std::to_array<std::string_view>(
+    {"access", "unlink", "open", "open64", "stat", "stat64", "lstat", "lstat64", "__xstat",
+     "__xstat64", "__lxstat", "__lxstat64"});
+
 // Allocators and signal handlers may call these, but not dlsym(). Each is null until the library
 // has been initialized, or if libc lacks it.
-std::atomic<int (*)(const char*, int)> next_access = nullptr;
-std::atomic<int (*)(const char*, int, ...)> next_open = nullptr;
-std::atomic<int (*)(const char*)> next_unlink = nullptr;
-std::atomic<int (*)(const char*, void*)> next_stat = nullptr;
-std::atomic<int (*)(int, const char*, void*)> next_versioned_stat = nullptr;
-std::atomic<bool> has_preceding_interposer = false;
+constinit std::array<std::atomic<void*>, kFunctionNames.size()> next_functions{};
 
 [[gnu::constructor]] void resolve_lookup_functions() {
-  const auto resolve_function = []<typename Function>(std::atomic<Function>& next,
-                                                      const char* name) {
-    next = reinterpret_cast<Function>(dlsym(RTLD_NEXT, name));
-    if (is_interposed(name)) has_preceding_interposer = true;
-  };
-  resolve_function(next_access, "access");
-  resolve_function(next_open, "open");
-  resolve_function(next_unlink, "unlink");
-  resolve_function(next_stat, "stat");
-  resolve_function(next_versioned_stat, "__xstat");
+  for (size_t index = 0; index < kFunctionNames.size(); ++index)
+    next_functions[index] = dlsym(RTLD_NEXT, kFunctionNames[index].begin());
   dlerror();
 }
 
-int run_lookup(const char* name, const void* caller, const char* path, const auto& call) {
+class LookupFunction {
+ public:
+  consteval explicit LookupFunction(const char* name)
+      : name_(name),
+        next_(
+            &next_functions.at(std::ranges::find(kFunctionNames, name) - kFunctionNames.begin())) {}
+
+  const char* get_name() const { return name_; }
+  template <typename Signature>
+  Signature* get_next() const {
+    return reinterpret_cast<Signature*>(next_->load());
+  }
+
+ private:
+  const char* name_;
+  const std::atomic<void*>* next_;
+};
+
+struct LookupCall {
+  LookupFunction function;
+  const void* caller;
+  const char* path;
+  std::optional<int> open_flags;
+  bool is_used_by_fortran = true;
+  bool is_used_by_pnetcdf = false;
+};
+
+// After a failed test for the file's existence, ncmpi_create() would keep its old contents with
+// NC_CLOBBER, and overwrite it with NC_NOCLOBBER. So the open() that follows gets the test's error.
+struct FailedExistenceTest {
+  size_t path_hash = 0;
+  int error_number = 0;
+};
+
+// With another TLS model, an access could allocate memory.
+[[gnu::tls_model("initial-exec")]] constinit thread_local FailedExistenceTest failed_test;
+
+size_t hash_path(std::string_view path) {
+  size_t hash = 0;
+  for (const unsigned char character : path) hash = (hash * 257) + character;
+  return hash;
+}
+
+// Returns the error of the failed existence test of `path` once, and otherwise 0.
+int take_test_error(const char* path) {
+  if (failed_test.error_number == 0 || !path || failed_test.path_hash != hash_path(path)) return 0;
+  return std::exchange(failed_test.error_number, 0);
+}
+
+// Returns whether to repeat the call.
+bool handle_failure(const LookupCall& call, int error_number, int attempt_count) {
+  const void* const caller = skip_interposers(call.function.get_name(), call.caller);
+  const bool is_fortran =
+      call.is_used_by_fortran && is_fortran_lookup(caller, call.open_flags, error_number);
+  const bool is_pnetcdf = call.is_used_by_pnetcdf && has_constant(caller, kPnetcdfMarker);
+  // is_mount_failure() allocates memory and needs a large stack, so other callers must not reach
+  // it.
+  if (!(is_fortran || is_pnetcdf) || !is_mount_failure(call.path, error_number)) return false;
+  if (is_pnetcdf) failed_test = {hash_path(call.path), error_number};
+  if (is_fortran)
+    exit_unless_repeatable(call.function.get_name(), call.path, error_number, attempt_count);
+  return is_fortran;
+}
+
+int run_lookup(const LookupCall& call, const auto& run_attempt) {
   for (int attempt_count = 1;; ++attempt_count) {
-    const auto result = static_cast<int>(call());
+    if (call.is_used_by_pnetcdf) take_test_error(call.path);
+    const auto result = static_cast<int>(run_attempt());
     if (result >= 0 || is_path_error(errno)) return result;
-    // The other checks allocate memory and need a large stack, so only Fortran runtimes get them.
-    if (!has_preceding_interposer && !is_fortran_code(caller)) return result;
-    if (!check_fortran_lookup(name, path, caller, attempt_count)) return result;
+    const int error_number = errno;
+    const bool repeats = handle_failure(call, error_number, attempt_count);
+    errno = error_number;
+    if (!repeats) return result;
   }
 }
 
-template <typename Function>
-int run_stat(const char* name, Function next, const void* caller, const char* path, void* status,
-             auto... version) {
-  return run_lookup(name, caller, path, [&] {
-    return next ? next(version..., path, status)
-                : syscall(SYS_newfstatat, AT_FDCWD, path, status, 0);
+int run_open(LookupCall call, int flags, va_list arguments) {
+  const bool creates = (flags & O_CREAT) != 0;
+  const mode_t mode = creates || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(arguments, mode_t) : 0;
+  call.open_flags = flags;
+  auto* const next = call.function.get_next<int(const char*, int, ...)>();
+  return run_lookup(call, [&]() -> long {
+    if (const int error_number = creates ? take_test_error(call.path) : 0) {
+      errno = error_number;
+      return -1;
+    }
+    return next ? next(call.path, flags, mode)
+                : syscall(SYS_openat, AT_FDCWD, call.path, flags, mode);
+  });
+}
+
+// `flags` are those of fstatat().
+int run_stat(LookupCall call, int flags, void* status, auto... version) {
+  call.is_used_by_fortran = flags == 0;
+  call.is_used_by_pnetcdf = flags == AT_SYMLINK_NOFOLLOW;
+  auto* const next = call.function.get_next<int(decltype(version)..., const char*, void*)>();
+  return run_lookup(call, [&] {
+    return next ? next(version..., call.path, status)
+                : syscall(SYS_newfstatat, AT_FDCWD, call.path, status, flags);
   });
 }
 
 }  // namespace
 }  // namespace ldfs::preload
 
-using ldfs::preload::run_stat;
+using ldfs::preload::LookupCall;
+using ldfs::preload::LookupFunction;
+
+// These have other names here, as fstat() has in interposers.cpp.
+
+#define LDFS_DEFINE_OPEN(name)                                                         \
+  int interpose_##name(const char* path, int flags, ...) asm(#name);                   \
+  int interpose_##name(const char* path, int flags, ...) {                             \
+    va_list arguments;                                                                 \
+    va_start(arguments, flags);                                                        \
+    const int result = ldfs::preload::run_open(                                        \
+        {LookupFunction(#name), __builtin_return_address(0), path}, flags, arguments); \
+    va_end(arguments);                                                                 \
+    return result;                                                                     \
+  }
+
+// Before glibc 2.33, programs call `versioned_name` instead.
+#define LDFS_DEFINE_STAT(name, versioned_name, flags)                                              \
+  int interpose_##name(const char* path, void* status) asm(#name);                                 \
+  int interpose_##name(const char* path, void* status) {                                           \
+    return ldfs::preload::run_stat({LookupFunction(#name), __builtin_return_address(0), path},     \
+                                   flags, status);                                                 \
+  }                                                                                                \
+  int interpose_versioned_##name(int version, const char* path, void* status) asm(versioned_name); \
+  int interpose_versioned_##name(int version, const char* path, void* status) {                    \
+    return ldfs::preload::run_stat(                                                                \
+        {LookupFunction(versioned_name), __builtin_return_address(0), path}, flags, status,        \
+        version);                                                                                  \
+  }
 
 #pragma GCC visibility push(default)
 extern "C" {
 
-// These have other names here, as fstat() has in interposers.cpp.
+LDFS_DEFINE_OPEN(open)
+LDFS_DEFINE_OPEN(open64)
+LDFS_DEFINE_STAT(stat, "__xstat", 0)
+LDFS_DEFINE_STAT(stat64, "__xstat64", 0)
+LDFS_DEFINE_STAT(lstat, "__lxstat", AT_SYMLINK_NOFOLLOW)
+LDFS_DEFINE_STAT(lstat64, "__lxstat64", AT_SYMLINK_NOFOLLOW)
+
 int check_path_access(const char* path, int mode) asm("access");
-int open_path(const char* path, int flags, ...) asm("open");
 int unlink_path(const char* path) asm("unlink");
-int query_path_status(const char* path, void* status) asm("stat");
-int query_versioned_path_status(int version, const char* path, void* status) asm("__xstat");
 
 int check_path_access(const char* path, int mode) {
-  const auto next = ldfs::preload::next_access.load();
-  return ldfs::preload::run_lookup("access", __builtin_return_address(0), path, [&] {
-    return next ? next(path, mode) : syscall(SYS_faccessat, AT_FDCWD, path, mode);
-  });
-}
-
-int open_path(const char* path, int flags, ...) {
-  va_list arguments;
-  va_start(arguments, flags);
-  const bool has_mode = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
-  const mode_t mode = has_mode ? va_arg(arguments, mode_t) : 0;
-  va_end(arguments);
-  const auto next = ldfs::preload::next_open.load();
-  return ldfs::preload::run_lookup("open", __builtin_return_address(0), path, [&] {
-    return next ? next(path, flags, mode) : syscall(SYS_openat, AT_FDCWD, path, flags, mode);
-  });
+  LookupCall call{LookupFunction("access"), __builtin_return_address(0), path};
+  call.is_used_by_pnetcdf = true;
+  auto* const next = call.function.get_next<int(const char*, int)>();
+  return ldfs::preload::run_lookup(
+      call, [&] { return next ? next(path, mode) : syscall(SYS_faccessat, AT_FDCWD, path, mode); });
 }
 
 int unlink_path(const char* path) {
-  const auto next = ldfs::preload::next_unlink.load();
-  return ldfs::preload::run_lookup("unlink", __builtin_return_address(0), path, [&] {
-    return next ? next(path) : syscall(SYS_unlinkat, AT_FDCWD, path, 0);
-  });
+  const LookupCall call{LookupFunction("unlink"), __builtin_return_address(0), path};
+  auto* const next = call.function.get_next<int(const char*)>();
+  return ldfs::preload::run_lookup(
+      call, [&] { return next ? next(path) : syscall(SYS_unlinkat, AT_FDCWD, path, 0); });
 }
-
-int query_path_status(const char* path, void* status) {
-  return run_stat("stat", ldfs::preload::next_stat.load(), __builtin_return_address(0), path,
-                  status);
-}
-
-int query_versioned_path_status(int version, const char* path, void* status) {
-  return run_stat("__xstat", ldfs::preload::next_versioned_stat.load(), __builtin_return_address(0),
-                  path, status, version);
-}
-
-[[gnu::alias("open")]] int open_path64(const char* path, int flags, ...) asm("open64");
-[[gnu::alias("stat")]] int query_path_status64(const char* path, void* status) asm("stat64");
-[[gnu::alias("__xstat")]] int query_versioned_path_status64(int version, const char* path,
-                                                            void* status) asm("__xstat64");
 
 }  // extern "C"
 #pragma GCC visibility pop

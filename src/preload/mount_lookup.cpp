@@ -5,12 +5,12 @@
 #include <sys/statfs.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
 
+#include "preload/path_errors.h"
 #include "preload/protocol.h"
 
 namespace ldfs::preload {
@@ -118,12 +118,6 @@ std::optional<MountPath> find_mount_path(const char* path) {
     end = 0;
   }
   return std::nullopt;
-}
-
-bool is_path_error(int error_number) {
-  constexpr std::array kPathErrors{ENOENT,  ENOTDIR, EACCES, EPERM,  ELOOP,  ENAMETOOLONG, EROFS,
-                                   ETXTBSY, EEXIST,  EISDIR, EINVAL, EFAULT, EOPNOTSUPP,   EBUSY};
-  return std::ranges::count(kPathErrors, error_number) > 0;
 }
 
 bool is_mount_failure(const char* path, int error_number) {

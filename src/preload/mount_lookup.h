@@ -26,8 +26,6 @@ struct MountPath {
 // Resolves `path` until it enters a mount. Returns nothing if it enters none.
 std::optional<MountPath> find_mount_path(const char* path);
 
-// Whether `error_number` describes the path or the arguments of a call.
-bool is_path_error(int error_number);
 // Whether `error_number` of a call on `path` is a failure of a mount, and says nothing of the path.
 bool is_mount_failure(const char* path, int error_number);
 

@@ -1,6 +1,6 @@
-! Usage: fortran_steps write|read|exist|size|open|delete|own_call stream|direct|sequential|formatted PATH
-! The Fortran cases of library_steps.py. "exist" and "size" use INQUIRE, and "own_call" expects
-! that a call of libc fails.
+! Usage: fortran_steps OPERATION stream|direct|sequential|formatted PATH
+! The Fortran cases of library_steps.py. "exist" and "size" use INQUIRE. "own_call" and "own_open"
+! expect that a call of libc fails.
 program fortran_steps
   use, intrinsic :: iso_fortran_env, only: output_unit
   use, intrinsic :: iso_c_binding, only: c_char, c_int, c_null_char
@@ -10,6 +10,11 @@ program fortran_steps
       import :: c_char, c_int
       character(kind=c_char) :: name(*)
       integer(c_int), value :: mode
+    end function
+    integer(c_int) function open_path(name, flags) bind(c, name='open')
+      import :: c_char, c_int
+      character(kind=c_char) :: name(*)
+      integer(c_int), value :: flags
     end function
   end interface
   character(len=4096) :: operation, layout, path
@@ -55,9 +60,14 @@ program fortran_steps
   case ('open')
     open (newunit=file_unit, file=path, status='old', action='read', iostat=io_status)
     if (io_status /= 0) stop 99
+  case ('create')
+    open (newunit=file_unit, file=trim(path)//'.new', iostat=io_status)
+    if (io_status /= 0) stop 99
   case ('delete')
     close (file_unit, status='delete', iostat=io_status)
     if (io_status /= 0) stop 1
+  case ('own_open')
+    if (open_path(trim(path)//c_null_char, 0) >= 0) stop 99
   case ('own_call')
     if (check_access(trim(path)//c_null_char, 0) == 0) stop 99
   end select

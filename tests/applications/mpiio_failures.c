@@ -1,6 +1,7 @@
 // Usage: mpiio_failures CASE PATH...
 // Checks MPI-IO after failed calls and changes of names. main() lists the cases.
 #include <libgen.h>
+#include <limits.h>
 #include <stdarg.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -108,6 +109,16 @@ static void check_shared_pointer_after_rename(void) {
   CHECK(MPI_File_close(&file));
 }
 
+static void check_shared_pointer_with_umask(void) {
+  create_empty_file(path);
+  umask(0222);
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
+  CHECK(MPI_File_sync(file));
+  EXPECT(get_size(file) == rank_count * 4);
+  CHECK(MPI_File_close(&file));
+}
+
 // The ranks that have not opened the log must not start a second one.
 static void check_removed_pointer_log(void) {
   enter_parent_directory();
@@ -209,10 +220,22 @@ static void check_delete_after_rename(void) {
   EXPECT(access(path, F_OK) == 0);
 }
 
+// As in the MPI libraries, the link is deleted. The longest name tests the mount's limit.
+static void check_delete_of_link(void) {
+  enter_parent_directory();
+  static char link_name[NAME_MAX + 1];
+  memset(link_name, 'x', NAME_MAX);
+  EXPECT(rank > 0 || symlink("target", link_name) == 0);
+  path = link_name;
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  CHECK(MPI_File_close(&file));
+  EXPECT(lstat(path, &(struct stat){0}) != 0 && access("target", F_OK) == 0);
+}
+
 static bool has_pending_replacement;
 
 static void replace_file_once(const char* name) {
-  if (!has_pending_replacement || strcmp(name, path) != 0) return;
+  if (!has_pending_replacement || !strstr(name, path)) return;
   has_pending_replacement = false;
   create_empty_file("replacement");
   EXPECT(rename("replacement", path) == 0);
@@ -277,6 +300,23 @@ static void check_open_on_detached_mount(void) {
   CHECK(MPI_File_sync(file));
   EXPECT(get_size(file) == rank_count * 4);
   CHECK(MPI_File_close(&file));
+}
+
+// A file takes one descriptor for its data, one for its handle, and one for its inode record.
+static void check_descriptor_count(void) {
+  enum { FILE_COUNT = 20 };
+  create_empty_file(path);
+  for (int is_writable = 0; is_writable < 2; is_writable++) {
+    MPI_File files[FILE_COUNT];
+    int counts[FILE_COUNT] = {0};
+    for (int index = 0; index < FILE_COUNT; index++) {
+      CHECK(try_open(is_writable ? MPI_MODE_RDWR : MPI_MODE_RDONLY, &files[index]));
+      for (int descriptor = 0; descriptor < 1000; descriptor++)
+        counts[index] += fcntl(descriptor, F_GETFD) >= 0;
+    }
+    EXPECT((counts[FILE_COUNT - 1] - counts[0]) / (FILE_COUNT - 1) == 2 + is_writable);
+    for (int index = 0; index < FILE_COUNT; index++) CHECK(MPI_File_close(&files[index]));
+  }
 }
 
 static void check_different_files(void) {
@@ -362,12 +402,15 @@ int main(int argc, char** argv) {
       {"failed_shared_write", check_failed_shared_write, MPI_THREAD_SINGLE},
       {"shared_pointer_after_rename", check_shared_pointer_after_rename, MPI_THREAD_SINGLE},
       {"delete_after_rename", check_delete_after_rename, MPI_THREAD_SINGLE},
+      {"delete_of_link", check_delete_of_link, MPI_THREAD_SINGLE},
+      {"umask", check_shared_pointer_with_umask, MPI_THREAD_SINGLE},
       {"delete_during_rename", check_delete_during_rename, MPI_THREAD_SINGLE},
       {"open_during_renames", check_open_during_renames, MPI_THREAD_SINGLE},
       {"detached_mount", check_open_on_detached_mount, MPI_THREAD_SINGLE},
       {"short_vectors", check_short_vectors, MPI_THREAD_SINGLE},
       {"writable_open", check_duration_of_writable_open, MPI_THREAD_SINGLE},
       {"shared_reads_after_removal", check_shared_reads_after_removal, MPI_THREAD_SINGLE},
+      {"descriptor_count", check_descriptor_count, MPI_THREAD_SINGLE},
       {"different_files", check_different_files, MPI_THREAD_SINGLE},
       {"request_memory", check_request_memory, MPI_THREAD_SINGLE},
       {"queue_during_outage", check_queue_during_outage, MPI_THREAD_SINGLE},

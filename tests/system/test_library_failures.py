@@ -180,15 +180,7 @@ def build_static_c_program(directory):
     return program
 
 
-@pytest.mark.parametrize(
-    "is_on_other_mount",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(reason="N151: the program is unreadable", strict=True)
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_on_other_mount", [False, True])
 def test_failed_call_returns_to_a_static_c_program_on_the_mount(
     cluster, start_mount, is_on_other_mount
 ):
@@ -199,15 +191,26 @@ def test_failed_call_returns_to_a_static_c_program_on_the_mount(
     assert run_steps(cluster, mount, commands, "all_nodes") == {"lookup": 0, "read": 0}
 
 
-def test_failed_lookup_ends_a_static_fortran_program_on_the_mount(cluster, start_mount):
+@pytest.mark.parametrize("is_on_other_mount", [False, True])
+def test_failed_lookup_ends_a_static_fortran_program_on_the_mount(
+    cluster, start_mount, is_on_other_mount
+):
     """gfortran would report an absent file, and flang would delete it."""
     mount = start_mount(cluster.config_path, "--timeout=4s")
+    program_mount = start_mount(cluster.config_path, "--timeout=4s") if is_on_other_mount else mount
     commands = {}
     for linkage, operation in (("static", "exist"), ("static_flang", "open")):
-        program = shutil.copy(build_application(f"fortran_steps_{linkage}"), mount.path)
+        program = shutil.copy(build_application(f"fortran_steps_{linkage}"), program_mount.path)
         commands[operation] = [*LDFS_RUN, program, operation, "stream"]
     statuses = run_steps(cluster, mount, commands, "manager")
     assert statuses == dict.fromkeys(commands, -signal.SIGBUS)
+
+
+def test_failed_create_ends_a_static_flang_program(cluster, start_mount):
+    """Its lookup succeeds. The runtime would delete a file that another process then creates."""
+    mount = start_mount(cluster.config_path, "--timeout=4s")
+    command = [*LDFS_RUN, build_application("fortran_steps_static_flang"), "create", "stream"]
+    assert run_steps(cluster, mount, {"file": command}, "server") == {"file": -signal.SIGBUS}
 
 
 def test_failed_open_or_unlink_ends_a_flang_program(cluster, start_mount):
@@ -271,10 +274,65 @@ def test_own_failed_call_of_a_fortran_program_returns(cluster, start_mount, link
     assert run_steps(cluster, mount, {"file": command}, "removed_mount") == {"file": 0}
 
 
+def test_own_failed_open_of_a_gfortran_program_returns(cluster, start_mount):
+    mount = start_mount(cluster.config_path)
+    command = [*LDFS_RUN, build_application("fortran_steps_static_runtime"), "own_open", "stream"]
+    assert run_steps(cluster, mount, {"file": command}, "removed_mount") == {"file": 0}
+
+
+def make_run_prefix(library_path):
+    """Return `ldfs run` with `library_path` after the preload library."""
+    return [*LDFS_RUN, "sh", "-c", 'LD_PRELOAD="$LD_PRELOAD $0" exec "$@"', library_path]
+
+
+@pytest.mark.parametrize("mode", ["clobber", "noclobber"])
+def test_pnetcdf_create_reports_a_failed_lookup(mounts, mode):
+    path = mounts[0] / "file"
+    path.write_bytes(NEW_VALUES)
+    command = [*make_launcher("openmpi", 2), "env", f"FAILING_PATH={path}"]
+    command += make_run_prefix(build_application("failed_lookup.so"))
+    command += [build_application("pnetcdf_create", "openmpi"), mode, path]
+    subprocess.run(command, stdin=subprocess.DEVNULL, timeout=DEFAULT_TIMEOUT, check=True)
+    assert path.read_bytes().count(b"n") == (0 if mode == "clobber" else len(NEW_VALUES))
+
+
+@pytest.mark.parametrize(("marker", "expected_status"), [("ncmpio_", errno.ETIMEDOUT), ("", 0)])
+def test_failed_lstat_fails_only_the_next_create_of_pnetcdf(
+    mounts, tmp_path, marker, expected_status
+):
+    """PnetCDF 1.14 calls lstat(), where Debian's calls access()."""
+    source = b"""#include <errno.h>
+        #include <fcntl.h>
+        #include <sys/stat.h>
+        const char marker[] = MARKER;
+        int main(void) {
+          if (lstat("file", &(struct stat){0}) == 0 || open("other", O_CREAT, 0600) < 0) return 1;
+          const int error_number = open("file", O_CREAT, 0600) < 0 ? errno : 0;
+          return open("file", O_CREAT, 0600) < 0 ? 2 : error_number;
+        }"""
+    compiler = ["cc", f'-DMARKER="{marker}"', "-xc", "-o", tmp_path / "program", "-"]
+    subprocess.run(compiler, input=source, check=True)
+    command = ["env", "FAILING_PATH=file", *make_run_prefix(build_application("failed_lookup.so"))]
+    command.append(tmp_path / "program")
+    result = subprocess.run(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT, check=False)
+    assert result.returncode == expected_status
+
+
+@pytest.mark.parametrize("name", ["open", "stat", "lstat"])
+def test_later_library_receives_the_name_that_it_wraps(tmp_path, name):
+    library_path = tmp_path / "wrapper.so"
+    compiler = ["cc", "-shared", "-xc", "-o", library_path, "-"]
+    subprocess.run(compiler, input=f"int {name}64(void) {{ return 42; }}", text=True, check=True)
+    source = f"""int {name}(const char*, long), {name}64(const char*, long);
+        int main(void) {{ return {name}("", 0) != -1 || {name}64("", 0) != 42; }}"""
+    program = tmp_path / "program"
+    subprocess.run(["cc", "-xc", "-o", program, "-"], input=source, text=True, check=True)
+    subprocess.run([*make_run_prefix(library_path), program], timeout=DEFAULT_TIMEOUT, check=True)
+
+
 def test_fortran_inquire_repeats_an_interrupted_lookup(mounts):
-    script = f'LD_PRELOAD="$LD_PRELOAD {build_application("interrupted_lookups.so")}" exec "$@"'
-    command = [*LDFS_RUN, "sh", "-c", script, "sh", build_application("fortran_steps_shared")]
-    command += ["exist", "stream", mounts[0] / "file"]
+    command = make_run_prefix(build_application("interrupted_lookups.so"))
+    command += [build_application("fortran_steps_shared"), "exist", "stream", mounts[0] / "file"]
     subprocess.run(command, input=b"\n", timeout=DEFAULT_TIMEOUT, check=True)
 
 
@@ -285,26 +343,31 @@ def test_loaded_library_keeps_dlerror_and_small_stacks(library):
     subprocess.run(command, timeout=DEFAULT_TIMEOUT, check=True)
 
 
+def build_open_profiler(directory, hash_style="gnu"):
+    source = b"""#include <dlfcn.h>
+        int open(const char* path, int flags, int mode) {
+          return ((int (*)(const char*, int, ...))dlsym(RTLD_NEXT, "open"))(path, flags, mode);
+        }"""
+    library_path = directory / f"profiler_{hash_style}.so"
+    compiler = ["cc", "-D_GNU_SOURCE", "-shared", "-fPIC", f"-Wl,--hash-style={hash_style}"]
+    subprocess.run([*compiler, "-o", library_path, "-xc", "-"], input=source, check=True)
+    return library_path
+
+
+def test_failed_open_ends_a_flang_program_behind_profilers(cluster, start_mount, tmp_path):
+    profilers = ":".join(str(build_open_profiler(tmp_path, style)) for style in ("gnu", "sysv"))
+    command = ["env", f"LD_PRELOAD={profilers}", *LDFS_RUN]
+    command += [build_application("fortran_steps_flang"), "open", "stream"]
+    mount = start_mount(cluster.config_path)
+    assert run_steps(cluster, mount, {"file": command}, "removed_mount") == {"file": 1}
+
+
 @pytest.mark.parametrize("case", ["stack", "allocation"])
-@pytest.mark.parametrize(
-    "has_profiler",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(reason="N148: the profiler hides the caller", strict=True)
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_profiler", [False, True])
 def test_failed_open_of_a_c_program_is_signal_safe(tmp_path, case, has_profiler):
     environment = dict(os.environ)
     if has_profiler:
-        source = b"""#include <dlfcn.h>
-            int open(const char* path, int flags, int mode) {
-              return ((int (*)(const char*, int, ...))dlsym(RTLD_NEXT, "open"))(path, flags, mode);
-            }"""
-        environment["LD_PRELOAD"] = str(tmp_path / "profiler.so")
-        compiler = ["cc", "-D_GNU_SOURCE", "-shared", "-fPIC", "-o", environment["LD_PRELOAD"]]
-        subprocess.run([*compiler, "-xc", "-"], input=source, check=True)
+        environment["LD_PRELOAD"] = str(build_open_profiler(tmp_path))
     # Only a file system without a device makes the guard read the mount table.
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         os.mkfifo(f"{directory}/fifo")

@@ -98,6 +98,7 @@ def test_nonblocking_calls_return_while_the_servers_are_paused(cluster, start_mo
         "failed_shared_write",
         "shared_pointer_after_rename",
         "delete_after_rename",
+        "delete_of_link",
         "different_files",
         "request_memory",
     ],
@@ -106,9 +107,14 @@ def test_failures_and_renames(mounts, mpi, case):
     check_semantics(mpi, case, mounts, "mpiio_failures")
 
 
-@pytest.mark.xfail(reason="N50: the comparison and the unlink are two calls", strict=True)
 def test_delete_on_close_keeps_a_file_that_arrives_meanwhile(mounts):
     check_semantics("mpich", "delete_during_rename", mounts, "mpiio_failures")
+
+
+def test_shared_pointer_ignores_the_umask(cluster, start_mount):
+    config_path = cluster.directory / "user.toml"
+    cluster.run("credential", "issue", "--uid=1000", "--gid=1000", "--output", config_path)
+    check_semantics("mpich", "umask", [start_mount(config_path).path], "mpiio_failures")
 
 
 def test_ranks_open_the_same_file_during_renames(mounts):
@@ -180,13 +186,13 @@ def test_read_only_open_modifies_nothing(mounts):
     assert mounts[0].stat().st_mtime_ns == initial_time
 
 
-@pytest.mark.xfail(reason="N109: the open creates the inode record", strict=True)
 def test_writable_open_does_not_wait_for_a_writable_cluster(start_cluster, start_mount):
     cluster = start_cluster(servers=3, replicas=3)
     mount = start_mount(cluster.config_path, "--timeout=5s").path
     (mount / "file").write_text("0123")
     cluster.kill("server-0")
     check_semantics("mpich", "writable_open", [mount], "mpiio_failures")
+    assert [path.name for path in mount.iterdir()] == ["file"]
 
 
 @pytest.mark.xfail(reason="N110: a read-only file has no inode record", strict=True)
@@ -223,6 +229,10 @@ def test_exchange_in_several_steps(mounts):
     program = build_application("fortran_mpiio", "openmpi")
     run_ranks("openmpi", program, mounts[0] / "file", rank_count=19)
     assert array.array("i", (mounts[1] / "file").read_bytes()).tolist() == list(range(1, 19001))
+
+
+def test_files_share_the_descriptor_of_their_directory(mounts):
+    check_semantics("mpich", "descriptor_count", mounts, "mpiio_failures")
 
 
 def test_a_file_takes_one_communicator(mounts):

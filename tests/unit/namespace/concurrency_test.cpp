@@ -47,6 +47,19 @@ TEST_F(NamespaceTest, RenameAndUnlinkCompleteWhileClientsReopenTheFiles) {
   EXPECT_EQ(unlink_file("/target"), 0);
 }
 
+TEST_F(NamespaceTest, UnlinkOfAnInodeKeepsTheFileThatReplacedItAfterTheLookup) {
+  ASSERT_EQ(create_file("/source"), 0);
+  ASSERT_EQ(create_file("/target"), 0);
+  const InodeId source_inode = get_inode("/source");
+  const EntryVersion version = await_value(client_.look_up(context_, {"/target"})).get_version();
+  ASSERT_EQ(rename_entry("/source", "/target"), 0);
+  EXPECT_EQ(await_errno(client_.unlink_file(context_, {"/target"}, version, version.inode)),
+            ENOENT);
+  EXPECT_EQ(get_inode("/target"), source_inode);
+  EXPECT_EQ(await_errno(client_.unlink_file(context_, {"/target"}, version, source_inode)), 0);
+  EXPECT_EQ(look_up("/target"), ENOENT);
+}
+
 TEST_F(NamespaceTest, RenameSucceedsAfterConflictsWithAnotherManager) {
   ASSERT_EQ(create_file("/source"), 0);
   ASSERT_EQ(create_file("/target"), 0);
