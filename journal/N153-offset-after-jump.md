@@ -1,17 +1,19 @@
-# N153: `siglongjmp` from a `SIGINT` handler left a hole
+# N153: `siglongjmp` from a signal handler left a hole
 
-Found by an independent test of the clients, as the remainder of [N107](N107-longjmp-during-write.md).
+Found by an independent test of the clients, as the remainder of [N107](N107-longjmp-during-write.md). Release 0.3.0 has it too.
 
 **Symptom.** Under `ldfs run`, a handler left a `write` of 20 MB. The next `write` followed 13.7 MB of zeros.
 
-**Cause.** The call reserves its range by advancing the file offset, and the jump skipped the code that returns it. The library cannot defer `SIGINT`, `SIGQUIT` or `SIGABRT`, because the mount must see them.
+**Cause.** The call reserves its range by advancing the file offset, and the jump skipped the code that returns it.
 
-**Fix.** A `JumpGuard` returns the part of the range past the end of the file, once the running transfers have finished. If `fstat` fails, it returns the whole range.
+**Fix.** The mount stores the end of the written bytes in the slot. Once the running transfers have finished, a `JumpGuard` sets the file offset to it, also after an append. With one thread, no handler runs during the call; see [N173](N173-deferred-signals.md).
+
+**First attempt.** It took that end from `fstat`, which says nothing of a write within the file.
 
 **Not chosen.** Always returning the whole range would let the next call overwrite a record that was written completely, since the handler often runs after the last transfer.
 
-**Open.** If the range was already within the file, the offset stays at its end, and the bytes that the call did not reach keep their old values. An exact offset needs the progress of the window's last `ioctl`, which the jump discards.
+**Open.** With several threads, a handler runs during the call. If it writes to that descriptor and then ends the process, its bytes follow the unwritten part of the range. Blocking the signal was tried, and only moves the handler to another thread. The kernel's lock of the file offset lasts for one system call, so the library cannot hold it.
 
-**Cost.** Two `sigprocmask` calls for each write that reserves a range. The jump waits for one `fstat`.
+**Cost.** Two `sigprocmask` calls for each write that reserves a range.
 
-**Tests.** `test_write_ends_when_a_signal_handler_jumps_out_of_it`, and the expected failure `test_file_offset_is_exact_after_a_jump_out_of_an_overwrite`.
+**Tests.** `test_write_ends_when_a_signal_handler_jumps_out_of_it`, and `test_write_of_a_signal_handler_follows_no_hole`, whose case `threaded` is expected to fail.

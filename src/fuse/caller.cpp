@@ -201,10 +201,10 @@ uint32_t read_process_id(pid_t thread_id) {
   return parse_field(read_thread_file(thread_id, "status"), "\nTgid:", 10);
 }
 
-SignalMasks read_signal_masks(pid_t thread_id) {
+SignalMasks read_signal_masks(pid_t thread_id, uint64_t deferred_signals) {
   const std::string status = read_thread_file(thread_id, "status");
   return {.pending = (parse_field(status, "\nSigPnd:") | parse_field(status, "\nShdPnd:")) &
-                     ~parse_field(status, "\nSigBlk:"),
+                     (~parse_field(status, "\nSigBlk:") | deferred_signals),
           .caught_or_ignored = parse_field(status, "\nSigCgt:") | parse_field(status, "\nSigIgn:")};
 }
 

@@ -74,7 +74,8 @@ struct SignalMasks {
   uint64_t pending = 0;
   uint64_t caught_or_ignored = 0;
 };
-SignalMasks read_signal_masks(pid_t thread_id);
+// `deferred_signals` count as not blocked.
+SignalMasks read_signal_masks(pid_t thread_id, uint64_t deferred_signals = 0);
 // Returns 0 for a thread in another pid namespace.
 uint32_t read_process_id(pid_t thread_id);
 

@@ -26,6 +26,8 @@ class FuseRequest {
   void ignore_signals() { interruption_.disable(); }
   // For a wait that POSIX lets any signal interrupt.
   void interrupt_on_any_signal() { interruption_.enable_for_any_signal(); }
+  // For `signals` that only the preload library has blocked.
+  void watch_blocked_signals(uint64_t signals) { interruption_.watch_blocked_signals(signals); }
   // For an append. A cancellation then gives EIO, because runtimes repeat a call after EINTR.
   void mark_as_unrepeatable() { interruption_.set_error_number(EIO); }
   // For a SETATTR request, before reply_attributes().

@@ -40,12 +40,18 @@ void Interruption::enable_for_any_signal() {
   if (timer_.is_pending()) check_signals();
 }
 
+void Interruption::watch_blocked_signals(uint64_t signals) {
+  watched_signals_ = signals & kInterruptingSignals;
+  if (watched_signals_ != 0 && !timer_.is_pending())
+    timer_.start(kPollInterval, [this] { check_signals(); });
+}
+
 void Interruption::check_signals() {
   if (is_enabled_for_any_signal_) {
     timer_.start(0s, [this] { cancel_operation(); });
     return;
   }
-  const auto [pending, caught_or_ignored] = read_signal_masks(thread_id_);
+  const auto [pending, caught_or_ignored] = read_signal_masks(thread_id_, watched_signals_);
   is_caller_killed_ = (pending & ~caught_or_ignored & ~kNonfatalSignals) != 0;
   if (!is_caller_killed_ && (pending & kInterruptingSignals) == 0) {
     timer_.start(kPollInterval, [this] { check_signals(); });

@@ -36,6 +36,8 @@ class Interruption {
   Awaiter run_operation(Task<Status> operation) { return {*this, std::move(operation)}; }
   // For the kernel's INTERRUPT request. It reports only the first signal, so this starts polling.
   void check_signals();
+  // Polls for `signals`, for which the kernel sends no such request.
+  void watch_blocked_signals(uint64_t signals);
   void set_error_number(int error_number) { error_number_ = error_number; }
   void disable() { is_enabled_ = false; }
   // Ends the operation at once on a signal of any kind, also on an earlier one.
@@ -48,6 +50,7 @@ class Interruption {
 
   pid_t thread_id_;
   int error_number_ = EINTR;
+  uint64_t watched_signals_ = 0;
   bool is_enabled_ = true;
   bool is_enabled_for_any_signal_ = false;
   bool is_caller_killed_ = false;

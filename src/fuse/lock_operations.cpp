@@ -42,6 +42,7 @@ Task<Status> set_lock(FileSystem& file_system, FuseRequest& request, uint64_t ha
     const LockKey key{file->get_capability().layout.inode, LockKind::kFcntl, *lock.fcntl_owner};
     file->get_inode().lock_process_ids[key] = read_process_id(request.get_thread_id());
     file->add_process_locks(request.get_thread_id());
+    file->get_inode().duplicates.record_lock(request.get_thread_id(), *lock.fcntl_owner);
   }
   co_return OkStatus();
 }
@@ -79,9 +80,13 @@ Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_fil
 }
 
 Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file) {
-  if (file_system.get_file(file.fh)->take_private_close(request.get_thread_id()))
-    co_return OkStatus();
+  const auto kind = file_system.get_file(file.fh)->get_inode().duplicates.record_close(
+      file.fh, request.get_thread_id(), get_lock_owner(file_system, file));
+  // A signal handler's close can take the place of the duplicate's.
+  if (kind == DuplicateTracker::CloseKind::kIgnored)
+    co_return file_system.get_file(file.fh)->get_write_error();
   const Status status = co_await serve_flush(file_system, request, file.fh);
+  if (kind == DuplicateTracker::CloseKind::kKeepsLock) co_return status;
   file_system.prepare_unlock(file.fh, get_lock_owner(file_system, file));
   co_await file_system.get_leases().prepare_close(file_system.get_file(file.fh)->get_description(),
                                                   get_lock_owner(file_system, file),

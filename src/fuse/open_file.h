@@ -7,6 +7,7 @@
 #include "client/client.h"
 #include "client/lock_loss.h"
 #include "common/buffer.h"
+#include "fuse/duplicate_tracker.h"
 #include "fuse/failed_write_guard.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/ring_guard.h"
@@ -37,6 +38,7 @@ struct OpenInode {
   absl::flat_hash_set<uint64_t> locking_handles;  // Some of their locks may have ended.
   TruncateGuard truncate_guard;
   SplitAppend split_append;
+  DuplicateTracker duplicates;
   // The handles that a user's thread is about to map. Threads of other pid namespaces share id 0.
   std::multimap<std::pair<uid_t, pid_t>, uint64_t> announced_mappings;
   // For each of the kernel's lock owners, how many closed descriptions have kept a lock under it.
@@ -83,9 +85,6 @@ class OpenFile {
   // See preload::kTakeWriteRefusal.
   void record_write_refusal(pid_t thread_id) { refused_writers_.insert(thread_id); }
   bool take_write_refusal(pid_t thread_id) { return refused_writers_.erase(thread_id) != 0; }
-  // See preload::kAnnouncePrivateClose.
-  void announce_private_close(pid_t thread_id) { private_closers_.insert(thread_id); }
-  bool take_private_close(pid_t thread_id) { return private_closers_.erase(thread_id) != 0; }
 
   // Converts the kernel's owner of an fcntl lock to that of LockRequest.
   uint64_t resolve_lock_owner(uint64_t kernel_owner) const;
@@ -143,7 +142,6 @@ class OpenFile {
   Status write_error_;
   absl::flat_hash_map<pid_t, preload::ReadFailure> read_failures_;
   absl::flat_hash_set<pid_t> refused_writers_;
-  absl::flat_hash_set<pid_t> private_closers_;
   absl::flat_hash_map<pid_t, Buffer> write_remainders_;
   FailedWriteGuard write_guard_;
   RingGuard ring_guard_;

@@ -32,6 +32,7 @@ Task<Status> serve_window_step(FileSystem& file_system, FuseRequest& request,
                                std::shared_ptr<OpenFile> file, preload::WindowStep step) {
   const auto region = find_region(file_system, *file, step);
   LDFS_CO_RETURN_IF_ERROR(region.status());
+  request.watch_blocked_signals((*region)->get_control(step.slot_index).deferred_signals);
   PreloadWindow& window = (*region)->get_window(step.slot_index);
   const StatusOr<preload::WindowProgress> progress =
       co_await window.advance(request, file_system.get_kernel_cache(), std::move(file), step);
@@ -100,12 +101,12 @@ Task<Status> serve_range_write(FileSystem& file_system, FuseRequest& request,
     request.mark_as_unrepeatable();
     end_offset = co_await file.append(data, is_caller_alive);
     LDFS_CO_RETURN_IF_ERROR(end_offset.status());
-    std::memcpy(bytes.data(), &*end_offset, sizeof(*end_offset));
   } else {
     std::optional<uint32_t> checksum;
     if ((transfer.flags & preload::kHasChecksum) != 0) checksum = transfer.checksum;
     LDFS_CO_RETURN_IF_ERROR(co_await file.write(data, transfer.offset, is_caller_alive, checksum));
   }
+  region.get_control(transfer.slot_index).written_end_offset = *end_offset;
   if (!data.empty()) {
     co_await file_system.get_kernel_cache().raise_size(file.get_capability().layout.inode,
                                                        *end_offset);
@@ -117,6 +118,7 @@ Task<Status> serve_range_write(FileSystem& file_system, FuseRequest& request,
 Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request,
                             const PreloadRegion& region, OpenFile& file,
                             const preload::Transfer& transfer) {
+  request.watch_blocked_signals(region.get_control(transfer.slot_index).deferred_signals);
   if (transfer.range_count > 0) {
     return serve_list(file_system, request, file, transfer, region.get_slot(transfer.slot_index));
   }
@@ -170,12 +172,18 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
         file_system.get_file(handle)->take_write_refusal(request.get_thread_id()) ? 1 : 0);
     co_return OkStatus();
   }
-  if (command == preload::kHasProcessLock) {
-    request.reply_ioctl(file_system.get_file(handle)->has_process_locks() ? 1 : 0);
+  if (command == preload::kAnnounceDuplicate) {
+    const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+    const pid_t id = file->has_process_locks() ? 0 : request.get_thread_id();
+    if (id != 0) file->get_inode().duplicates.add_duplicate(handle, id);
+    request.reply_ioctl(id);
     co_return OkStatus();
   }
-  if (command == preload::kAnnouncePrivateClose) {
-    file_system.get_file(handle)->announce_private_close(request.get_thread_id());
+  if (command == preload::kEndDuplicate && input.size() == sizeof(preload::DuplicateEnd)) {
+    preload::DuplicateEnd end;
+    std::memcpy(&end, input.data(), sizeof(end));
+    file_system.get_file(handle)->get_inode().duplicates.end_duplicate(
+        handle, request.get_thread_id(), end);
     request.reply_ioctl(0);
     co_return OkStatus();
   }

@@ -19,6 +19,9 @@ class PreloadRegion {
   const std::shared_ptr<char>& get_memory() const { return memory_; }
   // `index` is below preload::kSlotCount.
   char* get_slot(size_t index) const { return memory_.get() + index * preload::kSlotStride; }
+  preload::WindowControl& get_control(size_t index) const {
+    return preload::get_window_control(get_slot(index));
+  }
   PreloadWindow& get_window(size_t index);
 
  private:

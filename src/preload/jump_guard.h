@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <csignal>
+
 // glibc exports these, but no longer declares them. Its longjmp() runs the routines of the buffers
 // in the frames that it leaves.
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
@@ -28,5 +30,15 @@ class JumpGuard {
  private:
   _pthread_cleanup_buffer buffer_{};
 };
+
+// For a system call that never waits, and whose result a JumpGuard needs.
+void run_without_handlers(auto function) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
+  function();
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+}
 
 }  // namespace ldfs::preload

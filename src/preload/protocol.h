@@ -49,7 +49,7 @@ struct ListRange {
 // Bounds the time for which one transfer occupies the mount's event loop.
 inline constexpr size_t kMaxTransferRanges = 65'536;
 
-// A write at this offset or above appends. The slot then starts with the uint64_t end of its bytes.
+// A write at this offset or above appends.
 inline constexpr uint64_t kAppendOffset = uint64_t{1} << 63U;
 
 struct Transfer {
@@ -93,6 +93,11 @@ struct WindowControl {
   // Robust, and held by the calling thread, which can die while its transfers are running.
   pthread_mutex_t owner_mutex;
   std::array<WindowTransfer, kMaxWindowTransfers> transfers;
+  // These two also apply to kTransfer. The first has bit N - 1 if the library has blocked signal N
+  // for this call, so that the kernel does not report it to the mount.
+  uint64_t deferred_signals;
+  // The mount raises it to the end of each write. A failure of a window resets it to 0.
+  uint64_t written_end_offset;
 };
 static_assert(sizeof(WindowControl) <= kSlotStride - kWindowSize);
 
@@ -145,12 +150,18 @@ inline constexpr unsigned kGetReadFailure = _IOR(0xd7, 0x6a, ReadFailure);
 // EINTR because it could have been an append, and otherwise 0.
 inline constexpr unsigned kTakeWriteRefusal = _IO(0xd7, 0x6b);
 
-// Returns 1 if the calling process may have an fcntl lock on the file, and otherwise 0.
-inline constexpr unsigned kHasProcessLock = _IO(0xd7, 0x66);
+// Precedes the duplicate of a PrivateDescriptor, and returns a positive id. Returns 0 if the
+// process may have an fcntl lock on the file, and must make no duplicate.
+inline constexpr unsigned kAnnounceDuplicate = _IO(0xd7, 0x66);
 
-// The calling thread's next close of this description is that of a PrivateDescriptor. The mount
-// ignores it, so the process keeps its fcntl lock.
-inline constexpr unsigned kAnnouncePrivateClose = _IO(0xd7, 0x67);
+struct DuplicateEnd {
+  uint32_t announcement_id = 0;
+  // If not 0, the calling thread's next close of this description is that of the duplicate. The
+  // mount ignores it, so the process keeps its fcntl lock.
+  uint32_t will_close = 0;
+};
+
+inline constexpr unsigned kEndDuplicate = _IOW(0xd7, 0x67, DuplicateEnd);
 
 // The message with which the mount process answers a connection.
 class AttachMessage {

@@ -2,10 +2,14 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <csignal>
 #include <cstring>
+#include <utility>
 
 #include "common/types.h"
 #include "preload/crc32c.h"
@@ -43,32 +47,38 @@ bool check_size_limit(Operation operation, std::span<const ListRange> ranges) {
   return false;
 }
 
-int run_transfer(int descriptor, Transfer transfer) {
-  const int result = ioctl(descriptor, kTransfer, &transfer);
+int run_transfer(const PrivateDescriptor& descriptor, Transfer transfer) {
+  const int result = descriptor.run_ioctl(kTransfer, &transfer);
   if (result >= 0 || errno != EBADMSG || (transfer.flags & kMayDeferVerification) == 0)
     return result;
   transfer.flags &= ~kMayDeferVerification;
-  return ioctl(descriptor, kTransfer, &transfer);
+  return descriptor.run_ioctl(kTransfer, &transfer);
 }
 
-// Blocks the signals that have a handler, and returns those that were not blocked. The exceptions
-// are faults, and the signals on which the mount cancels a call.
-sigset_t block_caught_signals() {
-  constexpr std::array kExceptions = {SIGINT, SIGQUIT, SIGABRT, SIGSEGV, SIGBUS, SIGSYS, SIGTRAP};
-  sigset_t blocked_signals;
-  pthread_sigmask(SIG_BLOCK, nullptr, &blocked_signals);
-  sigset_t signals;
-  sigemptyset(&signals);
+bool has_single_thread() {
+  struct statx status;  // The directory has two links, and one for each thread.
+  return statx(AT_FDCWD, "/proc/self/task", 0, STATX_NLINK, &status) == 0 && status.stx_nlink == 3;
+}
+
+// As sigprocmask(), with sets as in WindowControl. Returns the previous mask.
+uint64_t change_signal_mask(int how, uint64_t signals) {
+  uint64_t previous_signals = 0;
+  syscall(SYS_rt_sigprocmask, how, &signals, &previous_signals, sizeof(signals));
+  return previous_signals;
+}
+
+// Returns the signals that have a handler and are not blocked, except for faults.
+uint64_t find_caught_signals() {
+  constexpr std::array kFaults = {SIGSEGV, SIGBUS, SIGSYS, SIGTRAP};
+  uint64_t signals = 0;
   for (int number = 1; number < NSIG; ++number) {
     struct sigaction action{};
-    if (sigismember(&blocked_signals, number) == 0 &&
-        std::ranges::count(kExceptions, number) == 0 && sigaction(number, nullptr, &action) == 0 &&
+    if (std::ranges::count(kFaults, number) == 0 && sigaction(number, nullptr, &action) == 0 &&
         action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) {
-      sigaddset(&signals, number);
+      signals |= uint64_t{1} << (number - 1);
     }
   }
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
+  return signals & ~change_signal_mask(SIG_BLOCK, 0);
 }
 
 // Returns nothing for a descriptor that cannot be a file on a mount.
@@ -106,17 +116,26 @@ Slot::Slot(Operation operation, int descriptor)
 }
 
 void Slot::abandon_call() {
-  if (attachment_ && !is_abandoned_) attachment_->release_slot(index_);
-  private_descriptor_.close_duplicate();
-  if (deferred_signals_) pthread_sigmask(SIG_UNBLOCK, &*deferred_signals_, nullptr);
+  descriptor_.close_duplicate();
+  if (deferred_signals_ != 0) get_control().deferred_signals = 0;
+  if (attachment_ && !is_abandoned_) std::exchange(attachment_, nullptr)->release_slot(index_);
+  if (deferred_signals_ != 0) change_signal_mask(SIG_UNBLOCK, std::exchange(deferred_signals_, 0));
 }
 
 bool Slot::isolate_call() {
-  deferred_signals_ = block_caught_signals();
-  const int duplicate = private_descriptor_.open_duplicate(descriptor_);
-  if (duplicate < 0 || !has_same_state(duplicate)) return false;
-  descriptor_ = duplicate;
-  return true;
+  get_control().written_end_offset = 0;
+  if (has_single_thread()) {
+    get_control().deferred_signals = deferred_signals_ = find_caught_signals();
+    change_signal_mask(SIG_BLOCK, deferred_signals_);
+    return is_descriptor_unchanged();
+  }
+  if (has_same_state(descriptor_.open_duplicate())) return true;
+  descriptor_.close_duplicate();
+  return false;
+}
+
+bool Slot::is_descriptor_unchanged() const {
+  return descriptor_.has_duplicate() || has_same_state(descriptor_.get_original());
 }
 
 bool Slot::has_same_state(int descriptor) const {
@@ -125,12 +144,6 @@ bool Slot::has_same_state(int descriptor) const {
   errno = saved_errno;
   return state && state->device == state_.device && state->inode == state_.inode &&
          state->status_flags == state_.status_flags;
-}
-
-uint64_t Slot::get_append_end() const {
-  uint64_t end_offset = 0;
-  std::memcpy(&end_offset, attachment_->get_slot(index_), sizeof(end_offset));
-  return end_offset;
 }
 
 std::optional<ssize_t> Slot::try_window(std::span<const ListRange> ranges,
@@ -207,12 +220,12 @@ ssize_t Slot::transfer_batch(std::span<const ListRange> ranges, size_t length,
   char* const data = slot + ranges.size_bytes();
   std::memcpy(slot, ranges.data(), ranges.size_bytes());
   if (operation_ == Operation::kWrite) memory.gather_bytes(data, length);
-  const Transfer transfer{.token = attachment_->get_token(),
-                          .slot_index = index_,
-                          .operation = operation_,
-                          .range_count = ranges.size(),
-                          .inode = state_.inode};
-  const int result = ioctl(descriptor_, kTransfer, &transfer);
+  Transfer transfer{.token = attachment_->get_token(),
+                    .slot_index = index_,
+                    .operation = operation_,
+                    .range_count = ranges.size(),
+                    .inode = state_.inode};
+  const int result = descriptor_.run_ioctl(kTransfer, &transfer);
   has_transferred_ |= result >= 0;
   if (result < 0 || operation_ == Operation::kWrite) return result;
   const auto* read_range = reinterpret_cast<const ListRange*>(slot);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <csignal>
-
 #include "preload/attachment.h"
 #include "preload/memory_cursor.h"
 #include "preload/private_descriptor.h"
@@ -36,14 +34,15 @@ class Slot {
   // Those of the descriptor, such as O_APPEND, which the transfers ignore.
   int get_status_flags() const { return state_.status_flags; }
   bool has_sentinel() const { return state_.has_sentinel; }
-  // For a call of several system calls. It defers signal handlers, and returns whether the call has
-  // got a PrivateDescriptor.
+  // Protects a call of several system calls from dup2(), and returns whether that has succeeded. It
+  // defers the signal handlers of a process with one thread. With more, the kernel would run them
+  // on another thread, so the call gets a duplicate instead.
   bool isolate_call();
   // Whether the descriptor has the file and flags that it had at the start. Leaves errno alone.
-  bool is_descriptor_unchanged() const { return has_same_state(descriptor_); }
-  int get_descriptor() const { return descriptor_; }
-  // After a transfer to kAppendOffset, returns the offset after its last byte.
-  uint64_t get_append_end() const;
+  bool is_descriptor_unchanged() const;
+  const PrivateDescriptor& get_descriptor() const { return descriptor_; }
+  // Returns the offset after the last byte that was written since isolate_call(), or 0.
+  uint64_t get_written_end() const { return get_control().written_end_offset; }
   // Has the result and errno of pread or pwrite.
   ssize_t transfer_range(ListRange range, MemoryCursor memory) const;
   // As ldfs_preload_transfer_list().
@@ -53,6 +52,7 @@ class Slot {
   bool should_use_kernel();
 
  private:
+  WindowControl& get_control() const { return get_window_control(attachment_->get_slot(index_)); }
   bool has_same_state(int descriptor) const;
   // Returns nothing if a window cannot run `ranges`. It is not inlined, to keep the window off the
   // stack of short calls.
@@ -63,9 +63,8 @@ class Slot {
                          MemoryCursor& memory) const;
 
   Operation operation_;
-  int descriptor_;
-  PrivateDescriptor private_descriptor_;
-  std::optional<sigset_t> deferred_signals_;
+  PrivateDescriptor descriptor_;
+  uint64_t deferred_signals_ = 0;  // As in WindowControl.
   DescriptorState state_;
   Attachment* attachment_;
   uint32_t index_ = 0;

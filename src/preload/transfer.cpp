@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <cerrno>
 #include <climits>
-#include <csignal>
 #include <span>
 
 #include "preload/jump_guard.h"
@@ -49,10 +48,10 @@ bool fits_one_request(std::span<const iovec> vectors) {
 
 // Undoes a call that has advanced the file offset by `length` to `end`. If another call has taken
 // the next range, the offset stays, because going back would use that range twice.
-void restore_file_offset(int descriptor, off_t end, off_t length) {
-  if (lseek(descriptor, 0, SEEK_CUR) == end &&
-      lseek(descriptor, -length, SEEK_CUR) > end - length) {
-    lseek(descriptor, length, SEEK_CUR);
+void restore_file_offset(const PrivateDescriptor& descriptor, off_t end, off_t length) {
+  if (descriptor.run_lseek(0, SEEK_CUR) == end &&
+      descriptor.run_lseek(-length, SEEK_CUR) > end - length) {
+    descriptor.run_lseek(length, SEEK_CUR);
   }
 }
 
@@ -63,33 +62,28 @@ bool can_write_through_kernel(const IoCall& call) {
          limit.rlim_cur == RLIM_INFINITY;
 }
 
-// The range that a write has taken from the file offset.
+// The range that a write takes from the file offset.
 struct ReservedRange {
-  int descriptor = -1;
-  off_t end = 0;
+  const Slot& slot;
+  off_t end = -1;
   off_t length = 0;
 
-  // For a JumpGuard. Returns the part past the end of the file, so that the next write follows no
+  // For a JumpGuard. Returns the part that has not been written, so that the next write follows no
   // hole. The transfers of a call start in ascending order, and have finished by now.
   void abandon_call() const {
-    struct stat status;
-    const off_t size = fstat(descriptor, &status) == 0 ? status.st_size : 0;
-    if (size < end) restore_file_offset(descriptor, end, std::min(end - size, length));
+    if (end < 0 || !slot.is_descriptor_unchanged()) return;
+    const auto written_end = static_cast<off_t>(slot.get_written_end());
+    restore_file_offset(slot.get_descriptor(), end, std::min(end - written_end, length));
   }
 };
 
 // One relative lseek reserves the range, so writers that share the offset never overlap.
 std::optional<ssize_t> write_at_file_offset(Slot& slot, MemoryCursor memory, size_t size) {
   const auto length = static_cast<off_t>(size);
-  // No handler may run between the reservation and its guard.
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
-  const off_t end = lseek(slot.get_descriptor(), length, SEEK_CUR);
-  ReservedRange range{slot.get_descriptor(), end, length};
+  ReservedRange range{.slot = slot, .length = length};
   const JumpGuard guard(range);
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  run_without_handlers([&] { range.end = slot.get_descriptor().run_lseek(length, SEEK_CUR); });
+  const off_t end = range.end;
   if (end < 0) return std::nullopt;
   // A write through the kernel appends at the offset that its append has left.
   const bool is_sentinel = end - size >= kMinSentinel;
@@ -100,15 +94,24 @@ std::optional<ssize_t> write_at_file_offset(Slot& slot, MemoryCursor memory, siz
     if (uses_kernel) errno = EBADF;
     return -1;
   }
+  range.end = -1;
   restore_file_offset(slot.get_descriptor(), end, length);
   return uses_kernel ? std::nullopt : std::optional(result);
 }
 
-std::optional<ssize_t> run_call(const IoCall& call) {
-  Slot slot(call.operation, call.descriptor);
-  const size_t length = slot.is_acquired() ? compute_total_length(get_vectors(call)) : 0;
-  if (length == 0) return std::nullopt;
-  const JumpGuard guard(slot);
+// Sets the file offset after an append.
+struct OffsetUpdate {
+  const Slot& slot;
+  bool is_needed = false;
+
+  void set_file_offset() const {
+    if (!is_needed || slot.get_written_end() == 0 || !slot.is_descriptor_unchanged()) return;
+    slot.get_descriptor().run_lseek(static_cast<off_t>(slot.get_written_end()), SEEK_SET);
+  }
+  void abandon_call() const { set_file_offset(); }
+};
+
+std::optional<ssize_t> transfer_bytes(Slot& slot, const IoCall& call, size_t length) {
   const MemoryCursor memory(get_vectors(call));
   const bool appends =
       call.operation == Operation::kWrite && is_append(slot.get_status_flags(), call.flags);
@@ -123,11 +126,21 @@ std::optional<ssize_t> run_call(const IoCall& call) {
   }
   if (!call.offset || length > kSlotSize) slot.isolate_call();
   const uint64_t offset = appends ? kAppendOffset : call.offset.value_or(0);
+  OffsetUpdate update{slot, /*is_needed=*/!call.offset};
+  const JumpGuard guard(update);
   const ssize_t result = slot.transfer_range({offset, length}, memory);
-  if (result > 0 && !call.offset && slot.is_descriptor_unchanged()) {
-    lseek(slot.get_descriptor(), static_cast<off_t>(slot.get_append_end()), SEEK_SET);
-  }
+  if (result > 0) update.set_file_offset();
   return result < 0 && slot.should_use_kernel() ? std::nullopt : std::optional(result);
+}
+
+std::optional<ssize_t> run_call(const IoCall& call) {
+  Slot slot(call.operation, call.descriptor);
+  const size_t length = slot.is_acquired() ? compute_total_length(get_vectors(call)) : 0;
+  if (length == 0) return std::nullopt;
+  const JumpGuard guard(slot);
+  const std::optional<ssize_t> result = transfer_bytes(slot, call, length);
+  slot.abandon_call();  // A handler can interrupt this too, so it needs the guard.
+  return result;
 }
 
 ReadFailure query_read_failure(const IoCall& call, ssize_t count) {
@@ -168,7 +181,8 @@ ssize_t check_short_read(const IoCall& call, ssize_t count) {
     errno = saved_errno;
     return count;
   }
-  if (!call.offset) restore_file_offset(call.descriptor, static_cast<off_t>(end), count);
+  if (!call.offset)
+    restore_file_offset(PrivateDescriptor(call.descriptor), static_cast<off_t>(end), count);
   errno = static_cast<int>(error_number);
   return -1;
 }

@@ -1,6 +1,8 @@
 """Descriptors that are replaced, closed or mapped while the preload library uses them."""
 
+import contextlib
 import fcntl
+import re
 import subprocess
 from pathlib import Path
 
@@ -14,9 +16,29 @@ from harness.process import DEFAULT_TIMEOUT, wait_until
 WITH_SIZE_LIMIT = ("prlimit", f"--fsize={1 << 40}")  # A short write then bypasses the kernel.
 
 
-def run_shared_descriptor(mode, directory, prefix=()):
-    command = [*prefix, *LDFS_RUN, build_application("shared_descriptor"), mode, directory]
+def run_shared_descriptor(mode, directory, prefix=(), threads="single"):
+    command = [*prefix, *LDFS_RUN, build_application("shared_descriptor"), mode, directory, threads]
     subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT)
+
+
+def resume_until_transfer(script):
+    def is_in_transfer(path):
+        # The low bits of the commands kTransfer and kAdvanceWindow.
+        return re.match(r"\d+ \w+ 0x\w{4}d76[d9] ", path.read_text())
+
+    script.resume()
+    tasks = Path(f"/proc/{script.pid}/task")
+    wait_until(lambda: any(map(is_in_transfer, tasks.glob("*/syscall"))), "a transfer runs")
+
+
+def run_step_during_transfer(cluster, script):
+    """Resume `script` twice: to start a write on a thread, and then while that write waits."""
+    cluster.pause(*cluster.get_node_names("server"))
+    resume_until_transfer(script)
+    script.wait_until_paused()
+    script.resume()
+    script.wait_until_paused()
+    cluster.resume(*cluster.get_node_names("server"))
 
 
 @pytest.mark.parametrize(
@@ -37,14 +59,113 @@ def test_write_of_a_lock_holder_finishes_during_dup2(mounts):
     run_shared_descriptor("replace_in_locked_write", mounts[0])
 
 
-@pytest.mark.parametrize("mode", ["jump", "jump_after_sigint"])
-def test_write_ends_when_a_signal_handler_jumps_out_of_it(mounts, mode):
-    run_shared_descriptor(mode, mounts[0])
+@pytest.mark.parametrize("threads", ["single", "threaded"])
+@pytest.mark.parametrize(
+    "mode", ["jump", "jump_after_sigint", "jump_in_overwrite", "jump_in_append"]
+)
+def test_write_ends_when_a_signal_handler_jumps_out_of_it(mounts, mode, threads):
+    run_shared_descriptor(mode, mounts[0], threads=threads)
 
 
-@pytest.mark.xfail(reason="N153: the file size does not show how far the call got", strict=False)
-def test_file_offset_is_exact_after_a_jump_out_of_an_overwrite(mounts):
-    run_shared_descriptor("jump_in_overwrite", mounts[0])
+@pytest.mark.parametrize(
+    "threads",
+    [
+        "single",
+        pytest.param(
+            "threaded", marks=pytest.mark.xfail(reason="N153: it runs in mid-call", strict=False)
+        ),
+    ],
+)
+def test_write_of_a_signal_handler_follows_no_hole(mounts, threads):
+    run_shared_descriptor("write_in_handler", mounts[0], threads=threads)
+
+
+def test_signal_handler_passes_no_blocked_signals_to_a_program(mounts):
+    run_shared_descriptor("exec_in_handler", mounts[0])
+
+
+def test_append_does_not_wait_for_a_fork(mounts):
+    run_shared_descriptor("fork_with_lock", mounts[0])
+
+
+def test_append_diverts_no_signal_to_another_thread(cluster, mounts):
+    source = """
+        signal.signal(signal.SIGALRM, print)
+        signal.pthread_sigmask(signal.SIG_SETMASK, [])
+        threading.Thread(target=signal.pause).start()
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        wait_for_test()
+        os.write(descriptor, b"x")
+    """
+    with start_script(LDFS_RUN, source, mounts[0] / "file") as script:
+        cluster.pause(*cluster.get_node_names("server"))
+        resume_until_transfer(script)
+        status = Path(f"/proc/{script.pid}/status").read_text()
+        cluster.resume(*cluster.get_node_names("server"))
+    assert f"SigBlk:\t{0:016}" in status
+
+
+@pytest.mark.parametrize("length", [1, 20 << 20])
+@pytest.mark.parametrize("replacement", ["none", "other", "file"])
+def test_write_survives_the_loss_of_its_duplicate(cluster, mounts, replacement, length):
+    source = """
+        os.chdir(sys.argv[1])
+        replacement, length, counts = sys.argv[2], int(sys.argv[3]), []
+        descriptor = os.open("file", os.O_WRONLY | os.O_CREAT | os.O_APPEND * (length == 1))
+        other = os.open(replacement, os.O_WRONLY | os.O_CREAT)
+        thread = threading.Thread(target=lambda: counts.append(os.write(descriptor, b"x" * length)))
+        wait_for_test()
+        thread.start()
+        wait_for_test()
+        assert os.readlink("/proc/self/fd/32").endswith("/file")
+        if replacement == "none":
+            os.closerange(32, 100)
+        else:
+            os.dup2(other, 32)
+        wait_for_test()
+        thread.join()
+        assert counts == [length] == [os.lseek(descriptor, 0, os.SEEK_CUR)]
+        assert replacement == "none" or os.lseek(32, 0, os.SEEK_CUR) == 0
+    """
+    with start_script(LDFS_RUN, source, mounts[0], replacement, length) as script:
+        run_step_during_transfer(cluster, script)
+        script.resume()
+        assert script.wait(DEFAULT_TIMEOUT) == 0
+    assert (mounts[1] / "file").read_bytes().count(b"x") == length
+
+
+@pytest.mark.parametrize("call", ["execve", "close_range", "close", "reopen"])
+def test_only_its_own_close_ends_a_lock_that_is_taken_during_an_append(cluster, mounts, call):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        second = os.open(sys.argv[1], os.O_WRONLY) if sys.argv[2] == "reopen" else None
+        os.set_inheritable(descriptor, True)
+        thread = threading.Thread(target=os.write, args=(descriptor, b"x"))
+        wait_for_test()
+        thread.start()
+        wait_for_test()
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        if sys.argv[2] == "execve":
+            os.execvp("sh", ["sh", "-c", "echo; read -r line; echo; read -r line"])
+        elif sys.argv[2] == "close_range":
+            os.closerange(descriptor + 1, 100)
+        else:
+            os.close(descriptor)
+        if second:
+            fcntl.lockf(second, fcntl.LOCK_EX)
+        wait_for_test()
+        thread.join()
+        wait_for_test()
+    """
+    with start_script(LDFS_RUN, source, mounts[0] / "file", call) as script:
+        run_step_during_transfer(cluster, script)
+        script.resume()
+        script.wait_until_paused()
+        expectation = (
+            contextlib.nullcontext() if call == "close" else pytest.raises(BlockingIOError)
+        )
+        with (mounts[1] / "file").open("ab") as file, expectation:
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 def test_exec_during_an_append_keeps_the_fcntl_lock(cluster, mounts):

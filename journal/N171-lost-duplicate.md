@@ -1,0 +1,17 @@
+# N171: a program could close the duplicate of a preloaded call
+
+Suspected by independent tests of the mount and the clients, and reproduced during this fix. The fix of [N31](N31-dup2-during-write.md) caused it.
+
+**Symptom.** During a write, another thread called `close_range`, or `dup2` onto descriptor 32. The write failed or left a wrong file offset, and the library closed the program's descriptor. `close_range` or `execve` also released an `fcntl` lock that had been taken during that write.
+
+**Cause.** The library assumed that the duplicate stayed its own, and the mount learned of it only just before its close.
+
+**Fix.** Before each use, the library compares the duplicate's device, inode and `FD_CLOEXEC`, and otherwise continues on the program's descriptor. The mount learns of a duplicate before it exists. If the process then takes a lock, the first unannounced close of that description keeps it, and the second releases it. A process with one thread needs no duplicate; see [N173](N173-deferred-signals.md).
+
+**Not chosen.** Wrapping `close`, `close_range` and `dup2` would miss glibc's internal calls, and put a lock into every `close` of a job.
+
+**What remains.** The comparison and the use are separate system calls. A `dup2` onto that number between them, or a `dup3` of the same file with `O_CLOEXEC`, is not detected. Such a program also races with the descriptors of libc.
+
+**Cost.** Two system calls for each use. If a lock is both taken and closed during another thread's write, it ends with that write.
+
+**Tests.** `test_write_survives_the_loss_of_its_duplicate`, `test_only_its_own_close_ends_a_lock_that_is_taken_during_an_append`.

@@ -1,0 +1,56 @@
+#include "fuse/duplicate_tracker.h"
+
+#include "fuse/caller.h"
+
+namespace ldfs {
+
+void DuplicateTracker::add_duplicate(uint64_t handle, pid_t thread_id) {
+  // A longjmp() can leave an earlier announcement of this thread without an end.
+  end_duplicate(handle, thread_id, {.announcement_id = static_cast<uint32_t>(thread_id)});
+  duplicates_.push_back({handle, thread_id});
+}
+
+void DuplicateTracker::end_duplicate(uint64_t handle, pid_t thread_id, preload::DuplicateEnd end) {
+  const auto found = std::ranges::find_if(duplicates_, [&](const Duplicate& duplicate) {
+    return duplicate.handle == handle && std::cmp_equal(duplicate.thread_id, end.announcement_id);
+  });
+  const bool has_deferred_unlock = found != duplicates_.end() && found->has_deferred_unlock;
+  if (found != duplicates_.end()) duplicates_.erase(found);
+  if (end.will_close != 0 && !has_deferred_unlock) ignored_closes_.emplace(handle, thread_id);
+}
+
+void DuplicateTracker::record_lock(pid_t thread_id, uint64_t lock_owner) {
+  if (duplicates_.empty()) return;
+  const uint32_t process_id = read_process_id(thread_id);
+  for (Duplicate& duplicate : duplicates_) {
+    if (read_process_id(duplicate.thread_id) != process_id) continue;
+    duplicate.lock_owner = lock_owner;
+    duplicate.has_deferred_unlock = false;
+  }
+}
+
+DuplicateTracker::CloseKind DuplicateTracker::record_close(uint64_t handle, pid_t thread_id,
+                                                           uint64_t lock_owner) {
+  if (ignored_closes_.erase({handle, thread_id}) != 0) return CloseKind::kIgnored;
+  for (Duplicate& duplicate : duplicates_) {
+    if (duplicate.handle == handle && duplicate.lock_owner == lock_owner &&
+        !std::exchange(duplicate.has_deferred_unlock, true)) {
+      return CloseKind::kKeepsLock;
+    }
+  }
+  // This may be the close of such a duplicate, whose announcement would then never end.
+  std::erase_if(duplicates_, [&](const Duplicate& duplicate) {
+    if (duplicate.handle != handle) return false;
+    const uint32_t process_id = read_process_id(duplicate.thread_id);
+    return process_id == 0 || process_id == read_process_id(thread_id);
+  });
+  return CloseKind::kNormal;
+}
+
+void DuplicateTracker::remove_handle(uint64_t handle) {
+  std::erase_if(duplicates_,
+                [&](const Duplicate& duplicate) { return duplicate.handle == handle; });
+  absl::erase_if(ignored_closes_, [&](const auto& close) { return close.first == handle; });
+}
+
+}  // namespace ldfs

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <sys/types.h>
+
+#include <optional>
+#include <vector>
+
+#include "preload/protocol.h"
+
+namespace ldfs {
+
+// The preload library's duplicates of one inode's descriptors; see preload::kAnnounceDuplicate.
+//
+// execve() and close_range() close a duplicate without an announcement, which must not release an
+// fcntl lock that the process has taken meanwhile. That FLUSH request equals the one of the
+// program's own descriptor, so only the second of the two releases the lock.
+class DuplicateTracker {
+ public:
+  enum class CloseKind : uint8_t { kNormal, kIgnored, kKeepsLock };
+
+  void add_duplicate(uint64_t handle, pid_t thread_id);
+  void end_duplicate(uint64_t handle, pid_t thread_id, preload::DuplicateEnd end);
+  // After `thread_id` has set the fcntl lock of `lock_owner`.
+  void record_lock(pid_t thread_id, uint64_t lock_owner);
+  // For each FLUSH request.
+  CloseKind record_close(uint64_t handle, pid_t thread_id, uint64_t lock_owner);
+  void remove_handle(uint64_t handle);
+
+ private:
+  struct Duplicate {
+    uint64_t handle = 0;
+    pid_t thread_id = 0;                 // Of its announcement.
+    std::optional<uint64_t> lock_owner;  // Set once its process has taken a lock.
+    bool has_deferred_unlock = false;
+  };
+
+  std::vector<Duplicate> duplicates_;
+  absl::flat_hash_set<std::pair<uint64_t, pid_t>> ignored_closes_;  // By handle and thread.
+};
+
+}  // namespace ldfs
