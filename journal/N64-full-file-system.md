@@ -9,4 +9,4 @@
   rounds did not converge; these retries now grow. By reading, a single snapshot that is larger than the spare files
   still waits for space.
 - **Cost:** One more preallocated segment for each shard.
-- **Tests:** `FullFileSystemTest`. No test in the project covers the XFS case.
+- **Tests:** `FullFileSystemTest`; `test_full_file_systems.py`, on ext4 and XFS with `LDFS_TEST_FILE_SYSTEMS`.
