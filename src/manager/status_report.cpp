@@ -82,6 +82,9 @@ class StatusBuilder {
         status_.backfill_remaining_bytes += group_bytes - report->live_bytes;
     }
     if (has_blocked_backfill) ++blocked_group_count_;
+    if (has_blocked_backfill || has_unreadable_data(group)) {
+      for (const ServerId server : list_copy_servers(group)) ++immovable_group_counts_[server];
+    }
     if (has_damage) ++damaged_group_count_;
     if (has_full_member) ++full_group_count_;
     if (!group.members.empty()) ++status_.servers[group.members.front().server].primary_count;
@@ -218,8 +221,7 @@ class StatusBuilder {
                               options_.backfill_grace_period / 1s));
     }
     if (blocked_group_count_ != 0) {
-      add_problem(fmt::format("the backfill of {} groups is blocked, and a drain waits for it",
-                              blocked_group_count_),
+      add_problem(fmt::format("the backfill of {} groups is blocked", blocked_group_count_),
                   fmt::format("start the servers that are down, or {}; the servers log the reason",
                               kSpaceRemedy));
     }
@@ -279,6 +281,12 @@ class StatusBuilder {
     const ServerStatus& server = status_.servers[id];
     const std::string& name = server.name;
     if (server.mode == ServerMode::kRemoved) return;
+    if (server.mode == ServerMode::kDraining && immovable_group_counts_.contains(id)) {
+      add_problem(fmt::format("the drain of server {} waits for {} groups with a blocked backfill "
+                              "or damaged data",
+                              name, immovable_group_counts_[id]),
+                  fmt::format("solve the other problems, or run `ldfs server resume {}`", name));
+    }
     if (server.state == ServerState::kDown) {
       const uint32_t count = waiting_group_counts_[id];
       add_problem(fmt::format("server {} at {} is down{}", name, server.address,
@@ -308,6 +316,7 @@ class StatusBuilder {
   ClusterStatus status_;
   std::set<std::string_view> live_domains_;
   std::vector<uint32_t> waiting_group_counts_;  // Indexed by ServerId.
+  std::map<ServerId, uint32_t> immovable_group_counts_;
   uint32_t damaged_group_count_ = 0;
   uint32_t unreadable_group_count_ = 0;
   uint32_t full_group_count_ = 0;

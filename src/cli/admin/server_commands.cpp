@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kRemovalRetryTime = 5s;
+constexpr Duration kFirstWarningDelay = 5s;
 
 struct ModeArguments {
   std::vector<std::string> names;
@@ -28,17 +29,34 @@ uint32_t count_remaining_groups(const ClusterStatus& status, const ModeArguments
   return count;
 }
 
+// While no group leaves the servers, it prints the cluster's problems at doubling intervals.
 Task<> wait_until_empty(AdminSession& session, const ModeArguments& arguments) {
-  ProgressLine progress("draining");
+  Clock& clock = session.get_clock();
+  std::optional<ProgressLine> progress;
+  uint32_t previous_count = 0;
+  TimePoint progress_time = clock.now();
+  Duration warning_delay = kFirstWarningDelay;
   while (true) {
     const ClusterReport report = co_await session.fetch_report();
     const ClusterStatus& status = report.status;
     const uint32_t group_count = count_remaining_groups(status, arguments);
     if (!status.servers.empty() && group_count == 0) co_return;
-    progress.show_text(fmt::format("{} groups left, {} being copied, health {}", group_count,
-                                   format_size(status.backfill_remaining_bytes),
-                                   get_name(status.health)));
-    co_await sleep_for(session.get_clock(), kPollInterval);
+    if (std::exchange(previous_count, group_count) != group_count) {
+      progress_time = clock.now();
+      warning_delay = kFirstWarningDelay;
+    } else if (clock.now() - progress_time >= warning_delay) {
+      warning_delay *= 2;
+      progress.reset();
+      if (!report.error.ok()) fmt::print(stderr, "warning: {}\n", get_message(report.error));
+      for (const auto& [description, remedy] : status.problems) {
+        fmt::print(stderr, "problem:  {}\nremedy:   {}\n", description, remedy);
+      }
+    }
+    if (!progress) progress.emplace("draining");
+    progress->show_text(fmt::format("{} groups left, {} being copied, health {}", group_count,
+                                    format_size(status.backfill_remaining_bytes),
+                                    get_name(status.health)));
+    co_await sleep_for(clock, kPollInterval);
   }
 }
 
