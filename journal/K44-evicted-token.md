@@ -1,11 +1,13 @@
-# K44: EACCES after the eviction of an inode token (open)
+# K44: EACCES after the eviction of an inode token
 
-**Found by.** The list of documented limits. A unit test reproduces it.
+**Found by.** The list of documented limits. A unit test reproduced it.
 
-**Symptom.** With a user credential, a metadata call below a directory that the user cannot list gives `EACCES`, until the path is looked up again.
+**Symptom.** With a user credential, a metadata call below a directory that the user cannot list gave `EACCES`, until the path was looked up again.
 
-**Cause.** Such a call needs the inode's token. `InodeTokenCache` keeps two generations of 917,504 tokens, and evicts a token even if its inode is still in use.
+**Cause.** Such a call needs the inode's token. `InodeTokenCache` keeps two generations of 917,504 tokens, and evicted a token even if its inode was still in use.
 
-**Not fixed.** No fix was attempted. A token would have to live as long as the references to its inode.
+**Fix.** A mount keeps the tokens of the files and directories that the kernel references. The C API's handles and `ldfs rm` pass their own.
 
-**Test.** `NamespaceTest.KnownFailureEvictedTokenDeniesAccessBelowAnUnlistableDirectory`. It adds the other tokens directly, without lookups.
+**Cost.** About 20 bytes for each such inode.
+
+**Test.** `NamespaceTest.TokenOfAnInodeInUseIsNotEvicted`. It adds the other tokens directly, without lookups.

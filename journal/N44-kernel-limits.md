@@ -6,9 +6,9 @@ Found by an independent test of the clients, which reproduced the limits in the 
 
 **Cause.** The kernel answers from its cached size and pages, splits calls at 256 pages, and passes on no append flag.
 
-**Fix.** Identified readers get the sentinel too, so asynchronous reads and copies reach the mount. An ambiguous write of io_uring never fills a hole. Page reads of `fadvise` and `readahead` are refused. An identified positional write completes its last piece from the caller's memory. A program that the mount cannot examine may only repeat a failed write, because gfortran would otherwise write its buffer over other records; for all programs, that rule would end every log at its first error.
+**Fix.** Identified readers get the sentinel too, so asynchronous reads and copies reach the mount. An ambiguous write of io_uring never fills a hole. Page reads of `fadvise` and `readahead` are refused. An identified positional write completes its last piece from the caller's memory. An identified read gets its last piece whole, and the mount keeps the rest for that call's next request. A program that the mount cannot examine may only repeat a failed write, because gfortran would otherwise write its buffer over other records; for all programs, that rule would end every log at its first error.
 
-**Open.** The first five have a test that is expected to fail. The functions are those of Linux 6.12, in `fs/fuse/file.c`, `fs/read_write.c` and `mm/filemap.c`.
+**Open.** The first six have a test that is expected to fail. The functions are those of Linux 6.12, in `fs/fuse/file.c`, `fs/read_write.c` and `mm/filemap.c`.
 
 | Case | Why the mount can neither fix nor refuse it |
 |---|---|
@@ -17,12 +17,11 @@ Found by an independent test of the clients, which reproduced the limits in the 
 | The offset after an append | `generic_write_checks` takes it from the cached size, and the reply has only a count. |
 | A short count hides an error | `fuse_direct_io` returns the bytes of the earlier requests. Reading the whole call first would take up to 2 GiB for each caller. |
 | An untraceable `RWF_NOAPPEND` at the cached size | Its request equals that of `O_APPEND`, so refusing it would fail ordinary appends. |
+| An unidentified or asynchronous read of over 256 pages splits a piece | Its second request equals a new call, which must not get bytes that were read before it started. |
 | A mapping keeps old data (K6) | A mapped page is read without any call. Refusing mappings would forbid executables. |
-| `FIONREAD`, `AT_STATX_DONT_SYNC` and `losetup` see the sentinel (K9) | They read `i_size` without a request. Without the sentinel, appends would overwrite data. |
+| [A writer's `FIONREAD`](N175-fionread.md), `AT_STATX_DONT_SYNC` and users in the kernel see the sentinel (K9); `losetup` does not on Linux 7.3 | They read `i_size` without a request. Without the sentinel, appends would overwrite data. |
 | Split writes, appends into holes and false ends for untraceable callers | The requests equal legitimate ones, and a sentinel could make their seeks and page faults fail. |
 
-A read of over 256 pages outside `ldfs run` can also still read one stripe in two steps. No fix was tried.
-
-**Cost.** `FIONREAD` and `losetup` see the sentinel for readers too. Each write through the kernel and each read-only open reads `/proc` on another thread; the speed was not measured. Untraceable io_uring gets `EINTR` more often; see [K41](K41-eintr-for-io-uring.md).
+**Cost.** Users in the kernel see the sentinel for readers too. Each write through the kernel and each read-only open reads `/proc` on another thread; the speed was not measured. Untraceable io_uring gets `EINTR` more often; see [K41](K41-eintr-for-io-uring.md).
 
 **Tests.** `test_mount_kernel_limits.py`, `test_unidentified_writes.py`, `test_mount_failed_writes.py`.

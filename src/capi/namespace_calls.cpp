@@ -3,7 +3,7 @@
 
 struct ldfs_directory : ldfs::capi::Handle {
   std::string path;  // For error messages.
-  ldfs::InodeId inode = 0;
+  ldfs::Location location;
   ldfs::ReadDirectoryReply page;
   size_t next_index = 0;
 };
@@ -46,7 +46,8 @@ Task<StatusOr<ldfs_attributes>> read_file_attributes(Client& session, Duration t
                                                      FileHandle& file) {
   const TimePoint deadline = session.get_clock().now() + timeout;
   const auto entry = co_await session.get_namespace().look_up(
-      {std::min(timeout / 2, kOptionalLookupTimeout)}, {.base = file.capability.layout.inode});
+      {std::min(timeout / 2, kOptionalLookupTimeout)},
+      {.base = file.capability.layout.inode, .base_token = file.attributes.token});
   if (entry.ok()) file.attributes = entry->attributes;
   const auto size =
       co_await session.get_size({file.capability}, {deadline - session.get_clock().now()});
@@ -75,7 +76,7 @@ int stat_path(ldfs_client* client, const char* path, ldfs_attributes* attributes
 Status read_next_page(ldfs_directory& directory) {
   const std::vector<DirectoryEntry>& entries = directory.page.entries;
   auto page = run_call(&directory, [&](Client& session, Duration timeout) {
-    return session.get_namespace().read_directory({timeout}, {.base = directory.inode},
+    return session.get_namespace().read_directory({timeout}, directory.location,
                                                   entries.empty() ? "" : entries.back().name);
   });
   LDFS_RETURN_IF_ERROR(page.status());
@@ -153,8 +154,9 @@ int ldfs_opendir(ldfs_client* client, const char* path, ldfs_directory** directo
     return session.get_namespace().look_up({timeout}, {path});
   });
   if (!entry.ok()) return report_path_status(entry.status(), "open directory", path);
-  auto opened =
-      std::make_unique<ldfs_directory>(Handle{client->state}, path, entry->attributes.layout.inode);
+  auto opened = std::make_unique<ldfs_directory>(
+      Handle{client->state}, path,
+      Location{.base = entry->attributes.layout.inode, .base_token = entry->attributes.token});
   const Status status = read_next_page(*opened);
   if (status.ok()) *directory = opened.release();
   return report_path_status(status, "open directory", path);

@@ -34,6 +34,11 @@ class NamespaceClient {
   ManagerChannel& get_channel() { return channel_; }
   // Allows requests by the inode of `attributes`, which another client of this credential received.
   void add_token(const Attributes& attributes) { tokens_.add_token(attributes); }
+  // Keeps the tokens of these inodes. Any other long-term user of an inode sets `base_token`
+  // itself.
+  void retain_tokens(std::function<bool(InodeId)> is_in_use) {
+    tokens_.set_use_predicate(std::move(is_in_use));
+  }
 
   // As stat(2), or as lstat(2) without `follows_last_link`.
   Task<StatusOr<LookupReply>> look_up(CallContext context, Location location,

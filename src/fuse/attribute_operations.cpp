@@ -134,10 +134,30 @@ Task<LookupReply> look_up_open_inode(FileSystem& file_system, const FuseRequest&
   co_return LookupReply{.attributes = inode.attributes, .capability = inode.capability};
 }
 
+// Whether it is an open of a 32-bit program without O_LARGEFILE. The calls of x86-64 that have
+// these numbers look up no path.
+bool has_32_bit_offsets([[maybe_unused]] const SystemCall& call) {
+#ifdef __x86_64__
+  constexpr long kOpen = 5;
+  constexpr long kOpenAt = 295;
+  constexpr uint64_t kLargeFileFlag = 0100000;
+  if (call.number == kOpen || call.number == kOpenAt)
+    return (call.arguments[call.number == kOpen ? 1 : 2] & kLargeFileFlag) == 0;
+#endif
+  return false;
+}
+
 Task<> reply_with_entry(FileSystem& file_system, FuseRequest& request, Location location,
                         const LookupReply& entry) {
   const InodeId inode = entry.attributes.layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
+  // The kernel would fail that open with EOVERFLOW, before its request.
+  if (cache.should_use_sentinel(inode) &&
+      has_32_bit_offsets(
+          co_await file_system.get_callers().read_system_call(request.get_thread_id())) &&
+      cache.should_use_sentinel(inode)) {
+    cache.require_exact_size(inode);
+  }
   const StatusOr<uint64_t> size = co_await query_entry_size(file_system, entry, /*is_lookup=*/true);
   request.reply_entry(entry.attributes, size.value_or(cache.get_last_size(inode)));
   if (!size.ok()) cache.record_unknown_size(inode);

@@ -145,6 +145,32 @@ Task<std::optional<CallerWrite>> CallerReader::read_write_call(pid_t thread_id, 
                                       std::nullopt);
 }
 
+bool is_read_call(const SystemCall& call) {
+  return call.number == SYS_read || call.number == SYS_pread64 || call.number == SYS_readv ||
+         call.number == SYS_preadv || call.number == SYS_preadv2;
+}
+
+Task<ByteRange> CallerReader::find_split_read(pid_t thread_id, SystemCall call, InodeId inode,
+                                              size_t request_length) {
+  if (!is_read_call(call)) co_return ByteRange{};
+  size_t length = call.arguments[2];
+  if (call.number != SYS_read && call.number != SYS_pread64) {
+    const auto count_bytes = [=] {
+      return CallerWrite{.vectors = read_vectors(thread_id, call.arguments[1], call.arguments[2],
+                                                 /*is_vectored=*/true)}
+          .count_bytes();
+    };
+    length = co_await run_with_timeout(clock_, memory_reader_.run(count_bytes), kReadTimeout, 0);
+  }
+  if (length <= request_length) co_return ByteRange{};
+  const auto file_offset = read_file_offset(thread_id, static_cast<int>(call.arguments[0]), inode);
+  if (!file_offset) co_return ByteRange{};
+  const bool uses_file_offset =
+      call.number == SYS_read || call.number == SYS_readv || call.arguments[3] == UINT64_MAX;
+  const uint64_t offset = uses_file_offset ? *file_offset : call.arguments[3];
+  co_return ByteRange{offset, offset + std::min(length, preload::kMaxCallLength)};
+}
+
 Task<Buffer> CallerReader::read_data(pid_t thread_id, std::vector<iovec> vectors, ByteRange range) {
   for (size_t skip_count = range.begin; auto& [base, size] : vectors) {
     const size_t count = std::min(size, skip_count);

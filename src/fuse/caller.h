@@ -21,6 +21,8 @@ struct SystemCall {
   bool is_identified = false;  // Also true in a page fault.
 };
 
+bool is_read_call(const SystemCall& call);
+
 // What the kernel does not pass on about a write.
 struct CallerWrite {
   int flags = 0;               // Those of pwritev2().
@@ -44,6 +46,10 @@ class CallerReader {
   Task<SystemCall> read_system_call(pid_t thread_id);
   // Returns the call that has sent a WRITE request for `offset`, unless it is unknown.
   Task<std::optional<CallerWrite>> read_write_call(pid_t thread_id, uint64_t offset);
+  // Returns the range of `call` if it reads more than `request_length` bytes of `inode`, and
+  // otherwise an empty one.
+  Task<ByteRange> find_split_read(pid_t thread_id, SystemCall call, InodeId inode,
+                                  size_t request_length);
   // Returns `range` of the bytes of `vectors`, or fewer if a page is unreadable.
   Task<Buffer> read_data(pid_t thread_id, std::vector<iovec> vectors, ByteRange range);
   // Returns /proc/TID/maps, or "".

@@ -4,6 +4,7 @@
 
 #include "fuse/attribute_operations.h"
 #include "fuse/page_operations.h"
+#include "fuse/split_read.h"
 #include "preload/mpi_backend.h"
 
 namespace ldfs {
@@ -118,17 +119,19 @@ Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosit
   if (get_errno(call.status()) == EOPNOTSUPP)
     co_return file_system.refuse_request(request, EOPNOTSUPP, get_message(call.status()));
   LDFS_CO_RETURN_IF_ERROR(call.status());
-  Buffer buffer = Buffer::allocate(length);
   StatusOr<size_t> count = make_status(EINTR, "");  // If a signal cancels this task.
   const absl::Cleanup record_failure = [&, thread_id = request.get_thread_id()] {
     file->get_ring_guard().record_read(io_request, *call, count.value_or(0));
     if (count.ok() && *count == length) return;
     file->set_read_failure(thread_id, {offset, get_errno(count.status())});
   };
-  count = co_await file->read(buffer.span(), position.offset);
-  if (count.ok()) {
-    request.reply_data(buffer.slice(0, *count));
+  const StatusOr<Buffer> bytes =
+      co_await read_whole_pieces(file_system.get_callers(), *file, io_request, *call);
+  if (bytes.ok()) {
+    count = bytes->size();
+    request.reply_data(*bytes);
   } else {
+    count = bytes.status();
     co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(),
                                                             count.status());
   }

@@ -31,7 +31,11 @@ FileSystem::FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& c
       sizes_(clock_, client_, kernel_cache_, timeout_),
       space_cache_(clock_, get_namespace().get_channel()),
       preload_regions_(loop),
-      open_grants_(clock_, config.credential.secret) {}
+      open_grants_(clock_, config.credential.secret) {
+  get_namespace().retain_tokens([this](InodeId inode) {
+    return kernel_cache_.has_reference(inode) || kernel_cache_.find_directory(inode) != nullptr;
+  });
+}
 
 CallContext FileSystem::make_context(const FuseRequest& request) const {
   if (role_ == Role::kUser) return {timeout_};

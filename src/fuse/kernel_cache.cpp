@@ -22,9 +22,13 @@ constexpr Duration kPollInterval = 1ms;
 
 // FIONREAD returns the low 32 bits of the cached size minus the file offset. Below 1 GiB these make
 // it negative, on which libstdc++ uses fstat.
+constexpr uint32_t kWriterSentinelBits = 0xc0000000;
+// Each change of those bits can add 4 GiB.
+constexpr uint64_t kMaxAlignedSentinel = kMinSentinel / 4 * 7;
+
 uint64_t generate_sentinel(Random& random) {
   return ((kMinSentinel + (random.generate_uint64() % (kMinSentinel / 2))) >> 32U << 32U) |
-         0xc0000000;
+         kWriterSentinelBits;
 }
 
 // No notification sets the size alone. A store of the last byte raises it before it copies that
@@ -125,10 +129,17 @@ Task<> KernelCache::prepare_handle(InodeId inode, uint64_t handle, bool is_only_
       state.writing_handles.size() == 1 && state.writing_handles.contains(handle);
   // Of the writers, only the first waits for a raise, because no write can delay it.
   const bool waits_for_raise =
-      is_only_writer || (state.is_sentinel_requested && entry->is_size_unknown);
+      is_only_writer || (state.is_sentinel_requested &&
+                         (entry->is_size_unknown || get_sentinel_misalignment(inode) != 0));
   // Without another handle, no lseek is running and no page is being read.
   if (is_only_handle && should_use_sentinel(inode) && needs_adjustment(inode)) {
-    const uint64_t sentinel = ++entry->sentinel;
+    // Each of these makes the kernel discard the earlier replies.
+    if (state.is_writable) {
+      ++entry->sentinel;
+    } else {
+      send_invalidation(device_, inode);
+    }
+    const uint64_t sentinel = align_sentinel(inode);
     send_size_notification(device_, inode, sentinel);
     record_reported_size(inode, sentinel);
   } else if (is_only_handle && is_only_writer && can_discard_replies_ &&
@@ -176,13 +187,16 @@ uint64_t KernelCache::choose_changed_size(InodeId inode, uint64_t size, pid_t th
   entry->is_size_too_large = false;
   if (entry->notification_count == 0) entry->max_raised_size = 0;
   entry->append_offsets = {};  // record_reported_size() follows.
-  return entry->may_be_raised ? entry->sentinel : size;
+  return entry->may_be_raised ? align_sentinel(inode) : size;
 }
 
 bool KernelCache::try_discard_reply(InodeId inode, uint64_t size) {
   const Entry* entry = find_entry(inode);
-  return entry != nullptr && entry->is_raised() && size < kMinSentinel && can_discard_replies_ &&
-         should_use_sentinel(inode) && send_invalidation(device_, inode) >= 0;
+  const bool is_discarded = entry != nullptr && entry->is_raised() && size < kMinSentinel &&
+                            can_discard_replies_ && should_use_sentinel(inode) &&
+                            send_invalidation(device_, inode) >= 0;
+  if (is_discarded) start_adjustment(inode);  // A reader's sentinel follows the size.
+  return is_discarded;
 }
 
 void KernelCache::record_reported_size(InodeId inode, uint64_t size) {
@@ -313,7 +327,22 @@ Task<> KernelCache::raise_to_sentinel(InodeId inode) {
   Entry* entry = find_entry(inode);
   entry->may_be_raised = true;
   // Only a notification that raises the size makes the kernel discard the earlier replies.
-  return raise_under_lock(inode, ++entry->sentinel);
+  ++entry->sentinel;
+  return raise_under_lock(inode, align_sentinel(inode));
+}
+
+uint32_t KernelCache::get_sentinel_misalignment(InodeId inode) {
+  const Entry& entry = entries_.at(inode);
+  if (entry.sentinel >= kMaxAlignedSentinel) return 0;
+  if (!open_states_.at(inode).is_writable) return entry.last_size - entry.sentinel;
+  return entry.has_reader_sentinel ? kWriterSentinelBits - entry.sentinel : 0;
+}
+
+uint64_t KernelCache::align_sentinel(InodeId inode) {
+  Entry& entry = entries_.at(inode);
+  entry.sentinel += get_sentinel_misalignment(inode);
+  entry.has_reader_sentinel = !open_states_.at(inode).is_writable;
+  return entry.sentinel;
 }
 
 Task<> KernelCache::raise_under_lock(InodeId inode, uint64_t size) {
@@ -431,7 +460,8 @@ bool KernelCache::needs_adjustment(InodeId inode) {
   const auto state = open_states_.find(inode);
   if (entry == nullptr || state == open_states_.end()) return false;
   if (state->second.needs_exact_size()) return entry->may_be_raised || entry->is_size_too_large;
-  return should_use_sentinel(inode) && !entry->is_raised();
+  return should_use_sentinel(inode) &&
+         (!entry->is_raised() || get_sentinel_misalignment(inode) != 0);
 }
 
 void KernelCache::start_adjustment(InodeId inode) {

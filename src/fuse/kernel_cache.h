@@ -150,6 +150,7 @@ class KernelCache {
     uint64_t adjustment_count = 0;
     uint64_t report_count = 0;
     uint64_t sentinel = 0;  // Each append there advances it.
+    bool has_reader_sentinel = false;
     bool may_be_raised =
         false;                  // To the sentinel, since the last adjustment that lowered the size.
     bool is_adjusting = false;  // adjust_size() runs.
@@ -198,6 +199,10 @@ class KernelCache {
   // The caller has the inode's lock, and no append is in progress.
   Task<> raise_under_lock(InodeId inode, uint64_t size);
   Task<> raise_to_sentinel(InodeId inode);
+  // Without a writer, the sentinel has the low 32 bits of the file's size, so FIONREAD is exact.
+  uint32_t get_sentinel_misalignment(InodeId inode);
+  // Adds that to the sentinel, and returns it. No append may be in progress.
+  uint64_t align_sentinel(InodeId inode);
   Task<> notify_size(InodeId inode, uint64_t size);
   // For a notification that can wait for a page.
   Task<> run_notification(std::function<void()> send);

@@ -30,6 +30,15 @@ Buffer OpenFile::take_write_remainder(pid_t thread_id) {
   return entry ? entry.mapped() : Buffer();
 }
 
+void OpenFile::set_read_remainder(pid_t thread_id, ReadRemainder remainder) {
+  read_remainders_[thread_id] = std::move(remainder);
+}
+
+std::optional<ReadRemainder> OpenFile::take_read_remainder(pid_t thread_id) {
+  const auto entry = read_remainders_.extract(thread_id);
+  return entry ? std::optional(entry.mapped()) : std::nullopt;
+}
+
 uint64_t OpenFile::resolve_lock_owner(uint64_t kernel_owner) const {
   // The kernel's owners are encrypted addresses, so the sum is no other owner.
   const auto found = inode_->lock_owner_generations.find(kernel_owner);

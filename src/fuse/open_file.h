@@ -23,6 +23,14 @@ struct SplitAppend {
   Buffer remainder;
 };
 
+// Bytes that have been read for a call, although the kernel has yet to ask for them.
+struct ReadRemainder {
+  ByteRange call_range;
+  uint64_t offset = 0;
+  Buffer bytes;
+  bool is_at_end = false;  // The file ended after them.
+};
+
 // What the handles of one inode on this mount share.
 struct OpenInode {
   // The last that a manager reported. They answer fstat only while no manager does.
@@ -75,6 +83,8 @@ class OpenFile {
   // them.
   void set_write_remainder(pid_t thread_id, Buffer remainder);
   Buffer take_write_remainder(pid_t thread_id);
+  void set_read_remainder(pid_t thread_id, ReadRemainder remainder);
+  std::optional<ReadRemainder> take_read_remainder(pid_t thread_id);
   FailedWriteGuard& get_write_guard() { return write_guard_; }
   // Whether an unidentified page read has had to be taken for a page fault.
   bool may_be_mapped() const { return may_be_mapped_; }
@@ -143,6 +153,7 @@ class OpenFile {
   absl::flat_hash_map<pid_t, preload::ReadFailure> read_failures_;
   absl::flat_hash_set<pid_t> refused_writers_;
   absl::flat_hash_map<pid_t, Buffer> write_remainders_;
+  absl::flat_hash_map<pid_t, ReadRemainder> read_remainders_;
   FailedWriteGuard write_guard_;
   RingGuard ring_guard_;
   LockLoss lock_loss_;

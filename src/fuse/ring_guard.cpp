@@ -100,11 +100,6 @@ bool may_keep_offset(const IoRequest& request) {
   return is_always_asynchronous || (request.status_flags & O_DIRECT) != 0;
 }
 
-bool is_read_call(const SystemCall& call) {
-  return call.number == SYS_read || call.number == SYS_pread64 || call.number == SYS_readv ||
-         call.number == SYS_preadv || call.number == SYS_preadv2;
-}
-
 // io_uring can issue a read at the end of any system call, such as the read of a pipe.
 bool may_read_through_ring(const IoRequest& request, const SystemCall& call) {
   if (!is_read_call(call)) return call.number != SYS_io_submit && call.number != SYS_execve;

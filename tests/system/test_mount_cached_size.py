@@ -3,10 +3,13 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import shutil
+import struct
 import subprocess
+import termios
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -15,7 +18,7 @@ import pytest
 from harness.mount import WITHOUT_TRACING, build_application
 from harness.mount_scripts import run_script, start_script
 from harness.mpi import LDFS_RUN
-from harness.process import DEFAULT_TIMEOUT
+from harness.process import DEFAULT_TIMEOUT, wait_until
 
 
 def check_cached_size(mounts, prefix, *arguments):
@@ -265,3 +268,53 @@ def test_page_fault_does_not_wait_for_a_seek(cluster, start_mount, prefix):
     path.write_bytes(b"x" * 5000)
     with start_script([], seeker, path):
         run_script([], mapper, path)
+
+
+def count_unread_bytes(file, offset):
+    file.seek(offset)
+    return struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4)))[0]
+
+
+def test_fionread_of_a_reader_is_exact(mounts):
+    local, remote = (mount / "file" for mount in mounts)
+    remote.touch()
+    for size in (3500 << 20, 100, 100):
+        os.truncate(remote, size)
+        with local.open("rb", buffering=0) as file:
+            assert count_unread_bytes(file, size - 60) == 60
+    with local.open("rb", buffering=0) as file:
+        os.truncate(remote, 200)
+        with local.open("rb", buffering=0) as second:
+            assert count_unread_bytes(second, 0) == 200
+        os.truncate(remote, 300)
+        local.stat()
+        wait_until(lambda: count_unread_bytes(file, 0) == 300, "it follows the size")
+        with local.open("r+b", buffering=0) as writer:
+            writer.write(bytes(400))
+            assert count_unread_bytes(file, 300) < 0  # libstdc++ then uses fstat.
+
+
+@pytest.mark.xfail(reason="N175: a writer's sentinel does not follow the size", strict=True)
+def test_fionread_of_a_writer_is_exact(mounts):
+    with (mounts[0] / "file").open("w+b", buffering=0) as file:
+        file.write(bytes(100))
+        assert count_unread_bytes(file, 0) == 100
+
+
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_32_bit_program_opens_a_file_that_is_open(mounts, tmp_path, mode):
+    # The calls open and openat of i386, without O_LARGEFILE.
+    source = """
+        int main(int count, char** arguments) {
+          int result = 0;
+          if (arguments[1][1] == 'b') asm("int $0x80" : "=a"(result) : "a"(5), "b"("file"), "c"(0));
+          else asm("int $0x80" : "=a"(result) : "a"(295), "b"(-100), "c"("file"), "d"(0));
+          return result < 0 ? -result : 0;
+        }
+    """
+    program = tmp_path / "open_32_bit"
+    command = ["clang-19", "-no-pie", "-xc", "-o", program, "-"]
+    subprocess.run(command, input=source, text=True, check=True)
+    (mounts[1] / "file").write_bytes(b"data")
+    with (mounts[0] / "file").open(mode):
+        subprocess.run([program, mode], cwd=mounts[0], check=True, timeout=DEFAULT_TIMEOUT)

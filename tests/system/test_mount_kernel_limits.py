@@ -4,6 +4,7 @@ import contextlib
 import errno
 import mmap
 import os
+import random
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -125,6 +126,66 @@ def test_piece_of_a_split_call_is_atomic(descriptors, vector_count, vector_lengt
     assert os.pread(remote, 3 * MIB, 0) == bytes(offset) + b"b" * vector_count * vector_length
 
 
+@pytest.mark.parametrize(
+    "prefix",
+    [
+        (),
+        pytest.param(
+            WITHOUT_TRACING,
+            marks=pytest.mark.xfail(reason="N44: it equals two calls", strict=False),
+        ),
+    ],
+    ids=["traceable", "untraceable"],
+)
+def test_piece_of_a_split_read_is_atomic(cluster, start_mount, prefix):
+    def write_values():
+        for value in range(1, 100):
+            remote.pwrite(bytes([value]) * size, 0)
+            values.append(value)
+
+    def read_vectors():
+        vectors = [bytearray(1000) for _ in range(1000)]
+        assert os.preadv(file.fileno(), vectors, 0) == 10**6
+        return b"".join(vectors)
+
+    def read_at_file_offset():
+        file.seek(0)
+        return file.read(3 * MIB)
+
+    size, values = 2 * MIB - 7, [0]
+    remote = cluster.connect().open("/file")
+    remote.pwrite(bytes(size), 0)
+    path = start_mount(cluster.config_path, prefix=prefix).path / "file"
+    with path.open("rb", buffering=0) as file, ThreadPoolExecutor(1) as executor:
+        # The buffers are not aligned, so the kernel splits these calls within a stripe.
+        calls = {
+            10**6: read_vectors,
+            size: read_at_file_offset,
+            MIB: lambda: os.pread(file.fileno(), MIB, 0),
+        }
+        writer = executor.submit(write_values)
+        while not writer.done():
+            for length, read_bytes in calls.items():
+                min_value, data = values[-1], read_bytes()
+                assert len(data) == length
+                for offset in range(0, length, MIB):
+                    assert min_value <= data[offset] == data[min(offset + MIB, length) - 1]
+        writer.result()
+
+
+def test_split_read_returns_the_bytes_of_its_range(descriptors):
+    local, remote = descriptors
+    generator = random.Random(1)
+    data = generator.randbytes(3 * MIB + 5)
+    os.write(remote, data)
+    for _ in range(40):
+        offset = generator.randrange(len(data))
+        max_length = generator.choice([1, 5000, 20000])
+        vectors = [bytearray(generator.randint(0, max_length)) for _ in range(700)]
+        count = os.preadv(local, vectors, offset)
+        assert b"".join(vectors)[:count] == data[offset : offset + sum(map(len, vectors))]
+
+
 def test_copy_within_a_file_stops_at_the_end_of_its_source(descriptors):
     os.write(descriptors[0], b"x" * 100)
     assert os.copy_file_range(descriptors[0], descriptors[0], 1000, 0, 1000) == 100
@@ -172,6 +233,18 @@ def test_io_uring_rwf_noappend_at_the_cached_size_writes_at_its_offset(
         command = [build_application("flagged_write"), *arguments]
         subprocess.run(command, input=b"x", pass_fds=[file.fileno()], check=True)
     assert (mounts[1] / "file").read_bytes() == b"xemote"
+
+
+@expect_failure("K41: the request equals that of RWF_APPEND")
+def test_untraceable_overwrite_at_the_cached_size_succeeds_at_once(cluster, start_mount):
+    source = """
+        os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)  # This ends the sentinel.
+        local, remote = (os.open(path, os.O_WRONLY) for path in sys.argv[1:])
+        os.write(remote, b"remote")
+        assert libc.write(local, b"x", 1) == 1
+    """
+    mounts = [start_mount(cluster.config_path, prefix=WITHOUT_TRACING).path for _ in range(2)]
+    run_script([], source, *(mount / "file" for mount in mounts))
 
 
 @expect_failure("N44: the kernel returns the bytes of a call's earlier requests")

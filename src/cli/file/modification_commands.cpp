@@ -65,10 +65,12 @@ Task<Status> remove_tree(const FileSession& session, Location location, Attribut
     co_return co_await session.names.unlink_file(session.context, location);
   }
   const InodeId inode = attributes.layout.inode;
-  const auto children = co_await read_whole_directory(session, {.base = inode});
+  const auto children =
+      co_await read_whole_directory(session, {.base = inode, .base_token = attributes.token});
   if (!children.ok()) co_return children.status();
   for (const DirectoryEntry& child : *children) {
-    const Status status = co_await remove_tree(session, {child.name, inode}, child.attributes);
+    const Status status =
+        co_await remove_tree(session, {child.name, inode, attributes.token}, child.attributes);
     if (get_errno(status) == ENOENT) continue;
     LDFS_CO_RETURN_IF_ERROR(add_context(status, fmt::format("in {:?}", location.path)));
   }
