@@ -175,6 +175,8 @@ INSTANTIATE_TEST_SUITE_P(, SecondCheckpointTest,
 
 TEST_P(SecondCheckpointTest, FailureAfterASubstitutionFailsNoWrite) {
   options_.server_count = 6;
+  // With these slow disks, the clients' rate reaches the default only by chance.
+  options_.manager.control.busy_bytes_per_second = 20 * kKiB;
   options_.server.store.snapshot_interval = 1000s;
   start_cluster();
   while (files_.size() < kRankCount) files_.push_back(open_file());
