@@ -35,6 +35,9 @@ class Channel {
   static Task<StatusOr<typename Request::Reply>> call_on(Clock& clock,
                                                          std::shared_ptr<Connection> connection,
                                                          Request request, Duration timeout) {
+    // The caller's deadline has passed, which says nothing about the connection.
+    if (timeout <= Duration::zero())
+      co_return co_await connection->call(std::move(request), timeout);
     TaskGroup silence_wait;
     silence_wait.spawn(wait_for_silence(clock, connection, timeout * 7 / 8));
     auto reply = co_await connection->call(std::move(request), timeout);

@@ -228,6 +228,16 @@ TEST_P(ConnectionTest, ChannelReconnectsWithSameSession) {
   EXPECT_EQ(accepted.at(1)->get_session(), accepted[0]->get_session());
 }
 
+TEST_P(ConnectionTest, ChannelKeepsItsConnectionAfterACallWithAnExpiredTimeout) {
+  Channel channel(client_runtime, address, make_credential());
+  const auto connection = channel.get_connection();
+  ASSERT_TRUE(run_task(channel.call(EchoRequest{}, kTimeout)).ok());
+  for (const Duration timeout : {Duration(-20ms), -5ns, 0ns}) {
+    EXPECT_EQ(get_errno(run_task(channel.call(HeldRequest{}, timeout)).status()), ETIMEDOUT);
+    ASSERT_FALSE(connection->is_closed()) << timeout.count();
+  }
+}
+
 TEST_P(PausedServerTest, ChannelResetsOnlySilentConnection) {
   Channel channel(client_runtime, address, make_credential());
   const auto connection = channel.get_connection();
