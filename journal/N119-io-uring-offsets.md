@@ -1,12 +1,12 @@
 # N119: io_uring repeated the end of a file, and ignored the file offset
 
-Found by an independent test of the clients.
+Found by an independent test of the clients. Release 0.3.0 has it too.
 
-**Symptom.** On Linux 7.3, a read of 8,192 bytes of a file of 5,000 returned 8,192. Three writes at the file offset all landed at 0.
+**Symptom.** On one build of Linux 7.3, a read of 8,192 bytes of a file of 5,000 returned 8,192. Three writes at the file offset all landed at 0.
 
 **Cause.** `fuse_direct_IO` advances a copy of the call's offset. Linux 6.12 uses that function for asynchronous calls with `O_DIRECT`, and 7.3 for all. `__io_read` continues a short read that it has issued inline, here at the same offset, and `kiocb_done` stores that offset as the file offset.
 
-**Fix.** `RingGuard` remembers short reads. It fails their continuation with `EINTR`, on which io_uring returns the count so far. A call that only resembles one can be repeated, and gets the error only if its process may have a ring and it is not known to be another call. For the file offset, the mount looks at the submission queue for each request that may come from a ring. It refuses such a call with `EOPNOTSUPP`, with `O_DIRECT` or after Linux 6.12. The kernel that made the change is unknown.
+**Fix.** `RingGuard` remembers short reads. It fails their continuation with `EINTR`, on which io_uring returns the count so far. A call that only resembles one can be repeated, and gets the error only if its process may have a ring and it is not known to be another call. For the file offset, the mount looks at the submission queue for each request that may come from a ring. It refuses such a call with `EOPNOTSUPP`, with `O_DIRECT` or after Linux 6.12. Both refusals need a kernel with the fault; see [N188](N188-io-uring-guard-on-a-correct-kernel.md).
 
 | Rejected | Why |
 |---|---|

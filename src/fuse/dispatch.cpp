@@ -161,7 +161,9 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.read = [](fuse_req_t request, fuse_ino_t, size_t length, off_t offset,
                        fuse_file_info* file) {
     const FilePosition position{file->fh, offset};
-    if (file->lock_owner == 0) {
+    if (file->fh == SpliceGuard::kOwnHandle) {
+      fuse_reply_buf(request, "", 1);  // Only OwnCalls::kProbeInode is read.
+    } else if (file->lock_owner == 0) {
       start_operation<serve_page_read>(request, position, length, file->flags);
     } else {
       start_operation<serve_read>(request, position, length, file->flags);

@@ -193,6 +193,10 @@ Task<Status> serve_own_lookup(FileSystem& file_system, FuseRequest& request, Loc
                         /*size=*/0);
     co_return OkStatus();
   }
+  if (OwnCalls::parse_name(location.path) == OwnCalls::kProbeInode) {
+    request.reply_entry({.layout = {.inode = OwnCalls::kProbeInode}, .mode = S_IFREG}, /*size=*/1);
+    co_return OkStatus();
+  }
   KernelCache& cache = file_system.get_kernel_cache();
   const InodeId inode =
       cache.resolve_own_name(request.get_thread_id(), location.path.c_str()).value_or(0);

@@ -155,7 +155,7 @@ class OpenFile {
   absl::flat_hash_map<pid_t, Buffer> write_remainders_;
   absl::flat_hash_map<pid_t, ReadRemainder> read_remainders_;
   FailedWriteGuard write_guard_;
-  RingGuard ring_guard_;
+  RingGuard ring_guard_{mount_.cache.get_own_calls()};
   LockLoss lock_loss_;
   pid_t opener_process_id_ = 0;
   bool may_be_mapped_ = false;

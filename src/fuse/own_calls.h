@@ -22,6 +22,7 @@ class OwnCalls {
   // A call can wait for a lock whose holder waits for the request that waits for that call.
   static constexpr Duration kTimeout = 5s;
   static constexpr InodeId kDirectoryInode = uint64_t{1} << 61U;
+  static constexpr InodeId kProbeInode = kDirectoryInode + 1;  // A file of one byte.
 
   struct Target {
     InodeId inode = 0;
@@ -53,6 +54,10 @@ class OwnCalls {
   // Opens and closes the file, on which the kernel drops its pages.
   Task<> reopen_file(InodeId inode);
 
+  // Returns whether a read through io_uring has advanced the file offset, with O_DIRECT if
+  // `is_direct`. Kernels of one version number differ in that.
+  Task<bool> probe_ring_offset(bool is_direct);
+
   bool is_own_thread(pid_t thread_id) const;
   bool is_changing_attributes(pid_t thread_id) const {
     return thread_id == change_thread_.get_thread_id();
@@ -83,6 +88,8 @@ class OwnCalls {
   std::deque<QueryThread> query_threads_;
   ClientThread size_thread_;
   ClientThread open_thread_;
+  absl::flat_hash_map<bool, bool> probe_results_;  // By `is_direct`.
+  ClientThread probe_thread_;
 };
 
 }  // namespace ldfs

@@ -106,7 +106,13 @@ bool may_read_through_ring(const IoRequest& request, const SystemCall& call) {
   return !read_file_offset(request.thread_id, static_cast<int>(call.arguments[0]), request.inode);
 }
 
-Task<Status> check_file_offset(CallerReader& callers, IoRequest request, bool is_write) {
+}  // namespace
+
+Task<bool> RingGuard::does_offset_advance(const IoRequest& request) {
+  return own_calls_.probe_ring_offset(/*is_direct=*/(request.status_flags & O_DIRECT) != 0);
+}
+
+Task<Status> RingGuard::check_file_offset(CallerReader& callers, IoRequest request, bool is_write) {
   const uint64_t offset = request.range.begin;
   const std::vector<RingEntry> entries = co_await read_entries(callers, request, is_write);
   const auto has_offset = [&](const RingEntry& entry) { return entry.offset == offset; };
@@ -116,12 +122,11 @@ Task<Status> check_file_offset(CallerReader& callers, IoRequest request, bool is
            (entry.has_fixed_file() ||
             read_file_offset(request.thread_id, entry.descriptor, request.inode) == offset);
   };
-  if (std::ranges::any_of(entries, has_offset) || std::ranges::none_of(entries, uses_file_offset))
+  if (std::ranges::any_of(entries, has_offset) || std::ranges::none_of(entries, uses_file_offset) ||
+      co_await does_offset_advance(request))
     co_return OkStatus();
   co_return make_status(EOPNOTSUPP, "an io_uring call at the file offset, which would not advance");
 }
-
-}  // namespace
 
 Task<std::optional<CallerWrite>> find_ring_write(CallerReader& callers, IoRequest request,
                                                  std::string_view data) {
@@ -214,7 +219,8 @@ Task<bool> RingGuard::is_continuation(CallerReader& callers, IoRequest request, 
     co_return false;
   }
   const auto rings = co_await find_rings(callers, request.thread_id);
-  co_return rings ? !rings->empty() : read.remaining_length.has_value();
+  if (rings ? rings->empty() : !read.remaining_length) co_return false;
+  co_return !co_await does_offset_advance(request);
 }
 
 }  // namespace ldfs

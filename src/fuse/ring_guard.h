@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "fuse/caller.h"
+#include "fuse/own_calls.h"
 
 namespace ldfs {
 
@@ -23,11 +24,13 @@ struct IoRequest {
 Task<std::optional<CallerWrite>> find_ring_write(CallerReader& callers, IoRequest request,
                                                  std::string_view data);
 
-// The kernel's asynchronous direct I/O on FUSE does not advance the call's offset. So io_uring
+// On some kernels, asynchronous direct I/O on FUSE does not advance the call's offset. So io_uring
 // continues a short read at its original offset, and leaves the file offset unchanged. This refuses
-// such requests of one file description.
+// such requests of one file description, unless a probe shows that the kernel has no such fault.
 class RingGuard {
  public:
+  explicit RingGuard(OwnCalls& own_calls) : own_calls_(own_calls) {}
+
   // Returns the caller's system call, for record_read().
   Task<StatusOr<SystemCall>> check_read(CallerReader& callers, IoRequest request);
   // `count` is 0 after a failure.
@@ -50,9 +53,12 @@ class RingGuard {
     bool is_full = false;  // Its last request.
   };
 
+  Task<bool> does_offset_advance(const IoRequest& request);
+  Task<Status> check_file_offset(CallerReader& callers, IoRequest request, bool is_write);
   bool is_ring_thread(pid_t thread_id);
   Task<bool> is_continuation(CallerReader& callers, IoRequest request, SystemCall call);
 
+  OwnCalls& own_calls_;
   // For each thread, its last requests if they may be the first ones of a running call.
   absl::flat_hash_map<pid_t, RunningRead> running_reads_;
   std::deque<ShortRead> short_reads_;  // The oldest is first.

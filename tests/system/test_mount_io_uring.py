@@ -1,4 +1,4 @@
-"""Calls through io_uring, whose offsets the kernel does not advance on FUSE."""
+"""Calls through io_uring, whose offsets some kernels do not advance on FUSE."""
 
 import ctypes
 import errno
@@ -69,3 +69,37 @@ def test_call_at_the_file_offset_advances_it_or_fails(request, path, ring_read):
     assert (result, path.read_bytes()) in [(1, b"abc"), (-errno.EOPNOTSUPP, b"ac")]
     path.write_bytes(b"abc")
     assert run_program(ring_read, "plain", path, -1, 2, 2) in [[2, 1], [-errno.EOPNOTSUPP] * 2]
+
+
+def start_mount_with_probe_result(cluster, start_mount, library, offset):
+    """Start a mount that finds `offset` as the file offset after its own io_uring read."""
+    source = f"""
+        #include <sys/syscall.h>
+        long syscall(long, ...);
+        long lseek(int descriptor, long offset, int whence) {{
+          if (offset == 0 && whence == 1) return {offset};
+          return syscall(SYS_lseek, descriptor, offset, whence);
+        }}
+        long lseek64(int, long, int) __attribute__((alias("lseek")));
+    """
+    command = ["clang-19", "-shared", "-fPIC", "-xc", "-o", library, "-"]
+    subprocess.run(command, input=source, text=True, check=True)
+    return start_mount(cluster.config_path, prefix=["env", f"LD_PRELOAD={library}"]).path
+
+
+def test_calls_are_refused_only_on_a_kernel_that_keeps_the_offset(
+    cluster, start_mount, tmp_path, ring_read
+):
+    refusing, accepting = (
+        start_mount_with_probe_result(cluster, start_mount, tmp_path / f"mock_{offset}.so", offset)
+        for offset in (0, 1)
+    )
+    mount = start_mount(cluster.config_path).path
+    (mount / "file").write_bytes(b"abc")
+
+    def read_twice(mount_point):
+        return run_program(ring_read, "plain", mount_point / "file", -1, 2, 2)
+
+    errors = [-errno.EOPNOTSUPP] * 2
+    assert read_twice(refusing) == errors != read_twice(accepting)
+    assert read_twice(mount) == ([2, 1] if read_twice(accepting) == [2, 1] else errors)
