@@ -8,4 +8,4 @@ Recorded by the developers of earlier releases.
 - **Fixed part.** Any netCDF's failed I/O ends a program under `ldfs run` (N46), now tested with a copy whose version is unknown, and at the descriptor limit.
 - **Why the rest is open.** None of these was built. A dead mount cannot send a signal. A live one that signalled every caller of a failed call would end programs that handle errors.
   Removing `RTLD_DEEPBIND` in a wrapper of `dlopen` would change which symbols a library gets, on all file systems.
-- **Test.** `test_unguarded_library_hides_no_failure`, expected to fail. The rewritten gaps have no such test.
+- **Test.** `test_unguarded_library_hides_no_failure` and two cases of `test_library_keeps_another_writers_bytes_in_a_gap`, expected to fail.

@@ -8,4 +8,4 @@
 
 **Cost.** With a static runtime, such a failure in the executable's C code ends it too (K21). A fully static program gets `SIGBUS` from the mount for such a failure, also in `OPEN`; a dead mount cannot send that (K12).
 
-**Test.** `test_library_hides_no_failure`, cases `*-exist-*` and `*-size-*`; `test_static_fortran_inquire_hides_no_failure`; `test_fortran_inquire_repeats_an_interrupted_lookup`.
+**Test.** `test_library_hides_no_failure`, cases `*-exist-*` and `*-size-*`; `test_fortran_inquire_repeats_an_interrupted_lookup`.

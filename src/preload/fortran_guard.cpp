@@ -42,6 +42,15 @@ void exit_if_fortran_call(const char* function, int descriptor, const void* call
   errno = error_number;
 }
 
+bool check_fortran_seek(const char* function, int descriptor, const void* caller) {
+  const int error_number = errno;
+  const bool is_guarded = is_fortran_call(descriptor, skip_interposers(function, caller)) &&
+                          is_mount_descriptor(descriptor);
+  errno = error_number;
+  if (is_guarded) exit_if_fortran_call(function, descriptor, caller);
+  return is_guarded && error_number == EINTR;
+}
+
 bool is_fortran_lookup(const void* caller, std::optional<int> open_flags, int error_number) {
   // gfortran always passes O_CLOEXEC.
   const bool affects_gfortran =

@@ -13,6 +13,9 @@ namespace ldfs::preload {
 // failed fstat() in OPEN, and gfortran then finds no record in a direct-access file.
 void exit_if_fortran_call(const char* function, int descriptor, const void* caller);
 
+// The same for a failed lseek(). Returns whether to repeat it, which flang does not do after EINTR.
+bool check_fortran_seek(const char* function, int descriptor, const void* caller);
+
 // Whether a failed call on a path by the code at `caller` can be one that a Fortran runtime would
 // mishandle. `open_flags` is set for open(). Allocates no memory.
 bool is_fortran_lookup(const void* caller, std::optional<int> open_flags, int error_number);

@@ -1,6 +1,6 @@
-// The libc functions that Fortran runtimes and PnetCDF call with a file name. INQUIRE and
-// ncmpi_create() take any failure for an absent file. flang deletes the file after a failed open(),
-// and ignores a failed unlink().
+// The libc functions with which Fortran runtimes and PnetCDF look up and open a file. INQUIRE and
+// ncmpi_create() take any failure for an absent file. flang deletes the file if open() or lseek()
+// fails in OPEN, and ignores a failed unlink().
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -22,7 +22,7 @@ namespace {
 // Another library may wrap only one name of a function.
 constexpr auto kFunctionNames = std::to_array<std::string_view>(
     {"access", "unlink", "open", "open64", "stat", "stat64", "lstat", "lstat64", "__xstat",
-     "__xstat64", "__lxstat", "__lxstat64"});
+     "__xstat64", "__lxstat", "__lxstat64", "lseek", "lseek64"});
 
 // Allocators and signal handlers may call these, but not dlsym(). Each is null until the library
 // has been initialized, or if libc lacks it.
@@ -136,6 +136,18 @@ int run_stat(LookupCall call, int flags, void* status, auto... version) {
   });
 }
 
+off_t run_seek(LookupFunction function, const void* caller, int descriptor, off_t offset,
+               int whence) {
+  auto* const next = function.get_next<off_t(int, off_t, int)>();
+  for (;;) {
+    const off_t result =
+        next ? next(descriptor, offset, whence) : syscall(SYS_lseek, descriptor, offset, whence);
+    // Only SEEK_END sends a request to the mount.
+    if (result >= 0 || whence != SEEK_END || errno == EINVAL || errno == ESPIPE) return result;
+    if (!check_fortran_seek(function.get_name(), descriptor, caller)) return result;
+  }
+}
+
 }  // namespace
 }  // namespace ldfs::preload
 
@@ -181,6 +193,8 @@ LDFS_DEFINE_STAT(lstat64, "__lxstat64", AT_SYMLINK_NOFOLLOW)
 
 int check_path_access(const char* path, int mode) asm("access");
 int unlink_path(const char* path) asm("unlink");
+off_t seek_file(int descriptor, off_t offset, int whence) asm("lseek");
+off_t seek_file64(int descriptor, off_t offset, int whence) asm("lseek64");
 
 int check_path_access(const char* path, int mode) {
   LookupCall call{LookupFunction("access"), __builtin_return_address(0), path};
@@ -195,6 +209,16 @@ int unlink_path(const char* path) {
   auto* const next = call.function.get_next<int(const char*)>();
   return ldfs::preload::run_lookup(
       call, [&] { return next ? next(path) : syscall(SYS_unlinkat, AT_FDCWD, path, 0); });
+}
+
+off_t seek_file(int descriptor, off_t offset, int whence) {
+  return ldfs::preload::run_seek(LookupFunction("lseek"), __builtin_return_address(0), descriptor,
+                                 offset, whence);
+}
+
+off_t seek_file64(int descriptor, off_t offset, int whence) {
+  return ldfs::preload::run_seek(LookupFunction("lseek64"), __builtin_return_address(0), descriptor,
+                                 offset, whence);
 }
 
 }  // extern "C"

@@ -75,8 +75,10 @@ $(BUILD_DIRECTORY)/%.so: %.c | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -D_GNU_SOURCE -shared -fPIC -o $@ $<
 
 restore_openmpi_FLAGS = -DHAS_PNETCDF $(pnetcdf_FLAGS)
+parallel_steps_openmpi_FLAGS = -DHAS_PARALLEL_NETCDF -lnetcdf_mpi \
+    -I/usr/lib/$(shell gcc -print-multiarch)/netcdf/mpi/include
 $(BUILD_DIRECTORY)/parallel_%: parallel_%.c checkpoint.h wait_for_line.h | $(BUILD_DIRECTORY)
-	$(MPICC) $(CFLAGS) -o $@ $< $(hdf5_FLAGS) $(restore_$(MPI)_FLAGS)
+	$(MPICC) $(CFLAGS) -o $@ $< $(hdf5_FLAGS) $(restore_$(MPI)_FLAGS) $($(@F)_$(MPI)_FLAGS)
 
 $(BUILD_DIRECTORY)/pnetcdf_create: pnetcdf_create.c mpiio_cases.h | $(BUILD_DIRECTORY)
 	$(MPICC) $(CFLAGS) -o $@ $< $(pnetcdf_FLAGS)

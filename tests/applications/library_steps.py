@@ -5,6 +5,7 @@ Each case prepares PATH, prints a line and waits for one. It then reads or write
 exits with WRONG_RESULT_STATUS if a successful read returns anything else.
 """
 
+import ctypes
 import os
 import resource
 import sys
@@ -57,6 +58,38 @@ def run_numpy(path: str, operation: str) -> bytes:
     return NEW_VALUES
 
 
+def run_npy(path: str, operation: str) -> bytes:
+    import numpy
+
+    values = numpy.frombuffer(NEW_VALUES, "u1")
+    descriptor = os.open(path, os.O_CREAT | os.O_RDWR)
+    with os.fdopen(descriptor, "r+b", closefd=False, buffering=128) as file:
+        if operation == "read":
+            numpy.save(file, values)
+            file.seek(0)
+            file.read(1)  # Buffers the header, so that only the array's read can fail.
+            file.seek(0)
+        wait_for_line()
+        if operation == "read":
+            return bytes(numpy.load(file))
+        numpy.save(file, values)
+    return NEW_VALUES
+
+
+def run_stdio(path: str, operation: str) -> bytes:
+    libc = ctypes.CDLL(None)
+    libc.fopen.restype = ctypes.c_void_p
+    Path(path).write_bytes(NEW_VALUES if operation == "read" else b"")
+    stream = ctypes.c_void_p(libc.fopen(os.fsencode(path), b"r+"))
+    length = len(NEW_VALUES)
+    buffer = ctypes.create_string_buffer(b"" if operation == "read" else NEW_VALUES, length)
+    wait_for_line()
+    getattr(libc, f"f{operation}")(buffer, ctypes.c_size_t(1), ctypes.c_size_t(length), stream)
+    if libc.ferror(stream) or libc.fclose(stream):
+        raise OSError(f"f{operation} or fclose failed")
+    return buffer.raw
+
+
 def run_python(path: str, operation: str) -> bytes:
     Path(path).write_bytes(NEW_VALUES if operation == "read" else b"")
     with Path(path).open("r+b") as file:
@@ -70,7 +103,13 @@ def run_python(path: str, operation: str) -> bytes:
 if __name__ == "__main__":
     library, *options = sys.argv[1].split("-")
     functions: dict[str, Callable[..., bytes]]
-    functions = {"netcdf": run_netcdf, "numpy": run_numpy, "python": run_python}
+    functions = {
+        "netcdf": run_netcdf,
+        "numpy": run_numpy,
+        "npy": run_npy,
+        "stdio": run_stdio,
+        "python": run_python,
+    }
     try:
         values = functions[library](sys.argv[2], *options)
     except OSError as error:

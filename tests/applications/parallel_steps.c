@@ -6,14 +6,35 @@
 #ifdef HAS_PNETCDF
 #include <pnetcdf.h>
 #endif
+#ifdef HAS_PARALLEL_NETCDF
+#include <netcdf.h>
+#include <netcdf_par.h>
+#endif
 
 #include "checkpoint.h"
 #include "wait_for_line.h"
 
-enum { INDEPENDENT, COLLECTIVE, NONBLOCKING, SHARED, ORDERED, HDF5, HDF5_COLLECTIVE, PNETCDF };
-static const char* const MODE_NAMES[] = {"independent",     "collective", "nonblocking",
-                                         "shared",          "ordered",    "hdf5",
-                                         "hdf5-collective", "pnetcdf",    NULL};
+enum {
+  INDEPENDENT,
+  COLLECTIVE,
+  NONBLOCKING,
+  SHARED,
+  ORDERED,
+  SPLIT,
+  HDF5,
+  HDF5_COLLECTIVE,
+  PNETCDF,
+  PNETCDF_NONBLOCKING,
+  NETCDF4,
+  NETCDF4_COLLECTIVE
+};
+static const char* const MODE_NAMES[] = {"independent", "collective",
+                                         "nonblocking", "shared",
+                                         "ordered",     "split",
+                                         "hdf5",        "hdf5-collective",
+                                         "pnetcdf",     "pnetcdf-nonblocking",
+                                         "netcdf4",     "netcdf4-collective",
+                                         NULL};
 enum { LENGTH = 1000, WRONG_RESULT_STATUS = 99 };
 
 static char values[LENGTH];
@@ -22,6 +43,13 @@ static const char* path;
 
 static void check_result(bool has_succeeded) {
   if (!has_succeeded) MPI_Abort(MPI_COMM_WORLD, EXIT_IO_ERROR);
+}
+
+static int run_split_transfer(MPI_File file, bool is_write) {
+  return is_write ? MPI_File_write_all_begin(file, values, LENGTH, MPI_BYTE) ||
+                        MPI_File_write_all_end(file, values, MPI_STATUS_IGNORE)
+                  : MPI_File_read_all_begin(file, values, LENGTH, MPI_BYTE) ||
+                        MPI_File_read_all_end(file, values, MPI_STATUS_IGNORE);
 }
 
 // These open the file, wait for a line if `waits`, transfer the values and close the file. The
@@ -42,6 +70,7 @@ static void run_mpiio(bool is_write, bool waits) {
                      : mode == COLLECTIVE ? TRANSFER(, _all, &status)
                      : mode == SHARED     ? TRANSFER(, _shared, &status)
                      : mode == ORDERED    ? TRANSFER(, _ordered, &status)
+                     : mode == SPLIT      ? run_split_transfer(file, is_write)
                                           : TRANSFER(i, , &request) || MPI_Wait(&request, &status);
   check_result(is_write || !result);
   check_result(!MPI_File_close(&file));
@@ -78,9 +107,34 @@ static void run_pnetcdf(bool is_write, bool waits) {
                    : !ncmpi_open(MPI_COMM_WORLD, path, NC_NOWRITE, MPI_INFO_NULL, &dataset));
   if (waits) wait_for_line();
   const MPI_Offset offset = rank * LENGTH, length = LENGTH;
-  if (is_write) ncmpi_put_vara_text_all(dataset, 0, &offset, &length, values);
-  check_result(is_write || !ncmpi_get_vara_text_all(dataset, 0, &offset, &length, values));
+  if (mode == PNETCDF_NONBLOCKING) {
+    int request, status;
+    check_result(is_write ? !ncmpi_iput_vara_text(dataset, 0, &offset, &length, values, &request)
+                          : !ncmpi_iget_vara_text(dataset, 0, &offset, &length, values, &request));
+    check_result((!ncmpi_wait_all(dataset, 1, &request, &status) && !status) || is_write);
+  } else {
+    if (is_write) ncmpi_put_vara_text_all(dataset, 0, &offset, &length, values);
+    check_result(is_write || !ncmpi_get_vara_text_all(dataset, 0, &offset, &length, values));
+  }
   check_result(!ncmpi_close(dataset));
+}
+#endif
+
+#ifdef HAS_PARALLEL_NETCDF
+static void run_netcdf4(bool is_write, bool waits) {
+  int dataset, dimension;
+  check_result(is_write
+                   ? !nc_create_par(path, NC_NETCDF4, MPI_COMM_WORLD, MPI_INFO_NULL, &dataset) &&
+                         !nc_def_dim(dataset, "x", 2 * LENGTH, &dimension) &&
+                         !nc_def_var(dataset, "values", NC_CHAR, 1, &dimension, &(int){0}) &&
+                         !nc_enddef(dataset)
+                   : !nc_open_par(path, NC_NOWRITE, MPI_COMM_WORLD, MPI_INFO_NULL, &dataset));
+  check_result(!nc_var_par_access(dataset, 0, mode == NETCDF4 ? NC_INDEPENDENT : NC_COLLECTIVE));
+  if (waits) wait_for_line();
+  const size_t offset = rank * LENGTH, length = LENGTH;
+  if (is_write) nc_put_vara_text(dataset, 0, &offset, &length, values);
+  check_result(is_write || !nc_get_vara_text(dataset, 0, &offset, &length, values));
+  check_result(!nc_close(dataset));
 }
 #endif
 
@@ -91,7 +145,10 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   void (*run_steps)(bool, bool) = mode < HDF5 ? run_mpiio : run_hdf5;
 #ifdef HAS_PNETCDF
-  if (mode == PNETCDF) run_steps = run_pnetcdf;
+  if (mode >= PNETCDF) run_steps = run_pnetcdf;
+#endif
+#ifdef HAS_PARALLEL_NETCDF
+  if (mode >= NETCDF4) run_steps = run_netcdf4;
 #endif
   const bool is_write = strcmp(argv[2], "write") == 0;
   memset(values, 'n', LENGTH);

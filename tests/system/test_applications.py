@@ -69,6 +69,11 @@ def test_romio_data_sieving_aborts_without_ldfs_run(mounts):
     assert (mounts[0] / "checkpoint").stat().st_size == 0
 
 
+@pytest.mark.xfail(reason="K22: ROMIO needs byte-range locks", strict=True, raises=AssertionError)
+def test_romio_completes_strided_writes_without_ldfs_run(mounts):
+    check_case(make_mpi_command("mpich", "mpiio"), "strided", mounts)
+
+
 def test_open_mpi_shared_pointer_fails_with_the_package_profile_and_without_ldfs_run(mounts):
     # A job on several nodes cannot use the component "sm".
     script = '. "$0"; OMPI_MCA_sharedfp=$OMPI_MCA_sharedfp,sm exec "$@"'

@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 
 from harness.build import LIBRARY_DIRECTORY
-from harness.mount import APPLICATION_DIRECTORY, build_application
+from harness.mount import APPLICATION_DIRECTORY, Mount, build_application
 from harness.mpi import LDFS_RUN, make_launcher
 from harness.process import DEFAULT_TIMEOUT
 
@@ -43,7 +43,7 @@ def list_python_commands(directory):
     netcdf_modes = [f"netcdf-{mode}" for mode in ("buffered", "share", "diskless", "hdf5")]
     unknown_netcdf = copy_netcdf_with_unknown_version(directory)
     variants = {
-        "default": ([], [*netcdf_modes, "numpy", "python"]),
+        "default": ([], [*netcdf_modes, "numpy", "npy", "stdio", "python"]),
         "profiled": ([f"LD_PRELOAD={build_application('stdio_profiler.so')}"], ["numpy"]),
         "unknown": ([f"NETCDF_LIBRARY={unknown_netcdf}"], ["netcdf-buffered"]),
         "limited": (["REACHES_DESCRIPTOR_LIMIT=1"], ["netcdf-share"]),
@@ -55,20 +55,31 @@ def list_python_commands(directory):
     }
 
 
-def list_fortran_commands(_directory):
+def list_fortran_commands(_directory, linkages=("shared", "static_runtime", "flang")):
     cases = [*itertools.product(OPERATIONS, ("stream", "direct", "sequential", "formatted"))]
     cases += [("exist", "stream"), ("size", "stream")]
     commands = {}
-    for linkage in ("shared", "static_runtime", "flang"):
+    for linkage in linkages:
         program = build_application(f"fortran_steps_{linkage}")
         commands |= {"-".join([linkage, *case]): [*LDFS_RUN, program, *case] for case in cases}
     return commands
 
 
+def list_static_fortran_commands(directory):
+    return list_fortran_commands(directory, ("static", "static_flang"))
+
+
 def list_parallel_commands(_directory):
     interfaces = {
-        "mpich": ["independent", "nonblocking", "shared", "ordered", "hdf5"],
-        "openmpi": ["collective", "hdf5-collective", "pnetcdf"],
+        "mpich": ["independent", "nonblocking", "shared", "ordered", "split", "hdf5"],
+        "openmpi": [
+            "collective",
+            "hdf5-collective",
+            "pnetcdf",
+            "pnetcdf-nonblocking",
+            "netcdf4",
+            "netcdf4-collective",
+        ],
     }
     commands = {}
     for mpi, names in interfaces.items():
@@ -101,7 +112,7 @@ def start_fault(cluster, mount, fault):
     elif fault == "dead_mount":
         mount.process.kill()
         mount.process.wait()
-    elif fault == "removed_mount":
+    elif fault in ("removed_mount", "remount"):
         mount.kill()
 
 
@@ -123,6 +134,9 @@ def run_steps(cluster, mount, commands, fault):
         start_fault(cluster, mount, fault)
         if fault == "dead_mount":
             stack.callback(mount.kill)
+        elif fault == "remount":
+            mount.path.rmdir()
+            stack.callback(Mount(cluster.config_path, mount.path).unmount)
         for process in processes.values():
             process.stdin.write(b"\n")
         return {name: process.wait(DEFAULT_TIMEOUT) for name, process in processes.items()}
@@ -141,25 +155,28 @@ def find_wrong_results(cluster, mount, commands, fault):
     ]
 
 
+LIVE_MOUNT_FAULTS = ("none", "server", "manager", "full", "detached_mount")
+DEAD_MOUNT_FAULTS = ("dead_mount", "removed_mount", "remount")
+# Only a live mount guards a static program; see test_unguarded_library_hides_no_failure.
+LIBRARY_GROUPS = {
+    "python": (list_python_commands, LIVE_MOUNT_FAULTS + DEAD_MOUNT_FAULTS),
+    "fortran": (list_fortran_commands, LIVE_MOUNT_FAULTS + DEAD_MOUNT_FAULTS),
+    "parallel": (list_parallel_commands, LIVE_MOUNT_FAULTS + DEAD_MOUNT_FAULTS),
+    "static_fortran": (list_static_fortran_commands, LIVE_MOUNT_FAULTS),
+}
+
+
 @pytest.mark.parametrize(
-    "fault", ["none", "server", "manager", "full", "detached_mount", "dead_mount", "removed_mount"]
-)
-@pytest.mark.parametrize(
-    "list_commands",
-    [list_python_commands, list_fortran_commands, list_parallel_commands],
-    ids=["python", "fortran", "parallel"],
+    ("list_commands", "fault"),
+    [
+        pytest.param(list_commands, fault, id=f"{name}-{fault}")
+        for name, (list_commands, faults) in LIBRARY_GROUPS.items()
+        for fault in faults
+    ],
 )
 def test_library_hides_no_failure(start_cluster, start_mount, tmp_path, list_commands, fault):
     commands = list_commands(tmp_path)
     cluster = start_cluster(servers=2, capacity="64MiB")
-    mount = start_mount(cluster.config_path, "--timeout=4s")
-    assert find_wrong_results(cluster, mount, commands, fault) == []
-
-
-@pytest.mark.parametrize("fault", ["none", "server", "manager"])
-def test_static_fortran_inquire_hides_no_failure(cluster, start_mount, fault):
-    command = [*LDFS_RUN, build_application("fortran_steps_static")]
-    commands = {operation: [*command, operation, "stream"] for operation in ("exist", "size")}
     mount = start_mount(cluster.config_path, "--timeout=4s")
     assert find_wrong_results(cluster, mount, commands, fault) == []
 
@@ -258,6 +275,64 @@ def test_unguarded_library_hides_no_failure(start_cluster, start_mount, case, fa
     assert find_wrong_results(cluster, mount, list_unguarded_commands(case), fault) == []
 
 
+GAP_WRITERS = {
+    "python": """if True:
+        with open(sys.argv[1], "r+b") as file:
+            file.peek()
+            for offset in (0, 8):
+                file.seek(os.path.getsize(sys.argv[1]) - 12 + offset)
+                file.write(b"xxxx")
+            input("\\n")""",
+    "netcdf": """if True:
+        dataset = Dataset(sys.argv[1], creates=False)
+        for index in (0, 2):
+            dataset.transfer_values("nc_put_vara_int", 0, [range(index, index + 1)], b"xxxx")
+        input("\\n")
+        call_netcdf("nc_close", dataset.id)""",
+}
+REWRITES_GAP = pytest.mark.xfail(
+    reason="K13: the library writes its whole buffer", strict=True, raises=AssertionError
+)
+
+
+@pytest.mark.parametrize(
+    ("library", "has_unknown_version"),
+    [
+        ("netcdf", False),
+        pytest.param("netcdf", True, marks=REWRITES_GAP),
+        pytest.param("python", False, marks=REWRITES_GAP),
+    ],
+)
+def test_library_keeps_another_writers_bytes_in_a_gap(
+    mounts, tmp_path, library, has_unknown_version
+):
+    source = """if True:
+        from netcdf_operations import Dataset, call_netcdf, os, sys
+        dataset = Dataset(sys.argv[1], creates=True)
+        dataset.define_variable(3, has_records=False)
+        call_netcdf("nc_close", dataset.id)\n"""
+    command = ["env", f"PYTHONPATH={APPLICATION_DIRECTORY}"]
+    if has_unknown_version:
+        command.append(f"NETCDF_LIBRARY={copy_netcdf_with_unknown_version(tmp_path)}")
+    command += [
+        *LDFS_RUN,
+        "/usr/bin/python3",
+        "-c",
+        source + GAP_WRITERS[library],
+        mounts[0] / "file",
+    ]
+    command = ["timeout", str(DEFAULT_TIMEOUT), *command]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+        writer.stdout.readline()
+        with (mounts[1] / "file").open("r+b", buffering=0) as file:
+            file.seek(-8, os.SEEK_END)
+            file.write(b"peer")
+        writer.communicate(b"\n")
+    if writer.returncode != 0:
+        pytest.fail(f"the writer's exit status is {writer.returncode}")
+    assert (mounts[1] / "file").read_bytes()[-12:] == b"xxxxpeerxxxx"
+
+
 @pytest.mark.parametrize(
     "linkage",
     [
@@ -328,6 +403,29 @@ def test_later_library_receives_the_name_that_it_wraps(tmp_path, name):
     program = tmp_path / "program"
     subprocess.run(["cc", "-xc", "-o", program, "-"], input=source, text=True, check=True)
     subprocess.run([*make_run_prefix(library_path), program], timeout=DEFAULT_TIMEOUT, check=True)
+
+
+@pytest.mark.parametrize(("error_name", "expected_status"), [("ETIMEDOUT", 1), ("EINTR", 0)])
+def test_flang_keeps_its_file_after_a_failed_seek(mounts, tmp_path, error_name, expected_status):
+    """Only the lseek() of OPEN fails, as if an outage ended before the next call."""
+    source = b"""#include <errno.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        long lseek64(int descriptor, long offset, int whence) {
+          static int call_count;
+          const long result = syscall(SYS_lseek, descriptor, offset, whence);
+          if (whence != SEEK_END || result <= 0 || call_count++ > 0) return result;
+          errno = ERROR_NUMBER;
+          return -1;
+        }"""
+    library_path = tmp_path / "failed_seek.so"
+    compiler = ["cc", f"-DERROR_NUMBER={error_name}", "-shared", "-fPIC", "-o", library_path]
+    subprocess.run([*compiler, "-xc", "-"], input=source, check=True)
+    command = [*make_run_prefix(library_path), build_application("fortran_steps_flang")]
+    command += ["append", "stream", mounts[0] / "file"]
+    result = subprocess.run(command, input=b"\n", timeout=DEFAULT_TIMEOUT, check=False)
+    assert (mounts[0] / "file").read_bytes() == NEW_VALUES
+    assert result.returncode == expected_status
 
 
 def test_fortran_inquire_repeats_an_interrupted_lookup(mounts):
