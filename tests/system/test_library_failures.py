@@ -223,11 +223,13 @@ def test_failed_lookup_ends_a_static_fortran_program_on_the_mount(
     assert statuses == dict.fromkeys(commands, -signal.SIGBUS)
 
 
-def test_failed_create_ends_a_static_flang_program(cluster, start_mount):
-    """Its lookup succeeds. The runtime would delete a file that another process then creates."""
+def test_failed_open_or_create_ends_a_static_flang_program(cluster, start_mount):
+    """The lookups succeed. With a file size limit, the mount's open needs the servers."""
     mount = start_mount(cluster.config_path, "--timeout=4s")
-    command = [*LDFS_RUN, build_application("fortran_steps_static_flang"), "create", "stream"]
-    assert run_steps(cluster, mount, {"file": command}, "server") == {"file": -signal.SIGBUS}
+    command = ["prlimit", "--fsize=1000000000", *LDFS_RUN]
+    command.append(build_application("fortran_steps_static_flang"))
+    commands = {operation: [*command, operation, "stream"] for operation in ("append", "create")}
+    assert run_steps(cluster, mount, commands, "server") == dict.fromkeys(commands, -signal.SIGBUS)
 
 
 def test_failed_open_or_unlink_ends_a_flang_program(cluster, start_mount):
