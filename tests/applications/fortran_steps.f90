@@ -61,7 +61,8 @@ program fortran_steps
     open (newunit=file_unit, file=path, status='old', action='read', iostat=io_status)
     if (io_status /= 0) stop 99
   case ('append')
-    open (newunit=file_unit, file=path, status='old', position='append', iostat=io_status)
+    open (newunit=file_unit, file=path, status='old', action='readwrite', position='append', &
+          iostat=io_status)
     if (io_status /= 0) stop 99
   case ('create')
     open (newunit=file_unit, file=trim(path)//'.new', iostat=io_status)
