@@ -21,6 +21,7 @@ The first fix counted from the first piece's transmission. An independent test o
 It also restarted a server, whose loose bounds on the younger record's age then left the comparison open, and the record was replaced after 13 s.
 
 Counting from the call's start for all pieces would make a long overwrite send each payload twice, since its fences could not advance.
+[A later fix](N16-pause-in-the-fence-query.md) solved that.
 
 ## Cost
 

@@ -18,7 +18,7 @@ let a late write bring back data after a younger truncate.
 ## Failed attempts
 
 The first fix held only for a group's last 1,024 records, as an independent test of it showed. Members now keep the last 512 or more tombstones apart from the
-other records. On a server that has restarted or joined since, an extension still counts from when it was ordered.
+other records. A server that joins later copies them ([N155](N155-estale-after-a-restart.md)). Only after a restart of all members does an extension count from when it was ordered.
 
 ## Test
 

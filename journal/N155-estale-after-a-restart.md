@@ -1,4 +1,4 @@
-# N155: a delayed call gets `ESTALE` without a younger call (open)
+# N155: a delayed call got `ESTALE` without a younger call
 
 **Found by.** An independent test of the fixes of the write path. It is a regression: 0.3.0 gives no error.
 
@@ -12,7 +12,13 @@ busy group. `PieceWriter::handle_delayed_conflict` takes a record for younger if
 `kTicketLifetime` below the piece's delay. By reading: with over 8 primaries an open loads no fences, and
 `Writer::record_truncate_start` reads them before `load_fences`, so a truncate conflicts with old data however recent the open is.
 
-**Fix.** None was attempted. The comparison protects younger writes ([N16](N16-delayed-resend.md)), so a fix needs tighter bounds on the ages.
+**Fix.** A process that joins a group copies the entries of `WriteAges` from a remaining member (`FetchAgesRequest`). It then knows the starts of
+the last 1,024 calls, and the times of older records to 100 ms. A truncate takes the fences that its size query has loaded, unless it is delayed by then.
 
-**Test.** `DelayedPieceTest.KnownFailureRestartOfThePrimaryFailsAPausedTruncateOfOlderData`, with a control without the restart.
-It does not cover writes or the new open.
+Tighter bounds in the epoch change were rejected. They would lengthen each failover, and give no call's start. So the old bounds still apply for the
+milliseconds until the copy arrives, and after a restart of all members.
+
+**Cost.** One message of up to about 150 KiB for each group that a server joins.
+
+**Test.** `DelayedPieceTest.RestartOfThePrimaryFailsNoPausedTruncateOfOlderData`, `RestartedPrimaryKnowsThatALaterRecordIsFromAnOlderCall`, and
+`WriteAgesTest.CopiedEntriesGiveTheAgesOfTheirSource`.

@@ -1,15 +1,30 @@
-# N16, remainder: a write that is paused in its fence query replaces a younger write (open)
+# N16, remainder: a piece that waited in the client replaced a younger write
 
 **Found by.** An independent test of the fixes of the write path. 0.3.0 behaves the same.
 
 **Symptom.** A client that had just created the file, or whose connections had been idle for 60 s, started a write and was paused
 before the reply to its handshake or fence query. 1.5 s later another client wrote the same bytes, with success. The first
-resumed after 5 s more. A write inside one stripe succeeded and replaced those bytes. A write across stripes got `ESTALE` from its
-second piece, after its first piece had replaced some. The history is linearizable, because the calls overlap.
+resumed after 5 s more, and replaced them. So did a piece that had waited for a grant, for its group, or for room in its call's window.
 
-**Cause.** `PieceWriter::write_piece` calls `record_first_transmission` after `wait_for_primary`, which includes the handshake and
-the check of an idle connection. `load_fences` also precedes it. The pause therefore does not count as a delay of the piece.
+**Cause.** A piece counted its delay from its first transmission, and took the newest fence then. [N121](N121-second-piece-of-a-paused-record.md) had excepted two cases.
 
-**Fix.** None was attempted. Such a piece could count its delay from the start of its call, as after `mark_held_back`.
+**Fix.** Each piece counts from the start of its call or C API list, and has the fence of that time (`CallStart`). The exceptions are deleted.
+Three things had depended on the old rule:
 
-**Test.** `DelayedPieceTest.KnownFailureWritePausedInItsFenceQueryReplacesAYoungerWrite`, for an idle connection and one stripe.
+1. A long overwrite with old fences would send each payload twice. A bulk piece now asks for the fences as of 0.5 s after its call's start.
+2. Ranks that write the same bytes in long calls would give each other `ESTALE`. Bulk pieces still count from their first transmission, up to that same time.
+3. An overwrite that starts while all members are down must succeed, although the ages may be lost. That exemption had covered any record that the primary had not
+   received itself, so one restart would have hidden a younger write. It now covers only records whose time no member has measured (`AgeBound::is_measured`),
+   and only calls that started without a connection.
+
+**What remains.**
+
+- A write that starts within 1 s of a call can be replaced by it. Some window must remain: no client can see a pause just before its call.
+- A client without a connection is paused or cut off, another writes, and then all members reboot, or are killed within 1 s of that write. The first client
+  gets the same replies as in case 3. Only wall clocks could tell the two apart.
+- The kernel and `ldfs run` split a long call, and each part starts when the mount gets it. The truncate of `O_TRUNC` starts after the lookup.
+
+**Cost.** An overtaken call gets `ESTALE` after these waits too. A bulk call's first reply from each shard has one more list of fences.
+
+**Test.** `DelayedPieceTest.*ReplacesNoYoungerWrite`, `RestartHidesNoYoungerWriteFromAFirstTransmission` and `Long*`. In all simulator runs, the history check
+now also covers a first attempt that succeeds over 1 s after its call's start.

@@ -27,26 +27,36 @@ class ListRunner {
         record_result(index, status);
       }
     }
-    const ListBatches batches(list_, valid_indexes);
+    // Concurrent writes of the same bytes could give each other ESTALE.
+    for (const std::vector<size_t>& indexes : split_into_rounds(list_, valid_indexes))
+      co_await run_round(indexes);
+  }
+
+  Task<> run_round(std::span<const size_t> indexes) {
+    CallStart start = state_.client.record_call_start();
+    const ListBatches batches(list_, indexes);
     is_bulk_ = batches.size() > kMaxLonePieces;
     const auto count_bytes = [&](size_t batch_index) {
       uint64_t byte_count = 0;
       for (const size_t index : batches.get_indexes(batch_index)) byte_count += list_[index].length;
       return byte_count;
     };
+    const auto start_batch = [&](size_t index) {
+      return run_batch(batches.get_indexes(index), start);
+    };
     (co_await run_in_window(get_clock(), ClientOptions().call_window_bytes,
-                            {batches.size(), count_bytes,
-                             [&](size_t index) { return run_batch(batches.get_indexes(index)); }}))
+                            {batches.size(), count_bytes, start_batch}))
         .IgnoreError();
   }
 
   // Always succeeds, so that the remaining batches run.
-  Task<Status> run_batch(std::span<const size_t> indexes) {
+  Task<Status> run_batch(std::span<const size_t> indexes, CallStart& start) {
     const ldfs_io& first = list_[indexes.front()];
     // Otherwise an outage would cost one timeout for each window of the list.
     IoOptions options{.timeout = has_timed_out_ ? 0s : timeout_,
                       .is_bulk = is_bulk_,
-                      .start_time = loop_start_time_};
+                      .start_time = loop_start_time_,
+                      .call_start = &start};
     if (indexes.size() == 1) {
       record_result(indexes.front(),
                     co_await first.file->lock_loss.run_call(

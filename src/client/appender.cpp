@@ -127,16 +127,16 @@ Task<Status> Appender::truncate(const Capability& capability, uint64_t size, IoO
   const FileLayout& layout = capability.layout;
   Call call{capability, options, router_.get_clock().now() + options.timeout};
   absl::btree_set<uint64_t> offsets;
-  std::optional<Writer::TruncateStart> start;
+  CallStart start = writer_.record_call_start();
+  if (options.call_start == nullptr) options.call_start = &start;
   if (size > layout.stripe_size) {
-    start = writer_.record_truncate_start(layout);
     const auto snapshot = co_await sizes_.query_size(capability, call.deadline);
     LDFS_CO_RETURN_IF_ERROR(snapshot.status());
     if ((*snapshot)->overhang_offset) offsets.insert(*(*snapshot)->overhang_offset);
     offsets.insert(get_stripe(layout, (*snapshot)->size).end);  // Of an append in flight.
+    options.timeout = call.deadline - router_.get_clock().now();
   }
-  LDFS_CO_RETURN_IF_ERROR(
-      co_await writer_.truncate(capability, size, std::move(options), start ? &*start : nullptr));
+  LDFS_CO_RETURN_IF_ERROR(co_await writer_.truncate(capability, size, std::move(options)));
   for (const uint64_t offset : offsets) {
     if (offset >= size || offset - layout.stripe_size > kMaxAppendOffset) break;
     const Status status = co_await move_overhang(call, offset, {});

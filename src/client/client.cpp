@@ -104,6 +104,8 @@ ModificationMarker& Client::get_modifications() { return components_->modificati
 
 LeaseClient& Client::get_leases() { return components_->leases; }
 
+CallStart Client::record_call_start() { return components_->writer.record_call_start(); }
+
 // A caller without a valid lock counts as dead, so P5 keeps its writes from replacing those of the
 // next holder.
 template <typename Result, typename... Parameters, typename... Arguments>
@@ -112,6 +114,8 @@ Task<Result> Client::run_under_locks(Task<Result> (Client::*call)(Parameters...)
                                      Arguments... arguments) {
   LockClient& locks = get_leases().get_locks();
   const LockKeySet& keys = file.description->lock_keys;
+  CallStart start = record_call_start();
+  if (options.call_start == nullptr) options.call_start = &start;
   const TimePoint deadline = components_->clock.now() + options.timeout;
   LDFS_CO_RETURN_IF_ERROR(
       add_context(co_await locks.confirm_locks(keys, deadline), describe_file(file)));
@@ -273,6 +277,7 @@ Task<Status> Client::write_list(const FileHandle& file, std::span<const IoRange>
     options.timeout = deadline.start_run(run);
     const Status status = co_await components_->writer.write(file.capability, run, options);
     if (!status.ok()) co_return describe_list_error(status, "write", file, run);
+    options.call_start = nullptr;  // The next run may overlap this one.
   }
   co_return OkStatus();
 }

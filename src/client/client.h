@@ -4,6 +4,7 @@
 #include <span>
 #include <string_view>
 
+#include "client/call_start.h"
 #include "client/client_options.h"
 #include "client/file_handle.h"
 #include "client/lease_client.h"
@@ -24,6 +25,7 @@ class Client {
   ~Client();
 
   Clock& get_clock();
+  CallStart record_call_start();  // For IoOptions::call_start.
   NamespaceClient& get_namespace();
   ModificationMarker& get_modifications();
   LeaseClient& get_leases();

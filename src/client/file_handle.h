@@ -13,6 +13,7 @@
 
 namespace ldfs {
 
+class CallStart;
 struct DeferredCopy;
 struct FileDescription;
 
@@ -86,6 +87,9 @@ struct IoOptions {
   // For a write that is a part of a list: when that started. Other calls compare their starts with
   // it.
   std::optional<TimePoint> start_time;
+  // For a write or truncate whose call has started earlier, from Client::record_call_start(). The
+  // writes that share it must not overlap.
+  CallStart* call_start = nullptr;
   // For Client::write_list(): gets the ranges that fail with ESTALE. They then fail neither the
   // call nor the other ranges of their pieces.
   RefusedRanges* refused_ranges = nullptr;

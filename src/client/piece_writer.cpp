@@ -46,7 +46,7 @@ Task<Status> PieceWriter::write_piece() {
     const bool needs_grant =
         request_.is_bulk && needs_payload() && !needs_ticket && !reservation_.is_resend_pending();
     if (needs_grant && !co_await route_.wait_for_grant(request_.payload.data.size())) continue;
-    if (first_send_time_ == TimePoint::max()) record_first_transmission();
+    if (start_limit_ == TimePoint::max()) record_first_transmission();
     if (call_.options.confirm_locks) {
       LDFS_CO_RETURN_IF_ERROR(co_await call_.options.confirm_locks(deadline_));
     }
@@ -61,6 +61,7 @@ Task<Status> PieceWriter::write_piece() {
     reservation_.handle_answer();
     router_.get_pool().record_fences(route_.get_server(), reply->map_revision, reply->fences);
     get_server_clock().record_reply({send_time, clock_.now()}, reply->server_time);
+    call_.start.record_bulk_fences(reply->requested_fences);
     result_ = {reply->append_offset, reply->record_version};
     if (!reply->conflict) co_return OkStatus();
     const Status status = handle_conflict({*reply->conflict, send_time, reply->server_time.time});
@@ -72,15 +73,20 @@ Task<Status> PieceWriter::write_piece() {
   }
 }
 
-// A first transmission that is not late would use its ticket against every record so far. The
-// newest fence has the same effect without a conflict, after which the payload might be sent twice.
+// Bulk pieces wait in the client even on a healthy cluster. So that long calls which start together
+// do not fail each other, they count from their first transmission, until their call is delayed.
+// The fence of that time saves a conflict, after which the payload might be sent twice.
 void PieceWriter::record_first_transmission() {
-  first_send_time_ = clock_.now();
+  start_limit_ = call_.start.get_time();
+  if (!request_.is_bulk) return;
+  start_limit_ = std::min(clock_.now(), call_.start.get_delay_time());
   const Version fence = router_.get_routes().get_fence(request_.group);
-  if (!request_.is_conditional && fence.epoch == request_.fence.epoch &&
+  if (start_limit_ < call_.start.get_delay_time() && fence.epoch == request_.fence.epoch &&
       !route_.has_seen_disconnect()) {
     request_.fence = fence;
   }
+  const std::optional<Version> bulk_fence = call_.start.find_group(request_.group)->bulk_fence;
+  request_.fence = std::max(request_.fence, bulk_fence.value_or(Version{}));
 }
 
 WriteRequestView PieceWriter::prepare_attempt() {
@@ -93,6 +99,8 @@ WriteRequestView PieceWriter::prepare_attempt() {
   attempt.elapsed = clock_.now() - call_.start_time;
   attempt.max_start_time =
       get_server_clock().find_upper_bound(call_.options.start_time.value_or(call_.start_time));
+  if (request_.is_bulk && !call_.start.find_group(request_.group)->bulk_fence)
+    attempt.fence_time = get_server_clock().find_lower_bound(call_.start.get_delay_time());
   if (ticket_) {
     attempt.ticket = ticket_->number;
     attempt.requires_fence = ticket_->requires_fence;
@@ -152,18 +160,18 @@ Status PieceWriter::handle_conflict(const ReceivedConflict& conflict) {
 
   if (const std::optional<Duration> age = get_limiting_age(conflict);
       !has_started_before(conflict, age, call_.start_time)) {
+    // The margin for clock drift soon exceeds the barrier between O_TRUNC and a checkpoint.
+    if (conflict.has_only_tombstones && !conflict.expired_age)
+      return handle_delayed_conflict(conflict);
     return repeat_comparison(conflict, *age > conflict.send_time - call_.start_time,
                              call_.start_time);
   }
-  const bool is_delayed = now - first_send_time_ >= kTicketLifetime;
-  if (is_delayed &&
-      !has_started_before(conflict, select_younger(conflict.age, conflict.recovered_age),
-                          first_send_time_)) {
+  const bool is_delayed = now >= call_.start.get_delay_time();
+  if (is_delayed && !has_started_before(conflict, get_record_age(conflict), start_limit_))
     return handle_delayed_conflict(conflict);
-  }
   // A ticket would stay valid after the younger call's append.
   const bool requires_fence =
-      (is_delayed && !has_started_before(conflict, conflict.ticket_age, first_send_time_)) ||
+      (is_delayed && !has_started_before(conflict, conflict.ticket_age, start_limit_)) ||
       (is_late(conflict) && !has_started_before(conflict, conflict.ticket_age, call_.start_time));
   if (is_delayed || requires_fence) {
     hit_probe<"client.fence_raised">();
@@ -186,15 +194,14 @@ Status PieceWriter::handle_conflict(const ReceivedConflict& conflict) {
 // younger.
 Status PieceWriter::handle_delayed_conflict(const ReceivedConflict& conflict) {
   const Duration min_elapsed =
-      conflict.server_time - get_server_clock().get_upper_bound(first_send_time_);
+      conflict.server_time - get_server_clock().get_upper_bound(start_limit_);
   // The bounds on the age of an old record can be seconds apart.
-  const bool is_overtaken =
-      conflict.max_age.value_or(0s) < min_elapsed ||
-      select_younger(conflict.age, conflict.recovered_age).value_or(0s) + kTicketLifetime <
-          min_elapsed;
+  const bool is_overtaken = conflict.max_age.value_or(0s) < min_elapsed ||
+                            get_record_age(conflict).value_or(0s) + kTicketLifetime < min_elapsed;
   if (is_overtaken || open_comparison_count_ == 0 || request_.fence >= first_conflict_fence_)
-    return repeat_comparison(conflict, !is_overtaken, first_send_time_);
+    return repeat_comparison(conflict, !is_overtaken, start_limit_);
   hit_probe<"client.fence_raised_to_first_conflict">();
+  is_known_late_ = is_late(conflict);
   request_.fence = first_conflict_fence_;
   return OkStatus();
 }
@@ -237,10 +244,16 @@ bool PieceWriter::is_late(const ReceivedConflict& conflict) const {
          !has_started_before(conflict, conflict.failover_age, call_.start_time);
 }
 
+// A call that starts in an outage of all members must be able to overwrite the records whose times
+// are lost in that outage.
+std::optional<Duration> PieceWriter::get_record_age(const Conflict& conflict) const {
+  return is_resent_ || call_.start.find_group(request_.group)->is_active
+             ? select_younger(conflict.age, conflict.recovered_age)
+             : conflict.age;
+}
+
 std::optional<Duration> PieceWriter::get_limiting_age(const Conflict& conflict) const {
-  // A first transmission may replace recovered records, so that an overwrite survives an outage.
-  std::optional<Duration> age =
-      is_resent_ ? select_younger(conflict.age, conflict.recovered_age) : conflict.age;
+  std::optional<Duration> age = get_record_age(conflict);
   if (!is_known_late_ && !reservation_.has_lost_attempt() && !route_.has_seen_disconnect()) {
     // The piece is not late if the last failover preceded its call.
     age = age && conflict.failover_age ? std::max(age, conflict.failover_age) : std::nullopt;

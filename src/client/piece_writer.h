@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/call_start.h"
 #include "client/file_handle.h"
 #include "client/routed_request.h"
 
@@ -7,7 +8,8 @@ namespace ldfs {
 
 // What the pieces of one write or truncate share.
 struct WriteCall {
-  TimePoint start_time;
+  CallStart& start;
+  TimePoint start_time;  // Later than `start` for a part of a list.
   IoOptions options;
   // The session's low-water mark, which advances while the call runs.
   const uint64_t& low_water_mark;
@@ -28,9 +30,9 @@ struct WriteResult {
 // failed over during the call. A late piece replaces only calls that provably started before its
 // own. Refusals, handovers and reserved resends do not make it late.
 //
-// A piece is delayed from kTicketLifetime after its first transmission. It then replaces no call
-// that is known to have started after that transmission. Its tickets may expire in transit, so it
-// raises its fence over the records that it may replace.
+// A piece is delayed from kTicketLifetime after the start of its call. It then replaces no call
+// that is known to be younger. Its tickets may expire in transit, so it raises its fence over the
+// records that it may replace.
 //
 // A late or delayed piece goes ahead of a younger call that only holds a ticket.
 // tests/models/handover.pml checks these rules.
@@ -41,9 +43,6 @@ class PieceWriter {
   PieceWriter(Router& router, const WriteCall& call, WriteRequestView request, TimePoint deadline,
               std::vector<IoRange> parts = {});
 
-  // For a piece that has waited for another group: it keeps its fence, and counts as transmitted at
-  // the start of its call.
-  void mark_held_back() { first_send_time_ = call_.start_time; }
   // A conflict fails a conditional request with Refusal::kConditionFailed.
   Task<Status> write_piece();
   const WriteResult& get_result() const { return result_; }
@@ -83,6 +82,8 @@ class PieceWriter {
   bool remove_overtaken_parts(const ReceivedConflict& conflict, TimePoint limit);
   Task<Status> handle_failure(Status error);
   bool is_late(const ReceivedConflict& conflict) const;
+  // The lowest age of the conflicting records that this piece may not simply replace.
+  std::optional<Duration> get_record_age(const Conflict& conflict) const;
   // The age that this call's must be below for it to overwrite. Empty if there is no such limit.
   std::optional<Duration> get_limiting_age(const Conflict& conflict) const;
 
@@ -100,7 +101,8 @@ class PieceWriter {
   bool is_known_late_ = false;  // A raised fence hides a failover from later conflicts.
   uint32_t open_comparison_count_ = 0;
   bool is_comparison_pending_ = false;  // The next attempt only asks for the ages.
-  TimePoint first_send_time_ = TimePoint::max();
+  // Once delayed, the piece replaces only calls that started before this time.
+  TimePoint start_limit_ = TimePoint::max();
   Version first_conflict_fence_;
   WriteResult result_;
 };

@@ -33,12 +33,16 @@ class ServerClock {
     boot_id_ = reading.boot_id;
   }
 
-  // Returns the upper bound at the client's `time`, or nothing before the first reply.
+  // These two return the bounds at the client's `time`, or nothing before the first reply.
   std::optional<ServerTime> find_upper_bound(TimePoint time) const {
     if (!boot_id_) return std::nullopt;
     return ServerTime{*boot_id_, get_upper_bound(time)};
   }
-  // These two return the bounds at the client's `time`, and require a reply.
+  std::optional<ServerTime> find_lower_bound(TimePoint time) const {
+    if (!boot_id_) return std::nullopt;
+    return ServerTime{*boot_id_, get_lower_bound(time)};
+  }
+  // These two require a reply.
   Duration get_upper_bound(TimePoint time) const { return upper_sample_.extrapolate(time, 1); }
   Duration get_lower_bound(TimePoint time) const { return lower_sample_.extrapolate(time, -1); }
 

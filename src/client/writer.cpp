@@ -1,5 +1,7 @@
 #include "client/writer.h"
 
+#include <ranges>
+
 #include "client/pieces.h"
 #include "runtime/io_loops.h"
 
@@ -10,22 +12,20 @@ Task<Status> Writer::write(const Capability& capability, std::span<const IoRange
   return apply_modification({capability, ranges, 0, is_ordered}, std::move(options));
 }
 
-Writer::TruncateStart Writer::record_truncate_start(const FileLayout& layout) const {
-  TruncateStart start{router_.get_clock().now()};
-  for (GroupId group = 0; group < layout.group_count; ++group)
-    start.fences.push_back(router_.get_routes().get_fence(group));
-  return start;
+CallStart Writer::record_call_start() const {
+  const auto group_count = static_cast<GroupId>(router_.get_routes().get_group_count());
+  return {router_.get_routes(), std::views::iota(GroupId{0}, group_count),
+          router_.get_clock().now()};
 }
 
-Task<Status> Writer::truncate(const Capability& capability, uint64_t size, IoOptions options,
-                              const TruncateStart* start) {
-  return apply_modification({.capability = capability, .truncated_size = size, .start = start},
-                            std::move(options));
+Task<Status> Writer::truncate(const Capability& capability, uint64_t size, IoOptions options) {
+  return apply_modification({.capability = capability, .truncated_size = size}, std::move(options));
 }
 
 Task<StatusOr<WriteResult>> Writer::write_conditionally(WriteRequestView request,
                                                         IoOptions options) {
-  const WriteCall call{router_.get_clock().now(), std::move(options), low_water_mark_};
+  CallStart start(router_.get_routes(), std::array{request.group}, router_.get_clock().now());
+  const WriteCall call{start, start.get_time(), std::move(options), low_water_mark_};
   const uint64_t request_number = request.request_number = reserve_numbers(1);
   const absl::Cleanup finish_call = [&] { release_numbers(request_number); };
   request.is_conditional = true;
@@ -55,28 +55,28 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
     return is_truncate ? static_cast<GroupId>(index) : pieces.get_group(index);
   };
 
-  const TruncateStart* const start = modification.start;
-  const WriteCall call{start != nullptr ? start->time : router_.get_clock().now(),
-                       std::move(options), low_water_mark_};
+  Clock& clock = router_.get_clock();
+  const TimePoint entry_time = clock.now();
+  const auto groups = std::views::iota(size_t{0}, piece_count) | std::views::transform(get_group);
+  std::optional<CallStart> own_start;
+  CallStart& start = options.call_start != nullptr
+                         ? *options.call_start
+                         : own_start.emplace(router_.get_routes(), groups, entry_time);
+  const WriteCall call{start, is_truncate ? start.get_time() : entry_time, std::move(options),
+                       low_water_mark_};
   std::vector<GroupId> unknown_groups;
-  for (size_t index = 0; index < piece_count; ++index) {
-    if (router_.lacks_fence(get_group(index))) unknown_groups.push_back(get_group(index));
+  for (const GroupId group : groups) {
+    if (router_.lacks_fence(group)) unknown_groups.push_back(group);
   }
-  if (!unknown_groups.empty()) {
-    co_await router_.load_fences(std::move(unknown_groups),
-                                 call.start_time + call.options.timeout / 2);
-  }
-  absl::InlinedVector<Version, 2> fences(piece_count);
-  for (size_t index = 0; index < piece_count; ++index) {
-    fences[index] =
-        start != nullptr ? start->fences[index] : router_.get_routes().get_fence(get_group(index));
-  }
+  if (!unknown_groups.empty())
+    co_await router_.load_fences(std::move(unknown_groups), entry_time + call.options.timeout / 2);
+  for (const GroupId group : groups)
+    start.load_missing_fence(router_.get_routes(), group, clock.now());
 
   const uint64_t first_number = reserve_numbers(piece_count);
   const absl::Cleanup finish_call = [&] { release_numbers(first_number); };
 
-  Clock& clock = router_.get_clock();
-  const Duration timeout = call.options.timeout - (clock.now() - call.start_time);
+  const Duration timeout = call.options.timeout - (clock.now() - entry_time);
   const bool is_bulk = !is_truncate && (call.options.is_bulk || piece_count > kMaxLonePieces);
   const auto count_bytes = [&](size_t index) {
     return is_truncate ? 0 : pieces.count_bytes(index);
@@ -89,13 +89,12 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
                                           : pieces.get_bounds(index),
                              .is_truncate = is_truncate,
                              .request_number = first_number + index,
-                             .fence = fences[index],
+                             .fence = start.find_group(get_group(index))->fence,
                              .is_bulk = is_bulk || count_bytes(index) >= kMinBulkWriteBytes};
     // The two pieces of an ordered write share one timeout.
     const TimePoint deadline =
-        modification.is_ordered ? call.start_time + call.options.timeout : clock.now() + timeout;
-    const bool is_held_back = start != nullptr || (modification.is_ordered && index > 0);
-    return write_piece(call, std::move(request), pieces, index, deadline, is_held_back);
+        modification.is_ordered ? entry_time + call.options.timeout : clock.now() + timeout;
+    return write_piece(call, std::move(request), pieces, index, deadline);
   };
   const uint64_t window_bytes =
       modification.is_ordered ? 0 : router_.get_options().call_window_bytes;
@@ -121,8 +120,7 @@ void Writer::finish_truncate(const Capability& capability, uint64_t first_number
 }
 
 Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request,
-                                 const PieceList& pieces, size_t index, TimePoint deadline,
-                                 bool is_held_back) {
+                                 const PieceList& pieces, size_t index, TimePoint deadline) {
   const IoLoops::Call io_call(request.is_truncate ? nullptr : router_.get_options().io_loops);
   if (!request.is_truncate) {
     request.range_table = pieces.get_ranges(index).get_table();
@@ -138,7 +136,6 @@ Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request
   if (call.options.refused_ranges != nullptr)
     pieces.visit_memory(index, [&](const IoRange& part) { parts.push_back(part); });
   PieceWriter writer(router_, call, std::move(request), deadline, std::move(parts));
-  if (is_held_back) writer.mark_held_back();
   co_return co_await writer.write_piece();
 }
 

@@ -123,6 +123,7 @@ struct UpdateMapRequest {
 struct AgeBound {
   Version end;
   Duration age{};
+  bool is_measured = false;  // Otherwise it counts from a restart, and they may be much older.
 };
 
 struct SealResult {

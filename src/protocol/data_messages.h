@@ -65,9 +65,9 @@ struct Conflict {
   uint64_t ticket = 0;
   // Whether the next attempt may leave out the payload.
   bool is_payload_retained = false;
-  // Over the records that this process received as a member. Empty if none.
+  // Over the records whose times some member has measured. Empty if none.
   std::optional<Duration> age;
-  // Over the records that this process recovered or backfilled. Empty if none.
+  // Over the other records, whose times were lost in a restart of all members. Empty if none.
   std::optional<Duration> recovered_age;
   // Since the group's last failover. Empty if the request's fence is more recent.
   std::optional<Duration> failover_age;
@@ -81,6 +81,7 @@ struct Conflict {
   std::optional<Duration> ticket_age;  // Over the overlapping tickets. Empty if none.
   // For each of the request's `compared_ranges`, the lower of `age` and `recovered_age`.
   std::vector<std::optional<Duration>> range_ages;
+  bool has_only_tombstones = false;  // Whether that is known. False for a truncate.
 };
 
 struct WriteReply {
@@ -93,7 +94,9 @@ struct WriteReply {
   // known to have no hole left.
   std::optional<uint64_t> append_offset;
   Version record_version;  // Unless there is a conflict.
-  ServerTime server_time;  // Follows the measurement of the ages in `conflict`.
+  ServerTime server_time;  // At which the ages in `conflict` hold.
+  // For each of the server's active groups, a version that was ordered by `fence_time`.
+  std::vector<GroupVersion> requested_fences;
 };
 
 // What a request requires of its group's FileSize.
@@ -141,6 +144,7 @@ struct BasicWriteRequest {
   // An upper bound on the start of the call, which unlike `elapsed` is independent of this
   // request's delay. Another process ignores it.
   std::optional<ServerTime> max_start_time;
+  std::optional<ServerTime> fence_time;  // For WriteReply::requested_fences.
   PayloadSource payload_source = PayloadSource::kRequest;
   // The request is not repeated after a conflict, so it gets no ticket.
   bool is_conditional = false;

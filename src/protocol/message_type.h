@@ -49,6 +49,7 @@ enum class MessageType : uint16_t {
   kRequestPayload = 210,
   kRequestCredit = 211,
   kCompareExtents = 212,
+  kFetchAges = 213,
 
   // Between managers and servers: control_messages.h.
   kRegisterServer = 300,

@@ -117,8 +117,38 @@ struct ConfirmEpochsRequest {
 // It exceeds a jumbo frame, so it fails on a link whose MTU is wrong.
 inline ConfirmEpochsRequest make_large_probe() { return {.padding = std::string(9 * kKiB, '\0')}; }
 
+struct RecordAge {
+  Version version;
+  WriteId write_id;
+  Duration call_age{};
+  Duration receive_age{};
+};
+
+// The records from `first` to `last` were received between these ages.
+struct RecordAgeRange {
+  Version first;
+  Version last;
+  Duration first_receive_age{};
+  Duration last_receive_age{};
+};
+
+// The entries of a WriteAges, each list sorted by version.
+struct FetchAgesReply {
+  std::vector<RecordAge> records;
+  std::vector<RecordAge> tombstones;
+  std::vector<RecordAgeRange> ranges;
+};
+
+struct FetchAgesRequest {
+  static constexpr MessageType kType = MessageType::kFetchAges;
+  using Reply = FetchAgesReply;
+
+  GroupId group = 0;
+};
+
 struct FetchTailReply {
   std::vector<Record> records;  // Consecutive from the first requested one; at least one.
+  std::vector<RecordAge> ages;
 };
 
 struct FetchTailRequest {

@@ -1,6 +1,7 @@
 #include "replication/write_ages.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace ldfs {
 namespace {
@@ -12,6 +13,13 @@ constexpr Duration kMinBoundResolution = 1ms;
 
 Version get_next_version(Version version) { return {version.epoch, version.index + 1}; }
 
+// Of the entries with equal keys, keeps the one with the earliest time.
+void sort_unique(auto& entries, auto key, auto time) {
+  std::ranges::sort(entries, {},
+                    [&](const auto& entry) { return std::pair(entry.*key, entry.*time); });
+  entries.erase(std::ranges::unique(entries, {}, key).begin(), entries.end());
+}
+
 }  // namespace
 
 void merge_age(std::optional<Duration>& age, Duration candidate) {
@@ -20,18 +28,56 @@ void merge_age(std::optional<Duration>& age, Duration candidate) {
 
 void WriteAges::add_record(Version version, const WriteId& write_id, TimePoint start_time,
                            TimePoint now, ExtentKind kind) {
+  // The source of add_entries() may have been ahead of this process.
+  if (!exact_entries_.empty() && version <= exact_entries_.back().version) return;
   ++change_count_;
   exact_entries_.push_back({version, write_id, start_time, now});
-  if (kind == ExtentKind::kTombstone) {
-    if (tombstone_entries_.size() == kMaxExactEntries) {
-      tombstone_entries_.erase(tombstone_entries_.begin(),
-                               tombstone_entries_.begin() + kMaxExactEntries / 2);
-    }
-    tombstone_entries_.push_back(exact_entries_.back());
+  if (kind == ExtentKind::kTombstone) tombstone_entries_.push_back(exact_entries_.back());
+  evict_entries();
+}
+
+void WriteAges::evict_entries() {
+  if (tombstone_entries_.size() > kMaxExactEntries) {
+    tombstone_entries_.erase(tombstone_entries_.begin(),
+                             tombstone_entries_.end() - kMaxExactEntries / 2);
   }
-  if (exact_entries_.size() <= kMaxExactEntries) return;
-  add_coarse_entry(exact_entries_.front());
-  exact_entries_.pop_front();
+  for (; exact_entries_.size() > kMaxExactEntries; exact_entries_.pop_front())
+    add_coarse_entry(exact_entries_.front());
+  for (; coarse_entries_.size() > kMaxCoarseEntries; coarse_entries_.pop_front()) {
+    coarse_entries_[1].first = coarse_entries_[0].first;
+    coarse_entries_[1].first_receive_time = coarse_entries_[0].first_receive_time;
+  }
+}
+
+std::optional<RecordAge> WriteAges::find_record_age(Version version, TimePoint now) const {
+  const ExactEntry* entry = find_exact_entry(version);
+  if (entry == nullptr) return std::nullopt;
+  return RecordAge{version, entry->write_id, now - entry->start_time, now - entry->receive_time};
+}
+
+FetchAgesReply WriteAges::list_entries(TimePoint now) const {
+  FetchAgesReply reply;
+  for (const auto& [version, write_id, start_time, receive_time] : exact_entries_)
+    reply.records.push_back({version, write_id, now - start_time, now - receive_time});
+  for (const auto& [version, write_id, start_time, receive_time] : tombstone_entries_)
+    reply.tombstones.push_back({version, write_id, now - start_time, now - receive_time});
+  for (const auto& [first, last, first_time, last_time] : coarse_entries_)
+    reply.ranges.push_back({first, last, now - first_time, now - last_time});
+  return reply;
+}
+
+void WriteAges::add_entries(const FetchAgesReply& entries, TimePoint now) {
+  ++change_count_;
+  for (const auto& [version, write_id, call_age, receive_age] : entries.records)
+    exact_entries_.push_back({version, write_id, now - call_age, now - receive_age});
+  for (const auto& [version, write_id, call_age, receive_age] : entries.tombstones)
+    tombstone_entries_.push_back({version, write_id, now - call_age, now - receive_age});
+  for (const auto& [first, last, first_age, last_age] : entries.ranges)
+    coarse_entries_.push_back({first, last, now - first_age, now - last_age});
+  sort_unique(exact_entries_, &ExactEntry::version, &ExactEntry::start_time);
+  sort_unique(tombstone_entries_, &ExactEntry::version, &ExactEntry::start_time);
+  sort_unique(coarse_entries_, &CoarseEntry::last, &CoarseEntry::last_receive_time);
+  evict_entries();
 }
 
 const WriteAges::ExactEntry* WriteAges::find_exact_entry(Version version) const {
@@ -46,17 +92,13 @@ const WriteAges::ExactEntry* WriteAges::find_exact_entry(Version version) const 
 // A coarse entry uses receive times: a record's receipt follows the start of the calls behind all
 // lower versions, also of those in the entry's range that this process never received.
 void WriteAges::add_coarse_entry(const ExactEntry& entry) {
+  if (!coarse_entries_.empty() && entry.version <= coarse_entries_.back().last) return;
   if (coarse_entries_.empty() ||
       entry.receive_time - coarse_entries_.back().first_receive_time > kCoarseResolution) {
     coarse_entries_.push_back({.first = entry.version, .first_receive_time = entry.receive_time});
   }
   coarse_entries_.back().last = entry.version;
   coarse_entries_.back().last_receive_time = entry.receive_time;
-  if (coarse_entries_.size() > kMaxCoarseEntries) {
-    coarse_entries_[1].first = coarse_entries_[0].first;
-    coarse_entries_[1].first_receive_time = coarse_entries_[0].first_receive_time;
-    coarse_entries_.pop_front();
-  }
 }
 
 std::vector<WriteAges::TimeBound> WriteAges::reduce_bounds(std::vector<TimeBound> bounds,
@@ -65,11 +107,12 @@ std::vector<WriteAges::TimeBound> WriteAges::reduce_bounds(std::vector<TimeBound
     return left.time != right.time ? left.time < right.time : left.end > right.end;
   });
   std::vector<TimeBound> reduced;
-  for (const TimeBound& bound : bounds) {
+  for (TimeBound& bound : bounds) {
     if (!reduced.empty() && bound.end <= reduced.back().end) continue;
     // A bound is dropped only between close neighbors, so repeated reductions add no error.
     if (reduced.size() >= 2 && bound.time - reduced[reduced.size() - 2].time <=
                                    std::max((now - bound.time) / 4, kMinBoundResolution)) {
+      bound.is_measured |= reduced.back().is_measured;
       reduced.pop_back();
     }
     reduced.push_back(bound);
@@ -79,7 +122,8 @@ std::vector<WriteAges::TimeBound> WriteAges::reduce_bounds(std::vector<TimeBound
 
 void WriteAges::add_bounds(const std::vector<AgeBound>& bounds, TimePoint now) {
   ++change_count_;
-  for (const auto& [end, age] : bounds) bounds_.push_back({end, now - age});
+  for (const auto& [end, age, is_measured] : bounds)
+    bounds_.push_back({end, now - age, is_measured});
   bounds_ = reduce_bounds(std::move(bounds_), now);
 }
 
@@ -92,8 +136,8 @@ std::vector<AgeBound> WriteAges::list_bounds(TimePoint now) const {
     bounds.push_back({get_next_version(entry.version), entry.receive_time});
   }
   std::vector<AgeBound> ages;
-  for (const auto& [end, time] : reduce_bounds(std::move(bounds), now))
-    ages.push_back({end, now - time});
+  for (const auto& [end, time, is_measured] : reduce_bounds(std::move(bounds), now))
+    ages.push_back({end, now - time, is_measured});
   return ages;
 }
 
@@ -106,6 +150,35 @@ Duration WriteAges::get_order_age(Version version, TimePoint now) const {
   const auto exact = std::ranges::lower_bound(exact_entries_, version, {}, &ExactEntry::version);
   if (exact != exact_entries_.end()) time = std::min(time, exact->receive_time);
   return now - time;
+}
+
+bool WriteAges::is_known_tombstone(Version version) const {
+  return std::ranges::binary_search(tombstone_entries_, version, {}, &ExactEntry::version);
+}
+
+Version WriteAges::find_version_at(TimePoint time) const {
+  // Copied entries can be slightly out of order, which std::ranges::upper_bound does not allow.
+  const auto find_entry = [time](const auto& entries, auto entry_time) {
+    decltype(&entries.front()) found = nullptr;
+    for (size_t begin = 0, end = entries.size(); begin < end;) {
+      const size_t middle = std::midpoint(begin, end);
+      if (entries[middle].*entry_time > time) {
+        end = middle;
+      } else {
+        found = &entries[middle];
+        begin = middle + 1;
+      }
+    }
+    return found;
+  };
+  Version version;
+  if (const TimeBound* bound = find_entry(bounds_, &TimeBound::time))
+    version = {bound->end.epoch, std::max<uint64_t>(bound->end.index, 1) - 1};
+  if (const CoarseEntry* coarse = find_entry(coarse_entries_, &CoarseEntry::last_receive_time))
+    version = std::max(version, coarse->last);
+  if (const ExactEntry* exact = find_entry(exact_entries_, &ExactEntry::receive_time))
+    version = std::max(version, exact->version);
+  return version;
 }
 
 TimePoint WriteAges::get_start_time(Version version, TimePoint now) const {
@@ -134,11 +207,13 @@ void WriteAges::merge_all_into(Conflict& conflict, Version version, TimePoint no
   }
   const auto coarse = std::ranges::lower_bound(coarse_entries_, version, {}, &CoarseEntry::last);
   if (coarse != coarse_entries_.end() && coarse->first <= version) {
-    merge_age(conflict.age, now - coarse->last_receive_time);
+    merge_age(conflict.age, get_order_age(version, now));
     merge_age(conflict.max_age, now - coarse->first_receive_time);
   } else {
     const Duration age = get_order_age(version, now);
-    merge_age(conflict.recovered_age, age);
+    const auto bound = std::ranges::upper_bound(bounds_, version, {}, &TimeBound::end);
+    const bool is_measured = bound != bounds_.end() && bound->is_measured;
+    merge_age(is_measured ? conflict.age : conflict.recovered_age, age);
     merge_age(conflict.max_age, (age * 5 / 4) + kCoarseResolution);  // See list_bounds().
   }
 }

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "protocol/control_messages.h"
-#include "protocol/data_messages.h"
+#include "protocol/peer_messages.h"
 
 namespace ldfs {
 
@@ -24,10 +24,17 @@ class WriteAges {
   // Returns all that this process knows, for the members of the next epoch. It understates an age
   // by at most a fifth, so its size is logarithmic in the age of the oldest record.
   std::vector<AgeBound> list_bounds(TimePoint now) const;
+  // These two copy the entries to a process that has joined the group.
+  FetchAgesReply list_entries(TimePoint now) const;
+  void add_entries(const FetchAgesReply& entries, TimePoint now);
+  std::optional<RecordAge> find_record_age(Version version, TimePoint now) const;
   // Counts the calls of add_record() and add_bounds().
   uint64_t get_change_count() const { return change_count_; }
   // Returns a lower bound on the time since the records up to `version` were ordered.
   Duration get_order_age(Version version, TimePoint now) const;
+  bool is_known_tombstone(Version version) const;
+  // Returns the highest version that is known to have been ordered by `time`.
+  Version find_version_at(TimePoint time) const;
   // Returns an upper bound on the start of the call behind the record at `version`.
   TimePoint get_start_time(Version version, TimePoint now) const;
 
@@ -54,17 +61,19 @@ class WriteAges {
   struct TimeBound {
     Version end;
     TimePoint time;
+    bool is_measured = true;  // As in AgeBound.
   };
 
   static std::vector<TimeBound> reduce_bounds(std::vector<TimeBound> bounds, TimePoint now);
   void add_coarse_entry(const ExactEntry& entry);
+  void evict_entries();
   const ExactEntry* find_exact_entry(Version version) const;
 
   std::deque<ExactEntry> exact_entries_;
   // A tombstone conflicts with all writes past its size, however many records follow it.
   std::vector<ExactEntry> tombstone_entries_;
-  std::deque<CoarseEntry> coarse_entries_;
-  std::vector<TimeBound> bounds_;  // Both fields increase.
+  std::deque<CoarseEntry> coarse_entries_;  // Sorted by `last`. Copied ones may overlap others.
+  std::vector<TimeBound> bounds_;           // Both fields increase.
   uint64_t change_count_ = 0;
 };
 

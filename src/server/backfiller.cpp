@@ -37,8 +37,34 @@ void Backfiller::start_backfills() {
     if (groups_.needs_backfill(group) && running_groups_.insert(group).second) {
       tasks_.spawn(backfill_group(group));
     }
+    const std::optional<ServerId> source = find_age_source(group);
+    if (source && busy_age_sources_.size() < kMaxConcurrentPages &&
+        busy_age_sources_.insert(*source).second) {
+      tasks_.spawn(copy_ages(group, *source));
+    }
   }
   timer_.start(kPollInterval, [this] { start_backfills(); });
+}
+
+std::optional<ServerId> Backfiller::find_age_source(GroupId group) const {
+  const std::vector<Member>& sources = groups_.get_state(group).age_sources;
+  const auto source = std::ranges::find_first_of(sources, groups_.get_entry(group).members);
+  if (source == sources.end() || !groups_.is_member(group)) return std::nullopt;
+  return source->server;
+}
+
+// The bounds that come with an epoch change are too loose to order calls that started seconds ago.
+Task<> Backfiller::copy_ages(GroupId group, ServerId source) {
+  const auto ages = co_await channels_.call(source, FetchAgesRequest{group}, kPageTimeout);
+  if (ages.ok()) {
+    GroupState& state = groups_.get_state(group);
+    state.ages.add_entries(*ages, context_.now());
+    state.age_sources.clear();
+  } else {
+    co_await sleep_for(context_.runtime.clock, kRetryDelay);
+  }
+  busy_age_sources_.erase(source);
+  starting_.schedule();
 }
 
 Task<> Backfiller::backfill_group(GroupId group) {

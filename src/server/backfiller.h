@@ -18,6 +18,8 @@ class Backfiller {
  private:
   bool is_catching_up(GroupId group) const;
   void start_backfills();
+  std::optional<ServerId> find_age_source(GroupId group) const;
+  Task<> copy_ages(GroupId group, ServerId source);
   Task<> backfill_group(GroupId group);
   uint64_t compute_retained_bytes(GroupId group) const;
   Task<Semaphore::Permit> acquire_page_slot(GroupId group);
@@ -28,6 +30,7 @@ class Backfiller {
   GroupTable& groups_;
   PeerChannels& channels_;
   std::set<GroupId> running_groups_;
+  std::set<ServerId> busy_age_sources_;
   Semaphore page_slots_;
   uint64_t page_bytes_;
   DeferredCall starting_;

@@ -179,6 +179,8 @@ Task<StatusOr<PrepareReply>> ControlService::handle(PrepareRequest request) {
     tail.age_bounds.push_back({{tail.group.write_epoch, tail.end_index + 1}});
     GroupState& state = groups_.get_state(tail.group.id);
     state.ages.add_bounds(tail.age_bounds, context_.now());
+    if (std::ranges::count(tail.group.members, context_.self) == 0)
+      state.age_sources = tail.group.members;
     state.conflict_expiry_time =
         std::max(state.conflict_expiry_time, context_.now() + tail.conflict_retention);
     copies.push_back(copy_tail(tail));
@@ -215,6 +217,7 @@ Task<Status> ControlService::copy_tail(TailCopy tail) {
     // Another manager may have fixed a lower end index meanwhile.
     if (!is_current(tail.group))
       co_return make_error(ESTALE, "epoch {} has ended", tail.group.epoch);
+    groups_.get_state(group).ages.add_entries({std::move(reply->ages)}, context_.now());
     for (Record& record : reply->records) {
       if (has_record(group, record.extent.version)) continue;
       if (!record.extent.has_valid_payload()) {

@@ -136,6 +136,8 @@ Status Dispatcher::dispatch_server_message(const std::shared_ptr<Session>& sessi
       return call_service<ConfirmEpochsRequest>(session, std::move(frame), peers_);
     case MessageType::kFetchTail:
       return call_service<FetchTailRequest>(session, std::move(frame), peers_);
+    case MessageType::kFetchAges:
+      return call_service<FetchAgesRequest>(session, std::move(frame), peers_);
     case MessageType::kScan:
       return call_service<ScanRequest>(session, std::move(frame), peers_);
     case MessageType::kFetchRange:

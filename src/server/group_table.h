@@ -18,6 +18,8 @@ struct GroupState {
 
   Epoch sealed_epoch = 0;
   WriteAges ages;
+  // The members at the time when this process joined, until it has copied the ages of one.
+  std::vector<Member> age_sources;
   TimePoint conflict_expiry_time = TimePoint::min();  // See GroupReport::has_recent_conflict.
   uint64_t backfill_count = 0;  // How often a copy from another server has raised the coverage.
   // The last backfill pass left versions missing.

@@ -90,8 +90,15 @@ Task<StatusOr<FetchTailReply>> PeerService::handle(FetchTailRequest request) con
     }
     cost += get_record_cost(record->extent);
     reply.records.push_back(*record);
+    const WriteAges& ages = groups_.get_state(request.group).ages;
+    if (const auto age = ages.find_record_age(version, context_.now())) reply.ages.push_back(*age);
   }
   co_return reply;
+}
+
+Task<StatusOr<FetchAgesReply>> PeerService::handle(FetchAgesRequest request) {
+  if (!groups_.holds_copy(request.group)) co_return FetchAgesReply{};
+  co_return groups_.get_state(request.group).ages.list_entries(context_.now());
 }
 
 Task<StatusOr<ScanReply>> PeerService::handle(ScanRequest request) {

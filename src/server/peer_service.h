@@ -12,6 +12,7 @@ class PeerService {
 
   Task<StatusOr<ConfirmEpochsReply>> handle(ConfirmEpochsRequest request);
   Task<StatusOr<FetchTailReply>> handle(FetchTailRequest request) const;
+  Task<StatusOr<FetchAgesReply>> handle(FetchAgesRequest request);
   Task<StatusOr<ScanReply>> handle(ScanRequest request);
   Task<StatusOr<FetchRangeReply>> handle(FetchRangeRequest request);
   Task<StatusOr<CompareExtentsReply>> handle(CompareExtentsRequest request);

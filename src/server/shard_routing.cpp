@@ -194,6 +194,8 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
       return router.route_by_group<ReadOverhangRequest>();
     case MessageType::kFetchTail:
       return router.route_by_group<FetchTailRequest>();
+    case MessageType::kFetchAges:
+      return router.route_by_group<FetchAgesRequest>();
     case MessageType::kScan:
       return router.route_by_group<ScanRequest>();
     case MessageType::kFetchRange:

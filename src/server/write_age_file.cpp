@@ -21,6 +21,7 @@ std::vector<AgeBound> select_bounds(const std::vector<AgeBound>& bounds) {
   for (const AgeBound& bound : std::views::reverse(bounds)) {
     if (selected.empty() || bound.age >= 2 * selected.back().age + kSaveInterval / 10)
       selected.push_back(bound);
+    selected.back().is_measured |= bound.is_measured;
   }
   return selected;
 }
@@ -46,7 +47,10 @@ void WriteAgeFile::attach_groups(GroupTable& groups) {
   const Duration elapsed =
       is_same_clock ? std::max(now.time - save_time.time, Duration::zero()) : 0s;
   for (auto& [group, bounds] : std::exchange(loaded_.groups, {})) {
-    for (AgeBound& bound : bounds) bound.age += elapsed;
+    for (AgeBound& bound : bounds) {
+      bound.age += elapsed;
+      bound.is_measured &= is_same_clock;
+    }
     groups.get_state(group).ages.add_bounds(bounds, clock_.now());
   }
   tasks_.spawn(save_periodically());

@@ -44,7 +44,7 @@ Version WriteOrderer::get_fence() const {
 void WriteOrderer::submit(WriteAttempt attempt) {
   if (attempt.request.truncate_signal == TruncateSignal::kFinish) {
     truncates_.remove_truncate(attempt.target.inode, attempt.write_id);
-    owner_.send_reply(attempt, std::nullopt);
+    send_reply(attempt, std::nullopt);
     if (has_waiting_attempts()) processing_.schedule();
     return;
   }
@@ -77,7 +77,7 @@ void WriteOrderer::advance(uint64_t durable_sequence) {
   if (!is_active_) return;
   LDFS_CHECK(!groups_.is_sealed(group_), "group {} commits in a sealed epoch", group_);
   for (const WriteAttempt& attempt : log_->commit(durable_sequence)) {
-    owner_.send_reply(attempt, std::nullopt);
+    send_reply(attempt, std::nullopt);
   }
   if (has_waiting_attempts()) processing_.schedule();
 }
@@ -122,7 +122,7 @@ void WriteOrderer::finish_epoch() {
                                             log->get_epoch(), group_));
     } else if (write.record.extent.version.index <= *end_index) {
       hit_probe<"server.tail_acknowledged">();
-      owner_.send_reply(write.attempt, std::nullopt);
+      send_reply(write.attempt, std::nullopt);
     } else {
       hit_probe<"server.tail_discarded">();
       waiting_.insert(first_waiting, std::move(write.attempt));
@@ -198,7 +198,7 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
     return Outcome::kDeferred;
   }
   if (only_waits) {
-    owner_.send_reply(attempt, std::nullopt);
+    send_reply(attempt, std::nullopt);
     return Outcome::kDone;
   }
   if (const auto condition = attempt.request.size_condition)
@@ -231,7 +231,7 @@ bool WriteOrderer::answer_resend(WriteAttempt& attempt) {
   attempt.record_version = *version;
   hit_probe<"server.duplicate_write">();
   ++context_.metrics.duplicate_write_count;
-  owner_.send_reply(attempt, std::nullopt);
+  send_reply(attempt, std::nullopt);
   return true;
 }
 
@@ -363,7 +363,7 @@ void WriteOrderer::reserve_resend(const WriteAttempt& attempt, const NewerRecord
   ReserveResendReply reply{.is_late = failover_age && *failover_age <= attempt.request.elapsed};
   if (!reply.is_late && !newer.has_own_uncommitted &&
       !context_.store.find_applied(group_, attempt.write_id)) {
-    const Conflict conflict = find_record_ages(attempt, newer.versions);
+    const Conflict conflict = find_record_ages(attempt, newer.versions, context_.now());
     for (const auto& age : {conflict.age, conflict.recovered_age, conflict.expired_age}) {
       if (age) merge_age(reply.age, *age);
     }
@@ -381,8 +381,8 @@ void WriteOrderer::reserve_resend(const WriteAttempt& attempt, const NewerRecord
 }
 
 Conflict WriteOrderer::find_record_ages(const WriteAttempt& attempt,
-                                        const std::vector<Version>& newer_versions) const {
-  const TimePoint now = context_.now();
+                                        const std::vector<Version>& newer_versions,
+                                        TimePoint now) const {
   const WriteAges& ages = groups_.get_state(group_).ages;
   Conflict conflict;
   for (const Version version : newer_versions) {
@@ -402,7 +402,7 @@ Conflict WriteOrderer::find_record_ages(const WriteAttempt& attempt,
 std::optional<Duration> WriteOrderer::find_range_age(const WriteAttempt& attempt, ByteRange range) {
   const auto newer = find_records_above_fence(attempt, {attempt.target.inode, range});
   if (!newer) return 0s;
-  Conflict conflict = find_record_ages(attempt, newer->versions);
+  Conflict conflict = find_record_ages(attempt, newer->versions, context_.now());
   if (conflict.recovered_age) merge_age(conflict.age, *conflict.recovered_age);
   return conflict.age;
 }
@@ -411,16 +411,24 @@ void WriteOrderer::send_conflict(const WriteAttempt& attempt,
                                  const std::vector<Version>& newer_versions) {
   hit_probe<"server.conflict">();
   ++context_.metrics.conflict_count;
+  const WriteRequest& request = attempt.request;
+  // These lower bounds must not be measured after `now`.
+  const std::optional<Duration> failover_age = groups_.find_failover_age(group_, request.fence);
+  std::vector<std::optional<Duration>> range_ages(request.compared_ranges.size());
+  std::ranges::transform(request.compared_ranges, range_ages.begin(),
+                         [&](ByteRange range) { return find_range_age(attempt, range); });
   const TimePoint now = context_.now();
-  Conflict conflict = find_record_ages(attempt, newer_versions);
+  Conflict conflict = find_record_ages(attempt, newer_versions, now);
+  conflict.failover_age = failover_age;
+  conflict.range_ages = std::move(range_ages);
   conflict.ticket = ++last_ticket_number_;
   conflict.fence = get_fence();
-  for (const ByteRange& range : attempt.request.compared_ranges)
-    conflict.range_ages.push_back(find_range_age(attempt, range));
+  conflict.has_only_tombstones =
+      !attempt.request.is_truncate &&
+      std::ranges::all_of(newer_versions, std::bind_front(&WriteAges::is_known_tombstone,
+                                                          &groups_.get_state(group_).ages));
   tickets_.merge_into(conflict, attempt.target, attempt.write_id, now);
 
-  const WriteRequest& request = attempt.request;
-  conflict.failover_age = groups_.find_failover_age(group_, request.fence);
   const bool has_payload = request.payload_source != PayloadSource::kTicket;
   conflict.is_payload_retained = tickets_.issue({
       .number = conflict.ticket,
@@ -433,7 +441,7 @@ void WriteOrderer::send_conflict(const WriteAttempt& attempt,
       .payload = has_payload ? std::optional(request.payload) : std::nullopt,
   });
   schedule_timer(now + kTicketLifetime);
-  owner_.send_reply(attempt, conflict);
+  owner_.send_reply(attempt, conflict, now);
 }
 
 Task<> WriteOrderer::load_index(WriteAttempt attempt) {

@@ -29,7 +29,9 @@ class WriteOrderer {
    public:
     virtual ~Owner() = default;
     virtual std::shared_ptr<BackupLink> get_link(const Member& backup, GroupId group) = 0;
-    virtual void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict) = 0;
+    // The ages in `conflict` were measured at `now`.
+    virtual void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict,
+                            TimePoint now) = 0;
   };
 
   WriteOrderer(ServerContext& context, GroupTable& groups, Owner& owner, GroupId group);
@@ -64,6 +66,9 @@ class WriteOrderer {
     bool has_own_uncommitted = false;
   };
 
+  void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict) {
+    owner_.send_reply(attempt, std::move(conflict), context_.now());
+  }
   void finish_epoch();
   void process_waiting();
   void process_bulk_queue();
@@ -103,8 +108,8 @@ class WriteOrderer {
   Outcome send_no_space_error(const WriteAttempt& attempt);
   void reserve_resend(const WriteAttempt& attempt, const NewerRecords& newer);
   // Returns a conflict that has only the ages of the records at `newer_versions`.
-  Conflict find_record_ages(const WriteAttempt& attempt,
-                            const std::vector<Version>& newer_versions) const;
+  Conflict find_record_ages(const WriteAttempt& attempt, const std::vector<Version>& newer_versions,
+                            TimePoint now) const;
   // Returns an element of Conflict::range_ages.
   std::optional<Duration> find_range_age(const WriteAttempt& attempt, ByteRange range);
   void send_conflict(const WriteAttempt& attempt, const std::vector<Version>& newer_versions);

@@ -83,7 +83,7 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
   }
   if (is_refused || hides_overhang(file->size)) {
     if (!request.is_truncate) hit_probe<"server.append_refused">();
-    owner_.send_reply(attempt, Conflict{});
+    send_reply(attempt, Conflict{});
     return Outcome::kDone;
   }
   if (end > condition.max_size || hides_overhang(end)) return Outcome::kDeferred;
@@ -110,7 +110,7 @@ WriteOrderer::Outcome WriteOrderer::try_order_conditionally(WriteAttempt& attemp
     }
   }
   if (has_newer_records) {
-    owner_.send_reply(attempt, Conflict{});
+    send_reply(attempt, Conflict{});
     return Outcome::kDone;
   }
   if (is_copy && attempt.fills_all_holes != false)
@@ -126,7 +126,7 @@ Task<> WriteOrderer::reduce_to_holes(WriteAttempt attempt) {
       co_await find_holes(context_.store, group_, attempt.target.inode, request.range);
   if (!holes.ok() || holes->empty()) {
     attempt.append_offset = request.range.begin;
-    owner_.send_reply(attempt, holes.ok() ? std::nullopt : std::optional(Conflict{}));
+    send_reply(attempt, holes.ok() ? std::nullopt : std::optional(Conflict{}));
     co_return;
   }
   hit_probe<"server.overhang_merged">();

@@ -142,8 +142,8 @@ void WriteService::handle_close(const Session& session) {
   for (auto& [group, orderer] : orderers_) orderer.handle_close(session);
 }
 
-void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict) {
-  const TimePoint now = context_.now();
+void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict,
+                              TimePoint now) {
   Session& session = *attempt.session;
   WriteReply reply{.map_revision = groups_.get_map().get_revision(),
                    .conflict = conflict,
@@ -155,6 +155,14 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
     reply.fences = list_fences();
   } else if (groups_.is_primary(attempt.request.group)) {
     reply.fences = {{attempt.request.group, get_fence(attempt.request.group)}};
+  }
+  if (const auto time = attempt.request.fence_time;
+      time && time->boot_id == context_.self.boot_id) {
+    reply.requested_fences = list_fences();
+    for (auto& [group, fence] : reply.requested_fences) {
+      if (TimePoint(time->time) >= now) break;
+      fence = std::min(fence, groups_.get_state(group).ages.find_version_at(TimePoint(time->time)));
+    }
   }
   context_.recovery.get_files().send_reply(attempt.request.capability.layout.inode,
                                            session.connection, attempt.request_id, reply);

@@ -28,7 +28,8 @@ class WriteService final : private WriteOrderer::Owner {
 
  private:
   std::shared_ptr<BackupLink> get_link(const Member& backup, GroupId group) override;
-  void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict) override;
+  void send_reply(const WriteAttempt& attempt, std::optional<Conflict> conflict,
+                  TimePoint now) override;
 
   Status validate_request(Session& session, const WriteRequest& request) const;
   ReplicatedLog* find_active_log(GroupId group, Epoch epoch);

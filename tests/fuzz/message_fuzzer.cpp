@@ -44,7 +44,7 @@ void run_input(const Buffer& input) {
       input);
   check_round_trips<OpenReplication, AnnounceEpoch, Append, Commit, Acknowledge, RequestCredit,
                     RequestPayload, ConfirmEpochsRequest, FetchTailRequest, ScanRequest,
-                    FetchRangeRequest, CompareExtentsRequest>(input);
+                    FetchRangeRequest, CompareExtentsRequest, FetchAgesRequest>(input);
 }
 
 }  // namespace

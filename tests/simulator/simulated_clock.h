@@ -14,7 +14,10 @@ class SimulatedClock final : public Clock {
         origin_(random.draw_duration(1min, 1000h)),
         drift_ppm_(static_cast<int64_t>(random.draw_between(0, 100)) - 50) {}
 
-  TimePoint now() const override { return to_local_time(events_.now()); }
+  TimePoint now() const override {
+    origin_ += reading_duration_;
+    return to_local_time(events_.now());
+  }
   std::chrono::system_clock::time_point get_wall_time() const override {
     return std::chrono::system_clock::time_point(wall_origin_ + events_.now());
   }
@@ -33,6 +36,8 @@ class SimulatedClock final : public Clock {
   void cancel_timer(TimerId timer) override { events_.cancel(timer.sequence); }
 
   void step_wall_time(Duration step) { wall_origin_ += step; }
+  // Lets time pass within an event.
+  void set_reading_duration(Duration duration) { reading_duration_ = duration; }
 
  private:
   static constexpr Duration kMaxDelay = 100'000h;
@@ -42,7 +47,8 @@ class SimulatedClock final : public Clock {
 
   EventQueue& events_;
   EventOwner& owner_;
-  TimePoint origin_;
+  mutable TimePoint origin_;
+  Duration reading_duration_{};
   int64_t drift_ppm_;
   Duration wall_origin_ = 1'800'000'000s;
 };

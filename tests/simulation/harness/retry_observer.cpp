@@ -9,7 +9,7 @@ namespace {
 
 // A shorter payload may match the content of another write.
 constexpr size_t kMinPayloadSize = 8;
-// The last ticket of a piece that is not delayed expires within this time of its first attempt.
+// The last ticket of a piece that is not delayed expires within this time of its call's start.
 constexpr Duration kMaxTimelyDelay = (2 * kTicketLifetime) + 2ms;
 
 class RetryObserver {
@@ -53,7 +53,7 @@ class RetryObserver {
     const auto [first_attempt, is_first] =
         first_attempt_times_.try_emplace({pattern, request->range.begin}, now);
     unanswered_pieces_[{message.flow.get_reverse().get_id(), message.request_id}] = {
-        pattern, {request->range, first_attempt->second + kMaxTimelyDelay}};
+        pattern, {request->range, now - request->elapsed + kMaxTimelyDelay}};
     if (is_first) return;
     for (const auto [start, end] : failovers_[request->group]) {
       if (start < first_attempt->second) continue;
@@ -63,11 +63,16 @@ class RetryObserver {
     }
   }
 
-  // A delayed piece replaces no younger call that follows its first conflict.
+  // A delayed piece replaces no younger call, unless that precedes its first conflict.
   void handle_write_reply(const ObservedMessage& message) {
     auto node = unanswered_pieces_.extract(std::pair(message.flow.get_id(), message.request_id));
-    if (node.empty() || !message.decode_body<WriteReply>().conflict) return;
+    if (node.empty()) return;
     auto& [pattern, piece] = node.mapped();
+    if (!message.decode_body<WriteReply>().conflict) {
+      if (piece.failover_time < recorder_.take_timestamp())
+        recorder_.add_retried_piece(pattern, piece);
+      return;
+    }
     piece.failover_time = std::max(piece.failover_time, recorder_.take_timestamp());
     first_conflicts_[{pattern, piece.range.begin}] = piece;
   }

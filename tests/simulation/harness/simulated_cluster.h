@@ -34,6 +34,7 @@ class SimulatedCluster {
   explicit SimulatedCluster(ClusterOptions options);
 
   Simulator& get_simulator() { return simulator_; }
+  ClientOptions& get_client_options() { return options_.client; }  // For later clients.
   HistoryRecorder& get_recorder() { return recorder_; }
   std::deque<ServerNode>& get_servers() { return servers_; }
   std::deque<ManagerNode>& get_managers() { return managers_; }

@@ -10,11 +10,49 @@ constexpr Duration kQueueTime = 700ms;
 
 class DelayedPieceTest : public RouteScenario {
  protected:
+  static constexpr ByteRange kLongRange{0, 100 * uint64_t{kStripeSize}};
+
   void SetUp() override {
     check_options_ = check::CheckOptions{.has_failures = false};
     start_cluster();
     file_a_ = open_file();
     file_b_ = open_file();
+  }
+
+  // Its write of kLongRange takes 4 s.
+  ClientFile open_file_with_small_window() {
+    cluster_->get_client_options().call_window_bytes = 1;
+    const ClientFile file = open_file();
+    file.client->get_host().set_extra_latency(20ms);
+    return file;
+  }
+
+  void disconnect_from_primary(const ClientFile& file) {
+    for (const NetworkFlow& flow : file.client->get_host().list_flows_to(find_member(0).get_host()))
+      flow.reset();
+    run_for(10ms);
+  }
+
+  // Pauses A, whose write `a` waits for `message`, while B writes `range`.
+  void verify_pause(const Mutation& a, HeldMessages& message, ByteRange range,
+                    absl::FunctionRef<void()> before_resume) {
+    file_a_.client->pause();
+    message.release();
+    run_for(2s);
+    const Mutation b = write_range(file_b_, range);
+    run_for(5s);
+    before_resume();
+    file_a_.client->resume();
+    EXPECT_EQ(wait_for_result(a), ESTALE);
+    EXPECT_TRUE(is_stored(b));
+  }
+
+  void verify_pause_in_fence_query(absl::FunctionRef<void()> before_resume) {
+    HeldMessages& query = proxy_->hold_messages(
+        {.type = MessageType::kGetFences, .is_reply = true, .destination = file_a_.client});
+    const Mutation a = start_write(file_a_);
+    wait_until_held(query);
+    verify_pause(a, query, kRange, before_resume);
   }
 
   // The last data record loses its exact entry in WriteAges.
@@ -200,28 +238,146 @@ TEST_P(DelayedPieceTest, KnownFailureResendWithinATicketsLifetimeReplacesAYounge
   EXPECT_TRUE(is_stored(a));
 }
 
-// An expected failure (N16). After a fix, `a` gets ESTALE and `b` is stored.
-TEST_P(DelayedPieceTest, KnownFailureWritePausedInItsFenceQueryReplacesAYoungerWrite) {
+TEST_P(DelayedPieceTest, WritePausedInItsFenceQueryReplacesNoYoungerWrite) {
   run_for(61s);  // The piece must confirm its idle connection.
-  HeldMessages& query = proxy_->hold_messages(
-      {.type = MessageType::kGetFences, .is_reply = true, .destination = file_a_.client});
-  const Mutation a = start_write(file_a_);
-  wait_until_held(query);
-  file_a_.client->pause();
-  query.release();
-  run_for(2s);
-  write_range(file_b_);
-  run_for(5s);
-  file_a_.client->resume();
-  EXPECT_EQ(wait_for_result(a), 0);
-  EXPECT_TRUE(is_stored(a));
+  verify_pause_in_fence_query([] {});
 }
 
-// An expected failure (N155). After a fix, the second truncate succeeds too.
-TEST_P(DelayedPieceTest, KnownFailureRestartOfThePrimaryFailsAPausedTruncateOfOlderData) {
+TEST_P(DelayedPieceTest, WritePausedOnANewConnectionReplacesNoYoungerWrite) {
+  disconnect_from_primary(file_a_);
+  verify_pause_in_fence_query([] {});
+}
+
+TEST_P(DelayedPieceTest, RestartHidesNoYoungerWriteFromAFirstTransmission) {
+  check_options_ = check::CheckOptions{};
+  for (const size_t restart_count : {1, 2}) {
+    file_a_ = open_file();
+    disconnect_from_primary(file_a_);
+    verify_pause_in_fence_query([&] {
+      const std::array members{&find_member(0), &find_member(1)};
+      for (ServerNode* member : std::span(members).first(restart_count)) member->restart();
+      run_for(1s);
+      require_ok(cluster_->wait_until_healthy());
+    });
+  }
+}
+
+TEST_P(DelayedPieceTest, WriteThatCannotConnectReplacesNoYoungerWrite) {
+  disconnect_from_primary(file_a_);
+  for (const ServerNode& server : cluster_->get_servers())
+    get_network().partition(file_a_.client->get_host(), server.get_host());
+  const Mutation a = start_write(file_a_);
+  run_for(2s);
+  const Mutation b = write_range(file_b_);
+  get_network().heal_all();
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(DelayedPieceTest, WritePausedAfterARefusalReplacesNoYoungerWrite) {
+  ServerNode& primary = find_member(0);
+  file_a_.client->pause();  // It keeps its routes.
+  const SetServerModeRequest drain{primary.get_name(), ServerMode::kDraining};
+  require_ok(get_simulator().run_task(cluster_->call_manager(drain)).status());
+  wait_for_failover(primary);
+  file_a_.client->resume();
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+  const Mutation a = start_write(file_a_);
+  wait_until_held(attempt);
+  verify_pause(a, attempt, kRange, [] {});
+  EXPECT_GT(get_probe_count("client.redirected"), 0);
+}
+
+TEST_P(DelayedPieceTest, PieceThatWaitsForAGrantReplacesNoYoungerWrite) {
+  HeldMessages& grant = proxy_->hold_messages(
+      {.type = MessageType::kRequestGrant, .is_reply = true, .destination = file_a_.client});
+  const Mutation a = start_write(file_a_, kLongRange);
+  wait_until_held(grant);
+  verify_pause(a, grant, {kLongRange.end - 100, kLongRange.end}, [] {});
+}
+
+TEST_P(DelayedPieceTest, PieceOutsideTheWindowReplacesNoYoungerWrite) {
+  file_a_ = open_file_with_small_window();
+  const Mutation a = start_write(file_a_, kLongRange);
+  run_for(1s);
+  const Mutation b = write_range(file_b_, {kLongRange.end - 100, kLongRange.end});
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
+}
+
+TEST_P(DelayedPieceTest, LongCallsThatStartTogetherBothSucceed) {
+  file_a_ = open_file_with_small_window();
+  const Mutation a = start_write(file_a_, kLongRange);
+  run_for(300ms);
+  write_range(file_b_, kLongRange);
+  EXPECT_EQ(wait_for_result(a), 0);
+}
+
+TEST_P(DelayedPieceTest, LongOverwriteWithOldFencesConflictsOnceOnEachShard) {
+  file_a_ = open_file_with_small_window();
+  write_range(file_b_, kLongRange);
+  write_range(file_a_, kLongRange);
+  EXPECT_LE(get_probe_count("server.conflict"),
+            options_.server_count * options_.topology.shard_count);
+}
+
+TEST_P(DelayedPieceTest, FailoverFailsNoWriteDirectlyAfterATruncate) {
+  check_options_ = check::CheckOptions{};
+  for (const ByteRange range : {kRange, kLongRange}) {
+    write_range(file_a_);
+    ASSERT_EQ(wait_for_result(start_truncate(file_b_, 0, kTimeout)), 0);
+    ServerNode& primary = find_member(0);
+    primary.pause();
+    const Mutation a = start_write(file_a_, range);
+    file_a_.client->pause();
+    run_for(20s);
+    primary.restart();
+    file_a_.client->resume();
+    EXPECT_EQ(wait_for_result(a), 0);
+    EXPECT_TRUE(is_stored(a));
+    require_ok(cluster_->wait_until_healthy());
+  }
+}
+
+TEST_P(DelayedPieceTest, SlowServerReportsTheSameTimeForARecord) {
+  write_range(open_file(), {kRange.begin, kNeighborRange.end});
+  std::vector<Duration> order_times;
+  proxy_->add_observer(
+      {.type = MessageType::kWrite, .is_reply = true}, [&](const ObservedMessage& message) {
+        const auto reply = message.decode_body<WriteReply>();
+        if (reply.conflict)
+          order_times.push_back(reply.server_time.time - reply.conflict->max_age.value_or(0s));
+      });
+  write_range(file_a_);
+  find_member(0).get_clock().set_reading_duration(1us);
+  write_range(file_b_, kNeighborRange);
+  ASSERT_EQ(order_times.size(), 2);
+  EXPECT_EQ(order_times.front(), order_times.back());
+}
+
+TEST_P(DelayedPieceTest, RestartOfThePrimaryFailsNoPausedTruncateOfOlderData) {
   check_options_ = check::CheckOptions{};
   EXPECT_EQ(run_paused_truncate(/*restarts_primary=*/false), 0);
-  EXPECT_EQ(run_paused_truncate(/*restarts_primary=*/true), ESTALE);
+  EXPECT_EQ(run_paused_truncate(/*restarts_primary=*/true), 0);
+}
+
+TEST_P(DelayedPieceTest, RestartedPrimaryKnowsThatALaterRecordIsFromAnOlderCall) {
+  std::vector<Mutation> writes;
+  for (const ClientFile& file : {file_b_, file_a_}) {
+    disconnect_from_primary(file);
+    writes.push_back(start_write(file));
+    file.client->pause();
+    run_for(2s);
+  }
+  file_b_.client->resume();
+  ASSERT_EQ(wait_for_result(writes.front()), 0);
+  ServerNode& primary = find_member(0);
+  primary.restart();
+  run_for(1s);
+  require_ok(cluster_->wait_until_healthy());
+  ASSERT_EQ(&find_member(0), &primary);
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(writes.back()), 0);
 }
 
 TEST_P(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {

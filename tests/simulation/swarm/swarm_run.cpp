@@ -222,8 +222,6 @@ SwarmResult run_swarm_seed(uint64_t seed, bool is_verbose) {
   const Status liveness = SwarmRun(cluster, options).run_and_check_liveness();
   Status status = cluster.check_history({.is_eio_allowed = options.mode == SwarmMode::kDataLoss,
                                          .has_failures = options.mode != SwarmMode::kPlannedChanges,
-                                         // A new member knows only when a record was ordered.
-                                         .start_resolution = Duration::max(),
                                          .max_violations = 3});
   status.Update(liveness);
   const std::vector<check::Operation>& calls = cluster.get_recorder().get_history().operations;

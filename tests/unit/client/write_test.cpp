@@ -14,7 +14,7 @@ class WriteTest : public ScriptedClusterTest {
   }
 };
 
-TEST_F(WriteTest, RequestNumbersAreFixedWhenTheCallStartsAndFencesWhenAPieceIsSent) {
+TEST_F(WriteTest, RequestNumbersAndFencesAreThoseOfTheStartOfTheCall) {
   const std::string data(40 * kMiB, 'x');
   const auto result = start_task(client->write(file, data, 0, {}));
   simulator.run_for(1s);
@@ -23,8 +23,9 @@ TEST_F(WriteTest, RequestNumbersAreFixedWhenTheCallStartsAndFencesWhenAPieceIsSe
     const auto piece = primary.wait_for_write();
     EXPECT_EQ(piece.request_number, number);
     EXPECT_EQ(piece.low_water_mark, 1);
-    EXPECT_EQ(piece.fence, (Version{1, number <= 32 ? 0 : number - 32}));
-    piece.send_reply({.fences = {{0, {1, number}}}});
+    EXPECT_EQ(piece.fence, (Version{1, number <= 32 ? 0U : 1U}));
+    EXPECT_EQ(piece.fence_time.has_value(), number <= 32);
+    piece.send_reply({.fences = {{0, {1, number}}}, .requested_fences = {{0, {1, 1}}}});
     simulator.run_for(10ms);
   }
   EXPECT_EQ(wait_for_errno(result), 0);

@@ -60,8 +60,36 @@ TEST(WriteAgesTest, BoundsKeepFourFifthsOfEachAgeThroughManyEpochChanges) {
   for (const auto& [version, order_time] : records) {
     Conflict conflict;
     ages.merge_into(conflict, version, kCaller, now);
-    ASSERT_LE(conflict.recovered_age, now - order_time);
-    ASSERT_GE(conflict.recovered_age, (now - order_time) * 4 / 5 - 1ms);
+    ASSERT_LE(conflict.age, now - order_time);
+    ASSERT_GE(conflict.age, (now - order_time) * 4 / 5 - 1ms);
+  }
+}
+
+TEST(WriteAgesTest, CopiedEntriesGiveTheAgesOfTheirSource) {
+  WriteAges source;
+  WriteAges copy;
+  const auto add_records = [](WriteAges& ages, int64_t begin, int64_t end) {
+    for (int64_t index = begin; index < end; ++index) {
+      const TimePoint time(10ms * index);
+      ages.add_record({1, static_cast<uint64_t>(index)}, kOtherWriter, time - 1s, time);
+    }
+  };
+  const TimePoint now(40s);
+  add_records(source, 1, 4000);
+  add_records(copy, 1, 1500);  // From an earlier membership.
+  copy.add_entries(source.list_entries(now), now);
+  add_records(copy, 3990, 4000);
+  for (int64_t index = 1; index < 4000; ++index) {
+    const Version version{1, static_cast<uint64_t>(index)};
+    Conflict expected;
+    Conflict actual;
+    source.merge_into(expected, version, kCaller, now);
+    copy.merge_into(actual, version, kCaller, now);
+    ASSERT_GE(actual.age, expected.age) << index;
+    ASSERT_LE(actual.age, now - TimePoint(10ms * index - 1s)) << index;
+    const Version fence = copy.find_version_at(TimePoint(10ms * index));
+    ASSERT_LE(fence, version);
+    ASSERT_GE(fence.index + 11, version.index);
   }
 }
 
