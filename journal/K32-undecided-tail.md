@@ -10,8 +10,12 @@
   up to the end index. A full member whose log is blocked seals the groups with pending records,
   which starts that change.
 - **Failed attempt:** Discarding only after a read-only epoch. A full primary then fails the probe for a new member.
-- **What remains:** If the primary restarts before that retry, nobody can prove that the tail was not acknowledged, and
-  reads of it wait as before.
+- **Second fix:** If the primary has restarted on its disk, a backup that has not restarted gives the proof: no record that it has not
+  made durable was committed. The retry ends the epoch at its last durable record.
+- **What remains:** If the full member is the primary and restarts before that retry, or if all members restart, reads of
+  the tail wait for space. A restarted member without the records looks exactly like one whose disk was rolled back after
+  they were acknowledged, so they cannot be discarded. Serving them from one disk is unsafe as in [K39](K39-last-copy-without-notice.md).
 - **Cost:** Such a retry makes clients resend the discarded writes.
 - **Tests:** `ClusterSpaceTest.RecordsThatThePrimaryCannotStoreBlockNoRead`, and `RecordsThatTheBackupCannotStoreBlockNoRead`;
-  `KnownFailureRecordsThatOutliveTheirPrimaryBlockReads` shows what remains.
+  `RecordsThatOutliveTheirPrimaryBlockNoRead`, `EpochRulesTest.OnlyAProcessOfTheEpochProvesThatRecordsAreUncommitted`;
+  `KnownFailureRecordsThatOutliveTheirFullPrimaryBlockReads` shows what remains.

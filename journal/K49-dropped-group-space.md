@@ -1,9 +1,9 @@
-# K49: A restart ends the compaction after a rebalancing (open)
+# K49: A restart ended the compaction after a rebalancing
 
 - **Found by:** the design of that compaction; see [space-after-rebalancing.md](space-after-rebalancing.md)
-- **Symptom:** After a restart, the garbage of a group that has moved stays in `used` until the ordinary thresholds
-  apply. No write fails for it, because a shortage lowers those thresholds.
-- **Cause:** `Compactor::has_dropped_group_` is not in the snapshot.
-- **Not fixed:** Setting it at each start would copy much of a disk after each restart. A field in the snapshot was not
-  tried.
-- **Tests:** `SpaceTest.KnownFailureSpaceOfDroppedGroupStaysUsedAfterARestart`
+- **Symptom:** After a restart, the garbage of a group that had moved stayed in `used` until the ordinary thresholds applied.
+- **Cause:** The snapshot did not record that a group was dropped.
+- **Fix:** `StoreSnapshot::has_dropped_group`. A snapshot of an earlier version is read with `false`.
+- **Rejected:** Setting it at each start would copy much of a disk after each restart.
+- **Cost:** One more snapshot at the end of that compaction.
+- **Test:** `SpaceTest.SpaceOfDroppedGroupIsReclaimedAfterARestart`

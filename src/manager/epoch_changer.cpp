@@ -181,10 +181,9 @@ Task<Status> EpochChanger::start_writable_epoch(Change& change) {
 
 Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
   TailCopy tail = choose_tail(change.context.group, change.seals);
-  if (change.plan.discards_tail &&
-      absl::c_linear_search(list_senders(change.seals), tail.group.write_members.front())) {
+  if (change.plan.discards_tail) {
     hit_probe<"manager.tail_discarded">();
-    tail.end_index = tail.commit_index;
+    tail.end_index = find_min_end_index(tail, change.seals);
   }
   std::vector<Future<Answer<PrepareResult>>> answers;
   for (const Member& member : change.plan.members) {

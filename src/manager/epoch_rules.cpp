@@ -81,6 +81,20 @@ TailCopy choose_tail(const GroupEntry& group, const std::vector<SealAnswer>& ans
   return tail;
 }
 
+uint64_t find_min_end_index(const TailCopy& tail, const std::vector<SealAnswer>& answers) {
+  const std::vector<Member>& members = tail.group.write_members;
+  const std::vector<Member> senders = list_senders(answers);
+  if (absl::c_linear_search(senders, members.front())) return tail.commit_index;
+  // A sealed backup still acknowledges its records, so the primary's process must have ended.
+  if (!contains_disk(senders, members.front())) return tail.end_index;
+  uint64_t end_index = tail.end_index;
+  for (const auto& [sender, result] : answers) {
+    if (absl::c_linear_search(members, sender))
+      end_index = std::min(end_index, result.durable_index);
+  }
+  return std::max(end_index, tail.commit_index);
+}
+
 std::vector<Member> list_read_only_candidates(const GroupEntry& group,
                                               const std::vector<SealAnswer>& answers,
                                               const ClusterView& view) {

@@ -20,6 +20,9 @@ bool can_fix_end_index(const GroupEntry& group, const std::vector<Member>& sende
 // Returns the end index of `group.write_epoch` and the records that the new members must copy.
 // Answers from other disks than those of `group.write_members` do not count.
 TailCopy choose_tail(const GroupEntry& group, const std::vector<SealAnswer>& answers);
+// Returns an index of `tail` above which `answers` prove that no record is or will be committed.
+// Every sender was running before the first seal was sent.
+uint64_t find_min_end_index(const TailCopy& tail, const std::vector<SealAnswer>& answers);
 // Returns the senders that are complete and provably have every committed record.
 std::vector<Member> list_read_only_candidates(const GroupEntry& group,
                                               const std::vector<SealAnswer>& answers,

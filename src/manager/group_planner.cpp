@@ -384,7 +384,7 @@ void plan_tail_discard(const PlanningContext& context, EpochPlan& plan) {
     return absl::c_linear_search(context.avoided_servers, member.server);
   };
   if (context.group.write_members.empty() || std::ranges::none_of(plan.members, has_failed)) return;
-  const Member& primary = context.group.write_members.front();
+  const Member& primary = context.view[context.group.write_members.front().server].heartbeat.sender;
   if (!absl::c_linear_search(plan.members, primary)) return;
   plan.discards_tail = true;
   if (!absl::c_linear_search(plan.servers_to_seal, primary))

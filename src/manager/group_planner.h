@@ -42,7 +42,7 @@ struct EpochPlan {
   // Holds even if the absent target returns during the change, since it then replaces the spare.
   bool defers_backfill = false;
   bool is_retry = false;  // Some server has failed a recent change of this group.
-  // Ends the epoch at its commit index, if the process that ordered the tail answers the seal.
+  // Ends the epoch at find_min_end_index().
   bool discards_tail = false;
   bool discards_data = false;
 };

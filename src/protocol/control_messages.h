@@ -85,6 +85,7 @@ struct HeartbeatReply {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
+  uint64_t reclaimable_bytes = 0;  // As in StoreSpace.
   // On the server's monotonic clock. A busy manager reads the replies at uneven times, so the rates
   // are computed from this one.
   Duration report_time{};
@@ -133,6 +134,8 @@ struct SealResult {
   // holds the records in (commit_index, last_index].
   uint64_t commit_index = 0;
   uint64_t last_index = 0;
+  // The records after this one still waited for the disk when the server sealed the epoch.
+  uint64_t durable_index = 0;
   bool is_complete = false;  // As in GroupReport.
   std::vector<AgeBound> age_bounds;
   Duration conflict_retention{};  // For how long GroupReport::has_recent_conflict will stay set.

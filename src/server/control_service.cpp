@@ -57,7 +57,8 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
       .is_full = full_detector_.is_full(space, context_.has_expiring_copy, context_.now()),
       .capacity_bytes = space.capacity_bytes,
       .used_bytes = space.used_bytes,
-      .available_bytes = space.available_bytes};
+      .available_bytes = space.available_bytes,
+      .reclaimable_bytes = space.reclaimable_bytes};
   reply.has_earlier_deletions = context_.has_earlier_deletions;
   reply.report_time = context_.now().time_since_epoch();
   reply.submitted_bytes = context_.metrics.submitted_bytes;
@@ -163,10 +164,16 @@ SealResult ControlService::describe_log(const GroupEntry& entry) const {
   while (context_.store.find_pending(entry.id, {entry.write_epoch, last_index + 1}) != nullptr) {
     ++last_index;
   }
+  uint64_t durable_index = last_index;
+  while (durable_index > commit_index &&
+         !context_.store.has_durable_pending(entry.id, {entry.write_epoch, durable_index})) {
+    --durable_index;
+  }
   const GroupState& state = groups_.get_state(entry.id);
   const TimePoint now = context_.now();
   return {.commit_index = commit_index,
           .last_index = last_index,
+          .durable_index = durable_index,
           .is_complete = groups_.is_complete(entry.id),
           .age_bounds = state.ages.list_bounds(now),
           .conflict_retention = std::max(state.conflict_expiry_time, now) - now};

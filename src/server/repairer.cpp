@@ -6,6 +6,7 @@
 #include "replication/epoch_history.h"
 #include "server/extent_lookup.h"
 #include "server/pacer.h"
+#include "server/write_age_file.h"
 
 namespace ldfs {
 namespace {
@@ -94,30 +95,44 @@ Task<StatusOr<ScrubReply>> Repairer::handle(ScrubRequest request) {
   ScrubReply reply;
   while (groups_.holds_copy(group)) {
     const uint64_t loss_count = store.get_loss_count(group);
-    const StatusOr<ScrubReply> result = co_await scrub_group(group, ScrubMode::kRequested);
-    if (result.ok()) {
-      reply = *result;
-      break;
+    const uint64_t backfill_count = groups_.get_state(group).backfill_count;
+    StatusOr<ScrubReply> result = co_await scrub_group(group, ScrubMode::kRequested);
+    if (!result.ok()) {
+      // A scrub can fail because its copy is dropped meanwhile, or loses an index page.
+      if (store.get_loss_count(group) == loss_count) co_return result;
+      continue;
     }
-    // A scrub can fail because its copy is dropped meanwhile, or loses an index page.
-    if (store.get_loss_count(group) == loss_count) co_return result;
+    result->repaired_bytes += reply.repaired_bytes;
+    reply = *result;
+    if (store.get_loss_count(group) != initial_loss_count || groups_.is_primary(group)) {
+      co_await wait_for_backfill(group);
+    }
+    // A backfill installs extents behind the scan's cursor, and copies damaged ones as damaged.
+    if (groups_.get_state(group).backfill_count == backfill_count) break;
   }
   if (groups_.holds_copy(group)) {
+    const bool is_scan_complete = groups_.is_complete(group);
     // A scrub of the cluster visits the groups in ascending order, and needs these files only once.
     if (group <= std::exchange(last_requested_group_, group) || is_first_held_group(group)) {
-      const StatusOr<uint64_t> recovery_bytes = co_await context_.recovery.verify_files();
+      const StatusOr<uint64_t> recovery_bytes = co_await verify_shard_files();
       LDFS_CO_RETURN_IF_ERROR(recovery_bytes.status());
       reply.repaired_bytes += *recovery_bytes;
     }
     const bool has_lost_extents = store.get_loss_count(group) != initial_loss_count;
-    if (has_lost_extents || groups_.is_primary(group)) co_await wait_for_backfill(group);
     LDFS_CO_RETURN_IF_ERROR(co_await store.sync_repairs());
-    reply.is_complete_member = groups_.is_member(group) && groups_.is_complete(group);
+    reply.is_complete_member =
+        is_scan_complete && groups_.is_member(group) && groups_.is_complete(group);
     reply.has_lost_extents =
         has_lost_extents && groups_.holds_copy(group) && !reply.is_complete_member;
   }
   reply.copy_servers = list_copy_servers(groups_.get_entry(group));
   co_return reply;
+}
+
+Task<StatusOr<uint64_t>> Repairer::verify_shard_files() {
+  const StatusOr<uint64_t> recovery_bytes = co_await context_.recovery.verify_files();
+  LDFS_CO_RETURN_IF_ERROR(recovery_bytes.status());
+  co_return *recovery_bytes + co_await context_.age_file.verify_file();
 }
 
 bool Repairer::is_first_held_group(GroupId group) const {
@@ -210,7 +225,7 @@ Task<> Repairer::run_periodic_scrub() {
     const GroupId group =
         *std::next(held_groups.begin(), static_cast<int64_t>(turn % held_groups.size()));
     (co_await scrub_group(group, ScrubMode::kBackground)).IgnoreError();
-    if (is_first_held_group(group)) (co_await context_.recovery.verify_files()).IgnoreError();
+    if (is_first_held_group(group)) (co_await verify_shard_files()).IgnoreError();
   }
 }
 

@@ -36,6 +36,8 @@ class Repairer {
   };
 
   Task<StatusOr<ScrubReply>> scrub_group(GroupId group, ScrubMode mode);
+  // Repairs the files that belong to no group, and returns their damaged bytes.
+  Task<StatusOr<uint64_t>> verify_shard_files();
   bool is_first_held_group(GroupId group) const;
   // Returns once this copy is complete, or its backfill is blocked, deferred or not needed.
   Task<> wait_for_backfill(GroupId group);

@@ -40,7 +40,8 @@ Task<StatusOr<Shard::StoredState>> Shard::open_store(uint32_t shard_count) {
   recovery_ = std::make_unique<RecoveryService>(runtime_, store_->get_disk(), *store_, options_,
                                                 credential_, shard_index_, shard_count);
   LDFS_CO_RETURN_IF_ERROR(co_await recovery_->start());
-  age_file_ = std::make_unique<WriteAgeFile>(runtime_.clock, store_->get_disk(), options_);
+  age_file_ = std::make_unique<WriteAgeFile>(runtime_.clock, store_->get_disk(),
+                                             store_->get_disk_id(), options_);
   co_await age_file_->load_file();
   co_return StoredState{store_->get_disk_id(), recovery_->get_position()};
 }

@@ -75,6 +75,7 @@ void merge_reply(HeartbeatReply& total, const HeartbeatReply& part) {
   total.is_full |= part.is_full;
   total.capacity_bytes += part.capacity_bytes;
   total.used_bytes += part.used_bytes;
+  total.reclaimable_bytes += part.reclaimable_bytes;
   total.submitted_bytes += part.submitted_bytes;
   total.backfilled_bytes += part.backfilled_bytes;
   total.read_bytes += part.read_bytes;

@@ -5,6 +5,7 @@
 
 #include "common/block_frame.h"
 #include "common/codec.h"
+#include "common/log.h"
 
 namespace ldfs {
 namespace {
@@ -28,14 +29,30 @@ std::vector<AgeBound> select_bounds(const std::vector<AgeBound>& bounds) {
 
 }  // namespace
 
-Task<> WriteAgeFile::load_file() {
+Task<StatusOr<Buffer>> WriteAgeFile::read_file() {
   const auto file = co_await disk_.open_file(kFileName, OpenMode::kCreateIfMissing);
-  if (!file.ok() || !(co_await (*file)->allocate(kFileBytes)).ok()) co_return;
+  LDFS_CO_RETURN_IF_ERROR(file.status());
+  LDFS_CO_RETURN_IF_ERROR(co_await (*file)->allocate(kFileBytes));
   file_ = *file;
-  const StatusOr<Buffer> bytes = co_await file_->read(0, kFileBytes);
-  if (!bytes.ok()) co_return;
-  const std::vector<BlockFrame> frames = find_block_frames(*bytes);
-  if (!frames.empty()) loaded_ = decode<Contents>(frames.front().body).value_or(Contents{});
+  co_return co_await file_->read(0, kFileBytes);
+}
+
+Task<> WriteAgeFile::load_file() {
+  const std::vector<BlockFrame> frames =
+      find_block_frames((co_await read_file()).value_or(Buffer()));
+  if (frames.empty()) co_return;
+  StatusOr<Contents> contents = decode<Contents>(frames.front().body);
+  if (!contents.ok() || contents->disk_id != disk_id_) co_return;
+  loaded_ = *std::move(contents);
+}
+
+Task<uint64_t> WriteAgeFile::verify_file() {
+  const Semaphore::Permit lock = co_await mutex_.acquire(1);
+  const StatusOr<Buffer> bytes = co_await read_file();
+  if (!bytes.ok() || bytes->view().starts_with(saved_frame_.view())) co_return 0;
+  log_warning("{} is damaged; rewriting it", kFileName);
+  const Status status = co_await file_->write(0, saved_frame_, Durability::kUnsynced);
+  co_return status.ok() ? saved_frame_.size() : 0;
 }
 
 void WriteAgeFile::attach_groups(GroupTable& groups) {
@@ -77,7 +94,7 @@ Task<> WriteAgeFile::save_periodically() {
 Task<> WriteAgeFile::save_ages() {
   const Semaphore::Permit lock = co_await mutex_.acquire(1);
   if (!file_) co_return;
-  Contents contents;
+  Contents contents{.disk_id = disk_id_};
   for (const GroupId group : groups_->get_held_groups()) {
     contents.groups.push_back(
         {group, select_bounds(groups_->get_state(group).ages.list_bounds(clock_.now()))});
@@ -86,6 +103,7 @@ Task<> WriteAgeFile::save_ages() {
   Buffer frame = encode_block_frame(encode(contents), 0);
   for (; frame.size() > kFileBytes; frame = encode_block_frame(encode(contents), 0))
     contents.groups.resize(contents.groups.size() * 3 / 4);
+  saved_frame_ = frame;
   (co_await file_->write(0, frame, Durability::kUnsynced)).IgnoreError();
 }
 

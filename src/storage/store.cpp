@@ -101,6 +101,7 @@ class LogStore final : public Store {
     return {.capacity_bytes = segments.get_usable_bytes(),
             .used_bytes = segments.get_used_bytes(),
             .available_bytes = deduct_queued_records(segments.get_available_bytes()),
+            .reclaimable_bytes = segments.get_reclaimable_bytes(),
             .is_reclaiming = is_reclaiming() || context_.options.space_share.is_other_reclaiming()};
   }
 
@@ -153,6 +154,11 @@ class LogStore final : public Store {
   const Record* find_pending(GroupId group, Version version) const override {
     const PendingRecord* pending = get_group(group).find_pending(version);
     return pending == nullptr ? nullptr : &pending->record;
+  }
+
+  bool has_durable_pending(GroupId group, Version version) const override {
+    const PendingRecord* pending = get_group(group).find_pending(version);
+    return pending != nullptr && pending->is_durable;
   }
 
   std::vector<const Record*> list_pending(GroupId group) const override {
@@ -294,7 +300,7 @@ class LogStore final : public Store {
   }
 
   void drop_group(GroupId group) override {
-    if (get_live_bytes(group) > 0) compactor_->note_dropped_group();
+    if (get_live_bytes(group) > 0) context_.has_dropped_group = true;
     get_group(group).drop_committed_state();
   }
 

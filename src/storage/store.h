@@ -34,6 +34,8 @@ struct StoreSpace {
   // What new data may still take, in units of get_record_cost(). Excludes a reserve for tombstones,
   // tail copies, metadata and compaction.
   uint64_t available_bytes = 0;
+  // The garbage that compaction frees when an install() lacks space.
+  uint64_t reclaimable_bytes = 0;
   // Whether deletion or compaction under way will raise `available_bytes`.
   bool is_reclaiming = false;
 };
@@ -133,6 +135,7 @@ class Store {
   virtual bool has_reserve(uint64_t cost) const = 0;
   // The result is null if there is none, and valid until the next mutation.
   virtual const Record* find_pending(GroupId group, Version version) const = 0;
+  virtual bool has_durable_pending(GroupId group, Version version) const = 0;
   // In version order; valid until the next mutation.
   virtual std::vector<const Record*> list_pending(GroupId group) const = 0;
   // Moves the pending records of `version.epoch` up to `version.index`, which are durable, into the

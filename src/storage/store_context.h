@@ -24,6 +24,7 @@ struct StoreContext {
         identity(snapshot.identity),
         is_read_ahead_enabled(!raw_disk.is_in_memory()),
         map_revision(snapshot.map_revision),
+        has_dropped_group(snapshot.has_dropped_group),
         health(clock, std::move(handlers.on_failure)),
         disk(clock, raw_disk, health),
         schedule(clock, options.snapshot_interval, snapshot.generation),
@@ -42,6 +43,8 @@ struct StoreContext {
   // From memory it hides no latency, and its bytes leave the CPU's cache before they are sent.
   const bool is_read_ahead_enabled;
   Revision map_revision;
+  // Lowers the threshold of idle compaction until the space of a dropped group is free.
+  bool has_dropped_group;
   InodeSet deleted_inodes;
   // Sums over all groups.
   size_t pending_record_count = 0;

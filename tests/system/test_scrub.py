@@ -62,6 +62,10 @@ def restart_cluster(cluster, wiped_server=None):
         ("*.log", "remove"),
         ("*.log", "replace"),
         ("*.data", "overwrite"),
+        ("*.spare", "overwrite"),
+        ("*.spare", "remove"),
+        ("recovery.reserve", "overwrite"),  # test_full_file_systems.py damages one that is in use.
+        ("write-ages", "overwrite"),
     ],
 )
 def test_disk_loss_after_scrub_loses_nothing(start_cluster, pattern, damage):
@@ -70,6 +74,8 @@ def test_disk_loss_after_scrub_loses_nothing(start_cluster, pattern, damage):
     if pattern == "*.data":  # A backfill writes these.
         restart_cluster(cluster, wiped_server="server-0")
         cluster.wait_until_health()
+    directory = cluster.get_data_directory("server-0")
+    wait_until(lambda: list(directory.rglob(pattern)), f"server-0 has a file {pattern}")
     damage_files(cluster, "server-0", pattern, damage)
     cluster.run("scrub")
     assert cluster.run_json("scrub")["repaired_bytes"] == 0
@@ -85,6 +91,22 @@ def test_scrub_rewrites_recovery_files(start_cluster, pattern, damage):
     damage_files(cluster, "server-0", pattern, damage)
     assert cluster.run_json("scrub")["repaired_bytes"] > 0
     assert cluster.run_json("scrub")["repaired_bytes"] == 0
+    restart_cluster(cluster, wiped_server="server-1")
+    assert get_file(cluster) == contents
+
+
+def test_scrub_restores_removed_write_ages(start_cluster):
+    cluster = start_cluster(servers=2, capacity="256MiB")
+    contents = put_file(cluster)
+    paths = list(cluster.get_data_directory("server-0").rglob("write-ages"))
+
+    def have_frames():
+        return all(path.exists() and path.read_bytes().startswith(b"ldfsfrm1") for path in paths)
+
+    wait_until(have_frames, "the ages are saved")
+    damage_files(cluster, "server-0", "write-ages", "remove")
+    assert cluster.run_json("scrub")["repaired_bytes"] > 0
+    assert have_frames()
     restart_cluster(cluster, wiped_server="server-1")
     assert get_file(cluster) == contents
 
@@ -136,6 +158,29 @@ def test_health_is_unavailable_until_unreadable_file_is_deleted(start_cluster):
     assert "no valid copy" in cluster.run("status", expected_status=None).stdout
     cluster.run("rm", "/file")
     cluster.wait_until_health()
+
+
+def test_drain_names_the_damage_that_it_waits_for(start_cluster, tmp_path):
+    cluster = start_cluster(servers=3, capacity="256MiB")
+    put_file(cluster, 24 * MIB)
+    for server in cluster.get_node_names("server"):
+        damage_files(cluster, server, "*.log")
+    log_path = tmp_path / "drain.log"
+    command = [LDFS_PROGRAM, "server", "drain", "server-0"]
+    with (
+        log_path.open("w") as log,
+        subprocess.Popen(command, env=cluster.environment, stderr=log) as drain,
+    ):
+        try:
+            wait_until(
+                lambda: "drain of server server-0 waits" in log_path.read_text(),
+                "the drain says why it waits",
+            )
+            assert "damaged data with no valid copy" in cluster.run("status").stdout
+            cluster.run("rm", "/file")
+            assert drain.wait(DEFAULT_TIMEOUT) == 0
+        finally:
+            drain.kill()
 
 
 def start_cluster_with_stopped_holder(start_cluster):

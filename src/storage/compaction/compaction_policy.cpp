@@ -21,7 +21,8 @@ bool has_enough_garbage(SegmentKind kind, const Segment& segment, CompactionLeve
     return false;
   }
   if (level == CompactionLevel::kCritical) return garbage_bytes >= segment.size / 32;
-  if (level == CompactionLevel::kAfterDrop && garbage_bytes >= segment.size / 16) return true;
+  if (level == CompactionLevel::kAfterDrop && garbage_bytes >= segment.get_min_reclaimable_bytes())
+    return true;
   return garbage_bytes >= std::max(total_bytes * 2 / 5, segment.size / 64);
 }
 

@@ -48,7 +48,8 @@ CompactionLevel Compactor::get_level() const {
   const uint64_t available_bytes =
       context_.segments.get_available_bytes() + context_.segments.get_unreferenced_bytes();
   if (available_bytes < context_.limits.critical_space_bytes) return CompactionLevel::kCritical;
-  if (is_space_requested_ || (has_dropped_group_ && is_idle())) return CompactionLevel::kAfterDrop;
+  if (is_space_requested_ || (context_.has_dropped_group && is_idle()))
+    return CompactionLevel::kAfterDrop;
   if (available_bytes <
       std::max(context_.limits.low_space_bytes, context_.limits.placement_space_bytes))
     return CompactionLevel::kLowSpace;
@@ -98,7 +99,10 @@ Task<> Compactor::run_rounds() {
     const SegmentSet victims = select_next_victims(level);
     is_compacting_ = !victims.empty();
     if (victims.empty()) {
-      if (level >= CompactionLevel::kAfterDrop) has_dropped_group_ = is_space_requested_ = false;
+      if (level >= CompactionLevel::kAfterDrop) {
+        is_space_requested_ = false;
+        if (std::exchange(context_.has_dropped_group, false)) context_.schedule.mark_dirty();
+      }
       selection_level_ = level;
       selection_payload_limit_ = get_payload_limit();
       selection_change_count_ = context_.segments.get_change_count();

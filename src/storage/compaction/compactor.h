@@ -19,8 +19,6 @@ class Compactor {
   void salvage_segment(SegmentId id);
   // Notes that the store's user added data, which postpones idle compaction.
   void note_write();
-  // Lowers the threshold of idle compaction until the space of the dropped group is free.
-  void note_dropped_group() { has_dropped_group_ = true; }
   // Has garbage reclaimed now, also under load, since an install() lacks space.
   void request_space();
   bool is_idle() const;
@@ -50,7 +48,6 @@ class Compactor {
   std::vector<std::pair<ExtentIndex*, PagePointer>> moved_pages_;
   TimePoint last_write_time_;
   bool is_compacting_ = false;
-  bool has_dropped_group_ = false;
   bool is_space_requested_ = false;
   // The conditions under which the last selection found no victim.
   uint64_t selection_change_count_ = 0;

@@ -29,6 +29,11 @@ void SegmentTable::update_totals(SegmentId id, const Segment& segment, Operation
   } else if (segment.live_bytes > 0 || segment.write_pin_count > 0) {
     update(totals_.used_bytes, segment.written_bytes);
   }
+  const uint64_t garbage_bytes = subtract_saturating(segment.size, segment.live_bytes);
+  if (kind != SegmentKind::kIndex && segment.is_sealed && segment.write_pin_count == 0 &&
+      garbage_bytes >= segment.get_min_reclaimable_bytes()) {
+    update(totals_.reclaimable_bytes, garbage_bytes);
+  }
 }
 
 template <typename Modifier>

@@ -29,6 +29,8 @@ struct Segment {
 
   uint64_t get_remaining_bytes() const { return is_sealed ? 0 : size - written_bytes; }
   // An unreferenced segment never gains a reference.
+  // The garbage for which an install() or a dropped group has the segment compacted.
+  uint64_t get_min_reclaimable_bytes() const { return size / 16; }
   bool is_unreferenced() const {
     return is_sealed && live_bytes == 0 && write_pin_count == 0 && read_pin_count == 0;
   }
@@ -92,6 +94,7 @@ class SegmentTable {
     return subtract_saturating(get_usable_bytes(), totals_.file_bytes);
   }
   uint64_t get_used_bytes() const { return totals_.used_bytes; }
+  uint64_t get_reclaimable_bytes() const { return totals_.reclaimable_bytes; }
   // What the log can still take, its reserve included.
   uint64_t get_writable_bytes() const;
   // What the log can still take, its reserve excluded.
@@ -113,6 +116,7 @@ class SegmentTable {
     uint64_t unwritten_log_bytes = 0;
     uint64_t index_garbage_bytes = 0;  // In sealed segments.
     uint64_t used_bytes = 0;
+    uint64_t reclaimable_bytes = 0;  // In segments of payload.
     uint64_t unreferenced_count = 0;
     uint64_t unreferenced_bytes = 0;
   };

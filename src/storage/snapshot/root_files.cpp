@@ -91,9 +91,12 @@ Task<StatusOr<std::optional<StoreSnapshot>>> RootFiles::read_snapshot(
   if (identity.ok()) LDFS_CO_RETURN_IF_ERROR(check_identity(*identity, options));
   std::optional<StoreSnapshot> newest;
   Status read_error = identity_.read_error;
-  for (const RootFile& copy : copies_) {
+  for (RootFile& copy : copies_) {
     read_error.Update(copy.read_error);
     if (copy.body.empty()) continue;
+    if (copy.format_version < 3) {  // It ends before `has_dropped_group`.
+      copy.body = Buffer::copy_from(std::string(copy.body.view()) + encode(false));
+    }
     StatusOr<StoreSnapshot> snapshot = decode<StoreSnapshot>(copy.body);
     // With a valid checksum this is a program error, which must not cause the disk to be formatted.
     LDFS_CO_RETURN_IF_ERROR(add_context(snapshot.status(), copy.name));

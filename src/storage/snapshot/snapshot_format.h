@@ -68,6 +68,7 @@ struct StoreSnapshot {
   std::string packed_segments;
   std::array<SegmentId, 2> open_index_segments{};
   std::vector<GroupSnapshot> groups;
+  bool has_dropped_group = false;  // As in StoreContext. Since version 3.
 
   bool is_valid() const;
 };

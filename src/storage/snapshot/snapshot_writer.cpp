@@ -76,7 +76,8 @@ EncodedSnapshot take_snapshot(StoreContext& context, GroupMap& groups, const Log
   StoreSnapshot snapshot{.identity = context.identity,
                          .map_revision = context.map_revision,
                          .replay_position = log.get_replay_position(),
-                         .last_sequence = log.get_last_sequence()};
+                         .last_sequence = log.get_last_sequence(),
+                         .has_dropped_group = context.has_dropped_group};
   for (auto& [id, group] : groups) {
     GroupSnapshot stored = group.take_snapshot(id);
     if (!group.empty() || !stored.commit_versions.empty() || !stored.applied.blobs.empty() ||

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/scenarios/scenario.h"
+#include "transport/channel.h"
 
 namespace ldfs {
 namespace {
@@ -199,6 +200,121 @@ TEST_P(ScrubOfDamagedBackupTest, BytesThatAreDamagedOnAllServersAreALoss) {
   start_with_damage();
   damage_copy(*primary_);
   EXPECT_EQ(scrub_servers().unrecoverable_bytes, 2 * kRange.size());
+}
+
+TEST_P(ScrubOfDamagedBackupTest, DamageThatABackfillCopiesDuringTheScrubIsALoss) {
+  start_with_damage();
+  make_backup_a_holder();
+  HeldMessages& scans =
+      proxy_->hold_messages({.type = MessageType::kScan, .destination = backup_}, SIZE_MAX);
+  const Epoch epoch = load_group().write_epoch;
+  primary_->kill();
+  primary_->wipe_disk();
+  primary_->start();
+  wait_for_group([&](const GroupEntry& group) { return group.write_epoch > epoch; });
+  run_for(200ms);
+  get_simulator().get_events().schedule(200ms, [&] { scans.release(); });
+
+  Channel channel(cluster_->add_client().get_process().get_runtime(),
+                  get_node_address(find_member(0).get_name()),
+                  cluster_->issue_credential(Role::kAdmin, 0),
+                  Destination::make(load_group().members[0].server));
+  const auto reply = get_simulator().run_task(channel.call(ScrubRequest{group_}, kTimeout));
+  require_ok(reply.status());
+  EXPECT_TRUE(reply->is_complete_member);
+  EXPECT_EQ(reply->unrecoverable_bytes, kRange.size());
+}
+
+// The variant's name is a part of the names of the files.
+using HolderDamageTest = VariantScenario<NamedVariant>;
+LDFS_INSTANTIATE_VARIANTS(HolderDamageTest,
+                          testing::ValuesIn(std::vector<NamedVariant>{{"identity"},
+                                                                      {"checkpoint"},
+                                                                      {"index"},
+                                                                      {"log"},
+                                                                      {"data"},
+                                                                      {"spare"},
+                                                                      {"journal"},
+                                                                      {"history"},
+                                                                      {"reserve"},
+                                                                      {"ages"}}));
+
+TEST_P(HolderDamageTest, DiskLossAfterScrubLosesNothing) {
+  options_.manager.backfill_grace_period = 1h;
+  start_cluster();
+  ServerNode& primary = find_member(0);
+  ServerNode& holder = find_member(1);
+  const Mutation write = write_range(open_file(), {0, 16 * kStripeSize});
+  if (variant_.name == "data") {  // A backfill writes these.
+    holder.kill();
+    holder.wipe_disk();
+    holder.start();
+    run_for(1s);
+    require_ok(cluster_->wait_until_healthy());
+  }
+  get_network().partition(holder.get_host(), cluster_->get_managers().front().get_host());
+  wait_for_failover(holder);
+  run_for(5 * options_.server.store.snapshot_interval);
+  ASSERT_EQ(load_group().holders.size(), 1);
+
+  size_t file_count = 0;
+  for (const auto& [name, image] : holder.get_disk().get_files()) {
+    if (name.find(variant_.name) == std::string::npos) continue;
+    ++file_count;
+    // A disk fails if no snapshot file has its magic number.
+    for (uint64_t offset = 8; offset < image->get_size(); offset += 64) image->flip_bit(offset);
+  }
+  ASSERT_GT(file_count, 0);
+  require_ok(cluster_->scrub_servers().status());
+  EXPECT_TRUE(are_replicas_equal());
+
+  for (Node* node : cluster_->get_nodes()) node->lose_power();
+  get_network().heal_all();
+  primary.wipe_disk();
+  for (Node* node : cluster_->get_nodes()) node->start();
+  EXPECT_TRUE(is_stored(write));
+}
+
+using ForeignFileTest = RouteScenario;
+LDFS_INSTANTIATE_ROUTES(ForeignFileTest);
+
+TEST_P(ForeignFileTest, WriteAgesOfAnotherClusterLetNoDelayedWriteWin) {
+  const auto restart_servers = [this] {
+    for (ServerNode& server : cluster_->get_servers()) server.restart();
+    run_for(1s);
+    require_ok(cluster_->wait_until_healthy());
+  };
+  options_.server_count = 2;
+  start_cluster();
+  for (int count = 0; count < 8; ++count) restart_servers();  // Raises the epochs.
+  write_range(open_file(), {0, 16 * kStripeSize});
+  run_for(70s);
+  const DiskSnapshot foreign_files = find_member(0).get_disk().take_snapshot();
+
+  proxy_.reset();
+  ++options_.seed;
+  start_cluster();
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.kill();
+    DiskSnapshot files = server.get_disk().take_snapshot();
+    for (auto& [name, image] : files) {
+      if (name.ends_with("write-ages")) image = foreign_files.at(name);
+    }
+    server.get_disk().restore_snapshot(files);
+  }
+  restart_servers();
+
+  const ClientFile file = open_file();
+  const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file));
+  const Mutation delayed = start_write(file);
+  wait_until_held(attempt);
+  file.client->pause();
+  run_for(3s);
+  const Mutation younger = write_range(open_file());
+  restart_servers();
+  file.client->resume();
+  EXPECT_EQ(wait_for_result(delayed), ESTALE);
+  EXPECT_TRUE(is_stored(younger));
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 // Full and unequal servers, and the credit that backups grant.
 
+#include <gmock/gmock.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace ldfs {
@@ -17,6 +19,17 @@ class ClusterSpaceTest : public RouteScenario {
   static void set_capacity(ServerNode& server, uint64_t capacity_bytes) {
     server.get_options().store.capacity_bytes = capacity_bytes;
     server.restart();
+  }
+
+  // Another program takes all free space, and gives it back.
+  void fill_file_systems() {
+    for (ServerNode& server : cluster_->get_servers())
+      server.get_disk().get_options().capacity = server.get_disk().get_used_bytes();
+    run_for(2s);
+  }
+  void free_file_systems() {
+    for (ServerNode& server : cluster_->get_servers())
+      server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
   }
 
   // Returns ranges of `total_bytes` in the group of kRange.
@@ -61,7 +74,7 @@ class ClusterSpaceTest : public RouteScenario {
 
   // The member has no space for records that are ordered already.
   // Returns the result of a read of their ranges after the primary's restart.
-  Status read_after_member_fills_up(size_t member_index, Duration restart_delay) {
+  Status read_after_member_fills_up(size_t member_index, bool restarts_before_retry) {
     options_.server_count = 2;
     start_cluster();
     ServerNode& primary = find_member(0);
@@ -71,8 +84,11 @@ class ClusterSpaceTest : public RouteScenario {
     const std::vector<ByteRange> stripes = list_group_stripes(file, kMiB);
     disk.get_options().capacity = disk.get_used_bytes();
     for (const ByteRange range : std::span(stripes).subspan(1)) start_write(file, range, 1s);
-    run_for(restart_delay);
+    ManagerNode& manager = cluster_->get_managers().front();
+    if (restarts_before_retry) manager.pause();
+    run_for(restarts_before_retry ? 100ms : 30s);
     primary.restart();
+    if (restarts_before_retry) manager.resume();
     EXPECT_TRUE(is_stored(write));
     return read_range(open_file(), {0, stripes.back().end}).status();
   }
@@ -262,16 +278,20 @@ TEST_P(ClusterSpaceTest, ExhaustedQuotaBlocksNoWriteToANewFile) {
 }
 
 TEST_P(ClusterSpaceTest, RecordsThatThePrimaryCannotStoreBlockNoRead) {
-  require_ok(read_after_member_fills_up(0, 30s));
+  require_ok(read_after_member_fills_up(0, /*restarts_before_retry=*/false));
 }
 
 TEST_P(ClusterSpaceTest, RecordsThatTheBackupCannotStoreBlockNoRead) {
-  require_ok(read_after_member_fills_up(1, 30s));
+  require_ok(read_after_member_fills_up(1, /*restarts_before_retry=*/false));
 }
 
-// K32: only the process that ordered the records knows that it has not acknowledged them.
-TEST_P(ClusterSpaceTest, KnownFailureRecordsThatOutliveTheirPrimaryBlockReads) {
-  EXPECT_EQ(get_errno(read_after_member_fills_up(1, 5ms)), ETIMEDOUT);
+TEST_P(ClusterSpaceTest, RecordsThatOutliveTheirPrimaryBlockNoRead) {
+  require_ok(read_after_member_fills_up(1, /*restarts_before_retry=*/true));
+}
+
+// K32: a restarted member that lacks the records cannot prove that it never had them.
+TEST_P(ClusterSpaceTest, KnownFailureRecordsThatOutliveTheirFullPrimaryBlockReads) {
+  EXPECT_EQ(get_errno(read_after_member_fills_up(0, /*restarts_before_retry=*/true)), ETIMEDOUT);
 }
 
 TEST_P(ClusterSpaceTest, BackfillLeavesSpaceForWrites) {
@@ -287,6 +307,83 @@ TEST_P(ClusterSpaceTest, BackfillLeavesSpaceForWrites) {
   run_for(1min);
   EXPECT_GT(get_probe_count("server.backfill_finished"), 0);
   EXPECT_TRUE(is_stored(write_range(file, {12 * kMiB, (12 * kMiB) + (384 * kKiB)})));
+}
+
+TEST_P(ClusterSpaceTest, GarbageDoesNotPreventADrain) {
+  options_.topology.shard_count = 1;
+  options_.server.store.capacity_bytes = 8 * kMiB;
+  start_cluster();
+  const ClientFile file = open_file();
+  constexpr uint64_t kFileSize = 11 * kMiB / 2;
+  // A quarter of each segment becomes garbage, which is too little for idle compaction.
+  for (uint64_t offset = 0; offset < kFileSize; offset += kStripeSize) {
+    write_range(file, {offset, offset + (kStripeSize / 5)});
+    write_range(file, {offset, offset + kStripeSize - 200});
+  }
+  run_for(20s);
+  const ServerStatus receiver = query_status().servers[1];
+  ASSERT_LT(receiver.live_bytes + receiver.available_bytes,
+            kFileSize + (receiver.capacity_bytes / 16));
+
+  const SetServerModeRequest request{query_status().servers[0].name, ServerMode::kDraining};
+  require_ok(get_simulator().run_task(cluster_->call_manager(request)).status());
+  require_ok(cluster_->wait_for_status([](const ClusterStatus& status) {
+    return status.servers[0].member_count + status.servers[0].holder_count == 0;
+  }));
+}
+
+// K33
+TEST_P(ClusterSpaceTest, KnownFailureFullClusterServesNoGroupWhoseCopiesArePartial) {
+  options_.manager.backfill_grace_period = 1h;
+  start_cluster();
+  ServerNode& primary = find_member(0);
+  ServerNode& holder = find_member(1);
+  const ClientFile file = open_file();
+  const std::vector<ByteRange> stripes = list_group_stripes(file, 2 * kStripeSize);
+  const Mutation first = write_range(file, stripes[0]);
+  holder.kill();
+  wait_for_failover(holder);
+  const Mutation second = write_range(file, stripes[1]);
+  fill_file_systems();
+  primary.kill();
+  holder.start();
+  EXPECT_EQ(get_errno(read_range(file, first.range).status()), ETIMEDOUT);
+
+  free_file_systems();
+  EXPECT_TRUE(is_stored(first));
+  EXPECT_TRUE(is_stored(second));
+}
+
+// K37
+TEST_P(ClusterSpaceTest, KnownFailureReplacedDiskOfAFullClusterStaysIncomplete) {
+  options_.server_count = 2;
+  options_.topology.shard_count = 1;
+  start_cluster();
+  const ClientFile file = open_file();
+  for (uint64_t offset = 0; query_status().writable_bytes > 256 * kKiB; offset += 128 * kKiB) {
+    write_range(file, {offset, offset + (128 * kKiB)});
+    run_for(100ms);
+  }
+  ServerNode& server = find_member(1);
+  server.kill();
+  server.wipe_disk();
+  server.start();
+  run_for(1min);
+  const ClusterStatus status = query_status();
+  EXPECT_GT(status.groups.degraded, 0);
+  EXPECT_THAT(status.problems, testing::Contains(testing::Field(
+                                   &Problem::description, testing::EndsWith("groups is blocked"))));
+}
+
+// K38
+TEST_P(ClusterSpaceTest, KnownFailureTruncateFailsOnFullFileSystems) {
+  options_.server_count = 2;
+  start_cluster();
+  write_range(open_file(), {0, 4 * kMiB});
+  fill_file_systems();
+  for (ServerNode& server : cluster_->get_servers()) server.restart();
+  run_for(5s);
+  EXPECT_EQ(wait_for_result(start_truncate(open_file(), 0, kTimeout)), ENOSPC);
 }
 
 }  // namespace

@@ -41,6 +41,21 @@ TEST_F(EpochRulesTest, EmptyDisksFixNoEndIndex) {
   EXPECT_FALSE(can_fix_end_index(group, senders, view));
 }
 
+TEST_F(EpochRulesTest, OnlyAProcessOfTheEpochProvesThatRecordsAreUncommitted) {
+  const auto find_end_index = [&](const Member& primary, const Member& backup) {
+    const std::vector<SealAnswer> answers{
+        {primary, {.commit_index = 5, .last_index = 6, .durable_index = 6}},
+        {backup, {.commit_index = 4, .last_index = 9, .durable_index = 7}}};
+    return find_min_end_index(choose_tail(group, answers), answers);
+  };
+  const Member restarted_primary = restart_server(view[0]);
+  EXPECT_EQ(find_end_index(make_member(0), make_member(1)), 5);
+  EXPECT_EQ(find_end_index(restarted_primary, make_member(1)), 7);
+  EXPECT_EQ(find_end_index(restarted_primary, restart_server(view[1])), 9);
+  // The primary may still run on its original disk.
+  EXPECT_EQ(find_end_index(wipe_server(view[0]), make_member(1)), 9);
+}
+
 TEST_F(EpochRulesTest, TailRunsFromHighestCommitToLongestLog) {
   const TailCopy tail =
       choose_tail(group, {make_answer(make_member(0), 7, 8), make_answer(make_member(1), 5, 9),

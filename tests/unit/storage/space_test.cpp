@@ -118,6 +118,20 @@ TEST_P(FragmentedIndexTest, CompactionFreesSpaceForARepairAndEnds) {
   EXPECT_EQ(count_intact_bytes(kInode, {0, kMiB}), record_count * 16);
 }
 
+// K35: the reserve does not cover a snapshot that rewrites most of the index.
+TEST_P(FragmentedIndexTest, KnownFailureFilesExceedTheCapacity) {
+  options.capacity_bytes = kMiB;
+  options.segment_bytes = 16 * kKiB;
+  options.max_page_extents = 4;
+  open_store();
+  uint64_t peak_bytes = 0;
+  for (uint64_t number = 0; number < GetParam(); ++number) {
+    ASSERT_TRUE(append_when_space_allows(kInode, get_scattered_range(number))) << number;
+    peak_bytes = std::max(peak_bytes, disk.get_used_bytes());
+  }
+  EXPECT_GT(peak_bytes, options.capacity_bytes);
+}
+
 TEST_F(SpaceTest, InstallWaitsForARunningCompaction) {
   options.capacity_bytes = 16 * kMiB;
   open_store();
@@ -251,8 +265,7 @@ TEST_F(SpaceTest, SpaceOfDroppedGroupIsReclaimedWhenIdle) {
   EXPECT_EQ(count_intact_bytes(kInode, {0, kGiB}), 400 * kRecordSize);
 }
 
-// K49: the snapshot does not record that a group was dropped.
-TEST_F(SpaceTest, KnownFailureSpaceOfDroppedGroupStaysUsedAfterARestart) {
+TEST_F(SpaceTest, SpaceOfDroppedGroupIsReclaimedAfterARestart) {
   open_store();
   for (uint64_t record = 0; record < 400; ++record) {
     const ByteRange range = get_record_range(record, kRecordSize / 4);
@@ -265,7 +278,8 @@ TEST_F(SpaceTest, KnownFailureSpaceOfDroppedGroupStaysUsedAfterARestart) {
   sync_store();
   reopen_store();
   simulator.run_for(10s);
-  EXPECT_GT(store->get_space().used_bytes, store->get_live_bytes(kGroup) * 105 / 100);
+  EXPECT_LT(store->get_space().used_bytes, store->get_live_bytes(kGroup) * 105 / 100);
+  EXPECT_EQ(count_intact_bytes(kInode, {0, kGiB}), 400 * kRecordSize);
 }
 
 TEST_F(SpaceTest, SegmentIsNotReusedDuringRead) {
