@@ -12,6 +12,8 @@ constexpr uint64_t kUnslicedExtraCost = 272 * kKiB;
 constexpr size_t kMaxUnslicedRanges = 256;
 // Smaller extents are copied together, since a fragment keeps its whole chunk in memory.
 constexpr uint64_t kMinFragmentSize = 4 * kKiB;
+// A disk can take half a minute for each attempt to read a bad sector.
+constexpr Duration kPeerReadDelay = 3s;
 
 bool is_damaged(const Extent& extent) { return extent.kind == ExtentKind::kDamaged; }
 
@@ -46,11 +48,8 @@ Task<StatusOr<ReadReply>> ReadAssembler::read_ranges(GroupId group, InodeId inod
                              4 * context_.options.read_slice_cost),
         .allows_partial_result = false,
         .allows_read_ahead = allows_read_ahead};
-    StatusOr<RangeContents> contents = co_await context_.store.read(group, inode, ranges, limits);
+    StatusOr<RangeContents> contents = co_await read_contents(group, inode, ranges, limits);
     if (!contents.ok()) co_return contents.status();
-    if (std::ranges::any_of(contents->extents, is_damaged)) {
-      LDFS_CO_RETURN_IF_ERROR(co_await repair_contents(group, *contents));
-    }
     if (!contents->next_offset) co_return make_reply(ranges, *std::move(contents));
   }
   co_return co_await read_in_slices(group, inode, ranges);
@@ -71,11 +70,8 @@ Task<StatusOr<ReadReply>> ReadAssembler::read_in_slices(GroupId group, InodeId i
   for (ReadLimits limits{.max_cost = context_.options.read_slice_cost};;) {
     // A slice from the cache does not suspend, and one that ends starts the next waiting read.
     co_await sleep_for(context_.runtime.clock, 1us);
-    StatusOr<RangeContents> contents = co_await context_.store.read(group, inode, ranges, limits);
+    StatusOr<RangeContents> contents = co_await read_contents(group, inode, ranges, limits);
     if (!contents.ok()) co_return contents.status();
-    if (std::ranges::any_of(contents->extents, is_damaged)) {
-      LDFS_CO_RETURN_IF_ERROR(co_await repair_contents(group, *contents));
-    }
     // In another epoch, records may also arrive by backfill, which the observer does not see.
     if (groups_.get_entry(group).epoch != epoch) {
       co_return make_refusal(Refusal::kBusy, "the epoch changed during the read");
@@ -83,6 +79,43 @@ Task<StatusOr<ReadReply>> ReadAssembler::read_in_slices(GroupId group, InodeId i
     buffer.add_stored_extents(contents->extents);
     if (!contents->next_offset) co_return buffer.make_reply(contents->file_size);
     limits.start_offset = *contents->next_offset;
+  }
+}
+
+Task<StatusOr<RangeContents>> ReadAssembler::read_contents(GroupId group, InodeId inode,
+                                                           const RangeList& ranges,
+                                                           ReadLimits limits) {
+  const Future<StatusOr<RangeContents>> result(context_.runtime.clock);
+  TaskGroup reads;
+  reads.spawn(forward_result(context_.store.read(group, inode, ranges, limits), result));
+  Timer timer(context_.runtime.clock);
+  if (!result.is_ready()) {
+    timer.start(kPeerReadDelay, [&] {
+      reads.spawn(forward_result(read_from_peers(group, inode, ranges, limits), result));
+    });
+  }
+  StatusOr<RangeContents> contents = co_await result;
+  timer.cancel();
+  reads.cancel_all();
+  if (contents.ok() && std::ranges::any_of(contents->extents, is_damaged)) {
+    LDFS_CO_RETURN_IF_ERROR(co_await repair_contents(group, *contents));
+  }
+  co_return contents;
+}
+
+Task<StatusOr<RangeContents>> ReadAssembler::read_from_peers(GroupId group, InodeId inode,
+                                                             const RangeList& ranges,
+                                                             ReadLimits limits) {
+  limits.omits_payload = true;
+  for (;; co_await sleep_for(context_.runtime.clock, kPeerReadDelay)) {
+    StatusOr<RangeContents> contents = co_await context_.store.read(group, inode, ranges, limits);
+    if (!contents.ok()) continue;
+    FetchResult fetched = co_await repairer_.fetch_extents(group, contents->extents);
+    if (!fetched.missing_parts.empty() || fetched.has_superseded_parts) continue;
+    hit_probe<"server.read_from_peers">();
+    repairer_.request_scrub(group);
+    contents->extents = std::move(fetched.parts);
+    co_return contents;
   }
 }
 

@@ -19,6 +19,12 @@ class ReadAssembler {
 
  private:
   Task<StatusOr<ReadReply>> read_in_slices(GroupId group, InodeId inode, const RangeList& ranges);
+  // As Store::read(), but with repairs, and with other servers' copies if the disk does not answer.
+  Task<StatusOr<RangeContents>> read_contents(GroupId group, InodeId inode, const RangeList& ranges,
+                                              ReadLimits limits);
+  // Returns only once it has succeeded.
+  Task<StatusOr<RangeContents>> read_from_peers(GroupId group, InodeId inode,
+                                                const RangeList& ranges, ReadLimits limits);
   // Replaces the kDamaged extents of `contents` with valid ones.
   Task<Status> repair_contents(GroupId group, RangeContents& contents);
 

@@ -25,7 +25,7 @@ Repairer::Repairer(ServerContext& context, GroupTable& groups, PeerChannels& cha
   tasks_.spawn(run_damage_repair());
 }
 
-Task<RepairResult> Repairer::repair_extents(GroupId group, std::span<const Extent> extents) {
+Task<FetchResult> Repairer::fetch_extents(GroupId group, std::span<const Extent> extents) {
   std::vector<Extent> missing;
   std::ranges::copy_if(extents, std::back_inserter(missing),
                        [](const Extent& extent) { return extent.kind == ExtentKind::kDamaged; });
@@ -48,6 +48,13 @@ Task<RepairResult> Repairer::repair_extents(GroupId group, std::span<const Exten
     std::ranges::move(reply->extents, std::back_inserter(parts));
   }
   std::ranges::sort(parts, {}, &Extent::get_first_key);
+  co_return FetchResult{std::move(parts), std::move(missing), have_all_answered,
+                        has_superseded_parts};
+}
+
+Task<RepairResult> Repairer::repair_extents(GroupId group, std::span<const Extent> extents) {
+  auto [parts, missing, have_all_answered, has_superseded_parts] =
+      co_await fetch_extents(group, extents);
   Status install_status;
   if (!parts.empty() && groups_.holds_copy(group)) {
     install_status =
@@ -235,7 +242,7 @@ Task<> Repairer::run_damage_repair() {
     co_await sleep_for(context_.runtime.clock, delay);
     const TimePoint start_time = context_.now();
     for (const GroupId group : absl::btree_set<GroupId>(groups_.get_held_groups())) {
-      if (!context_.store.has_damage(group)) continue;
+      if (suspected_groups_.erase(group) == 0 && !context_.store.has_damage(group)) continue;
       (co_await scrub_group(group, ScrubMode::kBackground)).IgnoreError();
     }
     delay = std::max(kMinRepairInterval, 2 * (context_.now() - start_time));

@@ -8,9 +8,17 @@
 
 namespace ldfs {
 
-struct RepairResult {
+struct FetchResult {
   std::vector<Extent> parts;  // What other servers had, sorted.
   // What no server that answered had, either valid or overwritten.
+  std::vector<Extent> missing_parts;
+  bool have_all_answered = true;
+  bool has_superseded_parts = false;
+};
+
+struct RepairResult {
+  // As in FetchResult.
+  std::vector<Extent> parts;
   std::vector<Extent> missing_parts;
   uint64_t still_damaged_bytes = 0;  // Of `missing_parts`.
   // EIO if some bytes have no valid copy, and Refusal::kBusy if the caller should read them again
@@ -25,9 +33,13 @@ class Repairer {
   // Starts the background scrub.
   Repairer(ServerContext& context, GroupTable& groups, PeerChannels& channels);
 
-  // Fetches the kDamaged ones of `extents`, which are sorted, and stores them if there is space.
+  // Fetches the kDamaged ones of `extents`, which are sorted, from the other servers.
+  Task<FetchResult> fetch_extents(GroupId group, std::span<const Extent> extents);
+  // Also stores them if there is space.
   Task<RepairResult> repair_extents(GroupId group, std::span<const Extent> extents);
   Task<StatusOr<ScrubReply>> handle(ScrubRequest request);
+  // Has `group` scrubbed in the background soon.
+  void request_scrub(GroupId group) { suspected_groups_.insert(group); }
 
  private:
   enum class ScrubMode : uint8_t {
@@ -52,6 +64,7 @@ class Repairer {
   GroupTable& groups_;
   PeerChannels& channels_;
   GroupId last_requested_group_ = std::numeric_limits<GroupId>::max();
+  absl::btree_set<GroupId> suspected_groups_;
   TaskGroup tasks_;
 };
 

@@ -49,6 +49,8 @@ struct ReadLimits {
   // If false, a read that would have a `next_offset` returns no extents.
   bool allows_partial_result = true;
   bool allows_read_ahead = true;
+  // Reads only the index, and returns each extent as kDamaged.
+  bool omits_payload = false;
 };
 
 struct RangeContents {

@@ -19,14 +19,15 @@ bool is_injected_error(const Status& status) {
 }
 
 template <typename T>
-Task<T> SimulatedDisk::submit_operation(size_t byte_count, absl::AnyInvocable<T()> operation) {
+Task<T> SimulatedDisk::submit_operation(size_t byte_count, absl::AnyInvocable<T()> operation,
+                                        Duration extra_latency) {
   const Future<T> completion(clock_);
   const uint64_t sequence = next_sequence_++;
   pending_operations_[sequence] = [this, completion, operation = std::move(operation)]() mutable {
     T result = operation();
     if (!is_abandoning_) completion.set_value(std::move(result));
   };
-  events_.schedule(draw_latency(byte_count), [this, sequence] {
+  events_.schedule(draw_latency(byte_count) + extra_latency, [this, sequence] {
     if (auto node = pending_operations_.extract(sequence)) node.mapped()();
   });
   co_return co_await completion;
@@ -40,7 +41,8 @@ class SimulatedDisk::OpenFile final : public File, public std::enable_shared_fro
   Task<StatusOr<Buffer>> read(uint64_t offset, size_t length) override {
     check_alignment(offset, length);
     return disk_.submit_operation<StatusOr<Buffer>>(
-        length, [=, self = shared_from_this()] { return self->apply_read(offset, length); });
+        length, [=, self = shared_from_this()] { return self->apply_read(offset, length); },
+        image_->has_bad_block({offset, offset + length}) ? disk_.options_.bad_block_latency : 0s);
   }
 
   Task<Status> write(uint64_t offset, Buffer data, Durability durability) override {

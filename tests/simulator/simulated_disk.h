@@ -22,6 +22,7 @@ struct SimulatedDiskOptions {
   Duration min_latency = 50us;
   Duration max_latency = 500us;
   uint64_t bytes_per_second = 2 * kGiB;
+  Duration bad_block_latency{};  // Added to a read that includes one.
   // Probabilities of errors. A failed write may take effect; a failed sync loses unsynced data.
   double read_error_probability = 0;
   double write_error_probability = 0;
@@ -95,7 +96,8 @@ class SimulatedDisk final : public Disk {
   // Runs `operation` after the latency of a transfer of `byte_count`, even if the caller is
   // cancelled meanwhile.
   template <typename T>
-  Task<T> submit_operation(size_t byte_count, absl::AnyInvocable<T()> operation);
+  Task<T> submit_operation(size_t byte_count, absl::AnyInvocable<T()> operation,
+                           Duration extra_latency = {});
   Duration draw_latency(size_t byte_count);
   Status inject_error(double probability, std::string_view operation_name);
   Status check_space(const FileImage& image, uint64_t new_size) const;

@@ -140,6 +140,12 @@ Task<StatusOr<RangeContents>> read_ranges(StoreContext& context, ExtentIndex& in
   if (selection.next_offset && !limits.allows_partial_result) {
     co_return RangeContents{{}, *file_size, limits.start_offset};
   }
+  if (limits.omits_payload) {
+    RangeContents contents{{}, *file_size, selection.next_offset};
+    for (const IndexEntry& entry : selection.entries)
+      contents.extents.push_back(make_extent(entry, std::nullopt));
+    co_return contents;
+  }
   if (context.is_read_ahead_enabled && limits.allows_read_ahead && ranges.size() == 1 &&
       !selection.entries.empty() && !selection.next_offset) {
     start_read_ahead(context.chunk_cache, index, selection.entries);

@@ -317,5 +317,56 @@ TEST_P(ForeignFileTest, WriteAgesOfAnotherClusterLetNoDelayedWriteWin) {
   EXPECT_TRUE(is_stored(younger));
 }
 
+class SlowSectorTest : public RouteScenario {
+ protected:
+  // The primary's copy of the result is in a block whose reads fail after `latency`.
+  Mutation write_to_bad_block(Duration latency) {
+    start_cluster();
+    Mutation write = write_range(open_file());
+    run_for(10s);
+    SimulatedDisk& disk = find_member(0).get_disk();
+    disk.get_options().bad_block_latency = latency;
+    for (const auto& [name, image] : disk.get_files()) {
+      const size_t offset =
+          image->read(0, image->get_size()).view().find(make_content(write.tag, kRange));
+      if (offset != std::string_view::npos) image->add_bad_block(offset);
+    }
+    return write;
+  }
+};
+LDFS_INSTANTIATE_ROUTES(SlowSectorTest);
+
+TEST_P(SlowSectorTest, SlowErrorsFailNoReadAndAreRepaired) {
+  const Mutation write = write_to_bad_block(30s);
+  EXPECT_TRUE(is_stored(write));
+  run_for(3min);
+  EXPECT_EQ(get_probe_count("server.extent_repaired"), 1);
+  require_ok(read_range(open_file(), kRange, 1s).status());
+}
+
+TEST_P(SlowSectorTest, HungReadSurvivesAnOverwriteOfAPart) {
+  write_to_bad_block(24h);
+  const ClientFile writer = open_file();
+  HeldMessages& fetch = proxy_->hold_messages({.type = MessageType::kFetchRange});
+  const ClientFile reader = open_file();
+  const auto read = reader.client->start_task(reader.client->read_range(reader, kRange, kTimeout));
+  wait_until_held(fetch);
+  fetch.reset_senders();
+  write_range(writer, {kRange.begin + 100, kRange.end - 100});
+  wait_until("the read", [&] { return read->has_value(); });
+  require_ok((*read)->status());  // The check of the history verifies its bytes.
+}
+
+TEST_P(SlowSectorTest, SlowReadOfTheOnlyCopySucceeds) {
+  options_.server_count = 1;
+  options_.manager.replicas = 1;
+  start_cluster();
+  const Mutation write = write_range(open_file());
+  run_for(10s);
+  SimulatedDiskOptions& options = find_member(0).get_disk().get_options();
+  options.min_latency = options.max_latency = 8s;
+  EXPECT_TRUE(is_stored(write));
+}
+
 }  // namespace
 }  // namespace ldfs

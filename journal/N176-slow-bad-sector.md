@@ -1,0 +1,13 @@
+# N176: A bad sector whose reads fail slowly failed a restore
+
+- **Found by:** an independent test of the core
+- **Symptom:** Each read of one block gave `EIO` after 15 s, or hung. The restore timed out, although the other copy was intact.
+- **Cause:** The server read the block five times before it asked another copy, and no read had a time limit.
+- **Fix:** After 3 s it reads the index again, and fetches those versions from the other copies, as a repair does. The first
+  complete result wins. If that is the peers', it scrubs the group in the background, which finds and repairs the block.
+- **Rejected:** A timeout that counts as damage: an overloaded disk with the only copy would give `EIO`. Taking the disk
+  out of service: without a spare, one sector would stop all writes.
+- **What remains, by reading:** A read waits for such a block if it holds an index page. A read that never returns
+  blocks that shard's background repair, and keeps one of its 64 read slots and its share of 8 MiB.
+- **Cost:** A timer for each read that waits for the disk. A disk that is over 3 s behind causes reads on its peers, and background scrubs.
+- **Tests:** `SlowSectorTest`. The original case restores in 3.1 s.
