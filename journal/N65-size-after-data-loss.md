@@ -9,6 +9,7 @@
 - **Fix, in part:** `ldfs get PATH -` writes the bytes up to the size that the other groups know, and then fails with a
   message that the file may have had more. `stat`, reads that reach the end, and `get` to a file still give `EIO`.
 - **Rejected:** The size of the other groups as the file's size: a sparse file would be cut without an error. A record
-  of each file's groups in the managers: it puts them into the write path.
+  of each file's groups in the managers: it puts them into the write path. The size in the managers at each close:
+  a writer that has died, or still has the file open, has reported nothing, so its acknowledged bytes would be cut without an error.
 - **Cost:** None.
 - **Tests:** `test_intact_files_stay_readable`; `test_intact_files_keep_their_size` is expected to fail.

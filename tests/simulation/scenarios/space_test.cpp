@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "server/recovery/deletion_reserve.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ldfs {
@@ -291,7 +292,23 @@ TEST_P(ClusterSpaceTest, RecordsThatOutliveTheirPrimaryBlockNoRead) {
 
 // K32: a restarted member that lacks the records cannot prove that it never had them.
 TEST_P(ClusterSpaceTest, KnownFailureRecordsThatOutliveTheirFullPrimaryBlockReads) {
-  EXPECT_EQ(get_errno(read_after_member_fills_up(0, /*restarts_before_retry=*/true)), ETIMEDOUT);
+  options_.server_count = 2;
+  start_cluster();
+  ServerNode& primary = find_member(0);
+  const ClientFile file = open_file();
+  write_range(file, kNeighborRange);
+  primary.get_disk().get_options() = {.min_latency = 1s, .max_latency = 1s};
+  start_write(file, {0, 1}, 1s);  // Its disk write may survive, and holds up the next one.
+  run_for(50ms);
+  start_write(file, kRange, 1s);
+  run_for(50ms);
+  primary.get_disk().get_options() = {};
+  set_capacity(primary, 512 * kKiB);
+  EXPECT_EQ(get_errno(read_range(file).status()), ETIMEDOUT);
+  require_ok(read_range(file, kNeighborRange).status());
+
+  set_capacity(primary, options_.server.store.capacity_bytes);
+  require_ok(read_range(file).status());
 }
 
 TEST_P(ClusterSpaceTest, BackfillLeavesSpaceForWrites) {
@@ -384,6 +401,39 @@ TEST_P(ClusterSpaceTest, KnownFailureTruncateFailsOnFullFileSystems) {
   for (ServerNode& server : cluster_->get_servers()) server.restart();
   run_for(5s);
   EXPECT_EQ(wait_for_result(start_truncate(open_file(), 0, kTimeout)), ENOSPC);
+}
+
+// K38: a server deletes only the inodes that it has recorded.
+TEST(DeletionReserveTest, KnownFailureFullFileSystemTakesOnlySomeDeletions) {
+  Simulator simulator(1);
+  SimulatedProcess& process = simulator.add_process("server");
+  SimulatedDisk& disk = process.get_disk(0);
+  RecoveryJournal journal(process.get_clock(), disk);
+  DeletionReserve reserve(process.get_clock(), disk, journal);
+  ASSERT_TRUE(simulator.run_task(reserve.load_file()).ok());
+  InodeSet inodes;
+  for (InodeId inode = 2; inode < 5000; inode += 2) inodes.insert({inode, inode + 1});
+
+  const uint64_t capacity = std::exchange(disk.get_options().capacity, disk.get_used_bytes());
+  EXPECT_EQ(simulator.run_task(reserve.record_deletions(inodes)).intervals.size(), 2044);
+  disk.get_options().capacity = capacity;
+  simulator.run_for(2s);
+  EXPECT_EQ(simulator.run_task(reserve.record_deletions(inodes)), inodes);
+}
+
+// K36
+TEST_P(ClusterSpaceTest, KnownFailureSlowReclamationGivesEnospc) {
+  options_.server_count = 2;
+  options_.server.store.capacity_bytes = 4 * kMiB;
+  start_cluster();
+  const ClientFile file = open_file();
+  fill_file(file);
+  ASSERT_EQ(wait_for_result(start_truncate(file, 0, kTimeout)), 0);
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.get_disk().get_options() = {.min_latency = 5s, .max_latency = 5s};
+  }
+  EXPECT_EQ(wait_for_result(start_write(file, kCheckpointRange, 8s)), ENOSPC);
+  EXPECT_GT(get_probe_count("server.reclamation_too_slow"), 0);
 }
 
 }  // namespace

@@ -105,5 +105,16 @@ TEST_F(SubstitutionTest, CopyingAfterARestartYieldsToARestore) {
   EXPECT_TRUE(are_replicas_equal());
 }
 
+// K34
+TEST_F(SubstitutionTest, KnownFailureCheckpointThatFitsGetsEnospcBesideAVerySlowServer) {
+  options_.topology.shard_count = 1;
+  start_load_with_slow_server(4, 8 * kMiB);
+  get_server(3).get_disk().get_options().bytes_per_second = kFullSpeed / 256;
+  for (int count = 0; count < 600 && sum_metric(&ServerMetrics::no_space_count) == 0; ++count)
+    run_for(1s);
+  EXPECT_GT(sum_metric(&ServerMetrics::no_space_count), 0);
+  EXPECT_LT(sum_metric(&ServerMetrics::written_bytes), 4 * 8 * kMiB / 2 * 80 / 100);
+}
+
 }  // namespace
 }  // namespace ldfs

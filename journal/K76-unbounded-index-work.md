@@ -1,0 +1,15 @@
+# K76: One overwrite or truncate visits every extent that it replaces (not reproduced)
+
+- **Found by:** reading the code; see [bounded-reads.md](bounded-reads.md)
+- **Suspicion:** That work stalls the event loop and causes a failover.
+- **Attempt:** Real servers with default settings, on a loaded machine, one run each. Each stripe had 4,194,304 extents of one byte, the most that a write can replace.
+
+| Call | Longest iteration | Failovers |
+|---|---|---|
+| Overwrite of one stripe | 139 ms | 0 |
+| Concurrent overwrites of eight stripes | 151 ms | 0 |
+| Truncate of one stripe | The whole call took 110 ms | 0 |
+
+- **What remains:** The work of a truncate grows with the file's pages in one group, and was not measured beyond one stripe.
+  The last page of a backfill has up to 100,000 applied entries, and was not measured.
+- **Test:** None, because no failure was seen.
