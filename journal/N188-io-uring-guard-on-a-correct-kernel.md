@@ -10,7 +10,7 @@ Found by a CI run. The fix of [N119](N119-io-uring-offsets.md) caused it.
 
 **Not chosen.** A probe at the start would make a new mount busy for an unmount.
 
-**What remains.** A mount that may not use io_uring itself assumes the fault. The probe's negative result is tested only with a mock, since no kernel with the fault was available.
+**What remains.** On a kernel with the fault, a `read` that resembles a continuation gets `EINTR` if the caller's memory map is hidden. A mount that may not use io_uring itself assumes the fault. The probe's negative result is tested only with a mock, since no kernel with the fault was available.
 
 **Cost.** One more idle thread.
 

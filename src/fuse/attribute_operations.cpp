@@ -17,6 +17,7 @@ Task<StatusOr<uint64_t>> query_entry_size(FileSystem& file_system, const LookupR
   SizeReporter& sizes = file_system.get_sizes();
   const auto size = co_await (is_lookup ? sizes.query_size_for_lookup(entry.capability)
                                         : sizes.query_size_for_cache(entry.capability));
+  co_await file_system.get_kernel_cache().wait_for_lowering(entry.attributes.layout.inode);
   co_await file_system.get_kernel_cache().drop_padding(entry.attributes.layout.inode);
   co_return size;
 }
@@ -151,6 +152,9 @@ Task<> reply_with_entry(FileSystem& file_system, FuseRequest& request, Location 
                         const LookupReply& entry) {
   const InodeId inode = entry.attributes.layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
+  // The replies to the own calls must not bring an older mode back.
+  if (const auto open_inode = file_system.find_open_inode(inode))
+    open_inode->attributes = entry.attributes;
   // The kernel would fail that open with EOVERFLOW, before its request.
   if (cache.should_use_sentinel(inode) &&
       has_32_bit_offsets(

@@ -240,6 +240,7 @@ void process_request(fuse_session* session, SessionState& state, Buffer request)
   if (header.opcode != FUSE_LOOKUP && (header.pid != 0 || header.opcode == FUSE_RENAME)) {
     state.file_system->get_node_aliases().remove_lookups(static_cast<pid_t>(header.pid));
   }
+  state.file_system->get_kernel_cache().record_request(static_cast<pid_t>(header.pid));
   // The references to an alias are not counted, so its FORGET request keeps the node id.
   if (header.opcode != FUSE_FORGET) {
     header.nodeid &= ~NodeAliases::kAliasMask;

@@ -108,8 +108,10 @@ bool FuseRequest::append_directory_entry(std::string& buffer, size_t max_size,
 }
 
 void FuseRequest::reply_entry(const Attributes& attributes, uint64_t size) {
-  const bool is_discarded = cache_.try_discard_reply(attributes.layout.inode, size);
+  const bool is_discarded =
+      cache_.try_discard_reply(attributes, size, get_thread_id(), /*is_lookup=*/true);
   if (send_entry(attributes, convert_entry(attributes, size)) && !is_discarded) {
+    cache_.record_reported_mode(attributes);
     cache_.record_reported_size(attributes.layout.inode, size);
   }
 }
@@ -124,8 +126,11 @@ void FuseRequest::reply_attributes(const Attributes& attributes, uint64_t size) 
   const InodeId inode = attributes.layout.inode;
   if (Attributes* directory = cache_.find_directory(inode)) *directory = attributes;
   if (is_setattr_) size = cache_.choose_changed_size(inode, size, get_thread_id());
-  if (is_setattr_ || !cache_.try_discard_reply(inode, size))
+  if (is_setattr_ ||
+      !cache_.try_discard_reply(attributes, size, get_thread_id(), /*is_lookup=*/false)) {
+    cache_.record_reported_mode(attributes);
     cache_.record_reported_size(inode, size);
+  }
   send_struct(take_request(), fuse_attr_out{.attr = convert_attributes(attributes, size)});
 }
 

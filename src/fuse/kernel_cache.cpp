@@ -19,6 +19,8 @@ using preload::kMinSentinel;
 // A notification that waits for a page must not delay those of other files.
 constexpr size_t kMaxNotifierCount = 64;
 constexpr Duration kPollInterval = 1ms;
+// The request that waits can hold a lock that the lowering needs.
+constexpr Duration kMaxLoweringDelay = 1s;
 
 // FIONREAD returns the low 32 bits of the cached size minus the file offset. Below 1 GiB these make
 // it negative, on which libstdc++ uses fstat.
@@ -52,6 +54,10 @@ ssize_t send_invalidation(int device, InodeId inode, std::optional<int64_t> page
   return write(device, &message, sizeof(message));
 }
 
+bool is_executable(const Attributes& attributes) {
+  return (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+}
+
 // Since Linux 5.8, the kernel discards the attributes of a reply whose request precedes an
 // invalidation.
 bool does_invalidation_discard_replies() { return preload::is_kernel_at_least("5.8"); }
@@ -72,7 +78,8 @@ KernelCache::KernelCache(EventLoop& loop, CallerReader& callers, int device,
 void KernelCache::add_reference(const Attributes& attributes) {
   const InodeId inode = attributes.layout.inode;
   if (attributes.is_regular_file()) {
-    ++entries_.try_emplace(inode, Entry{.sentinel = first_sentinel_}).first->second.reference_count;
+    const Entry new_entry{.sentinel = first_sentinel_, .is_executable = is_executable(attributes)};
+    ++entries_.try_emplace(inode, new_entry).first->second.reference_count;
   } else if (S_ISDIR(attributes.mode)) {
     Directory& directory = directories_[inode];
     directory = {directory.reference_count + 1, attributes};
@@ -183,20 +190,38 @@ uint64_t KernelCache::choose_changed_size(InodeId inode, uint64_t size, pid_t th
   if (!entry) return size;
   entry->last_size = size;
   entry->may_be_raised = should_use_sentinel(inode);
-  entry->is_lowering = own_calls_.is_changing_attributes(thread_id) && !entry->may_be_raised;
+  entry->is_lowering = own_calls_.is_changing_attributes(thread_id);
   entry->is_size_too_large = false;
   if (entry->notification_count == 0) entry->max_raised_size = 0;
   entry->append_offsets = {};  // record_reported_size() follows.
   return entry->may_be_raised ? align_sentinel(inode) : size;
 }
 
-bool KernelCache::try_discard_reply(InodeId inode, uint64_t size) {
+bool KernelCache::try_discard_reply(const Attributes& attributes, uint64_t size, pid_t thread_id,
+                                    bool is_lookup) {
+  const InodeId inode = attributes.layout.inode;
   const Entry* entry = find_entry(inode);
-  const bool is_discarded = entry != nullptr && entry->is_raised() && size < kMinSentinel &&
-                            can_discard_replies_ && should_use_sentinel(inode) &&
-                            send_invalidation(device_, inode) >= 0;
+  if (!entry) return false;
+  if (entry->may_be_raised && !open_states_.contains(inode) && is_lookup) {
+    absl::erase_if(lowering_lookups_,
+                   [&](const auto& lookup) { return lookup.second.deadline <= clock_.now(); });
+    lowering_lookups_[thread_id] = {inode, size, clock_.now() + kMaxLoweringDelay};
+  }
+  // Only an own call shows when it has finished lowering the size of an open file.
+  const bool may_lower = lowerings_.contains(inode) ||
+                         (entry->may_be_raised && entry->is_adjusting && has_read_pages(inode));
+  if (may_lower && !is_own_thread(thread_id)) send_invalidation(device_, inode);
+  if (!entry->is_raised() || size >= kMinSentinel || !should_use_sentinel(inode)) return false;
+  // execve() checks the cached mode.
+  if (is_executable(attributes) && !entry->is_executable && !has_writer(inode)) return false;
+  const bool is_discarded = can_discard_replies_ && send_invalidation(device_, inode) >= 0;
   if (is_discarded) start_adjustment(inode);  // A reader's sentinel follows the size.
   return is_discarded;
+}
+
+void KernelCache::record_reported_mode(const Attributes& attributes) {
+  if (Entry* entry = find_entry(attributes.layout.inode))
+    entry->is_executable = is_executable(attributes);
 }
 
 void KernelCache::record_reported_size(InodeId inode, uint64_t size) {
@@ -277,6 +302,7 @@ WriteKind KernelCache::classify_write(InodeId inode, uint64_t offset) {
 }
 
 Task<> KernelCache::finish_write(InodeId inode, uint64_t end, size_t length, bool may_append) {
+  co_await wait_for_lowering(inode);
   co_await drop_padding(inode);
   Entry* entry = find_entry(inode);
   if (!entry) co_return;
@@ -358,6 +384,8 @@ Task<> KernelCache::raise_size(InodeId inode, uint64_t size) {
 
 Task<> KernelCache::refresh_size(InodeId inode) {
   if (!open_states_.contains(inode)) co_return;
+  if (is_readable(inode)) co_await wait_for_lowering_lookups(inode);
+  co_await wait_for_lowering(inode);
   const Entry* entry = find_entry(inode);
   for (; entry != nullptr && entry->is_lowering; entry = find_entry(inode)) {
     co_await size_adjusted_.wait();
@@ -400,6 +428,13 @@ Task<> KernelCache::run_notification(std::function<void()> send) {
   });
 }
 
+auto KernelCache::start_lowering(InodeId inode) {
+  return absl::Cleanup([this, position = lowerings_.insert(inode)] {
+    lowerings_.erase(position);
+    size_adjusted_.notify_all();
+  });
+}
+
 Task<Status> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id) {
   Entry* entry = find_entry(inode);
   if (!entry) co_return OkStatus();
@@ -407,6 +442,7 @@ Task<Status> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id
   if (entry->notification_count == 0) entry->max_raised_size = 0;
   const bool may_be_too_large = may_exceed(inode, size);
   if (may_be_too_large || should_use_sentinel(inode)) {
+    const auto finish_lowering = start_lowering(inode);
     record_reported_size(inode, size);  // Ends the discarding of replies.
     const SystemCall call = co_await callers_.read_system_call(thread_id);
     const int descriptor = call.number == SYS_lseek ? static_cast<int>(call.arguments[0]) : -1;
@@ -419,6 +455,7 @@ Task<Status> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id
       LDFS_CO_RETURN_IF_ERROR(co_await lower_size({inode}));
     }
   }
+  co_await wait_for_lowering(inode);
   co_await notify_size(inode, size);
   co_return OkStatus();
 }
@@ -426,6 +463,7 @@ Task<Status> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id
 // On a kernel that discards no replies, sendfile and splice bypass the page cache.
 Task<Status> KernelCache::lower_size_for_page_read(InodeId inode) {
   if (!can_discard_replies_) co_return OkStatus();
+  const auto finish_lowering = start_lowering(inode);
   co_return co_await lower_size({inode});
 }
 
@@ -441,6 +479,30 @@ Task<Status> KernelCache::lower_size(OwnCalls::Target target) {
     if (*cached_size <= get_last_size(target.inode)) co_return OkStatus();
   }
   co_return make_error(EIO, "cannot lower the cached size of inode {}", target.inode);
+}
+
+Task<> KernelCache::wait_for_lowering(InodeId inode) {
+  const TimePoint deadline = clock_.now() + kMaxLoweringDelay;
+  while (lowerings_.contains(inode) && clock_.now() < deadline) {
+    co_await size_adjusted_.wait_for(deadline - clock_.now());
+  }
+  co_await own_calls_.wait_for_queries(inode);
+}
+
+Task<> KernelCache::wait_for_lowering_lookups(InodeId inode) {
+  const auto has_smaller_size = [&](const auto& entry) {
+    const LoweringLookup& lookup = entry.second;
+    return lookup.inode == inode && lookup.size < get_last_size(inode) &&
+           clock_.now() < lookup.deadline;
+  };
+  while (std::ranges::any_of(lowering_lookups_, has_smaller_size)) {
+    co_await sleep_for(clock_, kPollInterval);
+  }
+}
+
+bool KernelCache::has_read_pages(InodeId inode) const {
+  const auto state = open_states_.find(inode);
+  return state != open_states_.end() && state->second.has_read_pages;
 }
 
 bool KernelCache::is_readable(InodeId inode) const {
@@ -491,9 +553,8 @@ std::optional<InodeId> KernelCache::resolve_own_name(pid_t thread_id, const char
   const std::optional<InodeId> inode = OwnCalls::parse_name(name);
   if (!inode || own_calls_.is_querying_attributes(thread_id)) return inode;
   // The reply would lower the size that a write has raised meanwhile.
-  if (own_calls_.is_changing_attributes(thread_id)) {
-    return needs_adjustment(*inode) ? inode : std::nullopt;
-  }
+  if (own_calls_.is_changing_attributes(thread_id) && !needs_adjustment(*inode))
+    return std::nullopt;
   send_invalidation(device_, *inode);
   return inode;
 }
@@ -502,6 +563,7 @@ void KernelCache::record_page_read(InodeId inode, std::optional<uint64_t> file_s
   // The kernel lowers the cached size to the end of a short page read.
   if (file_size) record_reported_size(inode, *file_size);
   if (Entry* entry = find_entry(inode)) entry->has_pages = true;
+  open_states_.at(inode).has_read_pages = true;
   require_exact_size(inode);
 }
 

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "fuse/caller.h"
 #include "fuse/own_calls.h"
@@ -75,8 +76,10 @@ class KernelCache {
   // The same for a SETATTR request, whose size the kernel always takes, under the inode's lock.
   uint64_t choose_changed_size(InodeId inode, uint64_t size, pid_t thread_id);
   // To be called before the reply to a LOOKUP or GETATTR request. Returns true if the cached size
-  // will stay the sentinel. Each other reply needs record_reported_size().
-  bool try_discard_reply(InodeId inode, uint64_t size);
+  // will stay the sentinel. Each other reply needs the next two.
+  bool try_discard_reply(const Attributes& attributes, uint64_t size, pid_t thread_id,
+                         bool is_lookup);
+  void record_reported_mode(const Attributes& attributes);
   void record_reported_size(InodeId inode, uint64_t size);
   void record_min_file_size(InodeId inode, uint64_t size);
   // Records and returns the result of `query`, which asks the servers for the file's size.
@@ -118,6 +121,12 @@ class KernelCache {
   // Makes the cached size `size`, or that of a later reply, while `thread_id` waits in lseek.
   Task<Status> set_size(InodeId inode, uint64_t size, pid_t thread_id);
 
+  // After the kernel has lowered the cached size, it zeroes or drops the pages past that size, also
+  // private ones. So no program may learn of a larger size until then.
+  Task<> wait_for_lowering(InodeId inode);
+  // A lookup lowers the sentinel of a closed file. That has ended by its thread's next request.
+  void record_request(pid_t thread_id) { lowering_lookups_.erase(thread_id); }
+
   OwnCalls& get_own_calls() { return own_calls_; }
   // Whether this object has sent a request. Answer it at once with get_last_size().
   bool is_own_thread(pid_t thread_id) const { return own_calls_.is_own_thread(thread_id); }
@@ -156,9 +165,10 @@ class KernelCache {
     bool is_adjusting = false;  // adjust_size() runs.
     bool has_failed_adjustment = false;  // The last one.
     bool is_size_too_large = false;      // As a query has shown since the last adjustment.
-    bool is_lowering = false;  // The kernel may have yet to take the real size from an adjustment.
+    bool is_lowering = false;  // The kernel may have yet to apply the size from an adjustment.
     bool is_size_unknown = false;
     bool has_pages = false;
+    bool is_executable = false;  // In the last reply that the kernel may have taken.
 
     bool is_raised() const { return append_offsets.get_min() >= sentinel; }
   };
@@ -166,6 +176,12 @@ class KernelCache {
   struct SizeQuery {
     uint64_t write_end = 0;    // The highest end of the local writes that have finished meanwhile.
     bool is_outdated = false;  // A query that started later has succeeded.
+  };
+
+  struct LoweringLookup {
+    InodeId inode = 0;
+    uint64_t size = 0;
+    TimePoint deadline;
   };
 
   struct Directory {
@@ -180,6 +196,7 @@ class KernelCache {
     bool is_writable = false;
     bool is_sentinel_requested = false;
     bool has_size_limit = false;
+    bool has_read_pages = false;
     bool is_size_pinned = false;           // By require_exact_size().
     uint64_t padding_offset = UINT64_MAX;  // The lowest of record_padding().
     uint64_t padding_number = 0;           // `padding_count_` after its last call.
@@ -193,6 +210,7 @@ class KernelCache {
   // Returns null unless the kernel has a reference to `inode`.
   Entry* find_entry(InodeId inode);
   bool is_readable(InodeId inode) const;
+  bool has_read_pages(InodeId inode) const;
   bool needs_adjustment(InodeId inode);
   void start_adjustment(InodeId inode);
   Task<> adjust_size(InodeId inode);
@@ -206,6 +224,9 @@ class KernelCache {
   Task<> notify_size(InodeId inode, uint64_t size);
   // For a notification that can wait for a page.
   Task<> run_notification(std::function<void()> send);
+  // Keeps `inode` in `lowerings_` while the result exists.
+  auto start_lowering(InodeId inode);
+  Task<> wait_for_lowering_lookups(InodeId inode);
   Task<Status> lower_size(OwnCalls::Target target);
 
   Clock& clock_;
@@ -217,6 +238,8 @@ class KernelCache {
   absl::flat_hash_map<InodeId, Directory> directories_;
   absl::flat_hash_map<InodeId, OpenState> open_states_;
   std::multimap<InodeId, SizeQuery> size_queries_;  // The running ones, the oldest first.
+  std::multiset<InodeId> lowerings_;
+  absl::flat_hash_map<pid_t, LoweringLookup> lowering_lookups_;
   uint64_t padding_count_ = 0;
   Condition size_adjusted_;
   std::atomic<size_t> running_notification_count_ = 0;

@@ -104,8 +104,18 @@ Task<> OwnCalls::query_attributes(size_t thread_index, Target target, Duration t
     fstatat(directory, name, &status, 0);
     return --query.query_count;
   };
-  ++query.query_count;
+  if (query.query_count++ == 0) query.inodes.clear();
+  query.inodes.insert(target.inode);
   co_await run_with_timeout(clock_, run_call(query.thread, target, query_twice), timeout, 0);
+}
+
+Task<> OwnCalls::wait_for_queries(InodeId inode) {
+  const TimePoint deadline = clock_.now() + kTimeout;
+  for (QueryThread& query : query_threads_) {
+    if (query.query_count == 0 || !query.inodes.contains(inode)) continue;
+    co_await run_with_timeout(clock_, query.thread.run([] { return true; }),
+                              deadline - clock_.now(), false);
+  }
 }
 
 Task<std::optional<uint64_t>> OwnCalls::read_cached_size(const Target& target) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <optional>
@@ -49,6 +50,8 @@ class OwnCalls {
   // Sends GETATTR requests, whose replies the kernel may discard. It takes the size from one before
   // it waits for locked pages. This waits at most for `timeout`.
   Task<> query_attributes(size_t thread_index, Target target, Duration timeout);
+  // Waits until the queries of `inode` that have been started so far have returned.
+  Task<> wait_for_queries(InodeId inode);
   // Returns nothing on failure. It waits for no page if the reply to its lookup is discarded.
   Task<std::optional<uint64_t>> read_cached_size(const Target& target);
   // Opens and closes the file, on which the kernel drops its pages.
@@ -71,6 +74,7 @@ class OwnCalls {
     QueryThread(EventLoop& loop, int device) : thread(loop, device) {}
 
     std::atomic<size_t> query_count = 0;  // Of the unfinished ones.
+    absl::flat_hash_set<InodeId> inodes;  // Of those, and perhaps of finished ones.
     ClientThread thread;
   };
 

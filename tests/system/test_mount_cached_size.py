@@ -318,3 +318,47 @@ def test_32_bit_program_opens_a_file_that_is_open(mounts, tmp_path, mode):
     (mounts[1] / "file").write_bytes(b"data")
     with (mounts[0] / "file").open(mode):
         subprocess.run([program, mode], cwd=mounts[0], check=True, timeout=DEFAULT_TIMEOUT)
+
+
+def test_open_file_can_be_executed_after_a_remote_chmod(mounts):
+    local, remote = (mount / "script" for mount in mounts)
+    remote.write_text("#!/bin/sh\n")
+    with local.open():
+        for _ in range(5):
+            remote.chmod(0o755)
+            subprocess.run([local], check=True, timeout=DEFAULT_TIMEOUT)
+            local.chmod(0o644)
+
+
+def test_private_mapping_keeps_its_changes_beside_remote_appends(mounts):
+    source = """
+        def map_file(length, offset):
+            protection = mmap.PROT_READ | mmap.PROT_WRITE
+            offset = ctypes.c_long(offset)
+            return libc.mmap(None, length, protection, mmap.MAP_PRIVATE, local, offset)
+
+        libc.mmap.restype = ctypes.POINTER(ctypes.c_byte)
+        remote = os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT)
+        os.write(remote, bytes(5000))
+        local = os.open(sys.argv[1], os.O_RDONLY)
+        data = map_file(1 << 20, 0)
+        # These mappings and their copies prolong the truncation after a reply with a new size.
+        for _ in range(40_000):
+            map_file(1, 1 << 40)
+        read_end, write_end = os.pipe()
+        for _ in range(5):
+            if os.fork() == 0:
+                os.close(write_end)
+                os._exit(len(os.read(read_end, 1)))
+        # This page fault ends the sentinel.
+        reader = threading.Thread(target=libc.strlen, args=(data,))
+        reader.start()
+        offsets = []
+        for _ in range(50):
+            os.write(remote, bytes(5000))
+            offsets.append(os.fstat(local).st_size - 1)
+            data[offsets[-1]] = 1
+        reader.join()
+        assert all(data[offset] == 1 for offset in offsets)
+    """
+    run_script([], source, *(mount / "file" for mount in mounts))
