@@ -7,6 +7,7 @@
 **Cause.** The applied table keeps a write id for an hour, for 15 s on a nearly full disk, and for less under the memory budget. After that
 the primary cannot tell whether an unanswered attempt was applied, and applying it twice could replace a younger write.
 
-**Not fixed.** No fix was attempted. The table must stay bounded; see [compaction-under-load.md](compaction-under-load.md).
+**Not fixed.** The table must stay bounded; see [compaction-under-load.md](compaction-under-load.md). Comparing the payload with the stored
+bytes instead would tell a client without the right to read what the file contains.
 
 **Test.** `ExpiredEntryTest.KnownFailureResendOfASoleWriterFails`, with a lifetime of 1 s.

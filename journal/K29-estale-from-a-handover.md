@@ -8,7 +8,17 @@
 **Cause.** The handover adds to the queues' delay, so a piece takes over 500 ms, and a younger call overtakes it. A `SIGTERM` also counts
 as a failover if the handover takes over 3 s, or if the server has a group's only complete copy; no test shows that part.
 
-**Not fixed.** Exempting the handover's pause would bring back N16; see [N106](N106-needless-estale.md).
+**No fix is possible** while P3 and P6 hold. Let A write bytes 0 to 9, and wait in a queue. B starts later, writes bytes 0 to 4, and returns. A read finds
+B's bytes beside the old ones. No server has heard of A, so none could have held B back. Then A is retried:
+
+| Result | Broken promise |
+|---|---|
+| All of A is applied | P3: a retry brings back older data. This is N16, and what 0.3.0 did. |
+| Only bytes 5 to 9 are applied | P6: A would precede B, but the read has found B without A. |
+| Nothing is applied, and A succeeds | P1 |
+
+So A must fail. Only if B covers all of A could A succeed without effect. That needs a proof that B was ordered during A's call, and
+one from the clocks would lose an acknowledged write when a clock stands still.
 
 **Test.** `SaturatedHandoverTest.KnownFailureHandoversFailOverlappingWrites`. A single handover often fails no write, so it drains one server
 after another until the first `ESTALE`, at most 20 times.

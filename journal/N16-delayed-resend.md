@@ -31,5 +31,5 @@ Two windows remain: the first second after a transmission, and a write that prec
 
 ## Test
 
-`PlantedBugTest.PausedWriterReplacesAYoungerWrite`, `DelayedPieceTest`, `DelayedWriteTest.OvertakenAttemptKeepsItsConnection`, and the variants `NO_DELAY_CHECK` and `NEWEST_FENCE` of `handover.pml`.
+`PlantedBugTest.PausedWriterReplacesAYoungerWrite`, `DelayedPieceTest`, `DelayedWriteTest.OvertakenAttempt*`, and the variants `NO_DELAY_CHECK` and `NEWEST_FENCE` of `handover.pml`.
 `DelayedPieceTest.KnownFailure*` shows the first window.

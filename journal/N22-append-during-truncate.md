@@ -14,16 +14,29 @@ An append took the size from a group that the truncate had not reached, and wrot
 
 A primary remembers each truncate until its client reports the end of the call, and the file's appends wait meanwhile. An append or copy that depends on two groups waits for the truncates of the target group, then reads the source again, and is conditional on the target's earlier tombstone. The delay is deleted.
 
-This is not complete. The primary forgets a truncate when it loses the role or the connection, and after 20 s. An append can then still follow a hole.
+A primary forgets a truncate when it loses the role or the connection, and after 20 s. The truncate could then succeed, and leave a hole before an append.
+Now such an append leaves a record in the group from which it has the size, a barrier if necessary. The appends also wait until the truncate is 1 s old, so that it is
+[delayed](N16-delayed-resend.md). It therefore either ends in time, or gets `ESTALE` in that group.
+
+## What remains
+
+A truncate that fails has cut some groups and not others, so the file has holes before later appends, and a concurrent record can lose a piece. The removed bytes
+cannot return, and another client that completed the truncate would cut writes that started after the failure (P5). Only an atomic commit across groups would avoid it.
+
+A forgotten truncate can still succeed wrongly in two cases, by reading. It resumes between the read and the removal of the overhang of an older append. Or the append is an untraceable
+write that may also fill a hole; that one commits no barrier, because a barrier makes later writes of that kind fail.
 
 ## Failed attempts
 
 A durable, exclusive marker would close that gap, and passed a model. It was not built: it makes truncates serial, and fails one with `ESTALE` after a stall, which would endanger thousands of ranks that open with `O_TRUNC`.
 
+Holding the appends until the truncate's own timeout lets a paused truncate succeed. But after a client had lost power in a truncate, an append timed out (`AppendMixTest`).
+
 ## Cost
 
-One more message for each group of a truncate. A truncating client that is paused or loses power delays the file's appends by up to 20 s.
+One more message for each group of a truncate. A truncating client that is paused or loses power delays the file's appends by up to 20 s, and one that is killed by 1 s.
+An append that starts exactly at a stripe's start usually takes one more commit.
 
 ## Test
 
-`AppendRaceTest.*PartlyAppliedTruncate`. `AppendRaceTest.KnownFailure*` shows what remains.
+`AppendRaceTest.*PartlyAppliedTruncate`, `TruncateLeavesNoHole*`, `TruncateFails*` and `TruncateThatIsPaused*`. `KnownFailureFailedTruncate*` shows what remains.

@@ -12,7 +12,13 @@ The extension's tombstone hid the overhang.
 
 ## Fix
 
-`extend` first moves any overhang. A truncate queries the size first, and afterwards moves the overhangs below its size. A truncate that fails or finds the cluster full can still leave a partial record, and so can a positional write to a later stripe of the same group.
+`extend` first moves any overhang. A truncate queries the size first, and afterwards moves the overhangs below its size.
+A positional write to a later stripe of the same group hides the overhang too. Its reply now says so, and its client moves the overhang.
+
+The record stays partial if that second call also dies, loses that reply or finds the cluster full. The primary also misses an overhang that is not yet committed, or on an
+index page that is not loaded. Refusing the write until the overhang is moved would close these gaps, but let a dead appender and another group's outage fail it.
+
+A tester suspected that [N120](N120-overhang-over-later-write.md) also followed a timeout or a delayed append. Its fix covers both (`AppendRaceTest.*Replaces*Write*`).
 
 ## Failed attempts
 
@@ -24,4 +30,4 @@ A size query and a read for each truncate to more than one stripe.
 
 ## Test
 
-`AppendRaceTest.*KeepsTheRecordOfADeadWriterWhole`. `AppendRaceTest.KnownFailureWriteFarPastTheEnd*` shows what remains.
+`AppendRaceTest.*KeepsTheRecordOfADeadWriterWhole`. `KnownFailureSecondDeadWriter*` shows what remains.

@@ -91,7 +91,7 @@ Task<StatusOr<WriteAtEndResult>> Appender::write_at_end(const Capability& capabi
       status = make_error(EFBIG, "the file has {} bytes", position);
     } else {
       const PayloadView record = make_payload_view(BufferView::borrow(part));
-      status = (co_await try_append(call, **snapshot, record, position)).status();
+      status = (co_await try_append(call, **snapshot, record, position, hole_policy)).status();
     }
     if (status.ok()) {
       call.deadline = clock.now() + call.options.timeout;
@@ -146,14 +146,31 @@ Task<Status> Appender::truncate(const Capability& capability, uint64_t size, IoO
   co_return OkStatus();
 }
 
+Task<Status> Appender::write(const Capability& capability, std::span<const IoRange> ranges,
+                             IoOptions options, bool is_ordered) {
+  const TimePoint deadline = router_.get_clock().now() + options.timeout;
+  std::vector<uint64_t> offsets;
+  options.hidden_overhangs = &offsets;
+  const Status status = co_await writer_.write(capability, ranges, std::move(options), is_ordered);
+  for (const uint64_t offset : offsets) {
+    // The record is that of another call, so an error does not concern this one.
+    Call call{capability, {}, deadline};
+    (co_await move_overhang(call, offset, {})).IgnoreError();
+  }
+  co_return status;
+}
+
 Task<StatusOr<uint64_t>> Appender::try_append(Call& call, SizeSnapshot snapshot, PayloadView record,
-                                              uint64_t max_offset) {
+                                              uint64_t max_offset, HolePolicy hole_policy) {
   const FileLayout& layout = call.capability.layout;
   const ByteRange range{snapshot.size, snapshot.size + record.data.size()};
   const uint64_t stripe_end = get_stripe(layout, range.begin).end;
   const GroupId group = locate_group(layout, range.begin);
   const GroupId next_group = locate_group(layout, stripe_end);
   LDFS_CO_RETURN_IF_ERROR(co_await close_previous_stripe(call, snapshot));
+  // A barrier would make fill_hole() refuse the holes that a truncate has left in its group.
+  if (hole_policy == HolePolicy::kRefuse)
+    LDFS_CO_RETURN_IF_ERROR(co_await confirm_size_source(call, snapshot));
   if (next_group != group && range.end > stripe_end) {
     // The copy yields to any data, which therefore must not come from a call that failed earlier.
     LDFS_CO_RETURN_IF_ERROR(co_await write_barrier(call, snapshot, next_group));
@@ -189,6 +206,18 @@ Task<Status> Appender::close_previous_stripe(Call& call, SizeSnapshot& snapshot)
   LDFS_CO_RETURN_IF_ERROR(co_await write_barrier(call, snapshot, previous_group));
   closed_stripe_ = stripe;
   co_return OkStatus();
+}
+
+// The last stripe's primary may have forgotten a truncate that has yet to reach the group from
+// which the size is. With the barrier that truncate fails there, instead of succeeding with a hole.
+Task<Status> Appender::confirm_size_source(Call& call, SizeSnapshot& snapshot) {
+  const FileSize& target = snapshot.groups[locate_group(call.capability.layout, snapshot.size)];
+  const auto source = std::ranges::find(snapshot.groups, snapshot.size, &FileSize::size);
+  if (target.size == snapshot.size || target.newest_tombstone == Version{} ||
+      source == snapshot.groups.end()) {
+    co_return OkStatus();
+  }
+  co_return co_await write_barrier(call, snapshot, source - snapshot.groups.begin());
 }
 
 Task<Status> Appender::write_barrier(Call& call, SizeSnapshot& snapshot, GroupId group) {

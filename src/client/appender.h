@@ -24,6 +24,9 @@ class Appender {
   // These two are those of Client. They keep the record of each concurrent or failed append whole.
   Task<Status> extend(const Capability& capability, uint64_t size, IoOptions options);
   Task<Status> truncate(const Capability& capability, uint64_t size, IoOptions options);
+  // Writer::write(), after which it moves the overhangs that the write has hidden.
+  Task<Status> write(const Capability& capability, std::span<const IoRange> ranges,
+                     IoOptions options, bool is_ordered = false);
 
  private:
   using Snapshot = std::shared_ptr<const SizeSnapshot>;
@@ -36,11 +39,13 @@ class Appender {
 
   // Appends the first record of `data`, if the file has room for all of them.
   Task<StatusOr<uint64_t>> append_record(Call& call, std::string_view data);
-  // These four fail with Refusal::kConditionFailed if the file has changed since `snapshot`.
+  // These five fail with Refusal::kConditionFailed if the file has changed since `snapshot`.
   // Appends `record` at an offset from the size to `max_offset`, and returns its end.
   Task<StatusOr<uint64_t>> try_append(Call& call, SizeSnapshot snapshot, PayloadView record,
-                                      uint64_t max_offset);
+                                      uint64_t max_offset,
+                                      HolePolicy hole_policy = HolePolicy::kRefuse);
   Task<Status> close_previous_stripe(Call& call, SizeSnapshot& snapshot);
+  Task<Status> confirm_size_source(Call& call, SizeSnapshot& snapshot);
   // Commits a tombstone that cuts nothing, with which all delayed requests to extend `group`
   // conflict. Updates `snapshot`.
   Task<Status> write_barrier(Call& call, SizeSnapshot& snapshot, GroupId group);

@@ -206,8 +206,8 @@ Task<Status> Client::write(const FileHandle& file, std::string_view data, uint64
     const IoRange range = make_write_range(data, offset);
     // If the second piece of a log record arrived first, a reader would find zeros before it.
     const bool is_ordered = data.size() <= file.capability.layout.stripe_size;
-    status = co_await components_->writer.write(file.capability, {&range, 1}, std::move(options),
-                                                is_ordered);
+    status = co_await components_->appender.write(file.capability, {&range, 1}, std::move(options),
+                                                  is_ordered);
   }
   co_return status.ok() ? status : describe_io_error(status, "write", file, data.size(), offset);
 }
@@ -275,7 +275,7 @@ Task<Status> Client::write_list(const FileHandle& file, std::span<const IoRange>
   for (RangeRuns runs(ranges); !runs.empty();) {
     const std::span<const IoRange> run = runs.take_run();
     options.timeout = deadline.start_run(run);
-    const Status status = co_await components_->writer.write(file.capability, run, options);
+    const Status status = co_await components_->appender.write(file.capability, run, options);
     if (!status.ok()) co_return describe_list_error(status, "write", file, run);
     options.call_start = nullptr;  // The next run may overlap this one.
   }

@@ -93,6 +93,8 @@ struct IoOptions {
   // For Client::write_list(): gets the ranges that fail with ESTALE. They then fail neither the
   // call nor the other ranges of their pieces.
   RefusedRanges* refused_ranges = nullptr;
+  // Set by Client. Gets each WriteReply::hidden_overhang.
+  std::vector<uint64_t>* hidden_overhangs = nullptr;
 };
 
 }  // namespace ldfs

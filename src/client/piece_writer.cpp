@@ -58,11 +58,7 @@ Task<Status> PieceWriter::write_piece() {
       LDFS_CO_RETURN_IF_ERROR(co_await handle_failure(reply.status()));
       continue;
     }
-    reservation_.handle_answer();
-    router_.get_pool().record_fences(route_.get_server(), reply->map_revision, reply->fences);
-    get_server_clock().record_reply({send_time, clock_.now()}, reply->server_time);
-    call_.start.record_bulk_fences(reply->requested_fences);
-    result_ = {reply->append_offset, reply->record_version};
+    record_reply(*reply, send_time);
     if (!reply->conflict) co_return OkStatus();
     const Status status = handle_conflict({*reply->conflict, send_time, reply->server_time.time});
     if (get_errno(status) == ESTALE && call_.options.refused_ranges != nullptr) {
@@ -87,6 +83,16 @@ void PieceWriter::record_first_transmission() {
   }
   const std::optional<Version> bulk_fence = call_.start.find_group(request_.group)->bulk_fence;
   request_.fence = std::max(request_.fence, bulk_fence.value_or(Version{}));
+}
+
+void PieceWriter::record_reply(const WriteReply& reply, TimePoint send_time) {
+  reservation_.handle_answer();
+  router_.get_pool().record_fences(route_.get_server(), reply.map_revision, reply.fences);
+  get_server_clock().record_reply({send_time, clock_.now()}, reply.server_time);
+  call_.start.record_bulk_fences(reply.requested_fences);
+  if (reply.hidden_overhang && call_.options.hidden_overhangs != nullptr)
+    call_.options.hidden_overhangs->push_back(*reply.hidden_overhang);
+  result_ = {reply.append_offset, reply.record_version};
 }
 
 WriteRequestView PieceWriter::prepare_attempt() {

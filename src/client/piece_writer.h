@@ -61,6 +61,7 @@ class PieceWriter {
   };
 
   void record_first_transmission();
+  void record_reply(const WriteReply& reply, TimePoint send_time);
   WriteRequestView prepare_attempt();
   bool stage_payload();
   bool needs_payload() const {

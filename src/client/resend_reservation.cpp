@@ -37,10 +37,12 @@ std::optional<bool> ResendReservation::poll_reservation(
           return;
         }
         query->renewal_time = query->send_time + kMaxAnswerAge;
-        query->is_granted =
-            reply.ok() &&
-            (!reply->age || is_provably_older(*reply->age, clock_.now() - call_start_time_));
-        query->is_late = reply.ok() && reply->is_late;
+        const Duration elapsed = clock_.now() - call_start_time_;
+        // A delayed piece that is overtaken would get ESTALE on its old connection too.
+        query->is_late =
+            reply.ok() && (reply->is_late || (reply->is_overtaken && elapsed >= kTicketLifetime));
+        query->is_granted = reply.ok() && (query->is_late || !reply->age ||
+                                           is_provably_older(*reply->age, elapsed));
         on_reply.schedule();
       },
       Destination::make(primary));

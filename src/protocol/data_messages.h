@@ -97,6 +97,8 @@ struct WriteReply {
   ServerTime server_time;  // At which the ages in `conflict` hold.
   // For each of the server's active groups, a version that was ordered by `fence_time`.
   std::vector<GroupVersion> requested_fences;
+  // The offset of an overhang that appenders no longer find, because this record follows it.
+  std::optional<uint64_t> hidden_overhang;
 };
 
 // What a request requires of its group's FileSize.
@@ -171,12 +173,14 @@ struct ReserveResendReply {
   std::optional<Duration> age;
   // The group has failed over during the call, so the piece is late and nothing is reserved.
   bool is_late = false;
+  // A younger call may have overlapped the piece already, so nothing is reserved.
+  bool is_overtaken = false;
 };
 
 // Precedes the replacement of a connection on which an attempt of `write` is unanswered. The
 // primary appends no overlapping record of another write until it has appended this one, this
 // connection or the epoch ends, or kResendReservationLifetime has passed. It answers with
-// Refusal::kConditionFailed if a younger call may have overlapped the piece already.
+// Refusal::kConditionFailed if the range has another reservation.
 struct ReserveResendRequest {
   static constexpr MessageType kType = MessageType::kReserveResend;
   using Reply = ReserveResendReply;

@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "common/types.h"
+#include "protocol/data_messages.h"
 
 namespace ldfs {
 
@@ -11,23 +11,27 @@ namespace ldfs {
 class RunningTruncates {
  public:
   // Bounds the wait for a client that has lost power or is paused.
-  static constexpr Duration kLifetime = 20s;
+  static constexpr Duration kMaxLifetime = 20s;
+  // After this time a truncate's pieces are delayed and their earlier tickets have expired, so they
+  // pass no record of an append.
+  static constexpr Duration kMinLifetime = (2 * kTicketLifetime) + 10ms;
 
   void clear() { entries_.clear(); }
 
   void add_truncate(InodeId inode, const WriteId& write_id, uint64_t connection_id, TimePoint now) {
     if (now >= cleanup_time_) {
       absl::erase_if(entries_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
-      cleanup_time_ = now + kLifetime;
+      cleanup_time_ = now + kMaxLifetime;
     }
-    entries_[{inode, write_id}] = {connection_id, now + kLifetime};
+    entries_[{inode, write_id}] = {connection_id, now, now + kMaxLifetime};
   }
   void remove_truncate(InodeId inode, const WriteId& write_id) {
     entries_.erase({inode, write_id});
   }
   void remove_connection(uint64_t connection_id) {
-    absl::erase_if(entries_,
-                   [&](const auto& entry) { return entry.second.connection_id == connection_id; });
+    for (auto& [key, entry] : entries_) {
+      if (entry.connection_id == connection_id) entry.expiry_time = entry.order_time + kMinLifetime;
+    }
   }
 
   bool has_truncate(InodeId inode, TimePoint now) {
@@ -41,6 +45,7 @@ class RunningTruncates {
  private:
   struct Entry {
     uint64_t connection_id = 0;
+    TimePoint order_time;
     TimePoint expiry_time;
   };
 

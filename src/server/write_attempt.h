@@ -20,6 +20,7 @@ struct WriteAttempt {
   TimePoint max_start_time = TimePoint::max();  // Of the call, from other sources than `elapsed`.
   std::optional<uint64_t> append_offset;
   Version record_version;
+  std::optional<uint64_t> hidden_overhang;
   // Set once the copy of an overhang has been reduced to holes: whether it covers all of them.
   std::optional<bool> fills_all_holes;
   bool is_resend_reservation = false;  // It came as a ReserveResendRequest.

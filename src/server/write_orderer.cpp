@@ -91,9 +91,13 @@ void WriteOrderer::handle_group_change() {
     links.push_back(owner_.get_link(entry.members[index], group_));
   }
   if (log_ && (!is_primary || log_->get_epoch() != entry.write_epoch)) finish_epoch();
-  if (!is_primary) truncates_.clear();
+  if (!is_primary) {
+    truncates_.clear();
+    takeover_.reset();
+  }
   if (!log_ && is_primary && entry.is_writable()) {
     log_ = std::make_unique<ReplicatedLog>(context_, group_, entry.epoch, links);
+    if (!takeover_) takeover_ = {entry.epoch, context_.now()};
     if (entry.epoch > 1) ++context_.metrics.epoch_change_count;
     for (WriteAttempt& attempt : waiting_) forward_payload(attempt.request);
     for (WriteAttempt& attempt : bulk_queue_) forward_payload(attempt.request);
@@ -192,8 +196,14 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
   }
   if (!*can_serve || !is_active_) return Outcome::kBlocked;
   const bool only_waits = attempt.request.truncate_signal == TruncateSignal::kWait;
-  if ((only_waits || attempt.request.size_condition) &&
-      truncates_.has_truncate(attempt.target.inode, context_.now())) {
+  const std::optional<bool> must_wait = only_waits || attempt.request.size_condition
+                                            ? may_have_running_truncate(attempt.target.inode)
+                                            : false;
+  if (!must_wait) {
+    tasks_.spawn(load_index(std::move(attempt)));
+    return Outcome::kDone;
+  }
+  if (*must_wait) {
     hit_probe<"server.append_waits_for_truncate">();
     return Outcome::kDeferred;
   }
@@ -229,6 +239,7 @@ bool WriteOrderer::answer_resend(WriteAttempt& attempt) {
   const std::optional<Version> version = context_.store.find_applied(group_, attempt.write_id);
   if (!version) return false;
   attempt.record_version = *version;
+  record_running_truncate(attempt);
   hit_probe<"server.duplicate_write">();
   ++context_.metrics.duplicate_write_count;
   send_reply(attempt, std::nullopt);
@@ -340,8 +351,8 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
   const TimePoint start_time = attempt.max_start_time =
       std::min(attempt.get_start_time(), reservations_.get_start_time(write_id));
   reservations_.remove_write(write_id);
-  if (attempt.request.is_truncate && !attempt.request.is_conditional)
-    truncates_.add_truncate(attempt.target.inode, write_id, attempt.session->id, context_.now());
+  record_running_truncate(attempt);
+  attempt.hidden_overhang = find_hidden_overhang(attempt);
   attempt.record_version = {log_->get_epoch(), log_->get_last_version().index + 1};
   const ExtentKind kind = attempt.request.is_truncate ? ExtentKind::kTombstone : ExtentKind::kData;
   log_->append(std::move(attempt));
@@ -367,15 +378,18 @@ void WriteOrderer::reserve_resend(const WriteAttempt& attempt, const NewerRecord
     for (const auto& age : {conflict.age, conflict.recovered_age, conflict.expired_age}) {
       if (age) merge_age(reply.age, *age);
     }
-    if ((reply.age && *reply.age <= attempt.request.elapsed) ||
-        !reservations_.try_reserve(attempt.session->id, attempt.write_id, attempt.target,
-                                   context_.now(), attempt.get_start_time())) {
+    reply.is_overtaken = reply.age && *reply.age <= attempt.request.elapsed;
+    if (reply.is_overtaken) {
+      hit_probe<"server.resend_reservation_refused">();
+    } else if (!reservations_.try_reserve(attempt.session->id, attempt.write_id, attempt.target,
+                                          context_.now(), attempt.get_start_time())) {
       hit_probe<"server.resend_reservation_refused">();
       attempt.send_error(
           make_refusal(Refusal::kConditionFailed, "another call overlaps the piece"));
       return;
+    } else {
+      hit_probe<"server.resend_reserved">();
     }
-    hit_probe<"server.resend_reserved">();
   }
   attempt.session->connection->send_reply(attempt.request_id, reply);
 }

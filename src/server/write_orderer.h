@@ -79,6 +79,11 @@ class WriteOrderer {
   void schedule_timer(TimePoint deadline);
 
   Outcome try_order(WriteAttempt& attempt);
+  void record_running_truncate(const WriteAttempt& attempt);
+  // Returns nothing if it needs a part of the index that is on disk.
+  std::optional<bool> may_have_running_truncate(InodeId inode);
+  // Returns the offset of an overhang that the file's size no longer shows after `attempt`.
+  std::optional<uint64_t> find_hidden_overhang(const WriteAttempt& attempt);
   Outcome try_order_at_end(WriteAttempt& attempt, SizeCondition condition);
   Outcome try_order_conditionally(WriteAttempt& attempt, bool has_newer_records);
   Task<> reduce_to_holes(WriteAttempt attempt);
@@ -130,6 +135,8 @@ class WriteOrderer {
 
   ResendReservations reservations_;
   RunningTruncates truncates_;
+  // When this process last became the primary. `truncates_` lacks those of earlier epochs.
+  std::optional<std::pair<Epoch, TimePoint>> takeover_;
   TicketTable tickets_;
   uint64_t last_ticket_number_ = 0;
   // A moving average of the time from a conflict to the caller's answer.

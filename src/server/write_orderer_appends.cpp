@@ -39,6 +39,33 @@ Task<StatusOr<std::vector<ByteRange>>> find_holes(Store& store, GroupId group, I
 
 }  // namespace
 
+void WriteOrderer::record_running_truncate(const WriteAttempt& attempt) {
+  if (!attempt.request.is_truncate || attempt.request.is_conditional) return;
+  truncates_.add_truncate(attempt.target.inode, attempt.write_id, attempt.session->id,
+                          context_.now());
+}
+
+std::optional<bool> WriteOrderer::may_have_running_truncate(InodeId inode) {
+  const TimePoint now = context_.now();
+  if (truncates_.has_truncate(inode, now)) return true;
+  const TimePoint min_start_time = now - RunningTruncates::kMinLifetime;
+  if (!takeover_ || takeover_->second <= min_start_time) return false;
+  const std::optional<FileSize> file = context_.store.find_file_size(group_, inode);
+  if (!file) return std::nullopt;
+  const Version tombstone = file->newest_tombstone;
+  return tombstone != Version{} && tombstone.epoch < takeover_->first &&
+         groups_.get_state(group_).ages.get_start_time(tombstone, now) > min_start_time;
+}
+
+std::optional<uint64_t> WriteOrderer::find_hidden_overhang(const WriteAttempt& attempt) {
+  if (attempt.request.is_truncate || attempt.request.is_conditional) return std::nullopt;
+  // A write past the group's last byte has loaded that part of the index, unless a page ends there.
+  const std::optional<FileSize> file = context_.store.find_file_size(group_, attempt.target.inode);
+  if (!file || attempt.target.range.end <= file->size) return std::nullopt;
+  const uint64_t size = get_visible_size(attempt.request.capability.layout, group_, *file);
+  return size < file->size ? std::optional(size) : std::nullopt;
+}
+
 WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
                                                      SizeCondition condition) {
   const WriteRequest& request = attempt.request;

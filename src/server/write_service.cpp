@@ -149,7 +149,8 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
                    .conflict = conflict,
                    .append_offset = attempt.append_offset,
                    .record_version = attempt.record_version,
-                   .server_time = context_.get_server_time(now)};
+                   .server_time = context_.get_server_time(now),
+                   .hidden_overhang = attempt.hidden_overhang};
   if (now - session.fence_time >= kFenceInterval) {
     session.fence_time = now;
     reply.fences = list_fences();

@@ -78,6 +78,44 @@ class AppendRaceTest : public RouteScenario {
     EXPECT_EQ(wait_for_result(truncate), 0);
     EXPECT_EQ(wait_for_result(append), 0);
   }
+  ServerNode& find_primary_at(uint64_t offset) {
+    const ClusterMap map = cluster_->load_map();
+    const GroupId group = locate_group(writer_.get_layout(), offset);
+    const ServerId server = map.get_groups().at(group).members.front().server;
+    return cluster_->find_server(map.get_servers().at(server).name);
+  }
+  // The file ends with a stripe. A truncate reaches the next stripe's group, and is paused before
+  // it reaches that stripe's. Returns its errno.
+  int append_during_paused_truncate(Duration pause, absl::FunctionRef<void()> before_append) {
+    while (&find_primary_at(size_ - 1) == &find_primary_at(size_)) size_ += kStripeSize;
+    const auto old_size = get_simulator().run_task(writer_.client->get_size(writer_, kTimeout));
+    EXPECT_EQ(wait_for_result(start_append(writer_, 'o', size_ - old_size.value())), 0);
+    group_ = locate_group(writer_.get_layout(), size_ - 1);
+    HeldMessages& attempt = proxy_->hold_messages(match_attempts(other_, /*needs_ticket=*/true));
+    const Mutation truncate = start_truncate(other_, 0, kTimeout);
+    wait_until_held(attempt);
+    run_for(20ms);
+    other_.client->pause();
+    before_append();
+    const Mutation append = start_append(writer_, 'a');
+    run_for(pause);
+    attempt.release();
+    other_.client->resume();
+    EXPECT_EQ(wait_for_result(append), 0);
+    return wait_for_result(truncate);
+  }
+  void disconnect_from_last_primary() {
+    const SimulatedHost& primary = find_primary_at(size_).get_host();
+    for (const NetworkFlow& flow : other_.client->get_host().list_flows_to(primary)) flow.reset();
+  }
+  // In a later stripe of the first stripe's group.
+  ByteRange get_far_range() const {
+    const uint64_t offset = uint64_t{kStripeSize} * other_.get_layout().group_count;
+    return {offset, offset + 1};
+  }
+  std::string read_runs_of_first_records() {
+    return describe_runs(read_range(open_file(), {0, kStripeSize + kPartSize}).value());
+  }
   Client& get_other_client() const { return other_.client->get_unrecorded_client(); }
   void extend_file(uint64_t size) {
     require_ok(get_simulator().run_task(get_other_client().extend(other_.handle, size, {})));
@@ -86,6 +124,7 @@ class AppendRaceTest : public RouteScenario {
 
   ClientFile writer_;
   ClientFile other_;
+  uint64_t size_ = kStripeSize;  // Of append_during_paused_truncate().
 };
 LDFS_INSTANTIATE_ROUTES(AppendRaceTest);
 
@@ -185,31 +224,78 @@ TEST_P(AppendRaceTest, AppendAtAStripeBoundaryWaitsForAPartlyAppliedTruncate) {
   EXPECT_THAT(read_runs(), testing::AnyOf("", "1000*a"));
 }
 
-// An expected failure of P10, which docs/guarantees.md describes. A fix must reverse the last
-// check.
-TEST_P(AppendRaceTest, KnownFailureTruncateThatIsPausedFor30SecondsLeavesAHole) {
-  ASSERT_EQ(wait_for_result(start_append(writer_, 'o', kPartSize)), 0);
-  HeldMessages& attempt = proxy_->hold_messages(match_attempts(other_, /*needs_ticket=*/true));
-  const Mutation truncate = start_truncate(other_, 0, kTimeout);
-  wait_until_held(attempt);
-  other_.client->pause();
-  const Mutation append = start_append(writer_, 'a');
-  run_for(30s);
-  attempt.release();
-  other_.client->resume();
-  EXPECT_EQ(wait_for_result(truncate), 0);
-  EXPECT_EQ(wait_for_result(append), 0);
-  EXPECT_EQ(read_runs(), "16384*0 1000*a");
+TEST_P(AppendRaceTest, TruncateThatIsPausedFor30SecondsFailsBehindAnAppend) {
+  EXPECT_EQ(append_during_paused_truncate(30s, [] {}), ESTALE);
+  EXPECT_THAT(read_runs(), testing::EndsWith("*o 1000*a"));
 }
 
-// An expected failure, which docs/guarantees.md describes. A fix must reverse the last check.
-TEST_P(AppendRaceTest, KnownFailureWriteFarPastTheEndLeavesTheRecordOfADeadWriterPartial) {
+TEST_P(AppendRaceTest, TruncateLeavesNoHoleAfterAChangeOfPrimary) {
+  const auto hand_over = [&] {
+    const ServerNode* primary = &find_primary_at(size_);
+    const SetServerModeRequest drain{primary->get_name(), ServerMode::kDraining};
+    require_ok(get_simulator().run_task(cluster_->call_manager(drain)).status());
+    wait_until("the handover", [&] { return &find_primary_at(size_) != primary; });
+  };
+  EXPECT_EQ(append_during_paused_truncate(200ms, hand_over), 0);
+  EXPECT_EQ(read_runs(), "1000*a");
+}
+
+TEST_P(AppendRaceTest, TruncateLeavesNoHoleAfterALostConnection) {
+  EXPECT_EQ(append_during_paused_truncate(200ms, [&] { disconnect_from_last_primary(); }), 0);
+  EXPECT_EQ(read_runs(), "1000*a");
+}
+
+TEST_P(AppendRaceTest, TruncateFailsIfAnAppendHasUsedTheOldSize) {
+  EXPECT_EQ(append_during_paused_truncate(3s, [&] { disconnect_from_last_primary(); }), ESTALE);
+  EXPECT_THAT(read_runs(), testing::EndsWith("*o 1000*a"));
+}
+
+// An expected failure (N22). The correct result is all the old bytes before the record, or none.
+TEST_P(AppendRaceTest, KnownFailureFailedTruncateLeavesAHoleBeforeLaterAppends) {
+  ASSERT_EQ(wait_for_result(start_append(writer_, 'o', size_t{20} * kStripeSize)), 0);
+  size_ += uint64_t{20} * kStripeSize;
+  EXPECT_EQ(append_during_paused_truncate(3s, [&] { disconnect_from_last_primary(); }), ESTALE);
+  EXPECT_THAT(read_runs(), testing::HasSubstr("*0 "));
+}
+
+TEST_P(AppendRaceTest, WriteFarPastTheEndKeepsTheRecordOfADeadWriterWhole) {
   kill_writer_before_its_copy();
-  const uint64_t offset = uint64_t{kStripeSize} * other_.get_layout().group_count;
-  require_ok(get_simulator().run_task(get_other_client().write(other_.handle, "w", offset, {})));
-  EXPECT_EQ(wait_for_result(start_append(other_, 'b', 10)), 0);
-  EXPECT_EQ(describe_runs(read_range(other_, {0, kStripeSize + kPartSize}).value()),
-            "15884*o 500*a 500*0");
+  write_range(other_, get_far_range());
+  EXPECT_EQ(read_runs_of_first_records(), "15884*o 1000*a");
+}
+
+// An expected failure (N23). The correct result is that of the previous test.
+TEST_P(AppendRaceTest, KnownFailureSecondDeadWriterLeavesTheRecordOfTheFirstPartial) {
+  kill_writer_before_its_copy();
+  const HeldMessages& copy = hold_data(other_, kStripeSize);
+  start_write(other_, get_far_range());
+  wait_until_held(copy);
+  other_.client->lose_power();
+  EXPECT_EQ(wait_for_result(start_append(open_file(), 'b', 10)), 0);
+  EXPECT_EQ(read_runs_of_first_records(), "15884*o 500*a 500*0");
+}
+
+TEST_P(AppendRaceTest, OverhangOfATimedOutAppendReplacesNoLaterWrite) {
+  HeldMessages& copy = hold_data(writer_, kStripeSize);
+  EXPECT_EQ(wait_for_result(start_append(writer_, 'a', 2 * kPartSize, 100ms)), ETIMEDOUT);
+  require_ok(
+      get_simulator().run_task(get_other_client().write(other_.handle, "ww", kStripeSize, {})));
+  extend_file(kStripeSize + 700);
+  copy.release_without_reset();
+  EXPECT_EQ(wait_for_result(start_append(writer_, 'b', 10)), 0);
+  EXPECT_EQ(read_runs(), "15884*o 500*a 2*w 498*a 200*0 10*b");
+}
+
+TEST_P(AppendRaceTest, DelayedAppendReplacesNoWriteBelowAnExtension) {
+  HeldMessages& record = hold_data(writer_, kStripeSize - kPartSize);
+  const Mutation append = start_append(writer_, 'a');
+  wait_until_held(record);
+  require_ok(
+      get_simulator().run_task(get_other_client().write(other_.handle, "ww", kStripeSize, {})));
+  extend_file(kStripeSize + 700);
+  record.release();
+  EXPECT_EQ(wait_for_result(append), 0);
+  EXPECT_EQ(read_runs(), "15884*o 500*a 2*w 498*a 200*0");
 }
 
 TEST_P(AppendRaceTest, AppenderOfWholeStripesDoesNotBlockOthers) {

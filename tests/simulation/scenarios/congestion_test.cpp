@@ -20,20 +20,21 @@ class DelayedWriteTest : public RouteScenario {
 };
 LDFS_INSTANTIATE_ROUTES(DelayedWriteTest);
 
-TEST_P(DelayedWriteTest, OvertakenAttemptKeepsItsConnection) {
+TEST_P(DelayedWriteTest, OvertakenAttemptKeepsItsConnectionUntilItIsDelayed) {
   const ClientFile file_a = open_file();
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
   const Mutation a = start_write(file_a);
   wait_until_held(attempt);
   run_for(10ms);
   const Mutation b = write_range(open_file());
-  run_for(kRecoveryTime);
+  run_for(450ms);
+  EXPECT_GT(get_probe_count("server.resend_reservation_refused"), 0);
+  EXPECT_EQ(get_probe_count("client.connection_replaced"), 0);
+  run_for(kRecoveryTime - 450ms);
   attempt.release();
 
   EXPECT_EQ(wait_for_result(a), ESTALE);
   EXPECT_TRUE(is_stored(b));
-  EXPECT_GT(get_probe_count("server.resend_reservation_refused"), 0);
-  EXPECT_EQ(get_probe_count("client.connection_replaced"), 0);
 }
 
 TEST_P(DelayedWriteTest, YoungerCallWaitsForADelayedResend) {
@@ -200,7 +201,9 @@ class ShortDelayTest : public RouteScenario {
     start_read(file_a_);
     wait_until_held(reply);
     Mutation a;
-    // This earlier overtaken write keeps the client from replacing the connection.
+    // The probes are delayed too, so the client does not replace the connection.
+    HeldMessages& probes = proxy_->hold_messages(
+        {.type = MessageType::kGetFences, .source = file_a_.client}, SIZE_MAX);
     run_overtaken_write([&] {
       start_read(file_b_);
       run_for(840ms);
@@ -209,6 +212,7 @@ class ShortDelayTest : public RouteScenario {
       write_range(file_b_, kNeighborRange);
       run_for(400ms);
       reply.release();
+      probes.release();
     });
     for (const auto& read : reads) wait_until("a read ends", [&] { return read->has_value(); });
     return wait_for_result(a);
@@ -264,8 +268,7 @@ TEST_P(ShortDelayTest, KnownFailureShortageOfReadMemoryFailsAWriteOfANewWriter) 
 using BrokenLinkTest = RouteScenario;
 LDFS_INSTANTIATE_ROUTES(BrokenLinkTest);
 
-// K31. The correct result is that both calls end within 1 s.
-TEST_P(BrokenLinkTest, KnownFailureOvertakenWriteBlocksItsConnectionForSeconds) {
+TEST_P(BrokenLinkTest, OvertakenWriteDoesNotBlockItsConnection) {
   start_cluster();
   const ClientFile file_a = open_file();
   const ClientFile file_b = open_file();
@@ -275,9 +278,9 @@ TEST_P(BrokenLinkTest, KnownFailureOvertakenWriteBlocksItsConnectionForSeconds) 
   const Mutation disjoint_write = start_write(file_a, kNeighborRange);
   run_for(10ms);
   const Mutation b = write_range(file_b);
-  run_for(8s);
-  EXPECT_FALSE(a.result->has_value());
-  EXPECT_FALSE(disjoint_write.result->has_value());
+  run_for(1s);
+  EXPECT_TRUE(a.result->has_value());
+  EXPECT_TRUE(disjoint_write.result->has_value());
 
   EXPECT_GT(get_probe_count("server.resend_reservation_refused"), 0);
   EXPECT_EQ(wait_for_result(a), ESTALE);
