@@ -11,11 +11,11 @@ DISK_COUNT = 4
 REQUIRED_LIMIT = 512 * DISK_COUNT
 
 
-def add_disks(cluster, limits):
-    """Stop server-0, and return a command that runs it with DISK_COUNT disks and `limits`."""
-    cluster.kill("server-0")
-    config_path = cluster.directory / "server-0" / "server.toml"
-    disks = [f"data/disk-{index}" for index in range(1, DISK_COUNT)]
+def add_disks(cluster, limits, name="server-0", disk_count=DISK_COUNT):
+    """Stop server `name`, and return a command to run it with `disk_count` disks and `limits`."""
+    cluster.kill(name)
+    config_path = cluster.directory / name / "server.toml"
+    disks = [f"data/disk-{index}" for index in range(1, disk_count)]
     config_path.write_text(f"additional_data_directories = {disks}\n{config_path.read_text()}")
     return ["prlimit", f"--nofile={limits}", LDFS_PROGRAM, "server", "run", "--config", config_path]
 
@@ -44,3 +44,20 @@ def test_clients_cannot_take_the_descriptors_of_further_disks(start_cluster):
         set_config_value(cluster.config_path, "timeout", "5s")
         result = cluster.run("get", "/file", "-", expected_status=1)
         assert "has its share of 240 connections" in result.stderr
+
+
+def test_documented_limit_suffices_for_replicating_servers(start_cluster):
+    """The limit of docs/deployment.md covers the connections between all disks of all servers."""
+    server_count, disk_count, client_count = 4, 8, 400
+    limit = round(2.2 * client_count) + 512 * disk_count
+    cluster = start_cluster(servers=server_count, capacity="200MiB")
+    with contextlib.ExitStack() as stack:
+        for name in cluster.get_node_names("server"):
+            command = add_disks(cluster, limit, name, disk_count)
+            log = stack.enter_context((cluster.directory / name / "log").open("a"))
+            server = stack.enter_context(subprocess.Popen(command, stderr=log))
+            stack.callback(server.kill)
+        cluster.wait_until_balanced(group_count=16 * server_count * disk_count)
+        options = ["/file", "--size=600MiB", "--processes=2"]
+        cluster.run("bench", "checkpoint", *options, f"--writers={client_count}")
+        cluster.run("bench", "restore", *options, f"--readers={client_count}", "--time-limit=20s")
