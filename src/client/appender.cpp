@@ -10,6 +10,7 @@ constexpr int kOverhangDelayFactor = 8;
 constexpr int kRemainingTimeDivisor = 32;
 // A longer step has waited for an outage, and says nothing about contention.
 constexpr Duration kMaxStepTime = 100ms;
+constexpr Duration kFenceRefreshInterval = 5s;  // A full server keeps a write id for 15 s.
 
 bool has_condition_failed(const Status& status) {
   return find_refusal(status) == Refusal::kConditionFailed;
@@ -241,8 +242,20 @@ Task<Status> Appender::fill_hole(Call& call, Snapshot snapshot, std::string_view
       .status();
 }
 
+// A size query has no fences, and a resent append fails if write ids above its fence have expired.
+void Appender::refresh_fences(const FileLayout& layout) {
+  const TimePoint now = router_.get_clock().now();
+  if (now < next_refresh_time_) return;
+  next_refresh_time_ = now + kFenceRefreshInterval;
+  for (GroupId group = 0; group < layout.group_count; ++group) {
+    if (const auto primary = router_.get_routes().find_primary(group))
+      router_.get_pool().query_fences(*primary);
+  }
+}
+
 Task<SizeQuerier::Result> Appender::find_end(Call& call, uint64_t sufficient_size) {
   const FileLayout& layout = call.capability.layout;
+  refresh_fences(layout);
   std::optional<uint64_t> awaited_overhang;
   for (std::optional<std::pair<GroupId, Version>> awaited_tombstone;;) {
     const TimePoint start_time = router_.get_clock().now();

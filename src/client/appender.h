@@ -50,6 +50,7 @@ class Appender {
   // conflict. Updates `snapshot`.
   Task<Status> write_barrier(Call& call, SizeSnapshot& snapshot, GroupId group);
   Task<Status> fill_hole(Call& call, Snapshot snapshot, std::string_view piece, uint64_t offset);
+  void refresh_fences(const FileLayout& layout);
   // Returns the size at which to append, once there is no overhang, or any from `sufficient_size`
   // on.
   Task<SizeQuerier::Result> find_end(Call& call, uint64_t sufficient_size = kMaxFileSize);
@@ -74,6 +75,7 @@ class Appender {
   // barrier.
   std::tuple<InodeId, uint64_t, Version> closed_stripe_;
   AppendPacer pacer_;
+  TimePoint next_refresh_time_ = TimePoint::min();
 };
 
 }  // namespace ldfs

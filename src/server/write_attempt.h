@@ -18,6 +18,8 @@ struct WriteAttempt {
   std::shared_ptr<void> reservation;
   TimePoint arrival_time;
   TimePoint max_start_time = TimePoint::max();  // Of the call, from other sources than `elapsed`.
+  // A truncate also stands for the tombstone that it replaces, whose call may be younger.
+  TimePoint min_start_time = TimePoint::min();
   std::optional<uint64_t> append_offset;
   Version record_version;
   std::optional<uint64_t> hidden_overhang;
@@ -27,7 +29,8 @@ struct WriteAttempt {
 
   // An upper bound on the start of the caller's call.
   TimePoint get_start_time() const {
-    return std::min(max_start_time, arrival_time - clamp_duration(request.elapsed));
+    return std::max(min_start_time,
+                    std::min(max_start_time, arrival_time - clamp_duration(request.elapsed)));
   }
   // The age of the call at `time`, without this attempt's time in the network.
   Duration get_wait_time(TimePoint time) const {

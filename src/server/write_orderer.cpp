@@ -347,6 +347,8 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
              "group {} orders a record outside its active epoch", group_);
   tickets_.consume(attempt.target, ticket);
   const WriteId write_id = attempt.write_id;
+  if (attempt.request.is_truncate)
+    attempt.min_start_time = get_tombstone_start_time(attempt.target.inode);
   // A delay of the resend must not make it look younger than the calls that have waited for it.
   const TimePoint start_time = attempt.max_start_time =
       std::min(attempt.get_start_time(), reservations_.get_start_time(write_id));

@@ -79,6 +79,8 @@ class WriteOrderer {
   void schedule_timer(TimePoint deadline);
 
   Outcome try_order(WriteAttempt& attempt);
+  // Of the call behind the file's last tombstone, or TimePoint::min() without one.
+  TimePoint get_tombstone_start_time(InodeId inode);
   void record_running_truncate(const WriteAttempt& attempt);
   // Returns nothing if it needs a part of the index that is on disk.
   std::optional<bool> may_have_running_truncate(InodeId inode);

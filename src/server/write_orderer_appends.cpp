@@ -3,6 +3,8 @@
 // The client repeats a refused append under a new write id. So a refusal rests only on committed
 // state that never reverts, and a delayed attempt with the old id is refused too.
 
+#include <ranges>
+
 #include "common/probe.h"
 #include "server/write_orderer.h"
 
@@ -38,6 +40,16 @@ Task<StatusOr<std::vector<ByteRange>>> find_holes(Store& store, GroupId group, I
 }
 
 }  // namespace
+
+TimePoint WriteOrderer::get_tombstone_start_time(InodeId inode) {
+  for (const UncommittedWrite& write : std::views::reverse(log_->get_uncommitted())) {
+    if (write.attempt.request.is_truncate && write.attempt.target.inode == inode)
+      return write.attempt.get_start_time();
+  }
+  const std::optional<FileSize> file = context_.store.find_file_size(group_, inode);
+  if (!file || file->newest_tombstone == Version{}) return TimePoint::min();
+  return groups_.get_state(group_).ages.get_start_time(file->newest_tombstone, context_.now());
+}
 
 void WriteOrderer::record_running_truncate(const WriteAttempt& attempt) {
   if (!attempt.request.is_truncate || attempt.request.is_conditional) return;

@@ -34,25 +34,23 @@ class DelayedPieceTest : public RouteScenario {
   }
 
   // Pauses A, whose write `a` waits for `message`, while B writes `range`.
-  void verify_pause(const Mutation& a, HeldMessages& message, ByteRange range,
-                    absl::FunctionRef<void()> before_resume) {
+  void verify_pause(const Mutation& a, HeldMessages& message, ByteRange range) {
     file_a_.client->pause();
     message.release();
     run_for(2s);
     const Mutation b = write_range(file_b_, range);
     run_for(5s);
-    before_resume();
     file_a_.client->resume();
     EXPECT_EQ(wait_for_result(a), ESTALE);
     EXPECT_TRUE(is_stored(b));
   }
 
-  void verify_pause_in_fence_query(absl::FunctionRef<void()> before_resume) {
+  void verify_pause_in_fence_query() {
     HeldMessages& query = proxy_->hold_messages(
         {.type = MessageType::kGetFences, .is_reply = true, .destination = file_a_.client});
     const Mutation a = start_write(file_a_);
     wait_until_held(query);
-    verify_pause(a, query, kRange, before_resume);
+    verify_pause(a, query, kRange);
   }
 
   // The last data record loses its exact entry in WriteAges.
@@ -240,12 +238,12 @@ TEST_P(DelayedPieceTest, KnownFailureResendWithinATicketsLifetimeReplacesAYounge
 
 TEST_P(DelayedPieceTest, WritePausedInItsFenceQueryReplacesNoYoungerWrite) {
   run_for(61s);  // The piece must confirm its idle connection.
-  verify_pause_in_fence_query([] {});
+  verify_pause_in_fence_query();
 }
 
 TEST_P(DelayedPieceTest, WritePausedOnANewConnectionReplacesNoYoungerWrite) {
   disconnect_from_primary(file_a_);
-  verify_pause_in_fence_query([] {});
+  verify_pause_in_fence_query();
 }
 
 TEST_P(DelayedPieceTest, RestartHidesNoYoungerWriteFromAFirstTransmission) {
@@ -253,12 +251,18 @@ TEST_P(DelayedPieceTest, RestartHidesNoYoungerWriteFromAFirstTransmission) {
   for (const size_t restart_count : {1, 2}) {
     file_a_ = open_file();
     disconnect_from_primary(file_a_);
-    verify_pause_in_fence_query([&] {
-      const std::array members{&find_member(0), &find_member(1)};
-      for (ServerNode* member : std::span(members).first(restart_count)) member->restart();
-      run_for(1s);
-      require_ok(cluster_->wait_until_healthy());
-    });
+    const Mutation a = start_write(file_a_);
+    file_a_.client->pause();
+    run_for(2s);
+    const Mutation b = write_range(file_b_);
+    run_for(2s);
+    const std::array members{&find_member(0), &find_member(1)};
+    for (ServerNode* member : std::span(members).first(restart_count)) member->restart();
+    run_for(1s);
+    require_ok(cluster_->wait_until_healthy());
+    file_a_.client->resume();
+    EXPECT_EQ(wait_for_result(a), ESTALE);
+    EXPECT_TRUE(is_stored(b));
   }
 }
 
@@ -284,7 +288,7 @@ TEST_P(DelayedPieceTest, WritePausedAfterARefusalReplacesNoYoungerWrite) {
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
   const Mutation a = start_write(file_a_);
   wait_until_held(attempt);
-  verify_pause(a, attempt, kRange, [] {});
+  verify_pause(a, attempt, kRange);
   EXPECT_GT(get_probe_count("client.redirected"), 0);
 }
 
@@ -293,7 +297,7 @@ TEST_P(DelayedPieceTest, PieceThatWaitsForAGrantReplacesNoYoungerWrite) {
       {.type = MessageType::kRequestGrant, .is_reply = true, .destination = file_a_.client});
   const Mutation a = start_write(file_a_, kLongRange);
   wait_until_held(grant);
-  verify_pause(a, grant, {kLongRange.end - 100, kLongRange.end}, [] {});
+  verify_pause(a, grant, {kLongRange.end - 100, kLongRange.end});
 }
 
 TEST_P(DelayedPieceTest, PieceOutsideTheWindowReplacesNoYoungerWrite) {
@@ -437,6 +441,43 @@ TEST_P(DelayedPieceTest, LateTruncateFindsAYoungerWriteBeforeTheRecordOfAnOlderO
   attempt.reset_senders();
   EXPECT_EQ(wait_for_result(truncate), ESTALE);
   EXPECT_TRUE(is_stored(younger));
+}
+
+TEST_P(DelayedPieceTest, OlderTruncateHidesNoYoungerEqualOne) {
+  HeldMessages& tombstone = proxy_->hold_messages(match_attempts(file_b_));
+  const Mutation older_truncate = start_truncate(file_b_, 0, kTimeout);
+  wait_until_held(tombstone);
+  file_b_.client->pause();
+  run_for(2s);
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+  const Mutation a = start_write(file_a_);
+  wait_until_held(attempt);
+  file_a_.client->pause();
+  run_for(2s);
+  ASSERT_EQ(wait_for_result(start_truncate(open_file(), 0, kTimeout)), 0);
+  tombstone.release();
+  file_b_.client->resume();
+  ASSERT_EQ(wait_for_result(older_truncate), 0);
+  attempt.release();
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_EQ(read_range(file_b_).value(), "");
+}
+
+// An expected failure (N16). The correct result is ESTALE.
+TEST_P(DelayedPieceTest, KnownFailureRebootOfAllMembersHidesAYoungerWriteFromANewConnection) {
+  check_options_.reset();
+  disconnect_from_primary(file_a_);
+  const Mutation a = start_write(file_a_);
+  file_a_.client->pause();
+  run_for(2s);
+  write_range(file_b_);
+  for (ServerNode& server : cluster_->get_servers()) server.lose_power();
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  run_for(5s);
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_TRUE(is_stored(a));
 }
 
 TEST_P(DelayedPieceTest, EqualTruncatesDoNotConflict) {

@@ -94,6 +94,20 @@ TEST_P(ExpiredEntryTest, W1_ResendFailsWithEstale) {
   check_resend_is_refused([&] { replace_primary(); });
 }
 
+TEST_P(ExpiredEntryTest, ResendOfAnIdleAppenderSucceeds) {
+  const ClientFile file = open_file();
+  write_range(open_file());
+  run_for(10s);
+  const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file));
+  const auto append =
+      file.client->start_task(file.client->get_unrecorded_client().append(file.handle, "a", {}));
+  wait_until_held(attempt);
+  replace_primary();
+
+  wait_until("the append", [&] { return append->has_value(); });
+  EXPECT_EQ(*append, StatusOr<uint64_t>(kRange.end + 1));
+}
+
 // K28. The correct result is 0, since the write is applied and the file has no other writer.
 TEST_P(ExpiredEntryTest, KnownFailureResendOfASoleWriterFails) {
   const ClientFile file = open_file();
