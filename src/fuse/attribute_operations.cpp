@@ -141,7 +141,6 @@ bool has_32_bit_offsets([[maybe_unused]] const SystemCall& call) {
 #ifdef __x86_64__
   constexpr long kOpen = 5;
   constexpr long kOpenAt = 295;
-  constexpr uint64_t kLargeFileFlag = 0100000;
   if (call.number == kOpen || call.number == kOpenAt)
     return (call.arguments[call.number == kOpen ? 1 : 2] & kLargeFileFlag) == 0;
 #endif
@@ -161,6 +160,7 @@ Task<> reply_with_entry(FileSystem& file_system, FuseRequest& request, Location 
           co_await file_system.get_callers().read_system_call(request.get_thread_id())) &&
       cache.should_use_sentinel(inode)) {
     cache.require_exact_size(inode);
+    cache.record_32_bit_opener(inode);
   }
   const StatusOr<uint64_t> size = co_await query_entry_size(file_system, entry, /*is_lookup=*/true);
   request.reply_entry(entry.attributes, size.value_or(cache.get_last_size(inode)));

@@ -21,6 +21,13 @@ struct SystemCall {
   bool is_identified = false;  // Also true in a page fault.
 };
 
+// The kernel's O_LARGEFILE, which only the opens of 32-bit programs lack. libc defines it as 0.
+#ifdef __aarch64__
+inline constexpr int kLargeFileFlag = 0400000;
+#else
+inline constexpr int kLargeFileFlag = 0100000;
+#endif
+
 bool is_read_call(const SystemCall& call);
 
 // What the kernel does not pass on about a write.

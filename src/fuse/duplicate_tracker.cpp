@@ -10,13 +10,16 @@ void DuplicateTracker::add_duplicate(uint64_t handle, pid_t thread_id) {
   duplicates_.push_back({handle, thread_id});
 }
 
-void DuplicateTracker::end_duplicate(uint64_t handle, pid_t thread_id, preload::DuplicateEnd end) {
+std::optional<uint64_t> DuplicateTracker::end_duplicate(uint64_t handle, pid_t thread_id,
+                                                        preload::DuplicateEnd end) {
   const auto found = std::ranges::find_if(duplicates_, [&](const Duplicate& duplicate) {
     return duplicate.handle == handle && std::cmp_equal(duplicate.thread_id, end.announcement_id);
   });
-  const bool has_deferred_unlock = found != duplicates_.end() && found->has_deferred_unlock;
-  if (found != duplicates_.end()) duplicates_.erase(found);
-  if (end.will_close != 0 && !has_deferred_unlock) ignored_closes_.emplace(handle, thread_id);
+  if (end.will_close != 0) ignored_closes_.emplace(handle, thread_id);
+  if (found == duplicates_.end()) return std::nullopt;
+  const Duplicate duplicate = *found;
+  duplicates_.erase(found);
+  return duplicate.has_deferred_unlock ? duplicate.lock_owner : std::nullopt;
 }
 
 void DuplicateTracker::record_lock(pid_t thread_id, uint64_t lock_owner) {

@@ -14,14 +14,16 @@ namespace ldfs {
 //
 // execve() and close_range() close a duplicate without an announcement, which must not release an
 // fcntl lock that the process has taken meanwhile. That FLUSH request equals the one of the
-// program's own descriptor, so only the second of the two releases the lock.
+// program's own descriptor, so it releases the lock only when the announced close follows.
 class DuplicateTracker {
  public:
   enum class CloseKind : uint8_t { kNormal, kIgnored, kKeepsLock };
 
   void add_duplicate(uint64_t handle, pid_t thread_id);
-  void end_duplicate(uint64_t handle, pid_t thread_id, preload::DuplicateEnd end);
-  // After `thread_id` has set the fcntl lock of `lock_owner`.
+  // Returns the owner of a lock that must be released now.
+  std::optional<uint64_t> end_duplicate(uint64_t handle, pid_t thread_id,
+                                        preload::DuplicateEnd end);
+  // Both before and after `thread_id` changes the fcntl lock of `lock_owner`.
   void record_lock(pid_t thread_id, uint64_t lock_owner);
   // For each FLUSH request.
   CloseKind record_close(uint64_t handle, pid_t thread_id, uint64_t lock_owner);

@@ -52,6 +52,7 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
   KernelCache& cache = file_system.get_kernel_cache();
   // The kernel sends no FLUSH request for a program.
   if (!executes) cache.get_own_calls().add_handle(opened->handle, request.get_thread_id());
+  if ((flags & kLargeFileFlag) == 0) cache.record_32_bit_opener(inode);
   // For any other reader, lseek(SEEK_END) could fail, and sendfile could not be refused.
   if (!executes && !parameters->can_write &&
       (co_await file_system.get_callers().read_system_call(request.get_thread_id()))

@@ -114,6 +114,15 @@ void KernelCache::record_open(InodeId inode, uint64_t handle, HandleUse use) {
   if (use.appends) state.appending_handles.insert(handle);
 }
 
+void KernelCache::request_sentinel(InodeId inode) {
+  const Entry* entry = find_entry(inode);
+  if (!entry || !entry->has_32_bit_opener) open_states_.at(inode).is_sentinel_requested = true;
+}
+
+void KernelCache::record_32_bit_opener(InodeId inode) {
+  if (Entry* entry = find_entry(inode)) entry->has_32_bit_opener = true;
+}
+
 void KernelCache::record_release(InodeId inode, uint64_t handle) {
   OpenState& state = open_states_.at(inode);
   state.writing_handles.erase(handle);

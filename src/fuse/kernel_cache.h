@@ -56,7 +56,9 @@ class KernelCache {
   // Call it before the kernel gets a handle.
   void record_open(InodeId inode, uint64_t handle, HandleUse use);
   // Gives a reader the sentinel too, so that the kernel finds no end of the file without a request.
-  void request_sentinel(InodeId inode) { open_states_.at(inode).is_sentinel_requested = true; }
+  void request_sentinel(InodeId inode);
+  // Makes that do nothing from now on, since the sentinel would fail such a program's next open.
+  void record_32_bit_opener(InodeId inode);
   // Call it next. It adjusts the cached size for the new handle, unless a reply with an entry
   // follows.
   Task<> prepare_handle(InodeId inode, uint64_t handle, bool is_only_handle);
@@ -168,6 +170,7 @@ class KernelCache {
     bool is_lowering = false;  // The kernel may have yet to apply the size from an adjustment.
     bool is_size_unknown = false;
     bool has_pages = false;
+    bool has_32_bit_opener = false;
     bool is_executable = false;  // In the last reply that the kernel may have taken.
 
     bool is_raised() const { return append_offsets.get_min() >= sentinel; }

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "client/deferred_copy.h"
+#include "fuse/lock_operations.h"
 
 namespace ldfs {
 namespace {
@@ -182,10 +183,7 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
   if (command == preload::kEndDuplicate && input.size() == sizeof(preload::DuplicateEnd)) {
     preload::DuplicateEnd end;
     std::memcpy(&end, input.data(), sizeof(end));
-    file_system.get_file(handle)->get_inode().duplicates.end_duplicate(
-        handle, request.get_thread_id(), end);
-    request.reply_ioctl(0);
-    co_return OkStatus();
+    co_return co_await serve_duplicate_end(file_system, request, handle, end);
   }
   if (command == preload::kGetReadFailure) {
     reply_struct(request, file_system.get_file(handle)->get_read_failure(request.get_thread_id()));

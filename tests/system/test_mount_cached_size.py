@@ -305,10 +305,16 @@ def test_fionread_of_a_writer_is_exact(mounts):
 def test_32_bit_program_opens_a_file_that_is_open(mounts, tmp_path, mode):
     # The calls open and openat of i386, without O_LARGEFILE.
     source = """
+        #include <unistd.h>
         int main(int count, char** arguments) {
           int result = 0;
-          if (arguments[1][1] == 'b') asm("int $0x80" : "=a"(result) : "a"(5), "b"("file"), "c"(0));
-          else asm("int $0x80" : "=a"(result) : "a"(295), "b"(-100), "c"("file"), "d"(0));
+          for (int index = 0; index < 100 && result >= 0; ++index) {
+            if (arguments[1][1] == 'b')
+              asm volatile("int $0x80" : "=a"(result) : "a"(5), "b"("file"), "c"(0));
+            else
+              asm volatile("int $0x80" : "=a"(result) : "a"(295), "b"(-100), "c"("file"), "d"(0));
+            close(result);
+          }
           return result < 0 ? -result : 0;
         }
     """
@@ -316,8 +322,14 @@ def test_32_bit_program_opens_a_file_that_is_open(mounts, tmp_path, mode):
     command = ["clang-19", "-no-pie", "-xc", "-o", program, "-"]
     subprocess.run(command, input=source, text=True, check=True)
     (mounts[1] / "file").write_bytes(b"data")
+
+    def open_repeatedly(mount):
+        subprocess.run([program, mode], cwd=mount, check=True, timeout=DEFAULT_TIMEOUT)
+
     with (mounts[0] / "file").open(mode):
-        subprocess.run([program, mode], cwd=mounts[0], check=True, timeout=DEFAULT_TIMEOUT)
+        open_repeatedly(mounts[0])
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(open_repeatedly, [mounts[1]] * 4))
 
 
 def test_open_file_can_be_executed_after_a_remote_chmod(mounts):

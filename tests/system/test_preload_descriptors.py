@@ -168,6 +168,26 @@ def test_only_its_own_close_ends_a_lock_that_is_taken_during_an_append(cluster, 
             fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
+def test_append_releases_no_lock_that_follows_a_close(mounts):
+    source = """
+        def append_bytes():
+            while True:
+                os.write(descriptor, b"x")
+
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        remote = os.open(sys.argv[2], os.O_WRONLY)
+        for _ in range(4):
+            threading.Thread(target=append_bytes, daemon=True).start()
+        for _ in range(100):
+            copy = os.dup(descriptor)
+            fcntl.lockf(copy, fcntl.LOCK_EX)
+            assert get_error_number(fcntl.lockf, remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.lockf(copy, fcntl.LOCK_UN)
+            os.close(copy)
+    """
+    run_script(LDFS_RUN, source, *(mount / "file" for mount in mounts))
+
+
 def test_exec_during_an_append_keeps_the_fcntl_lock(cluster, mounts):
     source = """
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
