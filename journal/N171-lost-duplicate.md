@@ -8,7 +8,7 @@ Suspected by independent tests of the mount and the clients, and reproduced duri
 
 **Fix.** Before each use, the library compares the duplicate's device, inode and `FD_CLOEXEC`, and otherwise continues on the program's descriptor. The mount learns of a duplicate before it exists. If the process then takes a lock, an unannounced close of that description releases it only if the duplicate's announced close follows. A process with one thread needs no duplicate; see [N173](N173-deferred-signals.md).
 
-**First attempt.** It let the duplicate's `FLUSH` request release the lock. An independent check showed that this also released a lock that was taken while the request ran. The release now happens at the announcement, and any lock call in between cancels it.
+**First attempt.** It let the duplicate's `FLUSH` request release the lock. An independent check showed that this also released a lock that was taken while the request ran. The release now happens at the announcement, and any lock call in between cancels it. The same check showed that a signal handler's append could use up the announcement of the interrupted one, so each now names its descriptor.
 
 **Not chosen.** Wrapping `close`, `close_range` and `dup2` would miss glibc's internal calls, and put a lock into every `close` of a job.
 
@@ -16,4 +16,4 @@ Suspected by independent tests of the mount and the clients, and reproduced duri
 
 **Cost.** Two system calls for each use. If a lock is both taken and closed during another thread's write, it ends with that write.
 
-**Tests.** `test_write_survives_the_loss_of_its_duplicate`, `test_only_its_own_close_ends_a_lock_that_is_taken_during_an_append`, `test_append_releases_no_lock_that_follows_a_close`.
+**Tests.** `test_write_survives_the_loss_of_its_duplicate`, `test_only_its_own_close_ends_a_lock_that_is_taken_during_an_append`, `test_append_releases_no_lock_that_follows_a_close`, `test_nested_closes_of_duplicates_keep_the_lock`.

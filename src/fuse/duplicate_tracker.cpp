@@ -15,7 +15,7 @@ std::optional<uint64_t> DuplicateTracker::end_duplicate(uint64_t handle, pid_t t
   const auto found = std::ranges::find_if(duplicates_, [&](const Duplicate& duplicate) {
     return duplicate.handle == handle && std::cmp_equal(duplicate.thread_id, end.announcement_id);
   });
-  if (end.will_close != 0) ignored_closes_.emplace(handle, thread_id);
+  if (end.descriptor > 0) ignored_closes_.emplace(handle, thread_id, end.descriptor);
   if (found == duplicates_.end()) return std::nullopt;
   const Duplicate duplicate = *found;
   duplicates_.erase(found);
@@ -34,7 +34,11 @@ void DuplicateTracker::record_lock(pid_t thread_id, uint64_t lock_owner) {
 
 DuplicateTracker::CloseKind DuplicateTracker::record_close(uint64_t handle, pid_t thread_id,
                                                            uint64_t lock_owner) {
-  if (ignored_closes_.erase({handle, thread_id}) != 0) return CloseKind::kIgnored;
+  const auto ignored = ignored_closes_.lower_bound({handle, thread_id, 0});
+  if (ignored != ignored_closes_.lower_bound({handle, thread_id + 1, 0})) {
+    ignored_closes_.erase(ignored);
+    return CloseKind::kIgnored;
+  }
   for (Duplicate& duplicate : duplicates_) {
     if (duplicate.handle == handle && duplicate.lock_owner == lock_owner &&
         !std::exchange(duplicate.has_deferred_unlock, true)) {
@@ -53,7 +57,7 @@ DuplicateTracker::CloseKind DuplicateTracker::record_close(uint64_t handle, pid_
 void DuplicateTracker::remove_handle(uint64_t handle) {
   std::erase_if(duplicates_,
                 [&](const Duplicate& duplicate) { return duplicate.handle == handle; });
-  absl::erase_if(ignored_closes_, [&](const auto& close) { return close.first == handle; });
+  std::erase_if(ignored_closes_, [&](const auto& close) { return std::get<0>(close) == handle; });
 }
 
 }  // namespace ldfs

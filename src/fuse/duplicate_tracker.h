@@ -1,9 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
 
 #include <optional>
+#include <set>
+#include <tuple>
 #include <vector>
 
 #include "preload/protocol.h"
@@ -38,7 +39,8 @@ class DuplicateTracker {
   };
 
   std::vector<Duplicate> duplicates_;
-  absl::flat_hash_set<std::pair<uint64_t, pid_t>> ignored_closes_;  // By handle and thread.
+  // By handle, thread and descriptor. A signal handler can add one, and a longjmp() repeat one.
+  std::set<std::tuple<uint64_t, pid_t, int>> ignored_closes_;
 };
 
 }  // namespace ldfs

@@ -84,7 +84,7 @@ bool has_fcntl_lock(int descriptor) {
 
 void close_descriptor(Duplicate& duplicate) {
   const int descriptor = verify_descriptor(duplicate);
-  const DuplicateEnd end{.announcement_id = duplicate.announcement_id, .will_close = 1};
+  const DuplicateEnd end{.announcement_id = duplicate.announcement_id, .descriptor = descriptor};
   // The ioctl fails if dup2() came first, or after a change of the user. The duplicate of a locked
   // file then stays open.
   const bool may_close =

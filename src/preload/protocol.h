@@ -156,9 +156,9 @@ inline constexpr unsigned kAnnounceDuplicate = _IO(0xd7, 0x66);
 
 struct DuplicateEnd {
   uint32_t announcement_id = 0;
-  // If not 0, the calling thread's next close of this description is that of the duplicate. The
+  // If not 0, the calling thread's next close of this description is that of this duplicate. The
   // mount ignores it, so the process keeps its fcntl lock.
-  uint32_t will_close = 0;
+  int32_t descriptor = 0;
 };
 
 inline constexpr unsigned kEndDuplicate = _IOW(0xd7, 0x67, DuplicateEnd);

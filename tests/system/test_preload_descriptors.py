@@ -2,7 +2,9 @@
 
 import contextlib
 import fcntl
+import os
 import re
+import struct
 import subprocess
 from pathlib import Path
 
@@ -186,6 +188,22 @@ def test_append_releases_no_lock_that_follows_a_close(mounts):
             os.close(copy)
     """
     run_script(LDFS_RUN, source, *(mount / "file" for mount in mounts))
+
+
+def test_nested_closes_of_duplicates_keep_the_lock(mounts):
+    end_duplicate = 0x4008D767  # kEndDuplicate of src/preload/protocol.h
+    with (mounts[0] / "file").open("ab") as local, (mounts[1] / "file").open("ab") as remote:
+        fcntl.lockf(local, fcntl.LOCK_EX)
+        # A signal handler's append ends between the outer call's announcement and its close.
+        outer, inner = os.dup(local.fileno()), os.dup(local.fileno())
+        for descriptor in (outer, inner, inner):
+            fcntl.ioctl(descriptor, end_duplicate, struct.pack("Ii", 0, descriptor))
+        os.close(inner)
+        os.close(outer)
+        with pytest.raises(BlockingIOError):
+            fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        os.close(os.dup(local.fileno()))
+        fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 def test_exec_during_an_append_keeps_the_fcntl_lock(cluster, mounts):
