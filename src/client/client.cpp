@@ -336,7 +336,10 @@ Task<StatusOr<uint64_t>> Client::get_size(const FileHandle& file, IoOptions opti
 }
 
 Task<StatusOr<uint64_t>> Client::get_min_size(const FileHandle& file, Duration timeout) {
-  return components_->sizes.query_min_size(file.capability, components_->clock.now() + timeout);
+  const SizeQuerier::Result snapshot = co_await components_->sizes.query_min_size(
+      file.capability, components_->clock.now() + timeout);
+  LDFS_CO_RETURN_IF_ERROR(snapshot.status());
+  co_return (*snapshot)->size;
 }
 
 }  // namespace ldfs

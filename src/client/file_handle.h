@@ -78,6 +78,8 @@ struct IoOptions {
   bool are_locks_checked = false;  // For Client's own nested calls.
   // The call is one of many that its caller runs at once, so even a single piece is a bulk piece.
   bool is_bulk = false;
+  // For a read: the file ends at the result of Client::get_min_size().
+  bool ignores_lost_groups = false;
   // For Client::write(): the CRC32C of its data, which saves that work if it is one piece. If it is
   // wrong, that call fails with EIO.
   std::optional<uint32_t> checksum;

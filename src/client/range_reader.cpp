@@ -62,6 +62,7 @@ RangeReader::RangeReader(Router& router, SizeQuerier& sizes, const Capability& c
       timeout_(options.timeout),
       pieces_(capability.layout, ranges),
       is_bulk_(options.is_bulk || pieces_.size() > kMaxLonePieces),
+      ignores_lost_groups_(options.ignores_lost_groups),
       deferred_copies_(options.deferred_copies) {
   WindowUsage usage(router.get_options().call_window_bytes);
   for (size_t index = 0; index < pieces_.size(); ++index) {
@@ -106,7 +107,9 @@ TimePoint RangeReader::compute_deadline() const {
 }
 
 Task<Status> RangeReader::query_size() {
-  const auto snapshot = co_await sizes_.query_size(capability_, compute_deadline());
+  const auto snapshot =
+      co_await (ignores_lost_groups_ ? sizes_.query_min_size(capability_, compute_deadline())
+                                     : sizes_.query_size(capability_, compute_deadline()));
   LDFS_CO_RETURN_IF_ERROR(snapshot.status());
   known_size_ = (*snapshot)->size;
   for (size_t index = 0; index < states_.size(); ++index) {

@@ -46,6 +46,7 @@ class RangeReader {
   std::optional<TimePoint> call_deadline_;
   PieceList pieces_;
   bool is_bulk_;
+  bool ignores_lost_groups_;
   std::vector<DeferredCopy>* deferred_copies_;
   absl::InlinedVector<PieceState, 2> states_;
   uint64_t known_size_ = 0;  // The highest size in the last query and the replies since.

@@ -12,7 +12,7 @@ Task<SizeQuerier::Result> SizeQuerier::query_size(const Capability& capability,
                            std::bind_front(&SizeQuerier::run_query, this, capability));
 }
 
-Task<StatusOr<uint64_t>> SizeQuerier::query_min_size(Capability capability, TimePoint deadline) {
+Task<SizeQuerier::Result> SizeQuerier::query_min_size(Capability capability, TimePoint deadline) {
   Query query{capability, deadline};
   query.snapshot.groups.resize(capability.layout.group_count);
   std::vector<Task<Status>> tasks;
@@ -23,7 +23,7 @@ Task<StatusOr<uint64_t>> SizeQuerier::query_min_size(Capability capability, Time
   for (const Status& status : co_await wait_for_all(router_.get_clock(), std::move(tasks))) {
     if (get_errno(status) != EIO) LDFS_CO_RETURN_IF_ERROR(status);
   }
-  co_return query.snapshot.size;
+  co_return std::make_shared<const SizeSnapshot>(std::move(query.snapshot));
 }
 
 Task<SizeQuerier::Result> SizeQuerier::run_query(Capability capability, TimePoint deadline) {

@@ -20,7 +20,7 @@ class SizeQuerier {
 
   Task<Result> query_size(const Capability& capability, TimePoint deadline);
   // Returns a lower bound on the size: the groups that fail with EIO count as empty.
-  Task<StatusOr<uint64_t>> query_min_size(Capability capability, TimePoint deadline);
+  Task<Result> query_min_size(Capability capability, TimePoint deadline);
 
  private:
   struct Query {

@@ -138,7 +138,9 @@ struct Download {
   Task<StatusOr<Buffer>> read_chunk(uint64_t offset, size_t length) const {
     if (offset >= size) co_return Buffer();
     Buffer data = Buffer::allocate(std::min(length, size - offset));
-    const auto count = co_await session.client.read(file, data.span(), offset, session.io_options);
+    IoOptions options = session.io_options;
+    options.ignores_lost_groups = has_lost_groups;
+    const auto count = co_await session.client.read(file, data.span(), offset, std::move(options));
     if (!count.ok()) co_return count.status();
     if (*count == data.size()) co_return data;
     co_return make_error(EIO, "{:?} was truncated during the copy", file.path);
@@ -148,7 +150,8 @@ struct Download {
     LocalStream destination(session.loop, std::move(name), std::move(descriptor));
     const Status status = co_await copy_chunks(
         session.loop.get_runtime().clock, std::bind_front(&Download::read_chunk, this),
-        [&](uint64_t, const Buffer& data) { return destination.append(data); }, "get", size);
+        [&](uint64_t, const Buffer& data) { return destination.append(data); }, "get", size,
+        has_lost_groups ? file.capability.layout.stripe_size : kMaxStripeSize);
     if (!status.ok() || !needs_sync) co_return status;
     co_return co_await destination.sync_file();
   }
@@ -156,6 +159,7 @@ struct Download {
   const FileSession& session;
   FileHandle file;
   uint64_t size;
+  bool has_lost_groups = false;
 };
 
 Task<Status> download_atomically(const Download& download, fs::path target, uint32_t mode) {
@@ -182,7 +186,7 @@ Task<Status> download_remaining_bytes(const FileSession& session, FileHandle fil
                                       Status size_error) {
   const auto size = co_await session.client.get_min_size(file, session.io_options.timeout);
   if (!size.ok()) co_return size.status();
-  const Download download{session, std::move(file), *size};
+  const Download download{session, std::move(file), *size, /*has_lost_groups=*/true};
   LDFS_CO_RETURN_IF_ERROR(co_await download.copy_to("-", FileDescriptor(dup(STDOUT_FILENO))));
   co_return make_error(EIO, "{}; wrote the first {} bytes, and the file may have had more",
                        get_message(size_error), *size);
