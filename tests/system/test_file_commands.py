@@ -97,3 +97,20 @@ def test_failed_get_keeps_the_destination(cluster, tmp_path):
     cluster.run("get", "/file", destination, expected_status=1, preexec_fn=limit_file_size)
     assert list(destination.parent.iterdir()) == [destination]
     assert destination.read_text() == "old"
+
+
+def test_get_to_a_descriptor_keeps_the_file_behind_it(cluster, tmp_path):
+    cluster.run("put", "-", "/appended", input="data\n")
+    script = """
+        echo first
+        for name in /dev/stdout /dev/stderr /dev/fd/1 /proc/self/fd/3; do
+          "$0" get /appended $name 2>&1 3>&1
+        done
+        echo last
+    """
+    with (tmp_path / "output").open("a") as output:
+        command = ["bash", "-ec", script, LDFS_PROGRAM]
+        subprocess.run(
+            command, env=cluster.environment, stdout=output, check=True, timeout=DEFAULT_TIMEOUT
+        )
+    assert (tmp_path / "output").read_text().split() == ["first", *["data"] * 4, "last"]

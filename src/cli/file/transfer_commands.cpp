@@ -1,4 +1,5 @@
 // put and get. Each writes under a temporary name and renames, so a failure keeps the destination.
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 
 #include <filesystem>
@@ -182,14 +183,28 @@ Task<Status> download_atomically(const Download& download, fs::path target, uint
 }
 
 // It always fails, because a lost group may have had stripes beyond the bytes that remain.
-Task<Status> download_remaining_bytes(const FileSession& session, FileHandle file,
+Task<Status> download_remaining_bytes(const FileSession& session, FileHandle file, int descriptor,
                                       Status size_error) {
   const auto size = co_await session.client.get_min_size(file, session.io_options.timeout);
   if (!size.ok()) co_return size.status();
   const Download download{session, std::move(file), *size, /*has_lost_groups=*/true};
-  LDFS_CO_RETURN_IF_ERROR(co_await download.copy_to("-", FileDescriptor(dup(STDOUT_FILENO))));
+  LDFS_CO_RETURN_IF_ERROR(co_await download.copy_to("-", FileDescriptor(dup(descriptor))));
   co_return make_error(EIO, "{}; wrote the first {} bytes, and the file may have had more",
                        get_message(size_error), *size);
+}
+
+// Returns the descriptor that `path` names. The file behind it must be neither replaced nor
+// reopened.
+std::optional<int> find_inherited_descriptor(const fs::path& path) {
+  if (path == "-" || path == "/dev/stdout") return STDOUT_FILENO;
+  if (path == "/dev/stderr") return STDERR_FILENO;
+  std::error_code error;
+  int descriptor = 0;
+  // This program opens its own descriptors with FD_CLOEXEC.
+  const bool is_inherited = fs::equivalent(path.parent_path(), "/proc/self/fd", error) &&
+                            absl::SimpleAtoi(path.filename().string(), &descriptor) &&
+                            fcntl(descriptor, F_GETFD) == 0;
+  return is_inherited ? std::optional(descriptor) : std::nullopt;
 }
 
 Task<Status> get_file(const FileSession& session, const TransferArguments& arguments) {
@@ -197,15 +212,16 @@ Task<Status> get_file(const FileSession& session, const TransferArguments& argum
       co_await session.client.open_file(session.context, {arguments.path}, {.can_read = true});
   if (!file.ok()) co_return file.status();
   const auto size = co_await session.client.get_size(*file, session.io_options);
-  const bool is_stdout = arguments.uses_standard_stream() || arguments.local_path == "/dev/stdout";
+  const std::optional<int> stream = find_inherited_descriptor(arguments.local_path);
   if (get_errno(size.status()) == EIO) {
-    if (is_stdout) co_return co_await download_remaining_bytes(session, *file, size.status());
+    if (stream) co_return co_await download_remaining_bytes(session, *file, *stream, size.status());
     co_return make_error(EIO, "{}; `ldfs get PATH -` writes the bytes that remain",
                          get_message(size.status()));
   }
   if (!size.ok()) co_return size.status();
   const Download download{session, *file, *size};
-  if (is_stdout) co_return co_await download.copy_to("-", FileDescriptor(dup(STDOUT_FILENO)));
+  if (stream)
+    co_return co_await download.copy_to(arguments.local_path, FileDescriptor(dup(*stream)));
 
   // If the status of `target` is unavailable, creating the file reports the cause.
   std::error_code error;
