@@ -36,6 +36,8 @@ class ManagerChannel {
     for (size_t attempt_count = 1; runtime_.clock.now() < deadline; ++attempt_count) {
       const std::shared_ptr<Connection> connection = get_connection();
       const size_t address_index = address_index_;
+      if constexpr (requires { request.id.timeout; })
+        request.id.timeout = deadline - runtime_.clock.now();
       auto reply = co_await connection->call(request, deadline - runtime_.clock.now());
       if (get_errno(reply.status()) == EKEYREJECTED) {
         co_return make_status(EACCES, get_message(reply.status()));

@@ -354,8 +354,10 @@ Task<Status> Launcher::watch_membership() {
     if (members.ok() && member_.get_auditor().check_database().ok()) {
       set_ready(count_voters(*members) >= 2 || allows_single_voter());
     }
+    const TimePoint request_time = clock.now();
     const Reports reports = co_await collect_reports();
     LDFS_CO_RETURN_IF_ERROR(check_not_outranked(reports, options_.local.name));
+    if (is_only_cluster(reports)) set_peer_confirmation_time(request_time);
     if (members.ok()) {
       co_await update_membership(*members);
       quorum_time = clock.now();
@@ -425,6 +427,7 @@ void Launcher::stop_member() {
   set_ready(false);
   member_.kill_process();
   set_phase(Phase::kStopped);
+  set_peer_confirmation_time(TimePoint::min());
   const std::optional<std::filesystem::path> path = directory_.get_current_member();
   const StatusOr<LogSummary> log = path ? read_log_summary(*path) : LogSummary{};
   if (!log.ok()) log_error("the etcd log counts as empty: {}", get_message(log.status()));
@@ -440,6 +443,10 @@ void Launcher::set_ready(bool is_ready) {
   if (std::exchange(is_ready_, is_ready) == is_ready) return;
   log_info("the etcd member is {}", is_ready ? "ready" : "no longer ready");
   on_readiness_change_(is_ready);
+}
+
+void Launcher::set_peer_confirmation_time(TimePoint time) {
+  if (!options_.peers.empty()) member_.get_health().peer_confirmation_time = time;
 }
 
 bool Launcher::allows_single_voter() const {

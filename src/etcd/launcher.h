@@ -67,6 +67,7 @@ class Launcher {
   void stop_member();
   void set_phase(Phase phase);
   void set_ready(bool is_ready);
+  void set_peer_confirmation_time(TimePoint time);
   LauncherReport make_report() const;
   void handle_frame(const std::shared_ptr<Connection>& connection, const Frame& frame);
   Status handle_request(Connection& connection, const Frame& frame);

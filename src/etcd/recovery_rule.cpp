@@ -117,6 +117,15 @@ Status check_may_join(std::span<const LauncherReport> reports) {
   return check_same_managers(reports);
 }
 
+bool is_only_cluster(std::span<const LauncherReport> reports) {
+  const LauncherReport& local = reports.front();
+  return reports.size() == local.manager_names.size() &&
+         std::ranges::none_of(reports, [&](const LauncherReport& report) {
+           return report.phase == Phase::kRunning &&
+                  report.origin.start_id != local.origin.start_id;
+         });
+}
+
 bool should_stop_for_recovery(std::span<const LauncherReport> reports) {
   const bool is_peer_stopped =
       std::ranges::count(reports, Phase::kStopped, &LauncherReport::phase) != 0;

@@ -23,4 +23,8 @@ Status check_may_join(std::span<const LauncherReport> reports);
 // manager that the recovery needs is present.
 bool should_stop_for_recovery(std::span<const LauncherReport> reports);
 
+// Returns whether all managers, the removed ones included, have answered, and none of them votes
+// in another raft cluster than the first.
+bool is_only_cluster(std::span<const LauncherReport> reports);
+
 }  // namespace ldfs::etcd

@@ -15,6 +15,8 @@ constexpr int kExpiryChecksPerLease = 20;
 constexpr int kMinConfirmationsPerLease = 8;
 constexpr int kClockDriftDivisor = 100;
 constexpr Duration kRetryDelay = 100ms;
+// Far below the shortest lease, because the client sends no renewal while its request waits.
+constexpr Duration kLockFlushTimeout = kMinRenewalInterval / 4;
 // Finds the files whose manager died between the unlink and its report.
 constexpr Duration kUnlinkedScanInterval = 10s;
 // A client registers a file only after it has created it. An unlink meanwhile must not delete it.
@@ -39,6 +41,11 @@ Duration get_marker_validity(Duration lease_duration) {
 Duration get_renewal_interval(LeaseId id, Duration lease_duration) {
   const Duration interval = lease_duration / kRenewalsPerLease;
   return interval - Duration(mix_bits(id) % (interval / 20).count());
+}
+
+Task<> report_completion(Task<> task, Future<bool> is_finished) {
+  co_await task;
+  is_finished.set_value(true);
 }
 
 std::vector<std::string> list_addresses(const LeaseOptions& options) {
@@ -215,12 +222,17 @@ bool LeaseAuthority::can_delete_files() const {
 }
 
 Duration LeaseAuthority::get_recoverable_duration(const Lease& lease) const {
-  return std::min(lease.duration, copied_duration_);
+  // A recovery without any copy of the namespace waits for kDefaultLeaseDuration.
+  return std::min({lease.duration, copied_duration_, kDefaultLeaseDuration});
+}
+
+bool LeaseAuthority::may_hold_locks(LeaseId id, const Lease& lease) const {
+  return !lease.lock_keys.empty() || (lease.may_have_locks && unreclaimed_leases_.contains(id));
 }
 
 bool LeaseAuthority::needs_marker_change(LeaseId id, const Lease& lease) const {
   return runtime_.clock.now() < lease.marker_expiry_time.value_or(TimePoint::max()) &&
-         (!lease.lock_keys.empty() || (lease.may_have_locks && unreclaimed_leases_.contains(id)));
+         may_hold_locks(id, lease);
 }
 
 LeaseAuthority::Lease* LeaseAuthority::find_lease(LeaseId id) {
@@ -282,9 +294,23 @@ Task<Status> LeaseAuthority::allow_locks(const UpdateLeaseRequest& request) {
   if (lease == nullptr || lease->may_have_locks || request.locks.empty()) co_return OkStatus();
   LDFS_CO_RETURN_IF_ERROR(
       co_await store_.store_lease(request.lease, {lease->duration, /*may_have_locks=*/true}));
+  co_await flush_locking_leases();
   lease = find_lease(request.lease);
   if (lease != nullptr) lease->may_have_locks = true;
   co_return OkStatus();
+}
+
+// The servers then refuse older data of the managers, which would lack the lease of a holder, or
+// restore one that has expired. After the timeout, the flush continues in the background.
+Task<> LeaseAuthority::flush_locking_leases() {
+  if (!is_serving_) co_return;
+  const Future<bool> is_finished(runtime_.clock);
+  Timer timer(runtime_.clock);
+  timer.start(kLockFlushTimeout, [&] { is_finished.set_value(false); });
+  // Only the tasks of the term may wait in a hook.
+  tasks_.spawn(
+      report_completion(hooks_.flush_namespace_copy(FlushLevel::kRunningServers), is_finished));
+  co_await is_finished;
 }
 
 // Deletion does not wait for the marker, whose group may be waiting for space.
@@ -304,8 +330,13 @@ Task<> LeaseAuthority::expire_lease(LeaseId id, Lease& lease) {
 Task<> LeaseAuthority::end_lease(LeaseId id) {
   co_await sleep_for(runtime_.clock,
                      kBatchInterval - runtime_.clock.now().time_since_epoch() % kBatchInterval);
-  while (!(co_await store_.remove_lease(id)).ok()) co_await sleep_for(runtime_.clock, kRetryDelay);
-  const auto found = leases_.find(id);
+  auto found = leases_.find(id);
+  const bool loses_locks = found != leases_.end() && may_hold_locks(id, found->second);
+  while (!(co_await store_.remove_lease(id, loses_locks)).ok()) {
+    co_await sleep_for(runtime_.clock, kRetryDelay);
+  }
+  if (loses_locks) co_await flush_locking_leases();
+  found = leases_.find(id);
   if (found == leases_.end()) co_return;
   release_locks(id, found->second);
   if (const auto credential_id = found->second.credential_id) lease_quota_.release(*credential_id);

@@ -89,6 +89,7 @@ class LeaseAuthority {
   bool can_delete_files() const;
   // Returns the part of the lease's duration for which a recovery of the managers would wait.
   Duration get_recoverable_duration(const Lease& lease) const;
+  bool may_hold_locks(LeaseId id, const Lease& lease) const;
   // Whether the client may still rely on a lock because the marker is unchanged.
   bool needs_marker_change(LeaseId id, const Lease& lease) const;
   // Returns null if the lease has ended or is ending.
@@ -97,6 +98,7 @@ class LeaseAuthority {
   // Takes over a lease of a store that was lost, if its client proves that it kept its locks.
   Task<Status> adopt_lease(const UpdateLeaseRequest& request);
   Task<Status> allow_locks(const UpdateLeaseRequest& request);
+  Task<> flush_locking_leases();
   Task<> expire_lease(LeaseId id, Lease& lease);
   Task<> end_lease(LeaseId id);
   void release_files(Lease& lease);

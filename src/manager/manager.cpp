@@ -132,6 +132,11 @@ class Manager::Implementation {
     return state.is_current() && state.lineage.history.ballot == serving_ballot_;
   }
 
+  Status check_not_superseded() const {
+    return history_guard_.check_not_superseded(
+        acceptance_time_, key_value_store_.get_health().peer_confirmation_time);
+  }
+
   // Nothing is served until a server quorum has confirmed that the data is current (P8).
   Task<Status> verify_store() {
     if (!has_started_) {
@@ -147,6 +152,7 @@ class Manager::Implementation {
     if (on_ballot_) LDFS_CO_RETURN_IF_ERROR(on_ballot_(ballot));
     co_await monitor_.poll_all_servers();  // The heartbeats tell the servers the ballot.
     serving_ballot_ = ballot;
+    acceptance_time_ = runtime_.clock.now();
     co_return OkStatus();
   }
 
@@ -170,10 +176,12 @@ class Manager::Implementation {
       copier_.reset();
     }
     flusher_.set_leader(election_.get_leader_name(), copier_ ? &*copier_ : nullptr);
-    if (should_lead) {
+    if (!should_lead) {
+      lease_service_.follow_leader(election_.get_leader_name());
+    } else if (check_not_superseded().ok()) {
       lease_service_.take_lead();
     } else {
-      lease_service_.follow_leader(election_.get_leader_name());
+      lease_service_.follow_leader("");  // No lease may expire while renewals are refused.
     }
     schedule_planning();
   }
@@ -222,6 +230,7 @@ class Manager::Implementation {
       return make_error(EPERM, "only an admin credential may change the cluster");
     }
     if (store_.get_state().is_rolled_back) return make_rollback_error();
+    if (is_serving() && type >= MessageType::kLookup) return check_not_superseded();
     // An admission or a removal can complete a server quorum.
     if (is_serving() || (has_started_ && (type == MessageType::kAdmitServer ||
                                           type == MessageType::kSetServerMode))) {
@@ -281,12 +290,23 @@ class Manager::Implementation {
         co_await run_with_timeout(runtime_.clock, store_.refresh(), timeout,
                                   make_error(ETIMEDOUT, "no reply in {} ms", timeout / 1ms));
     if (!is_serving()) store_status.Update(store_status_);
+    if (store_status.ok() && copier_ && !copier_->has_first_copy()) {
+      (co_await flush_for_status()).IgnoreError();
+    }
     // A copy, so that the heartbeats are at least as new as the entries that they are held against.
     const PlacementState state = store_.get_state();
     co_await monitor_.poll_all_servers();
     ClusterStatus status = build_status(state, store_status);
     co_await count_namespace_copies(status);
     co_return status;
+  }
+
+  Task<StatusOr<FlushNamespaceCopyReply>> flush_for_status() {
+    const FlushNamespaceCopyRequest flush{FlushLevel::kRunningServers,
+                                          /*includes_server_modes=*/true};
+    return run_with_timeout(runtime_.clock, flusher_.flush_changes(flush),
+                            options_.failure_timeout / 2,
+                            make_error(EAGAIN, "the leader has not answered"));
   }
 
   // `ldfs server drain` waits until the server holds nothing. Only the leader knows the holders.
@@ -299,14 +319,11 @@ class Manager::Implementation {
       }
     }
     if (servers.empty()) co_return;
-    StatusOr<FlushNamespaceCopyReply> reply = make_error(EAGAIN, "the leader has not answered");
+    StatusOr<FlushNamespaceCopyReply> reply = make_error(EAGAIN, "the manager does not serve");
     if (copier_) {
       reply = FlushNamespaceCopyReply{copier_->list_needed_servers()};
     } else if (is_serving()) {
-      const FlushNamespaceCopyRequest flush{FlushLevel::kRunningServers,
-                                            /*includes_server_modes=*/true};
-      reply = co_await run_with_timeout(runtime_.clock, flusher_.flush_changes(flush),
-                                        options_.failure_timeout / 2, reply);
+      reply = co_await flush_for_status();
     }
     for (const ServerId id : servers) {
       if (!reply.ok() || absl::c_linear_search(reply->needed_servers, id))
@@ -319,7 +336,13 @@ class Manager::Implementation {
     co_await monitor_.poll_all_servers();
     if (!controller_) co_return make_error(EAGAIN, "manager {:?} is not the leader", options_.name);
     const TimePoint deadline = runtime_.clock.now() + options_.request_timeout;
-    const std::vector<GroupEntry> lost_groups = find_lost_groups(request.server_name);
+    std::vector<GroupEntry> lost_groups = store_.get_state().map.get_groups();
+    std::erase_if(lost_groups, [&](const GroupEntry& group) {
+      return !is_data_lost(group, monitor_.get_view());
+    });
+    const size_t remaining_count = std::erase_if(lost_groups, [&](const GroupEntry& group) {
+      return !request.server_names.empty() && !is_lost_with_servers(group, request.server_names);
+    });
     for (const GroupEntry& group : lost_groups) {
       for (const Member& member : group.write_members) {
         if (!history_guard_.is_disk_registering(member)) continue;
@@ -337,19 +360,26 @@ class Manager::Implementation {
         co_await sleep_for(runtime_.clock, options_.heartbeat_interval);
       }
     }
-    co_return AcceptDataLossReply{static_cast<uint32_t>(lost_groups.size())};
+    co_return AcceptDataLossReply{static_cast<uint32_t>(lost_groups.size()),
+                                  static_cast<uint32_t>(remaining_count)};
   }
 
-  std::vector<GroupEntry> find_lost_groups(const std::optional<std::string>& server_name) const {
+  // Returns whether the servers `names`, with the removed ones, explain the loss of `group`. Each
+  // record was on `replicas` disks, so otherwise a further disk is missing, and may be unmounted.
+  bool is_lost_with_servers(const GroupEntry& group, const std::vector<std::string>& names) const {
     const ClusterView& view = monitor_.get_view();
-    const auto is_named = [&](ServerId id) { return !server_name || view[id].name == server_name; };
-    std::vector<GroupEntry> groups;
-    for (const GroupEntry& group : store_.get_state().map.get_groups()) {
-      if (is_data_lost(group, view) && absl::c_any_of(list_copy_servers(group), is_named)) {
-        groups.push_back(group);
-      }
-    }
-    return groups;
+    const auto is_named = [&](ServerId id) { return absl::c_linear_search(names, view[id].name); };
+    const auto is_removed = [&](ServerId id) {
+      return is_named(id) || view[id].mode == ServerMode::kRemoved;
+    };
+    const auto may_be_unmounted = [&](const Member& member) {
+      return view[member.server].has_lost_disk(member) && !is_removed(member.server);
+    };
+    const std::vector<ServerId> servers = list_copy_servers(group);
+    return absl::c_any_of(servers, is_named) &&
+           absl::c_count_if(servers, is_removed) >=
+               store_.get_state().get_replicas(options_.replicas) &&
+           absl::c_none_of(group.write_members, may_be_unmounted);
   }
 
   ClusterStatus build_status(const PlacementState& state, const Status& store_status) const {
@@ -357,14 +387,19 @@ class Manager::Implementation {
     add_store_health(key_value_store_.get_health(), status);
     status.is_leader = controller_.has_value() && store_status.ok();
     status.failover_count = counters_.failover_count;
-    if (status.health == Health::kOk && copier_ && copier_->lacks_replicas()) {
+    if (status.health == Health::kOk && copier_ &&
+        (!copier_->has_first_copy() || copier_->lacks_replicas())) {
       status.health = Health::kDegraded;
     }
     if (auto problem = copier_ ? copier_->find_problem() : std::nullopt) {
       status.problems.push_back(*std::move(problem));
     }
-    if (auto problem = history_guard_.find_problem())
-      status.problems.push_back(*std::move(problem));
+    if (const Status refusal = check_not_superseded(); is_serving() && !refusal.ok()) {
+      status.health = Health::kUnavailable;
+      status.problems.push_back(
+          {get_message(refusal), "wait, or start the managers and servers that are down"});
+    }
+    std::ranges::move(history_guard_.list_problems(), std::back_inserter(status.problems));
     return status;
   }
 
@@ -376,6 +411,7 @@ class Manager::Implementation {
   uint64_t request_count_ = 0;
   bool has_started_ = false;
   Ballot serving_ballot_ = 0;
+  TimePoint acceptance_time_;  // A server quorum had accepted `serving_ballot_` by then.
   Status store_status_ = make_error(EAGAIN, "the manager is starting");
   PlacementStore store_;
   ServerMonitor monitor_;

@@ -109,8 +109,9 @@ void ServerLink::send_heartbeat() {
   const Ballot ballot = observer_.get_ballot();
   if (std::exchange(sent_ballot_, ballot) != ballot || !has_connection_answered_ ||
       is_heartbeat_requested_ || sent_sequence_ % kHeartbeatsPerPositionRequest == 0) {
-    connection_->start_call(GetPositionsRequest{ballot}, [this](StatusOr<DiskReport> report) {
-      if (report.ok()) observer_.handle_positions(server_, *std::move(report));
+    const TimePoint now = runtime_.clock.now();
+    connection_->start_call(GetPositionsRequest{ballot}, [this, now](StatusOr<DiskReport> report) {
+      if (report.ok()) observer_.handle_positions(server_, *std::move(report), now);
     });
   }
   is_heartbeat_requested_ = false;

@@ -16,7 +16,7 @@ class ServerLink {
     virtual ~Observer() = default;
 
     virtual Ballot get_ballot() const = 0;
-    virtual void handle_positions(ServerId server, DiskReport report) = 0;
+    virtual void handle_positions(ServerId server, DiskReport report, TimePoint request_time) = 0;
     virtual void handle_heartbeat(ServerId server, HeartbeatReply heartbeat) = 0;
     virtual void handle_map_reply(ServerId server) = 0;
     // The server refuses connections, has not registered, or was silent for too long.

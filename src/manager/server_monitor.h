@@ -26,7 +26,8 @@ class ServerMonitor : private ServerLink::Observer {
   // meter and the estimator have taken the reports. It may be null.
   void set_round_handler(Callback on_round) { on_round_ = std::move(on_round); }
   // A server counts as down while `on_positions` fails for it.
-  using PositionHandler = absl::AnyInvocable<Status(ServerId, const DiskReport&)>;
+  using PositionHandler =
+      absl::AnyInvocable<Status(ServerId, const DiskReport&, TimePoint request_time)>;
   void set_position_handler(PositionHandler on_positions) {
     on_positions_ = std::move(on_positions);
   }
@@ -59,8 +60,9 @@ class ServerMonitor : private ServerLink::Observer {
   Ballot get_ballot() const override {
     return state_.is_current() ? state_.lineage.history.ballot : 0;
   }
-  void handle_positions(ServerId server, DiskReport report) override {
-    if (on_positions_) servers_[server].position_status = on_positions_(server, report);
+  void handle_positions(ServerId server, DiskReport report, TimePoint request_time) override {
+    if (on_positions_)
+      servers_[server].position_status = on_positions_(server, report, request_time);
   }
   void handle_heartbeat(ServerId server, HeartbeatReply heartbeat) override;
   void handle_map_reply(ServerId server) override { update_map(server); }

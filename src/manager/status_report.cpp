@@ -101,6 +101,10 @@ class StatusBuilder {
     }
     if (is_data_lost(group, view_)) {
       ++counts.lost;
+      for (const Member& member : group.write_members) {
+        const ServerView& server = view_[member.server];
+        if (server.has_lost_disk(member)) lost_disk_names_.insert(server.name);
+      }
     } else if (!can_serve_reads(group)) {
       ++counts.unavailable;
       for (const ServerId server : list_copy_servers(group)) ++waiting_group_counts_[server];
@@ -197,9 +201,13 @@ class StatusBuilder {
                       format_start_commands("server-N"));
     }
     if (counts.lost != 0) {
-      add_problem(fmt::format("{} groups have data that is on no known disk", counts.lost),
-                  "start a server on one of the original disks, or give the data up with "
-                  "`ldfs server accept-data-loss`");
+      add_problem(
+          fmt::format("{} groups have data that is on no known disk{}{}", counts.lost,
+                      lost_disk_names_.empty() ? "" : ", but on the previous disks of ",
+                      fmt::join(lost_disk_names_, ", ")),
+          "start a server on its previous disk, which may be a directory below a mount point, and "
+          "keep that until the health is `ok`; or give the data up with "
+          "`ldfs server accept-data-loss`");
     }
     if (unreadable_group_count_ != 0) {
       add_problem(
@@ -315,6 +323,7 @@ class StatusBuilder {
   uint32_t started_group_count_ = state_.get_started_group_count();
   ClusterStatus status_;
   std::set<std::string_view> live_domains_;
+  std::set<std::string_view> lost_disk_names_;  // Of the last members of the lost groups.
   std::vector<uint32_t> waiting_group_counts_;  // Indexed by ServerId.
   std::map<ServerId, uint32_t> immovable_group_counts_;
   uint32_t damaged_group_count_ = 0;

@@ -131,6 +131,9 @@ class NamespaceService::Implementation {
   StatusOr<typename Request::Reply> run_request(StoreView& view, const Connection& connection,
                                                 const Request& request, Duration wait_time) {
     if (connection.is_closed()) return make_error(ECONNRESET, "the client has disconnected");
+    if constexpr (requires { request.id; }) {
+      if (wait_time >= request.id.timeout) return make_error(ERESTART, "the call has timed out");
+    }
     const Identity& identity = connection.get_peer_identity();
     StatusOr<User> user = User{identity.uid, identity.gids};
     if constexpr (requires { request.user; }) user = authorize_user(identity, request.user);

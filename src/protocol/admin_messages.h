@@ -117,6 +117,7 @@ struct SetServerModeRequest {
 
 struct AcceptDataLossReply {
   uint32_t group_count = 0;
+  uint32_t remaining_group_count = 0;  // Of the lost groups that `server_names` excludes.
 };
 
 // Restarts the lost groups empty. Their stripes of existing files then read as EIO for good.
@@ -125,8 +126,9 @@ struct AcceptDataLossRequest {
   static constexpr MessageType kType = MessageType::kAcceptDataLoss;
   using Reply = AcceptDataLossReply;
 
-  // If set, only the groups of which this server is a member or a holder.
-  std::optional<std::string> server_name;
+  // Unless it is empty, only the groups of these servers that no other disk could restore, except
+  // that of a removed server.
+  std::vector<std::string> server_names;
 };
 
 }  // namespace ldfs

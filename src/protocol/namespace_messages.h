@@ -84,6 +84,9 @@ struct MutationId {
   // The session has finished, and will never resend, all requests with a lower number.
   uint64_t low_water_mark = 0;
   bool is_resend = false;
+  // What remains of the call's timeout. A manager does not run the attempt later than that after
+  // its arrival, when it could replace the change of a younger call.
+  Duration timeout = Duration::max();
 };
 
 struct LookupReply {

@@ -60,6 +60,9 @@ struct StoreHealth {
   bool refuses_writes = false;
   uint64_t damage_count = 0;  // How often this process has found its own copy damaged.
   std::vector<std::string> removed_managers;
+  // When no configured manager was last known to run another copy of the store. It is
+  // TimePoint::min() if that was never known, and TimePoint::max() if there is no other manager.
+  TimePoint peer_confirmation_time = TimePoint::max();
 
   // The store still takes every transaction then, but callers must create no more files.
   bool is_full() const { return used_bytes >= limit_bytes; }

@@ -71,6 +71,8 @@ class SimulatedKeyValueStore final : public KeyValueStore {
       : database_(database), clock_(clock) {}
 
   Task<StatusOr<TransactionResult>> execute(Transaction transaction) override;
+  StoreHealth get_health() const override { return health_; }
+  void set_health(StoreHealth health) { health_ = std::move(health); }
 
   // `selector`, unless it is null, chooses the fault of each later transaction.
   void set_fault_selector(FaultSelector selector) { fault_selector_ = std::move(selector); }
@@ -83,6 +85,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
 
   KeyValueDatabase& database_;
   Clock& clock_;
+  StoreHealth health_;
   FaultSelector fault_selector_;
   std::vector<Callback> held_transactions_;
 };

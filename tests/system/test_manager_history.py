@@ -85,9 +85,6 @@ def test_isolated_trial(tmp_path, trial):
     run_isolated("faults.manager_trials", trial, tmp_path)
 
 
-@pytest.mark.xfail(
-    reason="N9: a removed manager that reaches no server answers lookups", raises=AssertionError
-)
 def test_removed_manager_gives_no_stale_listing(tmp_path):
     run_isolated("faults.manager_trials", "removed_majority", tmp_path)
     assert (tmp_path / "listing").read_text().split() in ([], ["file", "later"])

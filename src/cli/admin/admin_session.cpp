@@ -66,6 +66,13 @@ void choose_status(ClusterReport& report) {
          "check the client configuration, or start the managers; if the data of all managers is "
          "lost, stop them and run `ldfs manager recover`"});
   }
+  // Only the leader knows whether the servers have the copy of the namespace.
+  if (report.status.health == Health::kOk && !report.status.is_leader) {
+    report.status.health = Health::kDegraded;
+    report.status.problems.push_back(
+        {"no manager that answers is the leader",
+         "wait for the election, or start the managers that are down"});
+  }
   for (ManagerAnswer& manager : report.managers) {
     if (manager.status.ok()) continue;
     manager.is_removed = std::ranges::count(report.status.removed_managers, manager.name) != 0;

@@ -60,16 +60,23 @@ Task<> wait_until_empty(AdminSession& session, const ModeArguments& arguments) {
   }
 }
 
-Task<Status> accept_data_loss(AdminSession& session, std::optional<std::string> server_name) {
-  const auto reply = co_await session.call_manager(AcceptDataLossRequest{std::move(server_name)});
+Task<Status> accept_data_loss(AdminSession& session, std::vector<std::string> server_names) {
+  const auto reply = co_await session.call_manager(AcceptDataLossRequest{std::move(server_names)});
   if (!reply.ok()) co_return reply.status();
-  if (reply->group_count == 0) {
+  if (reply->group_count + reply->remaining_group_count == 0) {
     fmt::print("no group is known to be lost; nothing was discarded\n");
-  } else {
+  }
+  if (reply->group_count != 0) {
     fmt::print(
         "{} groups restarted empty; their stripes of existing files read as EIO, and the sizes of "
         "all existing files are unknown\n",
         reply->group_count);
+  }
+  if (reply->remaining_group_count != 0) {
+    fmt::print(
+        "{} groups stay lost, because the previous disk of another server may have their data; "
+        "start that server on it, or run `ldfs server accept-data-loss`\n",
+        reply->remaining_group_count);
   }
   co_return OkStatus();
 }
@@ -114,9 +121,7 @@ Task<Status> set_modes(AdminSession& session, const ModeArguments& arguments) {
     fmt::print("server {} is {}\n", name, get_name(arguments.mode));
   }
   if (arguments.accepts_data_loss) {
-    for (const std::string& name : arguments.names) {
-      LDFS_CO_RETURN_IF_ERROR(co_await accept_data_loss(session, name));
-    }
+    LDFS_CO_RETURN_IF_ERROR(co_await accept_data_loss(session, arguments.names));
   } else if (arguments.mode == ServerMode::kDraining && !arguments.skips_wait) {
     co_await wait_until_empty(session, arguments);
   }
@@ -174,9 +179,8 @@ void add_server_commands(Command root) {
   server
       .add_command("accept-data-loss", "Restart the groups whose data is lost, empty",
                    "ldfs server accept-data-loss")
-      .set_action(make_admin_action([](AdminSession& session, bool /*is_json*/) {
-        return accept_data_loss(session, std::nullopt);
-      }));
+      .set_action(make_admin_action(
+          [](AdminSession& session, bool /*is_json*/) { return accept_data_loss(session, {}); }));
 }
 
 }  // namespace ldfs::cli

@@ -17,11 +17,26 @@ constexpr Duration kMaxAdmissionInterval = 90s;
 constexpr Duration kPollInterval = 20ms;
 // In leader timeouts. Within this time, managers that serve with a higher ballot change the map.
 constexpr int kSupersessionFactor = 4;
+// For how long a report of a server or of the other managers rules out that other data serves.
+constexpr Duration kConfirmationValidity = 3s;
+constexpr Duration kClockDriftMargin = kConfirmationValidity / 100;
 constexpr size_t kMaxListedServerCount = 16;
 
 bool has_ballot(const std::vector<HistoryPosition>& positions, Ballot min_ballot) {
   return std::ranges::all_of(
       positions, [&](const HistoryPosition& position) { return position.ballot >= min_ballot; });
+}
+
+bool has_only_ballot(const std::vector<HistoryPosition>& positions, Ballot ballot) {
+  return std::ranges::count(positions, ballot, &HistoryPosition::ballot) == std::ssize(positions);
+}
+
+std::string format_server_names(std::vector<std::string> names) {
+  if (names.size() > kMaxListedServerCount) {
+    names.resize(kMaxListedServerCount);
+    names.emplace_back("and others");
+  }
+  return absl::StrJoin(names, ", ");
 }
 
 // A run keeps its first end, so that the commits of outdated data cannot make it look current.
@@ -39,6 +54,18 @@ bool has_been_registered(const std::vector<HistoryPosition>& positions) {
   return std::ranges::all_of(positions, [](const HistoryPosition& position) {
     return position.revisions.map_revision != 0;
   });
+}
+
+bool excludes_other_managers(const PlacementState& state, uint32_t replicas,
+                             absl::FunctionRef<bool(ServerId)> is_included) {
+  std::set<std::string_view> included_domains;
+  std::set<std::string_view> other_domains;
+  for (const auto& [entry, mode, disk_id] : state.servers) {
+    if (mode == ServerMode::kRemoved) continue;
+    (is_included(entry.id) ? included_domains : other_domains).insert(entry.failure_domain);
+    if (included_domains.size() >= replicas) return true;
+  }
+  return other_domains.size() < replicas;
 }
 
 Task<Status> end_manager_run(Clock& clock, KeyValueStore& store, ClusterId cluster_id) {
@@ -142,6 +169,28 @@ std::vector<std::string> HistoryGuard::list_awaited_servers(const DiskReports& r
   return names;
 }
 
+Status HistoryGuard::check_not_superseded(TimePoint acceptance_time,
+                                          TimePoint peer_confirmation_time) const {
+  const TimePoint min_time = runtime_.clock.now() - kConfirmationValidity;
+  if (peer_confirmation_time >= min_time) return OkStatus();
+  if (peer_confirmation_time < acceptance_time && acceptance_time + kClockDriftMargin > min_time) {
+    return make_error(
+        ERESTART, "another manager does not answer, so this one serves only {} s after its start",
+        kConfirmationValidity / 1s);
+  }
+  const auto has_confirmed = [&](ServerId server) {
+    const auto found = confirmations_.find(server);
+    return found != confirmations_.end() && found->second.first == state_.lineage.history.ballot &&
+           found->second.second >= min_time;
+  };
+  const uint32_t replicas = state_.get_replicas(options_.replicas);
+  if (excludes_other_managers(state_, replicas, has_confirmed)) return OkStatus();
+  return make_error(ERESTART,
+                    "neither all managers nor servers in {} failure domains confirm that the data "
+                    "of manager {:?} is current",
+                    replicas, options_.name);
+}
+
 bool HistoryGuard::is_disk_registering(const Member& member) const {
   const auto admission = admissions_.find(state_.servers[member.server].entry.name);
   return admission != admissions_.end() && admission->second.first == member.disk_id &&
@@ -149,32 +198,45 @@ bool HistoryGuard::is_disk_registering(const Member& member) const {
          monitor_.get_view()[member.server].heartbeat_time <= admission->second.second;
 }
 
-std::optional<Problem> HistoryGuard::find_problem() const {
-  if (state_.lineage.phase == RunPhase::kAccepted || state_.is_rolled_back) return std::nullopt;
-  const bool is_proposed = state_.lineage.phase == RunPhase::kProposed;
-  std::vector<std::string> names =
-      list_awaited_servers(reports_, is_proposed ? state_.lineage.history.ballot : 0);
-  if (names.empty()) return std::nullopt;
-  if (names.size() > kMaxListedServerCount) {
-    names.resize(kMaxListedServerCount);
-    names.emplace_back("and others");
+std::vector<Problem> HistoryGuard::list_problems() const {
+  std::vector<Problem> problems;
+  if (state_.is_rolled_back) return problems;
+  std::vector<std::string> names;
+  for (const auto& [entry, mode, disk_id] : state_.servers) {
+    if (mode != ServerMode::kRemoved && refused_names_.contains(entry.name)) {
+      names.push_back(entry.name);
+    }
   }
-  return Problem{
-      fmt::format("the managers have restarted, and wait for servers to confirm that their data "
-                  "is current; these are down or have another disk: {}",
-                  absl::StrJoin(names, ", ")),
-      "start these servers on their original disks; for each disk that is gone for good, run "
-      "`ldfs server remove --accept-data-loss NAME...`"};
+  if (!names.empty()) {
+    problems.push_back(
+        {"these servers count as down, because they have changes that `ldfs manager recover` has "
+         "discarded: " +
+             format_server_names(names),
+         "stop each, move the contents of its data directory elsewhere, and start it again"});
+  }
+  if (state_.lineage.phase == RunPhase::kAccepted) return problems;
+  const bool is_proposed = state_.lineage.phase == RunPhase::kProposed;
+  names = list_awaited_servers(reports_, is_proposed ? state_.lineage.history.ballot : 0);
+  if (names.empty()) return problems;
+  problems.push_back(
+      {"the managers have restarted, and wait for servers to confirm that their data is current; "
+       "these are down or have another disk: " +
+           format_server_names(names),
+       "start these servers on their original disks; for each disk that is gone for good, run "
+       "`ldfs server remove --accept-data-loss NAME...`"});
+  return problems;
 }
 
 Status HistoryGuard::add_report(const std::string& name, DiskReport report) {
   for (const HistoryPosition& position : report.positions) {
     if (!state_.lineage.history.has_discarded_position(position)) continue;
+    refused_names_.insert(name);
     return make_error(ESTALE,
                       "server {:?} has changes that `ldfs manager recover` has discarded; stop it, "
                       "empty its data directory and start it again",
                       name);
   }
+  refused_names_.erase(name);
   reports_[name] = std::move(report);
   return OkStatus();
 }
@@ -192,8 +254,11 @@ AcceptHistoryRequest HistoryGuard::make_proposal() const {
   return request;
 }
 
-Status HistoryGuard::handle_positions(ServerId server, const DiskReport& report) {
+Status HistoryGuard::handle_positions(ServerId server, const DiskReport& report,
+                                      TimePoint request_time) {
   LDFS_RETURN_IF_ERROR(add_report(state_.servers[server].entry.name, report));
+  const Ballot ballot = state_.lineage.history.ballot;
+  if (has_only_ballot(report.positions, ballot)) confirmations_[server] = {ballot, request_time};
   if (should_propose(report.positions) && proposals_[server].empty()) {
     proposals_[server].spawn(send_proposal(server));
   }
@@ -214,12 +279,9 @@ Task<StatusOr<AdmitServerReply>> HistoryGuard::admit_server(AdmitServerRequest r
   for (const TimePoint deadline = runtime_.clock.now() + kMaxRegistrationWait;
        runtime_.clock.now() < deadline; co_await sleep_for(runtime_.clock, kPollInterval)) {
     if (should_propose(request.report.positions)) co_return AdmitServerReply{make_proposal()};
-    if (state_.is_current()) {
-      const auto has_other_ballot = [&](const HistoryPosition& position) {
-        return position.ballot != state_.lineage.history.ballot;
-      };
-      if (std::ranges::none_of(request.report.positions, has_other_ballot))
-        co_return AdmitServerReply{};
+    if (state_.is_current() &&
+        has_only_ballot(request.report.positions, state_.lineage.history.ballot)) {
+      co_return AdmitServerReply{};
     }
   }
   co_return make_error(EAGAIN, "the managers wait for a server quorum; see `ldfs status`");

@@ -5,7 +5,10 @@
 // its ballot, no other copy of the data can acknowledge one.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
+#include <set>
 
 #include "manager/server_monitor.h"
 
@@ -17,6 +20,11 @@ Task<Status> end_manager_run(Clock& clock, KeyValueStore& store, ClusterId clust
 // Returns whether the disk whose shards have `positions` has served in the cluster.
 bool has_been_registered(const std::vector<HistoryPosition>& positions);
 
+// Returns whether the servers that `is_included` rejects are too few for other managers: either for
+// a server quorum, or for the `replicas` copies of a change.
+bool excludes_other_managers(const PlacementState& state, uint32_t replicas,
+                             absl::FunctionRef<bool(ServerId)> is_included);
+
 class HistoryGuard {
  public:
   HistoryGuard(Runtime runtime, const ManagerOptions& options, PlacementStore& store,
@@ -25,14 +33,17 @@ class HistoryGuard {
   // Refreshes the store, and advances its RunPhase as far as the servers' positions permit. Records
   // a rollback, and fails, if a server has a change that the store lacks.
   Task<Status> verify_history();
-  // Set while no server quorum has accepted the history.
-  std::optional<Problem> find_problem() const;
+  // Fails if managers that this one does not reach may serve another copy of the data. A server
+  // quorum had accepted the current ballot by `acceptance_time`.
+  Status check_not_superseded(TimePoint acceptance_time, TimePoint peer_confirmation_time) const;
+  // Names the servers that are refused, and those that a server quorum still needs.
+  std::vector<Problem> list_problems() const;
 
   // Returns whether a server with the disk of `member` has just asked for its admission, and has
   // answered no heartbeat since.
   bool is_disk_registering(const Member& member) const;
   // Fails if the server must count as down.
-  Status handle_positions(ServerId server, const DiskReport& report);
+  Status handle_positions(ServerId server, const DiskReport& report, TimePoint request_time);
   Task<StatusOr<AdmitServerReply>> admit_server(AdmitServerRequest request);
 
  private:
@@ -54,7 +65,10 @@ class HistoryGuard {
   const PlacementState& state_ = store_.get_state();
   ServerMonitor& monitor_;
   DiskReports reports_;
+  std::set<std::string> refused_names_;  // Of the servers whose last report add_report() refused.
   std::map<std::string, std::pair<DiskId, TimePoint>> admissions_;  // The last one, by server name.
+  // The last ballot that a server has reported as its only one, and the time of that request.
+  std::map<ServerId, std::pair<Ballot, TimePoint>> confirmations_;
   std::optional<TimePoint> superseded_time_;  // Since when a server has had a higher ballot.
   std::map<ServerId, TaskGroup> proposals_;
 };

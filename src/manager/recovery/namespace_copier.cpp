@@ -5,6 +5,7 @@
 #include "common/probe.h"
 #include "manager/placement_format.h"
 #include "manager/recovery/allocation_check.h"
+#include "manager/recovery/history_guard.h"
 
 namespace ldfs {
 namespace {
@@ -41,9 +42,8 @@ NamespaceCopier::NamespaceCopier(Clock& clock, const ManagerOptions& options, Ke
 }
 
 std::optional<Problem> NamespaceCopier::find_problem() const {
-  const auto index = static_cast<size_t>(FlushLevel::kReplicated);
   if (holders_.size() < get_replicas() && !holder_failure_.ok() &&
-      flushed_updates_[index] < requested_updates_[index]) {
+      has_unfinished_flush(FlushLevel::kReplicated)) {
     return Problem{
         fmt::format("renames wait, because too few servers store the copy of the namespace: {}",
                     get_message(holder_failure_)),
@@ -51,8 +51,12 @@ std::optional<Problem> NamespaceCopier::find_problem() const {
   }
   const Duration age = clock_.now() - update_time_;
   if (age <= kMaxCopyAge) {
+    if (has_first_copy() && !lacks_replicas()) return std::nullopt;
     // With too few failure domains, the status has that problem.
-    if (!lacks_replicas() || choose_holders().size() < get_replicas()) return std::nullopt;
+    if (choose_holders().size() < get_replicas()) return std::nullopt;
+    if (!has_first_copy()) {
+      return Problem{"the new leader is writing the servers' copy of the namespace", "none needed"};
+    }
     return Problem{
         fmt::format("only {} servers have the copy of the namespace", count_running_holders()),
         "wait, or free space on the servers' file systems"};
@@ -64,9 +68,22 @@ std::optional<Problem> NamespaceCopier::find_problem() const {
 
 Task<> NamespaceCopier::flush_changes(FlushLevel level) {
   const auto index = static_cast<size_t>(level);
-  const uint64_t required_update = requested_updates_[index] = started_update_ + 1;
-  update_requested_.notify_all();
-  while (flushed_updates_[index] < required_update) co_await update_flushed_.wait();
+  for (const TimePoint start_time = clock_.now();; co_await sleep_for(clock_, kFlushRetryDelay)) {
+    const uint64_t required_update = requested_updates_[index] = started_update_ + 1;
+    update_requested_.notify_all();
+    while (flushed_updates_[index] < required_update) co_await update_flushed_.wait();
+    // Otherwise a manager that is cut off could get a server quorum for data without the changes.
+    if (level != FlushLevel::kRunningServers || reaches_every_quorum() ||
+        store_.get_health().peer_confirmation_time >= start_time) {
+      co_return;
+    }
+  }
+}
+
+bool NamespaceCopier::reaches_every_quorum() const {
+  return excludes_other_managers(placement_.get_state(), get_replicas(), [&](ServerId server) {
+    return monitor_.get_view()[server].is_answering();
+  });
 }
 
 void NamespaceCopier::finish_flushes(FlushLevel highest_level) {
@@ -76,6 +93,11 @@ void NamespaceCopier::finish_flushes(FlushLevel highest_level) {
 
 bool NamespaceCopier::has_unfinished_flush() const {
   return !std::ranges::equal(requested_updates_, flushed_updates_, std::less_equal());
+}
+
+bool NamespaceCopier::has_unfinished_flush(FlushLevel level) const {
+  const auto index = static_cast<size_t>(level);
+  return flushed_updates_[index] < requested_updates_[index];
 }
 
 std::vector<ServerId> NamespaceCopier::list_needed_servers() const {
@@ -149,6 +171,13 @@ Task<Status> NamespaceCopier::update_copy(bool is_periodic) {
                         return failure != space_failure_times_.end() &&
                                clock_.now() < failure->second + retry_delay;
                       });
+  // A server with a hung disk answers heartbeats. Each attempt to use it outlasts a flush's
+  // timeout.
+  std::erase_if(candidates, [&](const Member& candidate) {
+    const auto timeout = timeout_times_.find(candidate.server);
+    return has_unfinished_flush(FlushLevel::kRunningServers) && timeout != timeout_times_.end() &&
+           clock_.now() < timeout->second + options_.request_timeout;
+  });
   std::erase_if(holders_, [&](const Member& holder) {
     const ServerView& server = monitor_.get_view()[holder.server];
     return !server.is_running(holder) ||
@@ -268,8 +297,7 @@ Task<Status> NamespaceCopier::move_change_log() {
 
 Task<std::vector<Status>> NamespaceCopier::call_holders(const AppendNamespaceCopyRequest& request) {
   const TimePoint start_time = clock_.now();
-  std::vector<Status> results(holders_.size(),
-                              make_error(ETIMEDOUT, "it is slower than the others"));
+  std::vector<Status> results(holders_.size(), make_error(ETIME, "it is slower than the others"));
   size_t pending_count = results.size();
   Condition call_finished(clock_);
   TaskGroup calls;
@@ -310,6 +338,7 @@ Task<> NamespaceCopier::append_frame(CopyFrame frame) {
           add_context(status, fmt::format("server {:?}", monitor_.get_view()[holder.server].name));
       log_warning("the copy of the namespace was not stored on {}", get_message(holder_failure_));
       failure_times_[holder.server] = clock_.now();
+      if (get_errno(status) == ETIMEDOUT) timeout_times_[holder.server] = clock_.now();
       if (get_errno(status) != ENOSPC && get_errno(status) != EDQUOT) continue;
       is_out_of_space_ = true;
       space_failure_times_[holder.server] = clock_.now();

@@ -20,6 +20,8 @@ class NamespaceCopier {
   std::optional<Problem> find_problem() const;
   // Returns whether fewer than `replicas` holders of this leader's last complete copy still run.
   bool lacks_replicas() const;
+  // A new leader does not know which servers have the copy of its predecessor.
+  bool has_first_copy() const { return complete_holders_.has_value(); }
   // Waits until the copy has every change that was committed before the call.
   Task<> flush_changes(FlushLevel level);
   // Makes the next update write a new copy, if `id` is the current one.
@@ -31,11 +33,13 @@ class NamespaceCopier {
   uint32_t get_replicas() const { return placement_.get_state().get_replicas(options_.replicas); }
   Task<> run();
   size_t count_running_holders() const;
+  bool reaches_every_quorum() const;
   bool should_restore_replicas() const;
   Task<> wait_for_update(TimePoint due_time);
   Task<Status> update_copy(bool is_periodic);
   void finish_flushes(FlushLevel highest_level);
   bool has_unfinished_flush() const;
+  bool has_unfinished_flush(FlushLevel level) const;
   std::vector<Member> choose_holders() const;
   Task<Status> write_new_copy(std::vector<Member> holders);
   Task<Status> move_change_log();
@@ -72,6 +76,7 @@ class NamespaceCopier {
   Condition update_flushed_{clock_};
   std::map<ServerId, TimePoint> failure_times_;
   std::map<ServerId, TimePoint> space_failure_times_;
+  std::map<ServerId, TimePoint> timeout_times_;  // Of the last append that got no reply.
   TimePoint update_time_;
   Status status_;
   Status holder_failure_;  // The last one.

@@ -259,6 +259,55 @@ TEST_F(LeaseTest, HolderReliesOnNoDurationThatTheCopyLacks) {
   EXPECT_NE(wait_for_result(start_write(holder_, kRange, 5s)), 0);
 }
 
+TEST_F(LeaseTest, RecoveryWithoutACopyGivesNoSecondHolder) {
+  write_range(holder_);
+  set_lease_duration(30 * kLease);
+  holder_ = open_file();
+  run_for(kLease);
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  write_range(holder_);
+  partition_from_managers(*holder_.client);
+  set_lease_duration(kLease);
+  lose_manager_data(*cluster_);
+  for (const ServerNode& server : cluster_->get_servers()) {
+    for (const auto& [name, image] : server.get_disk().get_files()) {
+      if (name.find("namespace-") != std::string::npos) image->truncate(0);
+    }
+  }
+  require_ok(recover_managers(*cluster_).status());
+  ASSERT_EQ(wait_for_lock(other_), 0);
+  EXPECT_NE(wait_for_result(start_write(holder_, kRange, 5s)), 0);
+}
+
+TEST_F(LeaseTest, BackupThatLacksTheLeaseOfAHolderIsRefused) {
+  run_for(2 * kLease);
+  const KeyValueDatabase backup = get_simulator().get_database();
+  const ClientFile holder = open_file();
+  ASSERT_EQ(try_lock(holder, kExclusive), 0);
+  require_ok(restart_managers_from(*cluster_, backup));
+  EXPECT_NE(wait_for_lock(other_), 0);
+  lose_manager_data(*cluster_);
+  require_ok(recover_managers(*cluster_).status());
+  EXPECT_EQ(try_lock(other_, kExclusive), EAGAIN);
+  write_range(holder);
+}
+
+TEST_F(LeaseTest, BackupRestoresNoExpiredLock) {
+  ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  ASSERT_EQ(try_lock(other_, kExclusive), EAGAIN);
+  run_for(2 * kLease);
+  const KeyValueDatabase backup = get_simulator().get_database();
+  holder_.client->pause();
+  ASSERT_EQ(wait_for_lock(other_), 0);
+  write_range(other_);
+  ASSERT_EQ(try_lock(other_, kUnlocked), 0);
+  require_ok(restart_managers_from(*cluster_, backup));
+  holder_.client->resume();
+  EXPECT_NE(wait_for_result(start_write(holder_, kRange, 10s)), 0);
+  lose_manager_data(*cluster_);
+  require_ok(recover_managers(*cluster_).status());
+}
+
 // K46. The correct result is 0.
 TEST_F(LeaseTest, KnownFailureLockOfADeadClientStaysWhileGroupZeroIsNotWritable) {
   ASSERT_EQ(try_lock(holder_, kExclusive), 0);

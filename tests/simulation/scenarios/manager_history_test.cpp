@@ -50,6 +50,13 @@ class ManagerHistoryTest : public Scenario {
     get_server(index).start();
   }
 
+  // From now on, the launchers get no answer from one of the configured managers.
+  void lose_peer_confirmations() {
+    for (ManagerNode& manager : cluster_->get_managers()) {
+      manager.get_store().set_health({.peer_confirmation_time = manager.get_clock().now()});
+    }
+  }
+
   Channel connect_to_server(size_t index) {
     return {client_->get_process().get_runtime(), get_node_address(get_server(index).get_name()),
             cluster_->issue_credential(Role::kServer, 0)};
@@ -85,6 +92,18 @@ TEST_F(ManagerHistoryTest, ChangeWaitsForReplicasFailureDomains) {
   EXPECT_EQ(make_directory("/second"), 0);
 }
 
+TEST_F(ManagerHistoryTest, ChangeThatWaitsForServersHasNoEffectAfterItsTimeout) {
+  for (const size_t index : {0, 1, 2}) get_server(index).kill();
+  run_for(1s);
+  const auto attributes =
+      get_simulator().run_task(get_names().set_attributes({1s}, {kPath}, {.mode = 0111}));
+  ASSERT_EQ(get_errno(attributes.status()), ETIMEDOUT);
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  run_for(10s);
+  const auto entry = get_simulator().run_task(get_names().look_up({}, {kPath}));
+  EXPECT_NE(entry.value().attributes.mode & ALLPERMS, 0111);
+}
+
 TEST_F(ManagerHistoryTest, ManagerWithAnotherReplicaCountUsesThatOfTheCluster) {
   ManagerOptions options = cluster_->get_managers().front().get_options();
   for (ManagerNode& manager : cluster_->get_managers()) manager.kill();
@@ -114,6 +133,25 @@ TEST_F(ManagerHistoryTest, RemovalWorksWithAnyNumberOfServersAndReachesThoseThat
   for (ServerNode& server : cluster_->get_servers()) server.start();
   run_recovery();
   for (const size_t index : {0, 1, 2}) EXPECT_EQ(look_up(fmt::format("/{}", index)), ENOENT);
+}
+
+TEST_F(ManagerHistoryTest, RemovalWorksWithOneHungDiskOfTwo) {
+  for (int index = 0; index < 4; ++index) ASSERT_EQ(make_directory(std::to_string(index)), 0);
+  for (const size_t index : {2, 3}) get_server(index).kill();
+  run_for(1min);
+  SimulatedDiskOptions& disk_options = get_server(1).get_disk().get_options();
+  const SimulatedDiskOptions original_options = disk_options;
+  disk_options.min_latency = disk_options.max_latency = 1min;
+  const auto rename = client_->start_task(get_names().rename_entry({5min}, {"0"}, {"renamed"}));
+  for (int index = 1; index < 4; ++index) {
+    const Location location{std::to_string(index)};
+    EXPECT_EQ(get_simulator().run_task(get_names().remove_directory({7s}, location)), OkStatus());
+    run_for(3s);
+  }
+  EXPECT_FALSE(rename->has_value());
+  disk_options = original_options;
+  run_for(1min);
+  EXPECT_EQ(wait_for_result({.result = rename}), 0);
 }
 
 TEST_F(ManagerHistoryTest, OutdatedAndEmptyServersAdmitNoOutdatedManager) {
@@ -202,6 +240,39 @@ TEST_F(ManagerHistoryTest, ServerObeysOnlyTheHighestBallotUntilTheManagersRaiseT
   require_ok(cluster_->wait_until_healthy());
 }
 
+TEST_F(ManagerHistoryTest, ManagersWithAnAbsentPeerServeOnlyWhileServersConfirmThem) {
+  const ClientFile file = open_file();
+  const auto set_lock = [&](const ClientFile& locked_file) {
+    return get_errno(get_simulator().run_task(
+        locked_file.client->set_lock(locked_file, {LockMode::kShared}, kTimeout)));
+  };
+  const ClientFile other_file = open_file();
+  ASSERT_EQ(set_lock(file), 0);
+  ASSERT_EQ(make_directory("/removed"), 0);
+  lose_peer_confirmations();
+  for (const size_t index : {0, 1}) get_server(index).kill();
+  run_for(10s);
+  EXPECT_EQ(look_up(kPath), 0);
+  get_server(2).kill();
+  EXPECT_EQ(get_errno(get_simulator().run_task(get_names().remove_directory({10s}, {"/removed"}))),
+            ETIMEDOUT);
+  EXPECT_EQ(look_up(kPath), ETIMEDOUT);
+  EXPECT_EQ(set_lock(other_file), ETIMEDOUT);
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  EXPECT_EQ(look_up(kPath), 0);
+  write_range(file);  // Its lock has not expired.
+}
+
+TEST_F(ManagerHistoryTest, RestartWithAnAbsentPeerOutlastsItsConfirmations) {
+  lose_peer_confirmations();
+  run_for(10s);
+  const Duration start_time = get_simulator().now();
+  require_ok(restart_managers_from(*cluster_, copy_database()));
+  EXPECT_EQ(look_up(kPath), 0);
+  EXPECT_GT(get_simulator().now() - start_time, 3s);
+  EXPECT_LT(get_simulator().now() - start_time, 5s);
+}
+
 TEST_F(ManagerHistoryTest, RemountedDisksCompleteTheQuorum) {
   const Mutation write = write_range(open_file(), {0, 64 * uint64_t{kStripeSize}});
   run_for(1s);
@@ -258,6 +329,25 @@ TEST_F(ManagerHistoryTest, HealthyClusterHasReplicasOfTheNamespace) {
     };
     EXPECT_GE(std::ranges::count_if(cluster_->get_servers(), has_copy), 2);
   }
+}
+
+TEST_F(ManagerHistoryTest, NewLeaderIsNotHealthyBeforeItsFirstCopy) {
+  for (ManagerNode& manager : cluster_->get_managers()) manager.kill();
+  ManagerNode& leader = cluster_->get_managers().front();
+  leader.get_store().set_fault_selector([](const Transaction& transaction) {
+    const bool is_scan = !transaction.comparisons.empty() &&
+                         transaction.comparisons.front().key == "namespace/copy_guard";
+    return is_scan ? TransactionFault::kLoseRequest : TransactionFault::kNone;
+  });
+  leader.start();
+  run_for(10s);
+  const auto get_health = [&] {
+    return get_simulator().run_task(cluster_->call_manager(GetStatusRequest{})).value().health;
+  };
+  EXPECT_EQ(get_health(), Health::kDegraded);
+  leader.get_store().set_fault_selector(nullptr);
+  run_for(3s);
+  EXPECT_EQ(get_health(), Health::kOk);
 }
 
 TEST_F(ManagerHistoryTest, EveryManagerReportsADrainedServerAsEmpty) {
@@ -376,6 +466,35 @@ TEST_F(ManagerHistoryTest, RecoveryWithoutACopyFindsBackfilledFiles) {
   }
   run_recovery();
   for (const InodeId inode : inodes) EXPECT_EQ(look_up(fmt::format("/lost+found/{}", inode)), 0);
+}
+
+TEST_F(ManagerHistoryTest, StatusNamesAnOmittedServerThatARecoveryRefuses) {
+  const Mutation write = write_range(open_file(), {0, 64 * uint64_t{kStripeSize}});
+  // Only server-0 gets a change of the next run, as if the others had been down.
+  std::vector<DiskSnapshot> disks;
+  for (const ServerNode& server : cluster_->get_servers()) {
+    disks.push_back(server.get_disk().take_snapshot());
+  }
+  require_ok(restart_managers_from(*cluster_, copy_database()));
+  run_for(5s);
+  lose_manager_data(*cluster_);
+  for (ServerNode& server : cluster_->get_servers()) server.kill();
+  for (const size_t index : {1, 2, 3}) {
+    get_server(index).get_disk().restore_snapshot(disks[index]);
+    get_server(index).start();
+  }
+  run_recovery({"server-0"});
+  get_server(0).start();
+  const auto names_refusal = [](const ClusterStatus& status) {
+    return std::ranges::any_of(status.problems, [](const Problem& problem) {
+      return problem.description.ends_with("has discarded: server-0");
+    });
+  };
+  require_ok(cluster_->wait_for_status(names_refusal));
+  replace_disk(0);
+  require_ok(cluster_->wait_until_healthy());
+  require_ok(cluster_->wait_for_status(std::not_fn(names_refusal)));
+  EXPECT_TRUE(is_stored(write));
 }
 
 TEST_F(ManagerHistoryTest, RecoveryCountsAnEmptyDiskAsAbsent) {

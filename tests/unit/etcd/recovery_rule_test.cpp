@@ -41,6 +41,17 @@ TEST(RecoveryRuleTest, TheLongestLogOfAClusterWinsBeforeItHasRecordedTheBallot) 
   EXPECT_EQ(describe_choice(reports), "b");
 }
 
+TEST(RecoveryRuleTest, AnAbsentManagerMayRunAnotherCluster) {
+  std::vector reports{make_report("a"), make_report("b")};
+  reports[0].removed_names = reports[1].removed_names = {"c"};
+  EXPECT_FALSE(is_only_cluster(reports));
+  reports.push_back(make_report("c"));
+  reports[2].origin.start_id = 1;
+  EXPECT_TRUE(is_only_cluster(reports));
+  reports[2].phase = Phase::kRunning;
+  EXPECT_FALSE(is_only_cluster(reports));
+}
+
 TEST(RecoveryRuleTest, ARunningClusterYieldsOnlyToNewerIntactData) {
   std::vector reports{make_report("a"), make_report("b", {2, 11})};
   reports[0].phase = Phase::kRunning;

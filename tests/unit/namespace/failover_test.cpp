@@ -54,6 +54,16 @@ TEST_F(NamespaceTest, FailedResendDisablesDelayedAttempt) {
   EXPECT_EQ(look_up("/name"), ENOENT);
 }
 
+TEST_F(NamespaceTest, TimedOutChangeIsNotRepeatedAfterAConflict) {
+  ASSERT_EQ(create_file("/file"), 0);
+  managers_[0].inject_commit_fault(TransactionFault::kHold);
+  ASSERT_EQ(await_errno(client_.set_attributes({1s}, {"/file"}, {.mode = 0666})), ETIMEDOUT);
+  ASSERT_EQ(await_errno(add_client(1).set_attributes({}, {"/file"}, {.mode = 0600})), 0);
+  managers_[0].store.release_transactions();
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_attributes("/file").mode & ALLPERMS, 0600U);
+}
+
 TEST_F(NamespaceTest, ManagerNeverAnswersFromOutdatedCache) {
   ASSERT_EQ(create_file("/file"), 0);
   ASSERT_EQ(look_up("/moved"), ENOENT);
