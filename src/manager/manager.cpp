@@ -277,7 +277,10 @@ class Manager::Implementation {
   }
 
   Task<StatusOr<RevokeCredentialReply>> handle_request(RevokeCredentialRequest request) {
-    return revocations_.handle_request(request);
+    StatusOr<RevokeCredentialReply> reply = co_await revocations_.handle_request(request);
+    // The servers then refuse older data. A revocation must also work while none can store it.
+    if (reply.ok()) (co_await flush_changes(FlushLevel::kRunningServers)).IgnoreError();
+    co_return reply;
   }
 
   Task<StatusOr<SyncRevocationsReply>> handle_request(SyncRevocationsRequest request) {
@@ -382,6 +385,20 @@ class Manager::Implementation {
            absl::c_none_of(group.write_members, may_be_unmounted);
   }
 
+  // Such a server keeps its groups, but takes no change of the namespace: no quorum would ask it.
+  std::optional<Problem> find_needed_removed_server() const {
+    const Status status = check_replication();
+    for (const ServerView& server : monitor_.get_view()) {
+      if (status.ok() || server.mode != ServerMode::kRemoved || !server.is_answering()) continue;
+      return Problem{
+          fmt::format(
+              "creates and renames wait, and server {} does not count, because it is removed",
+              server.name),
+          fmt::format("run `ldfs server resume {}`, or start or add another server", server.name)};
+    }
+    return std::nullopt;
+  }
+
   ClusterStatus build_status(const PlacementState& state, const Status& store_status) const {
     ClusterStatus status = build_cluster_status(state, monitor_.get_view(), options_, store_status);
     add_store_health(key_value_store_.get_health(), status);
@@ -398,6 +415,10 @@ class Manager::Implementation {
       status.health = Health::kUnavailable;
       status.problems.push_back(
           {get_message(refusal), "wait, or start the managers and servers that are down"});
+    }
+    if (auto problem = find_needed_removed_server()) {
+      status.health = Health::kUnavailable;
+      status.problems.push_back(*std::move(problem));
     }
     std::ranges::move(history_guard_.list_problems(), std::back_inserter(status.problems));
     return status;

@@ -18,7 +18,11 @@ StatusOr<StoredResult> store_first_result(StoreView& view, const SessionId& sess
 // of a different request.
 template <typename Request, typename Reply>
 StatusOr<Reply> store_first_reply(StoreView& view, const SessionId& session, Request request,
-                                  const StatusOr<Reply>& reply) {
+                                  StatusOr<Reply> reply) {
+  // The request repeats it, and the targets of a whole session would not fit into a transaction.
+  if constexpr (requires { request.link_target; }) {
+    if (reply.ok()) reply->link_target.clear();
+  }
   const MutationId id = std::exchange(request.id, {});
   const std::string request_digest =
       encode(Request::kType) + encode(compute_crc32c(encode(request)));
@@ -36,7 +40,11 @@ StatusOr<Reply> store_first_reply(StoreView& view, const SessionId& session, Req
   }
   const std::string body = first->body.substr(request_digest.size());
   if (first->error_number != 0) return make_status(first->error_number, body);
-  return decode<Reply>(body);
+  reply = decode<Reply>(body);
+  if constexpr (requires { request.link_target; }) {
+    if (reply.ok()) reply->link_target = request.link_target.value_or("");
+  }
+  return reply;
 }
 
 // Every `retention`, removes the sessions that did not change in that period. It never ends.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/revocation_messages.h"
 #include "simulation/harness/manager_loss.h"
 #include "simulation/scenarios/scenario.h"
 #include "transport/channel.h"
@@ -71,6 +72,55 @@ TEST_F(ManagerHistoryTest, RecoveryKeepsEveryAcknowledgedChange) {
   run_recovery();
   EXPECT_EQ(look_up("/restart"), 0);
   EXPECT_EQ(look_up("/partial"), ENOENT);
+}
+
+TEST_F(ManagerHistoryTest, ResendAfterARecoveryGetsItsFirstResult) {
+  ASSERT_EQ(make_directory("/partial"), 0);
+  const HeldMessages& replies = proxy_->hold_messages(
+      {.type = MessageType::kRename, .is_reply = true, .destination = client_});
+  const auto rename =
+      client_->start_task(get_names().rename_entry({5min}, {"/partial"}, {"/restart"}));
+  wait_until_held(replies);
+  run_recovery();
+  EXPECT_EQ(wait_for_result({.result = rename}), 0);
+  EXPECT_EQ(look_up("/restart"), 0);
+}
+
+TEST_F(ManagerHistoryTest, BackupThatLacksARevocationIsRefused) {
+  const KeyValueDatabase backup = copy_database();
+  require_ok(get_simulator().run_task(cluster_->call_manager(RevokeCredentialRequest{7})).status());
+  for (ServerNode& server : cluster_->get_servers()) server.lose_power();
+  require_ok(restart_managers_from(*cluster_, backup));
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  EXPECT_EQ(look_up("/"), EIO);
+}
+
+TEST_F(ManagerHistoryTest, UnregisteredServersReportAnUnusedRecovery) {
+  const KeyValueDatabase original = copy_database();
+  lose_manager_data(*cluster_);
+  for (ServerNode& server : cluster_->get_servers()) server.restart();
+  run_recovery();
+  require_ok(restart_managers_from(*cluster_, original));
+  EXPECT_EQ(look_up("/"), EIO);
+  run_recovery();
+  EXPECT_EQ(look_up(kPath), 0);
+}
+
+TEST_F(ManagerHistoryTest, StatusNamesARemovedServerThatChangesNeed) {
+  for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
+  run_for(1min);
+  for (const size_t index : {1, 2, 3}) get_server(index).kill();
+  run_for(5s);
+  for (const size_t index : {1, 2, 3}) set_mode(get_server(index), ServerMode::kRemoved);
+  get_server(1).start();
+  run_for(10s);
+  EXPECT_EQ(make_directory("/new"), ETIMEDOUT);
+  const auto status = get_simulator().run_task(cluster_->call_manager(GetStatusRequest{}));
+  EXPECT_EQ(status.value().health, Health::kUnavailable);
+  ASSERT_EQ(status->problems.size(), 1);
+  EXPECT_THAT(status->problems[0].remedy, HasSubstr("`ldfs server resume server-1`"));
+  set_mode(get_server(1), ServerMode::kActive);
+  EXPECT_EQ(make_directory("/new"), 0);
 }
 
 TEST_F(ManagerHistoryTest, BackupThatLacksOneChangeIsRefused) {

@@ -1,3 +1,4 @@
+#include "namespace/change_log.h"
 #include "namespace/unlinked_files.h"
 #include "unit/namespace/namespace_fixture.h"
 
@@ -40,6 +41,20 @@ TEST_F(NamespaceTest, ResendGetsFirstResult) {
   EXPECT_EQ(managers_[0].connections.size(), 2U);
 }
 
+TEST_F(NamespaceTest, ResultsOfManyLongLinksFitIntoATransaction) {
+  const std::string link_target(kMaxPathLength, '/');
+  managers_[0].inject_commit_fault(TransactionFault::kLoseReply);
+  std::vector<Task<StatusOr<Attributes>>> calls;
+  calls.reserve(kMaxPendingMutations);
+  for (size_t index = 0; index < kMaxPendingMutations; ++index) {
+    calls.push_back(client_.make_symbolic_link({}, {std::to_string(index)}, link_target));
+  }
+  for (const StatusOr<Attributes>& attributes : await_all(std::move(calls))) {
+    ASSERT_EQ(attributes.status(), OkStatus());
+    EXPECT_EQ(attributes->link_target, link_target);
+  }
+}
+
 TEST_F(NamespaceTest, FailedResendDisablesDelayedAttempt) {
   managers_[0].inject_commit_fault(TransactionFault::kHold);
   const Future<StatusOr<Attributes>> result(client_process_.get_clock());
@@ -78,7 +93,16 @@ TEST_F(NamespaceTest, BoundsAndExpiresStoredResults) {
     ASSERT_EQ(remove_directory(std::to_string(index)), 0);
   }
   for (const auto& [key, entry] : simulator_.get_database().get_entries()) {
-    EXPECT_LT(entry.value.size(), 256U) << key;
+    if (!key.starts_with(kChangeLogPrefix)) {
+      EXPECT_LT(entry.value.size(), 256U) << key;
+      continue;
+    }
+    // The limit applies to the copy of the session, and to the other changes together.
+    auto changes = decode_stored_value<std::vector<StoredChange>>(key, entry.value).value();
+    for (const StoredChange& change : changes) EXPECT_LT(change.value.value_or("").size(), 256U);
+    std::erase_if(changes,
+                  [](const auto& change) { return change.key.starts_with(kSessionKeyPrefix); });
+    EXPECT_LT(encode_stored_value(changes).size(), 256U) << key;
   }
   const Duration retention = NamespaceOptions{}.session_retention;
   simulator_.run_for(retention);
