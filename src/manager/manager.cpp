@@ -293,7 +293,8 @@ class Manager::Implementation {
         co_await run_with_timeout(runtime_.clock, store_.refresh(), timeout,
                                   make_error(ETIMEDOUT, "no reply in {} ms", timeout / 1ms));
     if (!is_serving()) store_status.Update(store_status_);
-    if (store_status.ok() && copier_ && !copier_->has_first_copy()) {
+    if (store_status.ok() && copier_ && !copier_->has_first_copy() &&
+        store_.get_state().get_started_group_count() != 0 && check_replication().ok()) {
       (co_await flush_for_status()).IgnoreError();
     }
     // A copy, so that the heartbeats are at least as new as the entries that they are held against.
@@ -404,8 +405,12 @@ class Manager::Implementation {
     add_store_health(key_value_store_.get_health(), status);
     status.is_leader = controller_.has_value() && store_status.ok();
     status.failover_count = counters_.failover_count;
-    if (status.health == Health::kOk && copier_ &&
-        (!copier_->has_first_copy() || copier_->lacks_replicas())) {
+    if (status.health == Health::kOk && copier_ && !copier_->has_first_copy()) {
+      status.health = Health::kDegraded;
+      status.problems.push_back(
+          {"the new leader is writing the servers' copy of the namespace", "none needed"});
+    }
+    if (status.health == Health::kOk && copier_ && copier_->lacks_replicas()) {
       status.health = Health::kDegraded;
     }
     if (auto problem = copier_ ? copier_->find_problem() : std::nullopt) {

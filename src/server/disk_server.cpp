@@ -110,7 +110,6 @@ Task<Status> DiskServer::start() {
     // So the disk counts as lost if any of its shards had to be formatted.
     request.disk_id ^= state->disk_id;
     request.map_revision = std::max(request.map_revision, state->position.revisions.map_revision);
-    positions_.push_back(state->position);
   }
   LDFS_CO_RETURN_IF_ERROR(host_.start_listening());
 
@@ -168,17 +167,16 @@ Task<StatusOr<RegisterServerReply>> DiskServer::register_with_manager(
 Task<StatusOr<RegisterServerReply>> DiskServer::send_registration(
     std::shared_ptr<Connection> connection, RegisterServerRequest request, Duration timeout) {
   while (true) {
+    // `ldfs manager recover` changes them while the server waits for a manager.
+    const auto positions = co_await call_shards([](Shard& shard) { return shard.get_position(); });
     const auto admission = co_await connection->call(
-        AdmitServerRequest{request.name, {request.disk_id, positions_}}, timeout);
+        AdmitServerRequest{request.name, {request.disk_id, positions}}, timeout);
     LDFS_CO_RETURN_IF_ERROR(admission.status());
     const std::optional<AcceptHistoryRequest>& proposal = admission->proposal;
     if (!proposal) co_return co_await connection->call(request, timeout);
-    const auto positions = co_await call_shards(
+    const auto results = co_await call_shards(
         [history = *proposal](Shard& shard) { return shard.accept_history(history); });
-    for (size_t index = 0; index < positions.size(); ++index) {
-      LDFS_CO_RETURN_IF_ERROR(positions[index].status());
-      positions_[index] = *positions[index];
-    }
+    for (const auto& result : results) LDFS_CO_RETURN_IF_ERROR(result.status());
   }
 }
 

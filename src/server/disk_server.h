@@ -62,7 +62,6 @@ class DiskServer {
   std::deque<Shard> owned_shards_;
   std::vector<Shard*> shards_;
   std::vector<std::pair<Disk*, SpaceShare>> shard_spaces_;
-  std::vector<HistoryPosition> positions_;  // Of the shards, until the disk has registered.
   TaskGroup tasks_;
 };
 

@@ -5,6 +5,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/recovery_messages.h"
 #include "server/grants/grant_scheduler.h"
+#include "server/recovery/recovery_service.h"
 #include "server/server_metrics.h"
 #include "server/server_options.h"
 #include "server/session.h"
@@ -13,7 +14,6 @@
 namespace ldfs {
 
 class Dispatcher;
-class RecoveryService;
 class WriteAgeFile;
 
 // A store and the services of its groups. Only its own loop uses it, except where noted.
@@ -48,6 +48,7 @@ class Shard {
   Task<StatusOr<StoredState>> open_store(uint32_t shard_count);
   // Returns the new position.
   Task<StatusOr<HistoryPosition>> accept_history(AcceptHistoryRequest request);
+  Task<HistoryPosition> get_position() { co_return recovery_->get_position(); }
   void start_serving(Member self, const MapDelta& map);
   // Waits until the managers have moved the shard's groups, and syncs the store.
   Task<Status> hand_over();

@@ -66,19 +66,19 @@ void choose_status(ClusterReport& report) {
          "check the client configuration, or start the managers; if the data of all managers is "
          "lost, stop them and run `ldfs manager recover`"});
   }
-  // Only the leader knows whether the servers have the copy of the namespace.
-  if (report.status.health == Health::kOk && !report.status.is_leader) {
-    report.status.health = Health::kDegraded;
-    report.status.problems.push_back(
-        {"no manager that answers is the leader",
-         "wait for the election, or start the managers that are down"});
-  }
   for (ManagerAnswer& manager : report.managers) {
     if (manager.status.ok()) continue;
     manager.is_removed = std::ranges::count(report.status.removed_managers, manager.name) != 0;
     // Each manager holds a copy of the namespace.
     report.status.health = std::max(report.status.health, Health::kDegraded);
     report.status.problems.push_back(describe_down_manager(manager));
+  }
+  // Only the leader knows whether the servers have the copy of the namespace.
+  if (report.status.health == Health::kOk && !report.status.is_leader) {
+    report.status.health = Health::kDegraded;
+    report.status.problems.push_back(
+        {"no manager that answers is the leader",
+         "wait for the election, or start the managers that are down"});
   }
 }
 

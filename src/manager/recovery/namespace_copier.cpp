@@ -51,12 +51,8 @@ std::optional<Problem> NamespaceCopier::find_problem() const {
   }
   const Duration age = clock_.now() - update_time_;
   if (age <= kMaxCopyAge) {
-    if (has_first_copy() && !lacks_replicas()) return std::nullopt;
     // With too few failure domains, the status has that problem.
-    if (choose_holders().size() < get_replicas()) return std::nullopt;
-    if (!has_first_copy()) {
-      return Problem{"the new leader is writing the servers' copy of the namespace", "none needed"};
-    }
+    if (!lacks_replicas() || choose_holders().size() < get_replicas()) return std::nullopt;
     return Problem{
         fmt::format("only {} servers have the copy of the namespace", count_running_holders()),
         "wait, or free space on the servers' file systems"};

@@ -100,7 +100,8 @@ StatusOr<std::vector<ServerRecord>> rebuild_servers(const CollectedState& collec
     ServerRecord& record = servers.emplace_back(convert_from_stored(server));
     const auto disk = collected.disks.find(server.name);
     if (disk == collected.disks.end() || !disk->second.is_complete()) continue;
-    if (std::exchange(record.disk_id, disk->second.disk_id) != record.disk_id) {
+    if (std::exchange(record.disk_id, disk->second.disk_id) != record.disk_id &&
+        record.mode == ServerMode::kRemoved) {
       record.mode = ServerMode::kActive;
     }
   }

@@ -481,6 +481,18 @@ TEST_F(ManagerHistoryTest, RecoveryNeedsNoRemovedServer) {
   EXPECT_EQ(look_up("/named"), 0);
 }
 
+TEST_F(ManagerHistoryTest, RecoveryKeepsTheDrainOfAReplacedDisk) {
+  set_mode(get_server(0), ServerMode::kDraining);
+  run_for(1min);
+  lose_manager_data(*cluster_);
+  replace_disk(0);
+  run_recovery();
+  require_ok(cluster_->wait_until_healthy());
+  const auto status = get_simulator().run_task(cluster_->call_manager(GetStatusRequest{}));
+  EXPECT_EQ(std::ranges::count(status.value().servers, ServerMode::kDraining, &ServerStatus::mode),
+            1);
+}
+
 TEST_F(ManagerHistoryTest, ServersOfferTheirDataToManagersThatWereAddedLater) {
   for (ServerNode& server : cluster_->get_servers()) {
     std::vector<std::string>& addresses = server.get_options().manager_addresses;

@@ -57,8 +57,8 @@ def get_etcd_pid(cluster: Cluster, name: str) -> int:
 
 
 def kill_managers(cluster: Cluster, *names: str) -> None:
-    """Kill managers that are ready, and wait until their etcd members have exited too."""
-    etcd_pids = [get_etcd_pid(cluster, name) for name in names]
+    """Kill managers, and wait for their etcd members. A damaged one may have stopped its own."""
+    etcd_pids = [pid for name in names for pid in get_child_pids(cluster.get_pid(name))]
     cluster.kill(*names)
     wait_until(lambda: all(wait_for_exit(pid, 0) for pid in etcd_pids), "etcd has exited")
 
