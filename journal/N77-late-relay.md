@@ -13,6 +13,6 @@ connection, and their reservations cancelled each other.
 **Failed or rejected.** In the simulator the old code met a timeout of 1 s, with a flood of reservations, so the test
 also bounds the bytes sent.
 
-**Cost.** 4 KiB for each probe.
+**Cost.** 9 KiB for each probe.
 
-**Tests.** `RemainingServiceTest.ClientLink*`.
+**Tests.** `RemainingServiceTest.ClientLink*`, `PacketSizeTest.*`.

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "protocol/data_messages.h"
+#include "protocol/packet_size.h"
 
 namespace ldfs {
 namespace {
@@ -11,9 +12,6 @@ namespace {
 // and so on that count, up to a fixed period.
 constexpr uint32_t kFirstProbeCheckCount = 4;
 constexpr uint32_t kMaxChecksPerProbe = 16;
-// Single packets pass a congested link's queue. A request of several waits in it like the data of
-// the present connection, which therefore answers first if it is only slow.
-constexpr size_t kProbePaddingSize = 4 * kKiB;
 // A server that resumes answers on all connections at once, and a tunnel must not win that race.
 constexpr Duration kRelayDelay = 25ms;
 
@@ -34,7 +32,9 @@ void ConnectionProber::close_candidate() {
 void ConnectionProber::start_probe(std::shared_ptr<Connection>& probe, Path path) {
   probe = handlers_.open_connection(path);
   if (!probe) return;
-  probe->start_call(GetFencesRequest{std::string(kProbePaddingSize, '\0')},
+  // Single packets pass a congested link's queue. A request of several waits in it like the data of
+  // the present connection, which therefore answers first if it is only slow.
+  probe->start_call(GetFencesRequest{std::string(kLargeProbeSize, '\0')},
                     [this, &probe, path](const StatusOr<GetFencesReply>& reply) {
                       if (!reply.ok()) return;
                       if (path == Path::kDirect) {

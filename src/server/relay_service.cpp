@@ -1,6 +1,7 @@
 #include "server/relay_service.h"
 
 #include "common/probe.h"
+#include "protocol/packet_size.h"
 #include "protocol/relay_messages.h"
 #include "server/peer_channels.h"
 
@@ -14,7 +15,6 @@ constexpr uint64_t kConnectionsPerTunnel = 5;
 // Unwritten bytes hold request memory, so a tunnel whose server stops reading ends.
 constexpr Duration kWriteTimeout = 2s;
 constexpr Duration kReportDuration = 1s;
-constexpr uint64_t kMaxPacketSize = 1500;
 
 }  // namespace
 

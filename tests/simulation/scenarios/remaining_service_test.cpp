@@ -111,17 +111,25 @@ TEST_F(RemainingServiceTest, ClientLinkToAHostWithSeveralDisksIsRelayedPromptly)
   EXPECT_LT(file.client->get_host().get_sent_bytes() - initial_bytes, kMiB);
 }
 
-TEST_F(RemainingServiceTest, ClientLinkThatDropsOnlyLargeRepliesIsRelayed) {
+// The parameter is the size of the smallest write that the link drops.
+class PacketSizeTest : public RemainingServiceTest, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(, PacketSizeTest, testing::Values(1400, 8900),
+                         testing::PrintToStringParamName());
+
+TEST_P(PacketSizeTest, ClientLinkThatDropsOnlyLargeRepliesIsRelayed) {
   start_cluster();
   const ClientFile file = open_file();
   write_range(file, kAllGroups);
+  int dropped_count = 0;
   get_network().set_interceptor([&](const NetworkFlow& flow, std::span<char> bytes) {
-    if (bytes.size() >= 1400 && &flow.get_source() == &get_server(0).get_host() &&
+    if (bytes.size() >= GetParam() && &flow.get_source() == &get_server(0).get_host() &&
         &flow.get_destination() == &file.client->get_host()) {
+      ++dropped_count;
       flow.hold();
     }
   });
   EXPECT_EQ(read_range(file, kAllGroups, 5s).status(), OkStatus());
+  EXPECT_GT(dropped_count, 0);
   get_network().set_interceptor(nullptr);
 }
 
