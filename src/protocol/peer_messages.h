@@ -12,6 +12,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/data_messages.h"
 #include "protocol/message_type.h"
+#include "protocol/packet_size.h"
 #include "protocol/recovery_format.h"
 
 namespace ldfs {
@@ -114,8 +115,9 @@ struct ConfirmEpochsRequest {
   std::string padding;  // The reply repeats it.
 };
 
-// It exceeds a jumbo frame, so it fails on a link whose MTU is wrong.
-inline ConfirmEpochsRequest make_large_probe() { return {.padding = std::string(9 * kKiB, '\0')}; }
+inline ConfirmEpochsRequest make_large_probe() {
+  return {.padding = std::string(kLargeProbeSize, '\0')};
+}
 
 struct RecordAge {
   Version version;
