@@ -56,7 +56,11 @@ Duration CapacityEstimator::compute_max_delay(std::span<const LoadSample> sample
     if (samples[server].delay > 0s) delays.push_back(histories_[server].*field);
   }
   if (delays.empty()) return Duration::max();
-  const auto median = delays.begin() + ((std::ssize(delays) - 1) / 2);
+  // A relieved server drains its queue only slowly, and would hide the next saturated ones. So the
+  // median omits one of the longest delays for each, up to half of all.
+  const ptrdiff_t omitted_count = std::min(
+      std::ranges::count_if(estimates_, &CapacityEstimate::was_saturated), std::ssize(delays) / 2);
+  const auto median = delays.begin() + ((std::ssize(delays) - omitted_count - 1) / 2);
   std::ranges::nth_element(delays, median);
   return kSaturationDelayRatio * *median;
 }
