@@ -16,8 +16,6 @@ constexpr double kLinkTimeoutFraction = 0.4;
 constexpr int kStallDelayRatio = 4;
 // The timeout is inverse to the capacity of a server that is known to be slow, up to this limit.
 constexpr double kMaxLinkTimeoutFraction = 5;
-// No overload and no earlier delay excuses a link that has had no answer for this long.
-constexpr int kMaxStallFailureTimeouts = 10;
 // With more at once, the manager is probably overloaded, and failovers would add to its load.
 constexpr size_t kMaxSilentCount = 4;
 

@@ -9,6 +9,9 @@
 
 namespace ldfs {
 
+// No overload and no earlier delay excuses a link that has had no answer for this long.
+inline constexpr int kMaxStallFailureTimeouts = 10;
+
 struct Suspicions {
   size_t server_count = 0;
   size_t link_count = 0;

@@ -43,6 +43,12 @@ void start_next_epoch(GroupEntry& group, const std::vector<Member>& members) {
 
 }  // namespace
 
+bool can_join_epoch(const GroupEntry& group, const ClusterView& view, ServerId server) {
+  return view[server].mode == ServerMode::kActive ||
+         (view[server].mode == ServerMode::kDraining &&
+          absl::c_linear_search(list_copy_servers(group), server));
+}
+
 bool is_epoch_sealed(const GroupEntry& group, const std::vector<Member>& senders,
                      const ClusterView& view) {
   return std::ranges::find_first_of(senders, group.members) != senders.end() ||
@@ -103,7 +109,10 @@ std::vector<Member> list_read_only_candidates(const GroupEntry& group,
   const uint64_t end_index = choose_tail(group, answers).end_index;
   std::vector<Member> candidates;
   for (const auto& [sender, result] : answers) {
-    if (!result.is_complete || !contains_disk(group.write_members, sender)) continue;
+    if (!result.is_complete || !contains_disk(group.write_members, sender) ||
+        !can_join_epoch(group, view, sender.server)) {
+      continue;
+    }
     if (absl::c_linear_search(group.write_members, sender) ||
         absl::c_linear_search(group.members, sender) ||
         (has_all_answers && get_end_index(result) == end_index)) {

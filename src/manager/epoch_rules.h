@@ -10,6 +10,9 @@ struct SealAnswer {
   SealResult result;
 };
 
+// A removed server never can: its disk counts as lost whenever it is down, so the next change would
+// not wait for it. A draining one needs a copy, since its disk may be discarded once it has none.
+bool can_join_epoch(const GroupEntry& group, const ClusterView& view, ServerId server);
 // Whether `group.epoch` can commit and confirm nothing more once `senders` have sealed it.
 bool is_epoch_sealed(const GroupEntry& group, const std::vector<Member>& senders,
                      const ClusterView& view);

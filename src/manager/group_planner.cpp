@@ -217,7 +217,7 @@ class MemberSelector {
 
   Rank get_rank(ServerId server) const {
     if (!is_ready(context_, server) || view_[server].heartbeat.is_stopping ||
-        view_[server].is_isolated) {
+        view_[server].is_isolated || !can_join_epoch(context_.group, view_, server)) {
       return Rank::kIneligible;
     }
     const bool is_target =
@@ -225,8 +225,6 @@ class MemberSelector {
     const bool is_stalled = !view_[server].is_healthy() || !reaches_selected(server);
     if (is_member(server))
       return is_stalled ? Rank::kStalledMember : get_member_rank(server, is_target);
-    // The disk of a removed server counts as lost whenever its process is down.
-    if (view_[server].mode == ServerMode::kRemoved) return Rank::kIneligible;
     if (is_stalled) return Rank::kStalledSpare;
     if (view_[server].heartbeat.is_full || !has_space(server)) return Rank::kFullSpare;
     if (is_avoided(context_, server)) return Rank::kSuspectedSpare;
@@ -318,18 +316,21 @@ bool needs_writable_epoch(const PlanningContext& context, const std::vector<Memb
     return view[member.server].is_complete(group);
   };
   if (is_complete(group.members.front()) && std::ranges::none_of(members, is_complete) &&
+      can_join_epoch(group, view, group.members.front().server) &&
       !can_merge_without(context, group.members.front().server)) {
     return false;
   }
-  return members.front() != group.members.front() ||
-         !std::ranges::is_permutation(members, group.members);
+  if (!std::ranges::is_permutation(members, group.members)) return true;
+  // The other end of a broken link is no better primary, and would measure the stall anew.
+  return members.front() != group.members.front() &&
+         !is_link_broken(view, members.front().server, group.members.front().server);
 }
 
 // The StallDetector excludes no link while there is no spare.
-bool has_stalled_member(const GroupEntry& group, const ClusterView& view) {
+bool has_stalled_member(const GroupEntry& group, const ClusterView& view, Duration min_time) {
   const ServerId primary = group.members.front().server;
   return std::ranges::any_of(view[primary].heartbeat.peers, [&](const PeerReport& peer) {
-    return peer.stall_time >= kMaxReadOnlyStallTime && peer.server != primary &&
+    return peer.read_stall_time >= min_time && peer.server != primary &&
            contains_server(group.members, peer.server);
   });
 }
@@ -337,7 +338,7 @@ bool has_stalled_member(const GroupEntry& group, const ClusterView& view) {
 bool needs_read_only_epoch(const PlanningContext& context) {
   const GroupEntry& group = context.group;
   if (!group.is_writable() && is_epoch_running(group, context.view) &&
-      (group.members.empty() || !has_stalled_member(group, context.view))) {
+      (group.members.empty() || !has_stalled_member(group, context.view, kMaxReadOnlyStallTime))) {
     return false;
   }
   return std::ranges::any_of(group.write_members, [&](const Member& member) {
@@ -345,6 +346,17 @@ bool needs_read_only_epoch(const PlanningContext& context) {
     return is_ready(context, member.server) && server.has_disk(member) &&
            server.is_complete(group) && !server.heartbeat.is_stopping;
   });
+}
+
+// Every member confirms each read, so a stalled link that nothing has bypassed blocks reads too.
+// The primary then serves them alone, until the probes of a writable epoch's members reach it.
+bool must_suspend_writes(const PlanningContext& context) {
+  const auto& [view, group] = std::tie(context.view, context.group);
+  if (!group.is_writable() || !has_stalled_member(group, view, context.max_stall_time))
+    return false;
+  const ServerId primary = group.members.front().server;
+  return is_epoch_running(group, view) && view[primary].is_healthy() &&
+         view[primary].is_complete(group) && can_join_epoch(group, view, primary);
 }
 
 // Leaves out suspected and stopping servers, which may never answer, if the others suffice.
@@ -456,12 +468,13 @@ bool is_group_settled(const PlanningContext& context) {
          group.epoch_ends.size() <= kRetainedEpochEndCount &&
          group.members.size() == context.replicas && context.target.size() == context.replicas &&
          group.members[0].server == context.assignment.primary.value_or(context.target[0]) &&
-         std::ranges::all_of(group.members, is_settled);
+         std::ranges::all_of(group.members, is_settled) && !must_suspend_writes(context);
 }
 
 std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
                                     std::span<const ServerLoad> loads) {
   if (is_awaiting_heartbeat(context)) return std::nullopt;
+  if (must_suspend_writes(context)) return EpochPlan{.servers_to_seal = {context.group.members[0]}};
   EpochPlan plan{.is_retry = !context.avoided_servers.empty()};
   if (!context.is_backing_off) {
     plan.members = MemberSelector(context, loads).select_members();

@@ -31,6 +31,8 @@ struct PlanningContext {
   bool is_backing_off = false;
   RoleAssignment assignment;
   uint64_t small_gap_bytes = ControlOptions().small_gap_bytes;
+  // A writable group becomes read-only once its reads have waited this long for a backup.
+  Duration max_stall_time = Duration::max();
 };
 
 struct EpochPlan {

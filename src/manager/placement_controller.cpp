@@ -10,6 +10,8 @@ namespace {
 constexpr uint32_t kMaxBackoffFactor = 10;
 // After this many, the group is read-only between the attempts at a writable epoch.
 constexpr uint32_t kRetryCountBeforeReadOnly = 2;
+// After the longest timeout of the StallDetector, and the probe of a spare.
+constexpr int kReadOnlyFailureTimeouts = kMaxStallFailureTimeouts + 2;
 
 void add_load(std::vector<ServerLoad>& loads, const std::vector<Member>& members, int difference) {
   for (const Member& member : members) loads[member.server].member_count += difference;
@@ -161,7 +163,8 @@ PlanningContext PlacementController::make_context(const GroupEntry& group,
           .replicas = get_replicas(),
           .grace_period_start = clock_.now() - options_.backfill_grace_period,
           .assignment = balancer_.get_assignment(get_placement(), group.id),
-          .small_gap_bytes = options_.control.small_gap_bytes};
+          .small_gap_bytes = options_.control.small_gap_bytes,
+          .max_stall_time = kReadOnlyFailureTimeouts * options_.failure_timeout};
 }
 
 Task<> PlacementController::change_epoch(GroupEntry group, std::vector<ServerId> target,
@@ -185,16 +188,18 @@ Task<> PlacementController::change_epoch(GroupEntry group, std::vector<ServerId>
   }
   log_warning("cannot replace epoch {} of group {}: {}", group.epoch, group.id,
               get_message(outcome.status));
-  record_failure(progress_[group.id], outcome);
+  record_failure(progress_[group.id], plan, outcome);
   if (outcome.has_sent_seals) schedule_planning();
 }
 
 // The group may be sealed, so the first retry is immediate, without the servers that failed.
-void PlacementController::record_failure(GroupProgress& progress,
+void PlacementController::record_failure(GroupProgress& progress, const EpochPlan& plan,
                                          const EpochChanger::Outcome& outcome) const {
   if (outcome.has_sent_seals) {
     progress.retry_time = clock_.now() + progress.failure_count * options_.heartbeat_interval;
-    if (!outcome.failed_servers.empty() && progress.failure_count >= kRetryCountBeforeReadOnly) {
+    // The seal of a read-only epoch syncs more, so its failure says nothing about a writable one.
+    if (!plan.members.empty() && !outcome.failed_servers.empty() &&
+        progress.failure_count >= kRetryCountBeforeReadOnly) {
       progress.writable_retry_time = progress.retry_time + options_.failure_timeout;
     }
   }

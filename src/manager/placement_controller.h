@@ -62,7 +62,8 @@ class PlacementController {
   void plan_group(const GroupEntry& group, std::vector<ServerLoad>& loads);
   PlanningContext make_context(const GroupEntry& group, std::span<const ServerId> target);
   Task<> change_epoch(GroupEntry group, std::vector<ServerId> target, EpochPlan plan);
-  void record_failure(GroupProgress& progress, const EpochChanger::Outcome& outcome) const;
+  void record_failure(GroupProgress& progress, const EpochPlan& plan,
+                      const EpochChanger::Outcome& outcome) const;
   Task<> update_entry(GroupEntry group);
 
   uint32_t get_replicas() const;

@@ -72,6 +72,7 @@ struct PeerReport {
   Duration stall_time{};
   // A client has lately asked for a tunnel to the peer, which has not answered a probe in it.
   bool has_unanswered_tunnel = false;
+  Duration read_stall_time{};  // As `stall_time`, for confirmations alone. They need no disk.
 };
 
 struct HeartbeatReply {

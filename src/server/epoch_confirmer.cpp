@@ -89,8 +89,9 @@ void EpochConfirmer::report_stalls(PeerReports& reports) const {
   for (const auto& [server, peer] : peers_) {
     reports[server].confirmation_count = peer.answer_count;
     if (!peer.is_awaited(now)) continue;
-    Duration& stall_time = reports[server].stall_time;
-    stall_time = std::max(stall_time, now - peer.silent_since);
+    PeerReport& report = reports[server];
+    report.read_stall_time = now - peer.silent_since;
+    report.stall_time = std::max(report.stall_time, report.read_stall_time);
   }
 }
 

@@ -65,6 +65,7 @@ void merge_peer_report(std::vector<PeerReport>& reports, const PeerReport& part)
   total->total_latency += part.total_latency;
   total->confirmation_count += part.confirmation_count;
   total->stall_time = std::max(total->stall_time, part.stall_time);
+  total->read_stall_time = std::max(total->read_stall_time, part.read_stall_time);
   total->has_unanswered_tunnel |= part.has_unanswered_tunnel;
 }
 
