@@ -10,6 +10,7 @@
 #include "common/interval_set.h"
 #include "common/record.h"
 #include "protocol/cluster_map.h"
+#include "protocol/cryptography.h"
 #include "protocol/data_messages.h"
 #include "protocol/message_type.h"
 #include "protocol/packet_size.h"
@@ -44,7 +45,13 @@ struct Append {
   bool is_staged = false;
   bool is_bulk = false;  // As in WriteRequest.
   Record record;
+  // Of a staged payload. Its writer could stage other bytes that have the same checksum.
+  std::optional<Key> payload_digest;
 };
+
+inline Key compute_payload_digest(const Payload& payload) {
+  return compute_hmac(Key{}, payload.data.view());
+}
 
 struct Commit {
   static constexpr MessageType kType = MessageType::kCommit;

@@ -117,7 +117,10 @@ void BackupLink::send_record(const Record& record, Duration age, bool is_staged,
   }
   credit_.spend(get_record_cost(record.extent));
   Append message{age, is_staged, may_delay_write, record};
-  if (is_staged) message.record.extent.payload.data = {};
+  if (is_staged) {
+    message.payload_digest = compute_payload_digest(record.extent.payload);
+    message.record.extent.payload.data = {};
+  }
   connection_->send(message);
 }
 

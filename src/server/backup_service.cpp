@@ -17,7 +17,8 @@ constexpr Duration kActivePrimaryCreditTimeout = 5s;
 bool attach_payload(Append& message, Payload payload) {
   Extent& extent = message.record.extent;
   if (payload.checksum != extent.payload.checksum ||
-      payload.data.size() != extent.get_data_size()) {
+      payload.data.size() != extent.get_data_size() ||
+      compute_payload_digest(payload) != message.payload_digest) {
     return false;
   }
   extent.payload = std::move(payload);

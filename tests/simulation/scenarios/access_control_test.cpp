@@ -141,9 +141,7 @@ TEST_F(StagedPayloadTest, KnownFailureWithheldPayloadDelaysOtherWriters) {
   EXPECT_EQ(wait_for_result(write), 0);
 }
 
-// K50. The correct result is the same bytes before and after the failover.
-TEST_F(StagedPayloadTest, KnownFailurePayloadWithTheSameChecksumMakesCopiesDiffer) {
-  check_options_.reset();  // The last read violates the history.
+TEST_F(StagedPayloadTest, BackupIgnoresAnotherPayloadWithTheSameChecksum) {
   proxy_->add_observer({.type = MessageType::kStagePayload}, [](ObservedMessage& message) {
     // Adding the generator polynomial to a message preserves its CRC32C.
     constexpr std::string_view kPolynomial = "\xf1\x76\xec\x05\x01";
@@ -155,9 +153,7 @@ TEST_F(StagedPayloadTest, KnownFailurePayloadWithTheSameChecksumMakesCopiesDiffe
   ServerNode& primary = find_member(0);
   primary.kill();
   wait_for_failover(primary);
-  const std::string backup_content = read_range(file_).value();
-  EXPECT_EQ(backup_content.size(), content.size());
-  EXPECT_NE(backup_content, content);
+  EXPECT_EQ(read_range(file_).value(), content);
 }
 
 class CredentialQuotaTest : public Scenario {
