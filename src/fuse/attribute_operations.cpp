@@ -277,7 +277,12 @@ Task<Status> serve_setattr(FileSystem& file_system, FuseRequest& request, InodeI
     co_return request_new_lookup_if_deleted(co_await change_attributes(
         file_system, request, inode, convert_changes(values, field_mask)));
   }
-  if (!handle) co_return co_await truncate_inode(file_system, request, inode, values.st_size);
+  if (!handle) {  // Also for O_TRUNC.
+    const Status status = co_await truncate_inode(file_system, request, inode, values.st_size);
+    if (status.ok()) co_return status;  // The reply has freed the request.
+    co_await file_system.get_fortran_guard().handle_query_failure(request.get_thread_id(), status);
+    co_return status;
+  }
   co_return co_await truncate_descriptor(file_system, request, file_system.get_file(*handle),
                                          values.st_size, is_announced);
 }

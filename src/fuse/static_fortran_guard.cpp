@@ -150,10 +150,12 @@ FortranRuntime StaticFortranGuard::find_static_runtime(pid_t thread_id) {
   if (getxattr(path.c_str(), kRuntimeAttribute, &runtime, sizeof(runtime)) > 0) return runtime;
   struct stat status{};
   const bool is_known = stat(path.c_str(), &status) == 0;
-  if (is_known && last_program_ == std::pair(status.st_dev, status.st_ino)) return last_runtime_;
+  const std::tuple version(status.st_dev, status.st_ino, status.st_size, status.st_ctim.tv_sec,
+                           status.st_ctim.tv_nsec);
+  if (is_known && last_program_ == version) return last_runtime_;
   const StatusOr<std::string> program = read_local_file(path);
   if (!program.ok()) return kFlang;  // Any other assumption could lose data.
-  last_program_ = {status.st_dev, status.st_ino};
+  last_program_ = version;
   last_runtime_ = find_marker(*program);
   return last_runtime_;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 
 #include "fuse/client_thread.h"
 #include "fuse/open_file.h"
@@ -40,8 +41,8 @@ class StaticFortranGuard {
 
   std::map<InodeId, ExaminedProgram> programs_;  // The static ones that run from this mount.
 
-  // The device and inode of the last program, since all ranks of a job fail together.
-  std::pair<dev_t, ino_t> last_program_;
+  // The device, inode, size and ctime of the last program, since all ranks of a job fail together.
+  std::tuple<dev_t, ino_t, off_t, time_t, long> last_program_;
   FortranRuntime last_runtime_ = FortranRuntime::kNone;
   ClientThread thread_;
 };

@@ -14,8 +14,7 @@
 namespace ldfs::mpiio {
 namespace {
 
-// The error messages of HDF5's MPI-IO driver contain the name of its source file.
-constexpr std::string_view kDriverMarker = "H5FDmpio.c";
+using preload::GuardedLibrary;
 
 const void* get_object_base(const void* address) {
   Dl_info object{};
@@ -75,20 +74,20 @@ bool is_driver_function(void* frame) {
   return false;
 }
 
-// Whether the stack has a frame that passes `is_match`, in an object with the constant `marker`.
-bool has_caller(std::string_view marker, bool (*is_match)(void* frame)) {
+// Whether the stack has a frame that passes `is_match`, in an object that contains `library`.
+bool has_caller(GuardedLibrary library, bool (*is_match)(void* frame)) {
   std::array<void*, 32> frames{};
   const int frame_count = backtrace(frames.data(), frames.size());
-  // These have markers too.
-  const void* const own_base = get_object_base(kDriverMarker.data());
-  const void* const preload_base = get_object_base(reinterpret_cast<void*>(preload::has_constant));
+  // The preload library has the markers of all libraries.
+  const void* const preload_base =
+      get_object_base(reinterpret_cast<void*>(preload::contains_library));
   const void* previous_base = nullptr;
   bool has_marker = false;
   for (void* frame : std::span(frames).first(frame_count)) {
     const void* const base = get_object_base(frame);
-    if (base == own_base || base == preload_base) continue;
+    if (base == preload_base) continue;
     if (std::exchange(previous_base, base) != base)
-      has_marker = preload::has_constant(frame, marker);
+      has_marker = preload::contains_library(frame, library);
     if (has_marker && is_match(frame)) return true;
   }
   return false;
@@ -96,10 +95,10 @@ bool has_caller(std::string_view marker, bool (*is_match)(void* frame)) {
 
 }  // namespace
 
-bool is_called_by_hdf5() { return has_caller(kDriverMarker, is_driver_function); }
+bool is_called_by_hdf5() { return has_caller(GuardedLibrary::kParallelHdf5, is_driver_function); }
 
 bool is_called_by_pnetcdf() {
-  return has_caller(preload::kPnetcdfMarker, [](void* /*frame*/) { return true; });
+  return has_caller(GuardedLibrary::kPnetcdf, [](void* /*frame*/) { return true; });
 }
 
 void fill_with_zeros(const Pattern& memory, int64_t position) {

@@ -13,18 +13,14 @@
 namespace ldfs::preload {
 namespace {
 
-// Every copy of a runtime has its marker, also a static one in a stripped program.
-constexpr std::string_view kGfortranMarker = "GFORTRAN_UNBUFFERED_PRECONNECTED";
-constexpr std::string_view kFlangMarker = "fatal Fortran runtime error";
-
 constexpr int kMaxLookupAttemptCount = 100;
 
 bool is_fortran_call(int descriptor, const void* caller) {
   // With a static libgfortran, this excludes most files of the program's C code.
   const bool can_be_gfortran_unit =
       descriptor <= STDERR_FILENO || fcntl(descriptor, F_GETFD) == FD_CLOEXEC;
-  return (can_be_gfortran_unit && has_constant(caller, kGfortranMarker)) ||
-         has_constant(caller, kFlangMarker);
+  return (can_be_gfortran_unit && contains_library(caller, GuardedLibrary::kGfortran)) ||
+         contains_library(caller, GuardedLibrary::kFlang);
 }
 
 }  // namespace
@@ -55,8 +51,8 @@ bool is_fortran_lookup(const void* caller, std::optional<int> open_flags, int er
   // gfortran always passes O_CLOEXEC.
   const bool affects_gfortran =
       !open_flags || ((*open_flags & O_CLOEXEC) != 0 && !is_descriptor_limit(error_number));
-  return (affects_gfortran && has_constant(caller, kGfortranMarker)) ||
-         has_constant(caller, kFlangMarker);
+  return (affects_gfortran && contains_library(caller, GuardedLibrary::kGfortran)) ||
+         contains_library(caller, GuardedLibrary::kFlang);
 }
 
 void exit_unless_repeatable(const char* function, const char* path, int error_number,

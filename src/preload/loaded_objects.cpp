@@ -5,11 +5,24 @@
 #include <unwind.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
+#include <cerrno>
 #include <cstring>
+#include <optional>
 #include <span>
+#include <string_view>
+
+#include "preload/mount_lookup.h"
 
 namespace ldfs::preload {
 namespace {
+
+// For each GuardedLibrary, a constant of every copy, also a static one in a stripped program. The
+// last two are in error messages: a prefix of function names, and the MPI-IO driver's source file.
+constexpr auto kMarkers = std::to_array<std::string_view>(
+    {"GFORTRAN_UNBUFFERED_PRECONNECTED", "fatal Fortran runtime error", "NetCDF: Not a valid ID",
+     "numpy.ndarray", "ncmpio_", "H5FDmpio.c"});
 
 // Calls `visit` for each loaded object until it returns true.
 template <typename Visitor>
@@ -23,19 +36,112 @@ std::span<const ElfW(Phdr)> get_segments(const dl_phdr_info& object) {
   return {object.dlpi_phdr, object.dlpi_phnum};
 }
 
-// Whether an object holds `address` and satisfies `predicate`.
-bool test_object(const void* address, const auto& predicate) {
-  bool is_satisfied = false;
+// Horspool's search. In a program with AddressSanitizer, memmem() would report the padding between
+// the constants as an overflow.
+[[gnu::no_sanitize_address]] bool contains_marker(const unsigned char* bytes, size_t size,
+                                                  std::string_view marker) {
+  const size_t length = marker.size();
+  std::array<uint8_t, 256> shifts;
+  shifts.fill(length);
+  for (size_t index = 0; index + 1 < length; ++index)
+    shifts[static_cast<unsigned char>(marker[index])] = length - 1 - index;
+  for (size_t offset = 0; offset + length <= size; offset += shifts[bytes[offset + length - 1]]) {
+    size_t count = 0;
+    while (count < length && static_cast<char>(bytes[offset + count]) == marker[count]) ++count;
+    if (count == length) return true;
+  }
+  return false;
+}
+
+bool has_marker(const dl_phdr_info& object, std::string_view marker) {
+  return std::ranges::any_of(get_segments(object), [&](const ElfW(Phdr) & segment) {
+    return segment.p_type == PT_LOAD && (segment.p_flags & (PF_R | PF_W)) == PF_R &&
+           contains_marker(reinterpret_cast<unsigned char*>(object.dlpi_addr + segment.p_vaddr),
+                           segment.p_filesz, marker);
+  });
+}
+
+// Recorded at startup, because in an outage a page of a program on a mount can raise SIGBUS.
+struct Program {
+  dl_phdr_info object{};
+  uintptr_t begin = UINTPTR_MAX;
+  uintptr_t end = 0;
+  std::optional<std::array<bool, kMarkers.size()>> has_markers;  // Set only on a mount.
+};
+constinit Program program;
+constinit std::atomic<bool> is_program_recorded = false;
+
+// struct dl_find_object of glibc 2.35, which older headers lack.
+struct FoundObject {
+  uint64_t flags;
+  const ElfW(Ehdr) * map_start;
+  const void* map_end;
+  const link_map* map;
+  std::array<uint64_t, 12> other_fields;
+};
+constinit std::atomic<int (*)(const void*, FoundObject*)> find_object_without_lock = nullptr;
+
+[[gnu::constructor]] void record_program() {
+  const int error_number = errno;
+  find_object_without_lock =
+      reinterpret_cast<int (*)(const void*, FoundObject*)>(dlsym(RTLD_NEXT, "_dl_find_object"));
+  dlerror();
+  visit_objects([](const dl_phdr_info& object) {
+    program.object = object;
+    return true;
+  });
+  for (const ElfW(Phdr) & segment : get_segments(program.object)) {
+    if (segment.p_type != PT_LOAD) continue;
+    const uintptr_t begin = program.object.dlpi_addr + segment.p_vaddr;
+    program.begin = std::min(program.begin, begin);
+    program.end = std::max(program.end, begin + segment.p_memsz);
+  }
+  if (is_program_on_mount()) {
+    program.has_markers = std::array<bool, kMarkers.size()>{};
+    std::ranges::transform(kMarkers, program.has_markers->begin(), [](std::string_view marker) {
+      return has_marker(program.object, marker);
+    });
+  }
+  is_program_recorded = true;
+  errno = error_number;
+}
+
+bool is_in_program(const void* address) {
+  return is_program_recorded &&
+         reinterpret_cast<uintptr_t>(address) - program.begin < program.end - program.begin;
+}
+
+// Avoids dl_iterate_phdr() if it can, because fork() does not reset that function's lock.
+std::optional<dl_phdr_info> find_object(const void* address) {
+  if (is_in_program(address)) return program.object;
+  if (auto* const find = find_object_without_lock.load()) {
+    FoundObject found;
+    if (find(address, &found) != 0) return std::nullopt;
+    const auto* const header = found.map_start;
+    // patchelf can move the program headers elsewhere.
+    if (std::memcmp(header->e_ident, ELFMAG, SELFMAG) == 0 && header->e_phoff == sizeof(*header)) {
+      return dl_phdr_info{.dlpi_addr = found.map->l_addr,
+                          .dlpi_name = found.map->l_name,
+                          .dlpi_phdr = reinterpret_cast<const ElfW(Phdr)*>(header + 1),
+                          .dlpi_phnum = header->e_phnum};
+    }
+  }
+  std::optional<dl_phdr_info> result;
   visit_objects([&](const dl_phdr_info& object) {
     const auto holds_address = [&](const ElfW(Phdr) & segment) {
       const uintptr_t offset = reinterpret_cast<uintptr_t>(address) - object.dlpi_addr;
       return segment.p_type == PT_LOAD && offset - segment.p_vaddr < segment.p_memsz;
     };
-    if (std::ranges::none_of(get_segments(object), holds_address)) return false;
-    is_satisfied = predicate(object);
-    return true;
+    if (std::ranges::any_of(get_segments(object), holds_address)) result = object;
+    return result.has_value();
   });
-  return is_satisfied;
+  return result;
+}
+
+// Whether an object holds `address` and satisfies `predicate`.
+bool test_object(const void* address, const auto& predicate) {
+  const std::optional<dl_phdr_info> object = find_object(address);
+  return object && predicate(*object);
 }
 
 // Returns the table that the dynamic section has under `tag`, or null.
@@ -169,14 +275,11 @@ bool imports_symbol(const void* address, const char* symbol) {
   });
 }
 
-bool has_constant(const void* address, std::string_view text) {
-  return test_object(address, [&](const dl_phdr_info& object) {
-    return std::ranges::any_of(get_segments(object), [&](const ElfW(Phdr) & segment) {
-      return segment.p_type == PT_LOAD && (segment.p_flags & (PF_R | PF_W)) == PF_R &&
-             memmem(reinterpret_cast<void*>(object.dlpi_addr + segment.p_vaddr), segment.p_filesz,
-                    text.data(), text.size()) != nullptr;
-    });
-  });
+bool contains_library(const void* address, GuardedLibrary library) {
+  const auto index = static_cast<size_t>(library);
+  if (is_in_program(address) && program.has_markers) return (*program.has_markers)[index];
+  return test_object(
+      address, [&](const dl_phdr_info& object) { return has_marker(object, kMarkers[index]); });
 }
 
 }  // namespace ldfs::preload

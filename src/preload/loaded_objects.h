@@ -1,12 +1,9 @@
 // Queries about the program and the shared libraries of this process.
 #pragma once
 
-#include <string_view>
-
 namespace ldfs::preload {
 
-// PnetCDF's internal functions have this prefix, and name themselves in error messages.
-inline constexpr std::string_view kPnetcdfMarker = "ncmpio_";
+enum class GuardedLibrary { kGfortran, kFlang, kNetcdf, kNumpy, kPnetcdf, kParallelHdf5 };
 
 // Returns a dlopen() handle of the library whose `symbol` the code at `caller` would use without
 // the preload library, or null.
@@ -22,7 +19,7 @@ bool imports_symbol(const void* address, const char* symbol);
 // Returns the address of `symbol` in the library that holds `address`, or null.
 void* find_symbol_beside(const void* address, const char* symbol);
 
-// Whether the program or library that holds `address` has `text` among its constants.
-[[gnu::visibility("default")]] bool has_constant(const void* address, std::string_view text);
+// Whether the program or library that holds `address` contains `library`. Allocates no memory.
+[[gnu::visibility("default")]] bool contains_library(const void* address, GuardedLibrary library);
 
 }  // namespace ldfs::preload

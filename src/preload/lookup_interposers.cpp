@@ -88,7 +88,8 @@ bool handle_failure(const LookupCall& call, int error_number, int attempt_count)
   const void* const caller = skip_interposers(call.function.get_name(), call.caller);
   const bool is_fortran =
       call.is_used_by_fortran && is_fortran_lookup(caller, call.open_flags, error_number);
-  const bool is_pnetcdf = call.is_used_by_pnetcdf && has_constant(caller, kPnetcdfMarker);
+  const bool is_pnetcdf =
+      call.is_used_by_pnetcdf && contains_library(caller, GuardedLibrary::kPnetcdf);
   // is_mount_failure() allocates memory and needs a large stack, so other callers must not reach
   // it.
   if (!(is_fortran || is_pnetcdf) || !is_mount_failure(call.path, error_number)) return false;

@@ -85,6 +85,15 @@ bool has_anonymous_device(int descriptor) {
          status.stx_dev_major == 0;
 }
 
+bool is_program_on_mount() {
+  constexpr const char* kPath = "/proc/self/exe";
+  struct statx status;
+  struct statfs file_system;
+  return read_cached_status(AT_FDCWD, kPath, 0, status) && status.stx_dev_major == 0 &&
+         statfs(kPath, &file_system) == 0 && file_system.f_type == kFuseMagic &&
+         is_mount_device(status).value_or(true);
+}
+
 PathBuffer read_descriptor_path(int descriptor) {
   PathBuffer link_path{};
   std::snprintf(link_path.data(), link_path.size(), "/proc/self/fd/%d", descriptor);

@@ -15,6 +15,9 @@ bool is_mount_descriptor(int descriptor);
 // A quick necessary condition: whether it is a regular file of a file system without a device.
 bool has_anonymous_device(int descriptor);
 
+// Can send a request. Allocates memory only for a program on a FUSE file system.
+bool is_program_on_mount();
+
 // For messages.
 PathBuffer read_descriptor_path(int descriptor);
 

@@ -9,7 +9,9 @@
 
 namespace ldfs::preload {
 
-bool is_netcdf_code(const void* address) { return has_constant(address, "NetCDF: Not a valid ID"); }
+bool is_netcdf_code(const void* address) {
+  return contains_library(address, GuardedLibrary::kNetcdf);
+}
 
 void exit_if_netcdf_call(const char* function, int descriptor, const void* caller) {
   const int error_number = errno;

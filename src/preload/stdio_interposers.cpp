@@ -47,7 +47,7 @@ int close_stream(FILE* stream, const void* caller) {
   if (ferror(stream) != 0 && is_mount_descriptor(fileno(stream))) {
     caller = skip_interposers("fclose", caller);
     const bool is_netcdf = is_netcdf_code(caller);
-    if (is_netcdf || (!has_numpy_reported && has_constant(caller, "numpy.ndarray"))) {
+    if (is_netcdf || (!has_numpy_reported && contains_library(caller, GuardedLibrary::kNumpy))) {
       exit_with_error("a %s of %s failed. Ending the program, because %s would hide that.",
                       is_reading ? "read" : "write", read_descriptor_path(fileno(stream)).data(),
                       is_netcdf ? "netCDF" : "numpy");

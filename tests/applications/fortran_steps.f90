@@ -67,6 +67,9 @@ program fortran_steps
   case ('create')
     open (newunit=file_unit, file=trim(path)//'.new', iostat=io_status)
     if (io_status /= 0) stop 99
+  case ('replace')
+    open (newunit=file_unit, file=path, status='replace', action='write', iostat=io_status)
+    if (io_status /= 0) stop 99
   case ('delete')
     close (file_unit, status='delete', iostat=io_status)
     if (io_status /= 0) stop 1

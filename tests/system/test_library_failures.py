@@ -15,6 +15,7 @@ from pathlib import Path
 import pytest
 
 from harness.build import LIBRARY_DIRECTORY
+from harness.cluster import set_config_value
 from harness.mount import APPLICATION_DIRECTORY, Mount, build_application
 from harness.mpi import LDFS_RUN, make_launcher
 from harness.process import DEFAULT_TIMEOUT
@@ -102,6 +103,8 @@ def fill_cluster(cluster):
 def start_fault(cluster, mount, fault):
     if fault in ("server", "manager"):
         cluster.kill(*cluster.get_node_names(fault))
+    elif fault == "paused_servers":
+        cluster.pause(*cluster.get_node_names("server"))
     elif fault == "all_nodes":
         cluster.kill(*cluster.get_node_names())
     elif fault == "full":
@@ -230,6 +233,112 @@ def test_failed_open_or_create_ends_a_static_flang_program(cluster, start_mount)
     command.append(build_application("fortran_steps_static_flang"))
     commands = {operation: [*command, operation, "stream"] for operation in ("append", "create")}
     assert run_steps(cluster, mount, commands, "server") == dict.fromkeys(commands, -signal.SIGBUS)
+
+
+def test_failed_truncate_ends_a_static_flang_program(cluster, start_mount):
+    """Without servers, the lookups succeed."""
+    mount = start_mount(cluster.config_path, "--timeout=4s")
+    command = [*LDFS_RUN, build_application("fortran_steps_static_flang"), "replace", "stream"]
+    assert run_steps(cluster, mount, {"control": command}, "none") == {"control": 0}
+    assert run_steps(cluster, mount, {"file": command}, "server") == {"file": -signal.SIGBUS}
+
+
+@pytest.mark.parametrize(("name", "fault"), [("readlink", "manager"), ("unlink", "paused_servers")])
+def test_failed_call_on_a_link_ends_a_static_fortran_program(
+    cluster, start_mount, tmp_path, name, fault
+):
+    """No lookup fails first: readlinkat() needs none, and only the unlink waits for the servers."""
+    source = b"""#include <fcntl.h>
+        #include <unistd.h>
+        const char marker[] = "fatal Fortran runtime error";
+        int main(int count, char** arguments) {
+          char byte;
+          if (symlink("target", arguments[1]) < 0) return 1;
+          const int link = open(arguments[1], O_PATH | O_NOFOLLOW);
+          return write(1, "\\n", 1) < 0 || read(0, &byte, 1) < 0 ||
+                 (*arguments[1] == 'r' ? readlinkat(link, "", &byte, 1) : unlink(arguments[1])) < 0;
+        }"""
+    compiler = ["cc", "-D_GNU_SOURCE", "-static", "-xc", "-o", tmp_path / "program", "-"]
+    subprocess.run(compiler, input=source, check=True)
+    cluster.terminate("manager-0")
+    set_config_value(cluster.directory / "manager-0/manager.toml", "failure_timeout", "20s")
+    cluster.start("manager-0")
+    cluster.wait_until_health()
+    mount = start_mount(cluster.config_path, "--timeout=3s")
+    statuses = run_steps(cluster, mount, {name: [*LDFS_RUN, tmp_path / "program"]}, fault)
+    cluster.resume(*cluster.get_node_names("server"))
+    assert statuses == {name: -signal.SIGBUS}
+
+
+def test_overwritten_static_program_is_examined_again(cluster, start_mount, tmp_path):
+    mount = start_mount(cluster.config_path, "--timeout=4s")
+    program = build_static_c_program(tmp_path)
+    assert run_steps(cluster, mount, {"read": [*LDFS_RUN, program]}, "server") == {"read": 0}
+    cluster.up()
+    cluster.wait_until_health()
+    shutil.copy(build_application("fortran_steps_static_flang"), program)
+    commands = {"file": [*LDFS_RUN, program, "open", "stream"]}
+    assert run_steps(cluster, mount, commands, "manager") == {"file": -signal.SIGBUS}
+
+
+@pytest.mark.parametrize(
+    "is_library",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="N202: the guard reads the library", strict=True, raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_failed_call_returns_to_dynamic_c_code_on_the_mount(
+    cluster, start_mount, tmp_path, is_library
+):
+    source = b"""#include <fcntl.h>
+        #include <sys/stat.h>
+        #include <unistd.h>
+        const char constants[8 << 20] = {1};
+        int main(int count, char** arguments) {
+          char byte, *name = arguments[1];
+          const int file = open(name, O_CREAT | O_RDWR, 0600);
+          return file < 0 || write(1, "\\n", 1) < 0 || read(0, &byte, 1) < 0 ||
+                 (*name == 'o'   ? open(name, O_RDONLY)
+                  : *name == 'l' ? lstat(name, &(struct stat){0})
+                  : *name == 's' ? lseek(file, 0, SEEK_END)
+                                 : write(file, &byte, 1)) >= 0;
+        }"""
+    compiler = ["cc", "-fPIC", "-shared" if is_library else "-pie", "-o", tmp_path / "code"]
+    subprocess.run([*compiler, "-xc", "-"], input=source, check=True)
+    mount = start_mount(cluster.config_path, "--timeout=4s")
+    commands = {}
+    for name in ("open", "lstat", "seek", "write"):
+        program = shutil.copy(tmp_path / "code", mount.path / f"{name}_code")
+        if is_library:
+            subprocess.run(["cc", "-o", tmp_path / name, program], check=True)
+            program = tmp_path / name
+        commands[name] = [*LDFS_RUN, program]
+    assert run_steps(cluster, mount, commands, "all_nodes") == dict.fromkeys(commands, 0)
+
+
+def test_failed_lookup_ends_a_dynamic_fortran_program_on_the_mount(cluster, start_mount):
+    mount = start_mount(cluster.config_path, "--timeout=4s")
+    program_mount = start_mount(cluster.config_path)
+    commands = {}
+    for linkage, operation in (("static_runtime", "exist"), ("flang", "open")):
+        program = shutil.copy(build_application(f"fortran_steps_{linkage}"), program_mount.path)
+        commands[operation] = [*LDFS_RUN, program, operation, "stream"]
+    assert run_steps(cluster, mount, commands, "removed_mount") == dict.fromkeys(commands, 1)
+
+
+def test_program_with_address_sanitizer_starts_from_the_mount(mounts, tmp_path):
+    compiler = ["cc", "-fsanitize=address", "-static-libasan", "-o", tmp_path / "program"]
+    source = b'const char text[] = "text"; int main(void) { return 0; }'
+    subprocess.run([*compiler, "-xc", "-"], input=source, check=True)
+    command = ["env", "ASAN_OPTIONS=detect_leaks=0", *LDFS_RUN]
+    command.append(shutil.copy(tmp_path / "program", mounts[0]))
+    subprocess.run(command, timeout=DEFAULT_TIMEOUT, check=True)
 
 
 def test_failed_open_or_unlink_ends_a_flang_program(cluster, start_mount):
@@ -473,6 +582,40 @@ def test_failed_open_of_a_c_program_is_signal_safe(tmp_path, case, has_profiler)
         os.mkfifo(f"{directory}/fifo")
         command = [*LDFS_RUN, build_application("failed_open"), case, f"{directory}/fifo"]
         subprocess.run(command, env=environment, timeout=DEFAULT_TIMEOUT, check=True)
+
+
+@pytest.mark.parametrize("is_library", [False, True])
+def test_failed_open_after_fork_needs_no_loader_lock(tmp_path, is_library):
+    """The child inherits the lock of dl_iterate_phdr() from another thread."""
+    source = b"""#include <errno.h>
+        #include <fcntl.h>
+        #include <link.h>
+        #include <pthread.h>
+        #include <sys/wait.h>
+        #include <unistd.h>
+        static _Atomic int is_locked;
+        static int hold_lock(struct dl_phdr_info* object, size_t size, void* data) {
+          for (is_locked = 1;;) pause();
+        }
+        static void* run_thread(void* data) { return dl_iterate_phdr(hold_lock, data), data; }
+        int main(void) {
+          int status = 1;
+          pthread_create(&(pthread_t){0}, NULL, run_thread, NULL);
+          while (!is_locked) usleep(1000);
+          if (fork() == 0) {
+            alarm(10);
+            _exit(open("fifo", O_WRONLY | O_NONBLOCK) >= 0 || errno != ENXIO);
+          }
+          _exit(wait(&status) < 0 || status != 0);
+        }"""
+    program = tmp_path / "code"
+    compiler = ["cc", "-D_GNU_SOURCE", "-pthread", "-fPIC", "-shared" if is_library else "-pie"]
+    subprocess.run([*compiler, "-o", program, "-xc", "-"], input=source, check=True)
+    if is_library:
+        subprocess.run(["cc", "-o", tmp_path / "program", program], check=True)
+        program = tmp_path / "program"
+    os.mkfifo(tmp_path / "fifo")
+    subprocess.run([*LDFS_RUN, program], cwd=tmp_path, timeout=DEFAULT_TIMEOUT, check=True)
 
 
 def test_gfortran_open_reports_the_descriptor_limit(mounts, tmp_path):
