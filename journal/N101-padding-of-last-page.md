@@ -1,6 +1,6 @@
 # N101: an untraceable `sendfile` returned zeros for appended records
 
-Found by an independent test of the clients.
+Found by an independent test of the clients. Release 0.3.0 serves every such page read.
 
 **Symptom.** A copy of a growing file ended with zeros in place of a record.
 
@@ -14,6 +14,6 @@ An independent check still found zeros in 3% of the copies on a loaded machine, 
 
 **Open.** The first attempt alone protects a caller that also maps the file, or whose memory map is hidden, as in another pid namespace.
 
-**Cost.** An untraceable page read reads the memory map until one is a page fault. It also refused valid reads; see [N152](N152-refused-page-reads.md). One notification follows the first extension after a read of the last page.
+**Cost.** Each untraceable page read reads the memory map. It also refused valid reads; see [N152](N152-refused-page-reads.md). One notification follows the first extension after a read of the last page.
 
 **Tests.** `test_copy_of_a_growing_file_to_another_mount_has_no_zeros`, and the untraceable case of `test_copy_to_another_mount_without_fanotify_returns_no_old_pages`.

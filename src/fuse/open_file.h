@@ -86,11 +86,14 @@ class OpenFile {
   void set_read_remainder(pid_t thread_id, ReadRemainder remainder);
   std::optional<ReadRemainder> take_read_remainder(pid_t thread_id);
   FailedWriteGuard& get_write_guard() { return write_guard_; }
-  // Whether an unidentified page read has had to be taken for a page fault.
+  // Whether an unidentified page read has had an unreadable memory map.
   bool may_be_mapped() const { return may_be_mapped_; }
   void mark_as_mapped() { may_be_mapped_ = true; }
   pid_t get_opener_process_id() const { return opener_process_id_; }
   void set_opener_process_id(pid_t process_id) { opener_process_id_ = process_id; }
+  // The last process that was found to map the file, or 0.
+  pid_t get_mapper_process_id() const { return mapper_process_id_; }
+  void set_mapper_process_id(pid_t process_id) { mapper_process_id_ = process_id; }
   RingGuard& get_ring_guard() { return ring_guard_; }
   // See preload::kTakeWriteRefusal.
   void record_write_refusal(pid_t thread_id) { refused_writers_.insert(thread_id); }
@@ -158,6 +161,7 @@ class OpenFile {
   RingGuard ring_guard_{mount_.cache.get_own_calls()};
   LockLoss lock_loss_;
   pid_t opener_process_id_ = 0;
+  pid_t mapper_process_id_ = 0;
   bool may_be_mapped_ = false;
 };
 

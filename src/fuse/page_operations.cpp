@@ -22,12 +22,20 @@ bool has_mapping(const std::string& map, InodeId inode) {
 }
 
 // A mount that may not trace a process can often still read its memory map. The page fault of
-// process_vm_readv() comes from the reader, whereas the mapping belongs to the opener of `file`.
-Task<bool> may_be_page_fault(CallerReader& callers, pid_t thread_id, const OpenFile& file) {
+// process_vm_readv() comes from the reader, whereas the mapping belongs to a user of `file`.
+Task<bool> may_be_page_fault(CallerReader& callers, pid_t thread_id, OpenFile& file) {
   const InodeId inode = file.get_capability().layout.inode;
   const std::string map = co_await callers.read_memory_map(thread_id);
-  if (map.empty() || has_mapping(map, inode)) co_return true;
-  co_return has_mapping(co_await callers.read_memory_map(file.get_opener_process_id()), inode);
+  if (map.empty()) {
+    file.mark_as_mapped();  // That read may have timed out.
+    co_return true;
+  }
+  if (has_mapping(map, inode)) {
+    file.set_mapper_process_id(static_cast<pid_t>(read_process_id(thread_id)));
+    co_return true;
+  }
+  co_return has_mapping(co_await callers.read_memory_map(file.get_opener_process_id()), inode) ||
+      has_mapping(co_await callers.read_memory_map(file.get_mapper_process_id()), inode);
 }
 
 // The copy-up of overlayfs splices, and has no fallback. It opens a lower file with O_NOATIME.
@@ -100,7 +108,6 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
       co_return file_system.refuse_request(
           request, EINVAL, "a copy through the page cache, which would return outdated bytes");
     }
-    file->mark_as_mapped();
   }
   KernelCache& cache = file_system.get_kernel_cache();
   SizeReporter& sizes = file_system.get_sizes();

@@ -35,6 +35,10 @@ def expect_failure(reason):
     return pytest.mark.xfail(reason=reason, strict=True)
 
 
+def expect_splice_failure(reason):
+    return pytest.mark.xfail(reason=reason, strict=False)  # Some kernels bypass the page cache.
+
+
 @pytest.mark.parametrize(
     "call",
     [
@@ -52,7 +56,8 @@ def test_reader_finds_a_remote_extension_without_fstat(mounts, call):
 
 
 @pytest.mark.parametrize(
-    "call", ["fadvise", pytest.param("mmap", marks=expect_failure("N44: pages of a mapping"))]
+    "call",
+    ["fadvise", pytest.param("mmap", marks=expect_splice_failure("N44: pages of a mapping"))],
 )
 def test_sendfile_without_fanotify_returns_no_old_pages(
     cluster, start_mount, tmp_path, without_fanotify, call
@@ -84,7 +89,7 @@ def test_sendfile_without_fanotify_returns_no_old_pages(
             (),
             True,
             id="mapped",
-            marks=expect_failure("N44: it equals a page fault"),
+            marks=expect_splice_failure("N44: it equals a page fault"),
         ),
     ],
 )

@@ -11,7 +11,8 @@ from harness.mpi import LDFS_RUN
 pytestmark = pytest.mark.skipif(
     os.geteuid() != 0, reason="only root can drop a capability of a mount"
 )
-KNOWN_FAILURE = pytest.mark.xfail(reason="N152: it equals a sendfile", strict=True)
+# On some kernels, a copy-up bypasses the page cache.
+KNOWN_FAILURE = pytest.mark.xfail(reason="N152: it equals a sendfile", strict=False)
 
 
 @pytest.fixture
