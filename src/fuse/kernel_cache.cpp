@@ -479,10 +479,9 @@ Task<Status> KernelCache::lower_size_for_page_read(InodeId inode) {
 // Only a reply can lower the size, and the kernel does not say whether it has taken one.
 Task<Status> KernelCache::lower_size(OwnCalls::Target target) {
   send_invalidation(device_, target.inode);  // No earlier reply can raise the size afterwards.
-  const size_t thread_index = own_calls_.choose_query_thread();
   const TimePoint start_time = clock_.now();
   for (Duration elapsed{}; elapsed < OwnCalls::kTimeout; elapsed = clock_.now() - start_time) {
-    co_await own_calls_.query_attributes(thread_index, target, kPollInterval + elapsed);
+    co_await own_calls_.query_attributes(target, kPollInterval + elapsed);
     const std::optional<uint64_t> cached_size = co_await own_calls_.read_cached_size(target);
     if (!cached_size) break;
     if (*cached_size <= get_last_size(target.inode)) co_return OkStatus();

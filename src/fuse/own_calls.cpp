@@ -89,15 +89,12 @@ Task<bool> OwnCalls::change_attributes(InodeId inode) {
   });
 }
 
-size_t OwnCalls::choose_query_thread() const {
-  const auto get_count = [](const QueryThread& query) { return query.query_count.load(); };
-  return std::ranges::min_element(query_threads_, {}, get_count) - query_threads_.begin();
-}
-
 // If the kernel discards the first reply for an outdated one, it discards all other outdated ones
 // too.
-Task<> OwnCalls::query_attributes(size_t thread_index, Target target, Duration timeout) {
-  QueryThread& query = query_threads_[thread_index];
+Task<> OwnCalls::query_attributes(Target target, Duration timeout) {
+  // An earlier query can wait for the page whose read needs this one.
+  const auto get_count = [](const QueryThread& query) { return query.query_count.load(); };
+  QueryThread& query = *std::ranges::min_element(query_threads_, {}, get_count);
   const auto query_twice = [&query](int directory, const char* name) {
     struct stat status{};
     fstatat(directory, name, &status, 0);

@@ -44,12 +44,9 @@ class OwnCalls {
   // Sends a SETATTR request that changes nothing. The kernel takes the inode's lock, and the size
   // in the reply. Returns false on failure.
   Task<bool> change_attributes(InodeId inode);
-  // Returns the `thread_index` for a series of queries. An earlier query can wait for the page
-  // whose read needs this one.
-  size_t choose_query_thread() const;
   // Sends GETATTR requests, whose replies the kernel may discard. It takes the size from one before
   // it waits for locked pages. This waits at most for `timeout`.
-  Task<> query_attributes(size_t thread_index, Target target, Duration timeout);
+  Task<> query_attributes(Target target, Duration timeout);
   // Waits until the queries of `inode` that have been started so far have returned.
   Task<> wait_for_queries(InodeId inode);
   // Returns nothing on failure. It waits for no page if the reply to its lookup is discarded.

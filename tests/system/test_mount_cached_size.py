@@ -374,3 +374,26 @@ def test_private_mapping_keeps_its_changes_beside_remote_appends(mounts):
         assert all(data[offset] == 1 for offset in offsets)
     """
     run_script([], source, *(mount / "file" for mount in mounts))
+
+
+def test_page_fault_does_not_wait_for_the_sentinel_of_a_growing_file(mounts):
+    source = """
+        import time
+
+        remote = os.open(sys.argv[2], os.O_WRONLY | os.O_APPEND)
+        deadline = time.monotonic() + 4
+        while time.monotonic() < deadline:
+            with open(sys.argv[1], "rb") as file:
+                os.write(remote, b"x" * 1500)
+                with mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
+                    start_time = time.monotonic()
+                    assert mapping[-1:] == b"x"
+                    assert time.monotonic() - start_time < 4.9  # The own calls time out at 5 s.
+    """
+
+    def map_repeatedly(name):
+        (mounts[1] / name).touch()
+        run_script([], source, *(mount / name for mount in mounts))
+
+    with ThreadPoolExecutor(6) as executor:
+        list(executor.map(map_repeatedly, "abcdef"))
