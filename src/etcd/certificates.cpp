@@ -6,6 +6,9 @@
 
 #include <memory>
 
+#include "common/address.h"
+#include "common/local_file.h"
+
 namespace ldfs::etcd {
 namespace {
 
@@ -68,7 +71,47 @@ CertifiedKey sign_certificate(X509* certificate, EVP_PKEY* key, X509* issuer,
 
 Bio open_text(const std::string& text) { return Bio(BIO_new_mem_buf(text.c_str(), -1)); }
 
+// Unlike OpenSSL, etcd accepts no byte order mark before the first line.
+std::string read_pem_file(const std::string& path) {
+  return "\n" + read_local_file(path).value_or("");
+}
+
+Status make_pem_error(const std::string& path) {
+  return make_error(EKEYREJECTED, "{:?} is not a readable PEM file without a byte order mark",
+                    path);
+}
+
 }  // namespace
+
+Status check_tls_files(const TlsFiles& files, const std::string& address) {
+  const auto read_certificate = [](const std::string& path) {
+    return Certificate(
+        PEM_read_bio_X509(open_text(read_pem_file(path)).get(), nullptr, nullptr, nullptr));
+  };
+  const Certificate authority = read_certificate(files.get_authority_path());
+  if (!authority) return make_pem_error(files.get_authority_path());
+  const Certificate certificate = read_certificate(files.get_certificate_path());
+  if (!certificate) return make_pem_error(files.get_certificate_path());
+  std::string passphrase;  // Without one, OpenSSL would prompt for it.
+  const PrivateKey key(PEM_read_bio_PrivateKey(open_text(read_pem_file(files.get_key_path())).get(),
+                                               nullptr, nullptr, passphrase.data()));
+  if (!key) return make_pem_error(files.get_key_path());
+  if (X509_check_private_key(certificate.get(), key.get()) != 1) {
+    return make_error(EKEYREJECTED, "{:?} is not the key of {:?}", files.get_key_path(),
+                      files.get_certificate_path());
+  }
+  if (X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) != 1) {
+    return make_error(EKEYREJECTED, "{:?} is not the issuer of {:?}", files.get_authority_path(),
+                      files.get_certificate_path());
+  }
+  const std::string host = parse_address(address).value_or(HostAndPort{}).host;
+  if (X509_check_ip_asc(certificate.get(), host.c_str(), 0) != 1 &&
+      X509_check_host(certificate.get(), host.c_str(), host.size(), 0, nullptr) != 1) {
+    return make_error(EKEYREJECTED, "{:?} is not issued for the host {:?}",
+                      files.get_certificate_path(), host);
+  }
+  return OkStatus();
+}
 
 CertifiedKey create_authority() {
   const PrivateKey key = generate_key();

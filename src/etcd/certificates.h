@@ -23,6 +23,9 @@ struct TlsFiles {
   std::string get_key_path() const { return directory / "etcd.key"; }
 };
 
+// Fails with EKEYREJECTED, and names the file, if etcd cannot use `files` at `address`.
+Status check_tls_files(const TlsFiles& files, const std::string& address);
+
 CertifiedKey create_authority();
 // Returns a certificate for both ends of a connection. `host` is a DNS name or an IP address.
 StatusOr<CertifiedKey> issue_certificate(const CertifiedKey& authority, const std::string& host);

@@ -102,8 +102,11 @@ StatusOr<DataDirectory> DataDirectory::open(const fs::path& path, ClusterId clus
   StatusOr<State> state =
       load_state(path / kStateFileName, {.cluster_id = cluster_id, .name = name});
   if (!state.ok()) return state.status();
-  // From here on an older release refuses the directory.
-  LDFS_RETURN_IF_ERROR(write_private_file(path / kStateFileName, format_state(*state)));
+  // From here on an older release refuses the directory. A full disk has no space for a rewrite.
+  const std::string text = format_state(*state);
+  const bool is_current = read_local_file(path / kStateFileName).value_or("") == text;
+  LDFS_RETURN_IF_ERROR(is_current ? sync_path(path)
+                                  : write_private_file(path / kStateFileName, text));
   return DataDirectory(path, std::move(*lock), std::move(*state));
 }
 

@@ -90,11 +90,16 @@ Task<Status> Launcher::run() {
       status = make_error(EAGAIN, "free space for a second copy of the data directory of {}: {}",
                           options_.local.name, get_message(status));
     }
+    const bool has_invalid_tls_files = get_errno(status) == EKEYREJECTED;
+    if (has_invalid_tls_files) {
+      is_full_ = true;  // Its data is intact too, so only a manager with all its writes may start.
+      status = make_retryable(status);
+    }
     if (get_errno(status) != EAGAIN) co_return status;
     if (status != wait_reason_) log_warning("waiting for etcd: {}", get_message(status));
     wait_reason_ = status;
     stop_member();
-    if (!is_full) continue;
+    if (!is_full && !has_invalid_tls_files) continue;
     LDFS_CO_RETURN_IF_ERROR(directory_.delete_other_members());
     co_await sleep_for(runtime_.clock, kDelayAfterStall);
   }
@@ -221,7 +226,10 @@ Task<Status> Launcher::join_cluster(std::string url, LauncherReport source) {
     stalled_join_count_ = 0;
     co_await damaged_leader_.remove_former_leader(options_.local.get_client_url());
   } else if (get_errno(status) == kDamageErrno || member_.has_failed_on_data()) {
-    if (!member_.is_running()) LDFS_CO_RETURN_IF_ERROR(check_free_space(*path));
+    if (!member_.is_running()) {
+      LDFS_CO_RETURN_IF_ERROR(check_free_space(*path));
+      LDFS_CO_RETURN_IF_ERROR(member_.get_tls_status());
+    }
     std::ignore = co_await damaged_leader_.move_leadership(url);  // The next attempt repeats it.
     co_return make_retryable(status);
   }

@@ -42,6 +42,7 @@ LocalMember::LocalMember(EventLoop& loop, const LauncherOptions& options, DataDi
 
 Status LocalMember::start_process(const fs::path& member_directory,
                                   const std::vector<std::string>& extra_flags) {
+  tls_status_ = check_tls_files(options_.tls_files, options_.local.client_address);
   return process_.start(options_, member_directory, directory_.get_lock_descriptor(), extra_flags);
 }
 
@@ -77,6 +78,7 @@ Task<Status> LocalMember::verify_first_member(fs::path member_directory, Revisio
   Status status = co_await run_with_timeout(
       runtime_.clock, wait_until_applying(), timeout,
       make_error(kDamageErrno, "etcd applied no log entry within {} s of its start", timeout / 1s));
+  if (!status.ok()) LDFS_CO_RETURN_IF_ERROR(tls_status_);
   if (status.ok()) status = co_await reclaimer_.defragment_sole_member();
   if (status.ok()) status = co_await contents_.migrate_format();
   if (status.ok()) {

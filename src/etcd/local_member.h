@@ -19,6 +19,8 @@ class LocalMember {
   bool is_running() { return process_.is_running(); }
   // Returns whether the process has exited, and neither for a signal nor for a port that is in use.
   bool has_failed_on_data();
+  // The result of check_tls_files() at the last start. It only explains a failure.
+  const Status& get_tls_status() const { return tls_status_; }
   void kill_process();
   // Lets the member transfer its leadership and exit.
   Task<> shut_down();
@@ -52,6 +54,7 @@ class LocalMember {
   SpaceReclaimer reclaimer_;
   EtcdStore store_;
   MemberProcess process_;
+  Status tls_status_;
   uint64_t id_ = 0;
 };
 

@@ -18,17 +18,22 @@ from harness.process import wait_until
 MIB = 1 << 20
 
 
+def fill_disk(cluster: IsolatedCluster, name: str, free_bytes: int) -> Path:
+    """Move the stopped manager `name` to a file system of its own, and return the filler's path."""
+    directory, snapshot = cluster.get_data_directory(name), cluster.snapshot_disk(name)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", directory], check=True)
+    copy_directory(snapshot, directory)
+    with (directory / "filler").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - free_bytes)
+    return directory / "filler"
+
+
 def restart_on_full_disks(cluster: IsolatedCluster) -> None:
     """No disk has space for the second copy that a restart makes."""
     cluster.terminate(*MANAGERS)
-    filler_paths = []
-    for name in MANAGERS:
-        directory, snapshot = cluster.get_data_directory(name), cluster.snapshot_disk(name)
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", directory], check=True)
-        copy_directory(snapshot, directory)
-        filler_paths.append(directory / "filler")
-        with filler_paths[-1].open("wb") as file:
-            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - 32 * MIB)
+    filler_paths = [
+        fill_disk(cluster, name, 0 if name == MANAGERS[-1] else 32 * MIB) for name in MANAGERS
+    ]
     cluster.start(*MANAGERS)
     wait_until(lambda: "free space for" in str(cluster.get_status()), "status names the cause")
     for path in filler_paths:
