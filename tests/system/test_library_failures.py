@@ -332,13 +332,15 @@ def test_failed_lookup_ends_a_dynamic_fortran_program_on_the_mount(cluster, star
     assert run_steps(cluster, mount, commands, "removed_mount") == dict.fromkeys(commands, 1)
 
 
-def test_program_with_address_sanitizer_starts_from_the_mount(mounts, tmp_path):
+def test_failed_open_returns_to_a_program_with_address_sanitizer(tmp_path):
+    source = b"""#include <errno.h>
+        #include <fcntl.h>
+        int main(void) { return open("fifo", O_WRONLY | O_NONBLOCK) >= 0 || errno != ENXIO; }"""
     compiler = ["cc", "-fsanitize=address", "-static-libasan", "-o", tmp_path / "program"]
-    source = b'const char text[] = "text"; int main(void) { return 0; }'
     subprocess.run([*compiler, "-xc", "-"], input=source, check=True)
-    command = ["env", "ASAN_OPTIONS=detect_leaks=0", *LDFS_RUN]
-    command.append(shutil.copy(tmp_path / "program", mounts[0]))
-    subprocess.run(command, timeout=DEFAULT_TIMEOUT, check=True)
+    os.mkfifo(tmp_path / "fifo")
+    command = ["env", "ASAN_OPTIONS=detect_leaks=0", *LDFS_RUN, tmp_path / "program"]
+    subprocess.run(command, cwd=tmp_path, timeout=DEFAULT_TIMEOUT, check=True)
 
 
 def test_failed_open_or_unlink_ends_a_flang_program(cluster, start_mount):
