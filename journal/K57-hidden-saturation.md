@@ -1,4 +1,4 @@
-# K57: the balancer converged late, or missed its rate
+# K57: the balancer converged late, or missed its rate (partly open)
 
 **Found by.** `ldfs_simulate balancing`. After an unrelated change of a message's size, seed 1 had 1.14 late epoch changes a second and server, against a limit of 1.
 
@@ -24,4 +24,7 @@ also counted as having ended by themselves, which added 2 s. The late moves were
 
 **Not changed.** Calls can take 6 s in that run. They reached a server with a tenth of the speed before its roles moved, and a client waits up to 5 s for a former primary.
 
-**Tests.** `CapacityEstimatorTest.QueuesOfSaturatedServersDoNotHideFurtherOnes`, `Swarm.SmallBalancingRun*`.
+**Open.** With 12 servers, 3 of 8 seeds still miss a limit, though none the rate. One has 1.4 late changes a second and server. In two, the slow server's queue after the kill
+is taken for a broken link, or for one that drops large packets. No call fails.
+
+**Tests.** `CapacityEstimatorTest.QueuesOfSaturatedServersDoNotHideFurtherOnes`, `Swarm.SmallBalancingRun*`, and `Swarm.KnownFailureBalancingOf12Servers` for the rest.

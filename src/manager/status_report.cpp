@@ -62,6 +62,7 @@ class StatusBuilder {
     live_domains_.insert(view.failure_domain);
     status_.used_bytes += heartbeat.used_bytes;
     if (record.mode != ServerMode::kActive) return;
+    active_domains_.insert(view.failure_domain);
     status_.capacity_bytes += heartbeat.capacity_bytes;
     status_.available_bytes += heartbeat.available_bytes;
   }
@@ -295,6 +296,12 @@ class StatusBuilder {
                               name, immovable_group_counts_[id]),
                   fmt::format("solve the other problems, or run `ldfs server resume {}`", name));
     }
+    if (status_.groups.read_only != 0 && active_domains_.size() < status_.replicas &&
+        view_[id].is_answering() && !active_domains_.contains(server.failure_domain)) {
+      add_problem(
+          fmt::format("writes wait, and server {} takes no group, because it is draining", name),
+          fmt::format("start the servers that are down, or run `ldfs server resume {}`", name));
+    }
     if (server.state == ServerState::kDown) {
       const uint32_t count = waiting_group_counts_[id];
       add_problem(fmt::format("server {} at {} is down{}", name, server.address,
@@ -323,6 +330,7 @@ class StatusBuilder {
   uint32_t started_group_count_ = state_.get_started_group_count();
   ClusterStatus status_;
   std::set<std::string_view> live_domains_;
+  std::set<std::string_view> active_domains_;   // With a live server that is active.
   std::set<std::string_view> lost_disk_names_;  // Of the last members of the lost groups.
   std::vector<uint32_t> waiting_group_counts_;  // Indexed by ServerId.
   std::map<ServerId, uint32_t> immovable_group_counts_;

@@ -23,3 +23,13 @@ def test_checkpoints_are_restored_during_a_lasting_fault(
     failures = run_isolated("faults.single_faults", directory, disk_count, replicas, fault_name)
     assert not failures, "\n".join(failures)
     shutil.rmtree(directory)
+
+
+@pytest.mark.xfail(reason="N205, K30: a link that loses some packets is not bypassed", strict=False)
+@pytest.mark.parametrize("peers", ["clients", "all"])
+def test_packet_loss_delays_no_call_for_seconds(tmp_path, peers):
+    directory = tmp_path / "trial"
+    fault_name = f"packet_loss_with_{peers}"
+    failures = run_isolated("faults.single_faults", directory, 1, 2, fault_name, "3s")
+    shutil.rmtree(directory)
+    assert not failures, "\n".join(failures)

@@ -25,4 +25,9 @@ if(NOT LDFS_SANITIZERS)
     add_test(NAME Swarm.SmallSaturationRun${seed} COMMAND ldfs_simulate --seed ${seed} saturation
              --servers 16 --clients 8 --writers 192 --seconds 12)
   endforeach()
+  # K57: on some schedules it misses a limit. A failed call or a wrong history still fails the test.
+  add_test(NAME Swarm.KnownFailureBalancingOf12Servers COMMAND ldfs_simulate --seed 5 balancing
+           --servers 12 --clients 8 --writers 575 --seconds 8)
+  set_tests_properties(Swarm.KnownFailureBalancingOf12Servers PROPERTIES
+                       PASS_REGULAR_EXPRESSION "\npassed\n;FAILED: [^\n]*, expected at most")
 endif()

@@ -1,5 +1,7 @@
 // Drained and removed servers that still run, or run again.
 
+#include <gmock/gmock.h>
+
 #include "simulation/scenarios/load_scenario.h"
 
 namespace ldfs {
@@ -43,6 +45,21 @@ TEST_F(RetiredServerTest, ShutdownMovesNoDataOntoDrainedServers) {
   EXPECT_TRUE(is_stored(write));
 }
 
+TEST_F(RetiredServerTest, StatusNamesADrainedServerThatWritesNeed) {
+  options_.server_count = 3;
+  start_cluster();
+  const ClientFile file = open_file();
+  ASSERT_EQ(set_mode(get_server(2), ServerMode::kDraining), 0);
+  run_for(5s);
+  get_server(0).kill();
+  run_for(2s);
+  EXPECT_THAT(get_status().problems,
+              testing::Contains(
+                  testing::Field(&Problem::remedy, testing::HasSubstr("server resume server-2"))));
+  ASSERT_EQ(set_mode(get_server(2), ServerMode::kActive), 0);
+  EXPECT_TRUE(is_stored(write_range(file, kAllGroups)));
+}
+
 TEST_F(RetiredServerTest, RemovedServerTakesNoWriteUntilItIsResumed) {
   restart_removed_server(1);
   const ClientFile file = open_file();
@@ -60,6 +77,18 @@ TEST_F(RetiredServerTest, RemovedServerJoinsNoReadOnlyEpoch) {
     EXPECT_EQ(server.member_count == 0, server.mode == ServerMode::kRemoved);
   }
   EXPECT_TRUE(is_stored(write));
+}
+
+// K80. The correct result is 0.
+TEST_F(RetiredServerTest, KnownFailureWriteWaitsForADrainedServerThatHasLostPower) {
+  start_cluster();
+  const ClientFile file = open_file();
+  write_range(file);
+  ServerNode& server = find_member(0);
+  ASSERT_EQ(set_mode(server, ServerMode::kDraining), 0);
+  run_for(5s);
+  server.lose_power();
+  EXPECT_EQ(wait_for_result(start_write(file, kNeighborRange, 4s)), ETIMEDOUT);
 }
 
 }  // namespace

@@ -50,7 +50,11 @@ class Network:
         return ["nsenter", f"--net=/run/netns/{name}"]
 
     def drop_packets(
-        self, rule_name: str, links: Iterable[tuple[str, str]], min_size: int = 0
+        self,
+        rule_name: str,
+        links: Iterable[tuple[str, str]],
+        min_size: int = 0,
+        percentage: int = 100,
     ) -> None:
         """Silently drop packets of at least `min_size` bytes from each link's first host."""
         pairs = ", ".join(
@@ -61,7 +65,7 @@ class Network:
             f"add table ip {rule_name}",
             f"add chain ip {rule_name} links {{ type filter hook forward priority 0; }}",
             f"add rule ip {rule_name} links ip saddr . ip daddr {{ {pairs} }}"
-            f" meta length >= {min_size} drop",
+            f" meta length >= {min_size} numgen random mod 100 <= {percentage - 1} drop",
         ]
         run_script(["/usr/sbin/nft", "-f", "-"], commands)
 

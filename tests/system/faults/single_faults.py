@@ -2,7 +2,7 @@
 
 A fault that heals within the timeout of a call does not show whether the cluster bypasses it.
 
-Usage: single_faults.py DIRECTORY DISK_COUNT REPLICAS FAULT_NAME
+Usage: single_faults.py DIRECTORY DISK_COUNT REPLICAS FAULT_NAME [CLIENT_TIMEOUT]
 """
 
 import json
@@ -13,6 +13,7 @@ from pathlib import Path
 
 from faults.hosts import Configuration, IsolatedCluster
 from harness.build import LDFS_PROGRAM
+from harness.cluster import set_config_value
 
 SERVER = "server-0"
 CLIENT = "client-0"
@@ -20,6 +21,7 @@ GROUPS_PER_DISK = 16
 STRIPE_SIZE = 64 << 10
 CHECKPOINT_COUNT = 2
 LARGE_PACKET_SIZE = 1400
+LOSS_PERCENTAGE = 50  # Of the faults packet_loss_with_*, which the cluster does not bypass.
 # The names of the hosts that lose their links to SERVER start with one of these prefixes.
 PEER_PREFIXES = {
     "one_server": ("server-1",),
@@ -54,7 +56,8 @@ def inject_fault(cluster: IsolatedCluster, fault_name: str) -> None:
         ]
         links = [link for host in hosts for link in ((SERVER, host), (host, SERVER))]
         min_size = LARGE_PACKET_SIZE if kind == "no_large_packets" else 0
-        cluster.network.drop_packets("fault", links, min_size)
+        percentage = LOSS_PERCENTAGE if kind == "packet_loss" else 100
+        cluster.network.drop_packets("fault", links, min_size, percentage)
 
 
 def run_bench(cluster: IsolatedCluster, command: str, path: str, group_count: int) -> None:
@@ -86,6 +89,8 @@ def main() -> None:
     failures = []
     try:
         run_bench(cluster, "checkpoint", "/old", group_count)
+        if len(sys.argv) > 5:
+            set_config_value(cluster.config_path, "timeout", sys.argv[5])
         inject_fault(cluster, fault_name)
         for index in range(CHECKPOINT_COUNT):
             run_bench(cluster, "checkpoint", f"/new-{index}", group_count)
