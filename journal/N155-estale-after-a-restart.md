@@ -15,8 +15,8 @@ busy group. `PieceWriter::handle_delayed_conflict` takes a record for younger if
 **Fix.** A process that joins a group copies the entries of `WriteAges` from a remaining member (`FetchAgesRequest`). It then knows the starts of
 the last 1,024 calls, and the times of older records to 100 ms. A truncate takes the fences that its size query has loaded, unless it is delayed by then.
 
-Tighter bounds in the epoch change were rejected. They would lengthen each failover, and give no call's start. So the old bounds still apply for the
-milliseconds until the copy arrives, and after a restart of all members.
+Tighter bounds in the epoch change were rejected. They would lengthen each failover, and give no call's start. So the old bounds still apply
+after a restart of all members. Until the copy arrives, conflicts wait.
 
 **Cost.** One message of up to about 150 KiB for each group that a server joins.
 

@@ -17,6 +17,9 @@ Three things had depended on the old rule:
    received itself, so one restart would have hidden a younger write. It now covers only records whose time no member has measured (`AgeBound::is_measured`),
    and only calls that started without a connection.
 
+**Failed attempts.** An independent test of the first version found two gaps. Each round of a list that overlaps itself had its own start; now they share one, and a piece
+names the list's own records (`own_versions`). And a younger write of the same client passed for an earlier one, because a list takes its request numbers gradually.
+
 **What remains.**
 
 - A write that starts within 1 s of a call can be replaced by it. Some window must remain: no client can see a pause just before its call.

@@ -18,7 +18,7 @@ class ListRunner {
   Clock& get_clock() const { return state_.event_loop->get_runtime().clock; }
 
   Task<> run_list() {
-    loop_start_time_ = get_clock().now();
+    CallStart start = state_.client.record_call_start();
     std::vector<size_t> valid_indexes;
     for (size_t index = 0; index < list_.size(); ++index) {
       if (const Status status = validate_operation(list_[index]); status.ok()) {
@@ -28,12 +28,12 @@ class ListRunner {
       }
     }
     // Concurrent writes of the same bytes could give each other ESTALE.
-    for (const std::vector<size_t>& indexes : split_into_rounds(list_, valid_indexes))
-      co_await run_round(indexes);
+    const auto rounds = split_into_rounds(list_, valid_indexes);
+    if (rounds.size() > 1) start.allow_overlaps();
+    for (const std::vector<size_t>& indexes : rounds) co_await run_round(indexes, start);
   }
 
-  Task<> run_round(std::span<const size_t> indexes) {
-    CallStart start = state_.client.record_call_start();
+  Task<> run_round(std::span<const size_t> indexes, CallStart& start) {
     const ListBatches batches(list_, indexes);
     is_bulk_ = batches.size() > kMaxLonePieces;
     const auto count_bytes = [&](size_t batch_index) {
@@ -53,10 +53,8 @@ class ListRunner {
   Task<Status> run_batch(std::span<const size_t> indexes, CallStart& start) {
     const ldfs_io& first = list_[indexes.front()];
     // Otherwise an outage would cost one timeout for each window of the list.
-    IoOptions options{.timeout = has_timed_out_ ? 0s : timeout_,
-                      .is_bulk = is_bulk_,
-                      .start_time = loop_start_time_,
-                      .call_start = &start};
+    IoOptions options{
+        .timeout = has_timed_out_ ? 0s : timeout_, .is_bulk = is_bulk_, .call_start = &start};
     if (indexes.size() == 1) {
       record_result(indexes.front(),
                     co_await first.file->lock_loss.run_call(
@@ -132,7 +130,6 @@ class ListRunner {
   std::span<ldfs_io> list_;
   Duration timeout_;
   TimePoint start_time_ = std::chrono::steady_clock::now();
-  TimePoint loop_start_time_;  // On the event loop's clock.
   bool is_bulk_ = false;
   bool has_timed_out_ = false;
   Status first_error_;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <map>
 
 #include "client/route_table.h"
 #include "protocol/data_messages.h"
@@ -22,13 +23,17 @@ class CallStart {
 
   // `groups` are those that the call may modify.
   template <typename Groups>
-  CallStart(const RouteTable& routes, const Groups& groups, TimePoint now) : time_(now) {
+  CallStart(const RouteTable& routes, const Groups& groups, TimePoint now,
+            uint64_t next_request_number)
+      : time_(now), first_request_number_(next_request_number) {
     for (const GroupId group : groups)
       groups_.push_back({group, routes.is_active(group), routes.get_fence(group)});
     if (!std::ranges::is_sorted(groups)) std::ranges::sort(groups_, {}, &GroupState::group);
   }
 
   TimePoint get_time() const { return time_; }
+  // The session's requests with lower numbers are those of earlier calls.
+  uint64_t get_first_request_number() const { return first_request_number_; }
   // The call is delayed from this time on.
   TimePoint get_delay_time() const { return time_ + kTicketLifetime; }
 
@@ -37,10 +42,10 @@ class CallStart {
     return state != groups_.end() && state->group == group ? state : nullptr;
   }
 
-  // Updates `group` if it was not active, unless the call is delayed.
+  // Updates `group` if it was not active or the call overlaps itself, unless the call is delayed.
   void load_missing_fence(const RouteTable& routes, GroupId group, TimePoint now) {
     GroupState& state = *find_group(group);
-    if (state.is_active || now >= get_delay_time()) return;
+    if ((state.is_active && !has_overlaps_) || now >= get_delay_time()) return;
     state.is_active = routes.is_active(group);
     state.fence = routes.get_fence(group);
   }
@@ -52,8 +57,38 @@ class CallStart {
     }
   }
 
+  // For a list that writes some bytes again, after the earlier piece has ended.
+  void allow_overlaps() { has_overlaps_ = true; }
+  void record_success(const WriteRequestView& piece, Version version) {
+    if (!has_overlaps_) return;
+    auto& records = own_records_[get_stripe_key(piece)];
+    if (piece.range_table.empty())
+      std::erase_if(records,
+                    [&](const auto& record) { return piece.range.contains(record.second); });
+    records.emplace(version, piece.range);
+  }
+  // For WriteRequest::own_versions.
+  std::vector<Version> list_own_versions(const WriteRequestView& piece) {
+    std::vector<Version> versions;
+    for (const auto& [version, range] : own_records_[get_stripe_key(piece)]) {
+      if (range.overlaps(piece.range) && versions.size() < kMaxOwnVersions)
+        versions.push_back(version);
+    }
+    return versions;
+  }
+
  private:
+  static constexpr size_t kMaxOwnVersions = 1024;
+
+  static std::pair<InodeId, uint64_t> get_stripe_key(const WriteRequestView& piece) {
+    const FileLayout& layout = piece.capability.layout;
+    return {layout.inode, piece.range.begin / layout.stripe_size};
+  }
+
   TimePoint time_;
+  uint64_t first_request_number_;
+  bool has_overlaps_ = false;
+  std::map<std::pair<InodeId, uint64_t>, std::map<Version, ByteRange>> own_records_;
   absl::InlinedVector<GroupState, 2> groups_;  // Sorted.
 };
 

@@ -270,14 +270,17 @@ Task<Status> Client::write_list(const FileHandle& file, std::span<const IoRange>
     co_return co_await run_under_locks(&Client::write_list, file, std::move(options), ranges);
   }
   LDFS_CO_RETURN_IF_ERROR(check_list(check_modification, "write", file, ranges));
-  if (!options.start_time) options.start_time = components_->clock.now();
+  std::optional<CallStart> start;
   RunDeadline deadline(components_->clock, options.timeout, components_->options.call_window_bytes);
   for (RangeRuns runs(ranges); !runs.empty();) {
     const std::span<const IoRange> run = runs.take_run();
     options.timeout = deadline.start_run(run);
+    if (!runs.empty()) {
+      if (options.call_start == nullptr) options.call_start = &start.emplace(record_call_start());
+      options.call_start->allow_overlaps();
+    }
     const Status status = co_await components_->appender.write(file.capability, run, options);
     if (!status.ok()) co_return describe_list_error(status, "write", file, run);
-    options.call_start = nullptr;  // The next run may overlap this one.
   }
   co_return OkStatus();
 }

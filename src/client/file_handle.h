@@ -86,11 +86,7 @@ struct IoOptions {
   // For Client::read(): gets the pieces that arrive as one payload. The caller finishes them, and
   // repeats the call without this option if one is corrupt.
   std::vector<DeferredCopy>* deferred_copies = nullptr;
-  // For a write that is a part of a list: when that started. Other calls compare their starts with
-  // it.
-  std::optional<TimePoint> start_time;
-  // For a write or truncate whose call has started earlier, from Client::record_call_start(). The
-  // writes that share it must not overlap.
+  // For a write or truncate whose call has started earlier, from Client::record_call_start().
   CallStart* call_start = nullptr;
   // For Client::write_list(): gets the ranges that fail with ESTALE. They then fail neither the
   // call nor the other ranges of their pieces.

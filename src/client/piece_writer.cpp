@@ -90,6 +90,7 @@ void PieceWriter::record_reply(const WriteReply& reply, TimePoint send_time) {
   router_.get_pool().record_fences(route_.get_server(), reply.map_revision, reply.fences);
   get_server_clock().record_reply({send_time, clock_.now()}, reply.server_time);
   call_.start.record_bulk_fences(reply.requested_fences);
+  if (!reply.conflict) call_.start.record_success(request_, reply.record_version);
   if (reply.hidden_overhang && call_.options.hidden_overhangs != nullptr)
     call_.options.hidden_overhangs->push_back(*reply.hidden_overhang);
   result_ = {reply.append_offset, reply.record_version};
@@ -102,9 +103,9 @@ WriteRequestView PieceWriter::prepare_attempt() {
   }
   WriteRequestView attempt = request_;
   attempt.low_water_mark = call_.low_water_mark;
+  attempt.first_request_number = call_.start.get_first_request_number();
   attempt.elapsed = clock_.now() - call_.start_time;
-  attempt.max_start_time =
-      get_server_clock().find_upper_bound(call_.options.start_time.value_or(call_.start_time));
+  attempt.max_start_time = get_server_clock().find_upper_bound(call_.start.get_time());
   if (request_.is_bulk && !call_.start.find_group(request_.group)->bulk_fence)
     attempt.fence_time = get_server_clock().find_lower_bound(call_.start.get_delay_time());
   if (ticket_) {
@@ -215,7 +216,10 @@ Status PieceWriter::handle_delayed_conflict(const ReceivedConflict& conflict) {
 Status PieceWriter::repeat_comparison(const ReceivedConflict& conflict, bool is_open,
                                       TimePoint limit) {
   const bool has_part_ages = conflict.range_ages.size() == parts_.size();
+  const bool had_own_versions = !request_.own_versions.empty();
+  request_.own_versions = call_.start.list_own_versions(request_);
   if ((is_open && ++open_comparison_count_ < kMaxOpenComparisons) ||
+      (!had_own_versions && !request_.own_versions.empty()) ||
       (has_comparable_parts() && !has_part_ages)) {
     hit_probe<"client.age_comparison_repeated">();
     is_comparison_pending_ = true;

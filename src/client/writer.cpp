@@ -15,7 +15,7 @@ Task<Status> Writer::write(const Capability& capability, std::span<const IoRange
 CallStart Writer::record_call_start() const {
   const auto group_count = static_cast<GroupId>(router_.get_routes().get_group_count());
   return {router_.get_routes(), std::views::iota(GroupId{0}, group_count),
-          router_.get_clock().now()};
+          router_.get_clock().now(), next_request_number_};
 }
 
 Task<Status> Writer::truncate(const Capability& capability, uint64_t size, IoOptions options) {
@@ -24,7 +24,8 @@ Task<Status> Writer::truncate(const Capability& capability, uint64_t size, IoOpt
 
 Task<StatusOr<WriteResult>> Writer::write_conditionally(WriteRequestView request,
                                                         IoOptions options) {
-  CallStart start(router_.get_routes(), std::array{request.group}, router_.get_clock().now());
+  CallStart start(router_.get_routes(), std::array{request.group}, router_.get_clock().now(),
+                  next_request_number_);
   const WriteCall call{start, start.get_time(), std::move(options), low_water_mark_};
   const uint64_t request_number = request.request_number = reserve_numbers(1);
   const absl::Cleanup finish_call = [&] { release_numbers(request_number); };
@@ -59,9 +60,10 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
   const TimePoint entry_time = clock.now();
   const auto groups = std::views::iota(size_t{0}, piece_count) | std::views::transform(get_group);
   std::optional<CallStart> own_start;
-  CallStart& start = options.call_start != nullptr
-                         ? *options.call_start
-                         : own_start.emplace(router_.get_routes(), groups, entry_time);
+  CallStart& start =
+      options.call_start != nullptr
+          ? *options.call_start
+          : own_start.emplace(router_.get_routes(), groups, entry_time, next_request_number_);
   const WriteCall call{start, is_truncate ? start.get_time() : entry_time, std::move(options),
                        low_water_mark_};
   std::vector<GroupId> unknown_groups;

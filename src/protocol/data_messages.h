@@ -131,7 +131,7 @@ struct BasicWriteRequest {
   // Non-empty and inside one stripe; for a truncate, [size, kMaxFileSize).
   ByteRange range;
   bool is_truncate = false;
-  // With the connection's session, the write id. An earlier call has lower numbers.
+  // With the connection's session, the write id.
   uint64_t request_number = 0;
   // The session has finished, and will never resend, all requests with a lower number.
   uint64_t low_water_mark = 0;
@@ -146,6 +146,10 @@ struct BasicWriteRequest {
   // An upper bound on the start of the call, which unlike `elapsed` is independent of this
   // request's delay. Another process ignores it.
   std::optional<ServerTime> max_start_time;
+  // The session's requests with lower numbers are those of calls that started earlier.
+  uint64_t first_request_number = 0;
+  // Sorted. Records of the same list, which a Conflict's ages leave out.
+  std::vector<Version> own_versions;
   std::optional<ServerTime> fence_time;  // For WriteReply::requested_fences.
   PayloadSource payload_source = PayloadSource::kRequest;
   // The request is not repeated after a conflict, so it gets no ticket.

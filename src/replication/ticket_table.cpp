@@ -98,12 +98,13 @@ std::optional<TimePoint> TicketTable::find_priority_deadline(const FileRange& ta
 }
 
 void TicketTable::merge_into(Conflict& conflict, const FileRange& target, const WriteId& caller,
-                             TimePoint now) const {
+                             TimePoint now, uint64_t first_request_number) const {
+  const uint64_t end_number = std::min(first_request_number, caller.request_number);
   for (const TargetTickets& others : find_candidates(targets_, target)) {
     if (!others.target.overlaps(target) || others.target.is_same_truncate(target)) continue;
     for (const auto& [start_time, number] : std::views::reverse(others.start_times)) {
       const WriteId& owner = tickets_.at(number).ticket.write_id;
-      if (owner.session == caller.session && owner.request_number <= caller.request_number)
+      if (owner == caller || (owner.session == caller.session && owner.request_number < end_number))
         continue;
       merge_age(conflict.ticket_age, now - start_time);
       break;

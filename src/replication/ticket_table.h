@@ -67,8 +67,8 @@ class TicketTable {
   std::optional<TimePoint> find_priority_deadline(const FileRange& target, const Ticket* ticket,
                                                   TimePoint now);
   // Merges the ages of the overlapping tickets, except those of `caller` and its earlier calls.
-  void merge_into(Conflict& conflict, const FileRange& target, const WriteId& caller,
-                  TimePoint now) const;
+  void merge_into(Conflict& conflict, const FileRange& target, const WriteId& caller, TimePoint now,
+                  uint64_t first_request_number = UINT64_MAX) const;
   // For an append: removes `ticket` and the overlapping tickets that precede it.
   void consume(const FileRange& target, const Ticket* ticket);
 

@@ -27,12 +27,17 @@ void merge_age(std::optional<Duration>& age, Duration candidate) {
 }
 
 void WriteAges::add_record(Version version, const WriteId& write_id, TimePoint start_time,
-                           TimePoint now, ExtentKind kind) {
+                           TimePoint now, const Extent& extent) {
   // The source of add_entries() may have been ahead of this process.
   if (!exact_entries_.empty() && version <= exact_entries_.back().version) return;
   ++change_count_;
-  exact_entries_.push_back({version, write_id, start_time, now});
-  if (kind == ExtentKind::kTombstone) tombstone_entries_.push_back(exact_entries_.back());
+  exact_entries_.push_back({version, write_id, start_time, now, extent.inode, extent.range.begin});
+  if (extent.kind == ExtentKind::kTombstone) {
+    std::erase_if(tombstone_entries_, [&](const ExactEntry& entry) {
+      return entry.inode == extent.inode && entry.offset >= extent.range.begin;
+    });
+    tombstone_entries_.push_back(exact_entries_.back());
+  }
   evict_entries();
 }
 
@@ -57,9 +62,10 @@ std::optional<RecordAge> WriteAges::find_record_age(Version version, TimePoint n
 
 FetchAgesReply WriteAges::list_entries(TimePoint now) const {
   FetchAgesReply reply;
-  for (const auto& [version, write_id, start_time, receive_time] : exact_entries_)
+  for (const auto& [version, write_id, start_time, receive_time, inode, offset] : exact_entries_)
     reply.records.push_back({version, write_id, now - start_time, now - receive_time});
-  for (const auto& [version, write_id, start_time, receive_time] : tombstone_entries_)
+  for (const auto& [version, write_id, start_time, receive_time, inode, offset] :
+       tombstone_entries_)
     reply.tombstones.push_back({version, write_id, now - start_time, now - receive_time});
   for (const auto& [first, last, first_time, last_time] : coarse_entries_)
     reply.ranges.push_back({first, last, now - first_time, now - last_time});
@@ -193,7 +199,9 @@ void WriteAges::merge_into(Conflict& conflict, Version version, const WriteId& c
                                      exact->write_id.request_number < caller.request_number;
     if (is_own_earlier_call) return;
     merge_age(conflict.age, now - exact->start_time);
-    merge_age(conflict.max_age, now - exact->receive_time);
+    // An extension stands for the call whose start it has inherited.
+    merge_age(conflict.max_age,
+              now - (is_known_tombstone(version) ? exact->start_time : exact->receive_time));
   } else {
     merge_all_into(conflict, version, now);
   }

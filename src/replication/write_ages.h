@@ -18,7 +18,7 @@ class WriteAges {
  public:
   // Notes a record that this process received as a member. Versions must increase.
   void add_record(Version version, const WriteId& write_id, TimePoint start_time, TimePoint now,
-                  ExtentKind kind = ExtentKind::kData);
+                  const Extent& extent = {});
   // Notes the ages of records that this process gets by recovery, tail copy or backfill.
   void add_bounds(const std::vector<AgeBound>& bounds, TimePoint now);
   // Returns all that this process knows, for the members of the next epoch. It understates an age
@@ -39,7 +39,7 @@ class WriteAges {
   TimePoint get_start_time(Version version, TimePoint now) const;
 
   // Merges the age of the record at `version` into `conflict`, unless that record is known to come
-  // from an earlier call of `caller`'s session.
+  // from `caller`'s session with a lower request number.
   void merge_into(Conflict& conflict, Version version, const WriteId& caller, TimePoint now) const;
   // The same for any records up to `version`, whose calls may have started in any order.
   void merge_all_into(Conflict& conflict, Version version, TimePoint now) const;
@@ -50,6 +50,8 @@ class WriteAges {
     WriteId write_id;
     TimePoint start_time;
     TimePoint receive_time;
+    InodeId inode = 0;  // 0 in a copied entry.
+    uint64_t offset = 0;
   };
   struct CoarseEntry {
     Version first;

@@ -37,20 +37,13 @@ void Backfiller::start_backfills() {
     if (groups_.needs_backfill(group) && running_groups_.insert(group).second) {
       tasks_.spawn(backfill_group(group));
     }
-    const std::optional<ServerId> source = find_age_source(group);
+    const std::optional<ServerId> source = groups_.find_age_source(group);
     if (source && busy_age_sources_.size() < kMaxConcurrentPages &&
         busy_age_sources_.insert(*source).second) {
       tasks_.spawn(copy_ages(group, *source));
     }
   }
   timer_.start(kPollInterval, [this] { start_backfills(); });
-}
-
-std::optional<ServerId> Backfiller::find_age_source(GroupId group) const {
-  const std::vector<Member>& sources = groups_.get_state(group).age_sources;
-  const auto source = std::ranges::find_first_of(sources, groups_.get_entry(group).members);
-  if (source == sources.end() || !groups_.is_member(group)) return std::nullopt;
-  return source->server;
 }
 
 // The bounds that come with an epoch change are too loose to order calls that started seconds ago.

@@ -18,7 +18,6 @@ class Backfiller {
  private:
   bool is_catching_up(GroupId group) const;
   void start_backfills();
-  std::optional<ServerId> find_age_source(GroupId group) const;
   Task<> copy_ages(GroupId group, ServerId source);
   Task<> backfill_group(GroupId group);
   uint64_t compute_retained_bytes(GroupId group) const;

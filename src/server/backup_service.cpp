@@ -141,7 +141,7 @@ void BackupService::store_record(PrimaryLink& link, Append message) {
     last_version = version;
     const TimePoint now = context_.now();
     groups_.get_state(group).ages.add_record(version, message.record.write_id, now - message.age,
-                                             now, message.record.extent.kind);
+                                             now, message.record.extent);
     context_.metrics.replicated_bytes += data_size;
     last_sequence_ = context_.store.append(std::move(message.record),
                                            get_max_write_delay(message.is_bulk, message.age));

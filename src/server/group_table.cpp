@@ -37,6 +37,13 @@ const GroupEntry& GroupTable::get_entry(GroupId group) const {
   return group < map_.get_groups().size() ? map_.get_groups()[group] : unknown_group;
 }
 
+std::optional<ServerId> GroupTable::find_age_source(GroupId group) {
+  const std::vector<Member>& sources = get_state(group).age_sources;
+  const auto source = std::ranges::find_first_of(sources, get_entry(group).members);
+  if (source == sources.end() || !is_member(group)) return std::nullopt;
+  return source->server;
+}
+
 GroupState& GroupTable::get_state(GroupId group) {
   return states_.try_emplace(group, context_.runtime.clock).first->second;
 }

@@ -72,6 +72,8 @@ class GroupTable {
   bool is_backfill_deferred(GroupId group) const {
     return get_entry(group).is_backfill_deferred && !is_primary(group);
   }
+  // Returns a member from which this process has yet to copy the ages.
+  std::optional<ServerId> find_age_source(GroupId group);
   bool needs_backfill(GroupId group) const {
     return is_member(group) && !is_complete(group) && !is_backfill_deferred(group);
   }

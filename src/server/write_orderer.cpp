@@ -314,6 +314,8 @@ WriteOrderer::Outcome WriteOrderer::resolve_tickets(WriteAttempt& attempt,
                 (!newer_versions.empty() ||
                  tickets_.find_priority_deadline(attempt.target, nullptr, context_.now()));
   if (request.payload_source == PayloadSource::kTicket || lacks_ticket) {
+    // Until the ages have been copied, older records may look younger than the call.
+    if (!newer_versions.empty() && groups_.find_age_source(group_)) return Outcome::kDeferred;
     send_conflict(attempt, newer_versions);
     return Outcome::kDone;
   }
@@ -356,10 +358,10 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
   record_running_truncate(attempt);
   attempt.hidden_overhang = find_hidden_overhang(attempt);
   attempt.record_version = {log_->get_epoch(), log_->get_last_version().index + 1};
-  const ExtentKind kind = attempt.request.is_truncate ? ExtentKind::kTombstone : ExtentKind::kData;
   log_->append(std::move(attempt));
   groups_.get_state(group_).ages.add_record(log_->get_last_version(), write_id, start_time,
-                                            context_.now(), kind);
+                                            context_.now(),
+                                            log_->get_uncommitted().back().record.extent);
   return Outcome::kDone;
 }
 
@@ -402,11 +404,13 @@ Conflict WriteOrderer::find_record_ages(const WriteAttempt& attempt,
   const WriteAges& ages = groups_.get_state(group_).ages;
   Conflict conflict;
   for (const Version version : newer_versions) {
+    if (std::ranges::binary_search(attempt.request.own_versions, version)) continue;
     // For a truncate, the store lists only the highest version.
     if (attempt.request.is_truncate) {
       ages.merge_all_into(conflict, version, now);
     } else {
-      ages.merge_into(conflict, version, attempt.write_id, now);
+      ages.merge_into(conflict, version,
+                      {attempt.write_id.session, attempt.request.first_request_number}, now);
     }
   }
   if (!newer_versions.empty() && may_have_expired(attempt.request)) {
@@ -439,11 +443,14 @@ void WriteOrderer::send_conflict(const WriteAttempt& attempt,
   conflict.range_ages = std::move(range_ages);
   conflict.ticket = ++last_ticket_number_;
   conflict.fence = get_fence();
+  const std::optional<FileSize> file = context_.store.find_file_size(group_, attempt.target.inode);
   conflict.has_only_tombstones =
-      !attempt.request.is_truncate &&
-      std::ranges::all_of(newer_versions, std::bind_front(&WriteAges::is_known_tombstone,
-                                                          &groups_.get_state(group_).ages));
-  tickets_.merge_into(conflict, attempt.target, attempt.write_id, now);
+      !request.is_truncate && std::ranges::all_of(newer_versions, [&](Version version) {
+        return (file && version == file->newest_tombstone) ||
+               groups_.get_state(group_).ages.is_known_tombstone(version);
+      });
+  tickets_.merge_into(conflict, attempt.target, attempt.write_id, now,
+                      request.first_request_number);
 
   const bool has_payload = request.payload_source != PayloadSource::kTicket;
   conflict.is_payload_retained = tickets_.issue({

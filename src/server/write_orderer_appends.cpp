@@ -72,8 +72,16 @@ std::optional<bool> WriteOrderer::may_have_running_truncate(InodeId inode) {
 std::optional<uint64_t> WriteOrderer::find_hidden_overhang(const WriteAttempt& attempt) {
   if (attempt.request.is_truncate || attempt.request.is_conditional) return std::nullopt;
   // A write past the group's last byte has loaded that part of the index, unless a page ends there.
-  const std::optional<FileSize> file = context_.store.find_file_size(group_, attempt.target.inode);
-  if (!file || attempt.target.range.end <= file->size) return std::nullopt;
+  std::optional<FileSize> file = context_.store.find_file_size(group_, attempt.target.inode);
+  if (!file) return std::nullopt;
+  for (const UncommittedWrite& write : log_->get_uncommitted()) {
+    const Extent& extent = write.record.extent;
+    if (extent.inode != attempt.target.inode) continue;
+    file = extent.kind == ExtentKind::kTombstone
+               ? FileSize{extent.range.begin, extent.version, extent.range.begin}
+               : FileSize{std::max(file->size, extent.range.end), {}, file->truncated_size};
+  }
+  if (attempt.target.range.end <= file->size) return std::nullopt;
   const uint64_t size = get_visible_size(attempt.request.capability.layout, group_, *file);
   return size < file->size ? std::optional(size) : std::nullopt;
 }

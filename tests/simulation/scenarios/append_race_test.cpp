@@ -264,6 +264,21 @@ TEST_P(AppendRaceTest, WriteFarPastTheEndKeepsTheRecordOfADeadWriterWhole) {
   EXPECT_EQ(read_runs_of_first_records(), "15884*o 1000*a");
 }
 
+TEST_P(AppendRaceTest, WriteFarPastTheEndKeepsAnUncommittedRecordWhole) {
+  HeldMessages& record = hold_data(writer_, kStripeSize - kPartSize);
+  start_append(writer_, 'a');
+  wait_until_held(record);
+  find_member(1).pause();
+  record.release();
+  run_for(5ms);
+  writer_.client->lose_power();
+  const Mutation write = start_write(other_, get_far_range());
+  run_for(5ms);
+  find_member(1).resume();
+  EXPECT_EQ(wait_for_result(write), 0);
+  EXPECT_EQ(read_runs_of_first_records(), "15884*o 1000*a");
+}
+
 // An expected failure (N23). The correct result is that of the previous test.
 TEST_P(AppendRaceTest, KnownFailureSecondDeadWriterLeavesTheRecordOfTheFirstPartial) {
   kill_writer_before_its_copy();

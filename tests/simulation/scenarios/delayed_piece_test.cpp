@@ -309,6 +309,56 @@ TEST_P(DelayedPieceTest, PieceOutsideTheWindowReplacesNoYoungerWrite) {
   EXPECT_TRUE(is_stored(b));
 }
 
+TEST_P(DelayedPieceTest, OverlappingListReplacesItsOwnRecordButNoYoungerWrite) {
+  for (const ClientFile& younger_file : {file_b_, file_a_}) {
+    file_a_.client->get_host().set_extra_latency(20ms);
+    // Each repeated range is a run of its own, so the list takes 4 s.
+    std::vector<ByteRange> ranges(100, {0, 10});
+    ranges[25] = kNeighborRange;
+    ranges.insert(ranges.end(), {kNeighborRange, kRange});
+    const auto list =
+        file_a_.client->start_task(write_list(cluster_->get_recorder(), file_a_, ranges, kTimeout));
+    run_for(2s);
+    // The list's record loses its exact entry in WriteAges.
+    for (int count = 0; count < 1100; ++count) start_write(file_b_, {3000U + count, 3001U + count});
+    run_for(1s);
+    const Mutation younger = write_range(younger_file);
+    ASSERT_FALSE(list->has_value());
+    EXPECT_EQ(wait_for_result({.result = list}), ESTALE);
+    EXPECT_TRUE(is_stored(younger));
+  }
+}
+
+TEST_P(DelayedPieceTest, ExtensionFailsNoPausedWriteDirectlyAfterATruncate) {
+  check_options_.reset();  // The extension is not recorded.
+  const auto other_file = get_simulator().run_task(
+      file_b_.client->open_file({"/other"}, kTimeout, {.can_write = true, .creates = true}));
+  ASSERT_EQ(wait_for_result(start_truncate(file_b_, 0, kTimeout)), 0);
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+  const Mutation a = start_write(file_a_);
+  wait_until_held(attempt);
+  file_a_.client->pause();
+  run_for(2s);
+  require_ok(get_simulator().run_task(
+      file_b_.client->get_unrecorded_client().extend(file_b_.handle, kRange.begin, {})));
+  for (int count = 0; count < 1100; ++count)
+    ASSERT_EQ(wait_for_result(start_truncate(other_file.value(), 0, kTimeout)), 0);
+  run_for(15s);
+  attempt.release();
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), 0);
+}
+
+TEST_P(DelayedPieceTest, RestartedPrimaryReportsNoConflictBeforeItHasTheAges) {
+  check_options_ = check::CheckOptions{};
+  HeldMessages& ages = proxy_->hold_messages({.type = MessageType::kFetchAges}, SIZE_MAX);
+  proxy_->add_observer({.type = MessageType::kWrite}, [&](const ObservedMessage& message) {
+    if (message.decode_body<WriteRequest>().is_truncate)
+      get_simulator().get_events().schedule(50ms, [&] { ages.release(); });
+  });
+  EXPECT_EQ(run_paused_truncate(/*restarts_primary=*/true), 0);
+}
+
 TEST_P(DelayedPieceTest, LongCallsThatStartTogetherBothSucceed) {
   file_a_ = open_file_with_small_window();
   const Mutation a = start_write(file_a_, kLongRange);
