@@ -18,6 +18,12 @@ Found by independent tests of replication and of histories.
    A record of the last second before a kill still looks young, and after a reboot the outage is not counted.
 2. A client probes the direct link once a second while it uses a tunnel. When that answers, new requests wait for up to 100 ms until no piece is in flight, and the client switches.
 
+## What remains
+
+An independent test overwrote another rank's data directly after a barrier, without a new open, and killed a server. The resends got `ESTALE`, as in 0.3.0: after 20 s the
+margin for clock drift is 80 ms. Such a record cannot be told from one that followed the call's start. [N182](N182-failover-after-truncate.md) accepts that doubt for tombstones.
+For data it would let a resend after a failover replace a younger acknowledged write. `DelayedPieceTest.KnownFailureFailover*` shows it.
+
 ## Failed attempts
 
 None was built. Stored wall-clock times would let a clock step bring back older data. Fences that servers push would fill the socket of an idle client.

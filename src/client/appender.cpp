@@ -149,13 +149,16 @@ Task<Status> Appender::truncate(const Capability& capability, uint64_t size, IoO
 
 Task<Status> Appender::write(const Capability& capability, std::span<const IoRange> ranges,
                              IoOptions options, bool is_ordered) {
-  const TimePoint deadline = router_.get_clock().now() + options.timeout;
+  const Duration timeout = options.timeout;
+  const TimePoint deadline = router_.get_clock().now() + timeout;
   std::vector<uint64_t> offsets;
   options.hidden_overhangs = &offsets;
   const Status status = co_await writer_.write(capability, ranges, std::move(options), is_ordered);
   for (const uint64_t offset : offsets) {
     // The record is that of another call, so an error does not concern this one.
-    Call call{capability, {}, deadline};
+    // A long write may have outlasted the timeout.
+    const TimePoint now = router_.get_clock().now();
+    Call call{capability, {}, status.ok() && now >= deadline ? now + timeout : deadline};
     (co_await move_overhang(call, offset, {})).IgnoreError();
   }
   co_return status;

@@ -393,6 +393,20 @@ TEST_P(DelayedPieceTest, FailoverFailsNoWriteDirectlyAfterATruncate) {
   }
 }
 
+// An expected failure (N27). The correct result is 0.
+TEST_P(DelayedPieceTest, KnownFailureFailoverFailsAnOverwriteDirectlyAfterAnotherClientsWrite) {
+  check_options_ = check::CheckOptions{};
+  write_range(file_b_);
+  ServerNode& primary = find_member(0);
+  primary.pause();
+  const Mutation a = start_write(file_a_);
+  file_a_.client->pause();
+  run_for(20s);
+  primary.kill();
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+}
+
 TEST_P(DelayedPieceTest, SlowServerReportsTheSameTimeForARecord) {
   write_range(open_file(), {kRange.begin, kNeighborRange.end});
   std::vector<Duration> order_times;
