@@ -207,15 +207,11 @@ def main():
         stop_event.set()
 
 
+@pytest.mark.sanitizer
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability of a mount")
 @pytest.mark.parametrize("seed_index", range(SEED_COUNT))
 @pytest.mark.parametrize("prefix", [[], LDFS_RUN], ids=["mount", "preload"])
-@pytest.mark.parametrize(
-    "mount_prefix",
-    # With a sanitizer, the many short sendfile calls of an untraceable caller take minutes.
-    [pytest.param((), marks=pytest.mark.sanitizer), WITHOUT_TRACING],
-    ids=["traceable", "untraceable"],
-)
+@pytest.mark.parametrize("mount_prefix", [(), WITHOUT_TRACING], ids=["traceable", "untraceable"])
 def test_random_calls(cluster, start_mount, tmp_path, mount_prefix, prefix, seed_index):
     mounts = [start_mount(cluster.config_path, prefix=mount_prefix).path for _ in range(2)]
     seed = 4 * seed_index + 2 * bool(mount_prefix) + bool(prefix)
