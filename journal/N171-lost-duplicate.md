@@ -8,11 +8,11 @@ Suspected by independent tests of the mount and the clients, and reproduced duri
 
 **Fix.** Before each use, the library compares the duplicate's device, inode and `FD_CLOEXEC`, and otherwise continues on the program's descriptor. The mount learns of a duplicate before it exists. If the process then takes a lock, an unannounced close of that description releases it only if the duplicate's announced close follows. A process with one thread needs no duplicate; see [N173](N173-deferred-signals.md).
 
-**First attempt.** It let the duplicate's `FLUSH` request release the lock. An independent check showed that this also released a lock that was taken while the request ran. The release now happens at the announcement, and any lock call in between cancels it. The same check showed that a signal handler's append could use up the announcement of the interrupted one, so each now names its descriptor.
+**First attempt.** It let the duplicate's `FLUSH` request release the lock. An independent check showed that this also released a lock that was taken while the request ran. That request now waits for nothing first, and any earlier lock call cancels the release. The same check showed that a signal handler's append could use up the announcement of the interrupted one, so each now names its descriptor. It also found that a lock could outlive its process, and that `execve` still released one between the announcement and the close. The close of an exiting thread is now never deferred, and a duplicate counts until it is closed.
 
 **Not chosen.** Wrapping `close`, `close_range` and `dup2` would miss glibc's internal calls, and put a lock into every `close` of a job.
 
-**What remains.** The comparison and the use are separate system calls. A `dup2` onto that number between them, or a `dup3` of the same file with `O_CLOEXEC`, is not detected. Such a program also races with the descriptors of libc.
+**What remains.** The comparison and the use are separate system calls. A `dup2` onto that number between them, or a `dup3` of the same file with `O_CLOEXEC`, is not detected. Such a program also races with the descriptors of libc. If a failed lock call or `execve` follows a deferred release, the lock stays until the next close.
 
 **Cost.** Two system calls for each use. If a lock is both taken and closed during another thread's write, it ends with that write.
 

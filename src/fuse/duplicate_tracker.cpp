@@ -12,10 +12,13 @@ void DuplicateTracker::add_duplicate(uint64_t handle, pid_t thread_id) {
 
 std::optional<uint64_t> DuplicateTracker::end_duplicate(uint64_t handle, pid_t thread_id,
                                                         preload::DuplicateEnd end) {
+  if (end.descriptor > 0) {
+    ignored_closes_[{handle, thread_id, end.descriptor}] = end.announcement_id;
+    return std::nullopt;
+  }
   const auto found = std::ranges::find_if(duplicates_, [&](const Duplicate& duplicate) {
     return duplicate.handle == handle && std::cmp_equal(duplicate.thread_id, end.announcement_id);
   });
-  if (end.descriptor > 0) ignored_closes_.emplace(handle, thread_id, end.descriptor);
   if (found == duplicates_.end()) return std::nullopt;
   const Duplicate duplicate = *found;
   duplicates_.erase(found);
@@ -36,12 +39,12 @@ DuplicateTracker::CloseKind DuplicateTracker::record_close(uint64_t handle, pid_
                                                            uint64_t lock_owner) {
   const auto ignored = ignored_closes_.lower_bound({handle, thread_id, 0});
   if (ignored != ignored_closes_.lower_bound({handle, thread_id + 1, 0})) {
-    ignored_closes_.erase(ignored);
-    return CloseKind::kIgnored;
+    const preload::DuplicateEnd end{.announcement_id = ignored_closes_.extract(ignored).mapped()};
+    return end_duplicate(handle, thread_id, end) ? CloseKind::kOnlyUnlocks : CloseKind::kIgnored;
   }
   for (Duplicate& duplicate : duplicates_) {
     if (duplicate.handle == handle && duplicate.lock_owner == lock_owner &&
-        !std::exchange(duplicate.has_deferred_unlock, true)) {
+        !is_exiting(thread_id) && !std::exchange(duplicate.has_deferred_unlock, true)) {
       return CloseKind::kKeepsLock;
     }
   }
@@ -57,7 +60,8 @@ DuplicateTracker::CloseKind DuplicateTracker::record_close(uint64_t handle, pid_
 void DuplicateTracker::remove_handle(uint64_t handle) {
   std::erase_if(duplicates_,
                 [&](const Duplicate& duplicate) { return duplicate.handle == handle; });
-  std::erase_if(ignored_closes_, [&](const auto& close) { return std::get<0>(close) == handle; });
+  std::erase_if(ignored_closes_,
+                [&](const auto& close) { return std::get<0>(close.first) == handle; });
 }
 
 }  // namespace ldfs

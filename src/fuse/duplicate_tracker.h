@@ -2,8 +2,8 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <optional>
-#include <set>
 #include <tuple>
 #include <vector>
 
@@ -18,7 +18,7 @@ namespace ldfs {
 // program's own descriptor, so it releases the lock only when the announced close follows.
 class DuplicateTracker {
  public:
-  enum class CloseKind : uint8_t { kNormal, kIgnored, kKeepsLock };
+  enum class CloseKind : uint8_t { kNormal, kIgnored, kKeepsLock, kOnlyUnlocks };
 
   void add_duplicate(uint64_t handle, pid_t thread_id);
   // Returns the owner of a lock that must be released now.
@@ -40,7 +40,8 @@ class DuplicateTracker {
 
   std::vector<Duplicate> duplicates_;
   // By handle, thread and descriptor. A signal handler can add one, and a longjmp() repeat one.
-  std::set<std::tuple<uint64_t, pid_t, int>> ignored_closes_;
+  // The value is the announcement.
+  std::map<std::tuple<uint64_t, pid_t, int>, uint32_t> ignored_closes_;
 };
 
 }  // namespace ldfs

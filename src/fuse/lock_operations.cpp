@@ -101,8 +101,13 @@ Task<Status> serve_duplicate_end(FileSystem& file_system, FuseRequest& request, 
 Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file) {
   const auto kind = file_system.get_file(file.fh)->get_inode().duplicates.record_close(
       file.fh, request.get_thread_id(), get_lock_owner(file_system, file));
+  const bool only_unlocks = kind == DuplicateTracker::CloseKind::kOnlyUnlocks;
+  if (only_unlocks) {
+    request.ignore_signals();
+    co_await release_locks_for_close(file_system, file.fh, get_lock_owner(file_system, file));
+  }
   // A signal handler's close can take the place of the duplicate's.
-  if (kind == DuplicateTracker::CloseKind::kIgnored)
+  if (only_unlocks || kind == DuplicateTracker::CloseKind::kIgnored)
     co_return file_system.get_file(file.fh)->get_write_error();
   const Status status = co_await serve_flush(file_system, request, file.fh);
   if (kind == DuplicateTracker::CloseKind::kKeepsLock) co_return status;

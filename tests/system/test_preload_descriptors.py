@@ -15,6 +15,7 @@ from harness.mount_scripts import run_script, start_script
 from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
+ANNOUNCE_DUPLICATE, END_DUPLICATE = 0xD766, 0x4008D767  # From src/preload/protocol.h.
 WITH_SIZE_LIMIT = ("prlimit", f"--fsize={1 << 40}")  # A short write then bypasses the kernel.
 
 
@@ -191,19 +192,45 @@ def test_append_releases_no_lock_that_follows_a_close(mounts):
 
 
 def test_nested_closes_of_duplicates_keep_the_lock(mounts):
-    end_duplicate = 0x4008D767  # kEndDuplicate of src/preload/protocol.h
     with (mounts[0] / "file").open("ab") as local, (mounts[1] / "file").open("ab") as remote:
         fcntl.lockf(local, fcntl.LOCK_EX)
         # A signal handler's append ends between the outer call's announcement and its close.
         outer, inner = os.dup(local.fileno()), os.dup(local.fileno())
         for descriptor in (outer, inner, inner):
-            fcntl.ioctl(descriptor, end_duplicate, struct.pack("Ii", 0, descriptor))
+            fcntl.ioctl(descriptor, END_DUPLICATE, struct.pack("Ii", 0, descriptor))
         os.close(inner)
         os.close(outer)
         with pytest.raises(BlockingIOError):
             fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
         os.close(os.dup(local.fileno()))
         fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_exit_after_the_announcement_of_a_duplicate_ends_the_lock(mounts):
+    source = f"""
+        local, remote = (os.open(path, os.O_WRONLY | os.O_CREAT) for path in sys.argv[1:])
+        if os.fork() == 0:
+            assert fcntl.ioctl(local, {ANNOUNCE_DUPLICATE}) > 0
+            fcntl.lockf(local, fcntl.LOCK_EX)
+            os._exit(0)
+        assert os.wait()[1] == 0
+        fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    """
+    run_script([], source, *(mount / "file" for mount in mounts))
+
+
+def test_loss_of_a_duplicate_just_before_its_close_keeps_the_lock(mounts):
+    source = f"""
+        local, remote = (os.open(path, os.O_WRONLY | os.O_CREAT) for path in sys.argv[1:])
+        announcement_id, duplicate = fcntl.ioctl(local, {ANNOUNCE_DUPLICATE}), os.dup(local)
+        fcntl.lockf(local, fcntl.LOCK_EX)
+        fcntl.ioctl(duplicate, {END_DUPLICATE}, struct.pack("Ii", announcement_id, duplicate))
+        thread = threading.Thread(target=os.close, args=[duplicate])  # As its execve() would.
+        thread.start()
+        thread.join()
+        assert get_error_number(fcntl.lockf, remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    """
+    run_script([], source, *(mount / "file" for mount in mounts))
 
 
 def test_exec_during_an_append_keeps_the_fcntl_lock(cluster, mounts):
