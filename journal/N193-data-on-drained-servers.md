@@ -10,6 +10,6 @@
 
 **Rejected.** Keeping the holders while all members are draining. New writes would still be only on the drained disks.
 
-**Cost.** If a failure leaves fewer than `replicas` domains with an active server, writes wait, although a drained server runs. `ldfs server resume` ends that.
+**Cost.** If a failure leaves fewer than `replicas` domains with an active server, writes wait, although a drained server runs. `ldfs server resume` ends that, and status says so.
 
-**Test.** `RetiredServerTest.ShutdownMovesNoDataOntoDrainedServers`.
+**Tests.** `RetiredServerTest.ShutdownMovesNoDataOntoDrainedServers`, `RetiredServerTest.StatusNames*`.

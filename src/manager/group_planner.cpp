@@ -326,12 +326,18 @@ bool needs_writable_epoch(const PlanningContext& context, const std::vector<Memb
          !is_link_broken(view, members.front().server, group.members.front().server);
 }
 
+// How long the primary's reads have waited for `member`.
+Duration get_read_stall_time(const GroupEntry& group, const ClusterView& view,
+                             const Member& member) {
+  const std::vector<PeerReport>& peers = view[group.members.front().server].heartbeat.peers;
+  const auto peer = std::ranges::find(peers, member.server, &PeerReport::server);
+  return peer == peers.end() ? Duration() : peer->read_stall_time;
+}
+
 // The StallDetector excludes no link while there is no spare.
 bool has_stalled_member(const GroupEntry& group, const ClusterView& view, Duration min_time) {
-  const ServerId primary = group.members.front().server;
-  return std::ranges::any_of(view[primary].heartbeat.peers, [&](const PeerReport& peer) {
-    return peer.read_stall_time >= min_time && peer.server != primary &&
-           contains_server(group.members, peer.server);
+  return std::ranges::any_of(std::span(group.members).subspan(1), [&](const Member& backup) {
+    return get_read_stall_time(group, view, backup) >= min_time;
   });
 }
 
@@ -349,7 +355,7 @@ bool needs_read_only_epoch(const PlanningContext& context) {
 }
 
 // Every member confirms each read, so a stalled link that nothing has bypassed blocks reads too.
-// The primary then serves them alone, until the probes of a writable epoch's members reach it.
+// The group is then read-only until the probes of a writable epoch's members reach its primary.
 bool must_suspend_writes(const PlanningContext& context) {
   const auto& [view, group] = std::tie(context.view, context.group);
   if (!group.is_writable() || !has_stalled_member(group, view, context.max_stall_time))
@@ -357,6 +363,16 @@ bool must_suspend_writes(const PlanningContext& context) {
   const ServerId primary = group.members.front().server;
   return is_epoch_running(group, view) && view[primary].is_healthy() &&
          view[primary].is_complete(group) && can_join_epoch(group, view, primary);
+}
+
+// Only the sealed members are candidates for the read-only epoch.
+EpochPlan plan_write_suspension(const PlanningContext& context) {
+  EpochPlan plan{.servers_to_seal = context.group.members};
+  std::erase_if(plan.servers_to_seal, [&](const Member& member) {
+    return !context.view[member.server].is_healthy() ||
+           get_read_stall_time(context.group, context.view, member) >= context.max_stall_time;
+  });
+  return plan;
 }
 
 // Leaves out suspected and stopping servers, which may never answer, if the others suffice.
@@ -474,7 +490,7 @@ bool is_group_settled(const PlanningContext& context) {
 std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
                                     std::span<const ServerLoad> loads) {
   if (is_awaiting_heartbeat(context)) return std::nullopt;
-  if (must_suspend_writes(context)) return EpochPlan{.servers_to_seal = {context.group.members[0]}};
+  if (must_suspend_writes(context)) return plan_write_suspension(context);
   EpochPlan plan{.is_retry = !context.avoided_servers.empty()};
   if (!context.is_backing_off) {
     plan.members = MemberSelector(context, loads).select_members();

@@ -114,6 +114,7 @@ class StatusBuilder {
       ++unreadable_group_count_;
     } else if (!group.is_writable() || live_domains_.size() < status_.replicas) {
       ++counts.read_only;
+      read_only_group_ = &group;
     } else if (!has_all_copies(group)) {
       ++counts.degraded;
     } else if (!is_on_target(group)) {
@@ -200,6 +201,14 @@ class StatusBuilder {
                               status_.replicas, live_domains_.size()),
                   "add a server in another failure domain, or start one with " +
                       format_start_commands("server-N"));
+    } else if (read_only_group_ != nullptr && active_domains_.size() >= status_.replicas) {
+      add_problem(fmt::format("{} groups are read-only, because no server can join them; group {} "
+                              "was on {}, and is only on {}",
+                              counts.read_only, read_only_group_->id,
+                              format_names(read_only_group_->write_members),
+                              format_names(read_only_group_->members)),
+                  "check those servers' disks and the network between them, or add a server in "
+                  "another failure domain");
     }
     if (counts.lost != 0) {
       add_problem(
@@ -245,6 +254,13 @@ class StatusBuilder {
     }
   }
 
+  std::string format_names(const std::vector<Member>& members) const {
+    std::vector<std::string_view> names;
+    names.reserve(members.size());
+    for (const Member& member : members) names.push_back(view_[member.server].name);
+    return fmt::format("{}", fmt::join(names, ", "));
+  }
+
   void describe_stalled_calls() {
     const std::vector<GroupEntry>& groups = state_.map.get_groups();
     GroupStall longest;
@@ -256,11 +272,8 @@ class StatusBuilder {
       }
     }
     if (longest.wait_time < kMinReportedStallTime) return;
-    std::vector<std::string_view> names;
-    for (const Member& member : groups[longest.group].members)
-      names.push_back(view_[member.server].name);
     add_problem(fmt::format("a call has waited {} s for group {} on {}", longest.wait_time / 1s,
-                            longest.group, fmt::join(names, ", ")),
+                            longest.group, format_names(groups[longest.group].members)),
                 "solve the other problems, or check those servers' logs, disks and networks");
   }
 
@@ -334,6 +347,7 @@ class StatusBuilder {
   std::set<std::string_view> lost_disk_names_;  // Of the last members of the lost groups.
   std::vector<uint32_t> waiting_group_counts_;  // Indexed by ServerId.
   std::map<ServerId, uint32_t> immovable_group_counts_;
+  const GroupEntry* read_only_group_ = nullptr;
   uint32_t damaged_group_count_ = 0;
   uint32_t unreadable_group_count_ = 0;
   uint32_t full_group_count_ = 0;
