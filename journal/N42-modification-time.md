@@ -6,10 +6,10 @@ Found by independent tests of the clients and of the managers.
 
 **Cause.** The update was dropped after its short timeout.
 
-**Fix.** `ModificationMarker` repeats it in the background. Changes of attributes by the same client wait for it. After an unmount the mount process stays for up to an hour, since nothing waits for it. A signal, `ldfs_disconnect` and `exit` wait for up to 10 s.
+**Fix.** `ModificationMarker` repeats it in the background. Changes of attributes by the same client wait for it. After an unmount the mount process stays for up to an hour, since nothing waits for it. A signal, `ldfs_disconnect` and `exit` wait for up to 10 s, and then pass each update to a server, which repeats it every 250 ms.
 
-**Cost.** The time is that of the late update, which can replace one that another node has set meanwhile.
+**Cost.** The time is that of the late update, which can replace one that another node has set meanwhile. A client that reaches no server either ends up to 4 s later.
 
-**Open.** A C API client or a terminated mount that ends during a longer outage still loses the time, as a killed one does. Only the managers store times, and a client has no disk. The managers could update the time when a lease expires, but they keep leases in memory, so a restart loses the list of open files. A durable record would add a commit to each rank's open. Failing `close` would break the promise that open files work without managers.
+**Open.** The time is still lost if the client reaches no server either, or if that server restarts during the outage, as it is when a client is killed. A client has no disk, so a complete fix needs a time in each record of the servers. The managers could update the time when a lease expires, but they keep leases in memory, so a restart loses the list of open files. A durable record would add a commit to each rank's close. Failing `close` would break the promise that open files work without managers.
 
-**Tests.** `test_close_without_a_manager_updates_the_time_later`, `test_unmount_in_a_manager_outage_keeps_the_modification_time`. `test_exit_in_a_manager_outage_keeps_the_modification_time` is expected to fail.
+**Tests.** `test_close_without_a_manager_updates_the_time_later`, `test_unmount_in_a_manager_outage_keeps_the_modification_time`, `test_exit_in_a_manager_outage_keeps_the_modification_time`, `test_terminated_mount_keeps_the_modification_time` and `ModificationTimeTest`, whose `KnownFailure*` shows the remainder.

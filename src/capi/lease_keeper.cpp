@@ -60,8 +60,9 @@ void LeaseKeeper::request_stop() {
 void LeaseKeeper::wait_until_stopped(TimePoint deadline) {
   std::unique_lock lock(mutex_);
   state_changed_.wait_until(lock, deadline, [this] { return is_stopped_; });
-  state_changed_.wait_until(lock, deadline + ModificationMarker::kFinalTimeout,
-                            [this] { return is_stopped_ || !has_pending_times_; });
+  state_changed_.wait_until(
+      lock, deadline + ModificationMarker::kFinalTimeout + ModificationMarker::kForwardingTimeout,
+      [this] { return is_stopped_ || !has_pending_times_; });
 }
 
 void LeaseKeeper::renew_until_stopped() {
@@ -75,7 +76,7 @@ void LeaseKeeper::renew_until_stopped() {
   end_lease();
   loop_
       .run_task([this] {
-        return client_.get_modifications().wait_for_updates(ModificationMarker::kFinalTimeout);
+        return client_.get_modifications().finish_updates(ModificationMarker::kFinalTimeout);
       })
       .IgnoreError();
   const std::lock_guard lock(mutex_);

@@ -83,8 +83,8 @@ struct Client::Components {
   Clock& clock;
   ClientOptions options;
   NamespaceClient names;
-  ModificationMarker modifications{clock, names};
   Router router;
+  ModificationMarker modifications{clock, names, router};
   SizeQuerier sizes{router};
   LeaseClient leases{clock, names.get_channel(), sizes};
   Writer writer{router};

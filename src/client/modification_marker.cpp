@@ -1,9 +1,13 @@
 #include "client/modification_marker.h"
 
+#include "client/routed_request.h"
+
 namespace ldfs {
 namespace {
 
 constexpr Duration kAttemptTimeout = 60s;
+// Without a manager, the groups of a dead server do not fail over.
+constexpr int kServerAttemptCount = 4;
 
 }  // namespace
 
@@ -27,6 +31,38 @@ Task<Status> ModificationMarker::wait_for_updates(Duration timeout, std::optiona
     co_await update_finished_.wait_for(deadline - clock_.now());
   }
   co_return OkStatus();
+}
+
+Task<Status> ModificationMarker::finish_updates(Duration timeout) {
+  if ((co_await wait_for_updates(timeout)).ok()) co_return OkStatus();
+  tasks_.cancel_all();
+  std::vector<Task<Status>> calls;
+  calls.reserve(pending_updates_.size());
+  for (const auto& [inode, update] : pending_updates_) {
+    calls.push_back(send_to_server({update.capability.get_signed_part(), update.clears_set_id}));
+  }
+  for (const Status& status : co_await wait_for_all(clock_, std::move(calls))) {
+    LDFS_CO_RETURN_IF_ERROR(status);
+  }
+  co_return OkStatus();
+}
+
+Task<Status> ModificationMarker::send_to_server(MarkModifiedRequest request) {
+  const FileLayout& layout = request.capability.layout;
+  Status status;
+  for (int attempt = 0; attempt < kServerAttemptCount; ++attempt) {
+    const std::array groups{static_cast<GroupId>((layout.inode + attempt) % layout.group_count)};
+    const TimePoint deadline = clock_.now() + kForwardingTimeout / kServerAttemptCount;
+    RoutedRequest route(router_, groups, deadline);
+    status = co_await route.wait_for_primary();
+    if (!status.ok()) continue;
+    const auto reply = co_await route.get_connection()->call(request, deadline - clock_.now(),
+                                                             Destination::make(route.get_server()));
+    status = reply.status();
+    if (status.ok()) break;
+  }
+  if (status.ok()) pending_updates_.erase(layout.inode);
+  co_return status;
 }
 
 Task<> ModificationMarker::send_pending_updates() {

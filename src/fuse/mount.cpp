@@ -51,7 +51,7 @@ fuse_session* create_session(bool allows_other_users, SessionState& state) {
 }
 
 Task<> wait_and_stop_loop(EventLoop& loop, ModificationMarker& modifications, Duration timeout) {
-  (co_await modifications.wait_for_updates(timeout)).IgnoreError();
+  (co_await modifications.finish_updates(timeout)).IgnoreError();
   loop.stop();
 }
 
@@ -62,7 +62,7 @@ void send_modification_times(EventLoop& loop, ModificationMarker& modifications,
   tasks.spawn(wait_and_stop_loop(loop, modifications, timeout));
   loop.run();
   if (modifications.has_pending_updates())
-    log_error("no manager has accepted the modification times of some closed files");
+    log_error("no manager or server has accepted the modification times of some closed files");
 }
 
 // Returns after an unmount, or when the main loop of `group` is stopped.

@@ -227,6 +227,7 @@ struct SetAttributesRequest {
 };
 
 // Sets the modification time of a file that was written through `capability` to the current time.
+// A server also takes it, replies with empty attributes, and forwards it once a manager answers.
 struct MarkModifiedRequest {
   static constexpr MessageType kType = MessageType::kMarkModified;
   using Reply = Attributes;

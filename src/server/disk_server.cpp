@@ -176,7 +176,7 @@ Task<StatusOr<RegisterServerReply>> DiskServer::send_registration(
     if (!proposal) co_return co_await connection->call(request, timeout);
     const auto results = co_await call_shards(
         [history = *proposal](Shard& shard) { return shard.accept_history(history); });
-    for (const auto& result : results) LDFS_CO_RETURN_IF_ERROR(result.status());
+    for (const Status& result : results) LDFS_CO_RETURN_IF_ERROR(result);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "server/backfiller.h"
 #include "server/backup_service.h"
 #include "server/control_service.h"
+#include "server/modification_forwarder.h"
 #include "server/peer_service.h"
 #include "server/read_service.h"
 #include "server/relay_service.h"
@@ -51,6 +52,7 @@ class Dispatcher {
   ControlService control_;
   Backfiller backfiller_;
   RelayService relays_{context_, groups_};
+  ModificationForwarder modifications_{context_};
   bool is_stopping_ = false;
   uint32_t waiting_client_count_ = 0;
   GroupStall longest_stall_;

@@ -46,10 +46,11 @@ Task<StatusOr<Shard::StoredState>> Shard::open_store(uint32_t shard_count) {
   co_return StoredState{store_->get_disk_id(), recovery_->get_position()};
 }
 
-Task<StatusOr<HistoryPosition>> Shard::accept_history(AcceptHistoryRequest request) {
-  LDFS_CO_RETURN_IF_ERROR((co_await recovery_->handle(std::move(request))).status());
-  co_return recovery_->get_position();
+Task<Status> Shard::accept_history(AcceptHistoryRequest request) {
+  co_return (co_await recovery_->handle(std::move(request))).status();
 }
+
+Task<HistoryPosition> Shard::get_position() { co_return recovery_->get_position(); }
 
 void Shard::start_serving(Member self, const MapDelta& map) {
   dispatcher_ = std::make_unique<Dispatcher>(

@@ -46,9 +46,8 @@ class Shard {
   }
 
   Task<StatusOr<StoredState>> open_store(uint32_t shard_count);
-  // Returns the new position.
-  Task<StatusOr<HistoryPosition>> accept_history(AcceptHistoryRequest request);
-  Task<HistoryPosition> get_position() { co_return recovery_->get_position(); }
+  Task<Status> accept_history(AcceptHistoryRequest request);
+  Task<HistoryPosition> get_position();
   void start_serving(Member self, const MapDelta& map);
   // Waits until the managers have moved the shard's groups, and syncs the store.
   Task<Status> hand_over();

@@ -62,7 +62,6 @@ def test_close_without_a_manager_updates_the_time_later(cluster, start_mount, in
     wait_until(lambda: path.stat().st_mtime > 1, "the modification time is updated")
 
 
-@pytest.mark.xfail(reason="N42: only the managers store times", strict=True)
 def test_exit_in_a_manager_outage_keeps_the_modification_time(cluster, start_mount):
     path = start_mount(cluster.config_path).path / "file"
     path.touch()
@@ -71,4 +70,16 @@ def test_exit_in_a_manager_outage_keeps_the_modification_time(cluster, start_mou
         file.truncate(1)
         cluster.kill("manager-0")
     cluster.start("manager-0")
-    assert path.stat().st_mtime > 1
+    wait_until(lambda: path.stat().st_mtime > 1, "a server has forwarded the update")
+
+
+def test_terminated_mount_keeps_the_modification_time(cluster, start_mount):
+    mount, path = start_mount(cluster.config_path), start_mount(cluster.config_path).path / "file"
+    path.touch()
+    os.utime(path, (1, 1))
+    with (mount.path / "file").open("r+b", buffering=0) as file:
+        file.write(b"data")
+        cluster.kill("manager-0")
+    mount.unmount()
+    cluster.start("manager-0")
+    wait_until(lambda: path.stat().st_mtime > 1, "a server has forwarded the update")

@@ -323,6 +323,55 @@ TEST_F(ManagerHistoryTest, RestartWithAnAbsentPeerOutlastsItsConfirmations) {
   EXPECT_LT(get_simulator().now() - start_time, 5s);
 }
 
+class ModificationTimeTest : public ManagerHistoryTest {
+ protected:
+  // Returns whether the time of kPath changes. `inject_fault` runs before and after the client
+  // ends.
+  bool end_client_without_managers(absl::FunctionRef<void(bool has_ended)> inject_fault,
+                                   bool can_write = true) {
+    const auto read_time = [&] {
+      return get_simulator()
+          .run_task(get_names().look_up({}, {kPath}))
+          .value()
+          .attributes.modification_time;
+    };
+    const Duration old_time = read_time();
+    ClientNode& node = cluster_->add_client();
+    Client& client = node.get_unrecorded_client();
+    const auto file = get_simulator().run_task(
+        client.open_file({}, {kPath}, {.can_read = true, .can_write = can_write}));
+    for (ManagerNode& manager : cluster_->get_managers()) manager.kill();
+    inject_fault(false);
+    ModificationMarker& marker = client.get_modifications();
+    get_simulator().run_task(marker.mark_modified(file.value().capability, 1s)).IgnoreError();
+    get_simulator().run_task(marker.finish_updates(1s)).IgnoreError();
+    node.kill();
+    inject_fault(true);
+    for (ManagerNode& manager : cluster_->get_managers()) manager.start();
+    run_for(5s);
+    return read_time() != old_time;
+  }
+};
+
+TEST_F(ModificationTimeTest, ServersForwardItWhileOneIsDown) {
+  for (ServerNode& server : cluster_->get_servers()) {
+    EXPECT_TRUE(end_client_without_managers([&](bool /*has_ended*/) { server.kill(); }));
+    server.start();
+    require_ok(cluster_->wait_until_healthy());
+  }
+}
+
+TEST_F(ModificationTimeTest, ServersForwardNoUpdateOfAReader) {
+  EXPECT_FALSE(end_client_without_managers([](bool /*has_ended*/) {}, /*can_write=*/false));
+}
+
+// N42. The correct result is true.
+TEST_F(ModificationTimeTest, KnownFailureRestartOfTheServersLosesIt) {
+  EXPECT_FALSE(end_client_without_managers([&](bool has_ended) {
+    if (has_ended) std::ranges::for_each(cluster_->get_servers(), &ServerNode::restart);
+  }));
+}
+
 TEST_F(ManagerHistoryTest, RemountedDisksCompleteTheQuorum) {
   const Mutation write = write_range(open_file(), {0, 64 * uint64_t{kStripeSize}});
   run_for(1s);
