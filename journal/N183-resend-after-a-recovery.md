@@ -6,4 +6,4 @@
 - **Fix:** The copy includes the sessions. A stored result omits the target of a new link, because a transaction now holds each session twice. A resent removal or rename that had *not* taken effect still gets `ESTALE` and does nothing: the copy does not show whether the file was opened for writing meanwhile.
 - **Rejected or failed:** Taking a missing source and a target with the expected inode for success would let two racing renames both succeed.
 - **Cost:** Each change log key and frame of the copy also has the session's record.
-- **Test:** `ManagerHistoryTest.ResendAfterARecoveryGetsItsFirstResult` and `NamespaceTest.ResultsOfManyLongLinksFitIntoATransaction`.
+- **Test:** `ManagerHistoryTest.ResendAfterARecoveryGetsItsFirstResult` and `NamespaceTest.ResultsOfManyLongLinksFitIntoATransaction`. `ManagerHistoryTest.KnownFailureUnappliedRenameFailsAfterARecovery` shows the remainder.

@@ -90,6 +90,12 @@ def test_removed_manager_gives_no_stale_listing(tmp_path):
     assert (tmp_path / "listing").read_text().split() in ([], ["file", "later"])
 
 
+@pytest.mark.xfail(reason="N9: each side of a partition has a server quorum", raises=AssertionError)
+def test_removed_manager_with_one_of_two_servers_gives_no_stale_listing(tmp_path):
+    run_isolated("faults.manager_trials", "split_servers", tmp_path)
+    assert (tmp_path / "listing").read_text() == ""
+
+
 @pytest.mark.parametrize("manager_count", [1, 3, 5])
 def test_random_disk_faults_lose_no_acknowledged_change(tmp_path, manager_count):
     """LDFS_MANAGER_FAULT_ROUNDS lengthens the run, and LDFS_MANAGER_FAULT_SEED varies it."""

@@ -86,6 +86,31 @@ TEST_F(ManagerHistoryTest, ResendAfterARecoveryGetsItsFirstResult) {
   EXPECT_EQ(look_up("/restart"), 0);
 }
 
+// N183. The correct result is 0.
+TEST_F(ManagerHistoryTest, KnownFailureUnappliedRenameFailsAfterARecovery) {
+  const HeldMessages& requests = proxy_->hold_messages({.type = MessageType::kRename});
+  const auto rename = client_->start_task(get_names().rename_entry({5min}, {kPath}, {"/restart"}));
+  wait_until_held(requests);
+  run_recovery();
+  EXPECT_EQ(wait_for_result({.result = rename}), ESTALE);
+  EXPECT_EQ(look_up(kPath), 0);
+}
+
+// N158. The correct mode is 0666.
+TEST_F(ManagerHistoryTest, KnownFailureDelayedRequestReplacesALaterMode) {
+  const auto set_file_mode = [&](NamespaceClient& names, uint32_t mode) {
+    const auto result = get_simulator().run_task(names.set_attributes({300ms}, {kPath}, {mode}));
+    return get_errno(result.status());
+  };
+  HeldMessages& requests = proxy_->hold_messages({.type = MessageType::kSetAttributes});
+  ASSERT_EQ(set_file_mode(get_names(), 0777), ETIMEDOUT);
+  ASSERT_EQ(set_file_mode(cluster_->add_client().get_namespace(), 0666), 0);
+  requests.release();
+  run_for(1s);
+  const auto entry = get_simulator().run_task(get_names().look_up({}, {kPath}));
+  EXPECT_EQ(entry.value().attributes.mode & ALLPERMS, 0777);
+}
+
 TEST_F(ManagerHistoryTest, BackupThatLacksARevocationIsRefused) {
   const KeyValueDatabase backup = copy_database();
   require_ok(get_simulator().run_task(cluster_->call_manager(RevokeCredentialRequest{7})).status());

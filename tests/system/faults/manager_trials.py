@@ -80,8 +80,11 @@ def remove_majority_in_partition(cluster: IsolatedCluster, *, is_minority_curren
     assert cluster.run("ls", "/").stdout.split() == expected_names
 
 
-def list_on_removed_manager(cluster: IsolatedCluster) -> None:
-    """Stores in `listing` what a removed manager without links to servers lists after a mkdir."""
+def list_on_removed_manager(cluster: IsolatedCluster, *, splits_servers: bool = False) -> None:
+    """Stores in `listing` what a removed manager without links to servers lists after a mkdir.
+
+    With `splits_servers`, each side reaches one of two servers, and the change is a removal.
+    """
 
     def run_on_host(name: str, *arguments: str, check: bool = True) -> str:
         command = [*cluster.network.get_command_prefix(name), str(LDFS_PROGRAM), *arguments]
@@ -92,18 +95,18 @@ def list_on_removed_manager(cluster: IsolatedCluster) -> None:
     managers = zip(MANAGERS, cluster.get_status()["managers"], strict=True)
     minority = next(name for name, manager in managers if manager["state"] != "leader")
     majority = [name for name in MANAGERS if name != minority]
-    others = [minority, *(f"server-{index}" for index in range(3))]
+    others = [minority, *(f"server-{index}" for index in range(1 if splits_servers else 3))]
     links = [(name, other) for name in majority for other in others]
+    if splits_servers:
+        links.append((minority, "server-1"))
     cluster.network.drop_packets("partition", [*links, *((other, name) for name, other in links)])
     for name in majority:
         run_on_host(minority, "manager", "remove", name)
-    run_on_host(minority, "mkdir", "/later")
+    run_on_host(minority, *(("rm", "/file") if splits_servers else ("mkdir", "/later")))
     config_path = Path(shutil.copy(cluster.config_path, cluster.directory / "short-timeout.toml"))
     set_config_value(config_path, "timeout", "10s")
     listing = run_on_host(majority[0], "ls", f"--config={config_path}", "/", check=False)
     (cluster.directory / "listing").write_text(listing)
-    cluster.network.remove_rule("partition")
-    cluster.wait_until_health()
 
 
 def main() -> None:
@@ -111,7 +114,8 @@ def main() -> None:
     cluster = IsolatedCluster(Path(directory), Configuration(2, "forward", False, "mixed"))
     try:
         cluster.add_servers(
-            3, *(f"--manager={cluster.network.addresses[name]}" for name in MANAGERS)
+            2 if trial == "split_servers" else 3,
+            *(f"--manager={cluster.network.addresses[name]}" for name in MANAGERS),
         )
         cluster.start(*MANAGERS)
         cluster.wait_until_health()
@@ -120,8 +124,13 @@ def main() -> None:
             restart_on_full_disks(cluster)
         else:
             cluster.run("mv", "/file", "/file")  # Flushes the time that the close has set.
+            if trial == "split_servers":
+                list_on_removed_manager(cluster, splits_servers=True)
+                return
             if trial == "removed_majority":
                 list_on_removed_manager(cluster)
+                cluster.network.remove_rule("partition")
+                cluster.wait_until_health()
             else:
                 remove_majority_in_partition(
                     cluster, is_minority_current=trial == "current_minority"
