@@ -9,7 +9,7 @@ from harness.process import wait_until
 
 
 def lose_two_disks(cluster):
-    cluster.kill("server-0", "server-1")
+    cluster.kill_without_failover("server-0", "server-1")
     for server in ("server-0", "server-1"):
         cluster.wipe_disk(server)
         cluster.start(server)

@@ -13,7 +13,7 @@ def write_file(cluster):
 
 def swap_disks(cluster, *names):
     """Restart the servers `names` on their other directories, which are empty at first."""
-    cluster.kill(*filter(cluster.is_running, names))
+    cluster.kill_without_failover(*filter(cluster.is_running, names))
     for name in names:
         visible = cluster.get_data_directory(name)
         hidden = visible.with_name("snapshot-hidden")
@@ -28,6 +28,32 @@ def swap_disks(cluster, *names):
         return all(server["state"] == "up" for server in servers if server["name"] in names)
 
     wait_until(are_up, f"{names} are up")
+
+
+def replace_disks_in_turn(cluster):
+    for name in ("server-0", "server-1"):
+        swap_disks(cluster, name)
+        cluster.wait_until_balanced(group_count=64)
+
+
+def swap_disks_after_failover(cluster):
+    cluster.kill("server-0")
+
+    def has_failed_over():
+        servers = cluster.get_status()["servers"]
+        return {server["name"]: server["member_count"] for server in servers}["server-0"] == 0
+
+    wait_until(has_failed_over, "server-0 is a member of no group")
+    swap_disks(cluster, "server-0", "server-1")
+
+
+def verify_data_loss(cluster, expected_data):
+    def is_loss_known():
+        groups = cluster.get_status()["groups"]
+        return groups["lost"] > 0 and groups["unavailable"] == 0
+
+    wait_until(is_loss_known, "some groups are lost")
+    assert expected_data.startswith(cluster.run("get", "/file", "-", expected_status=1).stdout)
 
 
 def test_removal_of_a_dead_server_discards_no_group_of_an_unmounted_disk(start_cluster):
@@ -62,9 +88,7 @@ def test_status_has_the_remedy_for_copies_below_mount_points(start_cluster):
     """Two empty directories get all copies of some groups, and are then hidden together."""
     cluster = start_cluster(servers=4, capacity="64MiB")
     write_file(cluster)
-    for name in ("server-0", "server-1"):
-        swap_disks(cluster, name)
-        cluster.wait_until_balanced(group_count=64)
+    replace_disks_in_turn(cluster)
     swap_disks(cluster, "server-0", "server-1")
     expected = "the previous disks of server-0, server-1"
     wait_until(lambda: expected in str(cluster.get_status()), "status names the servers")
@@ -73,3 +97,36 @@ def test_status_has_the_remedy_for_copies_below_mount_points(start_cluster):
         swap_disks(cluster, "server-0")
         cluster.wait_until_health()
         assert cluster.run("get", "/file", "-").stdout == DATA
+
+
+def test_empty_disks_after_a_failover_give_lost_groups(start_cluster):
+    cluster = start_cluster(servers=4, capacity="64MiB")
+    write_file(cluster)
+    swap_disks_after_failover(cluster)
+    verify_data_loss(cluster, DATA)
+    cluster.run("server", "accept-data-loss")
+    cluster.wait_until_health()
+    assert DATA.startswith(cluster.run("get", "/file", "-", expected_status=1).stdout)
+
+
+def test_previous_disks_with_all_data_restore_groups_after_a_failover(start_cluster):
+    cluster = start_cluster(servers=4, capacity="64MiB")
+    write_file(cluster)
+    replace_disks_in_turn(cluster)
+    swap_disks_after_failover(cluster)
+    cluster.wait_until_health()
+    assert cluster.run("get", "/file", "-").stdout == DATA
+
+
+def test_previous_disks_with_stale_data_give_lost_groups_after_a_failover(start_cluster):
+    cluster = start_cluster(servers=4, capacity="64MiB")
+    write_file(cluster)
+    replace_disks_in_turn(cluster)
+    new_data = DATA[::-1]
+    with cluster.connect().open("/file") as file:
+        file.pwrite(new_data.encode(), 0)
+    swap_disks_after_failover(cluster)
+    verify_data_loss(cluster, new_data)
+    swap_disks(cluster, "server-0")
+    cluster.wait_until_health()
+    assert cluster.run("get", "/file", "-").stdout == new_data

@@ -128,6 +128,15 @@ class Cluster:
         """Send SIGKILL to all `names`, then wait until they have exited."""
         end_processes([self.get_pid(name) for name in names], signal.SIGKILL)
 
+    def kill_without_failover(self, *names: str) -> None:
+        """Kill the servers `names`. With `kill`, a failover can complete between two signals."""
+        managers = list(filter(self.is_running, self.get_node_names("manager")))
+        self.pause(*managers)
+        try:
+            self.kill(*names)
+        finally:
+            self.resume(*managers)
+
     def terminate(self, *names: str) -> None:
         """Send SIGTERM to all `names`, then wait until they have exited."""
         end_processes([self.get_pid(name) for name in names], signal.SIGTERM)
