@@ -19,10 +19,12 @@ StatusOr<StoredResult> store_first_result(StoreView& view, const SessionId& sess
 template <typename Request, typename Reply>
 StatusOr<Reply> store_first_reply(StoreView& view, const SessionId& session, Request request,
                                   StatusOr<Reply> reply) {
-  // The request repeats it, and the targets of a whole session would not fit into a transaction.
-  if constexpr (requires { request.link_target; }) {
-    if (reply.ok()) reply->link_target.clear();
+  // It is not stored, because the targets of a whole session would not fit into a transaction.
+  std::string link_target;
+  if constexpr (requires { reply->link_target; }) {
+    if (reply.ok()) link_target = std::exchange(reply->link_target, {});
   }
+  if constexpr (requires { request.link_target; }) link_target = request.link_target.value_or("");
   const MutationId id = std::exchange(request.id, {});
   const std::string request_digest =
       encode(Request::kType) + encode(compute_crc32c(encode(request)));
@@ -41,8 +43,8 @@ StatusOr<Reply> store_first_reply(StoreView& view, const SessionId& session, Req
   const std::string body = first->body.substr(request_digest.size());
   if (first->error_number != 0) return make_status(first->error_number, body);
   reply = decode<Reply>(body);
-  if constexpr (requires { request.link_target; }) {
-    if (reply.ok()) reply->link_target = request.link_target.value_or("");
+  if constexpr (requires { reply->link_target; }) {
+    if (reply.ok()) reply->link_target = std::move(link_target);
   }
   return reply;
 }

@@ -21,6 +21,7 @@ constexpr Duration kMinExtraHolderTimeout = 500ms;
 // A new copy also replaces one that a disk has damaged unnoticed.
 constexpr Duration kMaxCopyLifetime = 6h;
 constexpr uint64_t kMinRewriteBytes = 4 * kMiB;
+constexpr uint64_t kFullFrameBytes = kMiB;
 constexpr uint32_t kScanPageSize = 2048;
 constexpr uint32_t kChangeLogPageSize = 64;  // A key has up to half of kMaxTransactionBytes.
 
@@ -237,13 +238,15 @@ Task<Status> NamespaceCopier::write_new_copy(std::vector<Member> holders) {
   start_time_ = clock_.now();
   CopyFrame frame;
   for (const std::string_view prefix : kCopiedKeyPrefixes) {
-    for (RangeCursor cursor(prefix, kScanPageSize); !cursor.is_finished() && !holders_.empty();) {
+    // A session can be as large as a key of the change log.
+    const uint32_t page_size = prefix == kSessionKeyPrefix ? kChangeLogPageSize : kScanPageSize;
+    for (RangeCursor cursor(prefix, page_size); !cursor.is_finished() && !holders_.empty();) {
       StatusOr<TransactionResult> page = co_await read_page(cursor);
       LDFS_CO_RETURN_IF_ERROR(page.status());
       for (auto& [key, value, revision] : page->reads[0]) {
         frame.changes.push_back({revision, {std::move(key), std::move(value)}});
       }
-      if (frame.changes.size() >= kScanPageSize) co_await append_frame(std::exchange(frame, {}));
+      co_await append_full_frames(frame);
     }
   }
   co_await append_frame(std::move(frame));
@@ -268,7 +271,7 @@ Task<Status> NamespaceCopier::move_change_log() {
       LDFS_CO_RETURN_IF_ERROR(changes.status());
       for (StoredChange& change : *changes) frame.changes.push_back({revision, std::move(change)});
     }
-    if (frame.changes.size() >= kScanPageSize) co_await append_frame(std::exchange(frame, {}));
+    co_await append_full_frames(frame);
   }
   for (const ServerRecord& server : placement_.get_state().servers) {
     commit.servers.push_back(convert_to_stored(server));
@@ -312,6 +315,18 @@ Task<std::vector<Status>> NamespaceCopier::call_holders(const AppendNamespaceCop
     co_await call_finished.wait_for(std::max(kMinExtraHolderTimeout, clock_.now() - start_time));
   }
   co_return results;
+}
+
+Task<> NamespaceCopier::append_full_frames(CopyFrame& frame) {
+  uint64_t byte_count = 0;
+  for (CopiedChange& copied : std::exchange(frame.changes, {})) {
+    const std::optional<std::string>& value = copied.change.value;
+    byte_count += copied.change.key.size() + (value ? value->size() : 0);
+    frame.changes.push_back(std::move(copied));
+    if (byte_count < kFullFrameBytes && frame.changes.size() < kScanPageSize) continue;
+    byte_count = 0;
+    co_await append_frame(std::exchange(frame, {}));
+  }
 }
 
 // Drops the holders that fail.

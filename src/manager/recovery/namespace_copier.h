@@ -43,6 +43,8 @@ class NamespaceCopier {
   std::vector<Member> choose_holders() const;
   Task<Status> write_new_copy(std::vector<Member> holders);
   Task<Status> move_change_log();
+  // Appends frames of a limited size, and leaves the remaining changes in `frame`.
+  Task<> append_full_frames(CopyFrame& frame);
   Task<> append_frame(CopyFrame frame);
   Task<std::vector<Status>> call_holders(const AppendNamespaceCopyRequest& request);
   std::vector<ServerId> list_superseded_servers() const;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "namespace/etcd_format.h"
 #include "protocol/revocation_messages.h"
 #include "simulation/harness/manager_loss.h"
 #include "simulation/scenarios/scenario.h"
@@ -83,6 +84,20 @@ TEST_F(ManagerHistoryTest, ResendAfterARecoveryGetsItsFirstResult) {
   wait_until_held(replies);
   run_recovery();
   EXPECT_EQ(wait_for_result({.result = rename}), 0);
+  EXPECT_EQ(look_up("/restart"), 0);
+}
+
+TEST_F(ManagerHistoryTest, CopyTakesSessionsThatExceedOneMessage) {
+  const std::string value =
+      encode_stored_value(SessionRecord{.results = {{.body = std::string(40 * kKiB, 'x')}}});
+  for (uint64_t index = 0; index < 1700; ++index) {
+    get_simulator().get_database().apply_transaction(
+        {.puts = {{make_session_key({index, 0}), value}}});
+  }
+  for (ManagerNode& manager : cluster_->get_managers()) manager.restart();
+  ASSERT_EQ(get_simulator().run_task(get_names().rename_entry({}, {kPath}, {"/restart"})),
+            OkStatus());
+  run_recovery();
   EXPECT_EQ(look_up("/restart"), 0);
 }
 

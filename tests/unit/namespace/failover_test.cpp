@@ -53,6 +53,15 @@ TEST_F(NamespaceTest, ResultsOfManyLongLinksFitIntoATransaction) {
     ASSERT_EQ(attributes.status(), OkStatus());
     EXPECT_EQ(attributes->link_target, link_target);
   }
+  std::vector<Task<StatusOr<Attributes>>> changes;
+  changes.reserve(kMaxPendingMutations);
+  for (size_t index = 0; index < kMaxPendingMutations; ++index) {
+    changes.push_back(client_.set_attributes({}, {std::to_string(index)}, {.uid = kOwnerId}));
+  }
+  for (const StatusOr<Attributes>& attributes : await_all(std::move(changes))) {
+    ASSERT_EQ(attributes.status(), OkStatus());
+    EXPECT_EQ(attributes->link_target, link_target);
+  }
 }
 
 TEST_F(NamespaceTest, FailedResendDisablesDelayedAttempt) {
