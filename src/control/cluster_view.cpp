@@ -121,6 +121,7 @@ bool has_copy_without(const GroupEntry& group, const ClusterView& view, ServerId
   bool has_current_epoch = false;
   for (const ServerId id : list_copy_servers(group)) {
     const GroupReport* report = view[id].find_report(group);
+    if (view[id].mode == ServerMode::kRemoved) continue;  // Its disk may be discarded at any time.
     if (id == excluded_server || report == nullptr || report->has_damage || report->is_unsynced) {
       continue;
     }

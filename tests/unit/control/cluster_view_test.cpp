@@ -47,6 +47,11 @@ TEST_F(CopyCountTest, CopyWithoutThePrimaryNeedsBothOtherParts) {
   }
 }
 
+TEST_F(CopyCountTest, RunningRemovedServerIsNoCopy) {
+  view[2].mode = ServerMode::kRemoved;
+  EXPECT_FALSE(has_copy_without(group, view, 0));
+}
+
 TEST_F(CopyCountTest, HolderDoesNotCoverTheCurrentEpoch) {
   get_report(1).missing_versions = {};
   get_report(2).missing_versions.insert({{3, 0}, {3, 5}});
