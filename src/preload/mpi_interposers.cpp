@@ -5,6 +5,8 @@
 #include <pthread.h>
 
 #include <atomic>
+#include <cstring>
+#include <string_view>
 #include <tuple>
 
 #include "preload/fatal_error.h"
