@@ -17,8 +17,8 @@ Three things had depended on the old rule:
    received itself, so one restart would have hidden a younger write. It now covers only records whose time no member has measured (`AgeBound::is_measured`),
    and only calls that started without a connection.
 
-**Failed attempts.** An independent test of the first version found two gaps. Each round of a list that overlaps itself had its own start; now they share one, and a piece
-names the list's own records (`own_versions`). And a younger write of the same client passed for an earlier one, because a list takes its request numbers gradually.
+**Failed attempts.** An independent test of the first version found two gaps. Each part of a list that overlaps itself had its own start; now they share one, and a piece
+names the list's own pieces ([N179](N179-list-with-a-repeated-range.md)). And a younger write of the same client passed for an earlier one, because a list takes its request numbers gradually.
 
 **What remains.**
 

@@ -7,8 +7,9 @@
 **Cause.** The two writes ran as concurrent calls. If the second was ordered first, or if the first had lost its exact entry in `WriteAges`,
 the other took it for a younger call.
 
-**Fix.** A list runs in rounds, in none of which two writes overlap. A list without overlaps is one round.
+**Fix.** Before a piece fails, it compares the ages again without the other pieces of its list (`WriteRequest::own_pieces`).
 
-**Cost.** A commit for each further round, and after 0.5 s a conflict. In one run, 10,000 writes to one range took 1.9 s instead of 0.5 s, before that conflict was added.
+**Failed attempts.** A list ran in rounds without overlaps. With a start for each round, the later rounds replaced younger writes. With one start, they waited for
+the slowest server and were overtaken: 30% of the writes of `test_congested_server_fails_only_overtaken_writes` got `ESTALE`, instead of 5%.
 
 **Test.** `test_delayed_list_that_repeats_its_ranges_succeeds`.

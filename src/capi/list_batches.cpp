@@ -1,7 +1,5 @@
 #include "capi/list_batches.h"
 
-#include <queue>
-
 #include "capi/handles.h"
 #include "client/pieces.h"
 
@@ -10,9 +8,6 @@ namespace {
 
 // Copying a longer operation costs about as much as a request of its own.
 constexpr size_t kMaxBatchedLength = 32 * kKiB;
-
-template <typename T>
-using MinHeap = std::priority_queue<T, std::vector<T>, std::greater<>>;
 
 bool can_batch(const ldfs_io& io) {
   const uint32_t stripe_size = io.file->file.capability.layout.stripe_size;
@@ -29,37 +24,19 @@ bool can_follow(const ldfs_io& previous, const ldfs_io& io) {
 
 }  // namespace
 
-std::vector<std::vector<size_t>> split_into_rounds(std::span<const ldfs_io> list,
-                                                   std::span<const size_t> indexes) {
-  using Position = std::pair<InodeId, uint64_t>;
-  const auto get_begin = [&](size_t index) {
-    return Position(list[index].file->file.capability.layout.inode, list[index].offset);
-  };
-  std::vector<size_t> writes;
-  std::ranges::copy_if(indexes, std::back_inserter(writes), [&](size_t index) {
-    return list[index].operation == LDFS_WRITE && list[index].length > 0;
-  });
-  const auto get_key = [&](size_t index) { return std::pair(get_begin(index), index); };
-  if (!std::ranges::is_sorted(writes, {}, get_key)) std::ranges::sort(writes, {}, get_key);
-
-  // Each write gets the first round whose last write ends before it.
-  MinHeap<std::pair<Position, size_t>> round_ends;
-  MinHeap<size_t> free_rounds;
-  std::vector<size_t> round_indexes(list.size());
-  for (const size_t index : writes) {
-    const Position begin = get_begin(index);
-    for (; !round_ends.empty() && round_ends.top().first <= begin; round_ends.pop())
-      free_rounds.push(round_ends.top().second);
-    if (free_rounds.empty()) free_rounds.push(round_ends.size());
-    round_indexes[index] = free_rounds.top();
-    free_rounds.pop();
-    round_ends.emplace(Position(begin.first, begin.second + list[index].length),
-                       round_indexes[index]);
+bool has_overlapping_writes(std::span<const ldfs_io> list, std::span<const size_t> indexes) {
+  std::vector<std::tuple<InodeId, uint64_t, size_t>> writes;
+  for (const size_t index : indexes) {
+    const ldfs_io& io = list[index];
+    if (io.operation == LDFS_WRITE)
+      writes.emplace_back(io.file->file.capability.layout.inode, io.offset, io.length);
   }
-  std::vector<std::vector<size_t>> rounds(
-      std::max<size_t>(round_ends.size() + free_rounds.size(), 1));
-  for (const size_t index : indexes) rounds[round_indexes[index]].push_back(index);
-  return rounds;
+  if (!std::ranges::is_sorted(writes)) std::ranges::sort(writes);
+  const auto has_overlap = [](const auto& write, const auto& next) {
+    const auto& [inode, offset, length] = write;
+    return inode == std::get<0>(next) && std::get<1>(next) - offset < length;
+  };
+  return std::ranges::adjacent_find(writes, has_overlap) != writes.end();
 }
 
 ListBatches::ListBatches(std::span<const ldfs_io> list, std::span<const size_t> indexes) {

@@ -7,9 +7,7 @@
 
 namespace ldfs::capi {
 
-// Partitions the operations at `indexes` into rounds, in none of which two writes overlap.
-std::vector<std::vector<size_t>> split_into_rounds(std::span<const ldfs_io> list,
-                                                   std::span<const size_t> indexes);
+bool has_overlapping_writes(std::span<const ldfs_io> list, std::span<const size_t> indexes);
 
 // Partitions the operations of a list into batches that each become one call of the client. A batch
 // of several has small operations of one kind in one stripe of one file, ascending and without

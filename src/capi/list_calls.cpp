@@ -27,14 +27,8 @@ class ListRunner {
         record_result(index, status);
       }
     }
-    // Concurrent writes of the same bytes could give each other ESTALE.
-    const auto rounds = split_into_rounds(list_, valid_indexes);
-    if (rounds.size() > 1) start.allow_overlaps();
-    for (const std::vector<size_t>& indexes : rounds) co_await run_round(indexes, start);
-  }
-
-  Task<> run_round(std::span<const size_t> indexes, CallStart& start) {
-    const ListBatches batches(list_, indexes);
+    if (has_overlapping_writes(list_, valid_indexes)) start.allow_overlaps();
+    const ListBatches batches(list_, valid_indexes);
     is_bulk_ = batches.size() > kMaxLonePieces;
     const auto count_bytes = [&](size_t batch_index) {
       uint64_t byte_count = 0;

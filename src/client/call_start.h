@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "client/route_table.h"
 #include "protocol/data_messages.h"
@@ -57,29 +58,25 @@ class CallStart {
     }
   }
 
-  // For a list that writes some bytes again, after the earlier piece has ended.
+  // For a list that writes some bytes twice. Its pieces must not take each other for younger calls.
   void allow_overlaps() { has_overlaps_ = true; }
-  void record_success(const WriteRequestView& piece, Version version) {
-    if (!has_overlaps_) return;
-    auto& records = own_records_[get_stripe_key(piece)];
-    if (piece.range_table.empty())
-      std::erase_if(records,
-                    [&](const auto& record) { return piece.range.contains(record.second); });
-    records.emplace(version, piece.range);
+  // Call it before the first attempt of `piece`, and with its `version` after the last.
+  void record_piece(const WriteRequestView& piece, Version version = {}) {
+    if (has_overlaps_)
+      own_pieces_[get_stripe_key(piece)][piece.request_number] = {piece.range, version};
   }
-  // For WriteRequest::own_versions.
-  std::vector<Version> list_own_versions(const WriteRequestView& piece) {
-    std::vector<Version> versions;
-    for (const auto& [version, range] : own_records_[get_stripe_key(piece)]) {
-      if (range.overlaps(piece.range) && versions.size() < kMaxOwnVersions)
-        versions.push_back(version);
+  // For WriteRequest::own_pieces.
+  std::vector<OwnPiece> list_own_pieces(const WriteRequestView& piece) {
+    std::vector<OwnPiece> pieces;
+    for (const auto& [number, other] : std::views::reverse(own_pieces_[get_stripe_key(piece)])) {
+      if (pieces.size() == kMaxOwnPieces) break;
+      if (number != piece.request_number && other.first.overlaps(piece.range))
+        pieces.push_back({number, other.second});
     }
-    return versions;
+    return pieces;
   }
 
  private:
-  static constexpr size_t kMaxOwnVersions = 1024;
-
   static std::pair<InodeId, uint64_t> get_stripe_key(const WriteRequestView& piece) {
     const FileLayout& layout = piece.capability.layout;
     return {layout.inode, piece.range.begin / layout.stripe_size};
@@ -88,7 +85,8 @@ class CallStart {
   TimePoint time_;
   uint64_t first_request_number_;
   bool has_overlaps_ = false;
-  std::map<std::pair<InodeId, uint64_t>, std::map<Version, ByteRange>> own_records_;
+  std::map<std::pair<InodeId, uint64_t>, std::map<uint64_t, std::pair<ByteRange, Version>>>
+      own_pieces_;
   absl::InlinedVector<GroupState, 2> groups_;  // Sorted.
 };
 

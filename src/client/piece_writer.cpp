@@ -73,6 +73,7 @@ Task<Status> PieceWriter::write_piece() {
 // do not fail each other, they count from their first transmission, until their call is delayed.
 // The fence of that time saves a conflict, after which the payload might be sent twice.
 void PieceWriter::record_first_transmission() {
+  call_.start.record_piece(request_);
   start_limit_ = call_.start.get_time();
   if (!request_.is_bulk) return;
   start_limit_ = std::min(clock_.now(), call_.start.get_delay_time());
@@ -90,7 +91,7 @@ void PieceWriter::record_reply(const WriteReply& reply, TimePoint send_time) {
   router_.get_pool().record_fences(route_.get_server(), reply.map_revision, reply.fences);
   get_server_clock().record_reply({send_time, clock_.now()}, reply.server_time);
   call_.start.record_bulk_fences(reply.requested_fences);
-  if (!reply.conflict) call_.start.record_success(request_, reply.record_version);
+  if (!reply.conflict) call_.start.record_piece(request_, reply.record_version);
   if (reply.hidden_overhang && call_.options.hidden_overhangs != nullptr)
     call_.options.hidden_overhangs->push_back(*reply.hidden_overhang);
   result_ = {reply.append_offset, reply.record_version};
@@ -216,11 +217,9 @@ Status PieceWriter::handle_delayed_conflict(const ReceivedConflict& conflict) {
 Status PieceWriter::repeat_comparison(const ReceivedConflict& conflict, bool is_open,
                                       TimePoint limit) {
   const bool has_part_ages = conflict.range_ages.size() == parts_.size();
-  const bool had_own_versions = !request_.own_versions.empty();
-  request_.own_versions = call_.start.list_own_versions(request_);
+  const auto old_pieces = std::exchange(request_.own_pieces, call_.start.list_own_pieces(request_));
   if ((is_open && ++open_comparison_count_ < kMaxOpenComparisons) ||
-      (!had_own_versions && !request_.own_versions.empty()) ||
-      (has_comparable_parts() && !has_part_ages)) {
+      request_.own_pieces != old_pieces || (has_comparable_parts() && !has_part_ages)) {
     hit_probe<"client.age_comparison_repeated">();
     is_comparison_pending_ = true;
     return OkStatus();

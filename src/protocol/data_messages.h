@@ -120,6 +120,15 @@ enum class TruncateSignal : uint8_t {
   kWait,    // The reply follows the kFinish of each truncate that the group has applied.
 };
 
+inline constexpr size_t kMaxOwnPieces = 2048;  // Twice what a call's window holds.
+
+struct OwnPiece {
+  uint64_t request_number = 0;
+  Version version;  // Once it has succeeded. The primary knows the numbers of only recent records.
+
+  bool operator==(const OwnPiece&) const = default;
+};
+
 // One attempt of a piece, or of a truncate on one group.
 template <typename PayloadType>
 struct BasicWriteRequest {
@@ -148,8 +157,8 @@ struct BasicWriteRequest {
   std::optional<ServerTime> max_start_time;
   // The session's requests with lower numbers are those of calls that started earlier.
   uint64_t first_request_number = 0;
-  // Sorted. Records of the same list, which a Conflict's ages leave out.
-  std::vector<Version> own_versions;
+  // Up to kMaxOwnPieces pieces of the same list, whose records a Conflict's ages leave out.
+  std::vector<OwnPiece> own_pieces;
   std::optional<ServerTime> fence_time;  // For WriteReply::requested_fences.
   PayloadSource payload_source = PayloadSource::kRequest;
   // The request is not repeated after a conflict, so it gets no ticket.

@@ -404,7 +404,13 @@ Conflict WriteOrderer::find_record_ages(const WriteAttempt& attempt,
   const WriteAges& ages = groups_.get_state(group_).ages;
   Conflict conflict;
   for (const Version version : newer_versions) {
-    if (std::ranges::binary_search(attempt.request.own_versions, version)) continue;
+    const std::optional<RecordAge> record = ages.find_record_age(version, now);
+    const auto is_record_of = [&](const OwnPiece& piece) {
+      return piece.version == version ||
+             (record &&
+              record->write_id == WriteId{attempt.write_id.session, piece.request_number});
+    };
+    if (std::ranges::any_of(attempt.request.own_pieces, is_record_of)) continue;
     // For a truncate, the store lists only the highest version.
     if (attempt.request.is_truncate) {
       ages.merge_all_into(conflict, version, now);

@@ -70,6 +70,10 @@ Status WriteService::validate_request(Session& session, const WriteRequest& requ
   const FileLayout& layout = request.capability.layout;
   const ByteRange range = request.range;
   LDFS_RETURN_IF_ERROR(check_compared_ranges(request));
+  if (request.own_pieces.size() > kMaxOwnPieces) {
+    return make_error(EINVAL, "own_pieces has {} elements, expected at most {}",
+                      request.own_pieces.size(), kMaxOwnPieces);
+  }
   if (request.is_truncate) {
     if (range.empty() || range.end != kMaxFileSize || request.group >= layout.group_count ||
         !request.range_table.empty()) {
