@@ -6,4 +6,4 @@
 - **Fix:** A lease's first lock request, and the expiry of a lease with locks, write a key of the servers' copy. The leader flushes it before it grants a lock, so the servers refuse older data. If that takes over 250 ms, it proceeds, and the protection starts when the flush ends.
 - **Rejected or failed:** An unbounded wait would block the client's renewals during a long rewrite of the copy, and expire its lease. A full grace period after each restart would delay all locks by 20 s, and would not stop an expired holder.
 - **Cost:** One batched flush for a client's first lock.
-- **Test:** `LeaseTest.BackupThatLacksTheLeaseOfAHolderIsRefused` and `BackupRestoresNoExpiredLock`.
+- **Test:** `LeaseTest.BackupThatLacksTheLeaseOfAHolderIsRefused` and `BackupRestoresNoExpiredLock`. `LeaseTest.KnownFailureBackupLacksAHolderThatNoServerHasSeen` shows the remainder.

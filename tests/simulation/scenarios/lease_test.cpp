@@ -292,6 +292,20 @@ TEST_F(LeaseTest, BackupThatLacksTheLeaseOfAHolderIsRefused) {
   write_range(holder);
 }
 
+// N162. The correct result is an error.
+TEST_F(LeaseTest, KnownFailureBackupLacksAHolderThatNoServerHasSeen) {
+  run_for(2 * kLease);
+  const KeyValueDatabase backup = get_simulator().get_database();
+  const ClientFile holder = open_file();
+  for (const ServerNode& server : cluster_->get_servers()) partition_from_managers(server);
+  ASSERT_EQ(try_lock(holder, kExclusive), 0);
+  holder.client->pause();
+  for (ServerNode& server : cluster_->get_servers()) server.restart();
+  require_ok(restart_managers_from(*cluster_, backup));
+  get_network().heal_all();
+  EXPECT_EQ(wait_for_lock(other_), 0);
+}
+
 TEST_F(LeaseTest, BackupRestoresNoExpiredLock) {
   ASSERT_EQ(try_lock(holder_, kExclusive), 0);
   ASSERT_EQ(try_lock(other_, kExclusive), EAGAIN);
