@@ -76,6 +76,24 @@ std::string read_pem_file(const std::string& path) {
   return "\n" + read_local_file(path).value_or("");
 }
 
+// etcd parses every PEM block of the authority's file as a certificate.
+bool has_only_certificates(const std::string& text) {
+  const Bio input = open_text(text);
+  while (true) {
+    char* name = nullptr;
+    char* header = nullptr;
+    uint8_t* data = nullptr;
+    long size = 0;
+    if (PEM_read_bio(input.get(), &name, &header, &data, &size) != 1) return true;
+    const uint8_t* position = data;
+    const Certificate certificate(d2i_X509(nullptr, &position, size));
+    OPENSSL_free(name);
+    OPENSSL_free(header);
+    OPENSSL_free(data);
+    if (!certificate) return false;
+  }
+}
+
 Status make_pem_error(const std::string& path) {
   return make_error(EKEYREJECTED, "{:?} is not a readable PEM file without a byte order mark",
                     path);
@@ -90,6 +108,10 @@ Status check_tls_files(const TlsFiles& files, const std::string& address) {
   };
   const Certificate authority = read_certificate(files.get_authority_path());
   if (!authority) return make_pem_error(files.get_authority_path());
+  if (!has_only_certificates(read_pem_file(files.get_authority_path()))) {
+    return make_error(EKEYREJECTED, "{:?} has a PEM block that is not a certificate",
+                      files.get_authority_path());
+  }
   const Certificate certificate = read_certificate(files.get_certificate_path());
   if (!certificate) return make_pem_error(files.get_certificate_path());
   std::string passphrase;  // Without one, OpenSSL would prompt for it.

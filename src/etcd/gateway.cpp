@@ -81,6 +81,7 @@ class Session {
     set_option(CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
     set_option(CURLOPT_CAINFO, tls_files.get_authority_path().c_str());
     set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+    set_option(CURLOPT_CA_CACHE_TIMEOUT, 0L);  // The default ignores a repaired file for 24 h.
     set_option(CURLOPT_SSLCERT, tls_files.get_certificate_path().c_str());
     set_option(CURLOPT_SSLKEY, tls_files.get_key_path().c_str());
     set_option(CURLOPT_WRITEFUNCTION, append_response);
@@ -219,6 +220,14 @@ Task<StatusOr<std::string>> Gateway::post_request(std::string url, std::string b
   co_return co_await run_with_timeout(
       clock_, workers_.run([this, transfer] { return sessions_->perform_transfer(*transfer); }),
       timeout, make_error(ETIMEDOUT, "{}: timed out", transfer->url));
+}
+
+bool is_handshake_error(const Status& status) {
+  constexpr std::array kCodes{CURLE_PEER_FAILED_VERIFICATION, CURLE_SSL_CACERT_BADFILE,
+                              CURLE_SSL_CERTPROBLEM, CURLE_SSL_CONNECT_ERROR};
+  return std::ranges::any_of(kCodes, [&](CURLcode code) {
+    return get_message(status).ends_with(curl_easy_strerror(code));
+  });
 }
 
 const Json& get_field(const Json& object, const char* name) {

@@ -43,4 +43,7 @@ class Gateway {
 const Json& get_field(const Json& object, const char* name);
 uint64_t get_uint64(const Json& object, const char* name);
 
+// Returns whether a call failed to load the TLS files, or in the TLS handshake.
+bool is_handshake_error(const Status& status);
+
 }  // namespace ldfs::etcd

@@ -120,7 +120,12 @@ Task<Status> Launcher::start_member() {
     const auto report = std::ranges::find(reports, peer.name, &LauncherReport::name);
     if (report == reports.end() || report->phase != Phase::kRunning) continue;
     if (!check_not_outranked(reports, peer.name).ok()) continue;
-    if (!(co_await membership_.check_quorum(peer.get_client_url())).ok()) continue;
+    const Status quorum_status = co_await membership_.check_quorum(peer.get_client_url());
+    if (is_handshake_error(quorum_status)) {
+      LDFS_CO_RETURN_IF_ERROR(
+          make_retryable(check_tls_files(options_.tls_files, options_.local.client_address)));
+    }
+    if (!quorum_status.ok()) continue;
     LDFS_CO_RETURN_IF_ERROR(check_may_join(reports));
     co_await sleep_for(runtime_.clock, get_join_delay(reports));
     co_return co_await join_cluster(peer.get_client_url(), *report);

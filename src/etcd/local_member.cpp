@@ -67,6 +67,12 @@ Task<StatusOr<MemberStatus>> LocalMember::wait_until_serving() {
       id_ = status->id;
       co_return status;
     }
+    // etcd reads the authority only at its start, so it also needs a restart after a repair.
+    if (!tls_status_.ok() &&
+        (is_handshake_error(status.status()) ||
+         check_tls_files(options_.tls_files, options_.local.client_address).ok())) {
+      co_return tls_status_;
+    }
     co_await sleep_for(runtime_.clock, kPollInterval);
   }
   co_await sleep_for(runtime_.clock, kRestartDelay);

@@ -24,6 +24,8 @@ TEST(CertificatesTest, CheckFindsFilesThatEtcdCannotUse) {
   EXPECT_EQ(
       check_files(authority.certificate, issue_certificate(authority, "::1").value(), "[::1]:1"),
       0);
+  EXPECT_EQ(check_files(authority.certificate + create_authority().certificate, key, "host:1"), 0);
+  EXPECT_EQ(check_files(authority.certificate + key.private_key, key, "host:1"), EKEYREJECTED);
   EXPECT_EQ(check_files(authority.certificate, key, "other:1"), EKEYREJECTED);
   EXPECT_EQ(check_files(create_authority().certificate, key, "host:1"), EKEYREJECTED);
   EXPECT_EQ(check_files("\xef\xbb\xbf" + authority.certificate, key, "host:1"), EKEYREJECTED);
