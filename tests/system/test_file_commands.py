@@ -1,5 +1,6 @@
 """put, get, ls, stat, mkdir, mv, rm and truncate."""
 
+import os
 import random
 import resource
 import signal
@@ -101,16 +102,43 @@ def test_failed_get_keeps_the_destination(cluster, tmp_path):
 
 def test_get_to_a_descriptor_keeps_the_file_behind_it(cluster, tmp_path):
     cluster.run("put", "-", "/appended", input="data\n")
+    (tmp_path / "absolute").symlink_to("/dev/stdout")
+    (tmp_path / "relative").symlink_to("absolute")
     script = """
         echo first
-        for name in /dev/stdout /dev/stderr /dev/fd/1 /proc/self/fd/3; do
+        for name in /dev/{stdout,stderr,fd/1,./stdout} /proc/self/fd/3 \
+            /proc/{$$,thread-self}/fd/1 "$1"/{absolute,relative}; do
           "$0" get /appended $name 2>&1 3>&1
         done
         echo last
     """
     with (tmp_path / "output").open("a") as output:
-        command = ["bash", "-ec", script, LDFS_PROGRAM]
+        command = ["bash", "-ec", script, LDFS_PROGRAM, tmp_path]
         subprocess.run(
             command, env=cluster.environment, stdout=output, check=True, timeout=DEFAULT_TIMEOUT
         )
-    assert (tmp_path / "output").read_text().split() == ["first", *["data"] * 4, "last"]
+    assert (tmp_path / "output").read_text().split() == ["first", *["data"] * 9, "last"]
+
+
+def test_get_refuses_a_file_behind_a_descriptor_that_it_did_not_inherit(cluster, tmp_path):
+    cluster.run("put", "-", "/not-inherited", input="data")
+    destination = tmp_path / "output"
+    destination.write_text("old")
+    with destination.open("a") as output:
+        name = f"/proc/{os.getpid()}/fd/{output.fileno()}"
+        result = cluster.run("get", "/not-inherited", name, expected_status=1)
+    assert "did not inherit" in result.stderr
+    assert destination.read_text() == "old"
+
+
+@pytest.mark.parametrize("name", ["-", "/dev/fd/1"])
+def test_get_waits_for_a_nonblocking_pipe(cluster, name):
+    data = random.Random(0).randbytes(2 * MIB).hex()
+    cluster.run("put", "-", "/nonblocking", input=data)
+    output = subprocess.check_output(
+        [LDFS_PROGRAM, "get", "/nonblocking", name],
+        env=cluster.environment,
+        preexec_fn=lambda: os.set_blocking(1, False),
+        timeout=DEFAULT_TIMEOUT,
+    )
+    assert output == data.encode()

@@ -19,6 +19,11 @@ Task<Status> LocalStream::append(Buffer data) {
     for (std::string_view bytes = data.view(); !bytes.empty();) {
       if (has_ended_) return make_error(ECANCELED, "write {:?}: cancelled", name_);
       const ssize_t count = write(file_.get(), bytes.data(), bytes.size());
+      if (count < 0 && errno == EAGAIN) {
+        pollfd request{file_.get(), POLLOUT};
+        poll(&request, 1, /*timeout=*/100);
+        continue;
+      }
       if (count < 0) {
         has_ended_ = true;
         return make_system_error(fmt::format("write {:?}", name_));

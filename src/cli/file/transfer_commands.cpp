@@ -193,18 +193,37 @@ Task<Status> download_remaining_bytes(const FileSession& session, FileHandle fil
                        get_message(size_error), *size);
 }
 
+// Returns N if `path` leads, through any symbolic links, to /proc/PID/fd/N of some process.
+std::optional<int> find_descriptor_number(fs::path path) {
+  std::error_code error;
+  // A cycle of symbolic links fails exists().
+  while (fs::exists(path, error) && fs::is_symlink(path, error)) {
+    const fs::path directory = fs::canonical(fs::absolute(path, error).parent_path(), error);
+    int descriptor = 0;
+    if (directory.native().starts_with("/proc/") && directory.filename() == "fd" &&
+        absl::SimpleAtoi(path.filename().string(), &descriptor)) {
+      return descriptor;
+    }
+    if (error) break;
+    path = directory / fs::read_symlink(path, error);
+  }
+  return std::nullopt;
+}
+
 // Returns the descriptor that `path` names. The file behind it must be neither replaced nor
 // reopened.
 std::optional<int> find_inherited_descriptor(const fs::path& path) {
   if (path == "-" || path == "/dev/stdout") return STDOUT_FILENO;
   if (path == "/dev/stderr") return STDERR_FILENO;
-  std::error_code error;
-  int descriptor = 0;
+  const std::optional<int> descriptor = find_descriptor_number(path);
+  struct stat named{};
+  struct stat inherited{};
   // This program opens its own descriptors with FD_CLOEXEC.
-  const bool is_inherited = fs::equivalent(path.parent_path(), "/proc/self/fd", error) &&
-                            absl::SimpleAtoi(path.filename().string(), &descriptor) &&
-                            fcntl(descriptor, F_GETFD) == 0;
-  return is_inherited ? std::optional(descriptor) : std::nullopt;
+  const bool is_inherited = descriptor && fcntl(*descriptor, F_GETFD) == 0 &&
+                            stat(path.c_str(), &named) == 0 &&
+                            fstat(*descriptor, &inherited) == 0 &&
+                            named.st_dev == inherited.st_dev && named.st_ino == inherited.st_ino;
+  return is_inherited ? descriptor : std::nullopt;
 }
 
 Task<Status> get_file(const FileSession& session, const TransferArguments& arguments) {
@@ -241,6 +260,10 @@ Task<Status> get_file(const FileSession& session, const TransferArguments& argum
   if (!descriptor.ok()) co_return descriptor.status();
   if (!fs::is_regular_file(existing)) {
     co_return co_await download.copy_to(target, *std::move(descriptor));
+  }
+  if (find_descriptor_number(target)) {
+    co_return make_error(EBADF, "{:?} is a descriptor that this process did not inherit",
+                         target.string());
   }
   target = fs::canonical(target, error);
   if (error) co_return make_error(error.value(), "{:?}: {}", arguments.local_path, error.message());
