@@ -75,7 +75,8 @@ class ClusterSpaceTest : public RouteScenario {
 
   // The member has no space for records that are ordered already.
   // Returns the result of a read of their ranges after the primary's restart.
-  Status read_after_member_fills_up(size_t member_index, bool restarts_before_retry) {
+  Status read_after_member_fills_up(size_t member_index, Duration restart_delay,
+                                    bool pauses_manager = false) {
     options_.server_count = 2;
     start_cluster();
     ServerNode& primary = find_member(0);
@@ -86,10 +87,10 @@ class ClusterSpaceTest : public RouteScenario {
     disk.get_options().capacity = disk.get_used_bytes();
     for (const ByteRange range : std::span(stripes).subspan(1)) start_write(file, range, 1s);
     ManagerNode& manager = cluster_->get_managers().front();
-    if (restarts_before_retry) manager.pause();
-    run_for(restarts_before_retry ? 100ms : 30s);
+    if (pauses_manager) manager.pause();
+    run_for(restart_delay);
     primary.restart();
-    if (restarts_before_retry) manager.resume();
+    if (pauses_manager) manager.resume();
     EXPECT_TRUE(is_stored(write));
     return read_range(open_file(), {0, stripes.back().end}).status();
   }
@@ -279,15 +280,19 @@ TEST_P(ClusterSpaceTest, ExhaustedQuotaBlocksNoWriteToANewFile) {
 }
 
 TEST_P(ClusterSpaceTest, RecordsThatThePrimaryCannotStoreBlockNoRead) {
-  require_ok(read_after_member_fills_up(0, /*restarts_before_retry=*/false));
+  require_ok(read_after_member_fills_up(0, 30s));
 }
 
 TEST_P(ClusterSpaceTest, RecordsThatTheBackupCannotStoreBlockNoRead) {
-  require_ok(read_after_member_fills_up(1, /*restarts_before_retry=*/false));
+  require_ok(read_after_member_fills_up(1, 30s));
 }
 
 TEST_P(ClusterSpaceTest, RecordsThatOutliveTheirPrimaryBlockNoRead) {
-  require_ok(read_after_member_fills_up(1, /*restarts_before_retry=*/true));
+  require_ok(read_after_member_fills_up(1, 100ms, /*pauses_manager=*/true));
+}
+
+TEST_P(ClusterSpaceTest, RecordsThatOutliveTheirPrimaryBlockNoReadWithARunningManager) {
+  require_ok(read_after_member_fills_up(1, 5ms));
 }
 
 // K32: a restarted member that lacks the records cannot prove that it never had them.
