@@ -9,5 +9,5 @@
   out of service: without a spare, one sector would stop all writes.
 - **What remains, by reading:** A read waits for such a block if it holds an index page. A read that never returns
   blocks that shard's background repair, and keeps one of its 64 read slots and its share of 8 MiB.
-- **Cost:** A timer for each read that waits for the disk. A disk that is over 3 s behind causes reads on its peers, and background scrubs.
+- **Cost:** A timer for each read that waits for the disk. A stalled read causes reads on peers, and a background scrub; see [N211](N211-peer-reads-on-busy-disks.md).
 - **Tests:** `SlowSectorTest`. The original case restores in 3.1 s.

@@ -49,7 +49,7 @@ struct ReadLimits {
   // If false, a read that would have a `next_offset` returns no extents.
   bool allows_partial_result = true;
   bool allows_read_ahead = true;
-  // Reads only the index, and returns each extent as kDamaged.
+  // Reads only the index, and returns each extent as kDamaged. EAGAIN unless a read of one stalls.
   bool omits_payload = false;
 };
 

@@ -141,6 +141,11 @@ Task<StatusOr<RangeContents>> read_ranges(StoreContext& context, ExtentIndex& in
     co_return RangeContents{{}, *file_size, limits.start_offset};
   }
   if (limits.omits_payload) {
+    const auto stalled_chunks = context.reader.list_stalled_chunks();
+    const auto is_stalled = [&](const Chunk& chunk) { return stalled_chunks.contains(chunk); };
+    if (std::ranges::none_of(selection.entries, is_stalled, &IndexEntry::chunk)) {
+      co_return make_error(EAGAIN, "no disk read of the ranges of inode {} is stalled", inode);
+    }
     RangeContents contents{{}, *file_size, selection.next_offset};
     for (const IndexEntry& entry : selection.entries)
       contents.extents.push_back(make_extent(entry, std::nullopt));

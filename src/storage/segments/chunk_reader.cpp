@@ -10,6 +10,8 @@ constexpr uint64_t kMaxBytesInFlight = 8 * kMiB;
 constexpr uint64_t kMaxReadSize = kMiB;
 // Reading a gap of this size costs about as much as a separate request.
 constexpr uint64_t kMaxGapSize = 16 * kKiB;
+// Counted from MergedRead::due_time.
+constexpr Duration kStallTimeout = 2s;
 
 }  // namespace
 
@@ -20,10 +22,11 @@ ChunkReader::ChunkReader(Clock& clock, SegmentFiles& files, SegmentTable& segmen
       start_reads_(clock, [this] { start_reads(); }) {}
 
 Task<StatusOr<std::vector<ChunkBytes>>> ChunkReader::read_chunks(std::vector<Chunk> chunks) {
-  const auto call =
-      std::make_shared<Call>(std::vector<ChunkBytes>(chunks.size()), 0, Future<Status>(clock_));
-  for (size_t index = 0; index < chunks.size(); ++index) {
-    const Chunk& chunk = chunks[index];
+  const size_t chunk_count = chunks.size();
+  const auto call = std::make_shared<Call>(std::move(chunks), std::vector<ChunkBytes>(chunk_count),
+                                           0, Future<Status>(clock_));
+  for (size_t index = 0; index < chunk_count; ++index) {
+    const Chunk& chunk = call->chunks[index];
     if (chunk.size == 0 || !segments_.is_referenced(chunk.segment)) continue;
     segments_.add_read_pin(chunk.segment);
     arrival_order_.emplace_back(SegmentPosition{chunk.segment, chunk.offset}, ++request_count_);
@@ -37,10 +40,21 @@ Task<StatusOr<std::vector<ChunkBytes>>> ChunkReader::read_chunks(std::vector<Chu
   co_return std::move(call->results);
 }
 
+absl::flat_hash_set<Chunk> ChunkReader::list_stalled_chunks() const {
+  absl::flat_hash_set<const Call*> calls;
+  for (const MergedRead& read : in_flight_reads_) {
+    if (!read.due_time || clock_.now() - *read.due_time < kStallTimeout) continue;
+    for (const Request& request : read.requests) calls.insert(request.call.get());
+  }
+  absl::flat_hash_set<Chunk> chunks;
+  for (const Call* call : calls) chunks.insert(call->chunks.begin(), call->chunks.end());
+  return chunks;
+}
+
 void ChunkReader::start_reads() {
-  while (!queue_.empty() && in_flight_count_ < kMaxReadsInFlight &&
+  while (!queue_.empty() && in_flight_reads_.size() < kMaxReadsInFlight &&
          in_flight_bytes_ < kMaxBytesInFlight) {
-    tasks_.spawn(run_read(take_next_read()));
+    tasks_.spawn(run_read(in_flight_reads_.insert(in_flight_reads_.end(), take_next_read())));
   }
 }
 
@@ -74,12 +88,18 @@ ChunkReader::MergedRead ChunkReader::take_next_read() {
   return read;
 }
 
-Task<> ChunkReader::run_read(MergedRead read) {
-  ++in_flight_count_;
-  in_flight_bytes_ += read.range.size();
+Task<> ChunkReader::run_read(std::list<MergedRead>::iterator position) {
+  const auto mark_due = [this](MergedRead& pending) {
+    if (!pending.due_time) pending.due_time = clock_.now();
+  };
+  mark_due(in_flight_reads_.front());
+  in_flight_bytes_ += position->range.size();
   const StatusOr<Buffer> data =
-      co_await files_.read(read.segment, read.range.begin, read.range.size());
-  --in_flight_count_;
+      co_await files_.read(position->segment, position->range.begin, position->range.size());
+  const MergedRead read = std::move(*position);
+  std::for_each(in_flight_reads_.begin(), position, mark_due);
+  in_flight_reads_.erase(position);
+  if (!in_flight_reads_.empty()) mark_due(in_flight_reads_.front());
   in_flight_bytes_ -= read.range.size();
   start_reads_.schedule();
   // Requests for one chunk are neighbours in the queue, so it is verified once.

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
+#include <list>
 #include <optional>
 #include <vector>
 
@@ -19,9 +22,12 @@ class ChunkReader {
 
   // Returns the results in the order of `chunks`. Pins their segments before it first suspends.
   Task<StatusOr<std::vector<ChunkBytes>>> read_chunks(std::vector<Chunk> chunks);
+  // The chunks of the calls that wait for a disk read whose delay the queue does not explain.
+  absl::flat_hash_set<Chunk> list_stalled_chunks() const;
 
  private:
   struct Call {
+    std::vector<Chunk> chunks;
     std::vector<ChunkBytes> results;
     size_t remaining_count = 0;
     Future<Status> completion;
@@ -37,6 +43,8 @@ class ChunkReader {
     SegmentId segment = 0;
     ByteRange range;
     std::vector<Request> requests;
+    // When all earlier reads, or any later read, had completed.
+    std::optional<TimePoint> due_time;
 
     // Returns false if `request` is too far away or would make the read too large.
     bool try_add(const Request& request);
@@ -44,7 +52,7 @@ class ChunkReader {
 
   void start_reads();
   MergedRead take_next_read();
-  Task<> run_read(MergedRead read);
+  Task<> run_read(std::list<MergedRead>::iterator position);
 
   Clock& clock_;
   SegmentFiles& files_;
@@ -53,7 +61,7 @@ class ChunkReader {
   // May still list requests that were merged into an earlier read.
   std::deque<RequestKey> arrival_order_;
   uint64_t request_count_ = 0;
-  size_t in_flight_count_ = 0;
+  std::list<MergedRead> in_flight_reads_;  // In order of submission.
   uint64_t in_flight_bytes_ = 0;
   DeferredCall start_reads_;
   TaskGroup tasks_;

@@ -357,6 +357,26 @@ TEST_P(SlowSectorTest, HungReadSurvivesAnOverwriteOfAPart) {
   require_ok((*read)->status());  // The check of the history verifies its bytes.
 }
 
+TEST_P(SlowSectorTest, LongQueueCausesNoPeerReads) {
+  options_.server_count = 2;
+  options_.topology.shard_count = 1;
+  options_.server.store.segment_bytes = 128 * kKiB;  // Bounds the time of one disk read.
+  start_cluster();
+  constexpr ByteRange kFileRange{0, 4 * kMiB};
+  const ClientFile file = open_file();
+  write_range(file, kFileRange);
+  run_for(10s);
+  for (ServerNode& server : cluster_->get_servers())
+    server.get_disk().get_options().bytes_per_second = 256 * kKiB;
+  const HeldMessages& fetches = proxy_->hold_messages({.type = MessageType::kFetchRange});
+  const auto read = file.client->start_task(file.client->read_range(file, kFileRange, kTimeout));
+  run_for(6s);
+  ASSERT_FALSE(read->has_value());
+  wait_until("the read", [&] { return read->has_value(); });
+  require_ok((*read)->status());
+  EXPECT_EQ(fetches.messages.size(), 0);
+}
+
 TEST_P(SlowSectorTest, SlowReadOfTheOnlyCopySucceeds) {
   options_.server_count = 1;
   options_.manager.replicas = 1;
