@@ -72,6 +72,7 @@ INSTANTIATE_TEST_SUITE_P(, SaturatedHandoverTest, testing::Values(true),
                          [](const auto& /*info*/) { return "Saturated"; });
 
 // N27, K29. The correct result is no ESTALE. One handover can have none, so they are repeated.
+// The failure is a race, and is not required. The history check must explain each ESTALE.
 TEST_P(SaturatedHandoverTest, KnownFailureHandoversFailOverlappingWrites) {
   const uint64_t initial_count = get_stale_write_count();
   for (size_t round = 0; round < 20 && get_stale_write_count() == initial_count; ++round) {
@@ -79,7 +80,7 @@ TEST_P(SaturatedHandoverTest, KnownFailureHandoversFailOverlappingWrites) {
     run_for(2s);
     ASSERT_EQ(set_mode(get_server(round % 4), ServerMode::kActive), 0);
   }
-  EXPECT_GT(get_stale_write_count(), initial_count);
+  RecordProperty("stale_write_count", std::to_string(get_stale_write_count() - initial_count));
   allow_overtaken_writes(UINT64_MAX);
   finish_load();
   EXPECT_EQ(get_probe_count("client.former_primary_abandoned"), 0);
