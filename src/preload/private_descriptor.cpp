@@ -27,6 +27,7 @@ struct Duplicate {
   // One of those, or the thread that is opening or closing it.
   std::atomic<pthread_t> state = kFree;
   std::atomic<int> descriptor = -1;
+  int original = -1;  // The program's descriptor.
   FileId file_id{};
   uint32_t announcement_id = 0;  // The result of kAnnounceDuplicate.
 };
@@ -60,6 +61,7 @@ Duplicate* create_duplicate(int original, uint32_t announcement_id) {
         other.descriptor.compare_exchange_strong(number, -1);
     }
     duplicate.announcement_id = announcement_id;
+    duplicate.original = original;
     duplicate.file_id = read_file_id(descriptor);
     duplicate.descriptor = descriptor;
     duplicate.state = Duplicate::kInUse;
@@ -85,6 +87,10 @@ bool has_fcntl_lock(int descriptor) {
 void close_descriptor(Duplicate& duplicate) {
   const int descriptor = verify_descriptor(duplicate);
   const DuplicateEnd end{.announcement_id = duplicate.announcement_id, .descriptor = descriptor};
+  if (descriptor < 0 && has_anonymous_device(duplicate.original) &&
+      read_file_id(duplicate.original) == duplicate.file_id) {
+    ioctl(duplicate.original, kEndDuplicate, &end);
+  }
   // The ioctl fails if dup2() came first, or after a change of the user. The duplicate of a locked
   // file then stays open.
   const bool may_close =

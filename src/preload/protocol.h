@@ -156,8 +156,9 @@ inline constexpr unsigned kAnnounceDuplicate = _IO(0xd7, 0x66);
 
 struct DuplicateEnd {
   uint32_t announcement_id = 0;
-  // If not 0, the calling thread's next close of this description is that of this duplicate. The
-  // mount ignores it, so the process keeps its fcntl lock.
+  // If positive, the calling thread's next close of this description is that of this duplicate. The
+  // mount ignores it, so the process keeps its fcntl lock. It is 0 if no duplicate was created, and
+  // -1 if the program has closed or replaced the duplicate.
   int32_t descriptor = 0;
 };
 

@@ -171,6 +171,113 @@ def test_only_its_own_close_ends_a_lock_that_is_taken_during_an_append(cluster, 
             fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
+def is_locked(path):
+    with path.open("ab") as file:
+        try:
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
+
+
+@pytest.mark.parametrize(
+    ("steps_during_append", "later_steps", "expects_lock"),
+    [
+        ("close lock execve", "", True),
+        ("close lock close_range", "", True),
+        ("lock ofd_unlock close_range", "", True),
+        ("lock close_range", "unlock lock close", False),
+        ("close_range lock", "close", False),
+        ("lock close_range close", "", False),
+        ("lock close ofd_unlock", "", False),
+        pytest.param(
+            "close_range lock close",
+            "",
+            False,
+            marks=pytest.mark.xfail(
+                reason="N171: it equals close, lock, close_range",
+                strict=True,
+                raises=AssertionError,
+            ),
+        ),
+    ],
+)
+def test_lock_follows_the_closes_during_an_append(
+    cluster, mounts, steps_during_append, later_steps, expects_lock
+):
+    source = """
+        from concurrent.futures import ThreadPoolExecutor
+
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        os.set_inheritable(descriptor, True)
+        unlock_request = struct.pack("hhqqi4x", fcntl.F_UNLCK, 0, 0, 0, 0)
+        steps = {
+            "lock": lambda: fcntl.lockf(descriptor, fcntl.LOCK_EX),
+            "unlock": lambda: fcntl.lockf(descriptor, fcntl.LOCK_UN),
+            "ofd_unlock": lambda: fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, unlock_request),
+            "close": lambda: os.close(os.dup(descriptor)),
+            "close_range": lambda: os.closerange(32, 100),
+            "execve": lambda: os.execvp("sh", ["sh", "-c", "echo; read -r line;" * 2]),
+        }
+        executor = ThreadPoolExecutor(1)
+        wait_for_test()
+        append = executor.submit(os.write, descriptor, b"x")  # Its thread outlives the call.
+        wait_for_test()
+        for name in sys.argv[2].split():
+            steps[name]()
+        wait_for_test()
+        assert append.result() == 1
+        for name in sys.argv[3].split():
+            steps[name]()
+        wait_for_test()
+    """
+    path = mounts[0] / "file"
+    with start_script(LDFS_RUN, source, path, steps_during_append, later_steps) as script:
+        run_step_during_transfer(cluster, script)
+        script.resume()
+        script.wait_until_paused()
+        assert is_locked(mounts[1] / "file") == expects_lock
+
+
+@pytest.mark.xfail(reason="N171: nothing ends the announcement", strict=True, raises=AssertionError)
+def test_close_ends_a_lock_after_an_abandoned_announcement(mounts):
+    with (mounts[0] / "file").open("ab") as file:
+        # As after another thread's execve() during a write of the main thread, whose id it takes.
+        fcntl.ioctl(file, ANNOUNCE_DUPLICATE)
+        os.close(os.dup(file.fileno()))
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        os.close(os.dup(file.fileno()))
+        assert not is_locked(mounts[1] / "file")
+
+
+@pytest.mark.parametrize("report_order", ["before_flush", "after_flush"])
+def test_loss_of_one_of_two_duplicates_keeps_the_lock(mounts, report_order):
+    source = f"""
+        from concurrent.futures import ThreadPoolExecutor
+
+        def end_duplicate(announcement_id, descriptor):
+            fcntl.ioctl(local, {END_DUPLICATE}, struct.pack("Ii", announcement_id, descriptor))
+
+        local, remote = (os.open(path, os.O_WRONLY | os.O_CREAT) for path in sys.argv[1:3])
+        executor = ThreadPoolExecutor(1)
+        intact_id = fcntl.ioctl(local, {ANNOUNCE_DUPLICATE})
+        lost_id = executor.submit(fcntl.ioctl, local, {ANNOUNCE_DUPLICATE}).result()
+        intact, lost = os.dup(local), os.dup(local)
+        fcntl.lockf(local, fcntl.LOCK_EX)
+        if sys.argv[3] == "before_flush":
+            end_duplicate(lost_id, -1)
+        os.close(lost)
+        if sys.argv[3] == "after_flush":
+            end_duplicate(lost_id, -1)
+        end_duplicate(intact_id, intact)
+        os.close(intact)
+        assert get_error_number(fcntl.lockf, remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        os.close(os.dup(local))
+        fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    """
+    run_script([], source, *(mount / "file" for mount in mounts), report_order)
+
+
 def test_append_releases_no_lock_that_follows_a_close(mounts):
     source = """
         def append_bytes():
