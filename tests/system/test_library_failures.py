@@ -184,6 +184,15 @@ def test_library_hides_no_failure(start_cluster, start_mount, tmp_path, list_com
     assert find_wrong_results(cluster, mount, commands, fault) == []
 
 
+@pytest.mark.parametrize("fault", ["none", "server", "manager"])
+def test_static_fortran_inquire_hides_no_failure(cluster, start_mount, fault):
+    """Only INQUIRE runs, so no other failure can satisfy the assertion in find_wrong_results()."""
+    command = [*LDFS_RUN, build_application("fortran_steps_static")]
+    commands = {operation: [*command, operation, "stream"] for operation in ("exist", "size")}
+    mount = start_mount(cluster.config_path, "--timeout=4s")
+    assert find_wrong_results(cluster, mount, commands, fault) == []
+
+
 def build_static_c_program(directory):
     """It exits with 0 if its last call fails: a read of the file "read", or else a lookup."""
     source = b"""#include <fcntl.h>

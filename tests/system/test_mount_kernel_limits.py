@@ -35,8 +35,9 @@ def expect_failure(reason):
     return pytest.mark.xfail(reason=reason, strict=True)
 
 
-def expect_splice_failure(reason):
-    return pytest.mark.xfail(reason=reason, strict=False)  # Some kernels bypass the page cache.
+def expect_splice_failure(reason, exception_type):
+    # Some kernels bypass the page cache.
+    return pytest.mark.xfail(reason=reason, strict=False, raises=exception_type)
 
 
 @pytest.mark.parametrize(
@@ -57,7 +58,12 @@ def test_reader_finds_a_remote_extension_without_fstat(mounts, call):
 
 @pytest.mark.parametrize(
     "call",
-    ["fadvise", pytest.param("mmap", marks=expect_splice_failure("N44: pages of a mapping"))],
+    [
+        "fadvise",
+        pytest.param(
+            "mmap", marks=expect_splice_failure("N44: pages of a mapping", AssertionError)
+        ),
+    ],
 )
 def test_sendfile_without_fanotify_returns_no_old_pages(
     cluster, start_mount, tmp_path, without_fanotify, call
@@ -89,7 +95,9 @@ def test_sendfile_without_fanotify_returns_no_old_pages(
             (),
             True,
             id="mapped",
-            marks=expect_splice_failure("N44: it equals a page fault"),
+            marks=expect_splice_failure(
+                "N44: it equals a page fault", subprocess.CalledProcessError
+            ),
         ),
     ],
 )
@@ -137,7 +145,9 @@ def test_piece_of_a_split_call_is_atomic(descriptors, vector_count, vector_lengt
         (),
         pytest.param(
             WITHOUT_TRACING,
-            marks=pytest.mark.xfail(reason="N44: it equals two calls", strict=False),
+            marks=pytest.mark.xfail(
+                reason="N44: it equals two calls", strict=False, raises=AssertionError
+            ),
         ),
     ],
     ids=["traceable", "untraceable"],

@@ -1,6 +1,7 @@
 """A mount that cannot trace its callers serves the page reads that have no fallback."""
 
 import os
+import subprocess
 
 import pytest
 
@@ -12,7 +13,9 @@ pytestmark = pytest.mark.skipif(
     os.geteuid() != 0, reason="only root can drop a capability of a mount"
 )
 # On some kernels, a copy-up bypasses the page cache.
-KNOWN_FAILURE = pytest.mark.xfail(reason="N152: it equals a sendfile", strict=False)
+KNOWN_FAILURE = pytest.mark.xfail(
+    reason="N152: it equals a sendfile", strict=False, raises=subprocess.CalledProcessError
+)
 
 
 @pytest.fixture
