@@ -52,13 +52,11 @@ test_asan() {
   build_preset asan || return
   # UBSan's vptr check opens a pipe, and reports a false error when no descriptor is left.
   run_unit_tests asan --exclude-regex ResumesAcceptingAfterDescriptorExhaustion
-  run_system_tests asan -m sanitizer
 }
 
 test_tsan() {
   build_preset tsan || return
   run_unit_tests tsan
-  run_system_tests tsan -m sanitizer
 }
 
 lint_sources() {
@@ -87,6 +85,13 @@ done
 
 for pipeline in test_release test_asan test_tsan lint_sources; do
   { "$pipeline" || true; } &
+  ((core_count >= 16)) || wait
+done
+wait
+# A cluster under a sanitizer needs at least one whole core, which the stages above do not leave.
+for preset in asan tsan; do
+  grep -qx "build-$preset" "$results/failed-stages" && continue
+  { run_system_tests "$preset" -m sanitizer || true; } &
   ((core_count >= 16)) || wait
 done
 wait
