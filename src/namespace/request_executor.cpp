@@ -190,7 +190,10 @@ StatusOr<Attributes> RequestExecutor::execute(const MarkModifiedRequest& request
       (is_unchanged && environment_.identity.role == Role::kUser && environment_.user.uid != 0)) {
     entry->attributes.mode &= ~(S_ISUID | S_ISGID);
   }
-  entry->attributes.modification_time = environment_.now;
+  // So may a time, if a server forwards the request of a client that has ended.
+  if (is_unchanged || environment_.identity.role != Role::kServer) {
+    entry->attributes.modification_time = environment_.now;
+  }
   entry->attributes.change_time = environment_.now;
   write_attributes(entry->name, entry->attributes);
   return entry->attributes;

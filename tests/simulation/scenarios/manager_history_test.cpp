@@ -405,6 +405,23 @@ TEST_F(ModificationTimeTest, ServersForwardNoUpdateOfAReader) {
   EXPECT_FALSE(end_client_without_managers([](bool /*has_ended*/) {}, /*can_write=*/false));
 }
 
+TEST_F(ModificationTimeTest, ForwardedUpdateReplacesNoLaterTime) {
+  ClientNode& node = cluster_->add_client();
+  Client& client = node.get_unrecorded_client();
+  const auto file = get_simulator().run_task(client.open_file({}, {kPath}, {.can_write = true}));
+  for (ManagerNode& manager : cluster_->get_managers()) {
+    get_network().partition(node.get_host(), manager.get_host());
+  }
+  ModificationMarker& marker = client.get_modifications();
+  get_simulator().run_task(marker.mark_modified(file.value().capability, 1s)).IgnoreError();
+  const auto attributes = get_simulator().run_task(
+      get_names().set_attributes({}, {kPath}, {.modification_time = TimeChange{}}));
+  require_ok(get_simulator().run_task(marker.finish_updates(1s)));
+  run_for(5s);
+  const auto entry = get_simulator().run_task(get_names().look_up({}, {kPath}));
+  EXPECT_EQ(entry.value().attributes.modification_time, attributes.value().modification_time);
+}
+
 // N42. The correct result is true.
 TEST_F(ModificationTimeTest, KnownFailureRestartOfTheServersLosesIt) {
   EXPECT_FALSE(end_client_without_managers([&](bool has_ended) {
