@@ -33,7 +33,7 @@ The checker now requires a call that may have been applied, in the failed call's
 
 | Test | Counts in 20 seeds | Limit |
 |---|---|---|
-| `HandoverTest`, saturated | 0 to 23 of about 4,000 writes | 30 |
+| `HandoverTest`, saturated | 0 to 23 of about 4,000 writes | 30 for restarts, otherwise 10 |
 | `BalancingTest`, slow network | 56 to 63 of 15,000 | 70 |
 | `CongestedLoadTest` | 15 to 21 of 2,250 | 26 |
 | `StallTest` | 3 to 7 of 4,600 | 10 |

@@ -26,7 +26,11 @@ def test_drain_of_a_nearly_full_cluster_finishes_or_is_refused(start_cluster, fi
         assert "needs space for" in result.stderr
 
 
-@pytest.mark.xfail(reason="N74: a group that is sealed when the quorum is lost waits", strict=False)
+@pytest.mark.xfail(
+    reason="N74: a group that is sealed when the quorum is lost waits",
+    strict=False,
+    raises=TimeoutError,
+)
 def test_open_file_works_after_the_quorum_is_lost_during_a_drain(start_cluster):
     cluster = start_cluster(managers=3)
     file = cluster.connect(timeout_ms=20_000).open("/file")

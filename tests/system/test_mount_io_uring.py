@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness.mount import APPLICATION_DIRECTORY, KERNEL_VERSION, WITHOUT_TRACING, build_application
+from harness.mount import APPLICATION_DIRECTORY, WITHOUT_TRACING, build_application
 from harness.process import DEFAULT_TIMEOUT
 
 MIB = 1 << 20
@@ -35,8 +35,13 @@ def run_program(program, *arguments, **options):
 
 
 def expect_failure_if_untraceable(request, reason):
-    if "untraceable" in request.node.name and KERNEL_VERSION > (6, 12):
-        request.applymarker(pytest.mark.xfail(reason=f"N119: {reason}"))
+    """Only on a kernel with the fault, where a traceable call at the file offset is refused."""
+    if "untraceable" not in request.node.name:
+        return
+    probe_path = request.getfixturevalue("mounts")[0] / "probe"
+    probe_path.write_bytes(b"a")
+    if run_program(request.getfixturevalue("ring_read"), "plain", probe_path, -1, 1) != [1]:
+        request.applymarker(pytest.mark.xfail(reason=f"N119: {reason}", raises=AssertionError))
 
 
 @pytest.mark.parametrize("mode", ["plain", "vectors", "linked"])

@@ -308,18 +308,21 @@ def test_copy_file_range_sees_a_preloaded_extension(mounts):
     assert (mounts[1] / "file.copy").read_bytes() == b"data"
 
 
+@pytest.mark.parametrize("route", ["kernel", "region"])
 def test_failed_write_keeps_the_offset_and_shows_in_fsync_and_close(
-    cluster, start_mount, start_rank
+    cluster, start_mount, start_rank, route
 ):
     set_config_value(cluster.config_path, "timeout", "3s")
     source = """
         input("\\n")
-        assert get_error_number(os.writev, descriptor, [b"data"] * 300) == errno.ETIMEDOUT
-        assert is_in_region(b"data") and os.lseek(descriptor, 0, os.SEEK_CUR) == 0
+        uses_region = sys.argv[2] == "region"
+        function, data = (os.writev, [b"data"] * 300) if uses_region else (os.write, b"data")
+        assert get_error_number(function, descriptor, data) == errno.ETIMEDOUT
+        assert is_in_region(b"data") == uses_region and os.lseek(descriptor, 0, os.SEEK_CUR) == 0
         assert get_error_number(os.fsync, descriptor) == errno.ETIMEDOUT
         assert get_error_number(os.close, descriptor) == errno.ETIMEDOUT
     """
-    rank = start_rank(source, start_mount(cluster.config_path).path / "file")
+    rank = start_rank(source, start_mount(cluster.config_path).path / "file", route)
     cluster.kill(*cluster.get_node_names("server"))
     finish_rank(rank)
 

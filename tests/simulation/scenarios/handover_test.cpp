@@ -17,7 +17,7 @@ class HandoverTest : public LoadScenario, public testing::WithParamInterface<boo
       return;
     }
     // A write that these queues delay may be overtaken.
-    allow_overtaken_writes(30);
+    allow_overtaken_writes(10);
     start_load(128, 0s, 2 * kMiB);
     for (const ServerNode& server : cluster_->get_servers()) {
       server.get_disk().get_options().bytes_per_second = kGiB;
@@ -56,6 +56,7 @@ TEST_P(HandoverTest, AddedServersFailNoOverlappingWrite) {
 }
 
 TEST_P(HandoverTest, RollingRestartFailsNoOverlappingWrite) {
+  if (GetParam()) allow_overtaken_writes(30);
   for (size_t index = 0; index < 2; ++index) {
     ServerNode& server = get_server(index);
     server.request_stop();
@@ -72,7 +73,7 @@ INSTANTIATE_TEST_SUITE_P(, SaturatedHandoverTest, testing::Values(true),
                          [](const auto& /*info*/) { return "Saturated"; });
 
 // N27, K29. The correct result is no ESTALE. One handover can have none, so they are repeated.
-// The failure is a race, and is not required. The history check must explain each ESTALE.
+// The history check must explain each ESTALE.
 TEST_P(SaturatedHandoverTest, KnownFailureHandoversFailOverlappingWrites) {
   const uint64_t initial_count = get_stale_write_count();
   for (size_t round = 0; round < 20 && get_stale_write_count() == initial_count; ++round) {
@@ -80,7 +81,7 @@ TEST_P(SaturatedHandoverTest, KnownFailureHandoversFailOverlappingWrites) {
     run_for(2s);
     ASSERT_EQ(set_mode(get_server(round % 4), ServerMode::kActive), 0);
   }
-  RecordProperty("stale_write_count", std::to_string(get_stale_write_count() - initial_count));
+  EXPECT_GT(get_stale_write_count(), initial_count);
   allow_overtaken_writes(UINT64_MAX);
   finish_load();
   EXPECT_EQ(get_probe_count("client.former_primary_abandoned"), 0);
