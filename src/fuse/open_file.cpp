@@ -21,13 +21,13 @@ void OpenFile::set_read_failure(pid_t thread_id, preload::ReadFailure failure) {
   }
 }
 
-void OpenFile::set_write_remainder(pid_t thread_id, Buffer remainder) {
-  if (!remainder.empty()) write_remainders_[thread_id] = std::move(remainder);
+void OpenFile::set_split_write(pid_t thread_id, SplitWrite write) {
+  split_writes_[thread_id] = std::move(write);
 }
 
-Buffer OpenFile::take_write_remainder(pid_t thread_id) {
-  const auto entry = write_remainders_.extract(thread_id);
-  return entry ? entry.mapped() : Buffer();
+std::optional<SplitWrite> OpenFile::take_split_write(pid_t thread_id) {
+  const auto entry = split_writes_.extract(thread_id);
+  return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
 void OpenFile::set_read_remainder(pid_t thread_id, ReadRemainder remainder) {
@@ -130,12 +130,9 @@ Task<StatusOr<size_t>> OpenFile::read(std::span<char> destination, uint64_t offs
   co_return count;
 }
 
-Task<Status> OpenFile::write(std::string_view data, uint64_t offset,
-                             std::function<bool()> is_caller_alive,
-                             std::optional<uint32_t> checksum) {
+Task<Status> OpenFile::write(std::string_view data, uint64_t offset, IoOptions options) {
   const IoRange range = make_write_range(data, offset);
-  co_return co_await write_list(
-      {&range, 1}, {.is_caller_alive = std::move(is_caller_alive), .checksum = checksum});
+  co_return co_await write_list({&range, 1}, std::move(options));
 }
 
 Task<StatusOr<uint64_t>> OpenFile::append(std::string_view data,

@@ -23,6 +23,13 @@ struct SplitAppend {
   Buffer remainder;
 };
 
+// A positional write of which the kernel has yet to send the requests from `next_offset` on.
+struct SplitWrite {
+  std::shared_ptr<CallStart> start;
+  uint64_t next_offset = 0;
+  Buffer remainder;  // The bytes from there on that have been written already.
+};
+
 // Bytes that have been read for a call, although the kernel has yet to ask for them.
 struct ReadRemainder {
   ByteRange call_range;
@@ -79,10 +86,12 @@ class OpenFile {
   preload::ReadFailure get_read_failure(pid_t thread_id) const;
   void set_read_failure(pid_t thread_id, preload::ReadFailure failure);
 
-  // The bytes of the thread's call that have been written, although the kernel has yet to send
-  // them.
-  void set_write_remainder(pid_t thread_id, Buffer remainder);
-  Buffer take_write_remainder(pid_t thread_id);
+  // For the IoOptions::call_start of a call that arrives in several parts.
+  std::shared_ptr<CallStart> record_call_start() const {
+    return std::make_shared<CallStart>(mount_.client.record_call_start());
+  }
+  void set_split_write(pid_t thread_id, SplitWrite write);
+  std::optional<SplitWrite> take_split_write(pid_t thread_id);
   void set_read_remainder(pid_t thread_id, ReadRemainder remainder);
   std::optional<ReadRemainder> take_read_remainder(pid_t thread_id);
   FailedWriteGuard& get_write_guard() { return write_guard_; }
@@ -121,9 +130,7 @@ class OpenFile {
   // As those of Client. The caller keeps this object alive.
   Task<StatusOr<size_t>> read(std::span<char> destination, uint64_t offset,
                               std::vector<DeferredCopy>* deferred_copies = nullptr);
-  Task<Status> write(std::string_view data, uint64_t offset,
-                     std::function<bool()> is_caller_alive = {},
-                     std::optional<uint32_t> checksum = {});
+  Task<Status> write(std::string_view data, uint64_t offset, IoOptions options = {});
   Task<StatusOr<uint64_t>> append(std::string_view data, std::function<bool()> is_caller_alive);
   Task<StatusOr<WriteAtEndResult>> write_at_end(std::string_view data, uint64_t offset,
                                                 HolePolicy hole_policy,
@@ -155,7 +162,7 @@ class OpenFile {
   Status write_error_;
   absl::flat_hash_map<pid_t, preload::ReadFailure> read_failures_;
   absl::flat_hash_set<pid_t> refused_writers_;
-  absl::flat_hash_map<pid_t, Buffer> write_remainders_;
+  absl::flat_hash_map<pid_t, SplitWrite> split_writes_;
   absl::flat_hash_map<pid_t, ReadRemainder> read_remainders_;
   FailedWriteGuard write_guard_;
   RingGuard ring_guard_{mount_.cache.get_own_calls()};

@@ -42,14 +42,24 @@ Task<Status> serve_window_step(FileSystem& file_system, FuseRequest& request,
   co_return OkStatus();
 }
 
-Task<Status> serve_list(FileSystem& file_system, FuseRequest& request, OpenFile& file,
-                        const preload::Transfer& transfer, char* slot) {
-  const StatusOr<PreloadList> list =
-      parse_preload_list({slot, preload::kSlotSize}, transfer.range_count);
+// Returns null unless `transfer` is one of several parts of a write.
+std::shared_ptr<CallStart> find_call_start(PreloadRegion& region, const OpenFile& file,
+                                           const preload::Transfer& transfer) {
+  const bool is_part = transfer.operation == preload::Operation::kWrite &&
+                       region.get_control(transfer.slot_index).is_split_call != 0;
+  return is_part ? region.get_window(transfer.slot_index).get_call_start(file) : nullptr;
+}
+
+Task<Status> serve_list(FileSystem& file_system, FuseRequest& request, PreloadRegion& region,
+                        OpenFile& file, const preload::Transfer& transfer) {
+  const StatusOr<PreloadList> list = parse_preload_list(
+      {region.get_slot(transfer.slot_index), preload::kSlotSize}, transfer.range_count);
   LDFS_CO_RETURN_IF_ERROR(list.status());
+  const std::shared_ptr<CallStart> start = find_call_start(region, file, transfer);
   const StatusOr<PreloadListResult> result = co_await run_preload_list(
       file, transfer.operation, *list,
-      {.is_caller_alive = [&request] { return request.is_caller_alive(); }});
+      {.is_caller_alive = [&request] { return request.is_caller_alive(); },
+       .call_start = start.get()});
   LDFS_CO_RETURN_IF_ERROR(result.status());
   if (result->written_end_offset > 0) {
     co_await file_system.get_kernel_cache().raise_size(file.get_capability().layout.inode,
@@ -91,9 +101,8 @@ Task<Status> serve_range_read(FuseRequest& request, const PreloadRegion& region,
   co_return OkStatus();
 }
 
-Task<Status> serve_range_write(FileSystem& file_system, FuseRequest& request,
-                               const PreloadRegion& region, OpenFile& file,
-                               const preload::Transfer& transfer) {
+Task<Status> serve_range_write(FileSystem& file_system, FuseRequest& request, PreloadRegion& region,
+                               OpenFile& file, const preload::Transfer& transfer) {
   const std::span<char> bytes = get_transfer_bytes(region, file, transfer);
   const std::string_view data(bytes.data(), bytes.size());
   const auto is_caller_alive = [&request] { return request.is_caller_alive(); };
@@ -103,9 +112,10 @@ Task<Status> serve_range_write(FileSystem& file_system, FuseRequest& request,
     end_offset = co_await file.append(data, is_caller_alive);
     LDFS_CO_RETURN_IF_ERROR(end_offset.status());
   } else {
-    std::optional<uint32_t> checksum;
-    if ((transfer.flags & preload::kHasChecksum) != 0) checksum = transfer.checksum;
-    LDFS_CO_RETURN_IF_ERROR(co_await file.write(data, transfer.offset, is_caller_alive, checksum));
+    const std::shared_ptr<CallStart> start = find_call_start(region, file, transfer);
+    IoOptions options{.is_caller_alive = is_caller_alive, .call_start = start.get()};
+    if ((transfer.flags & preload::kHasChecksum) != 0) options.checksum = transfer.checksum;
+    LDFS_CO_RETURN_IF_ERROR(co_await file.write(data, transfer.offset, std::move(options)));
   }
   region.get_control(transfer.slot_index).written_end_offset = *end_offset;
   if (!data.empty()) {
@@ -116,12 +126,11 @@ Task<Status> serve_range_write(FileSystem& file_system, FuseRequest& request,
   co_return OkStatus();
 }
 
-Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request,
-                            const PreloadRegion& region, OpenFile& file,
-                            const preload::Transfer& transfer) {
+Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request, PreloadRegion& region,
+                            OpenFile& file, const preload::Transfer& transfer) {
   request.watch_blocked_signals(region.get_control(transfer.slot_index).deferred_signals);
   if (transfer.range_count > 0) {
-    return serve_list(file_system, request, file, transfer, region.get_slot(transfer.slot_index));
+    return serve_list(file_system, request, region, file, transfer);
   }
   return transfer.operation == preload::Operation::kRead
              ? serve_range_read(request, region, file, transfer)

@@ -12,6 +12,17 @@ preload::WindowControl& PreloadWindow::get_control() const {
   return preload::get_window_control(slot_);
 }
 
+std::shared_ptr<CallStart> PreloadWindow::get_call_start(const OpenFile& file) {
+  const uint64_t call_number = get_control().call_number;
+  // A process may reuse a number for a file that has more groups.
+  if (std::exchange(call_number_, call_number) != call_number || !call_start_ ||
+      call_start_->find_group(file.get_capability().layout.group_count - 1) == nullptr) {
+    call_start_ = file.record_call_start();
+    if (get_control().is_split_call != 0) call_start_->allow_overlaps();
+  }
+  return call_start_;
+}
+
 // The kernel clears the owner of a robust mutex before anyone can observe that the thread is dead.
 // After a failure the call is lost, so its other pieces stop too.
 bool PreloadWindow::is_caller_alive() const {
@@ -77,9 +88,13 @@ Status PreloadWindow::start_transfers(const std::shared_ptr<OpenFile>& file,
 
 Task<> PreloadWindow::run_transfer(std::shared_ptr<OpenFile> file, preload::Operation operation,
                                    size_t index, PreloadList list) {
-  const StatusOr<PreloadListResult> result = co_await run_preload_list(
-      *file, operation, list,
-      {.is_caller_alive = [this] { return is_caller_alive(); }, .is_bulk = true});
+  const std::shared_ptr<CallStart> start =
+      operation == preload::Operation::kWrite ? get_call_start(*file) : nullptr;
+  const StatusOr<PreloadListResult> result =
+      co_await run_preload_list(*file, operation, list,
+                                {.is_caller_alive = [this] { return is_caller_alive(); },
+                                 .is_bulk = true,
+                                 .call_start = start.get()});
   state_.first_error.Update(result.status());
   if (result.ok()) {
     state_.written_end_offset = std::max(state_.written_end_offset, result->written_end_offset);

@@ -16,6 +16,8 @@ class PreloadWindow {
   Task<StatusOr<preload::WindowProgress>> advance(const FuseRequest& request, KernelCache& cache,
                                                   std::shared_ptr<OpenFile> file,
                                                   const preload::WindowStep& step);
+  // Returns the start of the slot's running call. The first part of a call records it.
+  std::shared_ptr<CallStart> get_call_start(const OpenFile& file);
 
  private:
   Status start_transfers(const std::shared_ptr<OpenFile>& file, const preload::WindowStep& step);
@@ -36,6 +38,8 @@ class PreloadWindow {
 
   char* slot_;
   State state_;
+  uint64_t call_number_ = 0;
+  std::shared_ptr<CallStart> call_start_;
   const FuseRequest* waiting_request_ = nullptr;
   size_t min_finished_count_ = 0;
   Condition finished_condition_;

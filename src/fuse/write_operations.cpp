@@ -22,43 +22,56 @@ Task<Buffer> complete_data(FileSystem& file_system, pid_t thread_id, const Calle
   co_return is_valid ? bytes : data;
 }
 
+// Returns the range of `call` if it has other requests than that for `range`, or else an empty one.
+ByteRange find_split_range(pid_t thread_id, const std::optional<CallerWrite>& call, InodeId inode,
+                           ByteRange range) {
+  if (!call || call->count_bytes() <= range.size()) return {};
+  const std::optional<uint64_t> offset =
+      call->uses_file_offset ? read_file_offset(thread_id, call->descriptor, inode) : call->offset;
+  if (!offset || *offset > range.begin || range.end > *offset + call->count_bytes()) return {};
+  return {*offset, *offset + call->count_bytes()};
+}
+
 // Extends `data` to the end of its last stripe, or of the call, so that this piece stays atomic.
+// All requests of a call count from the first, so that none replaces a younger write.
 Task<Status> write_whole_pieces(FileSystem& file_system, FuseRequest& request, OpenFile& file,
                                 uint64_t offset, Buffer data, std::optional<CallerWrite> call) {
   const pid_t thread_id = request.get_thread_id();
   const FileLayout& layout = file.get_capability().layout;
   const uint64_t end = offset + data.size();
   const uint64_t stripe_end = ((end - 1) / layout.stripe_size + 1) * layout.stripe_size;
-  const Buffer remainder = file.take_write_remainder(thread_id);
-  if (!call &&
-      (!remainder.empty() || (data.size() >= preload::kMinRequestPages && end < stripe_end))) {
+  std::optional<SplitWrite> split = file.take_split_write(thread_id);
+  if (!call && (split || data.size() >= preload::kMinRequestPages))
     call = co_await file_system.get_callers().read_write_call(thread_id, offset);
+  const ByteRange call_range = find_split_range(thread_id, call, layout.inode, {offset, end});
+  IoOptions options{.is_caller_alive = [&request] { return request.is_caller_alive(); }};
+  if (!call || call_range.empty())
+    co_return co_await file.write(data.view(), offset, std::move(options));
+
+  if (split && split->next_offset == offset && call_range.begin < offset &&
+      data.view().starts_with(split->remainder.view().substr(0, data.size()))) {
+    options.is_bulk = true;
+  } else {
+    split = SplitWrite{file.record_call_start(), offset};
   }
-  const size_t call_length = call ? call->count_bytes() : 0;
-  std::optional<uint64_t> call_offset;
-  // RLIMIT_FSIZE can shorten a call.
-  if (call && call_length > data.size() && !has_file_size_limit(thread_id)) {
-    call_offset = call->uses_file_offset
-                      ? read_file_offset(thread_id, call->descriptor, layout.inode)
-                      : call->offset;
-  }
-  if (call && call_offset && *call_offset <= offset && end <= *call_offset + call_length) {
-    const size_t written_count = std::min(remainder.size(), data.size());
-    if (*call_offset < offset &&
-        data.view().starts_with(remainder.view().substr(0, written_count))) {
-      file.set_write_remainder(thread_id,
-                               remainder.slice(written_count, remainder.size() - written_count));
-      if (written_count == data.size()) co_return OkStatus();
-      data = data.slice(written_count, data.size() - written_count);
-      offset += written_count;
+  if (const size_t written_count = split->remainder.size(); written_count < data.size()) {
+    data = data.slice(written_count, data.size() - written_count);
+    offset += written_count;
+    const uint64_t piece_end = std::min(stripe_end, call_range.end);
+    // RLIMIT_FSIZE can shorten a call.
+    if (end < piece_end && !has_file_size_limit(thread_id)) {
+      data = co_await complete_data(file_system, thread_id, *call, data,
+                                    {offset - call_range.begin, piece_end - call_range.begin});
     }
-    data = co_await complete_data(
-        file_system, thread_id, *call, data,
-        {offset - *call_offset, std::min(stripe_end - *call_offset, call_length)});
+    options.call_start = split->start.get();
+    LDFS_CO_RETURN_IF_ERROR(co_await file.write(data.view(), offset, std::move(options)));
+  } else {
+    data = split->remainder;
   }
-  LDFS_CO_RETURN_IF_ERROR(
-      co_await file.write(data.view(), offset, [&request] { return request.is_caller_alive(); }));
-  file.set_write_remainder(thread_id, data.slice(end - offset, offset + data.size() - end));
+  if (end < call_range.end) {
+    file.set_split_write(thread_id,
+                         {split->start, end, data.slice(end - offset, offset + data.size() - end)});
+  }
   co_return OkStatus();
 }
 

@@ -93,11 +93,15 @@ struct WindowControl {
   // Robust, and held by the calling thread, which can die while its transfers are running.
   pthread_mutex_t owner_mutex;
   std::array<WindowTransfer, kMaxWindowTransfers> transfers;
-  // These two also apply to kTransfer. The first has bit N - 1 if the library has blocked signal N
-  // for this call, so that the kernel does not report it to the mount.
+  // The fields below also apply to kTransfer. This one has bit N - 1 if the library has blocked
+  // signal N for this call, so that the kernel does not report it to the mount.
   uint64_t deferred_signals;
   // The mount raises it to the end of each write. A failure of a window resets it to 0.
   uint64_t written_end_offset;
+  // Changes with each call. All parts of a write count from the start of its first part.
+  uint64_t call_number;
+  // The call is a series of kTransfer ioctls or of windows, whose ranges may overlap.
+  uint8_t is_split_call;
 };
 static_assert(sizeof(WindowControl) <= kSlotStride - kWindowSize);
 

@@ -112,7 +112,12 @@ Slot::Slot(Operation operation, int descriptor)
       attachment_(find_attachment(operation, descriptor, state_)) {
   const std::optional<uint32_t> index = attachment_ ? attachment_->acquire_slot() : std::nullopt;
   index_ = index.value_or(0);
-  if (!index) attachment_ = nullptr;
+  if (!index) {
+    attachment_ = nullptr;
+    return;
+  }
+  ++get_control().call_number;
+  get_control().is_split_call = 0;
 }
 
 void Slot::abandon_call() {
@@ -164,6 +169,7 @@ ssize_t Slot::transfer_range(ListRange range, MemoryCursor memory) const {
   if (range.length > kSlotSize) {
     if (!check_size_limit(operation_, {&range, 1})) return -1;
     if (const std::optional<ssize_t> result = try_window({&range, 1}, memory)) return *result;
+    get_control().is_split_call = 1;
   }
   char* const slot = attachment_->get_slot(index_);
   for (size_t position = 0;;) {
@@ -202,6 +208,7 @@ ssize_t Slot::transfer_list(std::span<const ListRange> ranges, MemoryCursor memo
     if (is_first_batch && range_count < ranges.size()) {
       if (!check_size_limit(operation_, ranges)) return -1;
       if (const std::optional<ssize_t> result = try_window(ranges, memory)) return *result;
+      get_control().is_split_call = 1;
     }
     const ssize_t count = range_count > 0
                               ? transfer_batch(ranges.first(range_count), length, memory)
