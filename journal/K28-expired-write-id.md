@@ -1,4 +1,4 @@
-# K28: the resend of a write whose id has expired gets ESTALE (open)
+# K28: the resend of a write whose id has expired gets ESTALE
 
 **Found by.** A randomized simulator run.
 
@@ -7,7 +7,8 @@
 **Cause.** The applied table keeps a write id for an hour, for 15 s on a nearly full disk, and for less under the memory budget. After that
 the primary cannot tell whether an unanswered attempt was applied, and applying it twice could replace a younger write.
 
-**Not fixed.** The table must stay bounded; see [compaction-under-load.md](compaction-under-load.md). Comparing the payload with the stored
-bytes instead would tell a client without the right to read what the file contains.
+**Fix.** The table must stay bounded; see [compaction-under-load.md](compaction-under-load.md). So the resend succeeds if the stored bytes
+equal its own ([N213](N213-equal-bytes.md)). A writer without read permission still gets `ESTALE`, because that comparison would tell it what the file contains.
+So does an append, whose offset is unknown, and a write that has been replaced since.
 
-**Test.** `ExpiredEntryTest.KnownFailureResendOfASoleWriterFails`, with a lifetime of 1 s.
+**Test.** `ExpiredEntryTest.ResendOfASoleWriterSucceeds`, with a lifetime of 1 s.

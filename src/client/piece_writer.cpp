@@ -26,6 +26,13 @@ Status WriteCall::check_caller() const {
   return make_error(ECANCELED, "the calling process has exited");
 }
 
+void set_piece_parts(WriteRequestView& request, std::span<const IoRange> parts) {
+  const PieceList pieces(request.capability.layout, parts);
+  request.range = pieces.get_bounds(0);
+  request.range_table = pieces.get_ranges(0).get_table();
+  request.payload = make_payload_view(pieces.gather_bytes(0));
+}
+
 PieceWriter::PieceWriter(Router& router, const WriteCall& call, WriteRequestView request,
                          TimePoint deadline, std::vector<IoRange> parts)
     : router_(router),
@@ -46,7 +53,7 @@ Task<Status> PieceWriter::write_piece() {
     const bool needs_grant =
         request_.is_bulk && needs_payload() && !needs_ticket && !reservation_.is_resend_pending();
     if (needs_grant && !co_await route_.wait_for_grant(request_.payload.data.size())) continue;
-    if (start_limit_ == TimePoint::max()) record_first_transmission();
+    if (start_limit_ == TimePoint::max() && !request_.is_conditional) record_first_transmission();
     if (call_.options.confirm_locks) {
       LDFS_CO_RETURN_IF_ERROR(co_await call_.options.confirm_locks(deadline_));
     }
@@ -62,7 +69,7 @@ Task<Status> PieceWriter::write_piece() {
     if (!reply->conflict) co_return OkStatus();
     const Status status = handle_conflict({*reply->conflict, send_time, reply->server_time.time});
     if (get_errno(status) == ESTALE && call_.options.refused_ranges != nullptr) {
-      for (const IoRange& part : parts_) call_.options.refused_ranges->add_part(part);
+      overtaken_parts_.insert(overtaken_parts_.end(), parts_.begin(), parts_.end());
       co_return OkStatus();
     }
     if (!status.ok()) co_return route_.describe_error(status);
@@ -91,7 +98,8 @@ void PieceWriter::record_reply(const WriteReply& reply, TimePoint send_time) {
   router_.get_pool().record_fences(route_.get_server(), reply.map_revision, reply.fences);
   get_server_clock().record_reply({send_time, clock_.now()}, reply.server_time);
   call_.start.record_bulk_fences(reply.requested_fences);
-  if (!reply.conflict) call_.start.record_piece(request_, reply.record_version);
+  if (!reply.conflict && !request_.is_conditional)
+    call_.start.record_piece(request_, reply.record_version);
   if (reply.hidden_overhang && call_.options.hidden_overhangs != nullptr)
     call_.options.hidden_overhangs->push_back(*reply.hidden_overhang);
   result_ = {reply.append_offset, reply.record_version};
@@ -231,20 +239,18 @@ Status PieceWriter::repeat_comparison(const ReceivedConflict& conflict, bool is_
 
 // The write id stays, so at most one of the piece's forms is applied.
 bool PieceWriter::remove_overtaken_parts(const ReceivedConflict& conflict, TimePoint limit) {
+  whole_piece_fence_ = get_fence();
   const std::vector<IoRange> old_parts = std::exchange(parts_, {});
   for (size_t index = 0; index < old_parts.size(); ++index) {
     if (has_started_before(conflict, conflict.range_ages[index], limit)) {
       parts_.push_back(old_parts[index]);
     } else {
-      call_.options.refused_ranges->add_part(old_parts[index]);
+      overtaken_parts_.push_back(old_parts[index]);
     }
   }
   if (parts_.empty() || parts_.size() == old_parts.size()) return false;
   hit_probe<"client.overtaken_parts_removed">();
-  const PieceList remainder(request_.capability.layout, parts_);
-  request_.range = remainder.get_bounds(0);
-  request_.range_table = remainder.get_ranges(0).get_table();
-  request_.payload = make_payload_view(remainder.gather_bytes(0));
+  set_piece_parts(request_, parts_);
   return true;
 }
 

@@ -24,6 +24,9 @@ struct WriteResult {
   Version record_version;
 };
 
+// Sets the ranges and the payload of `request` to `parts`, which are ascending and in one stripe.
+void set_piece_parts(WriteRequestView& request, std::span<const IoRange> parts);
+
 // Takes one piece through its attempts: the client's half of the write ordering rules.
 //
 // A piece is late if it has lost an attempt or its connection to the primary, or if its group has
@@ -45,6 +48,10 @@ class PieceWriter {
 
   // A conflict fails a conditional request with Refusal::kConditionFailed.
   Task<Status> write_piece();
+  // Those of `parts` that write_piece() has given up, without failing, instead of ESTALE.
+  const std::vector<IoRange>& get_overtaken_parts() const { return overtaken_parts_; }
+  // The whole piece may replace the records up to this version.
+  Version get_fence() const { return whole_piece_fence_.value_or(request_.fence); }
   const WriteResult& get_result() const { return result_; }
 
  private:
@@ -93,6 +100,8 @@ class PieceWriter {
   const WriteCall& call_;
   WriteRequestView request_;
   std::vector<IoRange> parts_;
+  std::vector<IoRange> overtaken_parts_;
+  std::optional<Version> whole_piece_fence_;  // When the first parts were removed.
   TimePoint deadline_;
   ResendReservation reservation_;
   RoutedRequest route_;

@@ -137,8 +137,31 @@ Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request
   std::vector<IoRange> parts;
   if (call.options.refused_ranges != nullptr)
     pieces.visit_memory(index, [&](const IoRange& part) { parts.push_back(part); });
-  PieceWriter writer(router_, call, std::move(request), deadline, std::move(parts));
-  co_return co_await writer.write_piece();
+  Status status;
+  {
+    PieceWriter writer(router_, call, request, deadline, std::move(parts));
+    status = co_await writer.write_piece();
+    request.fence = writer.get_fence();
+    parts = writer.get_overtaken_parts();
+  }
+  if (status.ok() ? parts.empty() : get_errno(status) != ESTALE) co_return status;
+  std::ranges::sort(parts, {}, &IoRange::offset);
+  if (!parts.empty()) set_piece_parts(request, parts);
+  if (co_await write_if_equal(call, std::move(request), deadline)) co_return OkStatus();
+  for (const IoRange& part : parts) call.options.refused_ranges->add_part(part);
+  co_return status;
+}
+
+// The record also stands for younger calls. With the piece's request number, this session's other
+// running calls would take it for that of an earlier call, and replace it.
+Task<bool> Writer::write_if_equal(const WriteCall& call, WriteRequestView request,
+                                  TimePoint deadline) {
+  if (!request.capability.can_compare) co_return false;
+  const uint64_t request_number = request.request_number = reserve_numbers(1);
+  const absl::Cleanup finish_call = [&] { release_numbers(request_number); };
+  request.is_conditional = request.accepts_equal_bytes = true;
+  PieceWriter writer(router_, call, std::move(request), deadline);
+  co_return (co_await writer.write_piece()).ok();
 }
 
 }  // namespace ldfs

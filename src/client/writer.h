@@ -40,6 +40,8 @@ class Writer {
   void finish_truncate(const Capability& capability, uint64_t first_number);
   Task<Status> write_piece(const WriteCall& call, WriteRequestView request, const PieceList& pieces,
                            size_t index, TimePoint deadline);
+  // Writes an overtaken piece, and returns true, if that changes no byte above its fence.
+  Task<bool> write_if_equal(const WriteCall& call, WriteRequestView request, TimePoint deadline);
 
   Router& router_;
   uint64_t next_request_number_ = 1;

@@ -95,11 +95,13 @@ StatusOr<OpenReply> RequestExecutor::execute(const OpenRequest& request) {
   const StatusOr<Attributes> attributes =
       is_created ? create_file(*path, parameters) : open_existing_file(path->entry, parameters);
   LDFS_RETURN_IF_ERROR(attributes.status());
-  const Capability capability{attributes->layout,
-                              parameters.can_read,
-                              parameters.can_write,
-                              {attributes->uid, attributes->gid, attributes->change_time},
-                              environment_.user.uid};
+  const Capability capability{
+      attributes->layout,
+      parameters.can_read,
+      parameters.can_write,
+      {attributes->uid, attributes->gid, attributes->change_time},
+      environment_.user.uid,
+      parameters.can_read || has_access(environment_.user, *attributes, R_OK)};
   return OpenReply{*attributes,
                    sign_capability(environment_.cluster_key, environment_.identity, capability),
                    is_created};

@@ -67,6 +67,8 @@ struct Capability {
   bool can_write = false;   // With neither permission, the holder may only query the size.
   FileOwner owner;          // Servers record it for `ldfs manager recover`.
   uint32_t opener_uid = 0;  // For `ldfs top`.
+  // The opener has read permission, so the result of a write may depend on the stored bytes.
+  bool can_compare = false;
   Key signature{};
   // For `ldfs top`. A mount sets it, and it is not signed.
   uint32_t opener_pid = 0;

@@ -163,6 +163,8 @@ struct BasicWriteRequest {
   PayloadSource payload_source = PayloadSource::kRequest;
   // The request is not repeated after a conflict, so it gets no ticket.
   bool is_conditional = false;
+  // Of a conditional piece: a byte above `fence` is no conflict if it equals that of the payload.
+  bool accepts_equal_bytes = false;
   TruncateSignal truncate_signal = TruncateSignal::kNone;
   // The piece is one of many, so its record may wait briefly for a batch.
   bool is_bulk = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "protocol/data_messages.h"
 #include "replication/ticket_table.h"
@@ -25,6 +26,8 @@ struct WriteAttempt {
   std::optional<uint64_t> hidden_overhang;
   // Set once the copy of an overhang has been reduced to holes: whether it covers all of them.
   std::optional<bool> fills_all_holes;
+  // For `accepts_equal_bytes`: the records whose bytes in `target` equal those of the payload.
+  std::set<Version> equal_versions;
   bool is_resend_reservation = false;  // It came as a ReserveResendRequest.
 
   // An upper bound on the start of the caller's call.

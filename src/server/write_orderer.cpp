@@ -232,6 +232,7 @@ WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
   if ((attempt.request.is_truncate || !newer->versions.empty()) && answer_resend(attempt))
     return Outcome::kDone;
   if (!attempt.request.is_conditional) return resolve_tickets(attempt, newer->versions);
+  if (attempt.request.accepts_equal_bytes) return try_order_if_equal(attempt, newer->versions);
   return try_order_conditionally(attempt, !newer->versions.empty());
 }
 

@@ -21,7 +21,8 @@ namespace ldfs {
 //    and cuts nothing: append.
 // 3. The attempt holds a valid ticket, and does not require its fence: append.
 // 4. Otherwise: a conflict, with a new ticket.
-// write_orderer_appends.cpp has the rules for O_APPEND.
+// write_orderer_appends.cpp has the rules for O_APPEND, and write_orderer_equal_bytes.cpp those for
+// an overtaken piece that changes no byte of a younger write.
 class WriteOrderer {
  public:
   // What an orderer needs from the service that owns it.
@@ -89,6 +90,8 @@ class WriteOrderer {
   Outcome try_order_at_end(WriteAttempt& attempt, SizeCondition condition);
   Outcome try_order_conditionally(WriteAttempt& attempt, bool has_newer_records);
   Task<> reduce_to_holes(WriteAttempt attempt);
+  Outcome try_order_if_equal(WriteAttempt& attempt, std::vector<Version> newer_versions);
+  Task<> compare_stored_bytes(WriteAttempt attempt, Version max_version);
   // Sets the `append_offset` of a resend whose record has `version`, unless that record has been
   // replaced. Returns false if that needs a part of the index that is on disk.
   bool locate_appended_record(WriteAttempt& attempt, Version version);

@@ -74,6 +74,12 @@ Status WriteService::validate_request(Session& session, const WriteRequest& requ
     return make_error(EINVAL, "own_pieces has {} elements, expected at most {}",
                       request.own_pieces.size(), kMaxOwnPieces);
   }
+  if (request.accepts_equal_bytes) {
+    if (!request.capability.can_compare)
+      return make_error(EACCES, "accepts_equal_bytes needs read permission");
+    if (!request.is_conditional || request.is_truncate || request.size_condition || request.seal)
+      return make_error(EINVAL, "accepts_equal_bytes needs a conditional, positional write");
+  }
   if (request.is_truncate) {
     if (range.empty() || range.end != kMaxFileSize || request.group >= layout.group_count ||
         !request.range_table.empty()) {

@@ -287,5 +287,28 @@ TEST_F(CredentialQuotaTest, OneCredentialLeavesTunnelsToOthers) {
   EXPECT_EQ(count_successes(relay, greedy, OpenRelayRequest{1}, 10), 6);
 }
 
+TEST_P(AccessControlTest, ComparisonWithStoredBytesNeedsReadPermission) {
+  for (const uint32_t mode : {0622U, 0666U}) {
+    const Location location{fmt::format("/mode-{:o}", mode)};
+    const auto open_for_writing = [&](const Credential& credential) {
+      return get_simulator()
+          .run_task(
+              cluster_->add_client(credential)
+                  .open_file(location, 5s, {.can_write = true, .creates = true, .mode = mode}))
+          .value();
+    };
+    group_ = locate_group(open_for_writing(owner_credential_).get_layout(), 0);
+    const WriteRequest request{.capability = open_for_writing(other_credential_).handle.capability,
+                               .group = group_,
+                               .range = {0, 1},
+                               .request_number = 1,
+                               .timeout = 1s,
+                               .is_conditional = true,
+                               .accepts_equal_bytes = true,
+                               .payload = make_payload(Buffer::copy_from("x"))};
+    EXPECT_EQ(call_node(find_member(0), other_credential_, request), mode == 0622 ? EACCES : 0);
+  }
+}
+
 }  // namespace
 }  // namespace ldfs

@@ -544,6 +544,109 @@ TEST_P(DelayedPieceTest, KnownFailureRebootOfAllMembersHidesAYoungerWriteFromANe
   EXPECT_TRUE(is_stored(a));
 }
 
+// The calls repeat their bytes, so they are not recorded.
+class EqualBytesTest : public DelayedPieceTest {
+ protected:
+  void SetUp() override {
+    DelayedPieceTest::SetUp();
+    check_options_.reset();
+  }
+
+  static Task<Status> write_bytes(ClientFile file, std::string bytes, uint64_t offset) {
+    co_return co_await file.client->get_unrecorded_client().write(file.handle, bytes, offset, {});
+  }
+  static Mutation start_bytes(const ClientFile& file, std::string bytes, uint64_t offset = 0) {
+    return {.result = file.client->start_task(write_bytes(file, std::move(bytes), offset))};
+  }
+  // Returns after 2 s, in which the call has sent nothing.
+  Mutation start_paused_write(const ClientFile& file, std::string bytes) {
+    disconnect_from_primary(file);
+    const Mutation write = start_bytes(file, std::move(bytes));
+    file.client->pause();
+    run_for(2s);
+    return write;
+  }
+  int resume_write(const ClientFile& file, const Mutation& write) {
+    file.client->resume();
+    return wait_for_result(write);
+  }
+  std::string read_bytes() { return read_range(open_file(), {0, 100}).value(); }
+};
+LDFS_INSTANTIATE_ROUTES(EqualBytesTest);
+
+TEST_P(EqualBytesTest, OvertakenLongCallSucceeds) {
+  const std::string bytes(kLongRange.size(), 'x');
+  const Mutation a = start_bytes(open_file_with_small_window(), bytes);
+  run_for(1s);
+  EXPECT_EQ(wait_for_result(start_bytes(file_b_, bytes)), 0);
+  EXPECT_EQ(wait_for_result(a), 0);
+}
+
+TEST_P(EqualBytesTest, OnlyTheBytesOfYoungerWritesMustBeEqual) {
+  for (const std::string last_bytes : {"ef", "eF"}) {
+    ASSERT_EQ(wait_for_result(start_bytes(file_a_, "......")), 0);
+    const Mutation a = start_paused_write(file_a_, "abcdef");
+    ASSERT_EQ(wait_for_result(start_bytes(file_b_, "bc", 1)), 0);
+    ASSERT_EQ(wait_for_result(start_bytes(file_b_, last_bytes + "g", 4)), 0);
+    EXPECT_EQ(resume_write(file_a_, a), last_bytes == "ef" ? 0 : ESTALE);
+    EXPECT_EQ(read_bytes(), last_bytes == "ef" ? "abcdefg" : ".bc.eFg");
+  }
+}
+
+TEST_P(EqualBytesTest, UncommittedRecordIsCompared) {
+  for (const std::string last_bytes : {"ab", "aB"}) {
+    const Mutation a = start_paused_write(file_a_, "ab");
+    ASSERT_EQ(wait_for_result(start_bytes(file_b_, "ab")), 0);
+    find_member(1).pause();
+    const Mutation b = start_bytes(file_b_, last_bytes);
+    run_for(5ms);
+    file_a_.client->resume();
+    run_for(40ms);
+    find_member(1).resume();
+    EXPECT_EQ(wait_for_result(b), 0);
+    EXPECT_EQ(wait_for_result(a), last_bytes == "ab" ? 0 : ESTALE);
+    EXPECT_EQ(read_bytes(), last_bytes);
+  }
+}
+
+TEST_P(EqualBytesTest, ZerosDoNotUndoAYoungerTruncate) {
+  const Mutation a = start_paused_write(file_a_, std::string(4, '\0'));
+  ASSERT_EQ(wait_for_result(start_truncate(file_b_, 0, kTimeout)), 0);
+  ASSERT_EQ(wait_for_result(start_bytes(file_b_, std::string(2, '\0'))), 0);
+  EXPECT_EQ(resume_write(file_a_, a), ESTALE);
+  EXPECT_EQ(read_bytes().size(), 2);
+}
+
+TEST_P(EqualBytesTest, RecordHidesNoYoungerWriteFromAThirdCall) {
+  const ClientFile file_c = open_file();
+  const Mutation a = start_paused_write(file_a_, "same");
+  const Mutation c = start_paused_write(file_c, "else");
+  ASSERT_EQ(wait_for_result(start_bytes(file_b_, "same")), 0);
+  EXPECT_EQ(resume_write(file_a_, a), 0);
+  EXPECT_EQ(resume_write(file_c, c), ESTALE);
+  EXPECT_EQ(read_bytes(), "same");
+}
+
+TEST_P(EqualBytesTest, RangesOfAListAreCompared) {
+  for (const std::string younger_bytes : {"b.cd.e", "b.cD.e"}) {
+    ASSERT_EQ(wait_for_result(start_bytes(file_a_, "...........")), 0);
+    disconnect_from_primary(file_a_);
+    const std::array ranges{make_write_range("ab", 0), make_write_range("cd", 3),
+                            make_write_range("ef", 6), make_write_range("gh", 9)};
+    RefusedRanges refused_ranges;
+    const Mutation a{
+        .result = file_a_.client->start_task(file_a_.client->get_unrecorded_client().write_list(
+            file_a_.handle, ranges, {.refused_ranges = &refused_ranges}))};
+    file_a_.client->pause();
+    run_for(2s);
+    ASSERT_EQ(wait_for_result(start_bytes(file_b_, younger_bytes, 1)), 0);
+    EXPECT_EQ(resume_write(file_a_, a), 0);
+    const bool is_equal = younger_bytes == "b.cd.e";
+    EXPECT_EQ(refused_ranges.contains(ranges[1]), !is_equal);
+    EXPECT_EQ(read_bytes(), is_equal ? "ab.cd.ef.gh" : ".b.cD.e..gh");
+  }
+}
+
 TEST_P(DelayedPieceTest, EqualTruncatesDoNotConflict) {
   std::vector<Mutation> truncates;
   for (int count = 0; count < 100; ++count) {

@@ -108,8 +108,7 @@ TEST_P(ExpiredEntryTest, ResendOfAnIdleAppenderSucceeds) {
   EXPECT_EQ(*append, StatusOr<uint64_t>(kRange.end + 1));
 }
 
-// K28. The correct result is 0, since the write is applied and the file has no other writer.
-TEST_P(ExpiredEntryTest, KnownFailureResendOfASoleWriterFails) {
+TEST_P(ExpiredEntryTest, ResendOfASoleWriterSucceeds) {
   const ClientFile file = open_file();
   const HeldMessages& reply = proxy_->hold_messages(match_write_replies(file));
   const Mutation write = start_write(file);
@@ -119,7 +118,7 @@ TEST_P(ExpiredEntryTest, KnownFailureResendOfASoleWriterFails) {
   replace_primary();
   file.client->resume();
 
-  EXPECT_EQ(wait_for_result(write), ESTALE);
+  EXPECT_EQ(wait_for_result(write), 0);
   EXPECT_GT(get_probe_count("server.write_id_expired"), 0);
   EXPECT_TRUE(is_stored(write));
 }

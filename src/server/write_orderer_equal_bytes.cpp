@@ -1,0 +1,104 @@
+// WriteOrderer's rules for WriteRequest::accepts_equal_bytes.
+//
+// Such a piece changes no byte above its fence, so it needs no ticket, however late it arrives. It
+// appends a record even if it changes nothing, because the pieces of failed calls must conflict.
+
+#include "server/write_orderer.h"
+
+namespace ldfs {
+namespace {
+
+// Compares ascending ranges of a file with the payload of a piece.
+class PayloadComparator {
+ public:
+  explicit PayloadComparator(const WriteAttempt& attempt)
+      : ranges_(attempt.target.get_ranges()), payload_(attempt.request.payload.data.view()) {}
+
+  // Whether `extent` is data that equals the payload wherever they overlap.
+  bool matches_extent(const Extent& extent) {
+    if (extent.kind != ExtentKind::kData) return false;
+    bool is_equal = true;
+    extent.get_ranges().visit_ranges([&](ByteRange range, uint64_t position) {
+      is_equal = is_equal && matches_range(range, extent.payload.data.view().substr(position));
+    });
+    return is_equal;
+  }
+
+ private:
+  bool matches_range(ByteRange range, std::string_view bytes) {
+    for (; index_ < ranges_.size(); payload_.remove_prefix(ranges_[index_++].size())) {
+      const ByteRange own_range = ranges_[index_];
+      const ByteRange overlap = own_range.intersect(range);
+      if (!overlap.empty() && payload_.substr(overlap.begin - own_range.begin, overlap.size()) !=
+                                  bytes.substr(overlap.begin - range.begin, overlap.size())) {
+        return false;
+      }
+      if (own_range.end > range.end) break;
+    }
+    return true;
+  }
+
+  RangeList ranges_;
+  size_t index_ = 0;
+  std::string_view payload_;  // From the range at `index_` on.
+};
+
+}  // namespace
+
+WriteOrderer::Outcome WriteOrderer::try_order_if_equal(WriteAttempt& attempt,
+                                                       std::vector<Version> newer_versions) {
+  for (const UncommittedWrite& write : log_->get_uncommitted()) {
+    const Extent& extent = write.record.extent;
+    if (extent.version <= attempt.request.fence || !write.attempt.target.overlaps(attempt.target) ||
+        !attempt.equal_versions.insert(extent.version).second) {
+      continue;
+    }
+    if (!PayloadComparator(attempt).matches_extent(extent)) {
+      send_reply(attempt, Conflict{});
+      return Outcome::kDone;
+    }
+  }
+  // To other delayed pieces, the record stands for the younger calls whose records it replaces.
+  const WriteAges& ages = groups_.get_state(group_).ages;
+  const TimePoint now = context_.now();
+  for (const Version version : newer_versions)
+    attempt.min_start_time = std::max(attempt.min_start_time, ages.get_start_time(version, now));
+  std::erase_if(newer_versions,
+                [&](Version version) { return attempt.equal_versions.contains(version); });
+  if (newer_versions.empty()) return try_append(attempt, nullptr);
+  tasks_.spawn(compare_stored_bytes(std::move(attempt), std::ranges::max(newer_versions)));
+  return Outcome::kDone;
+}
+
+// The records up to `max_version` are committed. The reads may miss a part of a later one.
+Task<> WriteOrderer::compare_stored_bytes(WriteAttempt attempt, Version max_version) {
+  PayloadComparator comparator(attempt);
+  std::set<Version> equal_versions;
+  bool is_equal = true;
+  for (std::optional offset = attempt.target.range.begin; is_equal && offset;) {
+    const auto contents =
+        co_await context_.store.read(group_, attempt.target.inode, attempt.target.get_ranges(),
+                                     {.start_offset = *offset, .allows_read_ahead = false});
+    is_equal = contents.ok();
+    if (!is_equal) break;
+    for (const Extent& extent : contents->extents) {
+      if (extent.version <= attempt.request.fence ||
+          attempt.equal_versions.contains(extent.version))
+        continue;
+      is_equal = is_equal && comparator.matches_extent(extent);
+      equal_versions.insert(extent.version);
+    }
+    offset = contents->next_offset;
+    if (offset) co_await sleep_for(context_.runtime.clock, 1us);  // Lets other requests run.
+  }
+  // Without an extent, the remaining conflict is a tombstone.
+  if (!is_equal || equal_versions.empty()) {
+    send_reply(attempt, Conflict{});
+    co_return;
+  }
+  attempt.equal_versions.insert(equal_versions.begin(), equal_versions.upper_bound(max_version));
+  waiting_.push_back(std::move(attempt));
+  processing_.schedule();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,102 @@
+"""All parts of a long write count from its start, so none replaces a younger write."""
+
+import contextlib
+import errno
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor, as_completed
+
+import pytest
+
+from harness.list_io import transfer_list
+from harness.mount import WITHOUT_TRACING
+from harness.process import DEFAULT_TIMEOUT, wait_until
+
+MIB = 1024 * 1024
+FILE_SIZE = 48 * MIB
+UNIDENTIFIED = [
+    pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability of a mount"),
+    pytest.mark.xfail(reason="N16: each request may be a call", strict=True, raises=AssertionError),
+]
+
+
+def write_through_kernel(descriptor, offset):
+    length = FILE_SIZE - offset
+    if os.pwrite(descriptor, b"o" * length, offset) < length:
+        os.fsync(descriptor)  # It reports the error of the part that failed.
+
+
+def write_through_window(descriptor, offset):
+    length = FILE_SIZE - offset
+    transfer_list(descriptor, [(offset, length)], bytearray(b"o" * length), is_write=True)
+
+
+def write_overlapping_list(descriptor, offset):
+    ranges = [(offset, 5 * MIB), (offset, 5 * MIB), (FILE_SIZE - 5 * MIB, 5 * MIB)]
+    transfer_list(descriptor, ranges, bytearray(b"o" * 15 * MIB), is_write=True)
+
+
+def run_write(write, descriptor, offset):
+    """Return the error number of `write`, or 0."""
+    try:
+        write(descriptor, offset)
+    except OSError as error:
+        return error.errno
+    finally:
+        with contextlib.suppress(OSError):  # It repeats the error.
+            os.close(descriptor)
+    return 0
+
+
+def find_available_stripe(executor, file, first_offset):
+    # With one copy on each of two servers, any four consecutive stripes use both.
+    offsets = range(first_offset, first_offset + 4 * MIB, MIB)
+    reads = {executor.submit(file.pread, 1, offset): offset for offset in offsets}
+    return reads[next(as_completed(reads, DEFAULT_TIMEOUT))]
+
+
+@pytest.mark.parametrize(
+    ("write", "mount_prefix"),
+    [
+        pytest.param(write_through_kernel, (), id="kernel"),
+        pytest.param(write_through_window, (), id="window"),
+        pytest.param(write_overlapping_list, (), id="overlapping_list"),
+        pytest.param(write_through_kernel, WITHOUT_TRACING, id="unidentified", marks=UNIDENTIFIED),
+    ],
+)
+def test_delayed_long_write_fails_only_if_a_younger_write_differs(
+    start_cluster, start_mount, write, mount_prefix
+):
+    cluster = start_cluster(servers=2, replicas=1)
+    mount = start_mount(cluster.config_path, prefix=mount_prefix)
+    client = cluster.connect()
+    younger_bytes = {"different": b"Y", "equal": b"o", "none": b""}
+    files = {name: client.open(f"/{name}") for name in younger_bytes}
+    descriptors = {name: os.open(mount.path / name, os.O_WRONLY) for name in files}
+    for file in files.values():
+        for offset in range(0, FILE_SIZE, MIB):
+            file.pwrite(b".", offset)
+
+    with ThreadPoolExecutor(9 * len(files)) as executor:
+        cluster.pause("manager-0", "server-0")
+        try:
+            calls, offsets = {}, {}
+            for name, file in files.items():
+                offset = find_available_stripe(executor, file, 0)
+                calls[name] = executor.submit(run_write, write, descriptors[name], offset)
+                wait_until(
+                    lambda file=file, offset=offset: file.pread(1, offset) == b"o",
+                    "the long write has started",
+                )
+            time.sleep(1.5)
+            for name, file in files.items():
+                offsets[name] = find_available_stripe(executor, file, FILE_SIZE - 4 * MIB)
+                file.pwrite(younger_bytes[name], offsets[name])
+            assert not any(call.done() for call in calls.values())
+        finally:
+            cluster.resume("manager-0", "server-0")
+        results = {
+            name: (call.result(DEFAULT_TIMEOUT), files[name].pread(1, offsets[name]))
+            for name, call in calls.items()
+        }
+    assert results == {"different": (errno.EIO, b"Y"), "equal": (0, b"o"), "none": (0, b"o")}
