@@ -4,12 +4,14 @@
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <bit>
 #include <climits>
+#include <filesystem>
 #include <utility>
 
 #include "common/local_file.h"
@@ -192,6 +194,27 @@ Task<Buffer> CallerReader::read_data(pid_t thread_id, std::vector<iovec> vectors
 Task<std::string> CallerReader::read_memory_map(pid_t thread_id) {
   const auto read_map = [thread_id] { return read_thread_file(thread_id, "maps"); };
   return run_with_timeout(clock_, call_readers_.run(read_map), kReadTimeout, "");
+}
+
+Task<bool> CallerReader::may_have_descriptor(pid_t thread_id, InodeId inode) {
+  const auto search_descriptors = [=] {
+    if (is_io_uring_thread(thread_id)) return true;  // A registered file needs none.
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error);
+         !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+      struct statx status{};
+      if (statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
+                &status) != 0 &&
+          errno != ENOENT) {
+        return true;
+      }
+      // overlayfs shows another device, and can set the inode's high bits.
+      if (S_ISREG(status.stx_mode) && static_cast<uint32_t>(status.stx_ino ^ inode) == 0)
+        return true;
+    }
+    return static_cast<bool>(error);
+  };
+  return run_with_timeout(clock_, call_readers_.run(search_descriptors), kReadTimeout, true);
 }
 
 int read_status_flags(pid_t thread_id, int descriptor) {

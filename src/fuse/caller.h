@@ -61,6 +61,8 @@ class CallerReader {
   Task<Buffer> read_data(pid_t thread_id, std::vector<iovec> vectors, ByteRange range);
   // Returns /proc/TID/maps, or "".
   Task<std::string> read_memory_map(pid_t thread_id);
+  // False only if /proc shows that the thread has no descriptor of `inode`.
+  Task<bool> may_have_descriptor(pid_t thread_id, InodeId inode);
 
  private:
   Clock& clock_;

@@ -104,7 +104,10 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
   const InodeId inode = capability.layout.inode;
   if (!call.is_identified && !file->may_be_mapped() &&
       !may_be_overlay_read(file_system.get_mount_point(), request.get_thread_id(), flags)) {
-    if (!co_await may_be_page_fault(file_system.get_callers(), request.get_thread_id(), *file)) {
+    // Unlike a copy-up of overlayfs or a fault in another process, a copy needs a descriptor.
+    CallerReader& callers = file_system.get_callers();
+    if (!co_await may_be_page_fault(callers, request.get_thread_id(), *file) &&
+        co_await callers.may_have_descriptor(request.get_thread_id(), inode)) {
       co_return file_system.refuse_request(
           request, EINVAL, "a copy through the page cache, which would return outdated bytes");
     }

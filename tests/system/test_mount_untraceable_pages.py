@@ -12,28 +12,45 @@ from harness.mpi import LDFS_RUN
 pytestmark = pytest.mark.skipif(
     os.geteuid() != 0, reason="only root can drop a capability of a mount"
 )
-# On some kernels, a copy-up bypasses the page cache.
 KNOWN_FAILURE = pytest.mark.xfail(
     reason="N152: it equals a sendfile", strict=False, raises=subprocess.CalledProcessError
 )
+# As Yama does, this hides a thread's system call, but not its descriptors.
+YAMA_SOURCE = """
+    #include <string.h>
+    int openat(int, const char*, int, ...);
+    int open(const char* path, int flags, int mode) {
+      return openat(-100, strstr(path, "/syscall") ? "" : path, flags, mode);
+    }
+"""
 
 
 @pytest.fixture
-def path(cluster, start_mount):
-    path = start_mount(cluster.config_path, prefix=WITHOUT_TRACING).path / "lower" / "file"
+def path(request, cluster, start_mount, tmp_path):
+    prefix = WITHOUT_TRACING
+    if getattr(request, "param", None) == "yama":
+        command = ["clang-19", "-shared", "-fPIC", "-xc", "-o", tmp_path / "yama.so", "-"]
+        subprocess.run(command, input=YAMA_SOURCE, text=True, check=True)
+        prefix = ("env", f"LD_PRELOAD={tmp_path}/yama.so")
+    path = start_mount(cluster.config_path, prefix=prefix).path / "lower" / "file"
     path.parent.mkdir()
     path.write_bytes(b"data")
     return path
 
 
 @pytest.mark.parametrize(
-    ("prefix", "opener"),
-    [((), "child"), (LDFS_RUN, "child"), pytest.param((), "parent", marks=KNOWN_FAILURE)],
-    ids=["plain", "preload", "inherited"],
+    ("path", "prefix", "opener"),
+    [
+        pytest.param("no_capability", (), "child", id="plain"),
+        pytest.param("no_capability", LDFS_RUN, "child", id="preload"),
+        pytest.param("no_capability", (), "parent", id="inherited", marks=KNOWN_FAILURE),
+        pytest.param("yama", (), "closing_parent", id="inherited_by_the_mapper_only"),
+    ],
+    indirect=["path"],
 )
 def test_other_process_reads_an_untouched_mapping(path, prefix, opener):
     source = """
-        descriptor = os.open(sys.argv[1], os.O_RDONLY) if sys.argv[2] == "parent" else None
+        descriptor = os.open(sys.argv[1], os.O_RDONLY) if sys.argv[2] != "child" else None
         read_end, write_end = os.pipe()
         child_id = os.fork()
         if child_id == 0:
@@ -45,6 +62,8 @@ def test_other_process_reads_an_untouched_mapping(path, prefix, opener):
             signal.pause()
         try:
             os.close(write_end)
+            if sys.argv[2] == "closing_parent":
+                os.close(descriptor)
             buffer = ctypes.create_string_buffer(4)
             local, remote = struct.pack("PN", ctypes.addressof(buffer), 4), os.read(read_end, 16)
             one, zero = ctypes.c_ulong(1), ctypes.c_ulong(0)
@@ -57,7 +76,15 @@ def test_other_process_reads_an_untouched_mapping(path, prefix, opener):
     run_script(prefix, source, path, opener)
 
 
-@pytest.mark.parametrize("is_absolute", [True, pytest.param(False, marks=KNOWN_FAILURE)])
+@pytest.mark.parametrize(
+    ("path", "is_absolute"),
+    [
+        ("no_capability", True),
+        pytest.param("no_capability", False, marks=KNOWN_FAILURE),
+        ("yama", False),
+    ],
+    indirect=["path"],
+)
 def test_overlayfs_copies_a_file_up(path, tmp_path, is_absolute):
     source = """
         top, mount_point, lower = sys.argv[1:]
@@ -76,6 +103,7 @@ def test_overlayfs_copies_a_file_up(path, tmp_path, is_absolute):
     run_script(["unshare", "--mount"], source, top, path.parent.parent, lower)
 
 
+@pytest.mark.parametrize("path", ["no_capability", "yama"], indirect=True)
 def test_sendfile_with_o_noatime_is_refused_without_an_overlayfs(path):
     source = """
         descriptor, copy = os.open(sys.argv[1], os.O_NOATIME), os.memfd_create("copy")
