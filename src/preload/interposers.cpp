@@ -1,4 +1,5 @@
-// The libc functions that libldfs_preload.so replaces.
+// The libc functions that libldfs_preload.so replaces. Those named *64 are no aliases, because
+// another library may wrap only one name of a function.
 #include <aio.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -23,24 +24,32 @@
 namespace ldfs::preload {
 namespace {
 
-static_assert(sizeof(off_t) == sizeof(off64_t), "the functions named *64 are aliases");
+static_assert(sizeof(off_t) == sizeof(off64_t), "the functions named *64 share their code");
 
 // Signal handlers may call these, but not dlsym(), which would also clear the program's dlerror().
 [[gnu::constructor]] void resolve_signal_safe_functions() {
   get_next_function<::read>("read");
   get_next_function<::pread>("pread");
+  get_next_function<::pread64>("pread64");
   get_next_function<::readv>("readv");
   get_next_function<::preadv>("preadv");
+  get_next_function<::preadv64>("preadv64");
   get_next_function<::preadv2>("preadv2");
+  get_next_function<::preadv64v2>("preadv64v2");
   get_next_function<::write>("write");
   get_next_function<::pwrite>("pwrite");
+  get_next_function<::pwrite64>("pwrite64");
   get_next_function<::writev>("writev");
   get_next_function<::pwritev>("pwritev");
+  get_next_function<::pwritev64>("pwritev64");
   get_next_function<::pwritev2>("pwritev2");
+  get_next_function<::pwritev64v2>("pwritev64v2");
   get_next_function<::ftruncate>("ftruncate");
+  get_next_function<::ftruncate64>("ftruncate64");
   get_next_function<::copy_file_range>("copy_file_range");
   get_next_function<::splice>("splice");
   get_next_function<::sendfile>("sendfile");
+  get_next_function<::sendfile64>("sendfile64");
 }
 
 // Runs `call` for the code at `caller`. The kernel gets it through the definition of `name` that
@@ -65,19 +74,34 @@ ssize_t run_io_call(const char* name, const void* caller, const IoCall& call, au
 
 // Allocators may call these too. Each is null until the library has been initialized, or if libc
 // lacks it.
-std::atomic<int (*)(int, void*)> next_fstat = nullptr;
-std::atomic<int (*)(int, int, void*)> next_versioned_fstat = nullptr;
+std::atomic<void*> next_fstat = nullptr;
+std::atomic<void*> next_fstat64 = nullptr;
+std::atomic<void*> next_versioned_fstat = nullptr;
+std::atomic<void*> next_versioned_fstat64 = nullptr;
 [[gnu::constructor]] void resolve_fstat() {
-  next_fstat = reinterpret_cast<int (*)(int, void*)>(dlsym(RTLD_NEXT, "fstat"));
-  next_versioned_fstat = reinterpret_cast<int (*)(int, int, void*)>(dlsym(RTLD_NEXT, "__fxstat"));
+  next_fstat = dlsym(RTLD_NEXT, "fstat");
+  next_fstat64 = dlsym(RTLD_NEXT, "fstat64");
+  next_versioned_fstat = dlsym(RTLD_NEXT, "__fxstat");
+  next_versioned_fstat64 = dlsym(RTLD_NEXT, "__fxstat64");
   dlerror();
 }
 
-template <typename Function>
-int run_fstat(Function next, const void* caller, int descriptor, void* status, auto... version) {
+int run_fstat(const char* name, void* next_address, const void* caller, int descriptor,
+              void* status, auto... version) {
+  const auto next = reinterpret_cast<int (*)(decltype(version)..., int, void*)>(next_address);
   const int result = next ? next(version..., descriptor, status)
                           : static_cast<int>(syscall(SYS_fstat, descriptor, status));
-  if (result < 0) exit_if_fortran_call("fstat", descriptor, caller);
+  if (result < 0) exit_if_fortran_call(name, descriptor, caller);
+  return result;
+}
+
+template <auto kInterposer>
+int run_truncate(const char* name, const void* caller, int descriptor, off_t size) {
+  int result = 0;
+  do {
+    result = get_next_function<kInterposer>(name)(descriptor, size);
+  } while (result < 0 && should_repeat_write(descriptor));
+  if (result < 0) exit_if_fortran_call(name, descriptor, caller);
   return result;
 }
 
@@ -107,7 +131,11 @@ void complete_asynchronous_read(aiocb& request) {
 
 // Allocators call mmap(), and dlsym() may allocate. Null until the library has been initialized.
 std::atomic<decltype(&mmap)> next_mmap = nullptr;
-[[gnu::constructor]] void resolve_mmap() { next_mmap = get_next_function<::mmap>("mmap"); }
+std::atomic<decltype(&mmap)> next_mmap64 = nullptr;
+[[gnu::constructor]] void resolve_mmap() {
+  next_mmap = get_next_function<::mmap>("mmap");
+  next_mmap64 = get_next_function<::mmap64>("mmap64");
+}
 
 // Returns false if the size is unavailable. Each mmap() makes the kernel drop the file's pages.
 bool refresh_cached_pages(int descriptor) {
@@ -123,17 +151,34 @@ FileDescriptor reopen_for_mapping(int descriptor) {
   return FileDescriptor(open(path.data(), kMappingOpenFlags | O_CLOEXEC));
 }
 
+void* run_mmap(decltype(&mmap) next, void* address, size_t length, int protection, int flags,
+               int descriptor, off_t offset) {
+  if (!next)
+    return std::bit_cast<void*>(
+        syscall(SYS_mmap, address, length, protection, flags, descriptor, offset));
+  if ((flags & MAP_ANONYMOUS) != 0)
+    return next(address, length, protection, flags, descriptor, offset);
+  if (!refresh_cached_size(descriptor)) return MAP_FAILED;
+  void* result = next(address, length, protection, flags, descriptor, offset);
+  if (result != MAP_FAILED || errno != ENODEV || (protection & PROT_WRITE) != 0) return result;
+  const ThreadCancellationGuard guard;
+  const FileDescriptor file = reopen_for_mapping(descriptor);
+  if (file.is_open()) return next(address, length, protection, flags, file.get(), offset);
+  errno = ENODEV;
+  return MAP_FAILED;
+}
+
 }  // namespace
 }  // namespace ldfs::preload
 
 using ldfs::preload::convert_offset;
-using ldfs::preload::exit_if_fortran_call;
 using ldfs::preload::get_next_function;
 using ldfs::preload::Operation;
 using ldfs::preload::refresh_cached_pages;
-using ldfs::preload::refresh_cached_size;
 using ldfs::preload::run_fstat;
 using ldfs::preload::run_io_call;
+using ldfs::preload::run_mmap;
+using ldfs::preload::run_truncate;
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc uses reserved names.
 #pragma GCC visibility push(default)
@@ -152,6 +197,13 @@ ssize_t pread(int descriptor, void* buffer, size_t length, off_t offset) {
                             offset);
 }
 
+ssize_t pread64(int descriptor, void* buffer, size_t length, off_t offset) {
+  const iovec vector{buffer, length};
+  return run_io_call<pread64>("pread64", __builtin_return_address(0),
+                              {Operation::kRead, descriptor, &vector, 1, offset}, buffer, length,
+                              offset);
+}
+
 ssize_t readv(int descriptor, const iovec* vectors, int count) {
   return run_io_call<readv>("readv", __builtin_return_address(0),
                             {Operation::kRead, descriptor, vectors, count}, vectors, count);
@@ -163,9 +215,22 @@ ssize_t preadv(int descriptor, const iovec* vectors, int count, off_t offset) {
                              offset);
 }
 
+ssize_t preadv64(int descriptor, const iovec* vectors, int count, off_t offset) {
+  return run_io_call<preadv64>("preadv64", __builtin_return_address(0),
+                               {Operation::kRead, descriptor, vectors, count, offset}, vectors,
+                               count, offset);
+}
+
 ssize_t preadv2(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {
   return run_io_call<preadv2>(
       "preadv2", __builtin_return_address(0),
+      {Operation::kRead, descriptor, vectors, count, convert_offset(offset), flags}, vectors, count,
+      offset, flags);
+}
+
+ssize_t preadv64v2(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {
+  return run_io_call<preadv64v2>(
+      "preadv64v2", __builtin_return_address(0),
       {Operation::kRead, descriptor, vectors, count, convert_offset(offset), flags}, vectors, count,
       offset, flags);
 }
@@ -183,6 +248,13 @@ ssize_t pwrite(int descriptor, const void* buffer, size_t length, off_t offset) 
                              offset);
 }
 
+ssize_t pwrite64(int descriptor, const void* buffer, size_t length, off_t offset) {
+  const iovec vector{const_cast<void*>(buffer), length};
+  return run_io_call<pwrite64>("pwrite64", __builtin_return_address(0),
+                               {Operation::kWrite, descriptor, &vector, 1, offset}, buffer, length,
+                               offset);
+}
+
 ssize_t writev(int descriptor, const iovec* vectors, int count) {
   return run_io_call<writev>("writev", __builtin_return_address(0),
                              {Operation::kWrite, descriptor, vectors, count}, vectors, count);
@@ -194,9 +266,22 @@ ssize_t pwritev(int descriptor, const iovec* vectors, int count, off_t offset) {
                               count, offset);
 }
 
+ssize_t pwritev64(int descriptor, const iovec* vectors, int count, off_t offset) {
+  return run_io_call<pwritev64>("pwritev64", __builtin_return_address(0),
+                                {Operation::kWrite, descriptor, vectors, count, offset}, vectors,
+                                count, offset);
+}
+
 ssize_t pwritev2(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {
   return run_io_call<pwritev2>(
       "pwritev2", __builtin_return_address(0),
+      {Operation::kWrite, descriptor, vectors, count, convert_offset(offset), flags}, vectors,
+      count, offset, flags);
+}
+
+ssize_t pwritev64v2(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {
+  return run_io_call<pwritev64v2>(
+      "pwritev64v2", __builtin_return_address(0),
       {Operation::kWrite, descriptor, vectors, count, convert_offset(offset), flags}, vectors,
       count, offset, flags);
 }
@@ -239,29 +324,39 @@ ssize_t aio_return(aiocb* request) noexcept {
 [[gnu::alias("aio_return")]] decltype(aio_return64) aio_return64;
 
 int ftruncate(int descriptor, off_t size) noexcept {
-  const int result = get_next_function<ftruncate>("ftruncate")(descriptor, size);
-  if (result < 0) exit_if_fortran_call("ftruncate", descriptor, __builtin_return_address(0));
-  return result;
+  return run_truncate<ftruncate>("ftruncate", __builtin_return_address(0), descriptor, size);
+}
+
+int ftruncate64(int descriptor, off_t size) noexcept {
+  return run_truncate<ftruncate64>("ftruncate64", __builtin_return_address(0), descriptor, size);
 }
 
 // These have other names here, because the headers define fstat() inline before glibc 2.33, as a
 // call of __fxstat().
 int query_status(int descriptor, void* status) asm("fstat");
 int query_versioned_status(int version, int descriptor, void* status) asm("__fxstat");
+int query_status64(int descriptor, void* status) asm("fstat64");
+int query_versioned_status64(int version, int descriptor, void* status) asm("__fxstat64");
 
 int query_status(int descriptor, void* status) {
-  return run_fstat(ldfs::preload::next_fstat.load(), __builtin_return_address(0), descriptor,
+  return run_fstat("fstat", ldfs::preload::next_fstat, __builtin_return_address(0), descriptor,
                    status);
 }
 
 int query_versioned_status(int version, int descriptor, void* status) {
-  return run_fstat(ldfs::preload::next_versioned_fstat.load(), __builtin_return_address(0),
+  return run_fstat("__fxstat", ldfs::preload::next_versioned_fstat, __builtin_return_address(0),
                    descriptor, status, version);
 }
 
-[[gnu::alias("fstat")]] int query_status64(int descriptor, void* status) asm("fstat64");
-[[gnu::alias("__fxstat")]] int query_versioned_status64(int version, int descriptor,
-                                                        void* status) asm("__fxstat64");
+int query_status64(int descriptor, void* status) {
+  return run_fstat("fstat64", ldfs::preload::next_fstat64, __builtin_return_address(0), descriptor,
+                   status);
+}
+
+int query_versioned_status64(int version, int descriptor, void* status) {
+  return run_fstat("__fxstat64", ldfs::preload::next_versioned_fstat64, __builtin_return_address(0),
+                   descriptor, status, version);
+}
 
 ssize_t copy_file_range(int source, off_t* source_offset, int target, off_t* target_offset,
                         size_t length, unsigned flags) {
@@ -282,33 +377,21 @@ ssize_t sendfile(int target, int source, off_t* offset, size_t length) noexcept 
   return refresh_cached_pages(source) ? next(target, source, offset, length) : -1;
 }
 
-void* mmap(void* address, size_t length, int protection, int flags, int descriptor,
-           off_t offset) noexcept {
-  const auto next = ldfs::preload::next_mmap.load();
-  if (!next)
-    return std::bit_cast<void*>(
-        syscall(SYS_mmap, address, length, protection, flags, descriptor, offset));
-  if ((flags & MAP_ANONYMOUS) != 0)
-    return next(address, length, protection, flags, descriptor, offset);
-  if (!refresh_cached_size(descriptor)) return MAP_FAILED;
-  void* result = next(address, length, protection, flags, descriptor, offset);
-  if (result != MAP_FAILED || errno != ENODEV || (protection & PROT_WRITE) != 0) return result;
-  const ldfs::ThreadCancellationGuard guard;
-  const ldfs::FileDescriptor file = ldfs::preload::reopen_for_mapping(descriptor);
-  if (file.is_open()) return next(address, length, protection, flags, file.get(), offset);
-  errno = ENODEV;
-  return MAP_FAILED;
+ssize_t sendfile64(int target, int source, off_t* offset, size_t length) noexcept {
+  const auto next = get_next_function<sendfile64>("sendfile64");
+  return refresh_cached_pages(source) ? next(target, source, offset, length) : -1;
 }
 
-[[gnu::alias("mmap")]] decltype(mmap) mmap64;
-[[gnu::alias("ftruncate")]] decltype(ftruncate) ftruncate64;
-[[gnu::alias("sendfile")]] decltype(sendfile) sendfile64;
-[[gnu::alias("pwrite")]] decltype(pwrite) pwrite64;
-[[gnu::alias("pread")]] decltype(pread) pread64;
-[[gnu::alias("pwritev")]] decltype(pwritev) pwritev64;
-[[gnu::alias("preadv")]] decltype(preadv) preadv64;
-[[gnu::alias("pwritev2")]] decltype(pwritev2) pwritev64v2;
-[[gnu::alias("preadv2")]] decltype(preadv2) preadv64v2;
+void* mmap(void* address, size_t length, int protection, int flags, int descriptor,
+           off_t offset) noexcept {
+  return run_mmap(ldfs::preload::next_mmap, address, length, protection, flags, descriptor, offset);
+}
+
+void* mmap64(void* address, size_t length, int protection, int flags, int descriptor,
+             off_t offset) noexcept {
+  return run_mmap(ldfs::preload::next_mmap64, address, length, protection, flags, descriptor,
+                  offset);
+}
 
 }  // extern "C"
 #pragma GCC visibility pop

@@ -27,8 +27,8 @@ std::optional<ssize_t> try_transfer(const IoCall& call);
 // mount, restores the file offset and returns -1 with that error. Otherwise returns `count`.
 ssize_t check_short_read(const IoCall& call, ssize_t count);
 
-// After the kernel has failed a write, returns whether the mount asks for its repetition. Leaves
-// errno alone.
+// After the kernel has failed a write or a truncate, returns whether the mount asks for its
+// repetition. Leaves errno alone.
 bool should_repeat_write(int descriptor);
 
 // Whether `descriptor` is a file on a mount, open for `operation`. Leaves errno alone.
