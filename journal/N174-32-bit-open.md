@@ -8,8 +8,10 @@ Suspected by an independent test of the clients, and reproduced during this fix.
 
 **Fix.** The lookup of such a call ends the use of the sentinel, as a mapping does. An independent check showed that a concurrent open could restore it, so after one such open, readers get none for as long as the kernel caches the inode.
 
-**What remains.** An untraceable caller still gets the error while another process has the sentinel, since its lookup equals any other. So can a node's first such open of a file, or one beside a writer, if another open or `stat` runs between its lookup and that comparison.
+A new test then reproduced two races. Another open raised the size after the node's first such lookup, and beside a writer the kernel discarded the reply before the size was real. So each lookup of a file now identifies its call, and waits for the real size. If a reader may have raised it and left meanwhile, the first such lookup gets `ESTALE`, on which the kernel repeats it.
 
-**Cost.** Each lookup of a file with the sentinel reads `/proc`. After such an open, the node's extending writes to the file through the kernel run one at a time, and its asynchronous readers have the false end of file of N44.
+**What remains.** An untraceable caller still gets the error while another process has the sentinel, since its lookup equals any other, and `fuse_open` fails before its request. Ending the sentinel at every such lookup would make all untraceable extending writes ambiguous. So does any caller if a writer opens the file between its lookup and that comparison. Release 0.3.0 has both beside a writer. Only a traceable reader beside an untraceable 32-bit program is new.
 
-**Test.** `test_32_bit_program_opens_a_file_that_is_open`.
+**Cost.** Each lookup of a file reads `/proc`: 1,000 `stat` calls took 9.7 to 9.9 s instead of 8.9 to 9.1 s (three alternating runs on an overloaded machine). After such an open, the node's extending writes to the file through the kernel run one at a time, and its asynchronous readers have the false end of file of N44.
+
+**Tests.** `test_32_bit_program_opens_a_file_that_is_open`, `test_first_32_bit_open_succeeds_beside_other_opens`. `test_untraceable_32_bit_program_opens_a_file_beside_a_writer` is expected to fail.

@@ -42,6 +42,32 @@ AttributeChanges convert_changes(const struct stat& values, int field_mask) {
   return changes;
 }
 
+// Whether an unidentified truncate can be the kernel's own despite its announcement, which
+// getxattr() also makes, and which all threads of other pid namespaces share.
+Task<bool> may_follow_failed_write(FileSystem& file_system, pid_t thread_id, InodeId inode,
+                                   uint64_t size) {
+  if (file_system.get_kernel_cache().classify_write(inode, size) != WriteKind::kUnknown)
+    co_return false;
+  const std::string map = co_await file_system.get_callers().read_memory_map(thread_id);
+  co_return map.empty() || map.find("[aio]") != std::string::npos ||
+      map.find("[io_uring]") != std::string::npos;
+}
+
+// Removes no bytes. After EINTR, `size` is no longer the cached size, so a repetition succeeds.
+Task<Status> resize_without_loss(FileSystem& file_system, FuseRequest& request, OpenFile& file,
+                                 uint64_t size) {
+  const InodeId inode = file.get_capability().layout.inode;
+  const auto file_size = co_await file_system.get_sizes().query_size(file.get_capability());
+  LDFS_CO_RETURN_IF_ERROR(file_size.status());
+  if (*file_size <= size) co_return co_await file.extend(size);
+  co_await file_system.get_kernel_cache().correct_size(inode, *file_size, size);
+  file.record_write_refusal(request.get_thread_id());
+  co_return file_system.refuse_request(
+      request, EINTR,
+      fmt::format("a truncate of inode {} to its cached size {}, which may be the kernel's own",
+                  inode, size));
+}
+
 Task<Status> truncate_descriptor(FileSystem& file_system, FuseRequest& request,
                                  std::shared_ptr<OpenFile> file, uint64_t size, bool is_announced) {
   const Attributes& attributes = file->get_inode().attributes;
@@ -53,7 +79,14 @@ Task<Status> truncate_descriptor(FileSystem& file_system, FuseRequest& request,
     co_return make_error(EIO, "no application asked for this truncate");
   }
   file->add_process_locks(request.get_thread_id());
-  const Status status = co_await file->truncate(size);
+  Status status;
+  if (call.number != SYS_ftruncate &&
+      co_await may_follow_failed_write(file_system, request.get_thread_id(),
+                                       attributes.layout.inode, size)) {
+    status = co_await resize_without_loss(file_system, request, *file, size);
+  } else {
+    status = co_await file->truncate(size);
+  }
   co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(), status);
   LDFS_CO_RETURN_IF_ERROR(status);
   request.reply_attributes(attributes, size);
@@ -147,25 +180,25 @@ bool has_32_bit_offsets([[maybe_unused]] const SystemCall& call) {
   return false;
 }
 
-Task<> reply_with_entry(FileSystem& file_system, FuseRequest& request, Location location,
-                        const LookupReply& entry) {
+Task<Status> reply_with_entry(FileSystem& file_system, FuseRequest& request, Location location,
+                              const LookupReply& entry) {
   const InodeId inode = entry.attributes.layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
   // The replies to the own calls must not bring an older mode back.
   if (const auto open_inode = file_system.find_open_inode(inode))
     open_inode->attributes = entry.attributes;
   // The kernel would fail that open with EOVERFLOW, before its request.
-  if (cache.should_use_sentinel(inode) &&
+  const bool refuses_sentinel =
+      entry.attributes.is_regular_file() &&
       has_32_bit_offsets(
-          co_await file_system.get_callers().read_system_call(request.get_thread_id())) &&
-      cache.should_use_sentinel(inode)) {
-    cache.require_exact_size(inode);
-    cache.record_32_bit_opener(inode);
-  }
+          co_await file_system.get_callers().read_system_call(request.get_thread_id()));
+  if (refuses_sentinel) LDFS_CO_RETURN_IF_ERROR(co_await cache.prepare_32_bit_open(inode));
   const StatusOr<uint64_t> size = co_await query_entry_size(file_system, entry, /*is_lookup=*/true);
   request.reply_entry(entry.attributes, size.value_or(cache.get_last_size(inode)));
+  if (refuses_sentinel) cache.record_32_bit_opener(inode);
   if (!size.ok()) cache.record_unknown_size(inode);
   file_system.get_recent_lookups().add_entry(std::move(location), entry);
+  co_return OkStatus();
 }
 
 Task<Status> serve_conditional_lookup(FileSystem& file_system, FuseRequest& request,
@@ -176,8 +209,7 @@ Task<Status> serve_conditional_lookup(FileSystem& file_system, FuseRequest& requ
   // The kernel would move a directory's only entry to the conditional name.
   if (entry->attributes.layout.inode != inode || entry->attributes.is_directory())
     co_return make_error(ENOENT, "{:?} is not the file with inode {}", location.path, inode);
-  co_await reply_with_entry(file_system, request, std::move(location), *entry);
-  co_return OkStatus();
+  co_return co_await reply_with_entry(file_system, request, std::move(location), *entry);
 }
 
 }  // namespace
@@ -213,8 +245,7 @@ Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Locatio
     request.reply_alias(entry->attributes, *alias);
     co_return OkStatus();
   }
-  co_await reply_with_entry(file_system, request, std::move(location), *entry);
-  co_return OkStatus();
+  co_return co_await reply_with_entry(file_system, request, std::move(location), *entry);
 }
 
 Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeId inode,

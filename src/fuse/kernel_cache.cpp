@@ -123,6 +123,22 @@ void KernelCache::record_32_bit_opener(InodeId inode) {
   if (Entry* entry = find_entry(inode)) entry->has_32_bit_opener = true;
 }
 
+Task<Status> KernelCache::prepare_32_bit_open(InodeId inode) {
+  Entry* entry = find_entry(inode);
+  const bool is_first = entry != nullptr && !std::exchange(entry->has_32_bit_opener, true);
+  if (entry && open_states_.contains(inode) && (entry->may_be_raised || should_use_sentinel(inode)))
+    require_exact_size(inode);
+  const TimePoint deadline = clock_.now() + kMaxLoweringDelay;
+  for (; entry != nullptr && entry->is_adjusting && clock_.now() < deadline;
+       entry = find_entry(inode)) {
+    co_await size_adjusted_.wait_for(deadline - clock_.now());
+  }
+  // The kernel discards the reply if a reader has raised the size since the request.
+  if (is_first && entry && entry->may_be_raised)
+    co_return make_error(ESTALE, "inode {} may keep its sentinel", inode);
+  co_return OkStatus();
+}
+
 void KernelCache::record_release(InodeId inode, uint64_t handle) {
   OpenState& state = open_states_.at(inode);
   state.writing_handles.erase(handle);

@@ -59,8 +59,10 @@ class KernelCache {
   void request_sentinel(InodeId inode);
   // Makes that do nothing from now on, since the sentinel would fail such a program's next open.
   void record_32_bit_opener(InodeId inode);
-  // Call it next. It adjusts the cached size for the new handle, unless a reply with an entry
-  // follows.
+  // Ends the sentinel before the reply to that program's lookup. On ESTALE, the kernel repeats it.
+  Task<Status> prepare_32_bit_open(InodeId inode);
+  // Call it after record_open(). It adjusts the cached size for the new handle, unless a reply with
+  // an entry follows.
   Task<> prepare_handle(InodeId inode, uint64_t handle, bool is_only_handle);
   void record_release(InodeId inode, uint64_t handle);
   void record_last_release(InodeId inode);

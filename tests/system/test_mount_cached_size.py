@@ -301,14 +301,14 @@ def test_fionread_of_a_writer_is_exact(mounts):
         assert count_unread_bytes(file, 0) == 100
 
 
-@pytest.mark.parametrize("mode", ["rb", "r+b"])
-def test_32_bit_program_opens_a_file_that_is_open(mounts, tmp_path, mode):
+@pytest.fixture
+def open_32_bit(tmp_path):
     # The calls open and openat of i386, without O_LARGEFILE.
     source = """
         #include <unistd.h>
         int main(int count, char** arguments) {
           int result = 0;
-          for (int index = 0; index < 100 && result >= 0; ++index) {
+          for (int index = 0; index < (count > 2 ? 1 : 100) && result >= 0; ++index) {
             if (arguments[1][1] == 'b')
               asm volatile("int $0x80" : "=a"(result) : "a"(5), "b"("file"), "c"(0));
             else
@@ -321,15 +321,47 @@ def test_32_bit_program_opens_a_file_that_is_open(mounts, tmp_path, mode):
     program = tmp_path / "open_32_bit"
     command = ["clang-19", "-no-pie", "-xc", "-o", program, "-"]
     subprocess.run(command, input=source, text=True, check=True)
+    return program
+
+
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_32_bit_program_opens_a_file_that_is_open(mounts, open_32_bit, mode):
     (mounts[1] / "file").write_bytes(b"data")
 
     def open_repeatedly(mount):
-        subprocess.run([program, mode], cwd=mount, check=True, timeout=DEFAULT_TIMEOUT)
+        subprocess.run([open_32_bit, mode], cwd=mount, check=True, timeout=DEFAULT_TIMEOUT)
 
     with (mounts[0] / "file").open(mode):
         open_repeatedly(mounts[0])
     with ThreadPoolExecutor(4) as executor:
         list(executor.map(open_repeatedly, [mounts[1]] * 4))
+
+
+def test_first_32_bit_open_succeeds_beside_other_opens(mounts, open_32_bit):
+    def open_repeatedly(path, process):
+        while not process.done():
+            path.open("rb").close()
+
+    for index in range(40):
+        directory = mounts[0] / str(index)
+        directory.mkdir()
+        (mounts[1] / str(index) / "file").touch()
+        command = [open_32_bit, "rb", "once"]
+        with ThreadPoolExecutor(3) as executor:
+            process = executor.submit(
+                subprocess.call, command, cwd=directory, timeout=DEFAULT_TIMEOUT
+            )
+            list(executor.map(open_repeatedly, [directory / "file"] * 2, [process] * 2))
+        assert process.result() == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability of a mount")
+@pytest.mark.xfail(reason="N174: its lookup equals any other", strict=True, raises=AssertionError)
+def test_untraceable_32_bit_program_opens_a_file_beside_a_writer(cluster, start_mount, open_32_bit):
+    mount = start_mount(cluster.config_path, prefix=WITHOUT_TRACING).path
+    with (mount / "file").open("wb"):
+        status = subprocess.call([open_32_bit, "rb"], cwd=mount, timeout=DEFAULT_TIMEOUT)
+    assert status != errno.EOVERFLOW
 
 
 def test_open_file_can_be_executed_after_a_remote_chmod(mounts):

@@ -22,7 +22,7 @@ from harness.mount import (
     wait_until_size_is_raised,
 )
 from harness.mpi import LDFS_RUN
-from harness.process import wait_until
+from harness.process import DEFAULT_TIMEOUT, wait_until
 
 RECORD = bytes(range(1, 227)) * 208  # 47,008 bytes.
 MIB = 1 << 20
@@ -340,6 +340,31 @@ def test_failed_asynchronous_write_does_not_truncate(
     cluster.resume(*paused_servers)
     assert "refused the kernel's truncate" in short_timeout_mount.read_log()
     assert file.pread(MIB, 4 * MIB) == RECORD
+
+
+IN_PID_NAMESPACE = ("unshare", "--pid", "--kill-child")  # All callers then have thread id 0.
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can restrict a mount")
+@pytest.mark.parametrize("prefix", [WITHOUT_TRACING, IN_PID_NAMESPACE], ids=["thread", "namespace"])
+def test_getxattr_lets_no_failed_write_truncate(cluster, start_mount, request, prefix):
+    file = cluster.connect().open("/file")
+    mount = start_mount(cluster.config_path, prefix=prefix)
+    request.addfinalizer(mount.kill)  # unshare forwards no SIGTERM.
+    command = [build_application("asynchronous_io"), "after-getxattr", mount.path / "file"]
+    with (
+        (mount.path / "file").open("ab") as appender,
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process,
+    ):
+        assert process.stdout.readline() == b"open\n"
+        file.pwrite(RECORD, 4 * MIB)
+        assert int(process.communicate(b"\n", DEFAULT_TIMEOUT)[0]) == -errno.EFAULT
+        assert file.pread(MIB, 4 * MIB) == RECORD
+        # A program's own truncates still work. Python repeats one after EINTR.
+        file.pwrite(RECORD, 5 * MIB)
+        for size in (4 * MIB + len(RECORD), 0, 0, 1):
+            os.ftruncate(appender.fileno(), size)
+            assert len(file.pread(6 * MIB, 0)) == size
 
 
 def test_extending_writes_run_in_parallel_and_leave_the_size_exact(cluster, mounts, descriptors):
