@@ -16,7 +16,7 @@ Found by an independent test of the clients. Release 0.3.0 has it too.
 
 A first version looked at the queue only for a description's first call or a repeated offset, expected `io_uring_enter` as the system call, and judged a request's completeness by its bytes. An independent check broke each of the three.
 
-**Open.** The mount cannot read an untraceable caller's queue, and its request at the file offset equals one at that explicit offset. The continuation of its read with many vectors equals a repeated `pread`, and so does one of over 1 MiB if even its memory map is hidden.
+**Open.** The mount cannot read an untraceable caller's queue, and its request at the file offset equals one at that explicit offset: `io_kiocb_update_pos` (`io_uring/rw.c`) replaces -1 by `f_pos` before the file system gets the call. Refusing each request at the file offset would fail every first call at offset 0, and refusing only a second one would fail each overwrite, after the first had already left a wrong offset. No reply or notification sets a file offset. The continuation of its read with many vectors equals a repeated `pread`, and so does one of over 1 MiB if even its memory map is hidden.
 
 **Cost.** Each read through the kernel reads `/proc`, and each request of a ring reads the process's memory map and queues. The speed was not measured.
 

@@ -10,7 +10,7 @@ Found by an independent test of the clients. The fix of [N44](N44-kernel-limits.
 
 **Failed attempts.** Waiting only for the own `stat` calls of a mapped file fixed the private changes, but not the zeros. Those also came from `lseek`, from the call that restores the sentinel, or from that lookup. Three runs of 200 s showed 4 events before the last two were covered, and none afterwards.
 
-**What remains.** The wait for a lookup ends after 1 s. By their source, older kernels also truncate after a reply that raises the size, as in release 0.3.0; the tested one does not.
+**What remains.** The wait for a lookup ends after 1 s, and cannot be made exact. `fuse_change_attributes_i` (`fs/fuse/inode.c`) sets the size, releases its lock, and then calls `truncate_pagecache`; nothing reports its end. An `O_PATH` open sends no further request, so a wait without a limit would hang after it, and an error at the limit would fail correct calls. The truncation also locks each page, whose holder can be the request that waits. By their source, older kernels also truncate after a reply that raises the size, as in release 0.3.0; the tested one does not.
 
 **Cost.** Those calls wait for a concurrent `lseek(SEEK_END)` or first page fault. After an `O_PATH` open of a growing file, one of them can wait for 1 s.
 
