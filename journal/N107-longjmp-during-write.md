@@ -6,7 +6,7 @@ Suspected by an independent test of the clients, and reproduced during this fix.
 
 **Cause.** Handlers run between the `ioctl` calls of a window, and `longjmp` runs no destructor.
 
-**Fix.** In a process with one thread, a call of several system calls blocks the signals that have a handler, so they are delivered when it returns ([N173](N173-deferred-signals.md)). For the other handlers, `JumpGuard` registers a cleanup routine that glibc's `longjmp` runs. It waits for the window's transfers, and closes the private descriptor.
+**Fix.** In a process with one thread, a call of several system calls blocks the signals that have a handler, so they are delivered when it returns ([N173](N173-deferred-signals.md)). For the other handlers, `JumpGuard` registers a cleanup routine that glibc's `longjmp` runs. It waits for the window's transfers, and releases the descriptor's lock.
 
 A first version had only that routine. An independent check showed that the file offset then stayed at the end of the whole range, so the next `write` followed a hole. See [N153](N153-offset-after-jump.md).
 

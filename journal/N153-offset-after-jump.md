@@ -6,14 +6,21 @@ Found by an independent test of the clients, as the remainder of [N107](N107-lon
 
 **Cause.** The call reserves its range by advancing the file offset, and the jump skipped the code that returns it.
 
-**Fix.** The mount stores the end of the written bytes in the slot. Once the running transfers have finished, a `JumpGuard` sets the file offset to it, also after an append. With one thread, no handler runs during the call; see [N173](N173-deferred-signals.md).
+**Fix.** The mount stores the end of the written bytes in the slot. Once the running transfers have finished, a `JumpGuard` sets the file offset to it, also after an append. No handler runs during the call, except on the main thread of a process with several; see [N173](N173-deferred-signals.md).
 
 **First attempt.** It took that end from `fstat`, which says nothing of a write within the file.
 
 **Not chosen.** Always returning the whole range would let the next call overwrite a record that was written completely, since the handler often runs after the last transfer.
 
-**Open.** With several threads, a handler runs during the call. If it writes to that descriptor and then ends the process, its bytes follow the unwritten part of the range. Blocking the signal was tried, and only moves the handler to another thread. The kernel's lock of the file offset lasts for one system call, so the library cannot hold it.
+**Open.** On that main thread, a handler that writes to the descriptor and then ends the process leaves its bytes after the unwritten part of the range. A handler's `dup2` fails the call with `EBADF`.
+
+| Option | Why not |
+|---|---|
+| Block the signals there too (built and undone, N173) | `complete_signal` (`kernel/signal.c`) then chooses another thread, which breaks `alarm` with `siglongjmp` beside any library's threads. |
+| One system call, so that the kernel defers the handler and locks the offset | The kernel splits the pieces of a long `write`, and an `ioctl` cannot read an untraceable caller's memory. |
+| Let the handler's `write` finish the interrupted call | It can interrupt any step, which would afterwards write old bytes again. C stdio bypasses the wrapper. |
+| Reserve the range in parts | Another writer's record could land inside this one. |
 
 **Cost.** Two `sigprocmask` calls for each write that reserves a range.
 
-**Tests.** `test_write_ends_when_a_signal_handler_jumps_out_of_it`, and `test_write_of_a_signal_handler_follows_no_hole`, whose case `threaded` is expected to fail.
+**Tests.** `test_write_ends_when_a_signal_handler_jumps_out_of_it`, `test_write_of_a_signal_handler_follows_no_hole` and `test_write_finishes_during_the_dup2_of_a_signal_handler`. The case `threaded` of the last two is expected to fail.

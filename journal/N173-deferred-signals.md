@@ -6,7 +6,7 @@ Suspected by an independent test of the clients, and reproduced during this fix.
 
 **Cause.** The library blocked some signals while the handlers of others could run, in every process.
 
-**Fix.** A process with one thread defers all handlers except those of faults, as a system call would. The library tells the mount which signals it has blocked, and the mount polls for them, so `SIGINT` still cancels a waiting call. A process with several threads defers none, as in release 0.3.0; see [N153](N153-offset-after-jump.md). It blocks signals only around two system calls that never wait.
+**Fix.** A process with one thread defers all handlers except those of faults, as a system call would. The library tells the mount which signals it has blocked, and the mount polls for them, so `SIGINT` still cancels a waiting call. The main thread of a process with several defers none, as in release 0.3.0; see [N153](N153-offset-after-jump.md). It blocks signals only around system calls that never wait. Its other threads defer them, because the kernel prefers none of those (`complete_signal`).
 
 **Cost.** One `statx` in `/proc` for each such call.
 

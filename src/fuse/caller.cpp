@@ -1,6 +1,5 @@
 #include "fuse/caller.h"
 
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <sys/resource.h>
@@ -240,14 +239,6 @@ bool is_io_uring_worker(pid_t thread_id) {
 
 bool is_io_uring_thread(pid_t thread_id) {
   return read_thread_file(thread_id, "comm").starts_with("iou-");
-}
-
-bool is_exiting(pid_t thread_id) {
-  constexpr uint64_t kExitingFlag = 4;  // The kernel's PF_EXITING.
-  const std::string text = read_thread_file(thread_id, "stat");
-  // The flags are the seventh field after the name.
-  const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ');
-  return fields.size() > 7 && (std::strtoull(fields[7].c_str(), nullptr, 10) & kExitingFlag) != 0;
 }
 
 bool is_program_visible(pid_t thread_id) {

@@ -77,7 +77,6 @@ int read_status_flags(pid_t thread_id, int descriptor);
 bool has_file_size_limit(pid_t thread_id);
 bool is_io_uring_thread(pid_t thread_id);  // A worker, or the one that polls a queue.
 bool is_io_uring_worker(pid_t thread_id);
-bool is_exiting(pid_t thread_id);
 bool is_program_visible(pid_t thread_id);
 
 // Returns the file offset, which a running call has not advanced yet, if `descriptor` has `inode`.

@@ -122,7 +122,6 @@ void FileSystem::remove_file(uint64_t handle) {
                 [&](const auto& entry) { return entry.second == handle; });
   inode.executing_handles.erase(handle);
   inode.locking_handles.erase(handle);
-  inode.duplicates.remove_handle(handle);
   kernel_cache_.get_own_calls().remove_handle(handle);
   if (mapped_handles_.erase(handle) != 0) get_file(handle)->retire_lock_owners();
   if (--inode.handle_count == 0) {

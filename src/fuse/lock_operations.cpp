@@ -30,8 +30,6 @@ Task<Status> set_lock(FileSystem& file_system, FuseRequest& request, uint64_t ha
   const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
   const bool blocks = lock.waits && lock.mode != LockMode::kUnlocked;
   if (blocks) request.interrupt_on_any_signal();
-  if (lock.fcntl_owner)
-    file->get_inode().duplicates.record_lock(request.get_thread_id(), *lock.fcntl_owner);
   // The upgrade of a flock lock releases it first.
   if (lock.mode == LockMode::kUnlocked ||
       (!lock.fcntl_owner && lock.mode == LockMode::kExclusive)) {
@@ -44,15 +42,8 @@ Task<Status> set_lock(FileSystem& file_system, FuseRequest& request, uint64_t ha
     const LockKey key{file->get_capability().layout.inode, LockKind::kFcntl, *lock.fcntl_owner};
     file->get_inode().lock_process_ids[key] = read_process_id(request.get_thread_id());
     file->add_process_locks(request.get_thread_id());
-    file->get_inode().duplicates.record_lock(request.get_thread_id(), *lock.fcntl_owner);
   }
   co_return OkStatus();
-}
-
-Task<> release_locks_for_close(FileSystem& file_system, uint64_t handle, uint64_t lock_owner) {
-  file_system.prepare_unlock(handle, lock_owner);
-  co_await file_system.get_leases().prepare_close(file_system.get_file(handle)->get_description(),
-                                                  lock_owner, file_system.get_timeout());
 }
 
 }  // namespace
@@ -87,31 +78,12 @@ Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_fil
   co_return OkStatus();
 }
 
-Task<Status> serve_duplicate_end(FileSystem& file_system, FuseRequest& request, uint64_t handle,
-                                 preload::DuplicateEnd end) {
-  request.ignore_signals();
-  DuplicateTracker& duplicates = file_system.get_file(handle)->get_inode().duplicates;
-  if (const auto lock_owner = duplicates.end_duplicate(handle, request.get_thread_id(), end)) {
-    co_await release_locks_for_close(file_system, handle, *lock_owner);
-  }
-  request.reply_ioctl(0);
-  co_return OkStatus();
-}
-
 Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file) {
-  const auto kind = file_system.get_file(file.fh)->get_inode().duplicates.record_close(
-      file.fh, request.get_thread_id(), get_lock_owner(file_system, file));
-  const bool only_unlocks = kind == DuplicateTracker::CloseKind::kOnlyUnlocks;
-  if (only_unlocks) {
-    request.ignore_signals();
-    co_await release_locks_for_close(file_system, file.fh, get_lock_owner(file_system, file));
-  }
-  // A signal handler's close can take the place of the duplicate's.
-  if (only_unlocks || kind == DuplicateTracker::CloseKind::kIgnored)
-    co_return file_system.get_file(file.fh)->get_write_error();
   const Status status = co_await serve_flush(file_system, request, file.fh);
-  if (kind == DuplicateTracker::CloseKind::kKeepsLock) co_return status;
-  co_await release_locks_for_close(file_system, file.fh, get_lock_owner(file_system, file));
+  const uint64_t lock_owner = get_lock_owner(file_system, file);
+  file_system.prepare_unlock(file.fh, lock_owner);
+  co_await file_system.get_leases().prepare_close(file_system.get_file(file.fh)->get_description(),
+                                                  lock_owner, file_system.get_timeout());
   co_await file_system.get_kernel_cache().get_own_calls().record_close(file.fh,
                                                                        request.get_thread_id());
   co_return status;

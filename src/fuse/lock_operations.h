@@ -14,8 +14,5 @@ Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_fil
                          struct flock lock);
 // As serve_flush(), and makes the release of the locks visible to other nodes.
 Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file);
-// See preload::kEndDuplicate.
-Task<Status> serve_duplicate_end(FileSystem& file_system, FuseRequest& request, uint64_t handle,
-                                 preload::DuplicateEnd end);
 
 }  // namespace ldfs

@@ -7,7 +7,6 @@
 #include "client/client.h"
 #include "client/lock_loss.h"
 #include "common/buffer.h"
-#include "fuse/duplicate_tracker.h"
 #include "fuse/failed_write_guard.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/ring_guard.h"
@@ -35,7 +34,8 @@ struct ReadRemainder {
   ByteRange call_range;
   uint64_t offset = 0;
   Buffer bytes;
-  bool is_at_end = false;  // The file ended after them.
+  bool is_at_end = false;             // The file ended after them.
+  std::shared_ptr<void> reservation;  // Of the memory, if they are the whole call.
 };
 
 // What the handles of one inode on this mount share.
@@ -53,7 +53,6 @@ struct OpenInode {
   absl::flat_hash_set<uint64_t> locking_handles;  // Some of their locks may have ended.
   TruncateGuard truncate_guard;
   SplitAppend split_append;
-  DuplicateTracker duplicates;
   // The handles that a user's thread is about to map. Threads of other pid namespaces share id 0.
   std::multimap<std::pair<uid_t, pid_t>, uint64_t> announced_mappings;
   // For each of the kernel's lock owners, how many closed descriptions have kept a lock under it.
@@ -117,7 +116,6 @@ class OpenFile {
   // An fcntl lock belongs to a process. From now on, changes through this description also depend
   // on the locks that the process of `thread_id` has taken through others.
   void add_process_locks(pid_t thread_id);
-  bool has_process_locks() const { return !process_lock_keys_.empty(); }
   // Call it before anything that can release the lock `key`, of any description.
   void prepare_unlock(const LockKey& key);
   // These three concern the locks of this description, and those of add_process_locks().

@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "client/deferred_copy.h"
-#include "fuse/lock_operations.h"
 
 namespace ldfs {
 namespace {
@@ -181,18 +180,6 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
     request.reply_ioctl(
         file_system.get_file(handle)->take_write_refusal(request.get_thread_id()) ? 1 : 0);
     co_return OkStatus();
-  }
-  if (command == preload::kAnnounceDuplicate) {
-    const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
-    const pid_t id = file->has_process_locks() ? 0 : request.get_thread_id();
-    if (id != 0) file->get_inode().duplicates.add_duplicate(handle, id);
-    request.reply_ioctl(id);
-    co_return OkStatus();
-  }
-  if (command == preload::kEndDuplicate && input.size() == sizeof(preload::DuplicateEnd)) {
-    preload::DuplicateEnd end;
-    std::memcpy(&end, input.data(), sizeof(end));
-    co_return co_await serve_duplicate_end(file_system, request, handle, end);
   }
   if (command == preload::kGetReadFailure) {
     reply_struct(request, file_system.get_file(handle)->get_read_failure(request.get_thread_id()));

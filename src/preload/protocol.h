@@ -154,20 +154,6 @@ inline constexpr unsigned kGetReadFailure = _IOR(0xd7, 0x6a, ReadFailure);
 // EINTR because it could have been an append, and otherwise 0.
 inline constexpr unsigned kTakeWriteRefusal = _IO(0xd7, 0x6b);
 
-// Precedes the duplicate of a PrivateDescriptor, and returns a positive id. Returns 0 if the
-// process may have an fcntl lock on the file, and must make no duplicate.
-inline constexpr unsigned kAnnounceDuplicate = _IO(0xd7, 0x66);
-
-struct DuplicateEnd {
-  uint32_t announcement_id = 0;
-  // If positive, the calling thread's next close of this description is that of this duplicate. The
-  // mount ignores it, so the process keeps its fcntl lock. It is 0 if no duplicate was created, and
-  // -1 if the program has closed or replaced the duplicate.
-  int32_t descriptor = 0;
-};
-
-inline constexpr unsigned kEndDuplicate = _IOW(0xd7, 0x67, DuplicateEnd);
-
 // The message with which the mount process answers a connection.
 class AttachMessage {
  public:

@@ -47,15 +47,18 @@ bool check_size_limit(Operation operation, std::span<const ListRange> ranges) {
   return false;
 }
 
-int run_transfer(const PrivateDescriptor& descriptor, Transfer transfer) {
-  const int result = descriptor.run_ioctl(kTransfer, &transfer);
+int run_transfer(int descriptor, Transfer transfer) {
+  const int result = ioctl(descriptor, kTransfer, &transfer);
   if (result >= 0 || errno != EBADMSG || (transfer.flags & kMayDeferVerification) == 0)
     return result;
   transfer.flags &= ~kMayDeferVerification;
-  return descriptor.run_ioctl(kTransfer, &transfer);
+  return ioctl(descriptor, kTransfer, &transfer);
 }
 
-bool has_single_thread() {
+// The kernel gives a process's signal to its main thread, unless that blocks it, and programs rely
+// on that. Among the other threads it chooses any.
+bool can_defer_signals() {
+  if (syscall(SYS_gettid) != getpid()) return true;
   struct statx status;  // The directory has two links, and one for each thread.
   return statx(AT_FDCWD, "/proc/self/task", 0, STATX_NLINK, &status) == 0 && status.stx_nlink == 3;
 }
@@ -121,31 +124,28 @@ Slot::Slot(Operation operation, int descriptor)
 }
 
 void Slot::abandon_call() {
-  descriptor_.close_duplicate();
+  const int saved_errno = errno;  // As after a system call, a deferred handler cannot replace it.
+  lock_.abandon_call();
   if (deferred_signals_ != 0) get_control().deferred_signals = 0;
   if (attachment_ && !is_abandoned_) std::exchange(attachment_, nullptr)->release_slot(index_);
   if (deferred_signals_ != 0) change_signal_mask(SIG_UNBLOCK, std::exchange(deferred_signals_, 0));
+  errno = saved_errno;
 }
 
 bool Slot::isolate_call() {
   get_control().written_end_offset = 0;
-  if (has_single_thread()) {
+  lock_.acquire_lock(descriptor_, DescriptorLock::Mode::kUse);
+  if (can_defer_signals()) {
     get_control().deferred_signals = deferred_signals_ = find_caught_signals();
     change_signal_mask(SIG_BLOCK, deferred_signals_);
-    return is_descriptor_unchanged();
   }
-  if (has_same_state(descriptor_.open_duplicate())) return true;
-  descriptor_.close_duplicate();
-  return false;
+  should_restart_call_ = !is_descriptor_unchanged();
+  return !should_restart_call_;
 }
 
 bool Slot::is_descriptor_unchanged() const {
-  return descriptor_.has_duplicate() || has_same_state(descriptor_.get_original());
-}
-
-bool Slot::has_same_state(int descriptor) const {
   const int saved_errno = errno;
-  const std::optional<DescriptorState> state = read_descriptor_state(descriptor);
+  const std::optional<DescriptorState> state = read_descriptor_state(descriptor_);
   errno = saved_errno;
   return state && state->device == state_.device && state->inode == state_.inode &&
          state->status_flags == state_.status_flags;
@@ -232,7 +232,7 @@ ssize_t Slot::transfer_batch(std::span<const ListRange> ranges, size_t length,
                     .operation = operation_,
                     .range_count = ranges.size(),
                     .inode = state_.inode};
-  const int result = descriptor_.run_ioctl(kTransfer, &transfer);
+  const int result = ioctl(descriptor_, kTransfer, &transfer);
   has_transferred_ |= result >= 0;
   if (result < 0 || operation_ == Operation::kWrite) return result;
   const auto* read_range = reinterpret_cast<const ListRange*>(slot);

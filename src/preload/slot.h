@@ -1,8 +1,8 @@
 #pragma once
 
 #include "preload/attachment.h"
+#include "preload/descriptor_lock.h"
 #include "preload/memory_cursor.h"
-#include "preload/private_descriptor.h"
 
 namespace ldfs::preload {
 
@@ -26,7 +26,7 @@ class Slot {
   Slot& operator=(const Slot&) = delete;
   ~Slot() { abandon_call(); }
 
-  // Releases everything, also for a JumpGuard.
+  // Releases everything, also for a JumpGuard. Leaves errno alone.
   void abandon_call();
 
   // If false, the call is for the kernel.
@@ -34,13 +34,13 @@ class Slot {
   // Those of the descriptor, such as O_APPEND, which the transfers ignore.
   int get_status_flags() const { return state_.status_flags; }
   bool has_sentinel() const { return state_.has_sentinel; }
-  // Protects a call of several system calls from dup2(), and returns whether that has succeeded. It
-  // defers the signal handlers of a process with one thread. With more, the kernel would run them
-  // on another thread, so the call gets a duplicate instead.
+  // Protects a call of several system calls from close(), dup2() and signal handlers. Returns false
+  // if the descriptor has been replaced already, so that the call must restart.
   bool isolate_call();
+  bool should_restart_call() const { return should_restart_call_; }
   // Whether the descriptor has the file and flags that it had at the start. Leaves errno alone.
   bool is_descriptor_unchanged() const;
-  const PrivateDescriptor& get_descriptor() const { return descriptor_; }
+  int get_descriptor() const { return descriptor_; }
   // Returns the offset after the last byte that was written since isolate_call(), or 0.
   uint64_t get_written_end() const { return get_control().written_end_offset; }
   // Has the result and errno of pread or pwrite.
@@ -63,11 +63,13 @@ class Slot {
                          MemoryCursor& memory) const;
 
   Operation operation_;
-  PrivateDescriptor descriptor_;
+  int descriptor_;
+  DescriptorLock lock_;
   uint64_t deferred_signals_ = 0;  // As in WindowControl.
   DescriptorState state_;
   Attachment* attachment_;
   uint32_t index_ = 0;
+  bool should_restart_call_ = false;
   mutable bool has_transferred_ = false;
   mutable bool is_abandoned_ = false;  // The mount may still access it, so it is never reused.
 };

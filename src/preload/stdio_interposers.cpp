@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "preload/descriptor_lock.h"
 #include "preload/fatal_error.h"
 #include "preload/loaded_objects.h"
 #include "preload/mount_lookup.h"
@@ -54,7 +55,8 @@ int close_stream(FILE* stream, const void* caller) {
     }
   }
   errno = error_number;
-  const int result = get_next_function<::fclose>("fclose")(stream);
+  const int result = replace_descriptor(
+      get_stream_descriptor(stream), [&] { return get_next_function<::fclose>("fclose")(stream); });
   return has_flush_failed ? EOF : result;
 }
 

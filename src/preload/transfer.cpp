@@ -48,10 +48,10 @@ bool fits_one_request(std::span<const iovec> vectors) {
 
 // Undoes a call that has advanced the file offset by `length` to `end`. If another call has taken
 // the next range, the offset stays, because going back would use that range twice.
-void restore_file_offset(const PrivateDescriptor& descriptor, off_t end, off_t length) {
-  if (descriptor.run_lseek(0, SEEK_CUR) == end &&
-      descriptor.run_lseek(-length, SEEK_CUR) > end - length) {
-    descriptor.run_lseek(length, SEEK_CUR);
+void restore_file_offset(int descriptor, off_t end, off_t length) {
+  if (lseek(descriptor, 0, SEEK_CUR) == end &&
+      lseek(descriptor, -length, SEEK_CUR) > end - length) {
+    lseek(descriptor, length, SEEK_CUR);
   }
 }
 
@@ -82,7 +82,9 @@ std::optional<ssize_t> write_at_file_offset(Slot& slot, MemoryCursor memory, siz
   const auto length = static_cast<off_t>(size);
   ReservedRange range{.slot = slot, .length = length};
   const JumpGuard guard(range);
-  run_without_handlers([&] { range.end = slot.get_descriptor().run_lseek(length, SEEK_CUR); });
+  run_without_handlers([&] {
+    if (slot.is_descriptor_unchanged()) range.end = lseek(slot.get_descriptor(), length, SEEK_CUR);
+  });
   const off_t end = range.end;
   if (end < 0) return std::nullopt;
   // A write through the kernel appends at the offset that its append has left.
@@ -105,8 +107,11 @@ struct OffsetUpdate {
   bool is_needed = false;
 
   void set_file_offset() const {
-    if (!is_needed || slot.get_written_end() == 0 || !slot.is_descriptor_unchanged()) return;
-    slot.get_descriptor().run_lseek(static_cast<off_t>(slot.get_written_end()), SEEK_SET);
+    const auto end = is_needed ? static_cast<off_t>(slot.get_written_end()) : 0;
+    if (end == 0) return;
+    run_without_handlers([&] {
+      if (slot.is_descriptor_unchanged()) lseek(slot.get_descriptor(), end, SEEK_SET);
+    });
   }
   void abandon_call() const { set_file_offset(); }
 };
@@ -118,13 +123,11 @@ std::optional<ssize_t> transfer_bytes(Slot& slot, const IoCall& call, size_t len
   if (!call.offset && !appends) {
     // The kernel writes and advances the offset in one step. But without the sentinel, it runs the
     // node's extending writes one at a time.
-    const bool may_use_kernel = can_write_through_kernel(call);
-    if (may_use_kernel && slot.has_sentinel()) return std::nullopt;
-    if (!slot.isolate_call() && (may_use_kernel || !slot.is_descriptor_unchanged()))
-      return std::nullopt;
+    if (slot.has_sentinel() && can_write_through_kernel(call)) return std::nullopt;
+    if (!slot.isolate_call()) return std::nullopt;
     return write_at_file_offset(slot, memory, length);
   }
-  if (!call.offset || length > kSlotSize) slot.isolate_call();
+  if ((!call.offset || length > kSlotSize) && !slot.isolate_call()) return std::nullopt;
   const uint64_t offset = appends ? kAppendOffset : call.offset.value_or(0);
   OffsetUpdate update{slot, /*is_needed=*/!call.offset};
   const JumpGuard guard(update);
@@ -134,13 +137,15 @@ std::optional<ssize_t> transfer_bytes(Slot& slot, const IoCall& call, size_t len
 }
 
 std::optional<ssize_t> run_call(const IoCall& call) {
-  Slot slot(call.operation, call.descriptor);
-  const size_t length = slot.is_acquired() ? compute_total_length(get_vectors(call)) : 0;
-  if (length == 0) return std::nullopt;
-  const JumpGuard guard(slot);
-  const std::optional<ssize_t> result = transfer_bytes(slot, call, length);
-  slot.abandon_call();  // A handler can interrupt this too, so it needs the guard.
-  return result;
+  for (;;) {
+    Slot slot(call.operation, call.descriptor);
+    const size_t length = slot.is_acquired() ? compute_total_length(get_vectors(call)) : 0;
+    if (length == 0) return std::nullopt;
+    const JumpGuard guard(slot);
+    const std::optional<ssize_t> result = transfer_bytes(slot, call, length);
+    slot.abandon_call();  // A handler can interrupt this too, so it needs the guard.
+    if (!slot.should_restart_call()) return result;
+  }
 }
 
 ReadFailure query_read_failure(const IoCall& call, ssize_t count) {
@@ -181,8 +186,7 @@ ssize_t check_short_read(const IoCall& call, ssize_t count) {
     errno = saved_errno;
     return count;
   }
-  if (!call.offset)
-    restore_file_offset(PrivateDescriptor(call.descriptor), static_cast<off_t>(end), count);
+  if (!call.offset) restore_file_offset(call.descriptor, static_cast<off_t>(end), count);
   errno = static_cast<int>(error_number);
   return -1;
 }

@@ -43,7 +43,7 @@ bool Window::is_suitable(std::span<const ListRange> ranges) {
   return end < kMaxFileSize;
 }
 
-Window::Window(const PrivateDescriptor& descriptor, const WindowStep& step, char* slot,
+Window::Window(int descriptor, const WindowStep& step, char* slot,
                std::span<const ListRange> ranges, MemoryCursor memory)
     : descriptor_(descriptor),
       step_(step),
@@ -60,7 +60,7 @@ void Window::abandon_call() {
   WindowMessage message{step_};
   message.step.started.reset();
   message.step.min_finished_count = UINT64_MAX;
-  descriptor_.run_ioctl(kAdvanceWindow, &message);
+  ioctl(descriptor_, kAdvanceWindow, &message);
   pthread_mutex_unlock(&get_window_control(slot_).owner_mutex);
 }
 
@@ -188,7 +188,7 @@ void Window::finish_transfer(size_t index) {
 bool Window::advance() {
   WindowMessage message{step_};
   step_.started.reset();
-  if (descriptor_.run_ioctl(kAdvanceWindow, &message) != 0) {
+  if (ioctl(descriptor_, kAdvanceWindow, &message) != 0) {
     if (errno == EINTR) running_.reset();
     return false;
   }

@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "preload/memory_cursor.h"
-#include "preload/private_descriptor.h"
 #include "preload/protocol.h"
 
 namespace ldfs::preload {
@@ -16,8 +15,8 @@ class Window {
   static bool is_suitable(std::span<const ListRange> ranges);
 
   // `step` has the token, the slot's index and the operation.
-  Window(const PrivateDescriptor& descriptor, const WindowStep& step, char* slot,
-         std::span<const ListRange> ranges, MemoryCursor memory);
+  Window(int descriptor, const WindowStep& step, char* slot, std::span<const ListRange> ranges,
+         MemoryCursor memory);
   Window(const Window&) = delete;
   Window& operator=(const Window&) = delete;
   ~Window();
@@ -70,7 +69,7 @@ class Window {
   // Sends `step_`. Returns false, with errno set, if the call has failed.
   bool advance();
 
-  const PrivateDescriptor& descriptor_;
+  int descriptor_;
   WindowStep step_;
   char* slot_;
   bool is_locked_ = false;

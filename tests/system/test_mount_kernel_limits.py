@@ -262,19 +262,32 @@ def test_untraceable_overwrite_at_the_cached_size_succeeds_at_once(cluster, star
     run_script([], source, *(mount / "file" for mount in mounts))
 
 
-@expect_failure("N44: the kernel returns the bytes of a call's earlier requests")
-def test_long_read_is_short_only_at_the_end(start_cluster, start_mount):
+@pytest.mark.parametrize(
+    "length",
+    [
+        16 * MIB,
+        pytest.param(
+            513 * MIB,
+            marks=pytest.mark.xfail(
+                reason="N44: the mount buffers 512 MiB", strict=True, raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_long_read_is_short_only_at_the_end(start_cluster, start_mount, length):
     cluster = start_cluster(servers=2, replicas=1)
     path = start_mount(cluster.config_path, "--timeout=3s").path / "file"
     cluster.connect().open("/file").pwrite(b"x" * 32 * MIB, 0)
     with path.open("rb") as file:
+        for _ in range(2):  # Each must return its reservation.
+            assert len(os.pread(file.fileno(), 500 * MIB, 30 * MIB)) == 2 * MIB
         cluster.kill("server-0")
         with ThreadPoolExecutor(16) as executor:
             reads = [
-                executor.submit(os.pread, file.fileno(), 16 * MIB, index * MIB)
-                for index in range(16)
+                executor.submit(os.pread, file.fileno(), length, index * MIB) for index in range(16)
             ]
-    assert all(read.exception() or len(read.result()) == 16 * MIB for read in reads)
+    for index, read in enumerate(reads):
+        assert read.exception() or len(read.result()) == min(length, (32 - index) * MIB)
 
 
 @expect_failure("N44: the kernel computes the offset from its cached size")

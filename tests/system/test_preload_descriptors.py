@@ -2,9 +2,8 @@
 
 import contextlib
 import fcntl
-import os
 import re
-import struct
+import signal
 import subprocess
 from pathlib import Path
 
@@ -15,8 +14,22 @@ from harness.mount_scripts import run_script, start_script
 from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
-ANNOUNCE_DUPLICATE, END_DUPLICATE = 0xD766, 0x4008D767  # From src/preload/protocol.h.
 WITH_SIZE_LIMIT = ("prlimit", f"--fsize={1 << 40}")  # A short write then bypasses the kernel.
+THREADS_THAT_DEFER_HANDLERS = pytest.mark.parametrize(
+    "threads",
+    [
+        "single",
+        "worker",
+        pytest.param(
+            "threaded",
+            marks=pytest.mark.xfail(
+                reason="N153: the main thread of several runs handlers in mid-call",
+                strict=False,
+                raises=subprocess.CalledProcessError,
+            ),
+        ),
+    ],
+)
 
 
 def run_shared_descriptor(mode, directory, prefix=(), threads="single"):
@@ -57,12 +70,11 @@ def test_write_stays_in_its_file_during_dup2(mounts, mode, prefix):
     run_shared_descriptor(mode, mounts[0], prefix)
 
 
-@pytest.mark.xfail(reason="N31: the holder of an fcntl lock gets no duplicate", strict=False)
 def test_write_of_a_lock_holder_finishes_during_dup2(mounts):
     run_shared_descriptor("replace_in_locked_write", mounts[0])
 
 
-@pytest.mark.parametrize("threads", ["single", "threaded"])
+@pytest.mark.parametrize("threads", ["single", "threaded", "worker"])
 @pytest.mark.parametrize(
     "mode", ["jump", "jump_after_sigint", "jump_in_overwrite", "jump_in_append"]
 )
@@ -70,17 +82,29 @@ def test_write_ends_when_a_signal_handler_jumps_out_of_it(mounts, mode, threads)
     run_shared_descriptor(mode, mounts[0], threads=threads)
 
 
-@pytest.mark.parametrize(
-    "threads",
-    [
-        "single",
-        pytest.param(
-            "threaded", marks=pytest.mark.xfail(reason="N153: it runs in mid-call", strict=False)
-        ),
-    ],
-)
+@THREADS_THAT_DEFER_HANDLERS
 def test_write_of_a_signal_handler_follows_no_hole(mounts, threads):
     run_shared_descriptor("write_in_handler", mounts[0], threads=threads)
+
+
+@THREADS_THAT_DEFER_HANDLERS
+def test_write_finishes_during_the_dup2_of_a_signal_handler(mounts, threads):
+    run_shared_descriptor("replace_in_handler", mounts[0], threads=threads)
+
+
+def test_deferred_signal_handler_does_not_replace_errno(cluster, start_mount):
+    source = """
+        libc.signal(signal.SIGUSR1, libc.fchdir)  # It sets errno to EBADF.
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        wait_for_test()
+        assert get_error_number(os.write, descriptor, b"x") in {errno.EIO, errno.ETIMEDOUT}
+    """
+    path = start_mount(cluster.config_path, "--timeout=3s").path / "file"
+    with start_script(LDFS_RUN, source, path) as script:
+        cluster.pause(*cluster.get_node_names("server"))
+        resume_until_transfer(script)
+        script.send_signal(signal.SIGUSR1)
+        assert script.wait(DEFAULT_TIMEOUT) == 0
 
 
 def test_signal_handler_passes_no_blocked_signals_to_a_program(mounts):
@@ -109,32 +133,58 @@ def test_append_diverts_no_signal_to_another_thread(cluster, mounts):
 
 
 @pytest.mark.parametrize("length", [1, 20 << 20])
-@pytest.mark.parametrize("replacement", ["none", "other", "file"])
-def test_write_survives_the_loss_of_its_duplicate(cluster, mounts, replacement, length):
+@pytest.mark.parametrize("call", ["close", "dup2", "dup3", "fclose", "freopen"])
+def test_write_survives_the_replacement_of_its_descriptor(cluster, mounts, call, length):
     source = """
         os.chdir(sys.argv[1])
-        replacement, length, counts = sys.argv[2], int(sys.argv[3]), []
+        length, counts = int(sys.argv[3]), []
         descriptor = os.open("file", os.O_WRONLY | os.O_CREAT | os.O_APPEND * (length == 1))
-        other = os.open(replacement, os.O_WRONLY | os.O_CREAT)
+        copy, other = os.dup(descriptor), os.open("other", os.O_WRONLY | os.O_CREAT)
+        libc.fdopen.restype = ctypes.c_void_p
+        stream = ctypes.c_void_p(libc.fdopen(descriptor, b"w"))
+        calls = {
+            "close": lambda: os.close(descriptor),
+            "dup2": lambda: os.dup2(other, descriptor),
+            "dup3": lambda: os.dup2(other, descriptor, inheritable=False),
+            "fclose": lambda: libc.fclose(stream),
+            "freopen": lambda: libc.freopen(b"other", b"r+", stream),
+        }
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
         thread = threading.Thread(target=lambda: counts.append(os.write(descriptor, b"x" * length)))
         wait_for_test()
         thread.start()
         wait_for_test()
-        assert os.readlink("/proc/self/fd/32").endswith("/file")
-        if replacement == "none":
-            os.closerange(32, 100)
-        else:
-            os.dup2(other, 32)
-        wait_for_test()
+        threading.Timer(0.1, print).start()  # This resumes the servers.
+        calls[sys.argv[2]]()
         thread.join()
-        assert counts == [length] == [os.lseek(descriptor, 0, os.SEEK_CUR)]
-        assert replacement == "none" or os.lseek(32, 0, os.SEEK_CUR) == 0
+        assert counts == [length] == [os.lseek(copy, 0, os.SEEK_CUR)]
+        assert os.lseek(other, 0, os.SEEK_CUR) == os.fstat(other).st_size == 0
+        fcntl.lockf(os.open(sys.argv[4], os.O_WRONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
     """
-    with start_script(LDFS_RUN, source, mounts[0], replacement, length) as script:
+    with start_script(LDFS_RUN, source, mounts[0], call, length, mounts[1] / "file") as script:
         run_step_during_transfer(cluster, script)
-        script.resume()
         assert script.wait(DEFAULT_TIMEOUT) == 0
     assert (mounts[1] / "file").read_bytes().count(b"x") == length
+
+
+def test_child_process_does_not_wait_for_a_write_of_its_parent(cluster, mounts):
+    source = """
+        import subprocess, time
+
+        os.dup2(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
+        wait_for_test()
+        threading.Thread(target=os.write, args=(2, b"x")).start()
+        wait_for_test()
+        start_time = time.monotonic()
+        for hook in (None, os.getpid):  # vfork() and fork().
+            subprocess.run("true", stderr=subprocess.DEVNULL, preexec_fn=hook, check=True)
+        is_prompt = time.monotonic() - start_time < 30 and threading.active_count() == 2
+        print()
+        assert is_prompt
+    """
+    with start_script(LDFS_RUN, source, mounts[0] / "file") as script:
+        run_step_during_transfer(cluster, script)
+        assert script.wait(DEFAULT_TIMEOUT) == 0
 
 
 @pytest.mark.parametrize("call", ["execve", "close_range", "close", "reopen"])
@@ -153,7 +203,7 @@ def test_only_its_own_close_ends_a_lock_that_is_taken_during_an_append(cluster, 
         elif sys.argv[2] == "close_range":
             os.closerange(descriptor + 1, 100)
         else:
-            os.close(descriptor)
+            os.closerange(descriptor, descriptor + 1)  # close() would wait for the append.
         if second:
             fcntl.lockf(second, fcntl.LOCK_EX)
         wait_for_test()
@@ -190,16 +240,8 @@ def is_locked(path):
         ("close_range lock", "close", False),
         ("lock close_range close", "", False),
         ("lock close ofd_unlock", "", False),
-        pytest.param(
-            "close_range lock close",
-            "",
-            False,
-            marks=pytest.mark.xfail(
-                reason="N171: it equals close, lock, close_range",
-                strict=True,
-                raises=AssertionError,
-            ),
-        ),
+        ("close_range lock close", "", False),
+        ("lock close execve", "", False),
     ],
 )
 def test_lock_follows_the_closes_during_an_append(
@@ -239,45 +281,6 @@ def test_lock_follows_the_closes_during_an_append(
         assert is_locked(mounts[1] / "file") == expects_lock
 
 
-@pytest.mark.xfail(reason="N171: nothing ends the announcement", strict=True, raises=AssertionError)
-def test_close_ends_a_lock_after_an_abandoned_announcement(mounts):
-    with (mounts[0] / "file").open("ab") as file:
-        # As after another thread's execve() during a write of the main thread, whose id it takes.
-        fcntl.ioctl(file, ANNOUNCE_DUPLICATE)
-        os.close(os.dup(file.fileno()))
-        fcntl.lockf(file, fcntl.LOCK_EX)
-        os.close(os.dup(file.fileno()))
-        assert not is_locked(mounts[1] / "file")
-
-
-@pytest.mark.parametrize("report_order", ["before_flush", "after_flush"])
-def test_loss_of_one_of_two_duplicates_keeps_the_lock(mounts, report_order):
-    source = f"""
-        from concurrent.futures import ThreadPoolExecutor
-
-        def end_duplicate(announcement_id, descriptor):
-            fcntl.ioctl(local, {END_DUPLICATE}, struct.pack("Ii", announcement_id, descriptor))
-
-        local, remote = (os.open(path, os.O_WRONLY | os.O_CREAT) for path in sys.argv[1:3])
-        executor = ThreadPoolExecutor(1)
-        intact_id = fcntl.ioctl(local, {ANNOUNCE_DUPLICATE})
-        lost_id = executor.submit(fcntl.ioctl, local, {ANNOUNCE_DUPLICATE}).result()
-        intact, lost = os.dup(local), os.dup(local)
-        fcntl.lockf(local, fcntl.LOCK_EX)
-        if sys.argv[3] == "before_flush":
-            end_duplicate(lost_id, -1)
-        os.close(lost)
-        if sys.argv[3] == "after_flush":
-            end_duplicate(lost_id, -1)
-        end_duplicate(intact_id, intact)
-        os.close(intact)
-        assert get_error_number(fcntl.lockf, remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        os.close(os.dup(local))
-        fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    """
-    run_script([], source, *(mount / "file" for mount in mounts), report_order)
-
-
 def test_append_releases_no_lock_that_follows_a_close(mounts):
     source = """
         def append_bytes():
@@ -296,48 +299,6 @@ def test_append_releases_no_lock_that_follows_a_close(mounts):
             os.close(copy)
     """
     run_script(LDFS_RUN, source, *(mount / "file" for mount in mounts))
-
-
-def test_nested_closes_of_duplicates_keep_the_lock(mounts):
-    with (mounts[0] / "file").open("ab") as local, (mounts[1] / "file").open("ab") as remote:
-        fcntl.lockf(local, fcntl.LOCK_EX)
-        # A signal handler's append ends between the outer call's announcement and its close.
-        outer, inner = os.dup(local.fileno()), os.dup(local.fileno())
-        for descriptor in (outer, inner, inner):
-            fcntl.ioctl(descriptor, END_DUPLICATE, struct.pack("Ii", 0, descriptor))
-        os.close(inner)
-        os.close(outer)
-        with pytest.raises(BlockingIOError):
-            fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        os.close(os.dup(local.fileno()))
-        fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
-
-
-def test_exit_after_the_announcement_of_a_duplicate_ends_the_lock(mounts):
-    source = f"""
-        local, remote = (os.open(path, os.O_WRONLY | os.O_CREAT) for path in sys.argv[1:])
-        if os.fork() == 0:
-            assert fcntl.ioctl(local, {ANNOUNCE_DUPLICATE}) > 0
-            fcntl.lockf(local, fcntl.LOCK_EX)
-            os._exit(0)
-        assert os.wait()[1] == 0
-        fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    """
-    run_script([], source, *(mount / "file" for mount in mounts))
-
-
-def test_loss_of_a_duplicate_just_before_its_close_keeps_the_lock(mounts):
-    source = f"""
-        local, remote = (os.open(path, os.O_WRONLY | os.O_CREAT) for path in sys.argv[1:])
-        announcement_id, duplicate = fcntl.ioctl(local, {ANNOUNCE_DUPLICATE}), os.dup(local)
-        fcntl.lockf(local, fcntl.LOCK_EX)
-        fcntl.ioctl(duplicate, {END_DUPLICATE}, struct.pack("Ii", announcement_id, duplicate))
-        thread = threading.Thread(target=os.close, args=[duplicate])  # As its execve() would.
-        thread.start()
-        thread.join()
-        assert get_error_number(fcntl.lockf, remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    """
-    run_script([], source, *(mount / "file" for mount in mounts))
 
 
 def test_exec_during_an_append_keeps_the_fcntl_lock(cluster, mounts):
