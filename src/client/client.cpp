@@ -70,6 +70,12 @@ bool needs_lock_check(const FileHandle& file, const IoOptions& options) {
   return file.description && !file.description->lock_keys.empty() && !options.are_locks_checked;
 }
 
+// For a call that has started, since EACCES would promise that nothing was written.
+Task<Status> reconfirm_locks(LockClient& locks, const LockKeySet& keys, TimePoint deadline) {
+  const Status status = co_await locks.confirm_locks(keys, deadline);
+  co_return get_errno(status) == EACCES ? make_status(EIO, get_message(status)) : status;
+}
+
 }  // namespace
 
 struct Client::Components {
@@ -126,12 +132,12 @@ Task<Result> Client::run_under_locks(Task<Result> (Client::*call)(Parameters...)
   locked_options.timeout = deadline - components_->clock.now();
   locked_options.is_caller_alive = [&] { return locks.are_locks_valid(keys) && is_caller_alive(); };
   locked_options.confirm_locks = [&](TimePoint piece_deadline) {
-    return locks.confirm_locks(keys, piece_deadline);
+    return reconfirm_locks(locks, keys, piece_deadline);
   };
   locked_options.are_locks_checked = true;
   Result result = co_await (this->*call)(file, arguments..., std::move(locked_options));
   LDFS_CO_RETURN_IF_ERROR(
-      add_context(co_await locks.confirm_locks(keys, deadline), describe_file(file)));
+      add_context(co_await reconfirm_locks(locks, keys, deadline), describe_file(file)));
   if (get_errno(get_status(result)) == ECANCELED && is_caller_alive()) {
     co_return make_error(ETIMEDOUT, "{}: no manager confirmed the lock in time",
                          describe_file(file));

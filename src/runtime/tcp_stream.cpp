@@ -11,14 +11,24 @@
 #include "runtime/page_sender.h"
 
 namespace ldfs {
+namespace {
+
+// Callers would take an errno such as a firewall's EACCES for an answer of the peer.
+Status convert_socket_error(const Status& status) {
+  const int error_number = get_errno(status);
+  if (status.ok() || error_number == ECONNREFUSED || error_number == ECONNRESET) return status;
+  return make_status(EHOSTUNREACH, get_message(status));
+}
+
+}  // namespace
 
 void TcpStream::attach_socket(StatusOr<FileDescriptor> socket) {
-  error_ = socket.status();
+  error_ = convert_socket_error(socket.status());
   if (socket.ok()) {
     socket_ = *std::move(socket);
     auto watch = loop_->watch_descriptor(socket_.get(), get_requested_events(),
                                          [this](uint32_t events) { handle_events(events); });
-    error_ = watch.status();
+    error_ = convert_socket_error(watch.status());
     if (watch.ok()) watch_ = *std::move(watch);
   }
   update_events();
@@ -133,7 +143,8 @@ void TcpStream::handle_events(uint32_t events) {
 }
 
 Status TcpStream::record_error(int error_number) {
-  error_.Update(make_status(error_number, std::generic_category().message(error_number)));
+  error_.Update(convert_socket_error(
+      make_status(error_number, std::generic_category().message(error_number))));
   return error_;
 }
 

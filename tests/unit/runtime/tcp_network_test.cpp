@@ -4,6 +4,7 @@
 
 #include "common/file_descriptor.h"
 #include "runtime/event_loop.h"
+#include "runtime/tcp_stream.h"
 
 namespace ldfs {
 namespace {
@@ -42,6 +43,20 @@ std::vector<std::string> list_congestion_controls(int (*get_address)(int, sockad
     names.push_back(get_congestion_control(descriptor));
   }
   return names;
+}
+
+TEST(TcpNetworkTest, SocketErrorsResembleNoAnswerOfAPeer) {
+  const std::unique_ptr<EventLoop> loop = EventLoop::create().value();
+  const auto read_from = [&](StatusOr<FileDescriptor> socket) {
+    TcpStream stream(*loop);
+    stream.attach_socket(std::move(socket));
+    std::array<char, 1> buffer{};
+    return stream.read(buffer).status();
+  };
+  EXPECT_EQ(read_from(make_error(EACCES, "prohibited")), make_error(EHOSTUNREACH, "prohibited"));
+  // recv() gives ENOTCONN.
+  EXPECT_EQ(get_errno(read_from(FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)))),
+            EHOSTUNREACH);
 }
 
 // It can fail only on a host whose default is BBR.
