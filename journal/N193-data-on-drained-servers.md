@@ -12,4 +12,8 @@
 
 **Cost.** If a failure leaves fewer than `replicas` domains with an active server, writes wait, although a drained server runs. `ldfs server resume` ends that, and status says so.
 
+**Why the cost stays.** 0.3.0 kept writing in that case. But the return of `drain` tells the operator that the disk may be discarded, and nothing can withdraw that statement:
+the cluster does not learn when a disk is pulled. A copy placed there afterwards is no copy, so a write would be confirmed with fewer than `replicas`. Admitting one drained member beside an active one
+has the same fault, and only needs one more lost disk. So the operator must withdraw the drain.
+
 **Tests.** `RetiredServerTest.ShutdownMovesNoDataOntoDrainedServers`, `RetiredServerTest.StatusNames*`.

@@ -81,6 +81,9 @@ ServerNode& SimulatedCluster::add_server() {
   ServerOptions server = options_.server;
   server.cluster_key = cluster_key_;
   server.name = server.failure_domain = fmt::format("server-{}", servers_.size());
+  if (options_.rack_count != 0) {
+    server.failure_domain = fmt::format("rack-{}", servers_.size() % options_.rack_count);
+  }
   server.listen_address = server.advertised_address = get_node_address(server.name);
   server.manager_addresses = manager_addresses_;
   return start_node(

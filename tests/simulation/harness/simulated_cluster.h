@@ -17,6 +17,8 @@ struct ClusterOptions {
   uint64_t seed = 1;
   uint32_t server_count = 3;
   uint32_t manager_count = 1;
+  // The servers take turns among this many failure domains. With 0, each has its own.
+  uint32_t rack_count = 0;
   ServerOptions server{.store = {.capacity_bytes = 16 * kMiB,
                                  .memory_budget_bytes = 4 * kMiB,
                                  .segment_bytes = 64 * kKiB}};

@@ -44,6 +44,16 @@ TEST_P(LastingFaultTest, SingleCallsBypassABrokenServerLink) {
   heal_network();
 }
 
+// The earlier faults make the groups avoid their spares.
+TEST_P(LastingFaultTest, CallsBypassALinkFaultThatMoves) {
+  for (size_t index = 0; index < 4; ++index) {
+    get_network().heal_all();
+    break_link(get_server(index % 3), get_server((index + 1) % 3));
+    EXPECT_EQ(get_simulator().run_task(write_and_read(file_, list_records(file_))), OkStatus());
+    run_for(4s);
+  }
+}
+
 TEST_P(LastingFaultTest, CheckpointsBypassAServerThatReachesNoOther) {
   break_server_links(0);
   run_checkpoints();
