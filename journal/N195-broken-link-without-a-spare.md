@@ -18,7 +18,13 @@ named no problem. An independent test found both.
 
 **Cost.** The first reads across the link wait for 12 s. A heartbeat has one more field for each peer.
 
-**Open.** With two copies, if the primary then fails too, its groups wait for it; 0.3.0 served them. No other server can seal its epoch. A second read-only
-epoch beside it would be safe, but the map would have to keep the unsealed members for the next writable one. The fix stays, since the old bug needed only one fault.
+**Regression, fixed.** With two copies, the read-only epoch has one member. If that failed too, no other server could seal the epoch, so its groups waited; 0.3.0 served them.
+A read-only successor now needs no seal: its member is provably current, and no write happens in either epoch. The entry keeps the unsealed primary, which the next writable epoch must seal.
+So while that server is down and not removed, writes wait even with a new spare; in 0.3.0 they did not. That is inherent, since it may be cut off and still serve reads.
+The recovery journals lack the list, so `manager recover` assumes all members after a second read-only epoch. A first version kept the list in writable epochs,
+and groups then stayed read-only for a server that had left them; the test with two disks found that.
 
-**Tests.** `MissingSpareTest.*`, `ThirdCopyTest.*`, and `SecondCopyTest.KnownFailure*` for the rest.
+**Not a bug.** A tester saw "writes and health" return 34 s after the link's repair, if a server had restarted during the cut. Timed separately on the real programs, all writes and health `ok`
+return in 0.8 s. The other 33 s pass until the server that failed its probes gets its primary roles back.
+
+**Tests.** `MissingSpareTest.*`, `SecondCopyTest.*`.

@@ -9,7 +9,7 @@
 **Fix.** With three replicas it has two, which confirm each other's reads. If either fails or their link stalls for 1 s,
 the successor has one.
 
-**Failed or rejected.** A successor without a seal would need a stored list of unsealed members.
+**Failed or rejected.** A successor without a seal would need a stored list of unsealed members. [N195](N195-broken-link-without-a-spare.md) added one later.
 
 **Cost.** A confirmation for each read in that epoch.
 

@@ -140,7 +140,10 @@ Task<Status> EpochChanger::seal_epoch(Change& change) {
       change.is_handover |= !group.members.empty() && answer->first == group.members.front();
     }
   }
-  if (is_epoch_sealed(group, list_senders(change.seals), change.context.view)) co_return OkStatus();
+  if (change.plan.members.empty() ||
+      are_all_epochs_sealed(group, list_senders(change.seals), change.context.view)) {
+    co_return OkStatus();
+  }
   co_return make_error(EHOSTDOWN, "too few members sealed epoch {}", group.epoch);
 }
 
@@ -156,7 +159,11 @@ Task<Status> EpochChanger::start_read_only_epoch(Change& change) {
   const size_t max_count = group.is_writable() && change.context.replicas > 2 ? 2 : 1;
   members.resize(std::min(members.size(), max_count));
   hit_probe<"manager.read_only_epoch">();
-  co_return co_await commit_successor(change, make_read_only_successor(group, members));
+  GroupEntry successor = make_read_only_successor(group, members);
+  successor.unsealed_primaries =
+      list_unsealed_primaries(group, list_senders(change.seals), change.context.view);
+  if (!successor.unsealed_primaries.empty()) hit_probe<"manager.unsealed_primary">();
+  co_return co_await commit_successor(change, std::move(successor));
 }
 
 Task<Status> EpochChanger::start_writable_epoch(Change& change) {

@@ -39,6 +39,7 @@ void start_next_epoch(GroupEntry& group, const std::vector<Member>& members) {
   group.is_backfill_deferred = false;
   group.is_lost = false;
   group.awaits_copy = false;
+  group.unsealed_primaries.clear();
 }
 
 }  // namespace
@@ -53,6 +54,23 @@ bool is_epoch_sealed(const GroupEntry& group, const std::vector<Member>& senders
                      const ClusterView& view) {
   return std::ranges::find_first_of(senders, group.members) != senders.end() ||
          covers_remaining_disks(group.members, senders, view);
+}
+
+bool are_all_epochs_sealed(const GroupEntry& group, const std::vector<Member>& senders,
+                           const ClusterView& view) {
+  return is_epoch_sealed(group, senders, view) &&
+         covers_remaining_disks(group.unsealed_primaries, senders, view);
+}
+
+std::vector<Member> list_unsealed_primaries(const GroupEntry& group,
+                                            const std::vector<Member>& senders,
+                                            const ClusterView& view) {
+  std::vector<Member> primaries = group.unsealed_primaries;
+  if (!is_epoch_sealed(group, senders, view) && !contains_disk(primaries, group.members.front())) {
+    primaries.push_back(group.members.front());
+  }
+  std::erase_if(primaries, [&](const Member& primary) { return contains_disk(senders, primary); });
+  return primaries;
 }
 
 bool can_fix_end_index(const GroupEntry& group, const std::vector<Member>& senders,

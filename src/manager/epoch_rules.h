@@ -16,6 +16,14 @@ bool can_join_epoch(const GroupEntry& group, const ClusterView& view, ServerId s
 // Whether `group.epoch` can commit and confirm nothing more once `senders` have sealed it.
 bool is_epoch_sealed(const GroupEntry& group, const std::vector<Member>& senders,
                      const ClusterView& view);
+// The same for all epochs of `group`. Only a writable successor needs that: read-only epochs serve
+// the same data, and each of their candidates proves that `group.write_epoch` is sealed.
+bool are_all_epochs_sealed(const GroupEntry& group, const std::vector<Member>& senders,
+                           const ClusterView& view);
+// Returns the `unsealed_primaries` of a read-only successor of `group`.
+std::vector<Member> list_unsealed_primaries(const GroupEntry& group,
+                                            const std::vector<Member>& senders,
+                                            const ClusterView& view);
 // Whether one of `senders` is sure to hold every committed record of `group.write_epoch`.
 bool can_fix_end_index(const GroupEntry& group, const std::vector<Member>& senders,
                        const ClusterView& view);

@@ -399,7 +399,9 @@ bool choose_servers_to_seal(const PlanningContext& context, EpochPlan& plan) {
     const bool has_successor =
         plan.members.empty() ? !list_read_only_candidates(group, expected_answers, view).empty()
                              : plan.discards_data || can_fix_end_index(group, senders, view);
-    if (has_successor && is_epoch_sealed(group, senders, view)) return true;
+    const bool may_omit_seals = plan.members.empty() && !needs_trusted;
+    if (has_successor && (may_omit_seals || are_all_epochs_sealed(group, senders, view)))
+      return true;
   }
   return false;
 }
@@ -497,13 +499,15 @@ std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
   } else if (is_epoch_running(context.group, context.view)) {
     return std::nullopt;
   }
-  if (plan.members.empty()) {
-    if (!needs_read_only_epoch(context)) return std::nullopt;
-  } else {
+  if (!plan.members.empty()) {
     plan.discards_data = context.accepts_data_loss && is_data_lost(context.group, context.view);
     if (!plan.discards_data && !needs_writable_epoch(context, plan.members)) return std::nullopt;
+    if (!choose_servers_to_seal(context, plan)) plan = {.is_retry = plan.is_retry};
   }
-  if (!choose_servers_to_seal(context, plan)) return std::nullopt;
+  if (plan.members.empty() &&
+      !(needs_read_only_epoch(context) && choose_servers_to_seal(context, plan))) {
+    return std::nullopt;
+  }
   plan_tail_discard(context, plan);
   plan.defers_backfill = can_members_defer(context, plan.members);
   plan.is_failover = std::ranges::any_of(context.group.members, [&](const Member& member) {

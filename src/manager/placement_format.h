@@ -46,6 +46,7 @@ struct StoredPlacementGroup {
   StoredGroup group;
   Epoch failover_epoch = 0;
   bool awaits_copy = false;
+  std::vector<StoredMember> unsealed_primaries;
 };
 
 struct StoredTargetServer {

@@ -62,6 +62,7 @@ Status decode_groups(const std::vector<KeyValue>& pairs, std::vector<GroupEntry>
     GroupEntry& group = groups.emplace_back(convert_from_stored(stored->group));
     group.failover_epoch = stored->failover_epoch;
     group.awaits_copy = stored->awaits_copy;
+    group.unsealed_primaries = convert_members<Member>(stored->unsealed_primaries);
   }
   return OkStatus();
 }
@@ -122,10 +123,11 @@ std::vector<Transaction::Put> make_puts(const StateChange& change) {
                     encode(convert_to_stored(*change.server))});
   }
   if (change.group) {
-    puts.push_back(
-        {make_key(kGroupDirectory, change.group->id),
-         encode(StoredPlacementGroup{convert_to_stored(*change.group), change.group->failover_epoch,
-                                     change.group->awaits_copy})});
+    puts.push_back({make_key(kGroupDirectory, change.group->id),
+                    encode(StoredPlacementGroup{
+                        convert_to_stored(*change.group), change.group->failover_epoch,
+                        change.group->awaits_copy,
+                        convert_members<StoredMember>(change.group->unsealed_primaries)})});
   }
   if (change.targets) {
     puts.push_back({kTargetsKey, encode(convert_to_stored(*change.targets))});

@@ -115,6 +115,8 @@ class StatusBuilder {
     } else if (!group.is_writable() || live_domains_.size() < status_.replicas) {
       ++counts.read_only;
       read_only_group_ = &group;
+      for (const Member& primary : group.unsealed_primaries)
+        ++waiting_group_counts_[primary.server];
     } else if (!has_all_copies(group)) {
       ++counts.degraded;
     } else if (!is_on_target(group)) {
@@ -130,7 +132,9 @@ class StatusBuilder {
       const ServerView& server = view_[member.server];
       if (!server.has_disk(member)) continue;
       senders.push_back(server.heartbeat.sender);
-      may_be_complete |= server.find_report(group) == nullptr || server.is_complete(group);
+      if (server.find_report(group) != nullptr && !server.is_complete(group)) continue;
+      if (server.is_running(member) && can_join_epoch(group, view_, member.server)) return true;
+      may_be_complete = true;
     }
     const Member& primary = group.members.front();
     return may_be_complete && is_epoch_sealed(group, senders, view_) &&

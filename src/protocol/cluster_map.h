@@ -67,6 +67,8 @@ struct GroupEntry {
   // This writable epoch began without a complete member. It takes no record until a manager
   // clears this, so until then it can end empty without the disks of its members.
   bool awaits_copy = false;
+  // Of earlier read-only epochs. They may still serve reads, so the next writable epoch seals them.
+  std::vector<Member> unsealed_primaries;
 
   bool operator==(const GroupEntry&) const = default;
   bool is_writable() const { return epoch != 0 && epoch == write_epoch; }

@@ -5,17 +5,6 @@
 namespace ldfs {
 namespace {
 
-template <typename To, typename From>
-std::vector<To> convert_members(const std::vector<From>& members) {
-  std::vector<To> converted;
-  converted.reserve(members.size());
-  for (const From& member : members) {
-    converted.push_back(
-        {.server = member.server, .boot_id = member.boot_id, .disk_id = member.disk_id});
-  }
-  return converted;
-}
-
 // For elements of two fields.
 template <typename To, typename From>
 std::vector<To> convert_pairs(const std::vector<From>& pairs) {

@@ -62,6 +62,17 @@ struct StoredGroup {
 struct GroupEntry;
 struct ServerEntry;
 
+template <typename To, typename From>
+std::vector<To> convert_members(const std::vector<From>& members) {
+  std::vector<To> converted;
+  converted.reserve(members.size());
+  for (const From& member : members) {
+    converted.push_back(
+        {.server = member.server, .boot_id = member.boot_id, .disk_id = member.disk_id});
+  }
+  return converted;
+}
+
 StoredServer convert_to_stored(const ServerEntry& server);
 StoredGroup convert_to_stored(const GroupEntry& group);
 GroupEntry convert_from_stored(const StoredGroup& group);

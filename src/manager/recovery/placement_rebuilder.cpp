@@ -74,6 +74,8 @@ void start_unserved_epoch(GroupEntry& group, const std::set<ServerId>& present_s
     member.boot_id = 0;
     group.members = {member};
   }
+  // The journals omit this list, which only a second read-only epoch can have.
+  if (group.epoch > group.write_epoch + 1) group.unsealed_primaries = group.write_members;
   group.epoch += kEpochMargin;
 }
 
