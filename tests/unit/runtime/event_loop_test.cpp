@@ -119,7 +119,9 @@ TEST_F(EventLoopTest, ReportsInvalidAddressThroughRead) {
   stream->set_handlers([&] { loop_->stop(); }, {});
   loop_->run();
   char byte = 0;
-  EXPECT_EQ(get_errno(stream->read({&byte, 1}).status()), EINVAL);
+  const Status status = stream->read({&byte, 1}).status();
+  EXPECT_EQ(get_errno(status), EHOSTUNREACH);
+  EXPECT_TRUE(get_message(status).starts_with("invalid address")) << status;
 }
 
 TEST_F(EventLoopTest, ResumesAcceptingAfterDescriptorExhaustion) {
