@@ -60,6 +60,10 @@ Access File::make_access(const DataCall& call) {
   Pattern memory = decode_memory(call);
   int64_t position = view_.convert_to_position(call.offset);
   if (call.positioning == Positioning::kIndividual) {
+    if (needs_seek_) {
+      throw_with_message(MPI_ERR_IO,
+                         "a failed call has advanced the file pointer; set it with MPI_File_seek");
+    }
     position = position_.fetch_add(memory.get_size());
   } else if (call.positioning == Positioning::kShared) {
     position = shared_pointer_.advance(memory.get_size());
@@ -73,9 +77,13 @@ Access File::make_access_at(Operation operation, Pattern memory, int64_t positio
   return access;
 }
 
-void File::record_result(const Access& access, const auto& transfer) {
+void File::record_result(const DataCall& call, const Access& access, const auto& transfer) {
   const SavedError error = save_error(transfer);
   failures_.add_result(access, error);
+  if (error.error_class != MPI_SUCCESS && call.positioning == Positioning::kIndividual &&
+      access.get_length() > 0) {
+    needs_seek_ = true;
+  }
   check_io_result(error);
 }
 
@@ -102,7 +110,7 @@ MPI_Request File::start_transfer(DataCall call) {
   call.is_nonblocking = true;
   MPI_Request handle = MPI_REQUEST_NULL;
   // The transfer records the result of its own I/O.
-  record_result(make_empty_access(call), [&] {
+  record_result(call, make_empty_access(call), [&] {
     const auto transfer = std::make_shared<BackgroundTransfer>(file_, failures_, make_access(call));
     handle = create_request(transfer, error_target_)->handle;
     // The wait or test call reports this refusal, like any I/O error.
@@ -126,7 +134,7 @@ int64_t File::finish_transfer(const DataCall& call, const Pattern& memory, int64
 int64_t File::transfer(const DataCall& call) {
   Access access = make_empty_access(call);
   int64_t byte_count = 0;
-  record_result(access, [&] {
+  record_result(call, access, [&] {
     access = make_access(call);
     byte_count = transfer_independently(file_, access);
   });
@@ -136,7 +144,7 @@ int64_t File::transfer(const DataCall& call) {
 int64_t File::transfer_collectively(const DataCall& call) {
   Access access = make_empty_access(call);
   int64_t byte_count = 0;
-  record_result(access, [&] {
+  record_result(call, access, [&] {
     Pattern memory;
     int64_t position = 0;
     const bool is_ordered = call.positioning == Positioning::kShared;
@@ -275,6 +283,7 @@ void File::set_view(MPI_Offset displacement, MPI_Datatype elementary_type, MPI_D
   check_result(view_error_class_);
   view_ = std::move(view);
   position_ = 0;
+  needs_seek_ = false;
   if (info != MPI_INFO_NULL) PMPI_File_set_info(handle_, info);
 }
 
@@ -300,6 +309,7 @@ void File::seek(MPI_Offset offset, int whence) {
                                        whence == MPI_SEEK_CUR ? position_.load() : 0);
   check_condition(position >= 0, MPI_ERR_ARG);
   position_ = position;
+  needs_seek_ = false;
 }
 
 void File::seek_shared(MPI_Offset offset, int whence) {

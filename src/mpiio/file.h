@@ -75,7 +75,7 @@ class File {
   // Waits for the nonblocking calls that must precede the result.
   Access make_access_at(Operation operation, Pattern memory, int64_t position);
   // Runs the blocking transfer(), which sets `access` before its I/O, and records the result.
-  void record_result(const Access& access, const auto& transfer);
+  void record_result(const DataCall& call, const Access& access, const auto& transfer);
   // Throws `error`, or aborts the job if the caller is HDF5 or PnetCDF.
   void check_io_result(const SavedError& error) const;
   // Waits for the nonblocking calls, and throws if an earlier call has left the file incomplete.
@@ -102,6 +102,8 @@ class File {
   // A program that ignores a failed set_view() must not write through the previous view.
   int view_error_class_ = MPI_SUCCESS;
   std::atomic<int64_t> position_;
+  // A program that repeats a failed call must not get the offset that follows it.
+  std::atomic<bool> needs_seek_ = false;
   SharedPointer shared_pointer_;
   std::once_flag hdf5_detection_flag_;
   bool is_used_by_hdf5_ = false;

@@ -14,6 +14,7 @@
 #include "common/file_descriptor.h"
 #include "common/thread_cancellation.h"
 #include "preload/fortran_guard.h"
+#include "preload/hdf5_guard.h"
 #include "preload/kernel_io.h"
 #include "preload/mapping_protocol.h"
 #include "preload/mount_lookup.h"
@@ -68,6 +69,7 @@ ssize_t run_io_call(const char* name, const void* caller, const IoCall& call, au
   if (*count < 0) {
     exit_if_fortran_call(name, call.descriptor, caller);
     exit_if_netcdf_call(name, call.descriptor, caller);
+    exit_if_hdf5_call(name, call.descriptor, caller);
   }
   return *count;
 }
@@ -101,7 +103,10 @@ int run_truncate(const char* name, const void* caller, int descriptor, off_t siz
   do {
     result = get_next_function<kInterposer>(name)(descriptor, size);
   } while (result < 0 && should_repeat_write(descriptor));
-  if (result < 0) exit_if_fortran_call(name, descriptor, caller);
+  if (result < 0) {
+    exit_if_fortran_call(name, descriptor, caller);
+    exit_if_hdf5_call(name, descriptor, caller);
+  }
   return result;
 }
 

@@ -19,10 +19,10 @@ namespace ldfs::preload {
 namespace {
 
 // For each GuardedLibrary, a constant of every copy, also a static one in a stripped program. The
-// last two are in error messages: a prefix of function names, and the MPI-IO driver's source file.
+// last two are in error messages: a prefix of function names, and the default driver's source file.
 constexpr auto kMarkers = std::to_array<std::string_view>(
     {"GFORTRAN_UNBUFFERED_PRECONNECTED", "fatal Fortran runtime error", "NetCDF: Not a valid ID",
-     "numpy.ndarray", "ncmpio_", "H5FDmpio.c"});
+     "numpy.ndarray", "ncmpio_", "H5FDsec2.c"});
 
 // Calls `visit` for each loaded object until it returns true.
 template <typename Visitor>
@@ -59,6 +59,40 @@ bool has_marker(const dl_phdr_info& object, std::string_view marker) {
            contains_marker(reinterpret_cast<unsigned char*>(object.dlpi_addr + segment.p_vaddr),
                            segment.p_filesz, marker);
   });
+}
+
+// Returns no bytes unless the segment is loaded and readable.
+std::span<const unsigned char> get_bytes(const dl_phdr_info& object, const ElfW(Phdr) & segment) {
+  if (segment.p_type != PT_LOAD || (segment.p_flags & PF_R) == 0) return {};
+  return {reinterpret_cast<unsigned char*>(object.dlpi_addr + segment.p_vaddr), segment.p_filesz};
+}
+
+// An H5FD_class_t has the driver's name before its callbacks.
+[[gnu::no_sanitize_address]] bool has_driver_callback(const dl_phdr_info& object,
+                                                      const char* driver_name, uintptr_t function) {
+  constexpr size_t kMaxClassWordCount = 48;
+  const std::string_view name(driver_name, std::strlen(driver_name) + 1);
+  const auto is_driver_name = [&](uintptr_t address) {
+    return std::ranges::any_of(get_segments(object), [&](const ElfW(Phdr) & segment) {
+      const std::span bytes = get_bytes(object, segment);
+      const uintptr_t offset = address - reinterpret_cast<uintptr_t>(bytes.data());
+      return offset < bytes.size() &&
+             contains_marker(&bytes[offset], std::min(name.size(), bytes.size() - offset), name);
+    });
+  };
+  for (const ElfW(Phdr) & segment : get_segments(object)) {
+    const std::span bytes = get_bytes(object, segment);
+    const size_t padding = -reinterpret_cast<uintptr_t>(bytes.data()) % sizeof(uintptr_t);
+    if (bytes.size() <= padding) continue;
+    const auto* const words = reinterpret_cast<const uintptr_t*>(&bytes[padding]);
+    for (size_t index = 0; index < (bytes.size() - padding) / sizeof(uintptr_t); ++index) {
+      if (words[index] != function) continue;
+      for (size_t distance = 1; distance <= std::min(index, kMaxClassWordCount); ++distance) {
+        if (is_driver_name(words[index - distance])) return true;
+      }
+    }
+  }
+  return false;
 }
 
 // Recorded at startup, because in an outage a page of a program on a mount can raise SIGBUS.
@@ -280,6 +314,14 @@ bool contains_library(const void* address, GuardedLibrary library) {
   if (is_in_program(address) && program.has_markers) return (*program.has_markers)[index];
   return test_object(
       address, [&](const dl_phdr_info& object) { return has_marker(object, kMarkers[index]); });
+}
+
+bool is_driver_function(const void* frame, const char* driver_name) {
+  const auto function =
+      reinterpret_cast<uintptr_t>(_Unwind_FindEnclosingFunction(const_cast<void*>(frame)));
+  return function != 0 && test_object(frame, [&](const dl_phdr_info& object) {
+           return has_driver_callback(object, driver_name, function);
+         });
 }
 
 }  // namespace ldfs::preload

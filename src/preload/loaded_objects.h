@@ -3,7 +3,7 @@
 
 namespace ldfs::preload {
 
-enum class GuardedLibrary { kGfortran, kFlang, kNetcdf, kNumpy, kPnetcdf, kParallelHdf5 };
+enum class GuardedLibrary { kGfortran, kFlang, kNetcdf, kNumpy, kPnetcdf, kHdf5 };
 
 // Returns a dlopen() handle of the library whose `symbol` the code at `caller` would use without
 // the preload library, or null.
@@ -21,5 +21,10 @@ void* find_symbol_beside(const void* address, const char* symbol);
 
 // Whether the program or library that holds `address` contains `library`. Allocates no memory.
 [[gnu::visibility("default")]] bool contains_library(const void* address, GuardedLibrary library);
+
+// Whether the function that holds the return address `frame` is a callback of the HDF5 driver
+// `driver_name`. This distinguishes a static HDF5 from the rest of its executable, even without
+// symbols. It reads the whole object, so test contains_library() first.
+[[gnu::visibility("default")]] bool is_driver_function(const void* frame, const char* driver_name);
 
 }  // namespace ldfs::preload

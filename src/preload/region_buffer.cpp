@@ -39,16 +39,20 @@ ListRange advance_window(ListRange previous, ListRange region) {
 }  // namespace
 
 int RegionBuffer::load_region(ListRange region, bool is_writable, char*& bytes) {
+  if (permanent_error_ != 0) return permanent_error_;
   if (contains_range(windows_[1].range, region)) std::swap(windows_[0], windows_[1]);
   if (!contains_range(windows_[0].range, region)) {
-    if (const int error_number = read_window(region)) return error_number;
+    if (const int error_number = read_window(region)) {
+      if (has_started_move_) permanent_error_ = error_number;
+      return error_number;
+    }
   }
   const bool can_add_region = modified_count_ < modified_regions_.size() &&
                               contains_range(windows_[0].range, modified_regions_[0]);
   if (is_writable && !can_add_region) write_modified_regions();
   last_region_ = region;
   bytes = windows_[0].bytes.get() + (region.offset - windows_[0].range.offset);
-  return write_error_;
+  return permanent_error_;
 }
 
 int RegionBuffer::read_window(ListRange region) {
@@ -92,12 +96,13 @@ void RegionBuffer::mark_modified() {
 }
 
 int RegionBuffer::move_bytes(ListRange source, uint64_t target_offset) {
+  has_started_move_ = true;
   const uint64_t part_size = std::min(source.length, kMaxWindowSize);
   const uint64_t lower_offset = std::min(source.offset, target_offset);
   const uint64_t distance = std::max(source.offset, target_offset) - lower_offset;
   const Bytes copy(static_cast<char*>(std::malloc(part_size)));
   for (uint64_t moved_count = 0; moved_count < source.length; moved_count += part_size) {
-    if (!copy) return ENOMEM;
+    if (!copy) return permanent_error_ = ENOMEM;
     const uint64_t length = std::min(part_size, source.length - moved_count);
     const uint64_t position =
         target_offset > source.offset ? source.length - moved_count - length : moved_count;
@@ -120,18 +125,20 @@ int RegionBuffer::move_bytes(ListRange source, uint64_t target_offset) {
 
 int RegionBuffer::write_modified_regions() {
   const size_t count = std::exchange(modified_count_, 0);
+  if (permanent_error_ != 0) return permanent_error_;
   if (count > 0 && TEMP_FAILURE_RETRY(ldfs_preload_transfer_list(
                        descriptor_, Operation::kWrite, modified_regions_.data(), count,
                        modified_bytes_.data(), count)) < 0) {
-    write_error_ = errno;
+    permanent_error_ = errno;
   }
-  return write_error_;
+  return permanent_error_;
 }
 
 int RegionBuffer::synchronize_file() {
   write_modified_regions();
   windows_ = {};
-  return write_error_;
+  has_started_move_ = false;
+  return permanent_error_;
 }
 
 }  // namespace ldfs::preload

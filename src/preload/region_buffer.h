@@ -12,7 +12,8 @@ namespace ldfs::preload {
 //
 // It reads little around an isolated region, and more the longer the accesses stay sequential. It
 // writes only the modified regions. The methods return 0 or an errno. After a failed read the call
-// can be repeated; after a failed write every call fails.
+// can be repeated; after a failed write every call fails. So it does after a failed read between
+// move_bytes() and synchronize_file(), because a repeated nc_enddef() would move the bytes again.
 class RegionBuffer {
  public:
   // The longest read, unless a region is longer.
@@ -51,7 +52,8 @@ class RegionBuffer {
   std::array<ListRange, 256> modified_regions_;
   std::array<iovec, 256> modified_bytes_{};
   size_t modified_count_ = 0;
-  int write_error_ = 0;
+  int permanent_error_ = 0;
+  bool has_started_move_ = false;
 };
 
 }  // namespace ldfs::preload

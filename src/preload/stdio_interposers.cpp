@@ -1,6 +1,6 @@
 // numpy and netCDF transfer whole arrays and files through streams of their own. Both take a failed
 // read for the end of the file, and ignore the result of fclose(). nc_close() also ignores every
-// other failure to store a file that is kept in memory.
+// other failure to store a file that is kept in memory. One of HDF5's drivers uses streams too.
 #include <stdio_ext.h>
 
 #include <cerrno>
@@ -9,6 +9,7 @@
 
 #include "preload/descriptor_lock.h"
 #include "preload/fatal_error.h"
+#include "preload/hdf5_guard.h"
 #include "preload/loaded_objects.h"
 #include "preload/mount_lookup.h"
 #include "preload/netcdf_guard.h"
@@ -47,11 +48,18 @@ int close_stream(FILE* stream, const void* caller) {
   if (has_flush_failed) error_number = errno;
   if (ferror(stream) != 0 && is_mount_descriptor(fileno(stream))) {
     caller = skip_interposers("fclose", caller);
-    const bool is_netcdf = is_netcdf_code(caller);
-    if (is_netcdf || (!has_numpy_reported && contains_library(caller, GuardedLibrary::kNumpy))) {
+    const char* library = nullptr;
+    if (is_netcdf_code(caller)) {
+      library = "netCDF";
+    } else if (!has_numpy_reported && contains_library(caller, GuardedLibrary::kNumpy)) {
+      library = "numpy";
+    } else if (is_serial_hdf5_driver(caller)) {
+      library = "HDF5";
+    }
+    if (library) {
       exit_with_error("a %s of %s failed. Ending the program, because %s would hide that.",
                       is_reading ? "read" : "write", read_descriptor_path(fileno(stream)).data(),
-                      is_netcdf ? "netCDF" : "numpy");
+                      library);
     }
   }
   errno = error_number;

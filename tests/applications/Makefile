@@ -83,6 +83,9 @@ $(BUILD_DIRECTORY)/parallel_%: parallel_%.c checkpoint.h wait_for_line.h | $(BUI
 $(BUILD_DIRECTORY)/pnetcdf_create: pnetcdf_create.c mpiio_cases.h | $(BUILD_DIRECTORY)
 	$(MPICC) $(CFLAGS) -o $@ $< $(pnetcdf_FLAGS)
 
+$(BUILD_DIRECTORY)/repeated_calls: repeated_calls.c | $(BUILD_DIRECTORY)
+	$(CC) $(CFLAGS) -o $@ $< $(netcdf_FLAGS)
+
 $(BUILD_DIRECTORY)/posix_restore: posix_restore.c checkpoint.h | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -D_GNU_SOURCE -D_FORTIFY_SOURCE=2 -o $@ $< -laio -luring
 

@@ -79,6 +79,27 @@ static void check_repetition_of_failed_read(void) {
   }
 }
 
+static void check_pointer_after_failure(void) {
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  CHECK(MPI_File_write_at_all(file, 0, "ab", rank == 0 ? 2 : 0, MPI_CHAR, MPI_STATUS_IGNORE));
+  for (int is_collective = 0; is_collective < 2; is_collective++) {
+    typeof(MPI_File_read)* const read_file = is_collective ? MPI_File_read_all : MPI_File_read;
+    const bool fails = is_collective || rank == 0;
+    char byte;
+    const int descriptor = find_descriptor(path);
+    const int duplicate = rank == 0 ? inject_failure(descriptor) : -1;
+    EXPECT_CLASS(read_file(file, &byte, 1, MPI_CHAR, MPI_STATUS_IGNORE),
+                 fails ? MPI_ERR_IO : MPI_SUCCESS);
+    EXPECT(rank > 0 || (dup2(duplicate, descriptor) == descriptor && close(duplicate) == 0));
+    if (fails) EXPECT_CLASS(read_file(file, &byte, 1, MPI_CHAR, MPI_STATUS_IGNORE), MPI_ERR_IO);
+    CHECK(is_collective ? MPI_File_set_view(file, 1, MPI_CHAR, MPI_CHAR, "native", MPI_INFO_NULL)
+                        : MPI_File_seek(file, -1, MPI_SEEK_CUR));
+    CHECK(read_file(file, &byte, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+    EXPECT(byte == 'a' + is_collective);
+  }
+  CHECK(MPI_File_close(&file));
+}
+
 static void check_failed_shared_write(void) {
   MPI_File file = create_file(MPI_MODE_RDWR);
   CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
@@ -396,6 +417,7 @@ int main(int argc, char** argv) {
   const Case cases[] = {
       {"write_after_failed_read", check_write_after_failed_read, MPI_THREAD_SINGLE},
       {"repetition_of_failed_read", check_repetition_of_failed_read, MPI_THREAD_SINGLE},
+      {"pointer_after_failure", check_pointer_after_failure, MPI_THREAD_SINGLE},
       {"removed_pointer_log", check_removed_pointer_log, MPI_THREAD_SINGLE},
       {"lease_expiry", check_shared_pointer_after_lease_expiry, MPI_THREAD_SINGLE},
       {"read_only_open", check_read_only_open, MPI_THREAD_SINGLE},

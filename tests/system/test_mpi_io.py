@@ -94,6 +94,7 @@ def test_nonblocking_calls_return_while_the_servers_are_paused(cluster, start_mo
     [
         "write_after_failed_read",
         "repetition_of_failed_read",
+        "pointer_after_failure",
         "removed_pointer_log",
         "failed_shared_write",
         "shared_pointer_after_rename",
