@@ -78,6 +78,10 @@ Status execute_command(std::vector<std::string> command) {
   const std::string hints_path = *prefix / preload::kFallbackHintsPath;
   LDFS_RETURN_IF_ERROR(open_local_file(hints_path, O_RDONLY).status());
   LDFS_RETURN_IF_ERROR(set_variable("ROMIO_HINTS", hints_path, /*overwrites=*/false));
+  // By default, PnetCDF 1.15 does not use MPI-IO. Of two hints with one key, the later applies.
+  LDFS_RETURN_IF_ERROR(set_variable(
+      "PNETCDF_HINTS", fmt::format("nc_driver=mpiio;{}", get_variable("PNETCDF_HINTS")),
+      /*overwrites=*/true));
   if (is_static_program(find_program(command.front()))) {
     LDFS_RETURN_IF_ERROR(
         set_variable("GFORTRAN_UNFORMATTED_BUFFER_SIZE", "1", /*overwrites=*/true));

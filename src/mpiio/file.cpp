@@ -60,8 +60,8 @@ Access File::make_access(const DataCall& call) {
   Pattern memory = decode_memory(call);
   int64_t position = view_.convert_to_position(call.offset);
   if (call.positioning == Positioning::kIndividual) {
-    if (needs_seek_) {
-      throw_with_message(MPI_ERR_IO,
+    if (const int error_class = position_error_class_; error_class != MPI_SUCCESS) {
+      throw_with_message(error_class,
                          "a failed call has advanced the file pointer; set it with MPI_File_seek");
     }
     position = position_.fetch_add(memory.get_size());
@@ -82,7 +82,7 @@ void File::record_result(const DataCall& call, const Access& access, const auto&
   failures_.add_result(access, error);
   if (error.error_class != MPI_SUCCESS && call.positioning == Positioning::kIndividual &&
       access.get_length() > 0) {
-    needs_seek_ = true;
+    position_error_class_ = error.error_class;
   }
   check_io_result(error);
 }
@@ -283,7 +283,7 @@ void File::set_view(MPI_Offset displacement, MPI_Datatype elementary_type, MPI_D
   check_result(view_error_class_);
   view_ = std::move(view);
   position_ = 0;
-  needs_seek_ = false;
+  position_error_class_ = MPI_SUCCESS;
   if (info != MPI_INFO_NULL) PMPI_File_set_info(handle_, info);
 }
 
@@ -309,7 +309,7 @@ void File::seek(MPI_Offset offset, int whence) {
                                        whence == MPI_SEEK_CUR ? position_.load() : 0);
   check_condition(position >= 0, MPI_ERR_ARG);
   position_ = position;
-  needs_seek_ = false;
+  position_error_class_ = MPI_SUCCESS;
 }
 
 void File::seek_shared(MPI_Offset offset, int whence) {

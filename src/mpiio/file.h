@@ -103,7 +103,7 @@ class File {
   int view_error_class_ = MPI_SUCCESS;
   std::atomic<int64_t> position_;
   // A program that repeats a failed call must not get the offset that follows it.
-  std::atomic<bool> needs_seek_ = false;
+  std::atomic<int> position_error_class_ = MPI_SUCCESS;
   SharedPointer shared_pointer_;
   std::once_flag hdf5_detection_flag_;
   bool is_used_by_hdf5_ = false;

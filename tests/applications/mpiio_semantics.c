@@ -57,6 +57,7 @@ static void check_failure_of_one_rank(void) {
   set_interleaved_view(file, 0, MPI_INT);
   const int count = rank == 0 ? 0 : 10000;
   EXPECT_CLASS(MPI_File_write_all(file, values, count, MPI_INT, &status), MPI_ERR_NO_SPACE);
+  CHECK(MPI_File_seek(file, 0, MPI_SEEK_CUR));
   EXPECT_CLASS(MPI_File_write_all_begin(file, values, count, MPI_INT), MPI_ERR_NO_SPACE);
   EXPECT_CLASS(MPI_File_write_all_end(file, values, &status), MPI_ERR_NO_SPACE);
   // These have two and three rounds, of which all but the last write in the background.
@@ -66,6 +67,7 @@ static void check_failure_of_one_rank(void) {
                  MPI_ERR_NO_SPACE);
     free(long_values);
   }
+  CHECK(MPI_File_seek(file, 0, MPI_SEEK_CUR));
   EXPECT_CLASS(MPI_File_read_all(file, values, count, MPI_INT, &status), MPI_ERR_IO);
   EXPECT_CLASS(MPI_File_close(&file), MPI_ERR_COUNT);  // That of the first failed write.
 }

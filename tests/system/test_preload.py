@@ -130,6 +130,12 @@ def test_run_passes_arguments_and_exit_status_and_keeps_user_hints(tmp_path):
     assert result.stdout == f"{hints_path}\n"
 
 
+def test_run_selects_mpi_io_for_pnetcdf_and_keeps_its_other_hints():
+    environment = {**os.environ, "PNETCDF_HINTS": "nc_var_align_size=4"}
+    result = run_ldfs("run", "--", "printenv", "PNETCDF_HINTS", env=environment)
+    assert result.stdout == "nc_driver=mpiio;nc_var_align_size=4\n"
+
+
 def test_data_calls_use_shared_memory_and_the_kernel_offset(mounts):
     source = """
         assert os.write(descriptor, b"one") == 3 and not is_in_region(b"one")
