@@ -5,6 +5,11 @@
 #include <csignal>
 
 namespace ldfs {
+namespace {
+
+thread_local TimePoint last_start_time;
+
+}  // namespace
 
 Status start_library_thread(std::thread& thread, Callback run) {
   // The thread inherits this mask, so signals stay with the application's threads.
@@ -35,8 +40,14 @@ SharedLoop::~SharedLoop() {
 // Posted and submitted callbacks run after a poll, so a job never starts on a connection whose
 // reset arrived while no thread drove the loop.
 Callback SharedLoop::make_starter(Job& job) {
-  return [this, &job] { tasks_.spawn(execute_job(job)); };
+  return [this, &job, submitter_id = std::this_thread::get_id()] {
+    tasks_.spawn(execute_job(job));
+    if (std::this_thread::get_id() == submitter_id)
+      last_start_time = std::chrono::steady_clock::now();
+  };
 }
+
+TimePoint SharedLoop::get_last_start_time() { return last_start_time; }
 
 Task<> SharedLoop::execute_job(Job& job) {
   co_await job.make_task_();

@@ -42,6 +42,9 @@ class SharedLoop {
   Status start_job(Job& job);
   void wait_for_job(Job& job);
   bool is_complete(const Job& job);
+  // When the last job that this thread has both submitted and started first waited or completed.
+  // For `ldfs check record`.
+  static TimePoint get_last_start_time();
 
   // Returns the result of the task that `make_task` returns.
   template <typename MakeTask>

@@ -45,8 +45,8 @@ struct CheckOptions {
   bool has_failures = true;
   // A write may be younger than another if it started at most this much earlier.
   Duration start_resolution = 250ms;
-  // If set, no client or link to a client delayed a call for longer, and servers failed one at a
-  // time. A write that waits longer while a younger one passes it is then a retry.
+  // If set, no link to a client delayed a call for longer, and servers failed one at a time.
+  // A write that waits or is paused for longer while a younger one passes it is then a retry.
   std::optional<Duration> max_delay;
   // By how much Operation::elapsed may exceed Operation::timeout.
   Duration timeout_tolerance = 1s;

@@ -17,6 +17,10 @@ inline constexpr int32_t kNoResult = -1;
 // The `end` of a call that never returned and whose client is not known to be dead.
 inline constexpr Duration kNever = Duration::max();
 
+// A call may replace one that started up to this long after it: two ticket lifetimes, and clock
+// drift.
+inline constexpr Duration kMaxOvertakingTime = 1010ms;
+
 enum class OperationKind : uint8_t {
   kWrite,
   kRead,
@@ -51,6 +55,8 @@ struct Operation {
   // The call's timeout, or 0 to skip the check, and its duration less any pause of its client.
   Duration timeout{};
   Duration elapsed{};
+  // The call had started by this time, even if its client was paused just after `start`. Optional.
+  std::optional<Duration> max_start;
 
   // Identifies the open file description in the history, and gives the start of its open. Optional.
   uint64_t description = 0;

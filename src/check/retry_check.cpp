@@ -15,10 +15,12 @@ std::vector<Interval<Duration>> list_protected_intervals(const History& history,
   for (const auto& [pattern, piece] : std::ranges::subrange(first, last)) {
     if (piece.range.overlaps(stripe)) intervals.push_back({piece.failover_time, kNever});
   }
+  if (!max_delay || write.error != 0) return intervals;
+  if (write.max_start)
+    intervals.push_back({*write.max_start + std::max(*max_delay, kMaxOvertakingTime), kNever});
   // Two calls that wait for the same server start or end together. If a call lies well inside
   // another, the stripe had a working primary that the first attempt of the other did not reach.
-  if (max_delay && write.error == 0 && write.elapsed > 2 * *max_delay &&
-      write.end - write.start - write.elapsed < *max_delay / 2) {
+  if (write.elapsed > 2 * *max_delay && write.end - write.start - write.elapsed < *max_delay / 2) {
     intervals.push_back({write.start + *max_delay, write.end - *max_delay});
   }
   return intervals;

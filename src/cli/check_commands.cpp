@@ -146,10 +146,11 @@ void add_verify_command(Command group) {
   command.add_flag("--no-failures", &has_no_failures,
                    "Report ESTALE, because there were only planned changes, such as a drain");
   auto& max_delay = command.create_arguments<Duration>();
-  const Option max_delay_option = command.add_duration_option(
-      "--max-delay", &max_delay,
-      "Report a retry that replaced a younger write, because nothing but the failure of one server "
-      "at a time delayed a call for longer");
+  const Option max_delay_option =
+      command.add_duration_option("--max-delay", &max_delay,
+                                  "Report a retry that replaced a younger write, because nothing "
+                                  "but pauses of clients and the failure of one server "
+                                  "at a time delayed a call for longer");
   command.add_duration_option("--timeout-tolerance", &options.timeout_tolerance,
                               "By how much a call may outlast its timeout");
   command.add_duration_option("--lease-duration", &options.lease_duration,

@@ -87,6 +87,8 @@ class LogConverter {
         is_list_ = plan->is_list;
       } else if (const auto* result = std::get_if<CallResult>(&entry)) {
         LDFS_RETURN_IF_ERROR(add_result(*result));
+      } else if (const auto* start = std::get_if<LibraryStart>(&entry)) {
+        library_start_time_ = start->time;
       } else if (const auto* removal = std::get_if<PlannedRemoval>(&entry)) {
         history_.removed_paths.insert(removal->path);
       } else if (const auto* listing = std::get_if<ListingResult>(&entry)) {
@@ -147,6 +149,8 @@ class LogConverter {
     operation.content = result.content;
     operation.error = result.error;
     operation.elapsed = result.running_ms * 1ms;
+    if (library_start_time_ >= result.start)
+      operation.max_start = get_upper_bound(log_.samples, library_start_time_);
     if (!is_list_) last_local_time_ = result.end;
     return add_operation(std::move(operation), result.start, result.end);
   }
@@ -168,6 +172,7 @@ class LogConverter {
   bool is_list_ = false;
   uint64_t call_count_ = 0;
   Duration last_local_time_{};
+  Duration library_start_time_ = Duration::min();
 };
 
 StatusOr<Buffer> read_log(const std::filesystem::path& path) {

@@ -17,7 +17,7 @@ namespace ldfs::check {
 using LogId = uint64_t;  // Random. The log's call number n writes the tag `id + n`.
 
 inline constexpr uint32_t kLogFormatVersion = 3;
-// It has neither PlannedRemoval nor ListingResult.
+// It has no PlannedRemoval, ListingResult or LibraryStart.
 inline constexpr uint32_t kPreviousLogFormatVersion = 2;
 
 struct LogHeader {
@@ -92,8 +92,14 @@ struct ListingResult {
   Duration start{};
 };
 
+// Precedes the results of a slow call or list. The library had started it by `time`, which a pause
+// can separate from CallResult::start.
+struct LibraryStart {
+  Duration time{};
+};
+
 using LogEntry = std::variant<LogHeader, ClockSample, OpenResult, Plan, CallResult, ProcessExit,
-                              PlannedRemoval, ListingResult>;
+                              PlannedRemoval, ListingResult, LibraryStart>;
 
 std::string encode_log_entry(const LogEntry& entry);
 // Ignores an incomplete last entry. Fails with EBADMSG on a damaged one.

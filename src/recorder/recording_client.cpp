@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "capi/shared_loop.h"
 #include "check/log_content.h"
 #include "common/checksum.h"
 
@@ -141,6 +142,7 @@ class RecordingClient {
     for (const PlannedCall& call : batch.calls) {
       LDFS_RETURN_IF_ERROR(check_not_stopped());
       const CallResult result = run_call(batch, file.handle.get(), call);
+      LDFS_RETURN_IF_ERROR(log_library_start(result));
       LDFS_RETURN_IF_ERROR(log_.append_entry(result));
       if (result.error != 0) std::this_thread::sleep_for(kRetryDelay);
     }
@@ -159,11 +161,17 @@ class RecordingClient {
     }
     const CallResult times =
         measure_call([&](CallResult&) { ldfs_run_list(client_.get(), list.data(), list.size()); });
+    LDFS_RETURN_IF_ERROR(log_library_start(times));
     for (size_t index = 0; index < calls.size(); ++index) {
       LDFS_RETURN_IF_ERROR(log_.append_entry(
           complete_result(times, calls[index], buffers_[index], list[index].result)));
     }
     return OkStatus();
+  }
+
+  Status log_library_start(const CallResult& times) {
+    if (times.end - times.start <= kMaxOvertakingTime) return OkStatus();
+    return log_.append_entry(LibraryStart{SharedLoop::get_last_start_time().time_since_epoch()});
   }
 
   CallResult run_call(const Batch& batch, ldfs_file* file, const PlannedCall& call) {

@@ -1,13 +1,15 @@
 """`ldfs check record`, `collect` and `verify` as a site would run them."""
 
 import shutil
+import signal
 import socket
 import subprocess
+import time
 
 import pytest
 
 from harness.build import LDFS_PROGRAM
-from harness.process import run_ldfs, wait_until
+from harness.process import get_child_pids, run_ldfs, send_signal, wait_until
 
 RECORD_SIZE = 47_008
 RECORD_COUNT = 100
@@ -55,6 +57,30 @@ def test_mixed_workload_passes_on_a_healthy_cluster(cluster, tmp_path):
     output = cluster.run("check", "verify", tmp_path / "logs", "--max-delay=10s").stdout
     assert output.endswith("No violation.\n")
     assert "were not read" not in output
+
+
+def test_paused_clients_replace_no_younger_write(cluster, tmp_path):
+    client_count = 12
+    logs = tmp_path / "logs"
+    options = [f"--clients={client_count}", "--workload=zipf", "--duration=10m", "--output", logs]
+    command = [LDFS_PROGRAM, "check", "record", "/check", *options]
+    with subprocess.Popen(command, env=cluster.environment) as recorder:
+        paused_pids = []
+        try:
+            wait_until(
+                lambda: sum(log.stat().st_size > 5000 for log in logs.glob("*")) >= client_count,
+                "all clients make calls",
+            )
+            paused_pids = get_child_pids(recorder.pid)[1:]
+            for signal_number, delay in [(signal.SIGSTOP, 2.5), (signal.SIGCONT, 0.5)] * 2:
+                send_signal(paused_pids, signal_number)
+                time.sleep(delay)
+        finally:
+            send_signal(paused_pids, signal.SIGCONT)
+            recorder.terminate()
+    assert len(paused_pids) == client_count - 1
+    output = cluster.run("check", "verify", logs, "--max-delay=1500ms", expected_status=None).stdout
+    assert output.endswith("No violation.\n"), output
 
 
 def count_primaries(cluster, name):

@@ -148,7 +148,7 @@ TEST_P(PlantedBugTest, PausedWriterReplacesAYoungerWrite) {
   // What `ldfs check verify --max-delay 1s` has.
   check::History history = cluster_->get_recorder().get_history();
   history.retried_pieces.clear();
-  for (check::Operation& call : history.operations) call.elapsed = call.end - call.start;
+  for (check::Operation& call : history.operations) call.max_start = call.start;
   check_options_ = check::CheckOptions{.max_delay = 1s};
   expect_violation_if_planted(check::ViolationKind::kStaleRetry, history);
 }

@@ -223,6 +223,16 @@ TEST_F(CheckerTest, P3WriteThatWasPassedByMoreThanTheMaxDelayIsARetry) {
   expect_violation(kStaleRetry);
 }
 
+TEST_F(CheckerTest, P3PausedWriteReplacesNoWriteThatFollowedItsStartInTheLibrary) {
+  options_.max_delay = 1s;
+  add_write({1, 10}, kA, {0, 100}).max_start = 9s;  // The pause preceded the call.
+  add_write({4, 5}, kB, {0, 100});
+  add_read({11, 12}, {0, 100}, {{kA, 100}});
+  EXPECT_EQ(get_report(), "");
+  history_.operations.front().max_start = 1s;
+  expect_violation(kStaleRetry);
+}
+
 TEST_F(CheckerTest, P4EstaleNeedsAFailure) {
   add_write({1, 2}, kA, {0, 100}, ESTALE);
   EXPECT_EQ(get_report(), "");
