@@ -20,5 +20,17 @@ B's bytes beside the old ones. No server has heard of A, so none could have held
 So A must fail. Only if B covers all of A could A succeed without effect. That needs a proof that B was ordered during A's call, and
 one from the clocks would lose an acknowledged write when a clock stands still.
 
+A also succeeds if its bytes [equal](N213-equal-bytes.md) B's.
+
+**Attempts to shorten the delay.** The table has the mean count of `ESTALE` in 100 seeds of the saturated `HandoverTest`, and in brackets the seeds over its limit.
+
+| Change | Added servers | Rolling restart |
+|---|---|---|
+| None | 1.9 (7) | 3.7 (1) |
+| Query the new primary's fences while the attempt still waits at the former one (kept) | 1.3 (2) | 4.7 (1) |
+| Resend without that query | 0.8 (2) | 9.6 (6) |
+
+Making a write wait behind older waiting ones, and giving a delayed piece's ticket a longer priority, changed next to nothing in 50 seeds.
+
 **Test.** `SaturatedHandoverTest.KnownFailureHandoversFailOverlappingWrites`. A single handover often fails no write, so it drains one server
 after another until the first `ESTALE`, at most 20 times. It requires that `ESTALE`, which each of 60 seeds had.

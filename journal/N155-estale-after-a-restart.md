@@ -20,5 +20,8 @@ after a restart of all members. Until the copy arrives, conflicts wait.
 
 **Cost.** One message of up to about 150 KiB for each group that a server joins.
 
-**Test.** `DelayedPieceTest.RestartOfThePrimaryFailsNoPausedTruncateOfOlderData`, `RestartedPrimaryKnowsThatALaterRecordIsFromAnOlderCall`, and
+**Regression.** An audit of the tests found writes of over 3 s in 10 of 80 seeds of a saturated rolling restart, and none with 0.3.0. A new primary's conflicts wait for the ages,
+and it copied one group from each source at a time. Its own groups now go first, four at a time: 3 of 120 seeds remain. Without any limit 1 of 80 did, but such a burst could delay heartbeats.
+
+**Test.** `AgeCopyTest`, `DelayedPieceTest.RestartOfThePrimaryFailsNoPausedTruncateOfOlderData`, `RestartedPrimaryKnowsThatALaterRecordIsFromAnOlderCall`, and
 `WriteAgesTest.CopiedEntriesGiveTheAgesOfTheirSource`.

@@ -18,13 +18,17 @@ A primary forgets a truncate when it loses the role or the connection, and after
 Now such an append leaves a record in the group from which it has the size, a barrier if necessary. The appends also wait until the truncate is 1 s old, so that it is
 [delayed](N16-delayed-resend.md). It therefore either ends in time, or gets `ESTALE` in that group.
 
+Two other calls could still pass a forgotten truncate, which then succeeded with a hole:
+
+- The copy of an older append's overhang. A barrier would hide that overhang, so its last byte now gets a new record before the copy.
+- An untraceable write that may also fill a hole. It committed no barrier, because only versions told holes from data. The primary now looks for the hole itself, and the exception is deleted.
+
+A first attempt that arrived after its own resend, on a connection whose reset was lost, held the appends for another 20 s. Now only a resend renews the entry.
+
 ## What remains
 
 A truncate that fails has cut some groups and not others, so the file has holes before later appends, and a concurrent record can lose a piece. The removed bytes
 cannot return, and another client that completed the truncate would cut writes that started after the failure (P5). Only an atomic commit across groups would avoid it.
-
-A forgotten truncate can still succeed wrongly in two cases, by reading. It resumes between the read and the removal of the overhang of an older append. Or the append is an untraceable
-write that may also fill a hole; that one commits no barrier, because a barrier makes later writes of that kind fail.
 
 ## Failed attempts
 
@@ -39,4 +43,4 @@ An append that starts exactly at a stripe's start usually takes one more commit.
 
 ## Test
 
-`AppendRaceTest.*PartlyAppliedTruncate`, `TruncateLeavesNoHole*`, `TruncateFails*` and `TruncateThatIsPaused*`. `KnownFailureFailedTruncate*` shows what remains.
+`AppendRaceTest.*PartlyAppliedTruncate`, `TruncateLeavesNoHole*`, `TruncateFails*`, `DuplicateOf*` and `TruncateThatIsPaused*`. `KnownFailureFailedTruncate*` shows what remains.

@@ -12,17 +12,20 @@ The extension's tombstone hid the overhang.
 
 ## Fix
 
-`extend` first moves any overhang. A truncate queries the size first, and afterwards moves the overhangs below its size.
-A positional write to a later stripe of the same group hides the overhang too. Its reply now says so, and its client moves the overhang.
+`extend` first moves any overhang. So does a truncate, which afterwards also moves that of an append in flight.
+A positional write to a later stripe of the same group hides the overhang too. The primary refuses it once, its client moves the overhang, and resends.
 
-The record stays partial if that second call also dies, loses that reply or finds the cluster full. The primary also misses an overhang on an
-index page that is not loaded. At first it missed uncommitted ones too, as an independent test showed. Refusing the write until the overhang is moved would close these gaps, but let a dead appender and another group's outage fail it.
+## What remains
+
+The record stays partial if that move finds its group full or unavailable, and so does a second one after the call. It also does if the append arrives during
+that call, and both clients die, or if the primary has not loaded the overhang's index page. Refusing the call for as long as there is an overhang would close these gaps,
+but a truncate must free space on a full cluster, and busy appenders could starve it.
 
 A tester suspected that [N120](N120-overhang-over-later-write.md) also followed a timeout or a delayed append. Its fix covers both (`AppendRaceTest.*Replaces*Write*`).
 
 ## Failed attempts
 
-None.
+The first version moved the overhang only after the call had hidden it, so the death of that client left the record partial. It also missed uncommitted records, as an independent test showed.
 
 ## Cost
 
@@ -30,4 +33,4 @@ A size query and a read for each truncate to more than one stripe.
 
 ## Test
 
-`AppendRaceTest.*KeepsTheRecordOfADeadWriterWhole`. `KnownFailureSecondDeadWriter*` shows what remains.
+`AppendRaceTest.*KeepsTheRecord*`. `KnownFailureTruncateAnd*` shows what remains.

@@ -22,17 +22,22 @@ Found by independent tests of replication and of histories.
 
 An independent test overwrote another rank's data directly after a barrier, without a new open, and killed a server. The resends got `ESTALE`, as in 0.3.0: after 20 s the
 margin for clock drift is 80 ms. Such a record cannot be told from one that followed the call's start. [N182](N182-failover-after-truncate.md) accepts that doubt for tombstones.
-For data it would let a resend after a failover replace a younger acknowledged write. `DelayedPieceTest.KnownFailureFailover*` shows it.
+For data it would let a resend after a failover replace a younger acknowledged write. A write of 16 MiB or more through the C API now refreshes its fences first, and that test passes (3 of 3 runs).
+
+No rule fixes every call. If the primary fails as the call starts, it answers no query, and no clock shows on which side of that start the record was.
+So shorter calls and lists do not pay for that round trip. `DelayedPieceTest.KnownFailureFailover*` shows it.
 
 ## Failed attempts
 
-None was built. Stored wall-clock times would let a clock step bring back older data. Fences that servers push would fill the socket of an idle client.
+Comparing a late bulk piece from its first transmission did not help: 11 of 48 ranks still failed, since the first pieces leave at once.
+
+The others were not built. Stored wall-clock times would let a clock step bring back older data. Fences that servers push would fill the socket of an idle client.
 A switch with resend reservations would hold a range for the 500 ms in which a ticket expires, and so delay other writers.
 
 ## Cost
 
-One unsynced write of a few KiB each second for each busy shard.
+One unsynced write of a few KiB each second for each busy shard. A long write takes one more round trip, of at most 100 ms.
 
 ## Test
 
-`GroupRestartTest`, `TunnelTest.StopOfAFormerRelayFailsNoOverlappingWrite`, and `tests/system/test_sole_writer.py`.
+`GroupRestartTest`, `LongOverwriteTest`, `TunnelTest.StopOfAFormerRelayFailsNoOverlappingWrite`, and `tests/system/test_sole_writer.py`.

@@ -92,7 +92,7 @@ Task<StatusOr<WriteAtEndResult>> Appender::write_at_end(const Capability& capabi
       status = make_error(EFBIG, "the file has {} bytes", position);
     } else {
       const PayloadView record = make_payload_view(BufferView::borrow(part));
-      status = (co_await try_append(call, **snapshot, record, position, hole_policy)).status();
+      status = (co_await try_append(call, **snapshot, record, position)).status();
     }
     if (status.ok()) {
       call.deadline = clock.now() + call.options.timeout;
@@ -133,7 +133,11 @@ Task<Status> Appender::truncate(const Capability& capability, uint64_t size, IoO
   if (size > layout.stripe_size) {
     const auto snapshot = co_await sizes_.query_size(capability, call.deadline);
     LDFS_CO_RETURN_IF_ERROR(snapshot.status());
-    if ((*snapshot)->overhang_offset) offsets.insert(*(*snapshot)->overhang_offset);
+    if (const auto offset = (*snapshot)->overhang_offset; offset && *offset < size) {
+      offsets.insert(*offset);
+      co_await try_move_overhang({capability, options, call.deadline - options.timeout / 2},
+                                 *offset);
+    }
     offsets.insert(get_stripe(layout, (*snapshot)->size).end);  // Of an append in flight.
     options.timeout = call.deadline - router_.get_clock().now();
   }
@@ -149,32 +153,26 @@ Task<Status> Appender::truncate(const Capability& capability, uint64_t size, IoO
 
 Task<Status> Appender::write(const Capability& capability, std::span<const IoRange> ranges,
                              IoOptions options, bool is_ordered) {
-  const Duration timeout = options.timeout;
-  const TimePoint deadline = router_.get_clock().now() + timeout;
-  std::vector<uint64_t> offsets;
-  options.hidden_overhangs = &offsets;
-  const Status status = co_await writer_.write(capability, ranges, std::move(options), is_ordered);
-  for (const uint64_t offset : offsets) {
-    // The record is that of another call, so an error does not concern this one.
-    // A long write may have outlasted the timeout.
-    const TimePoint now = router_.get_clock().now();
-    Call call{capability, {}, status.ok() && now >= deadline ? now + timeout : deadline};
-    (co_await move_overhang(call, offset, {})).IgnoreError();
-  }
-  co_return status;
+  options.move_overhang = [this, &capability](uint64_t offset, TimePoint deadline) {
+    return try_move_overhang({capability, {}, deadline}, offset);
+  };
+  return writer_.write(capability, ranges, std::move(options), is_ordered);
+}
+
+// The record is that of another call, so an error does not concern this one.
+Task<> Appender::try_move_overhang(Call call, uint64_t offset) {
+  (co_await move_overhang(call, offset, {})).IgnoreError();
 }
 
 Task<StatusOr<uint64_t>> Appender::try_append(Call& call, SizeSnapshot snapshot, PayloadView record,
-                                              uint64_t max_offset, HolePolicy hole_policy) {
+                                              uint64_t max_offset) {
   const FileLayout& layout = call.capability.layout;
   const ByteRange range{snapshot.size, snapshot.size + record.data.size()};
   const uint64_t stripe_end = get_stripe(layout, range.begin).end;
   const GroupId group = locate_group(layout, range.begin);
   const GroupId next_group = locate_group(layout, stripe_end);
   LDFS_CO_RETURN_IF_ERROR(co_await close_previous_stripe(call, snapshot));
-  // A barrier would make fill_hole() refuse the holes that a truncate has left in its group.
-  if (hole_policy == HolePolicy::kRefuse)
-    LDFS_CO_RETURN_IF_ERROR(co_await confirm_size_source(call, snapshot));
+  LDFS_CO_RETURN_IF_ERROR(co_await confirm_size_source(call, snapshot));
   if (next_group != group && range.end > stripe_end) {
     // The copy yields to any data, which therefore must not come from a call that failed earlier.
     LDFS_CO_RETURN_IF_ERROR(co_await write_barrier(call, snapshot, next_group));
@@ -191,8 +189,8 @@ Task<StatusOr<uint64_t>> Appender::try_append(Call& call, SizeSnapshot snapshot,
   // The offset is unknown if a resend found the record replaced.
   const uint64_t max_end = result->append_offset.value_or(max_offset) + range.size();
   if (max_end > stripe_end) {
-    LDFS_CO_RETURN_IF_ERROR(
-        co_await move_overhang(call, stripe_end, snapshot.groups[next_group].newest_tombstone));
+    LDFS_CO_RETURN_IF_ERROR(co_await move_overhang(
+        call, stripe_end, snapshot.groups[next_group].newest_tombstone, /*follows_fence=*/true));
   }
   co_return result->append_offset.value_or(range.begin) + range.size();
 }
@@ -235,9 +233,7 @@ Task<Status> Appender::write_barrier(Call& call, SizeSnapshot& snapshot, GroupId
 Task<Status> Appender::fill_hole(Call& call, Snapshot snapshot, std::string_view piece,
                                  uint64_t offset) {
   const GroupId group = locate_group(call.capability.layout, offset);
-  const FileSize& file = snapshot->groups[group];
-  // Below the size that it set, data can be older than the newest tombstone.
-  const Version fence = file.truncated_size <= offset ? file.newest_tombstone : Version{};
+  const Version fence = snapshot->groups[group].newest_tombstone;
   co_return (co_await send_write(call, {.group = group,
                                         .range = {offset, offset + piece.size()},
                                         .fence = fence,
@@ -305,21 +301,33 @@ Task<Status> Appender::wait_for_truncates(Call& call, GroupId group) {
 }
 
 // The fence precedes the read, so a truncate that follows the read makes the copy conflict.
-Task<Status> Appender::move_overhang(Call& call, uint64_t offset, Version fence) {
+Task<Status> Appender::move_overhang(Call& call, uint64_t offset, Version fence,
+                                     bool follows_fence) {
   const GroupId source_group = locate_group(call.capability.layout, offset - 1);
   const GroupId target_group = locate_group(call.capability.layout, offset);
   if (source_group == target_group) co_return OkStatus();
-  while (true) {
+  for (;; follows_fence = false) {
     const auto overhang = co_await read_overhang(call, {call.capability, source_group, offset});
     if (!overhang.ok() || overhang->payload.data.empty()) co_return overhang.status();
     const ByteRange range{offset, offset + overhang->payload.data.size()};
+    const PayloadView payload{overhang->payload.checksum, BufferView(overhang->payload.data)};
+    if (!follows_fence && fence != Version{}) {
+      // As in confirm_size_source(), but a barrier would hide the overhang.
+      const auto renewal =
+          co_await send_write(call, {.group = source_group,
+                                     .range = range,
+                                     .size_condition = {{kMaxFileSize, overhang->newest_tombstone}},
+                                     .seal = overhang->seal,
+                                     .payload = payload});
+      if (has_condition_failed(renewal.status())) continue;
+      LDFS_CO_RETURN_IF_ERROR(renewal.status());
+    }
     // The copy fills only holes.
-    const auto copy = co_await send_write(
-        call, {.group = target_group,
-               .range = range,
-               .fence = fence,
-               .seal = overhang->seal,
-               .payload = {overhang->payload.checksum, BufferView(overhang->payload.data)}});
+    const auto copy = co_await send_write(call, {.group = target_group,
+                                                 .range = range,
+                                                 .fence = fence,
+                                                 .seal = overhang->seal,
+                                                 .payload = payload});
     if (copy.ok() && copy->append_offset) {
       const auto removal = co_await send_tombstone(call, source_group, offset,
                                                    {range.end, overhang->newest_tombstone});

@@ -24,7 +24,7 @@ class Appender {
   // These two are those of Client. They keep the record of each concurrent or failed append whole.
   Task<Status> extend(const Capability& capability, uint64_t size, IoOptions options);
   Task<Status> truncate(const Capability& capability, uint64_t size, IoOptions options);
-  // Writer::write(), after which it moves the overhangs that the write has hidden.
+  // Writer::write(), which first moves any overhang that it would hide.
   Task<Status> write(const Capability& capability, std::span<const IoRange> ranges,
                      IoOptions options, bool is_ordered = false);
 
@@ -42,8 +42,7 @@ class Appender {
   // These five fail with Refusal::kConditionFailed if the file has changed since `snapshot`.
   // Appends `record` at an offset from the size to `max_offset`, and returns its end.
   Task<StatusOr<uint64_t>> try_append(Call& call, SizeSnapshot snapshot, PayloadView record,
-                                      uint64_t max_offset,
-                                      HolePolicy hole_policy = HolePolicy::kRefuse);
+                                      uint64_t max_offset);
   Task<Status> close_previous_stripe(Call& call, SizeSnapshot& snapshot);
   Task<Status> confirm_size_source(Call& call, SizeSnapshot& snapshot);
   // Commits a tombstone that cuts nothing, with which all delayed requests to extend `group`
@@ -57,8 +56,11 @@ class Appender {
   // Waits until each truncate that `group` has applied has ended in all groups.
   Task<Status> wait_for_truncates(Call& call, GroupId group);
   // Moves the overhang at `offset`, if there is one, to its stripe. `fence` is a tombstone of
-  // that stripe's group whose truncate, if any, has ended.
-  Task<Status> move_overhang(Call& call, uint64_t offset, Version fence);
+  // that stripe's group whose truncate, if any, has ended. `follows_fence` says that the record was
+  // ordered after that.
+  Task<Status> move_overhang(Call& call, uint64_t offset, Version fence,
+                             bool follows_fence = false);
+  Task<> try_move_overhang(Call call, uint64_t offset);
   Task<StatusOr<WriteResult>> send_tombstone(Call& call, GroupId group, uint64_t size,
                                              SizeCondition condition);
   Task<StatusOr<ReadOverhangReply>> read_overhang(Call& call, ReadOverhangRequest request);

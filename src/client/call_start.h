@@ -45,10 +45,24 @@ class CallStart {
 
   // Updates `group` if it was not active or the call overlaps itself, unless the call is delayed.
   void load_missing_fence(const RouteTable& routes, GroupId group, TimePoint now) {
+    if (!find_group(group)->is_active || has_overlaps_) load_fence(routes, group, now);
+  }
+  void load_fence(const RouteTable& routes, GroupId group, TimePoint now) {
+    if (now >= get_delay_time()) return;
     GroupState& state = *find_group(group);
-    if ((state.is_active && !has_overlaps_) || now >= get_delay_time()) return;
     state.is_active = routes.is_active(group);
     state.fence = routes.get_fence(group);
+  }
+
+  // For a call that has opened its file since its start, which may have loaded the routes. A
+  // delayed one counts as having started without connections.
+  void reload_fences(const RouteTable& routes, TimePoint now) {
+    for (GroupId group = groups_.size(); group < routes.get_group_count(); ++group)
+      groups_.push_back({group});
+    for (GroupState& state : groups_) {
+      state.is_active = false;
+      load_missing_fence(routes, state.group, now);
+    }
   }
 
   void record_bulk_fences(std::span<const GroupVersion> fences) {

@@ -66,6 +66,14 @@ Task<Status> PieceWriter::write_piece() {
       continue;
     }
     record_reply(*reply, send_time);
+    if (reply->hidden_overhang && call_.options.move_overhang) {
+      const TimePoint now = clock_.now();
+      co_await call_.options.move_overhang(*reply->hidden_overhang, now + (deadline_ - now) / 2);
+      if (!std::exchange(request_.may_hide_overhang, true)) {
+        ticket_.reset();
+        continue;
+      }
+    }
     if (!reply->conflict) co_return OkStatus();
     const Status status = handle_conflict({*reply->conflict, send_time, reply->server_time.time});
     if (get_errno(status) == ESTALE && call_.options.refused_ranges != nullptr) {
@@ -100,8 +108,6 @@ void PieceWriter::record_reply(const WriteReply& reply, TimePoint send_time) {
   call_.start.record_bulk_fences(reply.requested_fences);
   if (!reply.conflict && !request_.is_conditional)
     call_.start.record_piece(request_, reply.record_version);
-  if (reply.hidden_overhang && call_.options.hidden_overhangs != nullptr)
-    call_.options.hidden_overhangs->push_back(*reply.hidden_overhang);
   result_ = {reply.append_offset, reply.record_version};
 }
 

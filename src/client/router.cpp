@@ -54,6 +54,16 @@ Task<> Router::refresh_fences(uint32_t group_count, TimePoint deadline) {
   co_await wait_for_fences(std::move(servers), deadline);
 }
 
+Task<> Router::refresh_fences(const std::vector<GroupId>& groups, TimePoint deadline) {
+  absl::btree_set<ServerId> servers;
+  for (const GroupId group : groups) {
+    const std::optional<ServerId> primary = get_routes().find_primary(group);
+    if (primary && get_routes().is_active(group) && servers.insert(*primary).second)
+      start_fence_query(*primary);
+  }
+  return wait_for_fences(std::move(servers), deadline);
+}
+
 bool Router::lacks_fence(GroupId group) {
   const std::optional<ServerId> server = get_routes().find_primary(group);
   if (!server || get_routes().is_active(group)) return false;
@@ -255,6 +265,12 @@ void Router::abandon_misrouted_attempts() {
     if (request.grant && has_moved(request)) request.grant->set_value(false);
     if (!request.is_in_flight || !has_moved(request)) continue;
     if (!request.misrouted_time) request.misrouted_time = now;
+    // Younger writes would overtake the resend during its own fence query.
+    const GroupId group = request.groups.front();
+    if (const std::optional<ServerId> primary = get_routes().find_primary(group);
+        primary && request.is_write && !get_routes().is_active(group)) {
+      pool_.poll_fences(*primary);
+    }
     check_misrouted_attempt(request, now - *request.misrouted_time);
   }
 }

@@ -34,6 +34,8 @@ class Router {
   // In a large cluster it leaves out those that the session has never contacted, because a client
   // that writes little must not connect to every server.
   Task<> refresh_fences(uint32_t group_count, TimePoint deadline);
+  // The same for the active ones of `groups`.
+  Task<> refresh_fences(const std::vector<GroupId>& groups, TimePoint deadline);
   // Whether a call that writes to `group` should start with load_fences().
   bool lacks_fence(GroupId group);
   // As refresh_fences(), for the primaries of `groups` that it left out.

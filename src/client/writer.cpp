@@ -6,6 +6,13 @@
 #include "runtime/io_loops.h"
 
 namespace ldfs {
+namespace {
+
+// Such a call first refreshes its fences, as an open does. It can last so long that the ages no
+// longer tell the records from just before it from younger ones.
+constexpr uint64_t kMinLongCallBytes = 16 * kMiB;
+
+}  // namespace
 
 Task<Status> Writer::write(const Capability& capability, std::span<const IoRange> ranges,
                            IoOptions options, bool is_ordered) {
@@ -66,6 +73,12 @@ Task<Status> Writer::apply_modification(Modification modification, IoOptions opt
           : own_start.emplace(router_.get_routes(), groups, entry_time, next_request_number_);
   const WriteCall call{start, is_truncate ? start.get_time() : entry_time, std::move(options),
                        low_water_mark_};
+  if (own_start && modification.ranges.size() == 1 &&
+      modification.ranges.front().bytes.size() >= kMinLongCallBytes) {
+    co_await router_.refresh_fences({groups.begin(), groups.end()},
+                                    entry_time + call.options.timeout / 2);
+    for (const GroupId group : groups) start.load_fence(router_.get_routes(), group, clock.now());
+  }
   std::vector<GroupId> unknown_groups;
   for (const GroupId group : groups) {
     if (router_.lacks_fence(group)) unknown_groups.push_back(group);

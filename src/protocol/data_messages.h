@@ -98,6 +98,7 @@ struct WriteReply {
   // For each of the server's active groups, a version that was ordered by `fence_time`.
   std::vector<GroupVersion> requested_fences;
   // The offset of an overhang that appenders no longer find, because this record follows it.
+  // Without `may_hide_overhang`, the piece is refused instead, with an empty `conflict`.
   std::optional<uint64_t> hidden_overhang;
 };
 
@@ -165,13 +166,17 @@ struct BasicWriteRequest {
   bool is_conditional = false;
   // Of a conditional piece: a byte above `fence` is no conflict if it equals that of the payload.
   bool accepts_equal_bytes = false;
+  bool may_hide_overhang = false;  // The client has tried to move a WriteReply::hidden_overhang.
   TruncateSignal truncate_signal = TruncateSignal::kNone;
   // The piece is one of many, so its record may wait briefly for a batch.
   bool is_bulk = false;
   // Replaces the comparison with `fence`. A piece is then an append: the primary moves `range` up
   // to the end of the group's data, and it may end in the next stripe.
   std::optional<SizeCondition> size_condition;
-  std::optional<OverhangSeal> seal;  // If the payload is that of a ReadOverhangReply.
+  // If the payload is that of a ReadOverhangReply. With `size_condition`, the request renews that
+  // overhang in its own group: the last byte gets a new record, with which delayed truncates
+  // conflict.
+  std::optional<OverhangSeal> seal;
   // If not empty, the piece is a RangeList with the bounds `range`.
   RangeTable range_table;
   // Up to kMaxListRanges ascending parts of the piece, for Conflict::range_ages.

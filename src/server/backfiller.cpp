@@ -37,13 +37,22 @@ void Backfiller::start_backfills() {
     if (groups_.needs_backfill(group) && running_groups_.insert(group).second) {
       tasks_.spawn(backfill_group(group));
     }
-    const std::optional<ServerId> source = groups_.find_age_source(group);
-    if (source && busy_age_sources_.size() < kMaxConcurrentPages &&
-        busy_age_sources_.insert(*source).second) {
-      tasks_.spawn(copy_ages(group, *source));
-    }
+    if (groups_.is_primary(group)) start_age_copy(group);
   }
+  for (const GroupId group : groups_.get_held_groups()) start_age_copy(group);
   timer_.start(kPollInterval, [this] { start_backfills(); });
+}
+
+// A primary's conflicts wait for the ages, so its copies go first, and may share a source.
+void Backfiller::start_age_copy(GroupId group) {
+  const std::optional<ServerId> source = groups_.find_age_source(group);
+  if (!source || copying_age_sources_.size() >= kMaxConcurrentPages) return;
+  const bool is_source_busy = std::ranges::any_of(
+      copying_age_sources_, [&](const auto& entry) { return entry.second == *source; });
+  if ((groups_.is_primary(group) || !is_source_busy) &&
+      copying_age_sources_.try_emplace(group, *source).second) {
+    tasks_.spawn(copy_ages(group, *source));
+  }
 }
 
 // The bounds that come with an epoch change are too loose to order calls that started seconds ago.
@@ -56,7 +65,7 @@ Task<> Backfiller::copy_ages(GroupId group, ServerId source) {
   } else {
     co_await sleep_for(context_.runtime.clock, kRetryDelay);
   }
-  busy_age_sources_.erase(source);
+  copying_age_sources_.erase(group);
   starting_.schedule();
 }
 

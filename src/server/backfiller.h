@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "runtime/semaphore.h"
@@ -18,6 +19,7 @@ class Backfiller {
  private:
   bool is_catching_up(GroupId group) const;
   void start_backfills();
+  void start_age_copy(GroupId group);
   Task<> copy_ages(GroupId group, ServerId source);
   Task<> backfill_group(GroupId group);
   uint64_t compute_retained_bytes(GroupId group) const;
@@ -29,7 +31,7 @@ class Backfiller {
   GroupTable& groups_;
   PeerChannels& channels_;
   std::set<GroupId> running_groups_;
-  std::set<ServerId> busy_age_sources_;
+  std::map<GroupId, ServerId> copying_age_sources_;
   Semaphore page_slots_;
   uint64_t page_bytes_;
   DeferredCall starting_;

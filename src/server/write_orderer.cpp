@@ -240,7 +240,8 @@ bool WriteOrderer::answer_resend(WriteAttempt& attempt) {
   const std::optional<Version> version = context_.store.find_applied(group_, attempt.write_id);
   if (!version) return false;
   attempt.record_version = *version;
-  record_running_truncate(attempt);
+  // A first attempt that follows its own resend is abandoned, so no kFinish follows it.
+  if (attempt.request.has_unanswered_attempt) record_running_truncate(attempt);
   hit_probe<"server.duplicate_write">();
   ++context_.metrics.duplicate_write_count;
   send_reply(attempt, std::nullopt);
@@ -341,6 +342,12 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
     attempt.send_error(make_refusal(Refusal::kBusy, "the range is reserved for a resend"));
     return Outcome::kDone;
   }
+  const std::optional<uint64_t> hidden_overhang = find_hidden_overhang(attempt);
+  if (hidden_overhang && !attempt.request.may_hide_overhang) {
+    attempt.hidden_overhang = hidden_overhang;
+    send_reply(attempt, Conflict{});
+    return Outcome::kDone;
+  }
   const Admission admission = log_->request_admission(attempt);
   if (no_space_policy_.record_admission(admission, attempt, context_.now()))
     return send_no_space_error(attempt);
@@ -357,7 +364,7 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
       std::min(attempt.get_start_time(), reservations_.get_start_time(write_id));
   reservations_.remove_write(write_id);
   record_running_truncate(attempt);
-  attempt.hidden_overhang = find_hidden_overhang(attempt);
+  attempt.hidden_overhang = hidden_overhang;
   attempt.record_version = {log_->get_epoch(), log_->get_last_version().index + 1};
   log_->append(std::move(attempt));
   groups_.get_state(group_).ages.add_record(log_->get_last_version(), write_id, start_time,

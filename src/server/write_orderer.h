@@ -88,6 +88,8 @@ class WriteOrderer {
   // Returns the offset of an overhang that the file's size no longer shows after `attempt`.
   std::optional<uint64_t> find_hidden_overhang(const WriteAttempt& attempt);
   Outcome try_order_at_end(WriteAttempt& attempt, SizeCondition condition);
+  Outcome try_renew_overhang(WriteAttempt& attempt, bool is_refused,
+                             bool has_uncommitted_tombstone);
   Outcome try_order_conditionally(WriteAttempt& attempt, bool has_newer_records);
   Task<> reduce_to_holes(WriteAttempt attempt);
   Outcome try_order_if_equal(WriteAttempt& attempt, std::vector<Version> newer_versions);

@@ -105,6 +105,9 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
 
   bool is_refused =
       file->size > condition.max_size || file->newest_tombstone > condition.newest_tombstone;
+  if (request.seal && !request.is_truncate)
+    return try_renew_overhang(attempt, is_refused || file->size < request.range.end,
+                              end == kMaxFileSize);
   // A tombstone may remove an overhang, but must not hide it.
   const auto hides_overhang = [&](uint64_t size) {
     const FileSize state{.size = size, .truncated_size = file->truncated_size};
@@ -145,10 +148,25 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
   return try_append_conditionally(attempt);
 }
 
+// Only a tombstone changes the bytes of an overhang.
+WriteOrderer::Outcome WriteOrderer::try_renew_overhang(WriteAttempt& attempt, bool is_refused,
+                                                       bool has_uncommitted_tombstone) {
+  if (answer_resend(attempt)) return Outcome::kDone;
+  if (is_refused) {
+    send_reply(attempt, Conflict{});
+    return Outcome::kDone;
+  }
+  if (has_uncommitted_tombstone) return Outcome::kDeferred;
+  WriteRequest& request = attempt.request;
+  request.payload = make_payload(request.payload.data.slice(request.range.size() - 1, 1));
+  attempt.target.range.begin = request.range.begin = request.range.end - 1;
+  return try_append_conditionally(attempt);
+}
+
 WriteOrderer::Outcome WriteOrderer::try_order_conditionally(WriteAttempt& attempt,
                                                             bool has_newer_records) {
   const bool is_copy = attempt.request.seal && !attempt.request.is_truncate;
-  if (is_copy && !attempt.fills_all_holes) {
+  if (!attempt.request.is_truncate && !attempt.fills_all_holes) {
     // Data below the size that a tombstone has set may be older than that tombstone, the fence.
     const auto file = context_.store.find_file_size(group_, attempt.target.inode);
     if (has_newer_records || !file || file->size > attempt.target.range.begin) {
@@ -167,16 +185,21 @@ WriteOrderer::Outcome WriteOrderer::try_order_conditionally(WriteAttempt& attemp
 
 // The data in the range of an overhang is another copy, or a write that follows the append. The
 // fence of a copy is a tombstone, so the reduced attempt conflicts with any change to its holes.
+// Any other conditional piece is refused unless its whole range is a hole.
 Task<> WriteOrderer::reduce_to_holes(WriteAttempt attempt) {
   WriteRequest& request = attempt.request;
   const auto holes =
       co_await find_holes(context_.store, group_, attempt.target.inode, request.range);
+  if (!request.seal && (!holes.ok() || *holes != std::vector{request.range})) {
+    send_reply(attempt, Conflict{});
+    co_return;
+  }
   if (!holes.ok() || holes->empty()) {
     attempt.append_offset = request.range.begin;
     send_reply(attempt, holes.ok() ? std::nullopt : std::optional(Conflict{}));
     co_return;
   }
-  hit_probe<"server.overhang_merged">();
+  if (request.seal) hit_probe<"server.overhang_merged">();
   RangeListBuilder builder;
   std::string bytes;
   for (const ByteRange hole : std::span(*holes).first(std::min(holes->size(), kMaxListRanges))) {

@@ -89,10 +89,11 @@ Status WriteService::validate_request(Session& session, const WriteRequest& requ
     return OkStatus();
   }
   const RangeList ranges(range, request.range_table);
-  LDFS_RETURN_IF_ERROR(request.size_condition
+  const bool is_renewal = request.size_condition && request.seal;
+  LDFS_RETURN_IF_ERROR(request.size_condition && !is_renewal
                            ? check_append(request, request.size_condition->max_size)
                            : check_piece_ranges(layout, ranges));
-  if (request.group != locate_group(layout, range.begin)) {
+  if (request.group != locate_group(layout, is_renewal ? range.begin - 1 : range.begin)) {
     return make_error(EINVAL, "offset {} is not in group {}", range.begin, request.group);
   }
   if (request.payload_source == PayloadSource::kTicket) {

@@ -279,15 +279,118 @@ TEST_P(AppendRaceTest, WriteFarPastTheEndKeepsAnUncommittedRecordWhole) {
   EXPECT_EQ(read_runs_of_first_records(), "15884*o 1000*a");
 }
 
-// An expected failure (N23). The correct result is that of the previous test.
-TEST_P(AppendRaceTest, KnownFailureSecondDeadWriterLeavesTheRecordOfTheFirstPartial) {
+TEST_P(AppendRaceTest, SecondDeadWriterKeepsTheRecordOfTheFirstWhole) {
   kill_writer_before_its_copy();
   const HeldMessages& copy = hold_data(other_, kStripeSize);
   start_write(other_, get_far_range());
   wait_until_held(copy);
   other_.client->lose_power();
   EXPECT_EQ(wait_for_result(start_append(open_file(), 'b', 10)), 0);
+  EXPECT_EQ(read_runs_of_first_records(), "15884*o 1000*a");
+}
+
+TEST_P(AppendRaceTest, DeadTruncateKeepsTheRecordOfADeadWriterWhole) {
+  kill_writer_before_its_copy();
+  const HeldMessages& copy = hold_data(other_, kStripeSize);
+  start_truncate(other_, kStripeSize + 700, kTimeout);
+  wait_until_held(copy);
+  other_.client->lose_power();
+  EXPECT_EQ(wait_for_result(start_append(open_file(), 'b', 10)), 0);
+  EXPECT_EQ(read_runs_of_first_records(), "15884*o 1000*a");
+}
+
+// An expected failure (N23). The correct result is that of the previous test.
+TEST_P(AppendRaceTest, KnownFailureTruncateAndConcurrentAppenderThatBothDieLeaveAPartialRecord) {
+  HeldMessages& record = hold_data(writer_, kStripeSize - kPartSize);
+  start_append(writer_, 'a');
+  wait_until_held(record);
+  writer_.client->lose_power();
+  HeldMessages& tombstone = proxy_->hold_messages(match_attempts(other_));
+  const HeldMessages& copy = hold_data(other_, kStripeSize);
+  start_truncate(other_, kStripeSize + 700, kTimeout);
+  wait_until_held(tombstone);
+  record.release_without_reset();
+  run_for(20ms);
+  tombstone.release();
+  wait_until_held(copy);
+  other_.client->lose_power();
+  EXPECT_EQ(wait_for_result(start_append(open_file(), 'b', 10)), 0);
   EXPECT_EQ(read_runs_of_first_records(), "15884*o 500*a 500*0");
+}
+
+TEST_P(AppendRaceTest, TruncateFailsIfAnOlderOverhangIsCopiedPastIt) {
+  uint64_t offset = kStripeSize;
+  for (; &find_primary_at(offset - 1) == &find_primary_at(offset); offset += kStripeSize)
+    ASSERT_EQ(wait_for_result(start_append(writer_, 'o', kStripeSize)), 0);
+  const HeldMessages& copy = hold_data(writer_, offset);
+  start_append(writer_, 'a');
+  wait_until_held(copy);
+  writer_.client->lose_power();
+  run_for(1s);
+  group_ = locate_group(writer_.get_layout(), offset - 1);
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(other_, /*needs_ticket=*/true));
+  const Mutation truncate = start_truncate(other_, 0, kTimeout);
+  wait_until_held(attempt);
+  run_for(20ms);
+  other_.client->pause();
+  run_for(25s);
+
+  const ClientFile appender = open_file();
+  MessageFilter filter{.type = MessageType::kWrite, .source = appender.client};
+  filter.predicate = [offset](const ObservedMessage& message) {
+    return message.decode_body<WriteRequest>().range == ByteRange{offset, kMaxFileSize};
+  };
+  const HeldMessages& removal = proxy_->hold_messages(filter);
+  start_append(appender, 'b');
+  wait_until_held(removal);
+  appender.client->lose_power();
+  attempt.release();
+  other_.client->resume();
+  EXPECT_EQ(wait_for_result(truncate), ESTALE);
+  EXPECT_THAT(read_runs(), testing::EndsWith("*o 1000*a"));
+}
+
+TEST_P(AppendRaceTest, TruncateFailsIfAWriteAtTheEndHasUsedTheOldSize) {
+  const std::string bytes(10, 'w');
+  const auto write_at_end = [&] {
+    disconnect_from_last_primary();
+    const auto result =
+        get_simulator().run_task(writer_.client->get_unrecorded_client().write_at_end(
+            writer_.handle, bytes, size_, HolePolicy::kFill, {}));
+    EXPECT_EQ(result.value().byte_count, bytes.size());
+  };
+  EXPECT_EQ(append_during_paused_truncate(1s, write_at_end), ESTALE);
+  EXPECT_THAT(read_runs(), testing::EndsWith("*o 10*w 1000*a"));
+}
+
+TEST_P(AppendRaceTest, WriteAtTheEndFillsOnlyHolesBelowABarrier) {
+  const auto write_at_end = [&](uint64_t offset) {
+    return get_simulator()
+        .run_task(
+            get_other_client().write_at_end(other_.handle, "ww", offset, HolePolicy::kFill, {}))
+        .value()
+        .byte_count;
+  };
+  ASSERT_EQ(wait_for_result(start_truncate(other_, 0, kTimeout)), 0);
+  require_ok(
+      get_simulator().run_task(get_other_client().write(other_.handle, "o", kStripeSize - 1, {})));
+  EXPECT_EQ(write_at_end(kStripeSize), 2);
+  EXPECT_EQ(write_at_end(0), 2);
+  EXPECT_EQ(write_at_end(kStripeSize - 2), 0);
+  EXPECT_EQ(read_runs(), "2*w 16381*0 1*o 2*w");
+}
+
+TEST_P(AppendRaceTest, DuplicateOfAFinishedTruncateDelaysNoAppend) {
+  other_ = open_file();
+  HeldMessages& attempt = proxy_->hold_messages(match_attempts(other_));
+  const Mutation truncate = start_truncate(other_, 0, kTimeout);
+  wait_until_held(attempt);
+  attempt.reset_senders();
+  ASSERT_EQ(wait_for_result(truncate), 0);
+  run_for(20ms);
+  attempt.release_without_reset();
+  run_for(20ms);
+  EXPECT_EQ(wait_for_result(start_append(writer_, 'a', 10, 500ms)), 0);
 }
 
 TEST_P(AppendRaceTest, OverhangOfATimedOutAppendReplacesNoLaterWrite) {

@@ -1,5 +1,6 @@
 // Pieces whose round trips take longer than a ticket's lifetime, without any failure.
 
+#include "protocol/peer_messages.h"
 #include "simulation/harness/list_calls.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -25,6 +26,12 @@ class DelayedPieceTest : public RouteScenario {
     const ClientFile file = open_file();
     file.client->get_host().set_extra_latency(20ms);
     return file;
+  }
+
+  static Task<Status> open_with_truncate(Client& client) {
+    co_return (
+        co_await client.open_file({kTimeout}, {kPath}, {.can_write = true}, /*truncates=*/true))
+        .status();
   }
 
   void disconnect_from_primary(const ClientFile& file) {
@@ -393,6 +400,41 @@ TEST_P(DelayedPieceTest, FailoverFailsNoWriteDirectlyAfterATruncate) {
   }
 }
 
+TEST_P(DelayedPieceTest, DelayedOpenTruncatesOlderDataButNoYoungerWrite) {
+  check_options_.reset();  // The truncate is not recorded.
+  for (const bool has_younger_write : {false, true}) {
+    for (ClientNode* client : {file_a_.client, &cluster_->add_client()}) {
+      write_range(file_b_);
+      const auto open = client->start_task(open_with_truncate(client->get_unrecorded_client()));
+      client->pause();
+      run_for(3s);
+      if (has_younger_write) write_range(file_b_);
+      client->resume();
+      EXPECT_EQ(wait_for_result({.result = open}), has_younger_write ? ESTALE : 0);
+      EXPECT_EQ(read_range(file_b_).value().empty(), !has_younger_write);
+    }
+  }
+}
+
+class LongOverwriteTest : public DelayedPieceTest {
+ protected:
+  LongOverwriteTest() { options_.server.store.capacity_bytes = 128 * kMiB; }
+};
+LDFS_INSTANTIATE_ROUTES(LongOverwriteTest);
+
+TEST_P(LongOverwriteTest, FailoverFailsNoCallDirectlyAfterAnotherClientsWrite) {
+  check_options_ = check::CheckOptions{};
+  write_range(file_b_);
+  const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
+  const Mutation a = start_write(file_a_, {0, 16 * kMiB});
+  wait_until_held(attempt);
+  file_a_.client->pause();
+  run_for(20s);
+  find_member(0).kill();
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(a), 0);
+}
+
 // An expected failure (N27). The correct result is 0.
 TEST_P(DelayedPieceTest, KnownFailureFailoverFailsAnOverwriteDirectlyAfterAnotherClientsWrite) {
   check_options_ = check::CheckOptions{};
@@ -446,6 +488,36 @@ TEST_P(DelayedPieceTest, RestartedPrimaryKnowsThatALaterRecordIsFromAnOlderCall)
   ASSERT_EQ(&find_member(0), &primary);
   file_a_.client->resume();
   EXPECT_EQ(wait_for_result(writes.back()), 0);
+}
+
+// An expected failure (N106). The correct result is that of the previous test.
+TEST_P(DelayedPieceTest, KnownFailureSlowCopyOfTheAgesMakesAnOlderCallLookYounger) {
+  check_options_ = check::CheckOptions{};
+  std::vector<Mutation> writes;
+  for (const ClientFile& file : {file_b_, file_a_}) {
+    disconnect_from_primary(file);
+    writes.push_back(start_write(file));
+    file.client->pause();
+    run_for(500ms);
+  }
+  file_b_.client->resume();
+  ASSERT_EQ(wait_for_result(writes.front()), 0);
+  // As if each reply had spent 1 s in a queue.
+  proxy_->add_observer({.type = MessageType::kFetchAges, .is_reply = true},
+                       [](ObservedMessage& message) {
+                         auto reply = message.decode_body<FetchAgesReply>();
+                         for (RecordAge& record : reply.records) {
+                           record.call_age -= 1s;
+                           record.receive_age -= 1s;
+                         }
+                         message.body = Buffer::copy_from(encode(reply));
+                       });
+  run_for(2s);
+  find_member(0).restart();
+  run_for(1s);
+  require_ok(cluster_->wait_until_healthy());
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(writes.back()), ESTALE);
 }
 
 TEST_P(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {

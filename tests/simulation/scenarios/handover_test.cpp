@@ -87,6 +87,34 @@ TEST_P(SaturatedHandoverTest, KnownFailureHandoversFailOverlappingWrites) {
   EXPECT_EQ(get_probe_count("client.former_primary_abandoned"), 0);
 }
 
+using AgeCopyTest = LoadScenario;
+
+// Its conflicts wait for those ages.
+TEST_F(AgeCopyTest, NewPrimaryCopiesSeveralGroupsFromOneSourceAtOnce) {
+  options_.topology.shard_count = 1;
+  options_.manager.groups_per_server = 32;
+  start_cluster();
+  ServerNode& server = get_server(0);
+  server.request_stop();
+  wait_until("the exit", [&] { return server.get_exit_status().has_value(); });
+  std::map<std::string, int> request_counts;  // Unanswered, by source.
+  int max_request_count = 0;
+  proxy_->add_observer(
+      {.type = MessageType::kFetchAges, .source = &server}, [&](const ObservedMessage& message) {
+        const int count = ++request_counts[message.flow.get_destination().get_name()];
+        max_request_count = std::max(max_request_count, count);
+      });
+  proxy_->add_observer({.type = MessageType::kFetchAges, .is_reply = true, .destination = &server},
+                       [&](const ObservedMessage& message) {
+                         --request_counts[message.flow.get_source().get_name()];
+                       });
+  server.get_host().set_extra_latency(20ms);
+  server.start();
+  run_for(3s);
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_GT(max_request_count, 1);
+}
+
 // A is sent to a primary that has moved, and B starts after A and is ordered before it.
 class StaleRouteTest : public LoadScenario {
  protected:
