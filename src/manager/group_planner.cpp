@@ -226,7 +226,7 @@ class MemberSelector {
     if (is_member(server))
       return is_stalled ? Rank::kStalledMember : get_member_rank(server, is_target);
     if (is_stalled) return Rank::kStalledSpare;
-    if (view_[server].heartbeat.is_full || !has_space(server)) return Rank::kFullSpare;
+    if (is_replaced_for_space(server) || !has_space(server)) return Rank::kFullSpare;
     if (is_avoided(context_, server)) return Rank::kSuspectedSpare;
     if (is_target) return Rank::kNewTarget;
     return view_[server].mode == ServerMode::kActive ? Rank::kSpare : Rank::kDraining;
@@ -234,11 +234,28 @@ class MemberSelector {
 
   Rank get_member_rank(ServerId server, bool is_target) const {
     if (!is_trusted(context_, server)) return Rank::kSuspectedMember;
-    if (view_[server].heartbeat.is_full) return Rank::kFullMember;
+    if (is_replaced_for_space(server)) return Rank::kFullMember;
     if (!is_complete(server)) return is_target ? Rank::kIncompleteTarget : Rank::kIncompleteMember;
     if (is_target) return Rank::kCompleteTarget;
     return view_[server].mode == ServerMode::kActive ? Rank::kCompleteMember
                                                      : Rank::kDrainingMember;
+  }
+
+  // A spare for a full target would defer the backfill, and so a move that frees a full server.
+  bool is_replaced_for_space(ServerId server) const {
+    const auto is_target = [&](ServerId id) { return absl::c_linear_search(context_.target, id); };
+    const auto awaits_move = [&](ServerId id) {
+      return view_[id].heartbeat.is_full && !is_target(id);
+    };
+    const auto can_complete = [&](ServerId id) {
+      const ServerView& target = view_[id];
+      return target.is_healthy() &&
+             (target.heartbeat.is_full ? target.is_complete(context_.group) : has_space(id));
+    };
+    return view_[server].heartbeat.is_full &&
+           !(view_[server].keeps_copies_while_full && is_target(server) &&
+             std::ranges::any_of(list_copy_servers(context_.group), awaits_move) &&
+             std::ranges::all_of(context_.target, can_complete));
   }
 
   bool has_space(ServerId server) const {

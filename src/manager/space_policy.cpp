@@ -97,10 +97,10 @@ void mark_full_servers(ClusterView& view) {
   uint64_t live_bytes = 0;
   for (const ServerView& server : view) {
     if (!accepts_data(server)) continue;
-    capacity_bytes += server.heartbeat.capacity_bytes;
+    if (!server.heartbeat.is_full) capacity_bytes += server.heartbeat.capacity_bytes;
     live_bytes += server.get_live_bytes();
   }
-  // In a nearly full cluster, the spares could not complete their copies.
+  // Unless all data fits on the other servers, partial copies would fill them and free nothing.
   const bool has_space = live_bytes < capacity_bytes / 5 * 4;
   for (ServerView& server : view) {
     server.keeps_copies_while_full = !has_space && server.heartbeat.is_full;
