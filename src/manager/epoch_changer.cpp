@@ -162,6 +162,7 @@ Task<Status> EpochChanger::start_read_only_epoch(Change& change) {
   GroupEntry successor = make_read_only_successor(group, members);
   successor.unsealed_primaries =
       list_unsealed_primaries(group, list_senders(change.seals), change.context.view);
+  successor.awaits_copy = is_write_epoch_empty(group, change.seals);
   if (!successor.unsealed_primaries.empty()) hit_probe<"manager.unsealed_primary">();
   co_return co_await commit_successor(change, std::move(successor));
 }

@@ -52,7 +52,10 @@ bool can_join_epoch(const GroupEntry& group, const ClusterView& view, ServerId s
 
 bool is_epoch_sealed(const GroupEntry& group, const std::vector<Member>& senders,
                      const ClusterView& view) {
-  return std::ranges::find_first_of(senders, group.members) != senders.end() ||
+  // No process serves the epoch of a manager recovery; it stands for the last writable one.
+  const bool is_unserved = !group.members.empty() && group.members.front().boot_id == 0;
+  return std::ranges::find_first_of(senders, is_unserved ? group.write_members : group.members) !=
+             senders.end() ||
          covers_remaining_disks(group.members, senders, view);
 }
 
@@ -83,6 +86,14 @@ bool can_fix_end_index(const GroupEntry& group, const std::vector<Member>& sende
   return covers_remaining_disks(members, senders, view) &&
          std::ranges::any_of(senders,
                              [&](const Member& sender) { return contains_disk(members, sender); });
+}
+
+// A restarted member proves nothing, since its disk may be old.
+bool is_write_epoch_empty(const GroupEntry& group, const std::vector<SealAnswer>& answers) {
+  return group.awaits_copy || std::ranges::any_of(answers, [&](const SealAnswer& answer) {
+           return absl::c_linear_search(group.write_members, answer.sender) &&
+                  get_end_index(answer.result) == 0;
+         });
 }
 
 TailCopy choose_tail(const GroupEntry& group, const std::vector<SealAnswer>& answers) {
@@ -131,7 +142,7 @@ std::vector<Member> list_read_only_candidates(const GroupEntry& group,
         !can_join_epoch(group, view, sender.server)) {
       continue;
     }
-    if (absl::c_linear_search(group.write_members, sender) ||
+    if (group.awaits_copy || absl::c_linear_search(group.write_members, sender) ||
         absl::c_linear_search(group.members, sender) ||
         (has_all_answers && get_end_index(result) == end_index)) {
       candidates.push_back(sender);

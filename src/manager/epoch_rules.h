@@ -17,7 +17,7 @@ bool can_join_epoch(const GroupEntry& group, const ClusterView& view, ServerId s
 bool is_epoch_sealed(const GroupEntry& group, const std::vector<Member>& senders,
                      const ClusterView& view);
 // The same for all epochs of `group`. Only a writable successor needs that: read-only epochs serve
-// the same data, and each of their candidates proves that `group.write_epoch` is sealed.
+// the same data, and each of their candidates proves that `group.write_epoch` cannot grow.
 bool are_all_epochs_sealed(const GroupEntry& group, const std::vector<Member>& senders,
                            const ClusterView& view);
 // Returns the `unsealed_primaries` of a read-only successor of `group`.
@@ -28,6 +28,8 @@ std::vector<Member> list_unsealed_primaries(const GroupEntry& group,
 bool can_fix_end_index(const GroupEntry& group, const std::vector<Member>& senders,
                        const ClusterView& view);
 
+// Whether `group.write_epoch` has provably committed no record, and never will.
+bool is_write_epoch_empty(const GroupEntry& group, const std::vector<SealAnswer>& answers);
 // Returns the end index of `group.write_epoch` and the records that the new members must copy.
 // Answers from other disks than those of `group.write_members` do not count.
 TailCopy choose_tail(const GroupEntry& group, const std::vector<SealAnswer>& answers);

@@ -544,7 +544,7 @@ std::optional<GroupEntry> plan_entry_update(const PlanningContext& context) {
   const bool drops_history = (!group.holders.empty() || retained_count < group.epoch_ends.size()) &&
                              !are_holders_needed(group, context.view);
   GroupEntry updated = group;
-  if (group.awaits_copy) {
+  if (group.awaits_copy && group.is_writable()) {
     const ServerView& primary = context.view[group.members.front().server];
     updated.awaits_copy = !primary.is_running(group.members.front()) || !primary.is_complete(group);
   }

@@ -2,6 +2,7 @@
 
 #include "common/probe.h"
 #include "manager/placement_format.h"
+#include "replication/epoch_history.h"
 
 namespace ldfs {
 namespace {
@@ -79,11 +80,31 @@ void start_unserved_epoch(GroupEntry& group, const std::set<ServerId>& present_s
   group.epoch += kEpochMargin;
 }
 
+// Returns the first version of `group` with data that `server` may lack.
+Version find_first_gap(const GroupEntry& group, std::span<const GroupCopy> copies,
+                       ServerId server) {
+  VersionSet missing;
+  missing.insert({{group.first_epoch, 0}, {group.write_epoch, 0}});
+  missing = missing.subtract(get_empty_versions(group));
+  for (const auto& [member, contents] : copies) {
+    if (member.server == server) missing = missing.subtract(contents->coverage);
+  }
+  return missing.empty() ? Version{group.write_epoch, 0} : missing.intervals.front().begin;
+}
+
 // The leader balances this table, with the least movement, because its parameters are empty.
-TargetTable derive_targets(const std::vector<GroupEntry>& groups, std::set<uint32_t> group_counts) {
+TargetTable derive_targets(const std::vector<GroupEntry>& groups,
+                           const std::map<GroupId, std::vector<GroupCopy>>& copies,
+                           std::set<uint32_t> group_counts) {
   TargetTable table;
   for (const GroupEntry& group : groups) {
-    std::vector<ServerId>& servers = table.groups.emplace_back(list_copy_servers(group));
+    const std::vector<ServerId> candidates = list_copy_servers(group);
+    std::vector<ServerId>& servers = table.groups.emplace_back(candidates);
+    // After a failover, the members may be empty spares, and the holders have the data.
+    std::ranges::sort(servers, std::greater(), [&](ServerId server) {
+      return std::pair(find_first_gap(group, copies.at(group.id), server),
+                       candidates.end() - std::ranges::find(candidates, server));
+    });
     servers.resize(std::max<size_t>(group.write_members.size(), 1));
   }
   if (!groups.empty()) group_counts.insert(groups.size());
@@ -164,7 +185,7 @@ StatusOr<PlacementState> rebuild_placement(const CollectedState& collected,
     map.servers.push_back(server.entry);
   }
   PlacementState state{.servers = *std::move(servers),
-                       .targets = derive_targets(map.groups, std::move(group_counts))};
+                       .targets = derive_targets(map.groups, copies, std::move(group_counts))};
   state.targets.revision = map.revision;
   state.map.apply_delta(map);
   return state;

@@ -78,6 +78,13 @@ TEST_F(EpochRulesTest, ReadOnlyMemberMustBeProvablyCurrent) {
   EXPECT_EQ(list_read_only_candidates(group, {shorter, longer}, view), std::vector<Member>{});
 }
 
+TEST_F(EpochRulesTest, OnlyARunningMemberWithoutRecordsProvesAnEpochEmpty) {
+  EXPECT_TRUE(is_write_epoch_empty(group, {make_answer(make_member(1), 0, 0)}));
+  EXPECT_FALSE(is_write_epoch_empty(group, {make_answer(make_member(1), 0, 1)}));
+  EXPECT_FALSE(is_write_epoch_empty(group, {make_answer(make_member(2), 0, 0)}));
+  EXPECT_FALSE(is_write_epoch_empty(group, {make_answer(restart_server(view[1]), 0, 0)}));
+}
+
 TEST_F(EpochRulesTest, ReadOnlyEpochLeavesTheEndIndexOpen) {
   const GroupEntry read_only = make_read_only_successor(group, {make_member(1)});
   EXPECT_FALSE(read_only.is_writable());

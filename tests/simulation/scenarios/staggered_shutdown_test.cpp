@@ -1,0 +1,118 @@
+// Servers that stop one after another while a manager runs, so that all groups move to the last.
+
+#include "simulation/harness/manager_loss.h"
+#include "simulation/scenarios/load_scenario.h"
+
+namespace ldfs {
+namespace {
+
+class StaggeredShutdownTest : public LoadScenario {
+ protected:
+  static constexpr uint32_t kGroupCount = 24;
+  static constexpr ByteRange kAllGroups{0, uint64_t{kGroupCount} * kStripeSize};
+
+  StaggeredShutdownTest() {
+    options_.server_count = 6;
+    options_.manager.groups_per_server = kGroupCount / options_.server_count;
+  }
+
+  Mutation write_all_groups() {
+    start_cluster();
+    Mutation write = write_range(open_file(), kAllGroups);
+    run_for(20s);  // Until the servers' copy of the namespace has the file.
+    return write;
+  }
+
+  void stop_servers(const std::function<void(ServerNode&)>& stop_server) {
+    for (ServerNode& server : cluster_->get_servers()) {
+      stop_server(server);
+      wait_until("the server's exit", [&] { return !server.is_running(); });
+      run_for(300ms);
+    }
+  }
+
+  void restart_without(const std::set<size_t>& lost_indexes) {
+    for (size_t index = 0; index < options_.server_count; ++index) {
+      if (!lost_indexes.contains(index)) get_server(index).start();
+    }
+    run_for(2s);
+    for (const size_t index : lost_indexes) {
+      EXPECT_EQ(set_mode(get_server(index), ServerMode::kRemoved, /*accepts_data_loss=*/true), 0);
+    }
+    run_for(10s);
+  }
+
+  // Returns how many groups give EIO although they had a copy outside the last two servers.
+  int count_further_lost_groups(const std::function<void(ServerNode&)>& stop_server) {
+    write_all_groups();
+    const ClusterMap map = cluster_->load_map();
+    stop_servers(stop_server);
+    restart_without({4, 5});
+    const ClientFile file = open_file();
+    const auto has_survived = [&](const Member& member) {
+      return cluster_->find_server(map.get_servers()[member.server].name).is_running();
+    };
+    int lost_count = 0;
+    for (uint64_t offset = 0; offset < kAllGroups.end; offset += kStripeSize) {
+      const GroupEntry& group = map.get_groups()[locate_group(file.get_layout(), offset)];
+      if (std::ranges::none_of(group.members, has_survived)) continue;
+      const Status status = read_range(file, {offset, offset + 100}).status();
+      if (get_errno(status) == EIO) {
+        ++lost_count;
+      } else {
+        require_ok(status);
+      }
+    }
+    return lost_count;
+  }
+};
+
+TEST_F(StaggeredShutdownTest, RecoveryKeepsTheGroupsWithTheirData) {
+  const Mutation write = write_all_groups();
+  const ClusterMap original_map = cluster_->load_map();
+  stop_servers(&ServerNode::kill);
+  lose_manager_data(*cluster_);
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  require_ok(recover_managers(*cluster_).status());
+  require_ok(cluster_->wait_until_healthy());
+  const ClusterMap map = cluster_->load_map();
+  for (const GroupEntry& group : original_map.get_groups()) {
+    EXPECT_TRUE(std::ranges::is_permutation(group.members, map.get_groups()[group.id].members, {},
+                                            &Member::server, &Member::server))
+        << "group " << group.id;
+  }
+  EXPECT_TRUE(is_stored(write));
+}
+
+TEST_F(StaggeredShutdownTest, GroupsFailOverIfAServerStopsDuringARecovery) {
+  write_all_groups();
+  lose_manager_data(*cluster_);
+  require_ok(recover_managers(*cluster_).status());
+  get_server(1).kill();
+  EXPECT_TRUE(is_stored(write_range(open_file(), kAllGroups)));
+}
+
+// N227. The correct result is 0.
+TEST_F(StaggeredShutdownTest, KnownFailureLossOfTheLastKilledServersLosesFurtherGroups) {
+  check_options_.reset();  // It would report the same reads.
+  EXPECT_GT(count_further_lost_groups(&ServerNode::kill), 0);
+}
+
+TEST_F(StaggeredShutdownTest, LossOfTheLastTerminatedServersLosesNoFurtherGroup) {
+  EXPECT_EQ(count_further_lost_groups(&ServerNode::request_stop), 0);
+}
+
+// N228. The correct result is 0.
+TEST_F(StaggeredShutdownTest, KnownFailureHoldersInTheLastRackServeNoReads) {
+  options_.rack_count = 2;
+  write_all_groups();
+  const ClientFile file = open_file();
+  stop_servers(&ServerNode::kill);
+  restart_without({0, 2, 4});
+  EXPECT_EQ(get_errno(read_range(file, kAllGroups, 10s).status()), ETIMEDOUT);
+  cluster_->add_server();
+  EXPECT_EQ(read_range(file, kAllGroups).status(), OkStatus());
+}
+
+}  // namespace
+}  // namespace ldfs
