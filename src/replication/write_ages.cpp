@@ -197,7 +197,8 @@ void WriteAges::merge_into(Conflict& conflict, Version version, const WriteId& c
   if (const ExactEntry* exact = find_exact_entry(version)) {
     const bool is_own_earlier_call = exact->write_id.session == caller.session &&
                                      exact->write_id.request_number < caller.request_number;
-    if (is_own_earlier_call) return;
+    // A tombstone also stands for the one that it has replaced, whose call may be younger.
+    if (is_own_earlier_call && !is_known_tombstone(version)) return;
     merge_age(conflict.age, now - exact->start_time);
     // An extension stands for the call whose start it has inherited.
     merge_age(conflict.max_age,

@@ -38,8 +38,8 @@ class WriteAges {
   // Returns an upper bound on the start of the call behind the record at `version`.
   TimePoint get_start_time(Version version, TimePoint now) const;
 
-  // Merges the age of the record at `version` into `conflict`, unless that record is known to come
-  // from `caller`'s session with a lower request number.
+  // Merges the age of the record at `version` into `conflict`, unless that record is known to be
+  // data from `caller`'s session with a lower request number.
   void merge_into(Conflict& conflict, Version version, const WriteId& caller, TimePoint now) const;
   // The same for any records up to `version`, whose calls may have started in any order.
   void merge_all_into(Conflict& conflict, Version version, TimePoint now) const;

@@ -327,6 +327,14 @@ TEST_P(AppendRaceTest, TruncateFailsIfAnOlderOverhangIsCopiedPastIt) {
   wait_until_held(copy);
   writer_.client->lose_power();
   run_for(1s);
+  // As if the record had been ordered, but not committed, when the truncate looked for it.
+  proxy_->add_observer(
+      {.type = MessageType::kGetSize, .is_reply = true, .destination = other_.client},
+      [offset](ObservedMessage& message) {
+        auto reply = message.decode_body<GetSizeReply>();
+        for (FileSize& file : reply.sizes) file.size = std::min(file.size, offset - kPartSize);
+        message.body = Buffer::copy_from(encode(reply));
+      });
   group_ = locate_group(writer_.get_layout(), offset - 1);
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(other_, /*needs_ticket=*/true));
   const Mutation truncate = start_truncate(other_, 0, kTimeout);
@@ -348,6 +356,28 @@ TEST_P(AppendRaceTest, TruncateFailsIfAnOlderOverhangIsCopiedPastIt) {
   other_.client->resume();
   EXPECT_EQ(wait_for_result(truncate), ESTALE);
   EXPECT_THAT(read_runs(), testing::EndsWith("*o 1000*a"));
+}
+
+TEST_P(AppendRaceTest, DeadTruncateBringsBackNoReplacedOverhang) {
+  MessageFilter filter = match_attempts(writer_);
+  filter.predicate = [](const ObservedMessage& message) {
+    return message.decode_body<WriteRequest>().range == ByteRange{kStripeSize, kMaxFileSize};
+  };
+  const HeldMessages& removal = proxy_->hold_messages(filter);
+  start_append(writer_, 'a');
+  wait_until_held(removal);
+  writer_.client->lose_power();
+  require_ok(
+      get_simulator().run_task(get_other_client().write(other_.handle, "ww", kStripeSize, {})));
+  // As if the client died before it sent the tombstone of the first stripe's group.
+  proxy_->add_observer(match_attempts(other_), [](ObservedMessage& message) {
+    auto request = message.decode_body<WriteRequest>();
+    if (request.range.begin == 0) request.truncate_signal = TruncateSignal::kFinish;
+    message.body = Buffer::copy_from(encode(request));
+  });
+  ASSERT_EQ(wait_for_result(start_truncate(other_, 0, kTimeout)), 0);
+  EXPECT_EQ(wait_for_result(start_append(open_file(), 'b', 10)), 0);
+  EXPECT_EQ(read_runs(), "15884*o 500*a 10*b");
 }
 
 TEST_P(AppendRaceTest, TruncateFailsIfAWriteAtTheEndHasUsedTheOldSize) {
@@ -402,6 +432,37 @@ TEST_P(AppendRaceTest, OverhangOfATimedOutAppendReplacesNoLaterWrite) {
   copy.release_without_reset();
   EXPECT_EQ(wait_for_result(start_append(writer_, 'b', 10)), 0);
   EXPECT_EQ(read_runs(), "15884*o 500*a 2*w 498*a 200*0 10*b");
+}
+
+TEST_P(AppendRaceTest, AppendWhoseCopyFindsNoSpaceIsCompletedLater) {
+  constexpr size_t kLength = kStripeSize;
+  HeldMessages& copy = hold_data(writer_, kStripeSize);
+  const Mutation append = start_append(writer_, 'a', kLength, 10min);
+  wait_until_held(copy);
+  writer_.client->pause();
+  const ClientFile filler =
+      get_simulator()
+          .run_task(other_.client->open_file(
+              {"/filler"}, kTimeout,
+              {.can_write = true, .creates = true, .stripe_size = kStripeSize}))
+          .value();
+  uint64_t offset = 0;
+  for (uint32_t failure_count = 0; failure_count < filler.get_layout().group_count;
+       offset += kStripeSize) {
+    const int error_number =
+        wait_for_result(start_write(filler, {offset, offset + kStripeSize / 2}));
+    failure_count = error_number == 0 ? 0 : failure_count + 1;
+  }
+  copy.release();
+  writer_.client->resume();
+  ASSERT_EQ(wait_for_result(append), ENOSPC);
+  EXPECT_EQ(wait_for_result(start_append(other_, 'b', 10)), ENOSPC);
+  EXPECT_EQ(read_runs(), "15884*o 500*a");
+
+  ASSERT_EQ(wait_for_result(start_truncate(filler, 0, kTimeout)), 0);
+  run_for(30s);
+  EXPECT_EQ(wait_for_result(start_append(other_, 'c', 10)), 0);
+  EXPECT_EQ(read_runs(), "15884*o 16384*a 10*c");
 }
 
 TEST_P(AppendRaceTest, DelayedAppendReplacesNoWriteBelowAnExtension) {

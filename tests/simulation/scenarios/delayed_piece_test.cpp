@@ -600,6 +600,24 @@ TEST_P(DelayedPieceTest, OlderTruncateHidesNoYoungerEqualOne) {
   EXPECT_EQ(read_range(file_b_).value(), "");
 }
 
+TEST_P(DelayedPieceTest, OwnOlderTruncateHidesNoYoungerEqualOne) {
+  constexpr uint64_t kSize = kLongRange.end - 100;
+  file_a_ = open_file_with_small_window();
+  group_ = locate_group(file_a_.get_layout(), kSize);
+  HeldMessages& tombstone = proxy_->hold_messages(match_attempts(file_a_));
+  const Mutation older_truncate = start_truncate(file_a_, kSize, kTimeout);
+  wait_until_held(tombstone);
+  // Its last piece follows the tombstones.
+  const Mutation a = start_write(file_a_, kLongRange);
+  file_a_.client->pause();
+  run_for(2s);
+  ASSERT_EQ(wait_for_result(start_truncate(file_b_, kSize, kTimeout)), 0);
+  tombstone.release();
+  file_a_.client->resume();
+  ASSERT_EQ(wait_for_result(older_truncate), 0);
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+}
+
 // An expected failure (N16). The correct result is ESTALE.
 TEST_P(DelayedPieceTest, KnownFailureRebootOfAllMembersHidesAYoungerWriteFromANewConnection) {
   check_options_.reset();

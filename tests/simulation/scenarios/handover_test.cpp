@@ -151,6 +151,20 @@ TEST_F(StaleRouteTest, FailoverBeforeTheCallDoesNotMakeAPieceLate) {
   check_overtaken_write_succeeds(file_a);
 }
 
+// An expected failure (K31). The correct delay is that of a failover, under 1 s.
+TEST_F(StaleRouteTest, KnownFailurePowerLossAfterTheLastHandoverDelaysAWriteBySeconds) {
+  const ClientFile file = open_file();
+  ServerNode& primary = find_member(0);
+  file.client->pause();  // It keeps its routes.
+  ASSERT_EQ(set_mode(primary, ServerMode::kDraining), 0);
+  run_for(2s);
+  primary.lose_power();
+  file.client->resume();
+  const Duration start_time = get_simulator().now();
+  write_range(file);
+  EXPECT_GT(get_simulator().now() - start_time, 4s);
+}
+
 TEST_F(StaleRouteTest, AttemptThatAStoppingServerNeverReadsIsNotLost) {
   const ClientFile file_a = open_file();
   const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
