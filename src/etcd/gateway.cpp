@@ -4,11 +4,14 @@
 #include <absl/strings/numbers.h>
 #include <arpa/inet.h>
 #include <curl/curl.h>
+#include <netdb.h>
 
 #include <atomic>
 #include <mutex>
 
+#include "common/address.h"
 #include "common/codec.h"
+#include "runtime/resolver.h"
 
 namespace ldfs::etcd {
 namespace {
@@ -28,6 +31,7 @@ constexpr std::array kRefusals{"etcdserver: no leader", "etcdserver: not capable
 
 struct Transfer {
   std::string url;
+  std::string numeric_address;
   std::string request;
   bool is_grpc = false;
   std::atomic<bool> is_cancelled = false;
@@ -70,6 +74,14 @@ curl_slist* make_header_list(std::initializer_list<const char*> headers) {
   return list;
 }
 
+std::string format_numeric_address(SocketAddress address) {
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  LDFS_CHECK(getnameinfo(address.get(), address.size, host.data(), host.size(), port.data(),
+                         port.size(), NI_NUMERICHOST | NI_NUMERICSERV) == 0);
+  return format_address(host.data(), std::stoi(port.data()));
+}
+
 // A libcurl handle, which keeps a connection to each member that it has used.
 class Session {
  public:
@@ -93,6 +105,7 @@ class Session {
   Session& operator=(const Session&) = delete;
   ~Session() {
     curl_easy_cleanup(handle_);
+    curl_slist_free_all(connect_targets_);
     curl_slist_free_all(json_headers_);
     curl_slist_free_all(grpc_headers_);
   }
@@ -100,6 +113,10 @@ class Session {
   StatusOr<std::string> perform_transfer(Transfer& transfer) {
     set_option(CURLOPT_HTTPHEADER, transfer.is_grpc ? grpc_headers_ : json_headers_);
     set_option(CURLOPT_URL, transfer.url.c_str());
+    // The certificate is still verified against the host of the URL.
+    curl_slist_free_all(connect_targets_);
+    connect_targets_ = curl_slist_append(nullptr, ("::" + transfer.numeric_address).c_str());
+    set_option(CURLOPT_CONNECT_TO, connect_targets_);
     set_option(CURLOPT_POSTFIELDS, transfer.request.data());
     set_option(CURLOPT_POSTFIELDSIZE, static_cast<long>(transfer.request.size()));
     for (const CURLoption option : {CURLOPT_WRITEDATA, CURLOPT_PREREQDATA, CURLOPT_XFERINFODATA}) {
@@ -146,6 +163,7 @@ class Session {
   }
 
   CURL* handle_;
+  curl_slist* connect_targets_ = nullptr;
   // With "hasleader", a member without a leader refuses a request instead of queueing it.
   curl_slist* json_headers_ = make_header_list(
       {"Content-Type: application/json", "Expect:", "Grpc-Metadata-hasleader: true"});
@@ -184,9 +202,12 @@ class Gateway::SessionPool {
   std::vector<std::unique_ptr<Session>> idle_sessions_;
 };
 
-Gateway::Gateway(EventLoop& loop, TlsFiles tls_files, size_t max_concurrent_requests)
+Gateway::Gateway(EventLoop& loop, const LauncherOptions& options, size_t max_concurrent_requests)
     : clock_(loop.get_runtime().clock),
-      sessions_(std::make_unique<SessionPool>(std::move(tls_files))),
+      resolver_(loop.get_resolver()),
+      local_address_(options.local.client_address),
+      listen_address_(options.listen.client_address),
+      sessions_(std::make_unique<SessionPool>(options.tls_files)),
       workers_(loop, max_concurrent_requests) {}
 
 Gateway::~Gateway() = default;
@@ -215,11 +236,30 @@ Task<StatusOr<std::string>> Gateway::call_grpc(std::string url, std::string meth
 
 Task<StatusOr<std::string>> Gateway::post_request(std::string url, std::string body, bool is_grpc,
                                                   Duration timeout) {
-  const auto transfer = std::make_shared<Transfer>(std::move(url), std::move(body), is_grpc);
+  co_return co_await run_with_timeout(clock_, resolve_and_post(url, std::move(body), is_grpc),
+                                      timeout, make_error(ETIMEDOUT, "{}: timed out", url));
+}
+
+Task<StatusOr<std::string>> Gateway::resolve_and_post(std::string url, std::string body,
+                                                      bool is_grpc) {
+  StatusOr<std::string> address = co_await resolve_url(url);
+  if (!address.ok()) co_return make_error(EAGAIN, "{}: {}", url, get_message(address.status()));
+  const auto transfer =
+      std::make_shared<Transfer>(std::move(url), *std::move(address), std::move(body), is_grpc);
   const absl::Cleanup cancel_transfer = [&] { transfer->is_cancelled = true; };
-  co_return co_await run_with_timeout(
-      clock_, workers_.run([this, transfer] { return sessions_->perform_transfer(*transfer); }),
-      timeout, make_error(ETIMEDOUT, "{}: timed out", transfer->url));
+  co_return co_await workers_.run(
+      [this, transfer] { return sessions_->perform_transfer(*transfer); });
+}
+
+Task<StatusOr<std::string>> Gateway::resolve_url(std::string url) {
+  const std::string_view suffix = std::string_view(url).substr(url.find("//") + 2);
+  const std::string address(suffix.substr(0, suffix.find('/')));
+  const Future<StatusOr<SocketAddress>> result(clock_);
+  resolver_.resolve(address == local_address_ ? listen_address_ : address,
+                    [result](const StatusOr<SocketAddress>& value) { result.set_value(value); });
+  StatusOr<SocketAddress> resolved = co_await result;
+  if (!resolved.ok()) co_return resolved.status();
+  co_return format_numeric_address(*resolved);
 }
 
 bool is_handshake_error(const Status& status) {

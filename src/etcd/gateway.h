@@ -5,17 +5,19 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "etcd/certificates.h"
+#include "etcd/launcher_options.h"
 #include "runtime/worker_pool.h"
 
 namespace ldfs::etcd {
 
 using Json = nlohmann::json;
 
-// Requests run on worker threads, over connections that are kept alive.
+// Requests run on worker threads, over connections that are kept alive. The local member is reached
+// at its listen address. Other hosts are looked up by the loop's Resolver, because libcurl counts a
+// lookup towards its connect timeout, and discards a late result.
 class Gateway {
  public:
-  Gateway(EventLoop& loop, TlsFiles tls_files, size_t max_concurrent_requests);
+  Gateway(EventLoop& loop, const LauncherOptions& options, size_t max_concurrent_requests);
   // Cancel the tasks of call() first.
   ~Gateway();
 
@@ -33,8 +35,14 @@ class Gateway {
 
   Task<StatusOr<std::string>> post_request(std::string url, std::string body, bool is_grpc,
                                            Duration timeout);
+  Task<StatusOr<std::string>> resolve_and_post(std::string url, std::string body, bool is_grpc);
+  // Returns the numeric "HOST:PORT" at which `url` is reached.
+  Task<StatusOr<std::string>> resolve_url(std::string url);
 
   Clock& clock_;
+  Resolver& resolver_;
+  std::string local_address_;
+  std::string listen_address_;
   std::unique_ptr<SessionPool> sessions_;
   WorkerPool workers_;
 };

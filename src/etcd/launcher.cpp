@@ -90,16 +90,16 @@ Task<Status> Launcher::run() {
       status = make_error(EAGAIN, "free space for a second copy of the data directory of {}: {}",
                           options_.local.name, get_message(status));
     }
-    const bool has_invalid_tls_files = get_errno(status) == EKEYREJECTED;
-    if (has_invalid_tls_files) {
-      is_full_ = true;  // Its data is intact too, so only a manager with all its writes may start.
+    const bool has_failed_start = get_errno(status) == EKEYREJECTED || get_errno(status) == ETIME;
+    if (has_failed_start) {
+      is_full_ = true;  // Its data may be intact, so only a manager with all its writes may start.
       status = make_retryable(status);
     }
     if (get_errno(status) != EAGAIN) co_return status;
     if (status != wait_reason_) log_warning("waiting for etcd: {}", get_message(status));
     wait_reason_ = status;
     stop_member();
-    if (!is_full && !has_invalid_tls_files) continue;
+    if (!is_full && !has_failed_start) continue;
     LDFS_CO_RETURN_IF_ERROR(directory_.delete_other_members());
     co_await sleep_for(runtime_.clock, kDelayAfterStall);
   }
@@ -235,7 +235,10 @@ Task<Status> Launcher::join_cluster(std::string url, LauncherReport source) {
       LDFS_CO_RETURN_IF_ERROR(check_free_space(*path));
       LDFS_CO_RETURN_IF_ERROR(member_.get_tls_status());
     }
-    std::ignore = co_await damaged_leader_.move_leadership(url);  // The next attempt repeats it.
+    // etcd also exits if it reaches no peer, before it creates a log and receives any copy.
+    if (access((*path / "member/wal").c_str(), F_OK) == 0) {
+      std::ignore = co_await damaged_leader_.move_leadership(url);  // The next attempt repeats it.
+    }
     co_return make_retryable(status);
   }
   co_return status;
@@ -361,6 +364,7 @@ Task<Status> Launcher::supervise_member() {
 
 Task<Status> Launcher::watch_membership() {
   Clock& clock = runtime_.clock;
+  TimePoint hang_start_time = clock.now();
   for (TimePoint quorum_time = clock.now(); member_.is_running();) {
     const StatusOr<Members> members =
         co_await membership_.list_members(options_.local.get_client_url());
@@ -373,9 +377,12 @@ Task<Status> Launcher::watch_membership() {
     if (is_only_cluster(reports)) set_peer_confirmation_time(request_time);
     if (members.ok()) {
       co_await update_membership(*members);
-      quorum_time = clock.now();
-    } else if (clock.now() - quorum_time >= kQuorumLossFactor * options_.election_timeout &&
-               co_await is_restart_needed(reports, clock.now() - quorum_time)) {
+      hang_start_time = quorum_time = clock.now();
+    }
+    const bool has_quorum =
+        clock.now() - quorum_time < kQuorumLossFactor * options_.election_timeout;
+    member_.get_health().has_quorum = has_quorum;
+    if (!has_quorum && co_await is_restart_needed(reports, hang_start_time)) {
       co_return make_error(EAGAIN, "the member was stopped because it cannot regain a quorum");
     }
     co_await sleep_for(clock, is_ready_ ? kSupervisionInterval : kRetryInterval);
@@ -399,15 +406,29 @@ Task<> Launcher::update_membership(Members members) {
 }
 
 // Returns whether the peers have a quorum of which the member is no part, or wait for it to stop.
-Task<bool> Launcher::is_restart_needed(Reports reports, Duration time_without_quorum) {
+// Advances `hang_start_time` while no etcd leader is reachable: the member then need not be hung, a
+// learner could not replace it, and its vote is needed if that leader fails.
+Task<bool> Launcher::is_restart_needed(Reports reports, TimePoint& hang_start_time) {
+  Clock& clock = runtime_.clock;
   for (const ManagerEndpoints& peer : options_.peers) {
     const StatusOr<Members> members = co_await membership_.list_members(peer.get_client_url());
     if (!members.ok()) continue;
-    co_return std::ranges::count(*members, member_.get_id(), &MemberEntry::id) == 0 ||
-        (time_without_quorum >= kHungMemberFactor * options_.election_timeout &&
-         !(co_await membership_.check_quorum(options_.local.get_client_url())).ok());
+    if (std::ranges::count(*members, member_.get_id(), &MemberEntry::id) == 0) co_return true;
+    if (!co_await is_leader_reachable(peer.get_client_url(), *members))
+      hang_start_time = clock.now();
+    co_return clock.now() - hang_start_time >= kHungMemberFactor* options_.election_timeout &&
+        !(co_await membership_.check_quorum(options_.local.get_client_url())).ok();
   }
+  hang_start_time = clock.now();
   co_return should_stop_for_recovery(reports);
+}
+
+Task<bool> Launcher::is_leader_reachable(std::string url, Members members) {
+  const StatusOr<MemberStatus> status = co_await membership_.get_status(std::move(url));
+  if (!status.ok()) co_return false;
+  const auto leader = std::ranges::find(members, status->leader_id, &MemberEntry::id);
+  if (leader == members.end()) co_return false;
+  co_return (co_await membership_.get_status(leader->client_url)).ok();
 }
 
 Task<Launcher::Reports> Launcher::collect_reports() {

@@ -60,7 +60,9 @@ class Launcher {
   // Returns whether the manager has no peers other than removed ones.
   bool allows_single_voter() const;
   Task<> update_membership(Members members);
-  Task<bool> is_restart_needed(Reports reports, Duration time_without_quorum);
+  Task<bool> is_restart_needed(Reports reports, TimePoint& hang_start_time);
+  // Returns whether the leader of the member at `url` answers this manager.
+  Task<bool> is_leader_reachable(std::string url, Members members);
   Task<Reports> collect_reports();
   Status set_removed(const std::string& name, bool is_removed);
   Status delete_bootstrap_file() const;

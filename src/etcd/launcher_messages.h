@@ -22,7 +22,7 @@ struct LauncherReport {
   uint64_t phase_id = 0;    // Random for each change of `phase`.
   LogSummary log;           // In Phase::kStopped.
   bool is_damaged = false;  // The member's data has failed its verification as a source.
-  bool is_full = false;     // Its disk lacked the space for its last start or join.
+  bool is_full = false;     // Its last start or join lacked space, valid TLS files or time.
   bool may_bootstrap = false;
   std::vector<std::string> manager_names;  // Of all configured managers, sorted.
   std::vector<std::string> removed_names;  // Of those that an administrator has declared lost.

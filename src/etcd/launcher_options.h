@@ -30,6 +30,7 @@ struct LauncherOptions {
   ManagerEndpoints listen;  // The addresses that `local` is bound to.
   std::vector<ManagerEndpoints> peers;
   Duration election_timeout = 500ms;
+  Duration min_start_timeout = 90s;          // Of a member that starts a cluster.
   uint64_t metadata_limit_bytes = 4 * kGiB;  // See StoreHealth::limit_bytes.
 };
 

@@ -13,10 +13,11 @@ constexpr Duration kRestartDelay = 500ms;
 constexpr Duration kShutdownTimeout = 2s;
 
 // A damaged database can make etcd loop forever, or skip every new log entry.
-Duration compute_start_timeout(const fs::path& member_directory) {
+Duration compute_start_timeout(const LauncherOptions& options, const fs::path& member_directory) {
   std::error_code error;
   const uint64_t size = fs::file_size(get_database_path(member_directory), error);
-  return 90s + (error ? 0 : static_cast<int64_t>(size / kMiB)) * 200ms;
+  return options.min_start_timeout + 2 * options.election_timeout +
+         (error ? 0 : static_cast<int64_t>(size / kMiB)) * 200ms;
 }
 
 }  // namespace
@@ -31,7 +32,7 @@ LocalMember::LocalMember(EventLoop& loop, const LauncherOptions& options, DataDi
       health_{.limit_bytes = options.metadata_limit_bytes,
               .removed_managers = {directory.get_removed_names().begin(),
                                    directory.get_removed_names().end()}},
-      membership_(loop, options.tls_files),
+      membership_(loop, options),
       client_(loop, options, std::move(allows_single_voter)),
       contents_(client_, options.cluster_key.cluster_id),
       auditor_(loop, options, contents_, membership_),
@@ -80,11 +81,16 @@ Task<StatusOr<MemberStatus>> LocalMember::wait_until_serving() {
 }
 
 Task<Status> LocalMember::verify_first_member(fs::path member_directory, Revision min_revision) {
-  const Duration timeout = compute_start_timeout(member_directory) + 2 * options_.election_timeout;
+  const Duration timeout = compute_start_timeout(options_, member_directory);
   Status status = co_await run_with_timeout(
       runtime_.clock, wait_until_applying(), timeout,
-      make_error(kDamageErrno, "etcd applied no log entry within {} s of its start", timeout / 1s));
+      make_error(
+          ETIME,
+          "the etcd member of {} applied no log entry within {} s of its start; if that repeats "
+          "although its host and disk work, stop all managers and run `ldfs manager recover`",
+          options_.local.name, timeout / 1s));
   if (!status.ok()) LDFS_CO_RETURN_IF_ERROR(tls_status_);
+  if (get_errno(status) == ETIME) co_return status;
   if (status.ok()) status = co_await reclaimer_.defragment_sole_member();
   if (status.ok()) status = co_await contents_.migrate_format();
   if (status.ok()) {

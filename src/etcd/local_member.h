@@ -28,7 +28,8 @@ class LocalMember {
   // Fails with EAGAIN if the process exits.
   Task<StatusOr<MemberStatus>> wait_until_serving();
   // Waits for a member that has started without peers, migrates its format, and verifies that it
-  // has every record and at least `min_revision`. Fails with kDamageErrno if its data is unusable.
+  // has every record and at least `min_revision`. Fails with kDamageErrno if its data is unusable,
+  // and with ETIME if it does not start in time, which proves nothing about its data.
   Task<Status> verify_first_member(std::filesystem::path member_directory, Revision min_revision);
   // Audits the current member and reclaims its space. Returns the first damage.
   Task<Status> maintain_data();

@@ -17,8 +17,8 @@ constexpr Duration kTermPollInterval = 100ms;
 MemberClient::MemberClient(EventLoop& loop, const LauncherOptions& options,
                            std::function<bool()> allows_single_voter)
     : clock_(loop.get_runtime().clock),
-      gateway_(loop, options.tls_files, kMaxConcurrentTransactions),
-      status_gateway_(loop, options.tls_files, 1),
+      gateway_(loop, options, kMaxConcurrentTransactions),
+      status_gateway_(loop, options, 1),
       url_(options.local.get_client_url()),
       has_peers_(!options.peers.empty()),
       allows_single_voter_(std::move(allows_single_voter)) {}

@@ -64,6 +64,10 @@ std::vector<std::string> make_arguments(const LauncherOptions& options,
 StatusOr<pid_t> spawn_etcd(SpawnOptions options) {
   // etcd would take settings and proxies from an inherited environment.
   options.environment.emplace();
+  // etcd looks up a peer within its dial timeout of 1 s plus the election timeout, but glibc by
+  // default waits 5 s for a name server before it asks the next. A later attempt takes a late
+  // answer.
+  options.environment->emplace_back("RES_OPTIONS=timeout:1 attempts:5");
 #ifdef __aarch64__
   options.environment->emplace_back("ETCD_UNSUPPORTED_ARCH=arm64");
 #endif

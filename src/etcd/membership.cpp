@@ -53,8 +53,8 @@ Task<StatusOr<std::vector<MemberEntry>>> read_applied_members(Gateway& gateway, 
                            kListResponseMembers);
 }
 
-Membership::Membership(EventLoop& loop, const TlsFiles& tls_files)
-    : gateway_(loop, tls_files, kMaxConcurrentRequests) {}
+Membership::Membership(EventLoop& loop, const LauncherOptions& options)
+    : gateway_(loop, options, kMaxConcurrentRequests) {}
 
 Task<Status> Membership::check_quorum(std::string url) {
   const StatusOr<std::string> response = co_await gateway_.call_grpc(

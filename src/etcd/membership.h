@@ -29,7 +29,7 @@ Task<StatusOr<std::vector<MemberEntry>>> read_applied_members(Gateway& gateway, 
 // etcd's membership API. Each call goes to the member with the client URL `url`.
 class Membership {
  public:
-  Membership(EventLoop& loop, const TlsFiles& tls_files);
+  Membership(EventLoop& loop, const LauncherOptions& options);
 
   // Succeeds if the member commits and applies a new log entry.
   Task<Status> check_quorum(std::string url);

@@ -28,7 +28,7 @@ SpaceReclaimer::SpaceReclaimer(EventLoop& loop, const LauncherOptions& options, 
       url_(options.local.get_client_url()),
       limit_bytes_(options.metadata_limit_bytes),
       health_(health),
-      gateway_(loop, options.tls_files, 1) {}
+      gateway_(loop, options, 1) {}
 
 Task<> SpaceReclaimer::run() {
   while (true) {

@@ -128,8 +128,9 @@ MetricFamilies export_manager_metrics(const std::optional<ManagerMetrics>& metri
                                       const StoreHealth& store, Duration longest_iteration) {
   FamilyBuilder builder;
   const bool is_leader = metrics && metrics->status.is_leader;
-  builder.add_gauge("ldfs_manager_ready", "0 while the manager waits for its etcd member.",
-                    metrics.has_value());
+  builder.add_gauge("ldfs_manager_ready",
+                    "0 while the manager waits for its etcd member or a quorum.",
+                    metrics && store.has_quorum);
   builder.add_gauge("ldfs_manager_leader", "1 if this manager leads placement.", is_leader);
   builder.add_gauge("ldfs_manager_longest_loop_iteration_seconds", kIterationHelp,
                     convert_to_seconds(longest_iteration));

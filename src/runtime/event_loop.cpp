@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "runtime/poller.h"
+#include "runtime/resolver.h"
 #include "runtime/tcp_network.h"
 
 namespace ldfs {
@@ -101,6 +102,7 @@ class EpollLoop final : public EventLoop, public Clock {
   }
 
   Runtime get_runtime() override { return {*this, *network_, random_}; }
+  Resolver& get_resolver() override { return resolver_; }
 
   void run() override {
     do {
@@ -239,6 +241,7 @@ class EpollLoop final : public EventLoop, public Clock {
   std::vector<Callback> posted_;
   std::vector<Callback> running_;
   KernelRandom random_;
+  Resolver resolver_{*this};
   std::unique_ptr<Network> network_;
 };
 

@@ -9,6 +9,8 @@
 
 namespace ldfs {
 
+class Resolver;
+
 // Watches a descriptor until it is destroyed, which its handler may do. Destroy it before closing
 // the descriptor.
 class Watch {
@@ -33,6 +35,7 @@ class EventLoop {
   virtual ~EventLoop() = default;
 
   virtual Runtime get_runtime() = 0;
+  virtual Resolver& get_resolver() = 0;
 
   // Runs until stop(), and may then be called again. Not reentrant.
   virtual void run() = 0;

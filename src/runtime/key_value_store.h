@@ -58,6 +58,7 @@ struct StoreHealth {
   uint64_t limit_bytes = UINT64_MAX;
   uint64_t database_bytes = 0;  // Includes old revisions and free space.
   bool refuses_writes = false;
+  bool has_quorum = true;
   uint64_t damage_count = 0;  // How often this process has found its own copy damaged.
   std::vector<std::string> removed_managers;
   // When no configured manager was last known to run another copy of the store. It is

@@ -129,7 +129,7 @@ class TcpListener final : public Listener {
 
 class TcpNetwork final : public Network {
  public:
-  explicit TcpNetwork(EventLoop& loop) : loop_(loop), resolver_(loop) {}
+  explicit TcpNetwork(EventLoop& loop) : loop_(loop) {}
 
   StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
                                              AcceptHandler on_accept) override {
@@ -149,11 +149,12 @@ class TcpNetwork final : public Network {
 
   std::unique_ptr<Stream> connect(const std::string& address) override {
     auto stream = std::make_unique<TcpStream>(loop_);
-    resolver_.resolve(address, [stream = stream.get(), token = stream->get_lifetime_token()](
-                                   const StatusOr<SocketAddress>& resolved) {
-      if (token.expired()) return;
-      stream->attach_socket(resolved.ok() ? start_connecting(*resolved) : resolved.status());
-    });
+    loop_.get_resolver().resolve(
+        address, [stream = stream.get(),
+                  token = stream->get_lifetime_token()](const StatusOr<SocketAddress>& resolved) {
+          if (token.expired()) return;
+          stream->attach_socket(resolved.ok() ? start_connecting(*resolved) : resolved.status());
+        });
     return stream;
   }
 
@@ -163,7 +164,6 @@ class TcpNetwork final : public Network {
 
  private:
   EventLoop& loop_;
-  Resolver resolver_;
 };
 
 }  // namespace

@@ -85,6 +85,19 @@ def test_isolated_trial(tmp_path, trial):
     run_isolated("faults.manager_trials", trial, tmp_path)
 
 
+@pytest.mark.parametrize("trial", ["silent_name_server", "leader_link"])
+def test_two_managers_serve_after_a_network_fault(tmp_path, trial):
+    run_isolated("faults.manager_links", trial, tmp_path / "cluster")
+
+
+@pytest.mark.xfail(
+    reason="N240: etcd's dial timeout includes its lookups", strict=True, raises=AssertionError
+)
+def test_manager_joins_while_every_name_server_is_slow(tmp_path):
+    run_isolated("faults.manager_links", "slow_name_server", tmp_path / "cluster")
+    assert (tmp_path / "cluster" / "joined").read_text() == "True"
+
+
 def test_removed_manager_gives_no_stale_listing(tmp_path):
     run_isolated("faults.manager_trials", "removed_majority", tmp_path)
     assert (tmp_path / "listing").read_text().split() in ([], ["file", "later"])

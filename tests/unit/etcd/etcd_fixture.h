@@ -37,7 +37,7 @@ class EtcdFixture : public testing::Test {
 
   void connect_store(const std::string& address) {
     LauncherOptions options = options_;
-    options.local.client_address = address;
+    options.local.client_address = options.listen.client_address = address;
     options.peers.emplace_back();
     client_.emplace(*loop_, options, [this] { return allows_single_voter_; });
     store_ = create_store(options_.local.name);

@@ -2,6 +2,7 @@
 #include <fstream>
 #include <thread>
 
+#include "etcd/launcher.h"
 #include "etcd/raft_log.h"
 #include "unit/etcd/etcd_fixture.h"
 
@@ -184,8 +185,30 @@ TEST_F(EtcdMemberTest, RefusesTheCertificateOfAnotherCluster) {
   const TlsFiles other = create_deployment("other").tls_files;
   fs::copy_file(options_.tls_files.get_authority_path(), other.get_authority_path(),
                 fs::copy_options::overwrite_existing);
-  Membership membership(*loop_, other);
+  Membership membership(*loop_, {.tls_files = other});
   EXPECT_FALSE(loop_->run_task(membership.check_quorum(options_.local.get_client_url())).ok());
+}
+
+TEST_F(EtcdMemberTest, LauncherRepeatsAStartThatTimesOutDuringAPause) {
+  LauncherOptions options = create_deployment("paused");
+  options.min_start_timeout = 1s;
+  const Future<Status> result(runtime_.clock);
+  Launcher launcher(
+      *loop_, options, DataDirectory::open(directory_ / "paused-data", 0, "manager-0").value(),
+      [result](bool) { result.set_value(OkStatus()); },
+      [](KeyValueStore&) -> Task<Status> { co_return OkStatus(); });
+  TaskGroup tasks;
+  tasks.spawn(forward_result(launcher.run(), result));
+  loop_->run_task(sleep_for(runtime_.clock, 1ms));
+  std::this_thread::sleep_for(options.min_start_timeout + 2 * options.election_timeout);
+
+  Timer timer(runtime_.clock);
+  timer.start(60s, [&] { result.set_value(launcher.get_wait_reason()); });
+  const auto await_result = [](Future<Status> future) -> Task<Status> {
+    co_return co_await future;
+  };
+  EXPECT_EQ(loop_->run_task(await_result(result)), OkStatus());
+  EXPECT_EQ(launcher.get_store().get_health().damage_count, 0);
 }
 
 // etcd stores a commit index without syncing it, so a power loss can cut it off the log.
