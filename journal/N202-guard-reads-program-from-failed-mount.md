@@ -3,10 +3,11 @@
 Found by an independent test of the library guards. In 0.3.0 only failed reads and writes did this; the fix of N144 added `open`, `stat` and `lseek`.
 
 - **Cause.** After the failure, the guards searched all constants of the caller, and so read pages from the unavailable mount.
-- **Fix.** For a program on a mount, the preload library searches for all markers at startup.
+- **Fix.** For a program on a mount, the preload library searches for all markers at startup. A shared library is searched only if it imports a function that the guarded library needs,
+  such as `ftruncate` for Fortran.
 - **Cost.** Each start of such a program reads all its code and constants. A program on another file system without a device, such as NFS, makes one `statfs`.
-- **Open: a shared library on the mount** is still searched after its failed call, and so is a program that is started as an argument of `ld.so`. That can delay or end the program, but loses nothing.
+- **Open: a shared library on the mount** that imports `ftruncate`, `unlink`, MPI or Python is still searched after its failed call, and so is a program that is started as an argument of `ld.so`. That can delay or end the program, but loses nothing.
   Searching all libraries at startup would read gigabytes in each rank, and still miss `dlopen`, which cannot be wrapped without changing its search path.
   Searching only resident pages would miss flang's marker, which no healthy run touches, and flang would then delete the file. These are arguments; neither was built.
-- **Test.** `test_failed_call_returns_to_dynamic_c_code_on_the_mount` (expected to fail for a library)
+- **Test.** `test_failed_call_returns_to_dynamic_c_code_on_the_mount` (expected to fail for such a library)
   and `test_failed_lookup_ends_a_dynamic_fortran_program_on_the_mount` in tests/system/test_library_failures.py.

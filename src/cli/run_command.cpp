@@ -67,6 +67,12 @@ StatusOr<std::string> make_preload_list(const std::string& library_path) {
   return absl::StrJoin(libraries, ":");
 }
 
+// `option` ends with its separator. The user's options follow it, and so can override it.
+Status prepend_option(const char* variable_name, std::string_view option) {
+  return set_variable(variable_name, fmt::format("{}{}", option, get_variable(variable_name)),
+                      /*overwrites=*/true);
+}
+
 Status execute_command(std::vector<std::string> command) {
   const auto prefix = get_installation_prefix();
   LDFS_RETURN_IF_ERROR(prefix.status());
@@ -78,10 +84,10 @@ Status execute_command(std::vector<std::string> command) {
   const std::string hints_path = *prefix / preload::kFallbackHintsPath;
   LDFS_RETURN_IF_ERROR(open_local_file(hints_path, O_RDONLY).status());
   LDFS_RETURN_IF_ERROR(set_variable("ROMIO_HINTS", hints_path, /*overwrites=*/false));
-  // By default, PnetCDF 1.15 does not use MPI-IO. Of two hints with one key, the later applies.
-  LDFS_RETURN_IF_ERROR(set_variable(
-      "PNETCDF_HINTS", fmt::format("nc_driver=mpiio;{}", get_variable("PNETCDF_HINTS")),
-      /*overwrites=*/true));
+  // By default, PnetCDF 1.15 does not use MPI-IO.
+  LDFS_RETURN_IF_ERROR(prepend_option("PNETCDF_HINTS", "nc_driver=mpiio;"));
+  // A shared libasan refuses to follow a library that might replace malloc(). Ours does not.
+  LDFS_RETURN_IF_ERROR(prepend_option("ASAN_OPTIONS", "verify_asan_link_order=0:"));
   if (is_static_program(find_program(command.front()))) {
     LDFS_RETURN_IF_ERROR(
         set_variable("GFORTRAN_UNFORMATTED_BUFFER_SIZE", "1", /*overwrites=*/true));

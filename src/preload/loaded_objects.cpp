@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <link.h>
+#include <unistd.h>
 #include <unwind.h>
 
 #include <algorithm>
@@ -23,6 +24,9 @@ namespace {
 constexpr auto kMarkers = std::to_array<std::string_view>(
     {"GFORTRAN_UNBUFFERED_PRECONNECTED", "fatal Fortran runtime error", "NetCDF: Not a valid ID",
      "numpy.ndarray", "ncmpio_", "H5FDsec2.c"});
+// For each GuardedLibrary, the start of the name of a function that every copy calls.
+constexpr std::array<std::string_view, kMarkers.size()> kImportPrefixes{
+    "ftruncate", "ftruncate", "unlink", "PyErr_", "MPI_", "ftruncate"};
 
 // Calls `visit` for each loaded object until it returns true.
 template <typename Visitor>
@@ -100,6 +104,7 @@ struct Program {
   dl_phdr_info object{};
   uintptr_t begin = UINTPTR_MAX;
   uintptr_t end = 0;
+  pid_t process_id = 0;
   std::optional<std::array<bool, kMarkers.size()>> has_markers;  // Set only on a mount.
 };
 constinit Program program;
@@ -110,7 +115,7 @@ struct FoundObject {
   uint64_t flags;
   const ElfW(Ehdr) * map_start;
   const void* map_end;
-  const link_map* map;
+  link_map* map;
   std::array<uint64_t, 12> other_fields;
 };
 constinit std::atomic<int (*)(const void*, FoundObject*)> find_object_without_lock = nullptr;
@@ -136,6 +141,7 @@ constinit std::atomic<int (*)(const void*, FoundObject*)> find_object_without_lo
       return has_marker(program.object, marker);
     });
   }
+  program.process_id = getpid();
   is_program_recorded = true;
   errno = error_number;
 }
@@ -145,21 +151,45 @@ bool is_in_program(const void* address) {
          reinterpret_cast<uintptr_t>(address) - program.begin < program.end - program.begin;
 }
 
+// Finds a shared library without dl_iterate_phdr(), if that is possible and necessary. The result
+// has no segments if `address` is known to be in no library.
+std::optional<dl_phdr_info> find_library(const void* address) {
+  const bool is_forked_child = is_program_recorded && getpid() != program.process_id;
+  const ElfW(Ehdr)* header = nullptr;
+  link_map* map = nullptr;
+  if (auto* const find = find_object_without_lock.load()) {
+    FoundObject found;
+    if (find(address, &found) != 0) return dl_phdr_info{.dlpi_name = ""};
+    header = found.map_start;
+    map = found.map;
+  } else {
+    // fork() resets the lock of dladdr1(). Other processes avoid it, as dlopen() holds it for long.
+    Dl_info found;
+    if (!is_forked_child ||
+        dladdr1(address, &found, reinterpret_cast<void**>(&map), RTLD_DL_LINKMAP) == 0) {
+      return std::nullopt;
+    }
+    header = static_cast<ElfW(Ehdr)*>(found.dli_fbase);
+  }
+  dl_phdr_info object{.dlpi_addr = map->l_addr, .dlpi_name = map->l_name};
+  if (std::memcmp(header->e_ident, ELFMAG, SELFMAG) == 0 && header->e_phoff == sizeof(*header)) {
+    object.dlpi_phdr = reinterpret_cast<const ElfW(Phdr)*>(header + 1);
+    object.dlpi_phnum = header->e_phnum;
+    return object;
+  }
+  // patchelf can move the program headers elsewhere. dlinfo() clears the program's dlerror().
+  if (!is_forked_child) return std::nullopt;
+  constexpr int kGetProgramHeaders = 11;  // RTLD_DI_PHDR of glibc 2.36.
+  const int header_count = dlinfo(map, kGetProgramHeaders, static_cast<void*>(&object.dlpi_phdr));
+  dlerror();
+  object.dlpi_phnum = header_count;
+  return header_count > 0 ? std::optional(object) : std::nullopt;
+}
+
 // Avoids dl_iterate_phdr() if it can, because fork() does not reset that function's lock.
 std::optional<dl_phdr_info> find_object(const void* address) {
   if (is_in_program(address)) return program.object;
-  if (auto* const find = find_object_without_lock.load()) {
-    FoundObject found;
-    if (find(address, &found) != 0) return std::nullopt;
-    const auto* const header = found.map_start;
-    // patchelf can move the program headers elsewhere.
-    if (std::memcmp(header->e_ident, ELFMAG, SELFMAG) == 0 && header->e_phoff == sizeof(*header)) {
-      return dl_phdr_info{.dlpi_addr = found.map->l_addr,
-                          .dlpi_name = found.map->l_name,
-                          .dlpi_phdr = reinterpret_cast<const ElfW(Phdr)*>(header + 1),
-                          .dlpi_phnum = header->e_phnum};
-    }
-  }
+  if (const std::optional<dl_phdr_info> library = find_library(address)) return library;
   std::optional<dl_phdr_info> result;
   visit_objects([&](const dl_phdr_info& object) {
     const auto holds_address = [&](const ElfW(Phdr) & segment) {
@@ -223,6 +253,18 @@ const ElfW(Sym) * find_dynamic_symbol(const dl_phdr_info& object, const char* sy
     if (std::strcmp(names + entry.st_name, symbol) == 0) return &entry;
   }
   return nullptr;
+}
+
+// Whether `object` is a shared library none of whose dynamic symbols starts with `prefix`.
+bool lacks_symbol_prefix(const dl_phdr_info& object, std::string_view prefix) {
+  if (object.dlpi_name[0] == '\0') return false;
+  const char* const names = find_dynamic_table<char>(object, DT_STRTAB);
+  const std::span symbols(find_dynamic_table<ElfW(Sym)>(object, DT_SYMTAB),
+                          count_dynamic_symbols(object));
+  // The count is unknown for a library that exports nothing.
+  return symbols.size() > 1 && std::ranges::none_of(symbols, [&](const ElfW(Sym) & entry) {
+           return std::strncmp(names + entry.st_name, prefix.begin(), prefix.size()) == 0;
+         });
 }
 
 // Whether a library holds `address` and exports `symbol`. Unlike dlopen(), it allocates no memory.
@@ -312,8 +354,11 @@ bool imports_symbol(const void* address, const char* symbol) {
 bool contains_library(const void* address, GuardedLibrary library) {
   const auto index = static_cast<size_t>(library);
   if (is_in_program(address) && program.has_markers) return (*program.has_markers)[index];
-  return test_object(
-      address, [&](const dl_phdr_info& object) { return has_marker(object, kMarkers[index]); });
+  // The loader has read the symbols, but in an outage the constants can raise SIGBUS.
+  return test_object(address, [&](const dl_phdr_info& object) {
+    return !lacks_symbol_prefix(object, kImportPrefixes[index]) &&
+           has_marker(object, kMarkers[index]);
+  });
 }
 
 bool is_driver_function(const void* frame, const char* driver_name) {

@@ -291,20 +291,19 @@ def test_overwritten_static_program_is_examined_again(cluster, start_mount, tmp_
 
 
 @pytest.mark.parametrize(
-    "is_library",
+    "kind",
     [
-        False,
+        "program",
+        "library",
         pytest.param(
-            True,
+            "library_with_ftruncate",
             marks=pytest.mark.xfail(
                 reason="N202: the guard reads the library", strict=True, raises=AssertionError
             ),
         ),
     ],
 )
-def test_failed_call_returns_to_dynamic_c_code_on_the_mount(
-    cluster, start_mount, tmp_path, is_library
-):
+def test_failed_call_returns_to_dynamic_c_code_on_the_mount(cluster, start_mount, tmp_path, kind):
     source = b"""#include <fcntl.h>
         #include <sys/stat.h>
         #include <unistd.h>
@@ -318,6 +317,9 @@ def test_failed_call_returns_to_dynamic_c_code_on_the_mount(
                   : *name == 's' ? lseek(file, 0, SEEK_END)
                                  : write(file, &byte, 1)) >= 0;
         }"""
+    if kind == "library_with_ftruncate":
+        source += b"int clear_file(int file) { return ftruncate(file, 0); }"
+    is_library = kind != "program"
     compiler = ["cc", "-fPIC", "-shared" if is_library else "-pie", "-o", tmp_path / "code"]
     subprocess.run([*compiler, "-xc", "-"], input=source, check=True)
     mount = start_mount(cluster.config_path, "--timeout=4s")
@@ -341,11 +343,12 @@ def test_failed_lookup_ends_a_dynamic_fortran_program_on_the_mount(cluster, star
     assert run_steps(cluster, mount, commands, "removed_mount") == dict.fromkeys(commands, 1)
 
 
-def test_failed_open_returns_to_a_program_with_address_sanitizer(tmp_path):
+@pytest.mark.parametrize("options", [[], ["-static-libasan"]], ids=["shared", "static"])
+def test_failed_open_returns_to_a_program_with_address_sanitizer(tmp_path, options):
     source = b"""#include <errno.h>
         #include <fcntl.h>
         int main(void) { return open("fifo", O_WRONLY | O_NONBLOCK) >= 0 || errno != ENXIO; }"""
-    compiler = ["cc", "-fsanitize=address", "-static-libasan", "-o", tmp_path / "program"]
+    compiler = ["cc", "-fsanitize=address", *options, "-o", tmp_path / "program"]
     subprocess.run([*compiler, "-xc", "-"], input=source, check=True)
     os.mkfifo(tmp_path / "fifo")
     command = ["env", "ASAN_OPTIONS=detect_leaks=0", *LDFS_RUN, tmp_path / "program"]
@@ -595,8 +598,15 @@ def test_failed_open_of_a_c_program_is_signal_safe(tmp_path, case, has_profiler)
         subprocess.run(command, env=environment, timeout=DEFAULT_TIMEOUT, check=True)
 
 
-@pytest.mark.parametrize("is_library", [False, True])
-def test_failed_open_after_fork_needs_no_loader_lock(tmp_path, is_library):
+def move_program_headers(path):
+    """Copy them to the end of the file, and change e_phoff."""
+    contents = path.read_bytes()
+    offset = len(contents).to_bytes(8, "little")
+    path.write_bytes(contents[:32] + offset + contents[40:] + contents[64:4096])
+
+
+@pytest.mark.parametrize("case", ["program", "library", "old_glibc", "moved_headers"])
+def test_failed_open_after_fork_needs_no_loader_lock(tmp_path, case):
     """The child inherits the lock of dl_iterate_phdr() from another thread."""
     source = b"""#include <errno.h>
         #include <fcntl.h>
@@ -619,14 +629,21 @@ def test_failed_open_after_fork_needs_no_loader_lock(tmp_path, is_library):
           }
           _exit(wait(&status) < 0 || status != 0);
         }"""
-    program = tmp_path / "code"
+    program, is_library = tmp_path / "code", case != "program"
     compiler = ["cc", "-D_GNU_SOURCE", "-pthread", "-fPIC", "-shared" if is_library else "-pie"]
     subprocess.run([*compiler, "-o", program, "-xc", "-"], input=source, check=True)
+    prefix = LDFS_RUN
+    if case == "old_glibc":
+        linker = ["cc", "-shared", "-Wl,--defsym=_dl_find_object=0", "-o", tmp_path / "old.so"]
+        subprocess.run([*linker, "-xc", os.devnull], check=True)
+        prefix = make_run_prefix(tmp_path / "old.so")
+    elif case == "moved_headers":
+        move_program_headers(program)
     if is_library:
         subprocess.run(["cc", "-o", tmp_path / "program", program], check=True)
         program = tmp_path / "program"
     os.mkfifo(tmp_path / "fifo")
-    subprocess.run([*LDFS_RUN, program], cwd=tmp_path, timeout=DEFAULT_TIMEOUT, check=True)
+    subprocess.run([*prefix, program], cwd=tmp_path, timeout=DEFAULT_TIMEOUT, check=True)
 
 
 def test_gfortran_open_reports_the_descriptor_limit(mounts, tmp_path):
