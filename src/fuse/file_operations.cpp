@@ -5,7 +5,6 @@
 #include "fuse/attribute_operations.h"
 #include "fuse/page_operations.h"
 #include "fuse/split_read.h"
-#include "preload/mpi_backend.h"
 
 namespace ldfs {
 namespace {
@@ -80,8 +79,6 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
   // If another node has just created a symbolic link here, the kernel must resolve it.
   StatusOr<OpenParameters> parameters = make_open_parameters(flags | O_NOFOLLOW, mode);
   LDFS_CO_RETURN_IF_ERROR(parameters.status());
-  parameters->is_temporary =
-      parameters->is_exclusive && location.path.starts_with(preload::kPointerLogPrefix);
   const auto opened =
       co_await file_system.open_file(request, location, *parameters, (flags & O_APPEND) != 0);
   if (get_errno(opened.status()) == ELOOP) co_return make_error(ESTALE, "the name is now a link");

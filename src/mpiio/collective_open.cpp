@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <future>
 
+#include "common/pointer_log_name.h"
 #include "mpiio/background_thread.h"
 #include "preload/mount_lookup.h"
 #include "preload/mpi_backend.h"
@@ -39,7 +40,6 @@ struct Announcement {
   TagAssignment tags;
   FileIdentity identity;
   uint64_t directory_inode = 0;
-  preload::OpenGrant record_grant;
   int log_error_class = MPI_SUCCESS;
 };
 
@@ -144,11 +144,7 @@ void open_on_other_rank(const char* path, MountFile& file, const Announcement& a
 }
 
 std::string get_log_name(const Announcement& announcement) {
-  return preload::kPointerLogPrefix + std::to_string(announcement.random_id);
-}
-
-bool needs_inode_record(const Announcement& announcement) {
-  return (announcement.access_mode & MPI_MODE_RDONLY) == 0;
+  return std::string(kPointerLogPrefix) + std::to_string(announcement.random_id);
 }
 
 void prepare_log_on_first_rank(const char* path, Announcement& announcement, PointerLog& log) {
@@ -162,10 +158,6 @@ void prepare_log_on_first_rank(const char* path, Announcement& announcement, Poi
   }
   announcement.directory_inode = identity.inode;
   log = PointerLog({std::move(directory), get_log_name(announcement)});
-  if (!needs_inode_record(announcement)) return;
-  check_system_call(
-      ioctl(log.create_record().get(), preload::kGetOpenGrant, &announcement.record_grant) == 0,
-      "ioctl");
 }
 
 void prepare_log_on_other_rank(const char* path, const Announcement& announcement,
@@ -179,19 +171,10 @@ void prepare_log_on_other_rank(const char* path, const Announcement& announcemen
         "the shared file pointer needs the file's directory to be the same on all ranks");
   }
   log = PointerLog({std::move(directory), get_log_name(announcement)});
-  if (!needs_inode_record(announcement)) return;
-  const auto mount_path = preload::find_mount_path(make_absolute_path(path).c_str());
-  log.open_record(mount_path ? open_grant(*mount_path, announcement.record_grant, kPointerLogFlags)
-                             : FileDescriptor());
 }
 
-// Collective. No rank returns while the inode record has a name, and either all ranks can use the
-// log or none can.
+// Collective. Either all ranks can use the log or none can.
 void finish_log(const Communicator& communicator, PointerLog& log, SavedError error) {
-  if (log.has_created_record()) {
-    SavedError removal_error = save_error([&] { log.remove_name(); });
-    if (error.error_class == MPI_SUCCESS) error = std::move(removal_error);
-  }
   const int error_class =
       catch_error([&] { communicator.run_collectively([&] { check_result(error.error_class); }); });
   if (error.error_class == MPI_SUCCESS)

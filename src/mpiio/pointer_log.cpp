@@ -1,36 +1,29 @@
 #include "mpiio/pointer_log.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
+
+#include "common/pointer_log_name.h"
 
 namespace ldfs::mpiio {
 
 FileDescriptor PointerLog::open_name(int flags) {
   // A create that has timed out can take effect.
   if ((flags & O_CREAT) != 0) may_have_name_ = true;
+  flags |= O_RDWR | O_APPEND | O_CLOEXEC | O_NOFOLLOW;
   constexpr mode_t kMode = S_IRUSR | S_IWUSR;
   const int directory = entry_.directory->get();
   const auto open_log = [&] {
-    return FileDescriptor(openat(directory, entry_.name.c_str(), kPointerLogFlags | flags, kMode));
+    return FileDescriptor(openat(directory, entry_.name.c_str(), flags, kMode));
   };
   FileDescriptor log = open_log();
   if (log.is_open() || errno != EACCES) return log;
   // The umask of the rank that created the file may have cleared the owner's permissions.
   fchmodat(directory, entry_.name.c_str(), kMode, AT_SYMLINK_NOFOLLOW);
   return open_log();
-}
-
-const FileDescriptor& PointerLog::create_record() {
-  record_ = open_name(O_CREAT | O_EXCL);
-  check_system_call(record_.is_open(), "creation of the shared pointer's file");
-  return record_;
-}
-
-void PointerLog::open_record(FileDescriptor granted_record) {
-  record_ = granted_record.is_open() ? std::move(granted_record) : open_name(0);
-  check_system_call(record_.is_open(), "open of the shared pointer's file");
 }
 
 void PointerLog::remove_name() {
@@ -40,33 +33,25 @@ void PointerLog::remove_name() {
   may_have_name_ = false;
 }
 
-// ENOENT means that the record has ended with the leases of the job's mounts.
-std::optional<uint64_t> PointerLog::read_recorded_inode() const {
-  if (!record_.is_open()) return std::nullopt;
-  uint64_t inode = 0;
-  const ssize_t size = pread(record_.get(), &inode, sizeof(inode), 0);
-  check_system_call(size >= 0 || errno == ENOENT, "read of the shared pointer's file");
-  return size == sizeof(inode) ? std::optional(inode) : std::nullopt;
+void PointerLog::check_no_removal() const {
+  const std::string query = entry_.name + std::string(kLogQuerySuffix);
+  if (faccessat(entry_.directory->get(), query.c_str(), F_OK, 0) == 0 || errno == ENOENT)
+    throw_with_message(MPI_ERR_IO, "another process has removed the shared pointer's file");
+  check_system_call(errno == kUnremovedLogError, "lookup of the shared pointer's file");
 }
 
 bool PointerLog::open(bool creates) {
   if (descriptor_.is_open()) return true;
   if (!creates && error_.error_class != MPI_SUCCESS) return false;
   error_.rethrow();
-  std::optional<uint64_t> recorded_inode = read_recorded_inode();
-  FileDescriptor log = open_name(creates && !recorded_inode ? O_CREAT : 0);
-  if (!log.is_open() && errno == ENOENT && !creates && !recorded_inode) return false;
-  check_system_call(log.is_open(), "open of the shared pointer's file");
-  const uint64_t inode = get_file_identity(log).inode;
-  if (record_.is_open() && !recorded_inode) {
-    check_system_call(write(record_.get(), &inode, sizeof(inode)) >= 0 || errno == ENOENT,
-                      "append of the shared pointer's file");
-    recorded_inode = read_recorded_inode();
-  }
-  if (recorded_inode.value_or(inode) != inode)
-    throw_with_message(MPI_ERR_IO, "another process has removed the shared pointer's file");
+  FileDescriptor log = open_name(creates ? O_CREAT : 0);
+  check_system_call(log.is_open() || (errno == ENOENT && !creates),
+                    "open of the shared pointer's file");
+  // This follows the open, so that `log` is known to be the first file with its name.
+  check_no_removal();
+  if (!log.is_open()) return false;
+  inode_ = get_file_identity(log).inode;
   descriptor_ = std::move(log);
-  inode_ = inode;
   return true;
 }
 

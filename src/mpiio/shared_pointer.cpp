@@ -9,7 +9,7 @@ void add_log_inode(const PointerLog& log, Reduction& values) {
   if (const auto inode = log.get_inode()) values.set_common_value(static_cast<int64_t>(*inode));
 }
 
-// A log can be replaced unnoticed if the file has no inode record. This reports it afterwards.
+// A log can be replaced unnoticed once the manager has forgotten its removal. This reports it.
 void check_log_inodes(const Reduction& totals) {
   if (totals.minima[0] >= ~totals.minima[1]) return;
   throw_with_message(MPI_ERR_IO, "another process has removed the shared pointer's file");

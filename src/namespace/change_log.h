@@ -13,8 +13,8 @@ inline constexpr std::string_view kLongestLeaseKey = "leases/longest";
 inline constexpr std::string_view kLockingChangeKey = "leases/locking_change";
 // All other keys of the namespace are temporary, or can be derived from these.
 inline constexpr std::array kCopiedKeyPrefixes{
-    kEntryKeyPrefix,  kTimesKeyPrefix,   kInodeCounterKey, kRevokedCredentialsKey,
-    kLongestLeaseKey, kLockingChangeKey, kSessionKeyPrefix};
+    kEntryKeyPrefix,  kTimesKeyPrefix,   kInodeCounterKey,  kRevokedCredentialsKey,
+    kLongestLeaseKey, kLockingChangeKey, kSessionKeyPrefix, kRemovedLogsKeyPrefix};
 
 bool is_copied_key(std::string_view key);
 

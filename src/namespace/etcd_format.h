@@ -56,6 +56,7 @@ struct SessionRecord {
 
 inline constexpr std::string_view kEntryKeyPrefix = "namespace/entry/";
 inline constexpr std::string_view kTimesKeyPrefix = "namespace/times/";
+inline constexpr std::string_view kRemovedLogsKeyPrefix = "namespace/removed_logs/";
 
 // Holds StoredAttributes.
 inline std::string make_entry_key(const EntryName& entry) {

@@ -39,10 +39,7 @@ template <typename Request>
 std::optional<FlushLevel> get_flush_level([[maybe_unused]] const Request& request,
                                           [[maybe_unused]] const typename Request::Reply& reply) {
   if constexpr (std::is_same_v<Request, OpenRequest>) {
-    if (reply.is_created) {
-      return request.parameters.is_temporary ? FlushLevel::kRunningServers
-                                             : FlushLevel::kReplicatedUnlessFull;
-    }
+    if (reply.is_created) return FlushLevel::kReplicatedUnlessFull;
   }
   if constexpr (requires { reply.is_applied; }) {
     if (!reply.is_applied) return std::nullopt;

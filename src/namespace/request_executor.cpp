@@ -2,11 +2,13 @@
 
 #include <unistd.h>
 
+#include "common/pointer_log_name.h"
 #include "common/probe.h"
 #include "namespace/deletion_record.h"
 #include "namespace/directory_heights.h"
 #include "namespace/inode_allocator.h"
 #include "namespace/permissions.h"
+#include "namespace/removed_logs.h"
 #include "namespace/unlinked_files.h"
 
 namespace ldfs {
@@ -33,6 +35,11 @@ RequestExecutor::RequestExecutor(StoreView& view, const RequestEnvironment& envi
 
 StatusOr<LookupReply> RequestExecutor::execute(const LookupRequest& request) {
   const auto entry = resolver_.find_entry(request.location, request.follows_last_link);
+  if (get_errno(entry.status()) == ENOENT && request.location.path.starts_with(kPointerLogPrefix)) {
+    const auto path = resolver_.resolve_path(request.location, /*follows_last_link=*/false);
+    LDFS_RETURN_IF_ERROR(path.status());
+    LDFS_RETURN_IF_ERROR(answer_log_query(view_, path->entry.name));
+  }
   LDFS_RETURN_IF_ERROR(entry.status());
   LDFS_RETURN_IF_ERROR(resolver_.check_access(*entry, request.access_mask));
   const StatusOr<Attributes> attributes = read_attributes(*entry);
@@ -157,6 +164,7 @@ StatusOr<ConditionalReply> RequestExecutor::execute(const RenameRequest& request
 
   Attributes attributes = source->entry.attributes;
   attributes.change_time = environment_.now;
+  LDFS_RETURN_IF_ERROR(record_log_removal(view_, source->entry.name));
   view_.remove_key(make_entry_key(source->entry.name));
   write_directory_times(source->parent.get_inode(), environment_.now);
   link_entry(target->entry.name, attributes);
@@ -362,8 +370,10 @@ Status RequestExecutor::delete_inode(const NamespaceEntry& entry) {
       return make_error(ENOTEMPTY, "directory {:?} is not empty", entry.name.name);
     }
     view_.remove_key(make_times_key(inode));
+    view_.remove_key(make_removed_logs_key(inode));
     LDFS_RETURN_IF_ERROR(update_heights(view_, entry.name.parent, 0, std::nullopt));
   }
+  LDFS_RETURN_IF_ERROR(record_log_removal(view_, entry.name));
   view_.remove_key(make_entry_key(entry.name));
   if (entry.attributes.is_regular_file()) {
     Attributes attributes = entry.attributes;

@@ -46,10 +46,6 @@ namespace ldfs::preload {
 // Relative to the installation prefix.
 inline constexpr const char* kFallbackHintsPath = "share/ldfs/romio-hints";
 
-// Starts the name of a shared pointer's log. Only its inode record, which is unlinked at once, is
-// created with O_EXCL; see mpiio/pointer_log.h.
-inline constexpr const char* kPointerLogPrefix = ".ldfs-shared-pointer-";
-
 // The result of a backend's "open" for a file that the MPI library must open.
 inline constexpr int kNotOnMount = -1;
 

@@ -138,8 +138,6 @@ struct OpenParameters {
   // These two apply to a new file. The caller applies the umask.
   uint32_t mode = 0644;
   uint32_t stripe_size = kDefaultStripeSize;
-  // The caller unlinks a new file at once, so its creation need not survive a recovery.
-  bool is_temporary = false;
 };
 
 struct OpenReply {

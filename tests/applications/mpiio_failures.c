@@ -104,8 +104,6 @@ static void check_failed_shared_write(void) {
   MPI_File file = create_file(MPI_MODE_RDWR);
   CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
   if (rank == 0) {
-    // The first such descriptor is the inode record.
-    inject_failure(find_descriptor(".ldfs-shared-pointer-"));
     inject_failure(find_descriptor(".ldfs-shared-pointer-"));
     EXPECT_CLASS(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE),
                  MPI_ERR_NO_SPACE);
@@ -160,17 +158,20 @@ static void check_removed_pointer_log(void) {
   EXPECT(values[0] == 7 && values[1] == 8 && get_size(file) == sizeof(values));
   EXPECT(MPI_File_close(&file) != MPI_SUCCESS);
 
-  // A read-only file has no inode record, so only collective calls can report the second log.
+  const char* const commands[] = {"rm .ldfs-*", "mv .ldfs-* renamed"};
   create_empty_file(path);
-  CHECK(try_open(MPI_MODE_RDONLY, &file));
   for (int index = 0; index < 2; index++) {
-    if (rank == index) {
+    CHECK(try_open(MPI_MODE_RDONLY, &file));
+    if (rank == 0) {
       CHECK(MPI_File_read_shared(file, values, 1, MPI_INT, MPI_STATUS_IGNORE));
-      EXPECT(system("rm .ldfs-*") == 0);
+      EXPECT(system(commands[index]) == 0);
     }
     MPI_Barrier(MPI_COMM_WORLD);
+    const int expected_class = rank == 0 ? MPI_SUCCESS : MPI_ERR_IO;
+    EXPECT_CLASS(MPI_File_get_position_shared(file, &(MPI_Offset){0}), expected_class);
+    EXPECT_CLASS(MPI_File_read_shared(file, values, 1, MPI_INT, MPI_STATUS_IGNORE), expected_class);
+    CHECK(MPI_File_close(&file));
   }
-  EXPECT_CLASS(MPI_File_close(&file), MPI_ERR_IO);
 }
 
 // $PAUSE_COMMAND is a shell command that returns after the mounts' leases have expired.
@@ -323,7 +324,7 @@ static void check_open_on_detached_mount(void) {
   CHECK(MPI_File_close(&file));
 }
 
-// A file takes one descriptor for its data, one for its handle, and one for its inode record.
+// A file takes one descriptor for its data, and one for its handle.
 static void check_descriptor_count(void) {
   enum { FILE_COUNT = 20 };
   create_empty_file(path);
@@ -335,7 +336,7 @@ static void check_descriptor_count(void) {
       for (int descriptor = 0; descriptor < 1000; descriptor++)
         counts[index] += fcntl(descriptor, F_GETFD) >= 0;
     }
-    EXPECT((counts[FILE_COUNT - 1] - counts[0]) / (FILE_COUNT - 1) == 2 + is_writable);
+    EXPECT((counts[FILE_COUNT - 1] - counts[0]) / (FILE_COUNT - 1) == 2);
     for (int index = 0; index < FILE_COUNT; index++) CHECK(MPI_File_close(&files[index]));
   }
 }

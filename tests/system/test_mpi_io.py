@@ -196,7 +196,6 @@ def test_writable_open_does_not_wait_for_a_writable_cluster(start_cluster, start
     assert [path.name for path in mount.iterdir()] == ["file"]
 
 
-@pytest.mark.xfail(reason="N110: a read-only file has no inode record", strict=True)
 def test_shared_reads_after_the_removal_of_their_log(mounts):
     (mounts[0] / "file").write_text("0123")
     check_semantics("mpich", "shared_reads_after_removal", mounts, "mpiio_failures")

@@ -238,8 +238,9 @@ Task<Status> NamespaceCopier::write_new_copy(std::vector<Member> holders) {
   start_time_ = clock_.now();
   CopyFrame frame;
   for (const std::string_view prefix : kCopiedKeyPrefixes) {
-    // A session can be as large as a key of the change log.
-    const uint32_t page_size = prefix == kSessionKeyPrefix ? kChangeLogPageSize : kScanPageSize;
+    // These can be as large as a key of the change log.
+    const bool has_large_values = prefix == kSessionKeyPrefix || prefix == kRemovedLogsKeyPrefix;
+    const uint32_t page_size = has_large_values ? kChangeLogPageSize : kScanPageSize;
     for (RangeCursor cursor(prefix, page_size); !cursor.is_finished() && !holders_.empty();) {
       StatusOr<TransactionResult> page = co_await read_page(cursor);
       LDFS_CO_RETURN_IF_ERROR(page.status());

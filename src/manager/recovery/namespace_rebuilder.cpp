@@ -88,7 +88,8 @@ class NamespaceRebuilder {
       LDFS_RETURN_IF_ERROR(longest_lease.status());
       longest_lease_ = *longest_lease;
       result_.contents.push_back({key, value});
-    } else if (key.starts_with(kTimesKeyPrefix) || key.starts_with(kSessionKeyPrefix)) {
+    } else if (key.starts_with(kTimesKeyPrefix) || key.starts_with(kSessionKeyPrefix) ||
+               key.starts_with(kRemovedLogsKeyPrefix)) {
       result_.contents.push_back({key, value});
     }
     return OkStatus();

@@ -1,5 +1,7 @@
+#include "common/pointer_log_name.h"
 #include "namespace/deletion_record.h"
 #include "namespace/etcd_format.h"
+#include "namespace/removed_logs.h"
 #include "namespace/unlinked_files.h"
 #include "unit/namespace/namespace_fixture.h"
 
@@ -132,6 +134,28 @@ TEST_F(NamespaceTest, RemovalLeavesOnlyDeletionRecordsAndUnlinkedFiles) {
   EXPECT_EQ(count_keys(make_times_key(first_inode)), 0U);
   EXPECT_EQ(*parse_deletion_record_key(make_deletion_record_key(first_inode)), first_inode);
   EXPECT_FALSE(parse_deletion_record_key("namespace/deleted/1x").ok());
+}
+
+TEST_F(NamespaceTest, DirectoryRemembersItsLatestRemovedPointerLogs) {
+  ASSERT_EQ(make_directory("/a"), 0);
+  for (size_t number = 0; number <= kMaxRemovedLogCount; ++number) {
+    for (const char* directory : {"", "/a/"}) {
+      const std::string path = fmt::format("{}{}{}", directory, kPointerLogPrefix, number);
+      ASSERT_EQ(create_file(path), 0);
+      ASSERT_EQ(unlink_file(path), 0);
+    }
+  }
+  const auto query_log = [&](size_t number) {
+    const std::string name = fmt::format("{}{}{}", kPointerLogPrefix, number, kLogQuerySuffix);
+    return look_up(name);
+  };
+  EXPECT_EQ(query_log(0), kUnremovedLogError);
+  EXPECT_EQ(query_log(1), ENOENT);
+  EXPECT_EQ(query_log(kMaxRemovedLogCount), ENOENT);
+  EXPECT_EQ(query_log(kMaxRemovedLogCount + 1), kUnremovedLogError);
+  EXPECT_EQ(count_keys(kRemovedLogsKeyPrefix), 2U);
+  EXPECT_EQ(remove_directory("/a"), 0);
+  EXPECT_EQ(count_keys(kRemovedLogsKeyPrefix), 1U);
 }
 
 TEST_F(NamespaceTest, RenameReplacesAndKeepsInode) {
