@@ -429,3 +429,15 @@ def test_page_fault_does_not_wait_for_the_sentinel_of_a_growing_file(mounts):
 
     with ThreadPoolExecutor(6) as executor:
         list(executor.map(map_repeatedly, "abcdef"))
+
+
+@pytest.mark.xfail(reason="N223: no request precedes it", strict=True, raises=AssertionError)
+def test_append_succeeds_below_a_later_size_limit(mounts):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40, 1 << 40))
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+        assert get_error_number(os.write, descriptor, b"x") in {None, errno.EFBIG}
+    """
+    run_script([], source, mounts[0] / "file")
+    assert (mounts[1] / "file").read_bytes() == b"x"
