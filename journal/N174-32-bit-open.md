@@ -8,7 +8,7 @@ Suspected by an independent test of the clients, and reproduced during this fix.
 
 **Fix.** The lookup of such a call ends the use of the sentinel, as a mapping does. An independent check showed that a concurrent open could restore it, so after one such open, readers get none for as long as the kernel caches the inode.
 
-A new test then reproduced two races. Another open raised the size after the node's first such lookup, and beside a writer the kernel discarded the reply before the size was real. So each lookup of a file now identifies its call, and waits for the real size. If a reader may have raised it and left meanwhile, the first such lookup gets `ESTALE`, on which the kernel repeats it.
+A new test then reproduced two races. Another open raised the size after the node's first such lookup, and beside a writer the kernel discarded the reply before the size was real. So each lookup of a file now identifies its call, and waits for the real size. If a reader may have raised it and left meanwhile, the first such lookup gets `ESTALE`, on which the kernel repeats it. Before Linux 5.8 no lookup identifies its call: its reply lowers the size anyway, and an independent check recalled that `execve` would block the identification (not run).
 
 **What remains.** An untraceable caller still gets the error while another process has the sentinel, since its lookup equals any other, and `fuse_open` fails before its request. Ending the sentinel at every such lookup would make all untraceable extending writes ambiguous. So does any caller if a writer opens the file between its lookup and that comparison. Release 0.3.0 has both beside a writer. Only a traceable reader beside an untraceable 32-bit program is new.
 

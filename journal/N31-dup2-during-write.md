@@ -16,6 +16,6 @@ Found by an independent test of the clients.
 
 **Rejected.** The kernel for long writes too: it splits pieces.
 
-**Cost.** Those five functions can wait for a write, in an outage for up to 60 s. On any descriptor they take one `gettid` and read a table of 2 KiB (not measured). The library repeats a write that the mount refuses as a possible append. The preload protocol has version 4.
+**Cost.** Those five functions can wait for a write, in an outage for up to 60 s, and a write waits for a running `dup2` onto its descriptor. On any descriptor they take one `gettid` and read a table of 2 KiB (not measured). The library repeats a write that the mount refuses as a possible append. The preload protocol has version 4.
 
 **Tests.** `test_preload_descriptors.py`, `test_preload_library_repeats_a_refused_write`.

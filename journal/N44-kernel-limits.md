@@ -6,7 +6,7 @@ Found by an independent test of the clients, which reproduced the limits in the 
 
 **Cause.** The kernel answers from its cached size and pages, splits calls at 256 pages, and passes on no append flag.
 
-**Fix.** Identified readers get the sentinel too, so asynchronous reads and copies reach the mount. An ambiguous write of io_uring never fills a hole. Page reads of `fadvise` and `readahead` are refused. An identified positional write completes its last piece from the caller's memory. An identified read gets its last piece whole, and the mount keeps the rest for that call's next request. Its first request reads the whole call, so that no later one can fail, while such buffers take up to 512 MiB together. A program that the mount cannot examine may only repeat a failed write, because gfortran would otherwise write its buffer over other records; for all programs, that rule would end every log at its first error.
+**Fix.** Identified readers get the sentinel too, so asynchronous reads and copies reach the mount. An ambiguous write of io_uring never fills a hole. Page reads of `fadvise` and `readahead` are refused. An identified positional write completes its last piece from the caller's memory. An identified read gets its last piece whole, and the mount keeps the rest for that call's next request. Its first request reads the whole call, so that no later one can fail, while such buffers take up to 512 MiB together. An independent check found that a killed reader kept its buffer, which its exit now frees. A program that the mount cannot examine may only repeat a failed write, because gfortran would otherwise write its buffer over other records; for all programs, that rule would end every log at its first error.
 
 **Open.** The first six have a test that is expected to fail. The functions are those of Linux 6.12, in `fs/fuse/file.c`, `fs/read_write.c` and `mm/filemap.c`.
 

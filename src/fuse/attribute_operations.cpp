@@ -187,9 +187,10 @@ Task<Status> reply_with_entry(FileSystem& file_system, FuseRequest& request, Loc
   // The replies to the own calls must not bring an older mode back.
   if (const auto open_inode = file_system.find_open_inode(inode))
     open_inode->attributes = entry.attributes;
-  // The kernel would fail that open with EOVERFLOW, before its request.
+  // The kernel would fail that open with EOVERFLOW, before its request. An older one takes the size
+  // from this reply, and would block the identification until an execve() has ended.
   const bool refuses_sentinel =
-      entry.attributes.is_regular_file() &&
+      entry.attributes.is_regular_file() && cache.can_discard_replies() &&
       has_32_bit_offsets(
           co_await file_system.get_callers().read_system_call(request.get_thread_id()));
   if (refuses_sentinel) LDFS_CO_RETURN_IF_ERROR(co_await cache.prepare_32_bit_open(inode));

@@ -73,6 +73,7 @@ class KernelCache {
   // Whether the node appends to the file or maps it. The cached size can then be of any age.
   bool is_appended_or_mapped(InodeId inode) const;
   bool has_writer(InodeId inode) const { return !open_states_.at(inode).writing_handles.empty(); }
+  bool can_discard_replies() const { return can_discard_replies_; }
   bool has_reference(InodeId inode) const { return entries_.contains(inode); }
 
   // Returns the size for the reply to a CREATE request, given the real `size`.

@@ -93,6 +93,7 @@ class OpenFile {
   std::optional<SplitWrite> take_split_write(pid_t thread_id);
   void set_read_remainder(pid_t thread_id, ReadRemainder remainder);
   std::optional<ReadRemainder> take_read_remainder(pid_t thread_id);
+  void drop_remainders_of_exited_threads();
   FailedWriteGuard& get_write_guard() { return write_guard_; }
   // Whether an unidentified page read has had an unreadable memory map.
   bool may_be_mapped() const { return may_be_mapped_; }

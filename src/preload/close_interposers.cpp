@@ -46,7 +46,10 @@ using ldfs::preload::run_replacement;
 #pragma GCC visibility push(default)
 extern "C" {
 
-int close(int descriptor) { return run_replacement<close>("close", descriptor, descriptor); }
+int close(int descriptor) {
+  ldfs::preload::wait_for_calls(descriptor);
+  return ldfs::preload::get_next_function<close>("close")(descriptor);
+}
 
 int dup2(int source, int target) noexcept {
   return run_replacement<dup2>("dup2", target, source, target);

@@ -35,7 +35,7 @@ class DescriptorLock {
 // As fileno(), but leaves errno alone.
 int get_stream_descriptor(FILE* stream);
 
-// Returns the result of `function`, which closes or replaces `descriptor`.
+// Returns the result of `function`, which replaces `descriptor`.
 auto replace_descriptor(int descriptor, auto function) {
   DescriptorLock lock;
   const JumpGuard guard(lock);
@@ -43,6 +43,11 @@ auto replace_descriptor(int descriptor, auto function) {
   const auto result = function();
   lock.abandon_call();
   return result;
+}
+
+// For a close, which cannot hold the lock: the kernel frees the number before it waits for a flush.
+inline void wait_for_calls(int descriptor) {
+  replace_descriptor(descriptor, [] { return 0; });
 }
 
 }  // namespace ldfs::preload

@@ -63,8 +63,8 @@ int close_stream(FILE* stream, const void* caller) {
     }
   }
   errno = error_number;
-  const int result = replace_descriptor(
-      get_stream_descriptor(stream), [&] { return get_next_function<::fclose>("fclose")(stream); });
+  wait_for_calls(get_stream_descriptor(stream));
+  const int result = get_next_function<::fclose>("fclose")(stream);
   return has_flush_failed ? EOF : result;
 }
 

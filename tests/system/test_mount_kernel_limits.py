@@ -201,6 +201,33 @@ def test_split_read_returns_the_bytes_of_its_range(descriptors):
         assert b"".join(vectors)[:count] == data[offset : offset + sum(map(len, vectors))]
 
 
+def test_killed_long_read_frees_its_buffer(start_cluster, start_mount):
+    source = """
+        descriptor = os.open(sys.argv[1], os.O_RDONLY)
+        if os.fork() == 0:
+            os.read(0, 2)  # It keeps the description open until the test ends.
+            os._exit(0)
+        wait_for_test()
+        os.pread(descriptor, 500 << 20, 0)
+    """
+    cluster = start_cluster(servers=2, replicas=1)
+    path = start_mount(cluster.config_path, "--timeout=3s").path / "file"
+    cluster.connect().open("/file").pwrite(b"x", 32 * MIB)
+    with start_script([], source, path) as script, script.stdin, path.open("rb") as file:
+        cluster.pause("server-0", "server-1")
+        script.resume_until_blocked()
+        script.kill()
+        cluster.resume("server-0", "server-1")
+        script.wait(DEFAULT_TIMEOUT)
+        cluster.kill("server-0")
+        with ThreadPoolExecutor(16) as executor:
+            offsets = range(0, 16 * MIB, MIB)
+            reads = [
+                executor.submit(os.pread, file.fileno(), 16 * MIB, offset) for offset in offsets
+            ]
+    assert all(read.exception() or len(read.result()) == 16 * MIB for read in reads)
+
+
 def test_copy_within_a_file_stops_at_the_end_of_its_source(descriptors):
     os.write(descriptors[0], b"x" * 100)
     assert os.copy_file_range(descriptors[0], descriptors[0], 1000, 0, 1000) == 100

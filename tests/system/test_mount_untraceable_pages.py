@@ -110,3 +110,37 @@ def test_sendfile_with_o_noatime_is_refused_without_an_overlayfs(path):
         assert get_error_number(os.sendfile, copy, descriptor, 0, 4) == errno.EINVAL
     """
     run_script([], source, path)
+
+
+@pytest.mark.xfail(
+    reason="N239: mmap locks the memory map", strict=False, raises=subprocess.CalledProcessError
+)
+def test_page_fault_does_not_wait_for_another_threads_mmap(cluster, start_mount):
+    source = """
+        import time
+
+        def start_thread(function, *arguments):
+            thread = threading.Thread(target=function, args=arguments)
+            thread.start()
+            time.sleep(0.1)
+            return thread
+
+        def map_file(address=None):
+            flags = mmap.MAP_PRIVATE | (0x10 if address else 0)  # MAP_FIXED.
+            return libc.mmap(address, 4, mmap.PROT_READ, flags, descriptor, None)
+
+        libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
+        descriptor, mount_id = os.open(sys.argv[1], os.O_RDONLY), int(sys.argv[2])
+        mapping, other, start_time = map_file(), map_file(), time.monotonic()
+        os.kill(mount_id, signal.SIGSTOP)
+        if os.fork() == 0:
+            time.sleep(0.5)
+            os.kill(mount_id, signal.SIGCONT)
+            os._exit(0)
+        for thread in [start_thread(libc.strlen, mapping), start_thread(map_file, other)]:
+            thread.join()
+        assert time.monotonic() - start_time < 4
+    """
+    mount = start_mount(cluster.config_path, prefix=WITHOUT_TRACING)
+    (mount.path / "file").write_bytes(b"data")
+    run_script([], source, mount.path / "file", mount.process.pid)

@@ -167,6 +167,25 @@ def test_write_survives_the_replacement_of_its_descriptor(cluster, mounts, call,
     assert (mounts[1] / "file").read_bytes().count(b"x") == length
 
 
+def test_append_does_not_wait_for_an_earlier_close_of_its_number(mounts):
+    source = """
+        import socket, time
+
+        listener = socket.create_server(("127.0.0.1", 0))
+        connection = socket.create_connection(listener.getsockname())
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 20))
+        connection.send(bytes(50 << 20), socket.MSG_DONTWAIT)
+        descriptor, start_time = connection.detach(), time.monotonic()
+        threading.Thread(target=os.close, args=[descriptor], daemon=True).start()
+        while not get_error_number(os.fstat, descriptor):
+            time.sleep(0.001)
+        assert os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND) == descriptor
+        os.write(descriptor, b"x")
+        assert time.monotonic() - start_time < 19
+    """
+    run_script(LDFS_RUN, source, mounts[0] / "file")
+
+
 def test_child_process_does_not_wait_for_a_write_of_its_parent(cluster, mounts):
     source = """
         import subprocess, time
