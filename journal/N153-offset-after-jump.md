@@ -12,7 +12,7 @@ Found by an independent test of the clients, as the remainder of [N107](N107-lon
 
 **Not chosen.** Always returning the whole range would let the next call overwrite a record that was written completely, since the handler often runs after the last transfer.
 
-**Open.** On that main thread, a handler that writes to the descriptor and then ends the process leaves its bytes after the unwritten part of the range. A handler's `dup2` fails the call with `EBADF`.
+**Open.** On that main thread, a handler that writes to the descriptor and then ends the process leaves its bytes after the unwritten part of the range.
 
 | Option | Why not |
 |---|---|
@@ -23,4 +23,4 @@ Found by an independent test of the clients, as the remainder of [N107](N107-lon
 
 **Cost.** Two `sigprocmask` calls for each write that reserves a range.
 
-**Tests.** `test_write_ends_when_a_signal_handler_jumps_out_of_it`, `test_write_of_a_signal_handler_follows_no_hole` and `test_write_finishes_during_the_dup2_of_a_signal_handler`. The case `threaded` of the last two is expected to fail.
+**Tests.** `test_write_ends_when_a_signal_handler_jumps_out_of_it`, and `test_write_of_a_signal_handler_follows_no_hole`, whose case `threaded` is expected to fail.

@@ -6,7 +6,7 @@ Suspected by independent tests of the mount and the clients, and reproduced duri
 
 **Cause.** The duplicate was in the program's descriptor table. Each close there releases the process's `fcntl` lock, and its `FLUSH` request names no descriptor.
 
-**Fix.** There is no duplicate any more; `close` and `dup2` wait for the call instead (see N31). The mount treats every close alike, so locks end exactly as in release 0.3.0.
+**Fix.** A call makes no duplicate any more; `close` and `dup2` wait for it instead. The mount treats every close alike, as in release 0.3.0. N31 has the exception for a signal handler's `dup2`.
 
 **First attempt.** It let the duplicate's `FLUSH` request release the lock. An independent check showed that this also released a lock that was taken while the request ran. The same check showed that a signal handler's append could use up the announcement of the interrupted one. It also found that a lock could outlive its process, and that `execve` still released one between the announcement and the close.
 

@@ -6,7 +6,7 @@ Found by an independent test of the clients. The fix of [N31](N31-dup2-during-wr
 
 **Cause.** The preload library's own handler ran first, and took a lock that each call with a duplicate needed.
 
-**Fix.** `fork` takes no lock. A first fix let it wait briefly for duplicates, which are gone too; see [N171](N171-lost-duplicate.md).
+**Fix.** `fork` takes no lock. A first fix let it wait briefly for duplicates; see [N171](N171-lost-duplicate.md).
 
 **Cost.** None.
 

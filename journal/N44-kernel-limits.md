@@ -6,7 +6,9 @@ Found by an independent test of the clients, which reproduced the limits in the 
 
 **Cause.** The kernel answers from its cached size and pages, splits calls at 256 pages, and passes on no append flag.
 
-**Fix.** Identified readers get the sentinel too, so asynchronous reads and copies reach the mount. An ambiguous write of io_uring never fills a hole. Page reads of `fadvise` and `readahead` are refused. An identified positional write completes its last piece from the caller's memory. An identified read gets its last piece whole, and the mount keeps the rest for that call's next request. Its first request reads the whole call, so that no later one can fail, while such buffers take up to 512 MiB together. An independent check found that a killed reader kept its buffer, which its exit now frees. A program that the mount cannot examine may only repeat a failed write, because gfortran would otherwise write its buffer over other records; for all programs, that rule would end every log at its first error.
+**Fix.** Identified readers get the sentinel too, so asynchronous reads and copies reach the mount. An ambiguous write of io_uring never fills a hole. Page reads of `fadvise` and `readahead` are refused. An identified positional write completes its last piece from the caller's memory. An identified read gets its last piece whole, and the mount keeps the rest for that call's next request. A program that the mount cannot examine may only repeat a failed write, because gfortran would otherwise write its buffer over other records; for all programs, that rule would end every log at its first error.
+
+**Failed attempt.** The first request of an identified read buffered the whole call, up to 512 MiB for the mount. That passed the test, but an independent check showed worse faults, so it was undone. On a healthy cluster with 45 Mbit/s for the node, up to 8 of 16 reads of 32 MiB timed out. A handled `SIGINT` failed each read that lasted over 1 s, other processes' reads waited 299 ms instead of 20 ms, and a killed reader kept its buffer. Smaller steps would end the timeouts, but the call would stay one long request, and longer or unidentified calls would stay short.
 
 **Open.** The first six have a test that is expected to fail. The functions are those of Linux 6.12, in `fs/fuse/file.c`, `fs/read_write.c` and `mm/filemap.c`.
 
@@ -15,13 +17,13 @@ Found by an independent test of the clients, which reproduced the limits in the 
 | A second mapping misses a remote extension | `fuse_file_mmap` sends no request, and `filemap_fault` compares with the cached size, which must be real once pages exist: under the sentinel, `filemap_splice_read` would copy the padding of the last page as data. The same holds for reads while the node appends. |
 | `sendfile` returns a mapping's pages without root | `filemap_splice_read` finds them without a request. |
 | The offset after an append | `generic_write_checks` takes it from the cached size, with no request before it, and the reply has only a count. Only a repeated call would find a corrected size, but `fuse_dev_do_write` rejects `ERESTARTSYS`, and `EINTR` would lose the records of programs that do not repeat. |
-| A short count hides an error of a write, or of a read that is unidentified, asynchronous or beyond that memory | `fuse_direct_io` returns the bytes of the earlier requests, as POSIX allows, and a request does not show the call's length. Without the limit, the mount would double the memory of a restore. Waiting for memory would let one unavailable file block the others. |
+| A short count hides an error | `fuse_direct_io` returns the bytes of the earlier requests, as POSIX allows, and reports only the error of the first. See the failed attempt. |
 | An untraceable `RWF_NOAPPEND` at the cached size | Its request equals that of `O_APPEND`, so refusing it would fail ordinary appends. |
 | An unidentified or asynchronous read of over 256 pages splits a piece | Its second request equals a new call, which must not get bytes that were read before it started. |
 | A mapping keeps old data (K6) | A mapped page is read without any call. Refusing mappings would forbid executables. |
 | [A writer's `FIONREAD`](N175-fionread.md), `AT_STATX_DONT_SYNC` and users in the kernel see the sentinel (K9); `losetup` does not on Linux 7.3 | They read `i_size` without a request. Without the sentinel, appends would overwrite data. |
 | Split writes, appends into holes and false ends for untraceable callers | The requests equal legitimate ones, and a sentinel could make their seeks and page faults fail. |
 
-**Cost.** The mount takes up to 512 MiB more, and the last read of a file can ask the servers for all stripes of its buffer. Users in the kernel see the sentinel for readers too ([N216](N216-kernel-readers.md)). Each write through the kernel and each read-only open reads `/proc` on another thread; the speed was not measured. Untraceable io_uring gets `EINTR` more often; see [K41](K41-eintr-for-io-uring.md).
+**Cost.** Users in the kernel see the sentinel for readers too ([N216](N216-kernel-readers.md)). Each write through the kernel and each read-only open reads `/proc` on another thread; the speed was not measured. Untraceable io_uring gets `EINTR` more often; see [K41](K41-eintr-for-io-uring.md).
 
 **Tests.** `test_mount_kernel_limits.py`, `test_unidentified_writes.py`, `test_mount_failed_writes.py`.

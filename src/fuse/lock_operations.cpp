@@ -79,7 +79,6 @@ Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_fil
 }
 
 Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file) {
-  file_system.get_file(file.fh)->drop_remainders_of_exited_threads();
   const Status status = co_await serve_flush(file_system, request, file.fh);
   const uint64_t lock_owner = get_lock_owner(file_system, file);
   file_system.prepare_unlock(file.fh, lock_owner);

@@ -39,11 +39,6 @@ std::optional<ReadRemainder> OpenFile::take_read_remainder(pid_t thread_id) {
   return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
-void OpenFile::drop_remainders_of_exited_threads() {
-  absl::erase_if(read_remainders_,
-                 [](const auto& entry) { return !is_program_visible(entry.first); });
-}
-
 uint64_t OpenFile::resolve_lock_owner(uint64_t kernel_owner) const {
   // The kernel's owners are encrypted addresses, so the sum is no other owner.
   const auto found = inode_->lock_owner_generations.find(kernel_owner);

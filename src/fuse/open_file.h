@@ -34,8 +34,7 @@ struct ReadRemainder {
   ByteRange call_range;
   uint64_t offset = 0;
   Buffer bytes;
-  bool is_at_end = false;             // The file ended after them.
-  std::shared_ptr<void> reservation;  // Of the memory, if they are the whole call.
+  bool is_at_end = false;  // The file ended after them.
 };
 
 // What the handles of one inode on this mount share.
@@ -93,7 +92,6 @@ class OpenFile {
   std::optional<SplitWrite> take_split_write(pid_t thread_id);
   void set_read_remainder(pid_t thread_id, ReadRemainder remainder);
   std::optional<ReadRemainder> take_read_remainder(pid_t thread_id);
-  void drop_remainders_of_exited_threads();
   FailedWriteGuard& get_write_guard() { return write_guard_; }
   // Whether an unidentified page read has had an unreadable memory map.
   bool may_be_mapped() const { return may_be_mapped_; }

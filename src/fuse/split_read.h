@@ -8,7 +8,6 @@ namespace ldfs {
 //
 // The kernel splits a call with many vectors or pages into several requests. So this reads on to
 // the end of the request's last stripe, or of the call, and keeps those bytes for its next request.
-// If the mount has the memory, the first request reads the whole call, so that no later one fails.
 Task<StatusOr<Buffer>> read_whole_pieces(CallerReader& callers, OpenFile& file, IoRequest request,
                                          SystemCall call);
 

@@ -3,7 +3,6 @@
 
 #include <cstdio>
 
-#include "common/thread_cancellation.h"
 #include "preload/descriptor_lock.h"
 #include "preload/next_function.h"
 
@@ -25,11 +24,18 @@ auto run_replacement(const char* name, int descriptor, auto... arguments) {
   return replace_descriptor(descriptor, [&] { return next(arguments...); });
 }
 
+struct StreamLock {
+  FILE* stream;
+
+  void abandon_call() const { funlockfile(stream); }
+};
+
 // The stream's lock comes first, because its holder may write to the descriptor.
 template <auto kInterposer>
 FILE* reopen_stream(const char* name, const char* path, const char* mode, FILE* stream) {
-  const ThreadCancellationGuard guard;
   flockfile(stream);
+  StreamLock lock{stream};
+  const JumpGuard guard(lock);  // A cancellation runs it too.
   FILE* const result =
       run_replacement<kInterposer>(name, get_stream_descriptor(stream), path, mode, stream);
   funlockfile(stream);

@@ -35,11 +35,16 @@ class DescriptorLock {
 // As fileno(), but leaves errno alone.
 int get_stream_descriptor(FILE* stream);
 
+// If a signal handler has interrupted the calling thread's call on `descriptor`, moves that call to
+// a duplicate, since the handler cannot wait for it. Leaves errno alone. It is defined with Slot.
+void move_interrupted_call(int descriptor);
+
 // Returns the result of `function`, which replaces `descriptor`.
 auto replace_descriptor(int descriptor, auto function) {
   DescriptorLock lock;
   const JumpGuard guard(lock);
   lock.acquire_lock(descriptor, DescriptorLock::Mode::kReplace);
+  move_interrupted_call(descriptor);
   const auto result = function();
   lock.abandon_call();
   return result;

@@ -23,6 +23,9 @@ namespace {
 // The mount verifies and copies the pieces of a longer read in parallel.
 constexpr uint64_t kMaxDeferredLength = 256 * kKiB;
 
+// The outermost isolated call that defers no handlers. Another TLS model could allocate memory.
+[[gnu::tls_model("initial-exec")]] constinit thread_local Slot* interruptible_slot = nullptr;
+
 // Takes work from the mount's threads, which all processes of the node share.
 void add_checksum(Transfer& transfer, const char* slot) {
   // The mount needs a checksum for each piece, and this call probably has several.
@@ -47,7 +50,7 @@ bool check_size_limit(Operation operation, std::span<const ListRange> ranges) {
   return false;
 }
 
-int run_transfer(int descriptor, Transfer transfer) {
+int run_transfer(const std::atomic<int>& descriptor, Transfer transfer) {
   const int result = ioctl(descriptor, kTransfer, &transfer);
   if (result >= 0 || errno != EBADMSG || (transfer.flags & kMayDeferVerification) == 0)
     return result;
@@ -125,11 +128,35 @@ Slot::Slot(Operation operation, int descriptor)
 
 void Slot::abandon_call() {
   const int saved_errno = errno;  // As after a system call, a deferred handler cannot replace it.
+  if (interruptible_slot == this) interruptible_slot = nullptr;
+  if (std::exchange(has_duplicate_, false)) close_duplicate();
   lock_.abandon_call();
   if (deferred_signals_ != 0) get_control().deferred_signals = 0;
   if (attachment_ && !is_abandoned_) std::exchange(attachment_, nullptr)->release_slot(index_);
   if (deferred_signals_ != 0) change_signal_mask(SIG_UNBLOCK, std::exchange(deferred_signals_, 0));
   errno = saved_errno;
+}
+
+void move_interrupted_call(int descriptor) {
+  Slot* const slot = interruptible_slot;
+  if (!slot || slot->descriptor_ != descriptor || slot->process_id_ != getpid()) return;
+  constexpr int kMinDescriptor = 32;  // Programs choose lower numbers themselves.
+  const int saved_errno = errno;
+  if (const int duplicate = fcntl(descriptor, F_DUPFD_CLOEXEC, kMinDescriptor); duplicate >= 0) {
+    slot->descriptor_ = duplicate;
+    slot->has_duplicate_ = true;
+    slot->process_id_ = 0;
+  }
+  errno = saved_errno;
+}
+
+// The handler has released the process's fcntl lock. If there may be a new one, the duplicate stays
+// open. The owner of this query is the description, so the process's own locks conflict too.
+void Slot::close_duplicate() const {
+  struct flock lock{.l_type = F_WRLCK};
+  if (is_descriptor_unchanged() && fcntl(descriptor_, F_OFD_GETLK, &lock) == 0 &&
+      lock.l_type == F_UNLCK)
+    syscall(SYS_close, descriptor_.load());
 }
 
 bool Slot::isolate_call() {
@@ -138,6 +165,9 @@ bool Slot::isolate_call() {
   if (can_defer_signals()) {
     get_control().deferred_signals = deferred_signals_ = find_caught_signals();
     change_signal_mask(SIG_BLOCK, deferred_signals_);
+  } else if (!interruptible_slot) {
+    process_id_ = getpid();
+    interruptible_slot = this;
   }
   should_restart_call_ = !is_descriptor_unchanged();
   return !should_restart_call_;

@@ -52,8 +52,10 @@ class Slot {
   bool should_use_kernel();
 
  private:
+  friend void move_interrupted_call(int descriptor);
+
+  void close_duplicate() const;
   WindowControl& get_control() const { return get_window_control(attachment_->get_slot(index_)); }
-  bool has_same_state(int descriptor) const;
   // Returns nothing if a window cannot run `ranges`. It is not inlined, to keep the window off the
   // stack of short calls.
   [[gnu::noinline]] std::optional<ssize_t> try_window(std::span<const ListRange> ranges,
@@ -63,7 +65,9 @@ class Slot {
                          MemoryCursor& memory) const;
 
   Operation operation_;
-  int descriptor_;
+  std::atomic<int> descriptor_;  // A signal handler can change it.
+  pid_t process_id_ = 0;         // Set while it may do so.
+  bool has_duplicate_ = false;
   DescriptorLock lock_;
   uint64_t deferred_signals_ = 0;  // As in WindowControl.
   DescriptorState state_;

@@ -43,7 +43,7 @@ bool Window::is_suitable(std::span<const ListRange> ranges) {
   return end < kMaxFileSize;
 }
 
-Window::Window(int descriptor, const WindowStep& step, char* slot,
+Window::Window(const std::atomic<int>& descriptor, const WindowStep& step, char* slot,
                std::span<const ListRange> ranges, MemoryCursor memory)
     : descriptor_(descriptor),
       step_(step),

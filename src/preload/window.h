@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "preload/memory_cursor.h"
@@ -15,8 +16,8 @@ class Window {
   static bool is_suitable(std::span<const ListRange> ranges);
 
   // `step` has the token, the slot's index and the operation.
-  Window(int descriptor, const WindowStep& step, char* slot, std::span<const ListRange> ranges,
-         MemoryCursor memory);
+  Window(const std::atomic<int>& descriptor, const WindowStep& step, char* slot,
+         std::span<const ListRange> ranges, MemoryCursor memory);
   Window(const Window&) = delete;
   Window& operator=(const Window&) = delete;
   ~Window();
@@ -69,7 +70,7 @@ class Window {
   // Sends `step_`. Returns false, with errno set, if the call has failed.
   bool advance();
 
-  int descriptor_;
+  const std::atomic<int>& descriptor_;
   WindowStep step_;
   char* slot_;
   bool is_locked_ = false;

@@ -201,33 +201,6 @@ def test_split_read_returns_the_bytes_of_its_range(descriptors):
         assert b"".join(vectors)[:count] == data[offset : offset + sum(map(len, vectors))]
 
 
-def test_killed_long_read_frees_its_buffer(start_cluster, start_mount):
-    source = """
-        descriptor = os.open(sys.argv[1], os.O_RDONLY)
-        if os.fork() == 0:
-            os.read(0, 2)  # It keeps the description open until the test ends.
-            os._exit(0)
-        wait_for_test()
-        os.pread(descriptor, 500 << 20, 0)
-    """
-    cluster = start_cluster(servers=2, replicas=1)
-    path = start_mount(cluster.config_path, "--timeout=3s").path / "file"
-    cluster.connect().open("/file").pwrite(b"x", 32 * MIB)
-    with start_script([], source, path) as script, script.stdin, path.open("rb") as file:
-        cluster.pause("server-0", "server-1")
-        script.resume_until_blocked()
-        script.kill()
-        cluster.resume("server-0", "server-1")
-        script.wait(DEFAULT_TIMEOUT)
-        cluster.kill("server-0")
-        with ThreadPoolExecutor(16) as executor:
-            offsets = range(0, 16 * MIB, MIB)
-            reads = [
-                executor.submit(os.pread, file.fileno(), 16 * MIB, offset) for offset in offsets
-            ]
-    assert all(read.exception() or len(read.result()) == 16 * MIB for read in reads)
-
-
 def test_copy_within_a_file_stops_at_the_end_of_its_source(descriptors):
     os.write(descriptors[0], b"x" * 100)
     assert os.copy_file_range(descriptors[0], descriptors[0], 1000, 0, 1000) == 100
@@ -289,32 +262,19 @@ def test_untraceable_overwrite_at_the_cached_size_succeeds_at_once(cluster, star
     run_script([], source, *(mount / "file" for mount in mounts))
 
 
-@pytest.mark.parametrize(
-    "length",
-    [
-        16 * MIB,
-        pytest.param(
-            513 * MIB,
-            marks=pytest.mark.xfail(
-                reason="N44: the mount buffers 512 MiB", strict=True, raises=AssertionError
-            ),
-        ),
-    ],
-)
-def test_long_read_is_short_only_at_the_end(start_cluster, start_mount, length):
+@expect_failure("N44: the kernel returns the bytes of a call's earlier requests")
+def test_long_read_is_short_only_at_the_end(start_cluster, start_mount):
     cluster = start_cluster(servers=2, replicas=1)
     path = start_mount(cluster.config_path, "--timeout=3s").path / "file"
     cluster.connect().open("/file").pwrite(b"x" * 32 * MIB, 0)
     with path.open("rb") as file:
-        for _ in range(2):  # Each must return its reservation.
-            assert len(os.pread(file.fileno(), 500 * MIB, 30 * MIB)) == 2 * MIB
         cluster.kill("server-0")
         with ThreadPoolExecutor(16) as executor:
             reads = [
-                executor.submit(os.pread, file.fileno(), length, index * MIB) for index in range(16)
+                executor.submit(os.pread, file.fileno(), 16 * MIB, index * MIB)
+                for index in range(16)
             ]
-    for index, read in enumerate(reads):
-        assert read.exception() or len(read.result()) == min(length, (32 - index) * MIB)
+    assert all(read.exception() or len(read.result()) == 16 * MIB for read in reads)
 
 
 @expect_failure("N44: the kernel computes the offset from its cached size")

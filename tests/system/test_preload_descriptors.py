@@ -87,7 +87,7 @@ def test_write_of_a_signal_handler_follows_no_hole(mounts, threads):
     run_shared_descriptor("write_in_handler", mounts[0], threads=threads)
 
 
-@THREADS_THAT_DEFER_HANDLERS
+@pytest.mark.parametrize("threads", ["single", "threaded", "worker"])
 def test_write_finishes_during_the_dup2_of_a_signal_handler(mounts, threads):
     run_shared_descriptor("replace_in_handler", mounts[0], threads=threads)
 
@@ -184,6 +184,10 @@ def test_append_does_not_wait_for_an_earlier_close_of_its_number(mounts):
         assert time.monotonic() - start_time < 19
     """
     run_script(LDFS_RUN, source, mounts[0] / "file")
+
+
+def test_freopen_can_be_cancelled(tmp_path):
+    run_shared_descriptor("cancel_freopen", tmp_path)
 
 
 def test_child_process_does_not_wait_for_a_write_of_its_parent(cluster, mounts):
