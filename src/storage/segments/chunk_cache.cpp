@@ -133,7 +133,12 @@ void ChunkCache::evict_slots() {
          slots_.size() > kMaxSlotCount;
        insertion_order_.pop_front()) {
     const auto oldest = slots_.find(insertion_order_.front());
-    if (oldest->second.is_prefetching) return;
+    if (oldest->second.is_prefetching) {
+      // Its disk read may hang, so the next call starts behind it.
+      insertion_order_.pop_front();
+      insertion_order_.push_back(oldest->first);
+      return;
+    }
     cached_bytes_ -= oldest->second.bytes.size();
     known_bytes_ -= oldest->first.size;
     slots_.erase(oldest);

@@ -83,6 +83,32 @@ TEST_F(PagingTest, ScanBypassesTheChunkCache) {
   EXPECT_EQ(count_intact_bytes(kInode, {0, 10}), 0);
 }
 
+// N241
+TEST_F(PagingTest, ChunkCacheEvictsDuringAHungPrefetch) {
+  options.memory_budget_bytes = 8 * kMiB;
+  reopen_store();
+  write_data(kInode, {1000, 2000});
+  constexpr uint64_t kRecordCount = 200;
+  write_file(kInode + 1, kRecordCount * kRecordSize);
+  write_data(kInode, {0, 1000});
+  const Extent bad_extent = make_data_extent(kInode, {1000, 2000}, {1, 1});
+  for (const auto& [name, image] : disk.get_files()) {
+    const size_t offset =
+        image->read(0, image->get_size()).view().find(bad_extent.payload.data.view());
+    if (offset != std::string_view::npos) image->add_bad_block(offset);
+  }
+  disk.get_options().bad_block_latency = 24h;
+  EXPECT_EQ(count_intact_bytes(kInode, {0, 1000}), 1000);  // Prefetches the bad block.
+
+  // The cache keeps the rest of each chunk.
+  for (uint64_t offset = 0; offset < kRecordCount * kRecordSize; offset += kRecordSize) {
+    EXPECT_EQ(count_intact_bytes(kInode + 1, {offset, offset + 1}), 1);
+  }
+  take_read_bytes();
+  EXPECT_EQ(count_intact_bytes(kInode + 1, {1, 2}), 1);
+  EXPECT_GE(take_read_bytes(), kRecordSize);
+}
+
 TEST_F(PagingTest, ConcurrentNeighbouringReadsAreMerged) {
   write_file(kInode, 100 * kRecordSize);
   const uint64_t read_count = disk.get_statistics().read_count;
