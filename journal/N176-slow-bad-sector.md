@@ -7,7 +7,11 @@
   complete result wins. If that is the peers', it scrubs the group in the background, which finds and repairs the block.
 - **Rejected:** A timeout that counts as damage: an overloaded disk with the only copy would give `EIO`. Taking the disk
   out of service: without a spare, one sector would stop all writes.
-- **What remains, by reading:** A read waits for such a block if it holds an index page. A read that never returns
-  blocks that shard's background repair, and keeps one of its 64 read slots and its share of 8 MiB.
+- **What remains** (`SlowSectorTest.KnownFailure*`; timeouts, no wrong answers):
+  - A read waits for such a block if it holds an index page. Without the index, the server does not know which versions to fetch.
+  - A read that never returns blocks that shard's background repair.
+  - It also keeps one of the shard's 64 read slots and its share of 8 MiB, so repeated reads of the block stop all reads of the shard.
+    By reading, each further one then leaves a request without a buffer in the queue. Joining the hung read instead was rejected:
+    a read is merged with its intact neighbours, whose retries succeed today.
 - **Cost:** A timer for each read that waits for the disk. A stalled read causes reads on peers, and a background scrub; see [N211](N211-peer-reads-on-busy-disks.md).
 - **Tests:** `SlowSectorTest`. The original case restores in 3.1 s.

@@ -232,4 +232,10 @@ struct ScrubRequest {
   GroupId group = 0;
 };
 
+// The same for the files of all shards that belong to no group. Sets only `repaired_bytes`.
+struct ScrubShardFilesRequest {
+  static constexpr MessageType kType = MessageType::kScrubShardFiles;
+  using Reply = ScrubReply;
+};
+
 }  // namespace ldfs

@@ -59,6 +59,7 @@ enum class MessageType : uint16_t {
   kPrepare = 304,
   kDeleteInodes = 305,
   kScrub = 306,
+  kScrubShardFiles = 307,
 
   // Recovery of the managers' state: recovery_messages.h.
   kAppendNamespaceCopy = 310,

@@ -121,6 +121,9 @@ Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame
     case MessageType::kScrub:
       LDFS_RETURN_IF_ERROR(check_role(*session, Role::kAdmin, frame.type));
       return call_service<ScrubRequest>(session, std::move(frame), repairer_);
+    case MessageType::kScrubShardFiles:
+      LDFS_RETURN_IF_ERROR(check_role(*session, Role::kAdmin, frame.type));
+      return call_service<ScrubShardFilesRequest>(session, std::move(frame), repairer_);
     default:
       LDFS_RETURN_IF_ERROR(check_role(*session, Role::kServer, frame.type));
       return dispatch_server_message(session, std::move(frame));

@@ -119,12 +119,6 @@ Task<StatusOr<ScrubReply>> Repairer::handle(ScrubRequest request) {
   }
   if (groups_.holds_copy(group)) {
     const bool is_scan_complete = groups_.is_complete(group);
-    // A scrub of the cluster visits the groups in ascending order, and needs these files only once.
-    if (group <= std::exchange(last_requested_group_, group) || is_first_held_group(group)) {
-      const StatusOr<uint64_t> recovery_bytes = co_await verify_shard_files();
-      LDFS_CO_RETURN_IF_ERROR(recovery_bytes.status());
-      reply.repaired_bytes += *recovery_bytes;
-    }
     const bool has_lost_extents = store.get_loss_count(group) != initial_loss_count;
     LDFS_CO_RETURN_IF_ERROR(co_await store.sync_repairs());
     reply.is_complete_member =
@@ -136,14 +130,14 @@ Task<StatusOr<ScrubReply>> Repairer::handle(ScrubRequest request) {
   co_return reply;
 }
 
-Task<StatusOr<uint64_t>> Repairer::verify_shard_files() {
+Task<StatusOr<ScrubReply>> Repairer::handle(ScrubShardFilesRequest /*request*/) {
+  const StatusOr<uint64_t> store_bytes = co_await context_.store.verify_metadata(std::nullopt);
+  LDFS_CO_RETURN_IF_ERROR(store_bytes.status());
   const StatusOr<uint64_t> recovery_bytes = co_await context_.recovery.verify_files();
   LDFS_CO_RETURN_IF_ERROR(recovery_bytes.status());
-  co_return *recovery_bytes + co_await context_.age_file.verify_file();
-}
-
-bool Repairer::is_first_held_group(GroupId group) const {
-  return !groups_.get_held_groups().empty() && *groups_.get_held_groups().begin() == group;
+  const uint64_t age_bytes = co_await context_.age_file.verify_file();
+  if (*store_bytes != 0) LDFS_CO_RETURN_IF_ERROR(co_await context_.store.sync_repairs());
+  co_return ScrubReply{.repaired_bytes = *store_bytes + *recovery_bytes + age_bytes};
 }
 
 Task<> Repairer::wait_for_backfill(GroupId group) {
@@ -228,11 +222,11 @@ Task<> Repairer::run_periodic_scrub() {
     const auto& held_groups = groups_.get_held_groups();
     const auto group_count = static_cast<int64_t>(std::max<size_t>(held_groups.size(), 16));
     co_await sleep_for(context_.runtime.clock, context_.options.scrub_interval / group_count);
+    if (turn % group_count == 0) (co_await handle(ScrubShardFilesRequest{})).IgnoreError();
     if (held_groups.empty()) continue;
     const GroupId group =
         *std::next(held_groups.begin(), static_cast<int64_t>(turn % held_groups.size()));
     (co_await scrub_group(group, ScrubMode::kBackground)).IgnoreError();
-    if (is_first_held_group(group)) (co_await verify_shard_files()).IgnoreError();
   }
 }
 

@@ -38,6 +38,7 @@ class Repairer {
   // Also stores them if there is space.
   Task<RepairResult> repair_extents(GroupId group, std::span<const Extent> extents);
   Task<StatusOr<ScrubReply>> handle(ScrubRequest request);
+  Task<StatusOr<ScrubReply>> handle(ScrubShardFilesRequest request);
   // Has `group` scrubbed in the background soon.
   void request_scrub(GroupId group) { suspected_groups_.insert(group); }
 
@@ -48,9 +49,6 @@ class Repairer {
   };
 
   Task<StatusOr<ScrubReply>> scrub_group(GroupId group, ScrubMode mode);
-  // Repairs the files that belong to no group, and returns their damaged bytes.
-  Task<StatusOr<uint64_t>> verify_shard_files();
-  bool is_first_held_group(GroupId group) const;
   // Returns once this copy is complete, or its backfill is blocked, deferred or not needed.
   Task<> wait_for_backfill(GroupId group);
   // Adds the repaired and unrecoverable bytes to `reply`, and returns RepairResult::install_status.
@@ -63,7 +61,6 @@ class Repairer {
   ServerContext& context_;
   GroupTable& groups_;
   PeerChannels& channels_;
-  GroupId last_requested_group_ = std::numeric_limits<GroupId>::max();
   absl::btree_set<GroupId> suspected_groups_;
   TaskGroup tasks_;
 };

@@ -91,6 +91,10 @@ void merge_reply(HeartbeatReply& total, const HeartbeatReply& part) {
   for (const PeerReport& report : part.peers) merge_peer_report(total.peers, report);
 }
 
+void merge_reply(ScrubReply& total, const ScrubReply& part) {
+  total.repaired_bytes += part.repaired_bytes;
+}
+
 template <typename Reply>
 void send_merged_reply(std::span<const Buffer> replies, Connection& connection,
                        uint64_t request_id) {
@@ -206,6 +210,8 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
       return router.route_by_group<CompareExtentsRequest>();
     case MessageType::kScrub:
       return router.route_by_group<ScrubRequest>();
+    case MessageType::kScrubShardFiles:
+      return router.route_to_all(send_merged_reply<ScrubReply>);
     case MessageType::kAddRecoveryRecord:
       return router.route_by_group<AddRecoveryRecordRequest>();
     case MessageType::kGetFences:

@@ -256,13 +256,13 @@ class LogStore final : public Store {
                         {cursor.inode, cursor.offset}, max_cost);
   }
 
-  Task<StatusOr<uint64_t>> verify_metadata(GroupId group) override {
+  Task<StatusOr<uint64_t>> verify_metadata(std::optional<GroupId> group) override {
     // A directory that was emptied is a failed disk, which must not get new root files.
     LDFS_CO_RETURN_IF_ERROR(co_await context_.disk.wait_for_device());
     std::vector<Task<StatusOr<uint64_t>>> steps;
     steps.push_back(root_files_.verify_files());
     steps.push_back(verify_segment_files(context_, *compactor_));
-    steps.push_back(get_group(group).verify_blocks());
+    if (group) steps.push_back(get_group(*group).verify_blocks());
     uint64_t damaged_bytes = 0;
     for (Task<StatusOr<uint64_t>>& step : steps) {
       const StatusOr<uint64_t> size = co_await step;

@@ -199,8 +199,8 @@ class Store {
                                         uint64_t max_cost) = 0;
   // Reads what a restart needs for `group` and scan() does not read: the root files, the names and
   // sizes of the segments, and all copies of the group's directory and applied blocks. Starts to
-  // rewrite what is damaged, and returns its size.
-  virtual Task<StatusOr<uint64_t>> verify_metadata(GroupId group) = 0;
+  // rewrite what is damaged, and returns its size. Without `group`, it reads no group's blocks.
+  virtual Task<StatusOr<uint64_t>> verify_metadata(std::optional<GroupId> group) = 0;
   // Waits until the repairs by verify_metadata(), scan() and install() are durable. Fails with
   // ENOSPC if they wait for space.
   virtual Task<Status> sync_repairs() = 0;

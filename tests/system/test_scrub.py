@@ -95,6 +95,16 @@ def test_scrub_rewrites_recovery_files(start_cluster, pattern, damage):
     assert get_file(cluster) == contents
 
 
+def test_scrub_repairs_a_server_without_groups(start_cluster):
+    cluster = start_cluster(servers=3, capacity="256MiB")
+    put_file(cluster, MIB)
+    cluster.run("server", "drain", "server-0")
+    for pattern in ["identity", "recovery.journal", "recovery.history"]:
+        damage_files(cluster, "server-0", pattern)
+        assert cluster.run_json("scrub")["repaired_bytes"] > 0
+    assert cluster.run_json("scrub")["repaired_bytes"] == 0
+
+
 def test_scrub_restores_removed_write_ages(start_cluster):
     cluster = start_cluster(servers=2, capacity="256MiB")
     contents = put_file(cluster)

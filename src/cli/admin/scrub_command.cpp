@@ -19,6 +19,8 @@ constexpr Duration kGroupTimeout = 24h;
 constexpr Duration kSilenceTimeout = 10s;
 constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kRetryDelay = 500ms;
+// Stands for the files of a server that belong to no group.
+constexpr GroupId kShardFiles = std::numeric_limits<GroupId>::max();
 
 Task<> close_when_silent(Clock& clock, std::shared_ptr<Connection> connection) {
   co_await wait_for_silence(clock, connection, kSilenceTimeout);
@@ -29,7 +31,15 @@ class ClusterScrub {
  public:
   explicit ClusterScrub(AdminSession& session) : session_(session) {}
 
-  Task<> scrub_groups(const RouteDelta& routes) {
+  Task<> scrub_groups(const RouteDelta& routes, const std::vector<ServerStatus>& servers) {
+    // A server without groups may still have a copy of the namespace.
+    for (const ServerEntry& server : routes.servers) {
+      const auto status = std::ranges::find(servers, server.name, &ServerStatus::name);
+      if (status != servers.end() && status->mode != ServerMode::kRemoved &&
+          status->state != ServerState::kDown) {
+        copies_.try_emplace({server.id, kShardFiles});
+      }
+    }
     for (const GroupRoute& route : routes.groups) unverified_groups_.insert(route.id);
     return scrub_unfinished_copies(routes);
   }
@@ -136,9 +146,16 @@ class ClusterScrub {
     TaskGroup watchdog;
     watchdog.spawn(close_when_silent(session_.get_clock(), connection));
     for (const GroupId group : groups) {
-      const auto reply = co_await connection->call(ScrubRequest{group}, kGroupTimeout);
+      StatusOr<ScrubReply> reply;
+      std::string subject = "its recovery and root files";
+      if (group == kShardFiles) {
+        reply = co_await connection->call(ScrubShardFilesRequest{}, kGroupTimeout);
+      } else {
+        subject = fmt::format("group {}", group);
+        reply = co_await connection->call(ScrubRequest{group}, kGroupTimeout);
+      }
       copies_[{server.id, group}].status = add_context(
-          reply.status(), fmt::format("server {:?} did not scrub group {}", server.name, group));
+          reply.status(), fmt::format("server {:?} did not scrub {}", server.name, subject));
       if (reply.ok()) add_reply(server.id, group, *reply);
     }
     co_return OkStatus();
@@ -147,6 +164,7 @@ class ClusterScrub {
   void add_reply(ServerId server, GroupId group, const ScrubReply& reply) {
     if (reply.is_complete_member) unverified_groups_.erase(group);
     for (const ServerId other : reply.copy_servers) copies_.try_emplace({other, group});
+    copies_.try_emplace({server, kShardFiles});
     Copy& copy = copies_[{server, group}];
     copy.has_lost_extents = (copy.has_lost_extents || reply.has_lost_extents) &&
                             !reply.is_complete_member &&
@@ -179,7 +197,7 @@ Task<Status> scrub_cluster(AdminSession& session, bool is_json) {
   StatusOr<RouteDelta> routes = co_await session.call_manager(GetRoutesRequest{});
   if (!routes.ok()) co_return routes.status();
   ClusterScrub scrub(session);
-  co_await scrub.scrub_groups(*routes);
+  co_await scrub.scrub_groups(*routes, report.status.servers);
   // A group that moves can have no complete member at the times of its visits.
   Clock& clock = session.get_clock();
   const TimePoint deadline = clock.now() + kRetryTimeout;

@@ -35,10 +35,10 @@ std::string describe_status(const StatusOr<ClusterStatus>& status) {
 }
 
 // Waits for a server that is starting.
-Task<StatusOr<ScrubReply>> scrub_group(Clock& clock, Channel& channel, GroupId group) {
+Task<StatusOr<ScrubReply>> request_scrub(Clock& clock, Channel& channel, auto request) {
   for (const TimePoint deadline = clock.now() + 1min;; co_await sleep_for(clock, 50ms)) {
     const std::shared_ptr<Connection> connection = channel.get_connection();
-    const StatusOr<ScrubReply> reply = co_await channel.call(ScrubRequest{group}, 1min);
+    const StatusOr<ScrubReply> reply = co_await channel.call(request, 1min);
     const bool is_starting = connection->is_closed() || get_errno(reply.status()) == EAGAIN;
     if (!is_starting || clock.now() >= deadline) co_return reply;
   }
@@ -131,14 +131,18 @@ StatusOr<ScrubReply> SimulatedCluster::scrub_servers() {
     Channel channel(admin_process_.get_runtime(), server.address, admin_credential_,
                     Destination::make(server.id));
     for (GroupId group = 0; group < group_count; ++group) {
-      const auto reply =
-          simulator_.run_task(scrub_group(admin_process_.get_clock(), channel, group));
+      const auto reply = simulator_.run_task(
+          request_scrub(admin_process_.get_clock(), channel, ScrubRequest{group}));
       if (!reply.ok()) return add_context(reply.status(), "scrub of " + server.name);
       total.checked_bytes += reply->checked_bytes;
       total.repaired_bytes += reply->repaired_bytes;
       total.unrecoverable_bytes += reply->unrecoverable_bytes;
       total.mismatched_bytes += reply->mismatched_bytes;
     }
+    const auto reply = simulator_.run_task(
+        request_scrub(admin_process_.get_clock(), channel, ScrubShardFilesRequest{}));
+    if (!reply.ok()) return add_context(reply.status(), "scrub of " + server.name);
+    total.repaired_bytes += reply->repaired_bytes;
   }
   return total;
 }

@@ -275,6 +275,43 @@ TEST_P(HolderDamageTest, DiskLossAfterScrubLosesNothing) {
   EXPECT_TRUE(is_stored(write));
 }
 
+// N235: each server has more shards than groups.
+class EmptyShardTest : public Scenario {
+ protected:
+  EmptyShardTest() : Scenario(PayloadRoute::kForward) {
+    options_.server_count = 2;
+    options_.manager.groups_per_server = 1;
+    options_.topology.shard_count = 4;
+  }
+
+  void verify_repair(absl::FunctionRef<void()> run_scrub) {
+    start_cluster();
+    ServerNode& damaged = find_member(0);
+    ServerNode& intact = find_member(1);
+    const Mutation write = write_range(open_file());
+    run_for(10s);
+    for (const auto& [name, image] : damaged.get_disk().get_files()) {
+      if (name.find("checkpoint") == std::string::npos && !name.ends_with("history")) continue;
+      for (uint64_t offset = 8; offset < image->get_size(); offset += 64) image->flip_bit(offset);
+    }
+    run_scrub();
+    for (Node* node : cluster_->get_nodes()) node->lose_power();
+    intact.wipe_disk();
+    for (Node* node : cluster_->get_nodes()) node->start();
+    EXPECT_TRUE(is_stored(write));
+  }
+};
+
+TEST_F(EmptyShardTest, DiskLossAfterScrubLosesNothing) {
+  options_.server.scrub_interval = 24h;
+  verify_repair([&] { require_ok(cluster_->scrub_servers().status()); });
+}
+
+TEST_F(EmptyShardTest, DiskLossAfterPeriodicScrubLosesNothing) {
+  options_.server.scrub_interval = 10s;
+  verify_repair([&] { run_for(12s); });
+}
+
 using ForeignFileTest = RouteScenario;
 LDFS_INSTANTIATE_ROUTES(ForeignFileTest);
 
@@ -355,6 +392,45 @@ TEST_P(SlowSectorTest, HungReadSurvivesAnOverwriteOfAPart) {
   write_range(writer, {kRange.begin + 100, kRange.end - 100});
   wait_until("the read", [&] { return read->has_value(); });
   require_ok((*read)->status());  // The check of the history verifies its bytes.
+}
+
+// N176: each abandoned read keeps one of the shard's 64 read slots.
+TEST_P(SlowSectorTest, KnownFailureHungReadsBlockIntactData) {
+  options_.topology.shard_count = 1;
+  const Mutation write = write_to_bad_block(24h);
+  const ClientFile file = open_file();
+  for (int count = 0; count < 70; ++count) require_ok(read_range(file, write.range).status());
+  write_range(file, kNeighborRange);
+  EXPECT_EQ(get_errno(read_range(file, kNeighborRange, 10s).status()), ETIMEDOUT);
+}
+
+// N176: the background repair waits for the hung read.
+TEST_P(SlowSectorTest, KnownFailureHungBlockIsNotRepaired) {
+  EXPECT_TRUE(is_stored(write_to_bad_block(24h)));
+  run_for(3min);
+  EXPECT_GT(get_probe_count("server.read_from_peers"), 0);
+  EXPECT_EQ(get_probe_count("server.extent_repaired"), 0);
+}
+
+// N176: only the payload is fetched from the peers.
+TEST_P(SlowSectorTest, KnownFailureReadWaitsForASlowIndexPage) {
+  options_.server_count = 2;
+  start_cluster();
+  const Mutation write = write_range(open_file());
+  run_for(10s);
+  for (ServerNode& server : cluster_->get_servers()) server.restart();  // Unloads the pages.
+  run_for(10s);
+  SimulatedDisk& disk = find_member(0).get_disk();
+  disk.get_options().bad_block_latency = 30s;
+  for (const auto& [name, image] : disk.get_files()) {
+    if (!name.ends_with(".index")) continue;
+    for (uint64_t offset = 0; offset < image->get_size(); offset += 4 * kKiB)
+      image->add_bad_block(offset);
+  }
+  EXPECT_EQ(get_errno(read_range(open_file(), kRange, 10s).status()), ETIMEDOUT);
+
+  disk.get_options().bad_block_latency = 0s;
+  EXPECT_TRUE(is_stored(write));
 }
 
 TEST_P(SlowSectorTest, LongQueueCausesNoPeerReads) {
