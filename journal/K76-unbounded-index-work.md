@@ -9,7 +9,8 @@
 | Overwrite of one stripe | 139 ms | 0 |
 | Concurrent overwrites of eight stripes | 151 ms | 0 |
 | Truncate of one stripe | The whole call took 110 ms | 0 |
+| Truncate of 32 stripes of one group, with 524,288 extents each | The whole call took 92 ms | 0 |
 
-- **What remains:** The work of a truncate grows with the file's pages in one group, and was not measured beyond one stripe.
+- **What remains:** The work of a truncate grows with the file's pages in one group, and was not measured beyond that.
   The last page of a backfill has up to 100,000 applied entries, and was not measured.
 - **Test:** None, because no failure was seen.

@@ -53,7 +53,7 @@ Task<Status> PieceWriter::write_piece() {
     const bool needs_grant =
         request_.is_bulk && needs_payload() && !needs_ticket && !reservation_.is_resend_pending();
     if (needs_grant && !co_await route_.wait_for_grant(request_.payload.data.size())) continue;
-    if (start_limit_ == TimePoint::max() && !request_.is_conditional) record_first_transmission();
+    record_first_transmission();
     if (call_.options.confirm_locks) {
       LDFS_CO_RETURN_IF_ERROR(co_await call_.options.confirm_locks(deadline_));
     }
@@ -88,6 +88,7 @@ Task<Status> PieceWriter::write_piece() {
 // do not fail each other, they count from their first transmission, until their call is delayed.
 // The fence of that time saves a conflict, after which the payload might be sent twice.
 void PieceWriter::record_first_transmission() {
+  if (start_limit_ != TimePoint::max() || request_.is_conditional) return;
   call_.start.record_piece(request_);
   start_limit_ = call_.start.get_time();
   if (!request_.is_bulk) return;

@@ -20,6 +20,16 @@ TimePoint get_inherited_start_time(const WriteAges& ages, const FileSize& file, 
                                             : ages.get_start_time(file.newest_tombstone, now);
 }
 
+// Returns kMaxFileSize during a truncate, and 0 if `inode` has no uncommitted record.
+uint64_t find_uncommitted_end(ReplicatedLog& log, InodeId inode) {
+  uint64_t end = 0;
+  for (const UncommittedWrite& write : log.get_uncommitted()) {
+    const Extent& extent = write.record.extent;
+    if (extent.inode == inode) end = std::max(end, extent.range.end);
+  }
+  return end;
+}
+
 // Returns the holes in `range`, or more than kMaxListRanges of them. A damaged extent is no hole.
 Task<StatusOr<std::vector<ByteRange>>> find_holes(Store& store, GroupId group, InodeId inode,
                                                   ByteRange range) {
@@ -96,12 +106,8 @@ WriteOrderer::Outcome WriteOrderer::try_order_at_end(WriteAttempt& attempt,
     tasks_.spawn(load_index(std::move(attempt)));
     return Outcome::kDone;
   }
-  uint64_t end = file->size;  // Also kMaxFileSize during a truncate.
-  for (const UncommittedWrite& write : log_->get_uncommitted()) {
-    if (write.record.write_id == attempt.write_id) return Outcome::kDeferred;
-    const Extent& extent = write.record.extent;
-    if (extent.inode == attempt.target.inode) end = std::max(end, extent.range.end);
-  }
+  if (has_uncommitted_record(attempt.write_id)) return Outcome::kDeferred;
+  const uint64_t end = std::max(file->size, find_uncommitted_end(*log_, attempt.target.inode));
 
   bool is_refused =
       file->size > condition.max_size || file->newest_tombstone > condition.newest_tombstone;
