@@ -145,6 +145,8 @@ Task<Status> RangeReader::read_piece(size_t index) {
   const IoLoops::Call io_call(router_.get_options().io_loops);
   const Clock& clock = router_.get_clock();
   RoutedRequest route(router_, {&group, 1}, compute_deadline());
+  // The whole window of a long call gathers in the grant queue of its slowest server.
+  route.set_excludes_grant_wait(!call_deadline_);
   ReplicaSelector& selector = router_.get_replica_selector();
   for (bool uses_backup = route.select_backup();; uses_backup = false) {
     if (!uses_backup) {

@@ -67,6 +67,8 @@ Task<bool> RoutedRequest::wait_for_grant(uint64_t byte_count) {
       (!state_.may_use_backup && !router_.get_routes().is_active(state_.groups.front()))) {
     permit_.reset();
   }
+  if (permit_ && std::exchange(excludes_grant_wait_, false))
+    deadline_ += now - permit_request_time_;
   co_return permit_ != nullptr;
 }
 

@@ -30,6 +30,8 @@ class RoutedRequest {
   // For a bulk piece, after either of the above. Waits until the server has room for it. Returns
   // false if the route or connection has changed, or the deadline has passed.
   Task<bool> wait_for_grant(uint64_t byte_count);
+  // If set, the first such wait that succeeds extends the deadline by its duration.
+  void set_excludes_grant_wait(bool is_excluded) { excludes_grant_wait_ = is_excluded; }
 
   // Call it directly after wait_for_primary() or wait_for_grant(). If a write gets no answer, its
   // connection is reset before the task ends or is destroyed, so that no more of its payload is
@@ -81,6 +83,7 @@ class RoutedRequest {
   Backoff backoff_;
   uint32_t checksum_error_count_ = 0;
   bool is_answered_ = false;
+  bool excludes_grant_wait_ = false;
 };
 
 }  // namespace ldfs

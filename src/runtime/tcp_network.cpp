@@ -25,7 +25,7 @@ bool set_option(const FileDescriptor& socket, int level, int name, T value) {
 
 // BBR takes heavy loss for a policer, and then sends a few KB/s until long after the loss has
 // ended. Reno is the one algorithm that the kernel permits to every process. A route can select BBR
-// too, so call this after connect().
+// too, so call this after connect() or accept().
 void replace_bbr(const FileDescriptor& socket) {
   std::array<char, 16> name{};
   socklen_t size = name.size() - 1;
@@ -103,6 +103,7 @@ class TcpListener final : public Listener {
                     accept_limit_);
         continue;
       }
+      replace_bbr(socket);
       auto stream = std::make_unique<TcpStream>(loop_);
       stream->attach_socket(std::move(socket));
       (*on_accept.lock())(std::move(stream));

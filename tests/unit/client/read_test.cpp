@@ -78,6 +78,20 @@ TEST_F(ReadTest, PieceOfALongCallIsReadAgainWithANewTimeout) {
   EXPECT_EQ(wait_for_result(result).value(), buffer.size());
 }
 
+TEST_F(ReadTest, TimeoutOfAPieceOfALongCallExcludesItsWaitForAGrant) {
+  buffer.resize(33 * kMiB);
+  primary.grants_all = false;
+  const auto result = start_task(client->read(file, buffer, 0, {3s}));
+  const auto grant_request = primary.wait_for_request<RequestGrant>();
+  answer_read({buffer.size()});
+  simulator.run_for(2s);
+  primary.grants_all = true;
+  grant_request.send_reply({grant_request.piece_count});
+  simulator.run_for(2s);
+  for (int count = 1; count < 33; ++count) answer_read({buffer.size()});
+  EXPECT_EQ(wait_for_result(result).value(), buffer.size());
+}
+
 TEST_F(ReadTest, CorruptFragmentsAreReadAgain) {
   const auto result = start_read();
   answer_read({6}, {{0, {1, Buffer::copy_from("abcdef")}}});

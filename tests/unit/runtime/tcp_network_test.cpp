@@ -59,17 +59,15 @@ TEST(TcpNetworkTest, SocketErrorsResembleNoAnswerOfAPeer) {
             EHOSTUNREACH);
 }
 
-// It can fail only on a host whose default is BBR.
+// These two can fail only on a host whose default is BBR.
 TEST(TcpNetworkTest, ConnectingSocketDoesNotUseBbr) {
   EXPECT_THAT(list_congestion_controls(getpeername),
               testing::ElementsAre(testing::Not(testing::StartsWith("bbr"))));
 }
 
-// N20. On a host whose default is BBR, the correct result is another algorithm.
-TEST(TcpNetworkTest, KnownFailureAcceptedSocketKeepsTheDefaultEvenIfItIsBbr) {
-  const FileDescriptor default_socket(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+TEST(TcpNetworkTest, AcceptedSocketDoesNotUseBbr) {
   EXPECT_THAT(list_congestion_controls(getsockname),
-              testing::ElementsAre(get_congestion_control(default_socket.get())));
+              testing::ElementsAre(testing::Not(testing::StartsWith("bbr"))));
 }
 
 }  // namespace
