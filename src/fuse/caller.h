@@ -27,6 +27,7 @@ inline constexpr int kLargeFileFlag = 0400000;
 #else
 inline constexpr int kLargeFileFlag = 0100000;
 #endif
+inline constexpr int kExecuteFlag = 0x20;  // The kernel's __FMODE_EXEC.
 
 bool is_read_call(const SystemCall& call);
 

@@ -9,7 +9,6 @@
 namespace ldfs {
 namespace {
 
-constexpr int kExecuteFlag = 0x20;  // The kernel's __FMODE_EXEC.
 constexpr size_t kCopyBufferSize = 16 * kMiB;
 // The caller cannot be interrupted during a request, so a longer copy returns a short count.
 constexpr size_t kMaxCopyLength = 256 * kMiB;

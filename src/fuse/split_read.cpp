@@ -12,7 +12,9 @@ Task<StatusOr<Buffer>> read_whole_pieces(CallerReader& callers, OpenFile& file, 
   const uint64_t stripe_end = ((end - 1) / stripe_size + 1) * stripe_size;
   std::optional<ReadRemainder> remainder = file.take_read_remainder(request.thread_id);
   ByteRange call_range = request.range;
-  if (remainder || (length >= preload::kMinRequestPages && end < stripe_end)) {
+  // Before Linux 5.7, /proc does not show a thread's call until its execve() has ended.
+  const bool executes = (request.status_flags & kExecuteFlag) != 0;
+  if (remainder || (length >= preload::kMinRequestPages && end < stripe_end && !executes)) {
     if (!call.is_identified) call = co_await callers.read_system_call(request.thread_id);
     const ByteRange range =
         co_await callers.find_split_read(request.thread_id, call, request.inode, length);
