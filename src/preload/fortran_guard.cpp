@@ -55,14 +55,14 @@ bool is_fortran_lookup(const void* caller, std::optional<int> open_flags, int er
          contains_library(caller, GuardedLibrary::kFlang);
 }
 
-void exit_unless_repeatable(const char* function, const char* path, int error_number,
-                            int attempt_count) {
+void exit_unless_repeatable(const char* library, const char* function, const char* path,
+                            int error_number, int attempt_count) {
   if ((error_number == EINTR || error_number == ESTALE) && attempt_count < kMaxLookupAttemptCount)
     return;
   exit_with_error(
-      "Fortran %s of %s failed: %s. Ending the program, because its runtime could hide the "
+      "%s %s of %s failed: %s. Ending the program, because the library could hide the "
       "error, delete the file or report that it does not exist.",
-      function, path, std::strerror(error_number));
+      library, function, path, std::strerror(error_number));
 }
 
 }  // namespace ldfs::preload

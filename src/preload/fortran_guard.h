@@ -22,7 +22,7 @@ bool is_fortran_lookup(const void* caller, std::optional<int> open_flags, int er
 
 // Ends the process after such a call has failed on a mount, unless the call should be repeated: a
 // signal or a concurrent rename can fail a lookup on a healthy cluster.
-void exit_unless_repeatable(const char* function, const char* path, int error_number,
-                            int attempt_count);
+void exit_unless_repeatable(const char* library, const char* function, const char* path,
+                            int error_number, int attempt_count);
 
 }  // namespace ldfs::preload

@@ -13,8 +13,9 @@ namespace ldfs::preload {
 
 bool is_serial_hdf5_driver(const void* caller) {
   return contains_library(caller, GuardedLibrary::kHdf5) &&
-         std::ranges::any_of(std::array{"sec2", "log", "direct", "stdio"},
-                             [&](const char* name) { return is_driver_function(caller, name); });
+         (is_in_shared_library(caller) ||
+          std::ranges::any_of(std::array{"sec2", "log", "direct", "stdio", "core"},
+                              [&](const char* name) { return is_driver_function(caller, name); }));
 }
 
 void exit_if_hdf5_call(const char* function, int descriptor, const void* caller) {

@@ -3,11 +3,13 @@
 namespace ldfs::preload {
 
 // Whether the return address `caller` is in a driver with which HDF5 accesses a file without MPI.
+// That is any call of a shared HDF5. In the program, only the drivers' callbacks are recognized.
 bool is_serial_hdf5_driver(const void* caller);
 
 // As exit_if_fortran_call(), for those drivers. After a failed read, HDF5 takes its old buffer for
 // the bytes at the new offset. After a failed write of a filtered chunk, the next flush succeeds
 // without storing it. netCDF ignores some of HDF5's errors, and h5py takes some for absent objects.
+// If a source of a virtual dataset cannot be opened, HDF5 returns fill values.
 void exit_if_hdf5_call(const char* function, int descriptor, const void* caller);
 
 }  // namespace ldfs::preload

@@ -93,7 +93,10 @@ int run_fstat(const char* name, void* next_address, const void* caller, int desc
   const auto next = reinterpret_cast<int (*)(decltype(version)..., int, void*)>(next_address);
   const int result = next ? next(version..., descriptor, status)
                           : static_cast<int>(syscall(SYS_fstat, descriptor, status));
-  if (result < 0) exit_if_fortran_call(name, descriptor, caller);
+  if (result < 0) {
+    exit_if_fortran_call(name, descriptor, caller);
+    exit_if_hdf5_call(name, descriptor, caller);
+  }
   return result;
 }
 

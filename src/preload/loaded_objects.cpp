@@ -361,6 +361,10 @@ bool contains_library(const void* address, GuardedLibrary library) {
   });
 }
 
+bool is_in_shared_library(const void* address) {
+  return is_program_recorded && !is_in_program(address);
+}
+
 bool is_driver_function(const void* frame, const char* driver_name) {
   const auto function =
       reinterpret_cast<uintptr_t>(_Unwind_FindEnclosingFunction(const_cast<void*>(frame)));

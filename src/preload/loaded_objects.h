@@ -27,4 +27,6 @@ void* find_symbol_beside(const void* address, const char* symbol);
 // symbols. It reads the whole object, so test contains_library() first.
 [[gnu::visibility("default")]] bool is_driver_function(const void* frame, const char* driver_name);
 
+bool is_in_shared_library(const void* address);
+
 }  // namespace ldfs::preload

@@ -1,6 +1,7 @@
-// The libc functions with which Fortran runtimes and PnetCDF look up and open a file. INQUIRE and
-// ncmpi_create() take any failure for an absent file. flang deletes the file if open() or lseek()
-// fails in OPEN, and ignores a failed unlink().
+// The libc functions with which Fortran runtimes, PnetCDF and HDF5 look up and open a file. INQUIRE
+// and ncmpi_create() take any failure for an absent file. flang deletes the file if open() or
+// lseek() fails in OPEN, and ignores a failed unlink(). HDF5 reads a virtual dataset's source as
+// fill values if any call fails in its open.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -14,6 +15,7 @@
 #include <utility>
 
 #include "preload/fortran_guard.h"
+#include "preload/hdf5_guard.h"
 #include "preload/loaded_objects.h"
 #include "preload/mount_lookup.h"
 #include "preload/path_errors.h"
@@ -24,7 +26,7 @@ namespace {
 // Another library may wrap only one name of a function.
 constexpr auto kFunctionNames = std::to_array<std::string_view>(
     {"access", "unlink", "open", "open64", "stat", "stat64", "lstat", "lstat64", "__xstat",
-     "__xstat64", "__lxstat", "__lxstat64", "lseek", "lseek64"});
+     "__xstat64", "__lxstat", "__lxstat64", "lseek", "lseek64", "flock"});
 
 // Allocators and signal handlers may call these, but not dlsym(). Each is null until the library
 // has been initialized, or if libc lacks it.
@@ -61,6 +63,7 @@ struct LookupCall {
   std::optional<int> open_flags;
   bool is_used_by_fortran = true;
   bool is_used_by_pnetcdf = false;
+  bool is_used_by_hdf5 = false;
 };
 
 // After a failed test for the file's existence, ncmpi_create() would keep its old contents with
@@ -92,13 +95,17 @@ bool handle_failure(const LookupCall& call, int error_number, int attempt_count)
       call.is_used_by_fortran && is_fortran_lookup(caller, call.open_flags, error_number);
   const bool is_pnetcdf =
       call.is_used_by_pnetcdf && contains_library(caller, GuardedLibrary::kPnetcdf);
+  const bool is_hdf5 =
+      call.is_used_by_hdf5 && !is_descriptor_limit(error_number) && is_serial_hdf5_driver(caller);
   // is_mount_failure() allocates memory and needs a large stack, so other callers must not reach
   // it.
-  if (!(is_fortran || is_pnetcdf) || !is_mount_failure(call.path, error_number)) return false;
+  if (!(is_fortran || is_pnetcdf || is_hdf5) || !is_mount_failure(call.path, error_number))
+    return false;
   if (is_pnetcdf) failed_test = {hash_path(call.path), error_number};
-  if (is_fortran)
-    exit_unless_repeatable(call.function.get_name(), call.path, error_number, attempt_count);
-  return is_fortran;
+  if (!is_fortran && !is_hdf5) return false;
+  exit_unless_repeatable(is_hdf5 ? "HDF5" : "Fortran", call.function.get_name(), call.path,
+                         error_number, attempt_count);
+  return true;
 }
 
 int run_lookup(const LookupCall& call, const auto& run_attempt) {
@@ -117,6 +124,7 @@ int run_open(LookupCall call, int flags, va_list arguments) {
   const bool creates = (flags & O_CREAT) != 0;
   const mode_t mode = creates || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(arguments, mode_t) : 0;
   call.open_flags = flags;
+  call.is_used_by_hdf5 = !creates;
   auto* const next = call.function.get_next<int(const char*, int, ...)>();
   return run_lookup(call, [&]() -> long {
     if (const int error_number = creates ? take_test_error(call.path) : 0) {
@@ -131,7 +139,7 @@ int run_open(LookupCall call, int flags, va_list arguments) {
 // `flags` are those of fstatat().
 int run_stat(LookupCall call, int flags, void* status, auto... version) {
   call.is_used_by_fortran = flags == 0;
-  call.is_used_by_pnetcdf = flags == AT_SYMLINK_NOFOLLOW;
+  call.is_used_by_pnetcdf = call.is_used_by_hdf5 = flags == AT_SYMLINK_NOFOLLOW;
   auto* const next = call.function.get_next<int(decltype(version)..., const char*, void*)>();
   return run_lookup(call, [&] {
     return next ? next(version..., call.path, status)
@@ -196,6 +204,7 @@ LDFS_DEFINE_STAT(lstat64, "__lxstat64", AT_SYMLINK_NOFOLLOW)
 
 int check_path_access(const char* path, int mode) asm("access");
 int unlink_path(const char* path) asm("unlink");
+int lock_file(int descriptor, int operation) asm("flock");
 off_t seek_file(int descriptor, off_t offset, int whence) asm("lseek");
 off_t seek_file64(int descriptor, off_t offset, int whence) asm("lseek64");
 
@@ -212,6 +221,15 @@ int unlink_path(const char* path) {
   auto* const next = call.function.get_next<int(const char*)>();
   return ldfs::preload::run_lookup(
       call, [&] { return next ? next(path) : syscall(SYS_unlinkat, AT_FDCWD, path, 0); });
+}
+
+int lock_file(int descriptor, int operation) {
+  auto* const next = LookupFunction("flock").get_next<int(int, int)>();
+  const int result = next ? next(descriptor, operation)
+                          : static_cast<int>(syscall(SYS_flock, descriptor, operation));
+  if (result < 0)
+    ldfs::preload::exit_if_hdf5_call("flock", descriptor, __builtin_return_address(0));
+  return result;
 }
 
 off_t seek_file(int descriptor, off_t offset, int whence) {

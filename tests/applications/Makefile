@@ -83,6 +83,9 @@ $(BUILD_DIRECTORY)/parallel_%: parallel_%.c checkpoint.h wait_for_line.h | $(BUI
 $(BUILD_DIRECTORY)/pnetcdf_create: pnetcdf_create.c mpiio_cases.h | $(BUILD_DIRECTORY)
 	$(MPICC) $(CFLAGS) -o $@ $< $(pnetcdf_FLAGS)
 
+$(BUILD_DIRECTORY)/hdf5_serial_calls: hdf5_serial_calls.c | $(BUILD_DIRECTORY)
+	$(MPICC) $(CFLAGS) -o $@ $< $(hdf5_FLAGS)
+
 $(BUILD_DIRECTORY)/repeated_calls: repeated_calls.c | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -o $@ $< $(netcdf_FLAGS)
 

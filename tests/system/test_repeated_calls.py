@@ -52,3 +52,25 @@ def test_repeated_netcdf_call_gives_the_right_result_or_an_error(
     ]
     assert expected is not None
     assert set(results) - {expected} == {None}
+
+
+@pytest.mark.parametrize(
+    ("operation", "system_call", "failing_calls"),
+    [
+        ("virtual", "openat", "1+"),
+        ("virtual", "newfstatat", "1+"),
+        ("virtual", "newfstatat", "2+2"),  # Each attempt has an fstat() and then an lstat().
+        ("virtual", "flock", "1+"),
+        ("core", "pwrite64", "2"),
+    ],
+)
+def test_serial_hdf5_hides_no_failed_call(mounts, operation, system_call, failing_calls):
+    def run_program(argument, *options):
+        command = ["strace", "-P", "source.h5", "-P", mounts[0] / "source.h5", *options]
+        command += ["--inject=ioctl:error=ENOTTY", *LDFS_RUN]
+        command += [build_application("hdf5_serial_calls"), argument]
+        return subprocess.call(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT)
+
+    assert [run_program(argument) for argument in ("create", operation, "create")] == [0, 0, 0]
+    injection = f"--inject={system_call}:error=ETIMEDOUT:when={failing_calls}"
+    assert run_program(operation, injection) == 1

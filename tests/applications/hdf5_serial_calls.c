@@ -1,0 +1,63 @@
+// Usage: hdf5_serial_calls create|virtual|core
+// In the working directory, creates a virtual dataset and its source, reads that dataset, or
+// overwrites the source through the core driver. Exits with 1 after an error, and with 2 if all
+// calls have succeeded but the values are wrong.
+#include <hdf5.h>
+#include <stdlib.h>
+#include <string.h>
+
+enum { VALUE_COUNT = 10000 };
+
+static int values[VALUE_COUNT];
+
+static hid_t check_result(hid_t result) {
+  if (result < 0) _Exit(1);
+  return result;
+}
+
+static void write_values(hid_t dataset, int first_value) {
+  for (int index = 0; index < VALUE_COUNT; ++index) values[index] = first_value + index;
+  check_result(H5Dwrite(dataset, H5T_NATIVE_INT, H5S_ALL, H5S_ALL, H5P_DEFAULT, values));
+  check_result(H5Dclose(dataset));
+}
+
+static int check_values(const char* path, int first_value) {
+  const hid_t file = check_result(H5Fopen(path, H5F_ACC_RDONLY, H5P_DEFAULT));
+  const hid_t dataset = check_result(H5Dopen2(file, "x", H5P_DEFAULT));
+  check_result(H5Dread(dataset, H5T_NATIVE_INT, H5S_ALL, H5S_ALL, H5P_DEFAULT, values));
+  for (int index = 0; index < VALUE_COUNT; ++index) {
+    if (values[index] != first_value + index) return 2;
+  }
+  return 0;
+}
+
+static int create_files(void) {
+  const hid_t space = H5Screate_simple(1, (hsize_t[]){VALUE_COUNT}, NULL);
+  const hid_t properties = H5Pcreate(H5P_DATASET_CREATE);
+  hid_t file = H5Fcreate("source.h5", H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT);
+  write_values(H5Dcreate2(file, "x", H5T_NATIVE_INT, space, H5P_DEFAULT, properties, H5P_DEFAULT),
+               1);
+  check_result(H5Fclose(file));
+  check_result(H5Pset_virtual(properties, space, "source.h5", "x", space));
+  file = H5Fcreate("virtual.h5", H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT);
+  check_result(
+      H5Dclose(H5Dcreate2(file, "x", H5T_NATIVE_INT, space, H5P_DEFAULT, properties, H5P_DEFAULT)));
+  return H5Fclose(file) < 0;
+}
+
+static int overwrite_source(void) {
+  const hid_t properties = H5Pcreate(H5P_FILE_ACCESS);
+  check_result(H5Pset_fapl_core(properties, 65536, /*backing_store=*/1));
+  check_result(H5Pset_core_write_tracking(properties, /*is_enabled=*/1, 4096));
+  const hid_t file = check_result(H5Fopen("source.h5", H5F_ACC_RDWR, properties));
+  write_values(H5Dopen2(file, "x", H5P_DEFAULT), 2);
+  if (H5Fflush(file, H5F_SCOPE_LOCAL) < 0) check_result(H5Fflush(file, H5F_SCOPE_LOCAL));
+  check_result(H5Fclose(file));
+  return check_values("source.h5", 2);
+}
+
+int main(int argc, char** argv) {
+  if (argc != 2) return 3;
+  if (strcmp(argv[1], "create") == 0) return create_files();
+  return strcmp(argv[1], "core") == 0 ? overwrite_source() : check_values("virtual.h5", 1);
+}
