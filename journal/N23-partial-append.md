@@ -12,20 +12,19 @@ The extension's tombstone hid the overhang.
 
 ## Fix
 
-`extend` first moves any overhang. So does a truncate, which afterwards also moves that of an append in flight.
+`extend` first moves any overhang. A truncate queries the size first, and afterwards moves the overhangs below its size.
 A positional write to a later stripe of the same group hides the overhang too. The primary refuses it once, its client moves the overhang, and resends.
 
 ## What remains
 
-The record stays partial if that move finds its group full or unavailable, and so does a second one after the call. It also does if the append arrives during
-that call, and both clients die, or if the primary has not loaded the overhang's index page. Refusing the call for as long as there is an overhang would close these gaps,
-but a truncate must free space on a full cluster, and busy appenders could starve it.
+The record stays partial if that truncate dies too, or finds the cluster full. Moving the overhang first was [tried and undone](N236-overhang-after-a-failed-truncate.md).
+After a write, it stays partial if the next group is full or unavailable, or if the primary has not loaded the overhang's index page.
 
 A tester suspected that [N120](N120-overhang-over-later-write.md) also followed a timeout or a delayed append. Its fix covers both (`AppendRaceTest.*Replaces*Write*`).
 
 ## Failed attempts
 
-The first version moved the overhang only after the call had hidden it, so the death of that client left the record partial. It also missed uncommitted records, as an independent test showed.
+The first version moved the overhang only after the write had hidden it, so the death of that client left the record partial. It also missed uncommitted records, as an independent test showed.
 
 ## Cost
 
@@ -33,4 +32,4 @@ A size query and a read for each truncate to more than one stripe.
 
 ## Test
 
-`AppendRaceTest.*KeepsTheRecord*`. `KnownFailureTruncateAnd*` shows what remains.
+`AppendRaceTest.*KeepsTheRecord*`. `KnownFailureDeadTruncateLeaves*` shows what remains.

@@ -1,4 +1,4 @@
-# N236: a failed truncate brought back a replaced overhang
+# N236: a failed truncate brings back a replaced overhang (open)
 
 **Found by.** An independent reading of the write path; reproduced in the simulator.
 
@@ -7,8 +7,8 @@ The next append copied the older bytes again.
 
 **Cause.** A copy fills any hole, and cannot tell the truncate's tombstone from a barrier.
 
-**Fix.** Every truncate first moves and removes an overhang, also one that it is about to cut. If that fails on a full cluster, the truncate still runs ([N23](N23-partial-append.md)).
+**Failed attempt.** Every truncate first moved and removed the overhang. That passed the test, but an independent test on real servers showed that a truncate which was delayed
+by 0.5 s took its own move for a younger write. It then got `ESTALE`, and left the file half erased. On a full cluster that happened every time. Exempting its own records would not cover
+those of other appenders that retry meanwhile, and starting the truncate after the move would let it cut younger writes (N16). It was undone.
 
-**Cost.** A size query for each truncate to at most one stripe, including `O_TRUNC`.
-
-**Test.** `AppendRaceTest.DeadTruncateBringsBackNoReplacedOverhang`.
+**Test.** `AppendRaceTest.KnownFailureDeadTruncateBringsBackAReplacedOverhang`.

@@ -123,27 +123,20 @@ Task<Status> Appender::extend(const Capability& capability, uint64_t size, IoOpt
   }
 }
 
-// The tombstones hide the overhangs below `size` from other appenders. If the call fails, one above
-// `size` could be copied again, after a newer write of its range has been cut.
+// The tombstones hide the overhangs below `size` from other appenders.
 Task<Status> Appender::truncate(const Capability& capability, uint64_t size, IoOptions options) {
   const FileLayout& layout = capability.layout;
   Call call{capability, options, router_.get_clock().now() + options.timeout};
   absl::btree_set<uint64_t> offsets;
   CallStart start = writer_.record_call_start();
   if (options.call_start == nullptr) options.call_start = &start;
-  const bool may_hide_overhang = size > layout.stripe_size;
-  const TimePoint move_deadline = call.deadline - options.timeout / 2;
-  const auto snapshot =
-      co_await sizes_.query_size(capability, may_hide_overhang ? call.deadline : move_deadline);
-  if (may_hide_overhang) LDFS_CO_RETURN_IF_ERROR(snapshot.status());
-  if (snapshot.ok()) {
-    if (const auto offset = (*snapshot)->overhang_offset) {
-      offsets.insert(*offset);
-      co_await try_move_overhang({capability, options, move_deadline}, *offset);
-    }
+  if (size > layout.stripe_size) {
+    const auto snapshot = co_await sizes_.query_size(capability, call.deadline);
+    LDFS_CO_RETURN_IF_ERROR(snapshot.status());
+    if ((*snapshot)->overhang_offset) offsets.insert(*(*snapshot)->overhang_offset);
     offsets.insert(get_stripe(layout, (*snapshot)->size).end);  // Of an append in flight.
+    options.timeout = call.deadline - router_.get_clock().now();
   }
-  options.timeout = call.deadline - router_.get_clock().now();
   LDFS_CO_RETURN_IF_ERROR(co_await writer_.truncate(capability, size, std::move(options)));
   for (const uint64_t offset : offsets) {
     if (offset >= size || offset - layout.stripe_size > kMaxAppendOffset) break;

@@ -54,17 +54,6 @@ class CallStart {
     state.fence = routes.get_fence(group);
   }
 
-  // For a call that has opened its file since its start, which may have loaded the routes. A
-  // delayed one counts as having started without connections.
-  void reload_fences(const RouteTable& routes, TimePoint now) {
-    for (GroupId group = groups_.size(); group < routes.get_group_count(); ++group)
-      groups_.push_back({group});
-    for (GroupState& state : groups_) {
-      state.is_active = false;
-      load_missing_fence(routes, state.group, now);
-    }
-  }
-
   void record_bulk_fences(std::span<const GroupVersion> fences) {
     for (const auto& [group, fence] : fences) {
       if (GroupState* state = find_group(group))

@@ -152,8 +152,6 @@ Task<StatusOr<FileHandle>> Client::open_file(CallContext context, Location locat
   if (truncates && !parameters.can_write) {
     co_return make_error(EINVAL, "{}: O_TRUNC needs O_WRONLY or O_RDWR", error_context);
   }
-  std::optional<CallStart> truncate_start;
-  if (truncates) truncate_start = record_call_start();
   if (parameters.creates) {
     LDFS_CO_RETURN_IF_ERROR(
         add_context(co_await get_leases().check_open_limits(deadline), error_context));
@@ -170,12 +168,9 @@ Task<StatusOr<FileHandle>> Client::open_file(CallContext context, Location locat
   } while (get_errno(file.status()) == ENOENT);
   LDFS_CO_RETURN_IF_ERROR(add_context(file.status(), error_context));
   file->path = std::move(location.path);
-  if (truncate_start && !is_created) {
-    const TimePoint now = components_->clock.now();
-    truncate_start->reload_fences(components_->router.get_routes(), now);
+  if (truncates && !is_created) {
     LDFS_CO_RETURN_IF_ERROR(add_context(
-        co_await truncate(*file, 0, {.timeout = deadline - now, .call_start = &*truncate_start}),
-        error_context));
+        co_await truncate(*file, 0, {deadline - components_->clock.now()}), error_context));
   }
   co_return file;
 }
