@@ -20,4 +20,4 @@ Found by an independent test of the clients.
 
 **Cost.** Those five functions can wait for a write, in an outage for up to 60 s, and a write waits for a running `dup2` onto its descriptor. On any descriptor they take one `gettid` and read a table of 2 KiB (not measured). The library repeats a write that the mount refuses as a possible append. The preload protocol has version 4.
 
-**Tests.** `test_preload_descriptors.py`, `test_preload_library_repeats_a_refused_write`.
+**Tests.** `test_preload_descriptors.py`, `test_preload_library_repeats_a_refused_write`. The case `close_range` of `test_write_survives_the_replacement_of_its_descriptor` is expected to fail.

@@ -133,7 +133,22 @@ def test_append_diverts_no_signal_to_another_thread(cluster, mounts):
 
 
 @pytest.mark.parametrize("length", [1, 20 << 20])
-@pytest.mark.parametrize("call", ["close", "dup2", "dup3", "fclose", "freopen"])
+@pytest.mark.parametrize(
+    "call",
+    [
+        "close",
+        "dup2",
+        "dup3",
+        "fclose",
+        "freopen",
+        pytest.param(
+            "close_range",
+            marks=pytest.mark.xfail(
+                reason="N31: it does not wait", strict=False, raises=AssertionError
+            ),
+        ),
+    ],
+)
 def test_write_survives_the_replacement_of_its_descriptor(cluster, mounts, call, length):
     source = """
         os.chdir(sys.argv[1])
@@ -144,6 +159,7 @@ def test_write_survives_the_replacement_of_its_descriptor(cluster, mounts, call,
         stream = ctypes.c_void_p(libc.fdopen(descriptor, b"w"))
         calls = {
             "close": lambda: os.close(descriptor),
+            "close_range": lambda: os.closerange(descriptor, descriptor + 1),
             "dup2": lambda: os.dup2(other, descriptor),
             "dup3": lambda: os.dup2(other, descriptor, inheritable=False),
             "fclose": lambda: libc.fclose(stream),
