@@ -14,6 +14,9 @@ answer while two reach other servers.
 **Failed or rejected.** The ranking alone is not enough by reading: one stalled link does not show which end is
 isolated, and an isolated server may have the only complete copy.
 
+**Related lead.** Before this fix, a group with three copies once stayed on a single broken link for 40 s, after earlier faults had made it avoid all its spares. That was not reproduced since.
+With a fault that moves between links, the longest of eight real checkpoints took 2.5 s, and the longest simulated write 9.2 s (`LastingFaultTest.CallsBypassALinkFaultThatMoves`).
+
 **Cost.** Up to six small calls a second for each suspect. `PeerReport` has one more field.
 
 **Tests.** `LastingFaultTest.*ReachesNoOther` and `PrimaryThatOnlyTheManagerReachesIsReplaced`.
