@@ -35,6 +35,12 @@ def read_credential(config_path):
 def check_command_fails(cluster, config_path, expected_text):
     result = cluster.run("--config", config_path, "ls", "/", expected_status=1)
     assert expected_text in result.stderr
+    status = cluster.run_json("--config", config_path, "status", expected_status=1)
+    assert {manager["state"] for manager in status["managers"]} == {"unknown"}
+    assert status["problems"]
+    for problem in status["problems"]:
+        assert expected_text in problem["description"]
+        assert "ldfs credential issue" in problem["remedy"]
 
 
 def is_write_refused(file, stripe_index):

@@ -41,6 +41,12 @@ void assign_names(std::vector<ManagerAnswer>& managers) {
 
 Problem describe_down_manager(const ManagerAnswer& manager) {
   const std::string name = manager.name.empty() ? "manager-N" : manager.name;
+  if (manager.is_credential_refused()) {
+    return {fmt::format("the manager at {} refuses this client's credential: {}", manager.address,
+                        get_message(manager.status.status())),
+            "get a new credential with `ldfs credential issue`; if other managers accept this one, "
+            "check that manager's clock and cluster key"};
+  }
   if (manager.is_removed) {
     return {fmt::format("{} is removed, so the namespace has one copy fewer", name),
             "start it, or its replacement, with " + format_start_commands(name)};
@@ -60,7 +66,10 @@ void choose_status(ClusterReport& report) {
   });
   report.status = best->status.value_or(ClusterStatus{});
   report.error = add_context(best->status.status(), "no manager answers");
-  if (!report.error.ok()) {
+  const auto refusal = std::ranges::find_if(report.managers, &ManagerAnswer::is_credential_refused);
+  if (!report.error.ok() && refusal != report.managers.end()) {
+    report.error = refusal->status.status();
+  } else if (!report.error.ok()) {
     report.status.problems.push_back(
         {"no manager answers, so only open files work and no group can fail over",
          "check the client configuration, or start the managers; if the data of all managers is "

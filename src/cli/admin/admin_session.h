@@ -13,6 +13,10 @@ struct ManagerAnswer {
   StatusOr<ClusterStatus> status;
   std::string name;  // Empty if unknown.
   bool is_removed = false;
+
+  bool is_credential_refused() const {
+    return get_errno(status.status()) == EKEYREJECTED || get_errno(status.status()) == EACCES;
+  }
 };
 
 struct ClusterReport {
