@@ -1,7 +1,7 @@
-// Usage: hdf5_serial_calls create|virtual|core
-// In the working directory, creates a virtual dataset and its source, reads that dataset, or
-// overwrites the source through the core driver. Exits with 1 after an error, and with 2 if all
-// calls have succeeded but the values are wrong.
+// Usage: hdf5_serial_calls create|virtual|stdio|core
+// In the working directory, creates a virtual dataset and its source, reads that dataset through
+// the default or the stdio driver, or overwrites the source through the core driver. Exits with 1
+// after an error, and with 2 if all calls have succeeded but the values are wrong.
 #include <hdf5.h>
 #include <stdlib.h>
 #include <string.h>
@@ -21,8 +21,8 @@ static void write_values(hid_t dataset, int first_value) {
   check_result(H5Dclose(dataset));
 }
 
-static int check_values(const char* path, int first_value) {
-  const hid_t file = check_result(H5Fopen(path, H5F_ACC_RDONLY, H5P_DEFAULT));
+static int check_values(const char* path, int first_value, hid_t access_properties) {
+  const hid_t file = check_result(H5Fopen(path, H5F_ACC_RDONLY, access_properties));
   const hid_t dataset = check_result(H5Dopen2(file, "x", H5P_DEFAULT));
   check_result(H5Dread(dataset, H5T_NATIVE_INT, H5S_ALL, H5S_ALL, H5P_DEFAULT, values));
   for (int index = 0; index < VALUE_COUNT; ++index) {
@@ -53,11 +53,14 @@ static int overwrite_source(void) {
   write_values(H5Dopen2(file, "x", H5P_DEFAULT), 2);
   if (H5Fflush(file, H5F_SCOPE_LOCAL) < 0) check_result(H5Fflush(file, H5F_SCOPE_LOCAL));
   check_result(H5Fclose(file));
-  return check_values("source.h5", 2);
+  return check_values("source.h5", 2, H5P_DEFAULT);
 }
 
 int main(int argc, char** argv) {
   if (argc != 2) return 3;
   if (strcmp(argv[1], "create") == 0) return create_files();
-  return strcmp(argv[1], "core") == 0 ? overwrite_source() : check_values("virtual.h5", 1);
+  if (strcmp(argv[1], "core") == 0) return overwrite_source();
+  const hid_t properties = H5Pcreate(H5P_FILE_ACCESS);
+  if (strcmp(argv[1], "stdio") == 0) check_result(H5Pset_fapl_stdio(properties));
+  return check_values("virtual.h5", 1, properties);
 }

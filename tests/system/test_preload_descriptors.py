@@ -92,6 +92,53 @@ def test_write_finishes_during_the_dup2_of_a_signal_handler(mounts, threads):
     run_shared_descriptor("replace_in_handler", mounts[0], threads=threads)
 
 
+KEEPS_A_DUPLICATE = pytest.mark.xfail(
+    reason="N246: the call's duplicate stays open", strict=True, raises=BlockingIOError
+)
+
+
+@pytest.mark.parametrize(
+    "length",
+    [pytest.param(1, marks=KEEPS_A_DUPLICATE), pytest.param(20 << 20, marks=KEEPS_A_DUPLICATE)],
+)
+def test_close_in_a_signal_handler_releases_the_flock(cluster, mounts, length):
+    source = """
+        libc.signal(signal.SIGUSR1, libc.close)  # It closes the descriptor with that number.
+        signal.pthread_sigmask(signal.SIG_SETMASK, [])
+        threading.Thread(target=signal.pause, daemon=True).start()
+        original = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+        descriptor = os.dup2(original, signal.SIGUSR1)
+        os.close(original)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        wait_for_test()
+        assert os.write(descriptor, b"x" * int(sys.argv[2])) == int(sys.argv[2])
+        assert get_error_number(os.fstat, descriptor) == errno.EBADF
+        wait_for_test()
+    """
+
+    def try_flock(file):
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return True
+        return False
+
+    path = mounts[0] / "file"
+    with (
+        (mounts[1] / "file").open("w+b") as file,
+        start_script(LDFS_RUN, source, path, length) as script,
+    ):
+        fcntl.lockf(file, fcntl.LOCK_SH)
+        cluster.pause(*cluster.get_node_names("server"))
+        resume_until_transfer(script)
+        script.send_signal(signal.SIGUSR1)
+        cluster.resume(*cluster.get_node_names("server"))
+        script.wait_until_paused()
+        assert file.read() == b"x" * length
+        if path not in map(Path.readlink, Path(f"/proc/{script.pid}/fd").iterdir()):
+            wait_until(lambda: try_flock(file), "the asynchronous RELEASE request has finished")
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
 def test_deferred_signal_handler_does_not_replace_errno(cluster, start_mount):
     source = """
         libc.signal(signal.SIGUSR1, libc.fchdir)  # It sets errno to EBADF.

@@ -1,5 +1,6 @@
 """One system call fails, and the program repeats the library's call."""
 
+import fcntl
 import re
 import subprocess
 import zlib
@@ -62,6 +63,12 @@ def test_repeated_netcdf_call_gives_the_right_result_or_an_error(
         ("virtual", "newfstatat", "2+2"),  # Each attempt has an fstat() and then an lstat().
         ("virtual", "flock", "1+"),
         ("core", "pwrite64", "2"),
+        pytest.param(
+            "stdio",
+            "openat",
+            "1+",
+            marks=pytest.mark.xfail(reason="N220: fopen", strict=True, raises=AssertionError),
+        ),
     ],
 )
 def test_serial_hdf5_hides_no_failed_call(mounts, operation, system_call, failing_calls):
@@ -74,3 +81,13 @@ def test_serial_hdf5_hides_no_failed_call(mounts, operation, system_call, failin
     assert [run_program(argument) for argument in ("create", operation, "create")] == [0, 0, 0]
     injection = f"--inject={system_call}:error=ETIMEDOUT:when={failing_calls}"
     assert run_program(operation, injection) == 1
+
+
+@pytest.mark.xfail(reason="N247: HDF5 hides EAGAIN from flock", strict=True, raises=AssertionError)
+def test_locked_source_of_a_virtual_dataset_does_not_read_as_fill_values(mounts):
+    command = [*LDFS_RUN, build_application("hdf5_serial_calls")]
+    subprocess.run([*command, "create"], cwd=mounts[0], check=True, timeout=DEFAULT_TIMEOUT)
+    with (mounts[1] / "source.h5").open("rb") as source:
+        fcntl.flock(source, fcntl.LOCK_EX)  # As that of a dead mount, until its lease ends.
+        exit_status = subprocess.call([*command, "virtual"], cwd=mounts[0], timeout=DEFAULT_TIMEOUT)
+    assert exit_status in {0, 1}
