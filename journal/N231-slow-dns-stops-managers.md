@@ -10,3 +10,5 @@
 - **Cost:** Of several addresses of a peer's name, the gateway uses only the one that all other connections use.
   [N240](N240-slow-lookups-of-etcd.md) remains.
 - **Test:** `test_two_managers_serve_after_a_network_fault[silent_name_server]`.
+- **Regression:** An independent check of the fix found that a manager that listens on `[::]` did not start on a host without `::1`. It now
+  connects to 127.0.0.1 (`EtcdMemberTest.ReachesTheIpv6WildcardWithoutIpv6Loopback`).

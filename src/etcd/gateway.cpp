@@ -79,7 +79,9 @@ std::string format_numeric_address(SocketAddress address) {
   std::array<char, NI_MAXSERV> port{};
   LDFS_CHECK(getnameinfo(address.get(), address.size, host.data(), host.size(), port.data(),
                          port.size(), NI_NUMERICHOST | NI_NUMERICSERV) == 0);
-  return format_address(host.data(), std::stoi(port.data()));
+  // A connection to "::" needs "::1", which a host can lack. etcd accepts IPv4 on that wildcard.
+  const bool is_ipv6_wildcard = std::string_view(host.data()) == "::";
+  return format_address(is_ipv6_wildcard ? "127.0.0.1" : host.data(), std::stoi(port.data()));
 }
 
 // A libcurl handle, which keeps a connection to each member that it has used.

@@ -189,6 +189,14 @@ TEST_F(EtcdMemberTest, RefusesTheCertificateOfAnotherCluster) {
   EXPECT_FALSE(loop_->run_task(membership.check_quorum(options_.local.get_client_url())).ok());
 }
 
+TEST_F(EtcdMemberTest, ReachesTheIpv6WildcardWithoutIpv6Loopback) {
+  LauncherOptions options = options_;
+  const std::string& address = options.local.client_address;
+  options.listen.client_address = "[::]" + address.substr(address.rfind(':'));
+  Membership membership(*loop_, options);
+  EXPECT_EQ(loop_->run_task(membership.check_quorum(options.local.get_client_url())), OkStatus());
+}
+
 TEST_F(EtcdMemberTest, LauncherRepeatsAStartThatTimesOutDuringAPause) {
   LauncherOptions options = create_deployment("paused");
   options.min_start_timeout = 1s;
