@@ -397,6 +397,27 @@ TEST_P(ClusterSpaceTest, KnownFailureReplacedDiskOfAFullClusterStaysIncomplete) 
                                    &Problem::description, testing::EndsWith("groups is blocked"))));
 }
 
+// N248
+TEST_P(ClusterSpaceTest, KnownFailureNearlyFullTargetBlocksTheCopiesOfADeadServer) {
+  options_.server_count = 6;
+  options_.topology.shard_count = 1;
+  options_.manager.groups_per_server = 16;
+  options_.server.store.capacity_bytes = 8 * kMiB;
+  options_.server.store.segment_bytes = 16 * kKiB;
+  start_cluster();
+  const ClientFile file = open_file();
+  for (uint64_t offset = 0; offset < 6 * kMiB; offset += kMiB)
+    write_range(file, {offset, offset + kMiB});
+  SimulatedDisk& disk = cluster_->get_servers()[0].get_disk();
+  disk.get_options().capacity = disk.get_used_bytes() + (128 * kKiB);
+  run_for(8s);
+  cluster_->get_servers()[1].kill();
+  run_for(90s);
+  const ClusterStatus status = query_status();
+  ASSERT_GT(status.writable_bytes, 6 * kMiB);
+  EXPECT_GT(status.groups.degraded, 0);
+}
+
 // K38
 TEST_P(ClusterSpaceTest, KnownFailureTruncateFailsOnFullFileSystems) {
   options_.server_count = 2;
