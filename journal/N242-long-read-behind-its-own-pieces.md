@@ -13,3 +13,5 @@
 **Cost.** Such a piece can take twice its timeout. It still times out if the granted pieces before it need the whole timeout, as in one of those six runs.
 
 **Test.** `ReadTest.TimeoutOfAPieceOfALongCallExcludesItsWaitForAGrant`.
+
+**Open.** In an independent check of the fix, 16 clients read 64 MiB each over one link of 110 Mbit/s. In two runs, 10 and 12 calls timed out (0.3.0: 13); with calls of 32 MiB, none did. The cause is not established. By reading, a later attempt's wait for a grant still counts. `ReadTest.KnownFailureLongCall*` shows only the wait behind granted pieces.

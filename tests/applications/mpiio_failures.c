@@ -1,5 +1,6 @@
 // Usage: mpiio_failures CASE PATH...
 // Checks MPI-IO after failed calls and changes of names. main() lists the cases.
+#include <errno.h>
 #include <libgen.h>
 #include <limits.h>
 #include <stdarg.h>
@@ -172,6 +173,36 @@ static void check_removed_pointer_log(void) {
     EXPECT_CLASS(MPI_File_read_shared(file, values, 1, MPI_INT, MPI_STATUS_IGNORE), expected_class);
     CHECK(MPI_File_close(&file));
   }
+}
+
+static int is_log_removal_evicted;
+
+// Answers the query for a removed log as a manager does after 1,024 further removals.
+int faccessat(int directory, const char* name, int mode, int flags) {
+  if (!is_log_removal_evicted)
+    return (int)syscall(flags ? SYS_faccessat2 : SYS_faccessat, directory, name, mode, flags);
+  errno = ENODATA;
+  return -1;
+}
+
+// The manager keeps only the latest 1,024 removals, so rank 1 starts a second log (N110). The file
+// contains "0123".
+static void check_evicted_log_removal(void) {
+  enter_parent_directory();
+  MPI_File file;
+  CHECK(try_open(MPI_MODE_RDONLY, &file));
+  char value = 0;
+  if (rank == 0) {
+    CHECK(MPI_File_read_shared(file, &value, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+    EXPECT(system("rm .ldfs-*") == 0);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 1) {
+    is_log_removal_evicted = 1;
+    CHECK(MPI_File_read_shared(file, &value, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+    EXPECT(value == '0');  // The correct result is '1' or an error.
+  }
+  EXPECT_CLASS(MPI_File_close(&file), MPI_ERR_IO);
 }
 
 // $PAUSE_COMMAND is a shell command that returns after the mounts' leases have expired.
@@ -419,6 +450,7 @@ int main(int argc, char** argv) {
       {"write_after_failed_read", check_write_after_failed_read, MPI_THREAD_SINGLE},
       {"repetition_of_failed_read", check_repetition_of_failed_read, MPI_THREAD_SINGLE},
       {"pointer_after_failure", check_pointer_after_failure, MPI_THREAD_SINGLE},
+      {"evicted_log_removal", check_evicted_log_removal, MPI_THREAD_SINGLE},
       {"removed_pointer_log", check_removed_pointer_log, MPI_THREAD_SINGLE},
       {"lease_expiry", check_shared_pointer_after_lease_expiry, MPI_THREAD_SINGLE},
       {"read_only_open", check_read_only_open, MPI_THREAD_SINGLE},

@@ -201,6 +201,11 @@ def test_shared_reads_after_the_removal_of_their_log(mounts):
     check_semantics("mpich", "shared_reads_after_removal", mounts, "mpiio_failures")
 
 
+def test_known_failure_only_close_reports_a_second_log(mounts):
+    (mounts[0] / "file").write_text("0123")
+    check_semantics("mpich", "evicted_log_removal", mounts, "mpiio_failures")
+
+
 def test_shared_pointer_outlasts_the_leases(cluster, start_mount):
     cluster.terminate("manager-0")
     set_config_value(cluster.directory / "manager-0/manager.toml", "lease_duration", "4s")

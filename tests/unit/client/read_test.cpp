@@ -92,6 +92,18 @@ TEST_F(ReadTest, TimeoutOfAPieceOfALongCallExcludesItsWaitForAGrant) {
   EXPECT_EQ(wait_for_result(result).value(), buffer.size());
 }
 
+// N242: the call should go on, because a piece arrives every 210 ms.
+TEST_F(ReadTest, KnownFailureLongCallTimesOutBehindItsGrantedPieces) {
+  buffer.resize(33 * kMiB);
+  const auto result = start_task(client->read(file, buffer, 0, {3s}));
+  for (int count = 0; count < 15; ++count) {
+    answer_read({buffer.size()});
+    simulator.run_for(210ms);
+  }
+  ASSERT_TRUE(result.is_ready());
+  EXPECT_EQ(get_errno(wait_for_result(result).status()), ETIMEDOUT);
+}
+
 TEST_F(ReadTest, CorruptFragmentsAreReadAgain) {
   const auto result = start_read();
   answer_read({6}, {{0, {1, Buffer::copy_from("abcdef")}}});
