@@ -16,6 +16,10 @@ Such a group is rebuilt from its holders. The original case then discards 3 grou
 If both stop at once, no fix exists: the remaining disks are the same whether or not a write was confirmed, so the holders' bytes could be old.
 [N156](N156-copies-below-mount-points.md) rejected recording each epoch's first write in etcd. All of this needs the loss of `replicas` servers. The manual now says to stop the managers first, and what the command discards.
 
+An independent check of this fix found that it does not survive `manager recover`: all 160 groups were discarded again. The mark is in etcd, but not in the servers' recovery journals.
+Adding it changes their format, and a journal that missed the mark's removal would declare an epoch with confirmed writes empty. No fix was attempted.
+The same check found two regressions, [N249](N249-recovery-refuses-remounted-disks.md) and [N250](N250-loss-accepted-too-early.md).
+
 **Cost.** None known.
 
 **Tests.** `StaggeredShutdownTest.LossOfTheLastTerminated*`, `EpochRulesTest.OnlyARunningMember*`, and `StaggeredShutdownTest.KnownFailureLoss*` for the rest.

@@ -1,1 +1,2 @@
-ldfs_add_library(ldfs_manager ldfs_control ldfs_lease ldfs_namespace ldfs_transport)
+ldfs_add_library(ldfs_manager ldfs_control ldfs_lease ldfs_namespace ldfs_replication
+                 ldfs_transport)

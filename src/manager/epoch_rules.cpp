@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "common/status.h"
+#include "replication/epoch_history.h"
 
 namespace ldfs {
 namespace {
@@ -19,6 +20,23 @@ bool covers_remaining_disks(const std::vector<Member>& members, const std::vecto
   return std::ranges::all_of(members, [&](const Member& member) {
     return contains_disk(senders, member) || view[member.server].has_lost_disk(member);
   });
+}
+
+// Whether the servers that answer have reported all data of `group` between them.
+bool has_reported_copy(const GroupEntry& group, const ClusterView& view) {
+  VersionSet missing;
+  missing.insert({{group.first_epoch, 0}, {group.write_epoch, 0}});
+  for (const ServerId server : list_copy_servers(group)) {
+    const GroupReport* report = view[server].find_report(group);
+    if (report != nullptr) missing = missing.intersect(report->missing_versions);
+  }
+  return missing.subtract(get_empty_versions(group)).empty();
+}
+
+// Whether `group.write_epoch` can end without its members. The group stays with them while
+// no successor could become complete, since empty servers may only have unmounted disks.
+bool can_end_empty(const GroupEntry& group, const ClusterView& view) {
+  return group.awaits_copy && has_reported_copy(group, view);
 }
 
 uint64_t get_end_index(const SealResult& result) {
@@ -79,13 +97,24 @@ std::vector<Member> list_unsealed_primaries(const GroupEntry& group,
 bool can_fix_end_index(const GroupEntry& group, const std::vector<Member>& senders,
                        const ClusterView& view) {
   const std::vector<Member>& members = group.write_members;
-  if (members.empty() || group.awaits_copy ||
+  if (members.empty() || can_end_empty(group, view) ||
       std::ranges::find_first_of(senders, members) != senders.end()) {
     return true;
   }
   return covers_remaining_disks(members, senders, view) &&
          std::ranges::any_of(senders,
                              [&](const Member& sender) { return contains_disk(members, sender); });
+}
+
+bool may_rebuild_from_holders(const GroupEntry& group, const ClusterView& view) {
+  const auto may_report_later = [&](ServerId id) {
+    const ServerView& server = view[id];
+    if (!server.is_answering()) return server.mode != ServerMode::kRemoved;
+    // Setting `is_lost` raises `group.revision`, which must not clear it again.
+    return !group.is_lost && server.heartbeat.map_revision < group.revision;
+  };
+  return can_end_empty(group, view) ||
+         (group.awaits_copy && std::ranges::any_of(group.holders, may_report_later));
 }
 
 // A restarted member proves nothing, since its disk may be old.

@@ -27,6 +27,8 @@ std::vector<Member> list_unsealed_primaries(const GroupEntry& group,
 // Whether one of `senders` is sure to hold every committed record of `group.write_epoch`.
 bool can_fix_end_index(const GroupEntry& group, const std::vector<Member>& senders,
                        const ClusterView& view);
+// Whether `group.write_epoch` is marked as empty, and the holders may have all earlier data.
+bool may_rebuild_from_holders(const GroupEntry& group, const ClusterView& view);
 
 // Whether `group.write_epoch` has provably committed no record, and never will.
 bool is_write_epoch_empty(const GroupEntry& group, const std::vector<SealAnswer>& answers);

@@ -440,7 +440,7 @@ void plan_tail_discard(const PlanningContext& context, EpochPlan& plan) {
 
 // A group stays lost while the servers that lost its disks are merely unknown to this manager.
 bool are_all_disks_lost(const GroupEntry& group, const ClusterView& view) {
-  return group.epoch != 0 && !group.awaits_copy &&
+  return group.epoch != 0 && !may_rebuild_from_holders(group, view) &&
          std::ranges::all_of(group.write_members, [&](const Member& member) {
            const ServerView& server = view[member.server];
            return server.has_lost_disk(member) || (group.is_lost && !server.has_answered);

@@ -42,11 +42,28 @@ class StaggeredShutdownTest : public LoadScenario {
     run_for(10s);
   }
 
+  // The restart begins new epochs, so the last writable epoch of each group is empty.
+  void restart_and_kill_servers() {
+    for (ServerNode& server : cluster_->get_servers()) server.kill();
+    restart_without({});
+    require_ok(cluster_->wait_until_healthy());
+    stop_servers([&](ServerNode& server) {
+      server.kill();
+      run_for(1s);
+    });
+  }
+
   // Returns how many groups give EIO although they had a copy outside the last two servers.
-  int count_further_lost_groups(const std::function<void(ServerNode&)>& stop_server) {
+  int count_further_lost_groups(const std::function<void(ServerNode&)>& stop_server,
+                                bool recovers_managers = false) {
     write_all_groups();
     const ClusterMap map = cluster_->load_map();
     stop_servers(stop_server);
+    if (recovers_managers) {
+      lose_manager_data(*cluster_);
+      for (const size_t index : {0, 1, 2, 3}) get_server(index).start();
+      require_ok(recover_managers(*cluster_, {"server-4", "server-5"}).status());
+    }
     restart_without({4, 5});
     const ClientFile file = open_file();
     const auto has_survived = [&](const Member& member) {
@@ -96,6 +113,54 @@ TEST_F(StaggeredShutdownTest, GroupsFailOverIfAServerStopsDuringARecovery) {
 TEST_F(StaggeredShutdownTest, KnownFailureLossOfTheLastKilledServersLosesFurtherGroups) {
   check_options_.reset();  // It would report the same reads.
   EXPECT_GT(count_further_lost_groups(&ServerNode::kill), 0);
+}
+
+// N227. The correct result is 0.
+TEST_F(StaggeredShutdownTest, KnownFailureLossOfTheLastServersAndTheManagersLosesFurtherGroups) {
+  check_options_.reset();  // It would report the same reads.
+  EXPECT_GT(count_further_lost_groups(&ServerNode::request_stop, /*recovers_managers=*/true), 0);
+}
+
+TEST_F(StaggeredShutdownTest, RecoveryAcceptsRemountedDisks) {
+  options_.server_count = 4;
+  options_.manager.groups_per_server = kGroupCount / options_.server_count;
+  const Mutation write = write_all_groups();
+  restart_and_kill_servers();
+  std::map<size_t, DiskSnapshot> disks;
+  for (const size_t index : {1, 2, 3}) {
+    disks.emplace(index, get_server(index).get_disk().take_snapshot());
+    get_server(index).wipe_disk();
+  }
+  for (ServerNode& server : cluster_->get_servers()) server.start();
+  run_for(6s);
+  lose_manager_data(*cluster_);
+  EXPECT_EQ(get_errno(recover_managers(*cluster_).status()), ENODATA);
+  for (const auto& [index, disk] : disks) {
+    get_server(index).kill();
+    get_server(index).get_disk().restore_snapshot(disk);
+    get_server(index).start();
+  }
+  require_ok(recover_managers(*cluster_).status());
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_TRUE(is_stored(write));
+}
+
+TEST_F(StaggeredShutdownTest, OneRequestDiscardsAllGroupsWithoutACopy) {
+  write_all_groups();
+  restart_and_kill_servers();
+  for (const size_t index : {0, 1}) get_server(index).start();
+  run_for(4s);
+  // No group may depend on a failed backfill to count as lost.
+  HeldMessages& backfills = proxy_->hold_messages({.type = MessageType::kScan}, SIZE_MAX);
+  for (const size_t index : {2, 3, 4, 5}) {
+    EXPECT_EQ(set_mode(get_server(index), ServerMode::kRemoved, /*accepts_data_loss=*/true), 0);
+  }
+  const auto reply = get_simulator().run_task(cluster_->call_manager(AcceptDataLossRequest{}));
+  require_ok(reply.status());
+  EXPECT_GT(reply->group_count, 0);
+  EXPECT_LT(reply->group_count, kGroupCount);
+  backfills.release();
+  require_ok(cluster_->wait_until_healthy());
 }
 
 TEST_F(StaggeredShutdownTest, LossOfTheLastTerminatedServersLosesNoFurtherGroup) {
