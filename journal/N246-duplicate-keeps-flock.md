@@ -6,4 +6,10 @@ Found by an independent check of the fix of [N31](N31-dup2-during-write.md), whi
 
 **Cause.** The handler's wrapper moves the call to a duplicate, which keeps the description open until the handler has returned. It is never closed if the file then has an `fcntl` lock, because that close would release a lock of the process.
 
-**Test.** `test_close_in_a_signal_handler_releases_the_flock` is expected to fail.
+**Fix.** An append that fits one FUSE request gets no duplicate. It is one transfer, which either precedes the handler or runs on what the handler has left at that descriptor.
+
+**Cost.** Such an append does not update the offset of the description that the handler has closed, as in 0.3.0.
+
+**What remains.** The other calls of several system calls still get the duplicate, and so the three effects: long writes, a `write` under `RLIMIT_FSIZE`, and a `write` without `O_APPEND` while the cached size is not the sentinel. Without it, they would fail in mid-call, leave a hole, or be split or refused by the kernel, which is worse.
+
+**Test.** `test_close_in_a_signal_handler_releases_the_flock`. Its long case is expected to fail.

@@ -23,7 +23,8 @@ namespace {
 // The mount verifies and copies the pieces of a longer read in parallel.
 constexpr uint64_t kMaxDeferredLength = 256 * kKiB;
 
-// The outermost isolated call that defers no handlers. Another TLS model could allocate memory.
+// The outermost call that a handler can move to a duplicate. Another TLS model could allocate
+// memory.
 [[gnu::tls_model("initial-exec")]] constinit thread_local Slot* interruptible_slot = nullptr;
 
 // Takes work from the mount's threads, which all processes of the node share.
@@ -159,13 +160,13 @@ void Slot::close_duplicate() const {
     syscall(SYS_close, descriptor_.load());
 }
 
-bool Slot::isolate_call() {
+bool Slot::isolate_call(bool needs_duplicate) {
   get_control().written_end_offset = 0;
   lock_.acquire_lock(descriptor_, DescriptorLock::Mode::kUse);
   if (can_defer_signals()) {
     get_control().deferred_signals = deferred_signals_ = find_caught_signals();
     change_signal_mask(SIG_BLOCK, deferred_signals_);
-  } else if (!interruptible_slot) {
+  } else if (needs_duplicate && !interruptible_slot) {
     process_id_ = getpid();
     interruptible_slot = this;
   }

@@ -35,8 +35,10 @@ class Slot {
   int get_status_flags() const { return state_.status_flags; }
   bool has_sentinel() const { return state_.has_sentinel; }
   // Protects a call of several system calls from close(), dup2() and signal handlers. Returns false
-  // if the descriptor has been replaced already, so that the call must restart.
-  bool isolate_call();
+  // if the descriptor has been replaced already, so that the call must restart. With
+  // `needs_duplicate`, the call continues on a duplicate if a handler that is not deferred replaces
+  // it.
+  bool isolate_call(bool needs_duplicate);
   bool should_restart_call() const { return should_restart_call_; }
   // Whether the descriptor has the file and flags that it had at the start. Leaves errno alone.
   bool is_descriptor_unchanged() const;

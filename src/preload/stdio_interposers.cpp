@@ -9,11 +9,13 @@
 
 #include "preload/descriptor_lock.h"
 #include "preload/fatal_error.h"
+#include "preload/fortran_guard.h"
 #include "preload/hdf5_guard.h"
 #include "preload/loaded_objects.h"
 #include "preload/mount_lookup.h"
 #include "preload/netcdf_guard.h"
 #include "preload/next_function.h"
+#include "preload/path_errors.h"
 
 namespace ldfs::preload {
 namespace {
@@ -25,9 +27,25 @@ namespace {
   get_next_function<::fclose>("fclose");
 }
 
+// Whether a mount has failed HDF5's call of `function` on `path`. Leaves errno alone.
+bool is_hdf5_failure(const char* function, const void* caller, const char* path) {
+  const int error_number = errno;
+  const bool is_failure = !is_path_error(error_number) && !is_descriptor_limit(error_number) &&
+                          is_serial_hdf5_driver(skip_interposers(function, caller)) &&
+                          is_mount_failure(path, error_number);
+  errno = error_number;
+  return is_failure;
+}
+
 template <auto kInterposer>
 FILE* open_stream(const char* name, const void* caller, const char* path, const char* mode) {
-  FILE* const stream = get_next_function<kInterposer>(name)(path, mode);
+  const auto next = get_next_function<kInterposer>(name);
+  FILE* stream = next(path, mode);
+  for (int attempt_count = 1; !stream && mode[0] == 'r' && is_hdf5_failure(name, caller, path);
+       ++attempt_count) {
+    exit_unless_repeatable("HDF5", name, path, errno, attempt_count);
+    stream = next(path, mode);
+  }
   if (stream != nullptr || mode[0] != 'w') return stream;
   const int error_number = errno;
   if (is_mount_failure(path, error_number) && is_netcdf_code(skip_interposers(name, caller))) {

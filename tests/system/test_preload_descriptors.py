@@ -97,10 +97,7 @@ KEEPS_A_DUPLICATE = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize(
-    "length",
-    [pytest.param(1, marks=KEEPS_A_DUPLICATE), pytest.param(20 << 20, marks=KEEPS_A_DUPLICATE)],
-)
+@pytest.mark.parametrize("length", [1, pytest.param(20 << 20, marks=KEEPS_A_DUPLICATE)])
 def test_close_in_a_signal_handler_releases_the_flock(cluster, mounts, length):
     source = """
         libc.signal(signal.SIGUSR1, libc.close)  # It closes the descriptor with that number.

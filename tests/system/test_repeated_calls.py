@@ -63,12 +63,15 @@ def test_repeated_netcdf_call_gives_the_right_result_or_an_error(
         ("virtual", "newfstatat", "2+2"),  # Each attempt has an fstat() and then an lstat().
         ("virtual", "flock", "1+"),
         ("core", "pwrite64", "2"),
+        ("stdio", "openat", "1+"),
+        ("stdio", "newfstatat", "1+"),
         pytest.param(
             "stdio",
-            "openat",
+            "lseek",
             "1+",
-            marks=pytest.mark.xfail(reason="N220: fopen", strict=True, raises=AssertionError),
+            marks=pytest.mark.xfail(reason="N220: fseek", strict=True, raises=AssertionError),
         ),
+        ("stdio", "read", "1+"),
     ],
 )
 def test_serial_hdf5_hides_no_failed_call(mounts, operation, system_call, failing_calls):
