@@ -3,7 +3,7 @@
 - **Found by:** reading the code for [N9](N9-partitioned-removal.md); reproduced in the simulator.
 - **Symptom:** The managers accepted an old disk that lacked no change of the namespace. They granted the lock of a holder whose lease that disk lacked, and a paused holder got its expired lock back.
 - **Cause:** The servers' positions covered no change of the leases.
-- **Fix:** A lease's first lock request, and the expiry of a lease with locks, write a key of the servers' copy. The leader flushes it before it grants a lock, so the servers refuse older data. If that takes over 250 ms, it proceeds, and the protection starts when the flush ends.
-- **Rejected or failed:** An unbounded wait would block the client's renewals during a long rewrite of the copy, and expire its lease. A full grace period after each restart would delay all locks by 20 s, and would not stop an expired holder.
-- **Cost:** One batched flush for a client's first lock.
-- **Test:** `LeaseTest.BackupThatLacksTheLeaseOfAHolderIsRefused` and `BackupRestoresNoExpiredLock`. `LeaseTest.KnownFailureBackupLacksAHolderThatNoServerHasSeen` shows the remainder.
+- **Fix:** A lease's first lock request, and the expiry of a lease with locks, write a key of the servers' copy. The leader flushes it before it grants a lock, so the servers refuse older data. Until then the lease's new locks are undecided, as in a grace period, and its renewals continue. A new leader repeats the flush. A leader that counts the servers as down, hung or full still grants locks, and the protection starts when they take the copy.
+- **Rejected or failed:** A wait inside the request needed a limit of 250 ms, because it blocked the client's renewals. Waiting until every server quorum has the change was built, and closed the remainder. It stopped first locks while servers are down, which failed `HolderGetsAMarkerThatTheLeaderReadsLate` and a test of K46, so it was undone. A full grace period after each restart would delay all locks by 20 s, and would not stop an expired holder.
+- **Cost:** One batched flush for a client's first lock. New locks also wait for a new leader's copy, about 8 s for each million files, and first locks for any rewrite.
+- **Test:** `LeaseTest.BackupThatLacksTheLeaseOfAHolderIsRefused`, `BackupRestoresNoExpiredLock` and `FirstLockWaitsUntilServersHaveRecordedIt`. `LeaseTest.KnownFailureBackupLacksAHolderThatNoServerHasSeen` shows the remainder.

@@ -8,9 +8,9 @@ Found by independent tests of the clients and of the managers.
 
 **Fix.** `ModificationMarker` repeats it in the background. Changes of attributes by the same client wait for it. After an unmount the mount process stays for up to an hour, since nothing waits for it. A signal, `ldfs_disconnect` and `exit` wait for up to 10 s, and then pass each update to a server, which repeats it every 250 ms.
 
-An independent test showed that a forwarded update replaced the time of a later `utime`. It now sets the time only if the attributes are unchanged since the open (`ForwardedUpdateReplacesNoLaterTime`), and is otherwise lost, as in 0.3.0.
+An independent test showed that a late update replaced the time of a later `utime`. Requiring unchanged attributes since the open lost the time after a `chmod`. Now the entry records when its time was last set, and a late update carries the age of its close ([N158](N158-change-after-its-timeout.md) has the method). It sets the time of the close if that is later. Managers' wall clocks decide that, so their skew can misorder two events that are closer than it. A server also forwards whether the writer had a `user` credential, so that set-id bits are cleared, and takes the inodes in turn, so that one error blocks no other.
 
-**Cost.** The time is that of the late update, which can replace one that another node has set meanwhile. A client that reaches no server either ends up to 4 s later.
+**Cost.** 8 bytes in the entry of each written file. A client that reaches no server either ends up to 4 s later.
 
 **Open.** The time is still lost if the client reaches no server either, or if that server restarts during the outage, as it is when a client is killed. A client has no disk, so a complete fix needs a time in each record of the servers. The managers could update the time when a lease expires, but they keep leases in memory, so a restart loses the list of open files. A durable record would add a commit to each rank's close. Failing `close` would break the promise that open files work without managers.
 

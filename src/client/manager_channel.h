@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "transport/silence_detector.h"
+#include "transport/timed_call.h"
 
 namespace ldfs {
 
@@ -30,7 +31,8 @@ class ManagerChannel {
   // of the data, so a refused handshake or EIO is final only if no manager serves and most refuse.
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> call(Request request, Duration timeout) {
-    const TimePoint deadline = runtime_.clock.now() + timeout;
+    const TimePoint start_time = runtime_.clock.now();
+    const TimePoint deadline = start_time + timeout;
     const std::shared_ptr<void> call_token = start_monitoring();
     CallFailures failures;
     for (size_t attempt_count = 1; runtime_.clock.now() < deadline; ++attempt_count) {
@@ -38,7 +40,7 @@ class ManagerChannel {
       const size_t address_index = address_index_;
       if constexpr (requires { request.id.timeout; })
         request.id.timeout = deadline - runtime_.clock.now();
-      auto reply = co_await connection->call(request, deadline - runtime_.clock.now());
+      auto reply = co_await send_attempt(*connection, request, start_time, deadline);
       if (get_errno(reply.status()) == EKEYREJECTED) {
         co_return make_status(EACCES, get_message(reply.status()));
       }
@@ -63,6 +65,16 @@ class ManagerChannel {
     Status last_answer;                 // It says more than the failure of a manager that is down.
     bool may_have_effect = false;
   };
+
+  template <typename Request>
+  auto send_attempt(Connection& connection, const Request& request,
+                    [[maybe_unused]] TimePoint start_time, TimePoint deadline) {
+    if constexpr (requires { request.timing; }) {
+      return call_with_timing(runtime_.clock, connection, request, start_time, deadline);
+    } else {
+      return connection.call(request, deadline - runtime_.clock.now());
+    }
+  }
 
   // The connection is checked for silence while any returned token exists.
   std::shared_ptr<void> start_monitoring();

@@ -16,7 +16,8 @@ Task<StatusOr<Attributes>> ModificationMarker::mark_modified(Capability capabili
   const auto attributes = co_await names_.mark_modified(capability, timeout, clears_set_id);
   if (get_errno(attributes.status()) != ETIMEDOUT) co_return attributes;
   Update& update = pending_updates_[capability.layout.inode];
-  update = {capability, update.clears_set_id || clears_set_id, update.request_count + 1};
+  update = {capability, update.clears_set_id || clears_set_id, update.request_count + 1,
+            clock_.now()};
   if (tasks_.empty()) tasks_.spawn(send_pending_updates());
   co_return attributes;
 }
@@ -39,7 +40,7 @@ Task<Status> ModificationMarker::finish_updates(Duration timeout) {
   std::vector<Task<Status>> calls;
   calls.reserve(pending_updates_.size());
   for (const auto& [inode, update] : pending_updates_) {
-    calls.push_back(send_to_server({update.capability.get_signed_part(), update.clears_set_id}));
+    calls.push_back(send_to_server(update));
   }
   for (const Status& status : co_await wait_for_all(clock_, std::move(calls))) {
     LDFS_CO_RETURN_IF_ERROR(status);
@@ -47,7 +48,8 @@ Task<Status> ModificationMarker::finish_updates(Duration timeout) {
   co_return OkStatus();
 }
 
-Task<Status> ModificationMarker::send_to_server(MarkModifiedRequest request) {
+Task<Status> ModificationMarker::send_to_server(Update update) {
+  MarkModifiedRequest request{update.capability.get_signed_part(), update.clears_set_id};
   const FileLayout& layout = request.capability.layout;
   Status status;
   for (int attempt = 0; attempt < kServerAttemptCount; ++attempt) {
@@ -56,6 +58,7 @@ Task<Status> ModificationMarker::send_to_server(MarkModifiedRequest request) {
     RoutedRequest route(router_, groups, deadline);
     status = co_await route.wait_for_primary();
     if (!status.ok()) continue;
+    request.delay = clock_.now() - update.close_time;
     const auto reply = co_await route.get_connection()->call(request, deadline - clock_.now(),
                                                              Destination::make(route.get_server()));
     status = reply.status();
@@ -68,8 +71,8 @@ Task<Status> ModificationMarker::send_to_server(MarkModifiedRequest request) {
 Task<> ModificationMarker::send_pending_updates() {
   while (has_pending_updates()) {
     const auto [inode, update] = *pending_updates_.begin();
-    const auto attributes =
-        co_await names_.mark_modified(update.capability, kAttemptTimeout, update.clears_set_id);
+    const auto attributes = co_await names_.mark_modified(
+        update.capability, kAttemptTimeout, update.clears_set_id, clock_.now() - update.close_time);
     if (get_errno(attributes.status()) != ETIMEDOUT &&
         pending_updates_.at(inode).request_count == update.request_count) {
       pending_updates_.erase(inode);

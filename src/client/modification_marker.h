@@ -35,10 +35,11 @@ class ModificationMarker {
     Capability capability;
     bool clears_set_id = false;
     uint64_t request_count = 0;
+    TimePoint close_time;
   };
 
   Task<> send_pending_updates();
-  Task<Status> send_to_server(MarkModifiedRequest request);
+  Task<Status> send_to_server(Update update);
 
   Clock& clock_;
   NamespaceClient& names_;

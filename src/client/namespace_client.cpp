@@ -100,9 +100,11 @@ Task<StatusOr<OpenReply>> NamespaceClient::open_file(CallContext context, Locati
 }
 
 Task<StatusOr<Attributes>> NamespaceClient::mark_modified(Capability capability, Duration timeout,
-                                                          bool clears_set_id) {
+                                                          bool clears_set_id,
+                                                          std::optional<Duration> delay) {
   return send_shared(modifications_,
-                     MarkModifiedRequest{capability.get_signed_part(), clears_set_id}, timeout);
+                     MarkModifiedRequest{capability.get_signed_part(), clears_set_id, delay},
+                     timeout);
 }
 
 Task<StatusOr<Attributes>> NamespaceClient::make_directory(CallContext context, Location location,

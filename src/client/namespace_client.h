@@ -53,8 +53,10 @@ class NamespaceClient {
                                       OpenParameters parameters);
   // Updates the modification time. Call it when closing a file that was written or truncated, with
   // a short timeout, and ignore a failure: closing must work while the managers are down.
+  // `delay` is that of MarkModifiedRequest.
   Task<StatusOr<Attributes>> mark_modified(Capability capability, Duration timeout,
-                                           bool clears_set_id = false);
+                                           bool clears_set_id = false,
+                                           std::optional<Duration> delay = std::nullopt);
 
   Task<StatusOr<Attributes>> make_directory(CallContext context, Location location, uint32_t mode);
   Task<StatusOr<Attributes>> make_symbolic_link(CallContext context, Location location,

@@ -15,8 +15,6 @@ constexpr int kExpiryChecksPerLease = 20;
 constexpr int kMinConfirmationsPerLease = 8;
 constexpr int kClockDriftDivisor = 100;
 constexpr Duration kRetryDelay = 100ms;
-// Far below the shortest lease, because the client sends no renewal while its request waits.
-constexpr Duration kLockFlushTimeout = kMinRenewalInterval / 4;
 // Finds the files whose manager died between the unlink and its report.
 constexpr Duration kUnlinkedScanInterval = 10s;
 // A client registers a file only after it has created it. An unlink meanwhile must not delete it.
@@ -41,11 +39,6 @@ Duration get_marker_validity(Duration lease_duration) {
 Duration get_renewal_interval(LeaseId id, Duration lease_duration) {
   const Duration interval = lease_duration / kRenewalsPerLease;
   return interval - Duration(mix_bits(id) % (interval / 20).count());
-}
-
-Task<> report_completion(Task<> task, Future<bool> is_finished) {
-  co_await task;
-  is_finished.set_value(true);
 }
 
 std::vector<std::string> list_addresses(const LeaseOptions& options) {
@@ -104,6 +97,10 @@ Task<> LeaseAuthority::run_term() {
   open_files_ = OpenFileTable(runtime_.clock.now());
   copied_duration_ = store_.get_longest_lease().copied_duration;
   is_serving_ = true;
+  // The previous term may have ended between a change of the leases and its flush.
+  for (auto& [id, lease] : leases_) {
+    if (lease.may_have_locks && id != kPlaceholderLease) start_lease_flush(id, lease);
+  }
   tasks_.spawn(record_longest_lease(longest_duration));
   tasks_.spawn(maintain_marker());
   tasks_.spawn(find_unlinked_files());
@@ -284,7 +281,8 @@ Task<Status> LeaseAuthority::adopt_lease(const UpdateLeaseRequest& request) {
   }
   LDFS_CO_RETURN_IF_ERROR(
       co_await store_.store_lease(id, {adoption_duration_, /*may_have_locks=*/true}));
-  if (Lease* lease = find_lease(id)) lease->is_stored = true;
+  Lease* lease = find_lease(id);
+  if (lease != nullptr && !std::exchange(lease->is_stored, true)) start_lease_flush(id, *lease);
   co_return OkStatus();
 }
 
@@ -294,23 +292,32 @@ Task<Status> LeaseAuthority::allow_locks(const UpdateLeaseRequest& request) {
   if (lease == nullptr || lease->may_have_locks || request.locks.empty()) co_return OkStatus();
   LDFS_CO_RETURN_IF_ERROR(
       co_await store_.store_lease(request.lease, {lease->duration, /*may_have_locks=*/true}));
-  co_await flush_locking_leases();
   lease = find_lease(request.lease);
-  if (lease != nullptr) lease->may_have_locks = true;
+  if (lease != nullptr && !std::exchange(lease->may_have_locks, true)) {
+    start_lease_flush(request.lease, *lease);
+  }
   co_return OkStatus();
 }
 
 // The servers then refuse older data of the managers, which would lack the lease of a holder, or
-// restore one that has expired. After the timeout, the flush continues in the background.
-Task<> LeaseAuthority::flush_locking_leases() {
-  if (!is_serving_) co_return;
-  const Future<bool> is_finished(runtime_.clock);
-  Timer timer(runtime_.clock);
-  timer.start(kLockFlushTimeout, [&] { is_finished.set_value(false); });
+// restore one that has expired.
+Task<> LeaseAuthority::flush_locking_leases() const {
+  return hooks_.flush_namespace_copy(FlushLevel::kRunningServers);
+}
+
+// No request waits for the flush, because its client would send no renewal meanwhile.
+void LeaseAuthority::start_lease_flush(LeaseId id, Lease& lease) {
+  lease.awaits_flush = true;
   // Only the tasks of the term may wait in a hook.
-  tasks_.spawn(
-      report_completion(hooks_.flush_namespace_copy(FlushLevel::kRunningServers), is_finished));
-  co_await is_finished;
+  if (is_serving_) tasks_.spawn(finish_lease_flush(id));
+}
+
+Task<> LeaseAuthority::finish_lease_flush(LeaseId id) {
+  co_await flush_locking_leases();
+  if (Lease* lease = find_lease(id)) {
+    lease->awaits_flush = false;
+    lease->lock_event.notify_all();
+  }
 }
 
 // Deletion does not wait for the marker, whose group may be waiting for space.
@@ -468,7 +475,8 @@ void LeaseAuthority::update_file(LeaseId id, Lease& lease, const FileUpdate& upd
     open_files_.remove_holder(inode);
     file_quota_.release(credential_id);
   } else if (lease.open_inodes.size() >= 2 * kMaxOpenFilesPerLease ||
-             !can_acquire(file_quota_, id, credential_id)) {
+             (!can_acquire(file_quota_, id, credential_id) &&
+              (!update.is_created || !file_quota_.can_exceed_share(credential_id)))) {
     reply.refused_inodes.push_back(inode);
   } else if (open_files_.add_holder(inode)) {
     lease.open_inodes.insert(inode);
@@ -498,7 +506,7 @@ LockReply LeaseAuthority::update_lock(LeaseId id, Lease& lease, const LockUpdate
   if (unreclaimed_leases_.contains(id)) locks_.reclaim_lock(id, update.key, update.held);
   LockUpdate applied = update;
   applied.waiter_number = 0;
-  if (is_in_grace_period()) applied.requested = update.held;
+  if (is_in_grace_period() || lease.awaits_flush) applied.requested = update.held;
   const LockReply reply = locks_.update_lock(id, applied);
   if (reply.result != LockResult::kGranted || applied.requested == requested) return reply;
   lease.changed_keys.insert(update.key);
@@ -522,12 +530,12 @@ Task<StatusOr<WatchLocksReply>> LeaseAuthority::handle_request(WatchLocksRequest
   LDFS_CO_RETURN_IF_ERROR(check_serving());
   Lease* lease = find_lease(request.lease);
   if (lease != nullptr && !unreclaimed_leases_.contains(request.lease) &&
-      (lease->changed_keys.empty() || is_in_grace_period())) {
+      (lease->changed_keys.empty() || is_in_grace_period() || lease->awaits_flush)) {
     co_await lease->lock_event.wait_for(kMaxLockWatchTime);
     lease = find_lease(request.lease);
   }
   WatchLocksReply reply;
-  if (lease == nullptr || is_in_grace_period()) co_return reply;
+  if (lease == nullptr || is_in_grace_period() || lease->awaits_flush) co_return reply;
   std::ranges::copy_n(lease->changed_keys.begin(),
                       std::min<ptrdiff_t>(std::ssize(lease->changed_keys), kMaxLeaseUpdateCount),
                       std::back_inserter(reply.keys));

@@ -68,6 +68,7 @@ class LeaseAuthority {
     std::set<LockKey> changed_keys;
     std::map<LockKey, LockUpdate> undecided_updates;  // They wait for the end of the grace period.
     bool may_have_locks = false;                      // The store says so.
+    bool awaits_flush = false;  // It gets no new lock until flush_locking_lease() ends.
     bool is_ending = false;
     bool is_stored = true;  // False during an adoption.
     // Set by the first change of the marker since the renewal. Until then the client may rely on
@@ -98,7 +99,9 @@ class LeaseAuthority {
   // Takes over a lease of a store that was lost, if its client proves that it kept its locks.
   Task<Status> adopt_lease(const UpdateLeaseRequest& request);
   Task<Status> allow_locks(const UpdateLeaseRequest& request);
-  Task<> flush_locking_leases();
+  void start_lease_flush(LeaseId id, Lease& lease);
+  Task<> finish_lease_flush(LeaseId id);
+  Task<> flush_locking_leases() const;
   Task<> expire_lease(LeaseId id, Lease& lease);
   Task<> end_lease(LeaseId id);
   void release_files(Lease& lease);

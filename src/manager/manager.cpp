@@ -100,7 +100,7 @@ class Manager::Implementation {
     const uint32_t replicas = store_.get_state().get_replicas(options_.replicas);
     std::set<std::string_view> domains;
     for (const ServerView& server : monitor_.get_view()) {
-      if (server.is_answering() && server.mode != ServerMode::kRemoved) {
+      if (server.is_answering() && server.mode == ServerMode::kActive) {
         domains.insert(server.failure_domain);
       }
       if (domains.size() >= replicas) return OkStatus();
@@ -386,15 +386,14 @@ class Manager::Implementation {
            absl::c_none_of(group.write_members, may_be_unmounted);
   }
 
-  // Such a server keeps its groups, but takes no change of the namespace: no quorum would ask it.
+  // A removed or draining server takes no change of the namespace, even while it has groups.
   std::optional<Problem> find_needed_removed_server() const {
     const Status status = check_replication();
     for (const ServerView& server : monitor_.get_view()) {
-      if (status.ok() || server.mode != ServerMode::kRemoved || !server.is_answering()) continue;
+      if (status.ok() || server.mode == ServerMode::kActive || !server.is_answering()) continue;
       return Problem{
-          fmt::format(
-              "creates and renames wait, and server {} does not count, because it is removed",
-              server.name),
+          fmt::format("creates and renames wait, and server {} does not count, because it is {}",
+                      server.name, server.mode == ServerMode::kRemoved ? "removed" : "draining"),
           fmt::format("run `ldfs server resume {}`, or start or add another server", server.name)};
     }
     return std::nullopt;

@@ -13,6 +13,7 @@
 namespace ldfs {
 
 inline constexpr char kNamespaceFormatVersion = 1;
+inline constexpr char kTimedEntryFormatVersion = 2;  // Only for StoredAttributes.
 inline constexpr uint32_t kInodeBlockCount = 8;
 
 // The only name of an inode. That of the root directory is {0, "/"}.
@@ -34,6 +35,7 @@ struct StoredAttributes {
   Duration modification_time{};
   Duration change_time{};
   std::string link_target;
+  Duration modification_update_time{};  // Only in kTimedEntryFormatVersion.
 };
 
 struct DirectoryTimes {
@@ -94,9 +96,24 @@ std::string encode_stored_value(const T& value) {
   return kNamespaceFormatVersion + encode(value);
 }
 
+// An entry keeps kNamespaceFormatVersion while it has no `modification_update_time`.
+inline std::string encode_stored_value(const StoredAttributes& attributes) {
+  std::string bytes = encode(attributes);
+  if (attributes.modification_update_time != Duration{}) return kTimedEntryFormatVersion + bytes;
+  bytes.resize(bytes.size() - encode(Duration{}).size());
+  return kNamespaceFormatVersion + bytes;
+}
+
 template <typename T>
 StatusOr<T> decode_stored_value(const std::string& key, std::string_view bytes) {
-  if (bytes.starts_with(kNamespaceFormatVersion)) {
+  if constexpr (std::is_same_v<T, StoredAttributes>) {
+    const bool has_time = bytes.starts_with(kTimedEntryFormatVersion);
+    if (has_time || bytes.starts_with(kNamespaceFormatVersion)) {
+      const std::string fields =
+          std::string(bytes.substr(1)) + (has_time ? "" : encode(Duration{}));
+      if (StatusOr<T> value = decode<T>(fields); value.ok()) return value;
+    }
+  } else if (bytes.starts_with(kNamespaceFormatVersion)) {
     if (StatusOr<T> value = decode<T>(bytes.substr(1)); value.ok()) return value;
   }
   return make_error(EIO, "the value of etcd key {:?} is not in namespace format version {:d}", key,

@@ -91,6 +91,11 @@ class NamespaceService::Implementation {
     return true;
   }
 
+  Task<StatusOr<ReadManagerClockReply>> compute_reply(const Connection& /*connection*/,
+                                                      ReadManagerClockRequest /*request*/) {
+    co_return ReadManagerClockReply{clock_.now().time_since_epoch()};
+  }
+
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> compute_reply(const Connection& connection,
                                                         Request request) {
@@ -131,6 +136,15 @@ class NamespaceService::Implementation {
     if constexpr (requires { request.id; }) {
       if (wait_time >= request.id.timeout) return make_error(ERESTART, "the call has timed out");
     }
+    Duration call_age{};
+    if constexpr (requires { request.timing; }) {
+      if (const std::optional<CallTiming>& timing = request.timing) {
+        const Duration elapsed = clock_.now().time_since_epoch() - timing->manager_time;
+        if (elapsed < 0s) return make_error(EINVAL, "manager_time is in the future");
+        if (elapsed >= timing->min_timeout) return make_error(ERESTART, "the call has timed out");
+        call_age = timing->min_age + elapsed;
+      }
+    }
     const Identity& identity = connection.get_peer_identity();
     StatusOr<User> user = User{identity.uid, identity.gids};
     if constexpr (requires { request.user; }) user = authorize_user(identity, request.user);
@@ -142,7 +156,7 @@ class NamespaceService::Implementation {
     RequestExecutor executor(
         view, {cluster_key_, identity, *user, listings_, clock_.get_wall_time().time_since_epoch(),
                hooks_.get_group_count(), inode_block_index, store_.get_health().is_full(),
-               wait_time < kMaxPendingRemovalTime});
+               wait_time < kMaxPendingRemovalTime, call_age});
     StatusOr<typename Request::Reply> reply = executor.execute(request);
     // A change that cannot be acknowledged must not take effect.
     if (reply.ok() && hooks_.check_replication &&
@@ -183,10 +197,11 @@ NamespaceService::~NamespaceService() = default;
 
 void NamespaceService::handle_frame(const std::shared_ptr<Connection>& connection,
                                     const Frame& frame) {
-  if (implementation_->dispatch_frame<LookupRequest, ReadDirectoryRequest, OpenRequest,
-                                      CreateEntryRequest, RemoveEntryRequest, RenameRequest,
-                                      SetAttributesRequest, MarkModifiedRequest, GetPathRequest>(
-          connection, frame)) {
+  if (implementation_
+          ->dispatch_frame<LookupRequest, ReadDirectoryRequest, OpenRequest, CreateEntryRequest,
+                           RemoveEntryRequest, RenameRequest, SetAttributesRequest,
+                           MarkModifiedRequest, GetPathRequest, ReadManagerClockRequest>(connection,
+                                                                                         frame)) {
     return;
   }
   connection->send_error(frame.request_id, make_error(ENOSYS, "unknown message type {}",

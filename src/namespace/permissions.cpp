@@ -108,6 +108,7 @@ StatusOr<Attributes> apply_attribute_changes(const User& user, Attributes attrib
   if (changes.access_time) attributes.access_time = compute_time(*changes.access_time, now);
   if (changes.modification_time) {
     attributes.modification_time = compute_time(*changes.modification_time, now);
+    attributes.modification_update_time = now;
   }
   attributes.change_time = now;
   return attributes;

@@ -196,13 +196,17 @@ StatusOr<Attributes> RequestExecutor::execute(const MarkModifiedRequest& request
   LDFS_RETURN_IF_ERROR(check_no_pending_removal(*entry));
   // A mode that was set since the open may be newer than the writes.
   const bool is_unchanged = entry->attributes.change_time == capability.owner.change_time;
-  if (request.clears_set_id ||
-      (is_unchanged && environment_.identity.role == Role::kUser && environment_.user.uid != 0)) {
+  const bool is_unprivileged =
+      request.is_unprivileged_writer ||
+      (environment_.identity.role == Role::kUser && environment_.user.uid != 0);
+  if (request.clears_set_id || (is_unchanged && is_unprivileged)) {
     entry->attributes.mode &= ~(S_ISUID | S_ISGID);
   }
-  // So may a time, if a server forwards the request of a client that has ended.
-  if (is_unchanged || environment_.identity.role != Role::kServer) {
-    entry->attributes.modification_time = environment_.now;
+  // Only a late update depends on the agreement of the managers' wall clocks.
+  const Duration close_time =
+      request.delay ? environment_.now - environment_.call_age - *request.delay : environment_.now;
+  if (!request.delay || is_unchanged || close_time > entry->attributes.modification_update_time) {
+    entry->attributes.modification_time = entry->attributes.modification_update_time = close_time;
   }
   entry->attributes.change_time = environment_.now;
   write_attributes(entry->name, entry->attributes);

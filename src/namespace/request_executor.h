@@ -18,6 +18,7 @@ struct RequestEnvironment {
   bool is_store_full = false;
   // If set, a request fails with EINPROGRESS instead of invalidating a pending removal or rename.
   bool yields_to_removals = false;
+  Duration call_age{};  // A lower bound, from the request's CallTiming.
 };
 
 // Runs one request against a view. The caller discards the view's writes after an error.

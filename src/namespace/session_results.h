@@ -26,6 +26,7 @@ StatusOr<Reply> store_first_reply(StoreView& view, const SessionId& session, Req
   }
   if constexpr (requires { request.link_target; }) link_target = request.link_target.value_or("");
   const MutationId id = std::exchange(request.id, {});
+  if constexpr (requires { request.timing; }) request.timing.reset();
   const std::string request_digest =
       encode(Request::kType) + encode(compute_crc32c(encode(request)));
   const StatusOr<StoredResult> first = store_first_result(

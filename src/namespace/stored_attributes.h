@@ -17,7 +17,8 @@ To convert_attributes(const From& attributes) {
           .access_time = attributes.access_time,
           .modification_time = attributes.modification_time,
           .change_time = attributes.change_time,
-          .link_target = attributes.link_target};
+          .link_target = attributes.link_target,
+          .modification_update_time = attributes.modification_update_time};
 }
 
 }  // namespace ldfs

@@ -25,6 +25,14 @@ class CredentialQuota {
     const uint64_t count = get_count(credential_id);
     return can_acquire(credential_id) ? get_share(capacity_ - (total_count_ - count)) - count : 0;
   }
+  // For a unit that get_remaining_count() has admitted, in a race with others, and whose effect
+  // cannot be undone. Half of what the share leaves stays free.
+  bool can_exceed_share(uint64_t credential_id) const {
+    if (total_count_ >= capacity_) return false;
+    const uint64_t free_count = capacity_ - total_count_;
+    const uint64_t available_count = free_count + get_count(credential_id);
+    return 2 * (free_count - 1) >= available_count - get_share(available_count);
+  }
   // For a unit that the credential claims to have held before. Unlike can_acquire(), the result
   // does not depend on the order in which the credentials return.
   bool can_reclaim(uint64_t credential_id) const {

@@ -91,6 +91,7 @@ enum class MessageType : uint16_t {
   kRename = 505,
   kSetAttributes = 506,
   kMarkModified = 507,
+  kReadManagerClock = 508,
 
   // Client to manager, and between managers: lease_messages.h.
   kUpdateLease = 520,

@@ -64,6 +64,7 @@ struct Attributes {
   std::string link_target;
   bool is_unlinked = false;
   InodeToken token = 0;
+  Duration modification_update_time{};  // Of the close or call that last set `modification_time`.
 
   bool is_regular_file() const { return S_ISREG(mode); }
   bool is_directory() const { return S_ISDIR(mode); }
@@ -214,6 +215,27 @@ struct AttributeChanges {
   std::optional<TimeChange> modification_time;
 };
 
+struct ReadManagerClockReply {
+  Duration time{};  // On the monotonic clock of the connection's manager.
+};
+
+struct ReadManagerClockRequest {
+  static constexpr MessageType kType = MessageType::kReadManagerClock;
+  using Reply = ReadManagerClockReply;
+};
+
+// Relates a call to the manager's clock, so that a request that the network delays replaces no
+// change of a younger call. call_with_timing() sets it.
+struct CallTiming {
+  Duration manager_time{};  // From a ReadManagerClockRequest on the same connection.
+  Duration min_age{};       // Of the call, at `manager_time`.
+  Duration min_timeout{};   // What remained of the call's timeout then.
+
+  bool is_valid() const {
+    return manager_time >= 0s && min_age >= 0s && min_age < Duration::max() / 4;
+  }
+};
+
 struct SetAttributesRequest {
   static constexpr MessageType kType = MessageType::kSetAttributes;
   using Reply = Attributes;
@@ -222,6 +244,7 @@ struct SetAttributesRequest {
   std::optional<User> user;
   Location location;  // A last symbolic link is not followed.
   AttributeChanges changes;
+  std::optional<CallTiming> timing;
 };
 
 // Sets the modification time of a file that was written through `capability` to the current time.
@@ -232,6 +255,14 @@ struct MarkModifiedRequest {
 
   Capability capability;
   bool clears_set_id = false;  // For a writer other than the superuser.
+  // Set for a late update: the time from the close to the start of the call. It then sets the time
+  // of the close, unless a later close or call has set the modification time.
+  std::optional<Duration> delay;
+  // A server sets it in place of the writer's user credential.
+  bool is_unprivileged_writer = false;
+  std::optional<CallTiming> timing;
+
+  bool is_valid() const { return !delay || (*delay >= 0s && *delay < Duration::max() / 4); }
 };
 
 }  // namespace ldfs

@@ -18,11 +18,16 @@ class ModificationForwarder {
   Status add_request(Session& session, MarkModifiedRequest request);
 
  private:
+  struct PendingRequest {
+    MarkModifiedRequest request;
+    TimePoint close_time;
+  };
+
   Task<> send_requests();
-  void store_request(const MarkModifiedRequest& request);
+  void store_request(const PendingRequest& pending);
 
   ServerContext& context_;
-  std::map<InodeId, MarkModifiedRequest> requests_;
+  std::map<InodeId, PendingRequest> requests_;
   TaskGroup tasks_;
 };
 

@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 from harness.process import wait_until
 
 DATA = os.urandom(128 * 1024).hex()  # One stripe for each of 64 groups.
@@ -97,6 +99,23 @@ def test_status_has_the_remedy_for_copies_below_mount_points(start_cluster):
         swap_disks(cluster, "server-0")
         cluster.wait_until_health()
         assert cluster.run("get", "/file", "-").stdout == DATA
+
+
+@pytest.mark.xfail(reason="N156", raises=pytest.fail.Exception)
+def test_remount_of_two_domains_loses_no_group(start_cluster):
+    cluster = start_cluster(servers=4, capacity="64MiB")
+    write_file(cluster)
+    replace_disks_in_turn(cluster)
+    swap_disks(cluster, "server-0", "server-1")
+
+    def has_settled():
+        status = cluster.get_status()
+        if status["groups"]["lost"] > 0:
+            pytest.fail(f"{status['groups']['lost']} groups are lost")
+        return status["health"] == "ok"
+
+    wait_until(has_settled, "the cluster is healthy")
+    assert cluster.run("get", "/file", "-").stdout == DATA
 
 
 def test_empty_disks_after_a_failover_give_lost_groups(start_cluster):

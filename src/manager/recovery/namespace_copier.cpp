@@ -177,8 +177,7 @@ Task<Status> NamespaceCopier::update_copy(bool is_periodic) {
   });
   std::erase_if(holders_, [&](const Member& holder) {
     const ServerView& server = monitor_.get_view()[holder.server];
-    return !server.is_running(holder) ||
-           (server.mode != ServerMode::kActive && !contains_server(candidates, holder.server));
+    return !server.is_running(holder) || server.mode != ServerMode::kActive;
   });
   // Changes wait for a new copy, so no flush starts one only to restore the extra holder.
   const bool lacks_holder =
@@ -201,23 +200,23 @@ Task<Status> NamespaceCopier::update_copy(bool is_periodic) {
   co_return OkStatus();
 }
 
-// Returns one server more than data has copies, each in its own failure domain. Draining servers
-// only fill up to `replicas`.
+// Returns one server more than data has copies, each in its own failure domain. A draining server
+// is none of them, because its drain may have returned.
 std::vector<Member> NamespaceCopier::choose_holders() const {
   std::vector<const ServerView*> servers;
   for (const ServerView& server : monitor_.get_view()) {
-    if (server.is_answering() && server.mode != ServerMode::kRemoved) servers.push_back(&server);
+    if (server.is_answering() && server.mode == ServerMode::kActive) servers.push_back(&server);
   }
   std::ranges::sort(servers, {}, [&](const ServerView* server) {
     const auto failure = failure_times_.find(server->heartbeat.sender.server);
-    return std::tuple(server->mode, !server->is_healthy(),
+    return std::tuple(!server->is_healthy(),
                       failure == failure_times_.end() ? TimePoint::min() : failure->second,
                       server->heartbeat.sender.server);
   });
   std::set<std::string_view> domains;
   std::vector<Member> holders;
   for (const ServerView* server : servers) {
-    if (holders.size() >= get_replicas() + (server->mode == ServerMode::kActive ? 1 : 0)) break;
+    if (holders.size() > get_replicas()) break;
     if (domains.insert(server->failure_domain).second) holders.push_back(server->heartbeat.sender);
   }
   return holders;

@@ -292,6 +292,20 @@ TEST_F(LeaseTest, BackupThatLacksTheLeaseOfAHolderIsRefused) {
   write_range(holder);
 }
 
+TEST_F(LeaseTest, FirstLockWaitsUntilServersHaveRecordedIt) {
+  run_for(2 * kLease);
+  HeldMessages& frames = proxy_->hold_messages({.type = MessageType::kAppendNamespaceCopy}, 100);
+  const auto lock = start_lock(holder_, {kExclusive});
+  run_for(2s);
+  ASSERT_FALSE(lock->has_value());
+  // The next leader finds the lease among those that may have locks.
+  find_leader().restart();
+  run_for(4s);
+  ASSERT_FALSE(lock->has_value());
+  frames.release();
+  EXPECT_EQ(wait_for_errno(lock), 0);
+}
+
 // N162. The correct result is an error.
 TEST_F(LeaseTest, KnownFailureBackupLacksAHolderThatNoServerHasSeen) {
   run_for(2 * kLease);

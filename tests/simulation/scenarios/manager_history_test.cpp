@@ -111,8 +111,7 @@ TEST_F(ManagerHistoryTest, KnownFailureUnappliedRenameFailsAfterARecovery) {
   EXPECT_EQ(look_up(kPath), 0);
 }
 
-// N158. The correct mode is 0666.
-TEST_F(ManagerHistoryTest, KnownFailureDelayedRequestReplacesALaterMode) {
+TEST_F(ManagerHistoryTest, DelayedRequestReplacesNoLaterMode) {
   const auto set_file_mode = [&](NamespaceClient& names, uint32_t mode) {
     const auto result = get_simulator().run_task(names.set_attributes({300ms}, {kPath}, {mode}));
     return get_errno(result.status());
@@ -123,7 +122,7 @@ TEST_F(ManagerHistoryTest, KnownFailureDelayedRequestReplacesALaterMode) {
   requests.release();
   run_for(1s);
   const auto entry = get_simulator().run_task(get_names().look_up({}, {kPath}));
-  EXPECT_EQ(entry.value().attributes.mode & ALLPERMS, 0777);
+  EXPECT_EQ(entry.value().attributes.mode & ALLPERMS, 0666);
 }
 
 TEST_F(ManagerHistoryTest, BackupThatLacksARevocationIsRefused) {
@@ -365,6 +364,28 @@ TEST_F(ManagerHistoryTest, RestartWithAnAbsentPeerOutlastsItsConfirmations) {
 
 class ModificationTimeTest : public ManagerHistoryTest {
  protected:
+  Attributes read_attributes(const std::string& path = kPath) {
+    return get_simulator().run_task(get_names().look_up({}, {path})).value().attributes;
+  }
+  void change_attributes(const AttributeChanges& changes) {
+    require_ok(get_simulator().run_task(get_names().set_attributes({}, {kPath}, changes)).status());
+  }
+  Capability open_for_writing(ClientNode& node, const std::string& path = kPath) {
+    auto call =
+        node.get_unrecorded_client().open_file({}, {path}, {.can_write = true, .creates = true});
+    return get_simulator().run_task(std::move(call)).value().capability;
+  }
+  ModificationMarker& close_without_managers(ClientNode& node, const Capability& capability) {
+    for (const ManagerNode& manager : cluster_->get_managers()) {
+      get_network().partition(node.get_host(), manager.get_host());
+    }
+    ModificationMarker& marker = node.get_unrecorded_client().get_modifications();
+    const auto result = get_simulator().run_task(marker.mark_modified(capability, 1s));
+    EXPECT_EQ(get_errno(result.status()), ETIMEDOUT);
+    run_for(1s);
+    return marker;
+  }
+
   // Returns whether the time of kPath changes. `inject_fault` runs before and after the client
   // ends.
   bool end_client_without_managers(absl::FunctionRef<void(bool has_ended)> inject_fault,
@@ -403,6 +424,69 @@ TEST_F(ModificationTimeTest, ServersForwardItWhileOneIsDown) {
 
 TEST_F(ModificationTimeTest, ServersForwardNoUpdateOfAReader) {
   EXPECT_FALSE(end_client_without_managers([](bool /*has_ended*/) {}, /*can_write=*/false));
+}
+
+TEST_F(ModificationTimeTest, LateUpdateReplacesNoLaterTime) {
+  ClientNode& node = cluster_->add_client();
+  ModificationMarker& marker = close_without_managers(node, open_for_writing(node));
+  change_attributes({.modification_time = TimeChange{false, 1000s}});
+  get_network().heal_all();
+  require_ok(get_simulator().run_task(marker.wait_for_updates(1min)));
+  EXPECT_EQ(read_attributes().modification_time, 1000s);
+}
+
+TEST_F(ModificationTimeTest, UpdateThatTheNetworkDelaysReplacesNoLaterTime) {
+  ClientNode& node = cluster_->add_client();
+  const Capability capability = open_for_writing(node);
+  HeldMessages& requests = proxy_->hold_messages({.type = MessageType::kMarkModified});
+  const auto result =
+      get_simulator().run_task(node.get_namespace().mark_modified(capability, 300ms));
+  ASSERT_EQ(get_errno(result.status()), ETIMEDOUT);
+  change_attributes({.modification_time = TimeChange{false, 1000s}});
+  requests.release();
+  run_for(1s);
+  EXPECT_EQ(read_attributes().modification_time, 1000s);
+}
+
+TEST_F(ModificationTimeTest, ForwardedUpdateSurvivesAnEarlierTimeAndALaterMode) {
+  ClientNode& node = cluster_->add_client();
+  const Capability capability = open_for_writing(node);
+  change_attributes({.modification_time = TimeChange{false, 1000s}});
+  const Duration time_before_close = read_attributes().change_time;
+  ModificationMarker& marker = close_without_managers(node, capability);
+  change_attributes({.mode = 0600});
+  require_ok(get_simulator().run_task(marker.finish_updates(1s)));
+  run_for(5s);
+  EXPECT_GT(read_attributes().modification_time, time_before_close);
+}
+
+TEST_F(ModificationTimeTest, ForwardedUpdateOfAUserClearsSetIdBits) {
+  change_attributes({.mode = 04777});
+  ClientNode& node = cluster_->add_client(cluster_->issue_credential(Role::kUser, 1234));
+  ModificationMarker& marker = close_without_managers(node, open_for_writing(node));
+  require_ok(get_simulator().run_task(marker.finish_updates(1s)));
+  run_for(5s);
+  EXPECT_EQ(read_attributes().mode & ALLPERMS, 0777);
+}
+
+TEST_F(ModificationTimeTest, DamagedEntryBlocksNoOtherForwardedUpdate) {
+  const Credential credential = cluster_->issue_credential(Role::kNode, 0);
+  ClientNode& node = cluster_->add_client(credential);
+  const Capability damaged_file = open_for_writing(node, "/damaged");
+  const Capability intact_file = open_for_writing(node, "/intact");
+  ASSERT_LT(damaged_file.layout.inode, intact_file.layout.inode);
+  const Duration old_time = read_attributes("/intact").modification_time;
+  auto damage = cluster_->get_managers().front().get_store().execute(
+      {.puts = {{make_name_key(damaged_file.layout.inode), "damaged"}}});
+  require_ok(get_simulator().run_task(std::move(damage)).status());
+  Channel channel(node.get_process().get_runtime(), get_node_address(get_server(0).get_name()),
+                  credential);
+  for (const Capability& capability : {damaged_file, intact_file}) {
+    require_ok(
+        get_simulator().run_task(channel.call(MarkModifiedRequest{capability}, 1s)).status());
+  }
+  run_for(5s);
+  EXPECT_GT(read_attributes("/intact").modification_time, old_time);
 }
 
 TEST_F(ModificationTimeTest, ForwardedUpdateReplacesNoLaterTime) {
@@ -504,6 +588,32 @@ TEST_F(ManagerHistoryTest, NewLeaderIsNotHealthyBeforeItsFirstCopy) {
   leader.get_store().set_fault_selector(nullptr);
   run_for(3s);
   EXPECT_EQ(get_health(), Health::kOk);
+}
+
+TEST_F(ManagerHistoryTest, DrainedServersTakeNoChangeOfTheNamespace) {
+  for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
+  run_for(1min);
+  for (const size_t index : {0, 1}) get_server(index).kill();
+  run_for(5s);
+  EXPECT_EQ(make_directory("/new"), ETIMEDOUT);
+  for (const size_t index : {0, 1}) get_server(index).start();
+  EXPECT_EQ(make_directory("/new"), 0);
+}
+
+TEST_F(ManagerHistoryTest, ShutdownMovesNoNamespaceCopyOntoDrainedServers) {
+  ASSERT_EQ(make_directory("/named"), 0);
+  for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
+  run_for(1min);
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.request_stop();
+    wait_until("the server's exit", [&] { return !server.is_running(); });
+    run_for(5s);
+  }
+  lose_manager_data(*cluster_);
+  for (const size_t index : {0, 1}) get_server(index).start();
+  run_recovery({get_server(2).get_name(), get_server(3).get_name()});
+  for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kRemoved);
+  EXPECT_EQ(look_up("/named"), 0);
 }
 
 TEST_F(ManagerHistoryTest, EveryManagerReportsADrainedServerAsEmpty) {
