@@ -131,13 +131,27 @@ Task<StatusOr<RegisterServerReply>> DiskServer::register_with_manager(
   const Credential credential = issue_credential(options_.cluster_key, {.role = Role::kServer});
   std::map<std::string, Status> last_errors;
   Duration timeout = kMinRegisterTimeout;
+  // Grows only while consecutive managers are silent, so that a powered-off one costs little.
+  Duration handshake_timeout = kMinRegisterTimeout;
   const TimePoint start_time = runtime_.clock.now();
   for (size_t attempt = 0;; ++attempt) {
     const std::string& address =
         options_.manager_addresses[attempt % options_.manager_addresses.size()];
     Channel channel(runtime_, address, credential);
-    StatusOr<RegisterServerReply> reply =
-        co_await send_registration(channel.get_connection(), request, timeout);
+    const std::shared_ptr<Connection> connection = channel.get_connection();
+    const Future<StatusOr<RegisterServerReply>> result(runtime_.clock);
+    Timer handshake_timer(runtime_.clock);
+    handshake_timer.start(handshake_timeout, [&] {
+      if (!connection->is_established())
+        result.set_value(make_error(ETIMEDOUT, "no reply to the handshake"));
+    });
+    TaskGroup registration;
+    registration.spawn(forward_result(send_registration(connection, request, timeout), result));
+    StatusOr<RegisterServerReply> reply = co_await result;
+    registration.cancel_all();
+    const bool is_silent = !connection->is_established() && get_errno(reply.status()) == ETIMEDOUT;
+    handshake_timeout =
+        is_silent ? std::min(2 * handshake_timeout, kMaxRegisterTimeout) : kMinRegisterTimeout;
     if (reply.ok()) {
       const auto revoked = co_await channel.call(SyncRevocationsRequest{}, timeout);
       if (revoked.ok()) {

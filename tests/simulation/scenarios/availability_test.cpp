@@ -27,25 +27,24 @@ TEST_P(AvailabilityTest, OpenFilesWorkWithAllManagersDown) {
   EXPECT_EQ(get_simulator().run_task(reader.client->get_size(reader, kTimeout)).value(), 47);
 }
 
-// N243: `late_count` should be 0.
-TEST_P(AvailabilityTest, KnownFailurePoweredOffManagerDelaysRegistration) {
+TEST_P(AvailabilityTest, PoweredOffManagerDelaysRegistrationByOneShortTimeout) {
   options_.manager_count = 3;
   start_cluster();
   std::deque<ManagerNode>& managers = cluster_->get_managers();
   managers[0].lose_power();
-  int late_count = 0;
   for (const Duration outage : {40s, 45s, 50s}) {
     for (const size_t index : {1, 2}) managers[index].kill();
     for (ServerNode& server : cluster_->get_servers()) server.restart();
     run_for(outage);
     for (const size_t index : {1, 2}) managers[index].start();
-    const auto are_servers_up = [](const ClusterStatus& status) {
-      return std::ranges::count(status.servers, ServerState::kUp, &ServerStatus::state) == 3;
-    };
-    if (!cluster_->wait_for_status(are_servers_up, 8s).ok()) ++late_count;
-    require_ok(cluster_->wait_for_status(are_servers_up));
+    ASSERT_EQ(cluster_->wait_for_status(
+                  [](const ClusterStatus& status) {
+                    return std::ranges::count(status.servers, ServerState::kUp,
+                                              &ServerStatus::state) == 3;
+                  },
+                  8s),
+              OkStatus());
   }
-  EXPECT_GT(late_count, 0);
 }
 
 TEST_P(AvailabilityTest, RestoreWorksAndRedundancyReturnsWithOneServerGone) {

@@ -236,10 +236,13 @@ TEST_F(NamespaceTest, RefusesValueOfNewerFormat) {
   const std::string key = make_entry_key({kRootInode, "file"});
   std::string value = simulator_.get_database().get_entries().at(key).value;
   EXPECT_EQ(value.size(), 57U) << "a change of the stored attributes needs a new format version";
-  ++value[0];
-  simulator_.get_database().apply_transaction({.puts = {{key, value}}});
-  EXPECT_EQ(open_file("/file", O_RDWR | O_CREAT), EIO);
-  EXPECT_EQ(unlink_file("/file"), EIO);
+  value[0] = kTimedEntryFormatVersion + 1;
+  for (const size_t size : {57, 65}) {  // Of versions 1 and 2.
+    value.resize(size);
+    simulator_.get_database().apply_transaction({.puts = {{key, value}}});
+    EXPECT_EQ(open_file("/file", O_RDWR | O_CREAT), EIO);
+    EXPECT_EQ(unlink_file("/file"), EIO);
+  }
 }
 
 }  // namespace
