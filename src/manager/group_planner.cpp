@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "manager/epoch_rules.h"
+#include "manager/space_policy.h"
 
 namespace ldfs {
 namespace {
@@ -120,6 +121,7 @@ class MemberSelector {
       if (!add_spare()) return {};
     }
     if (!keeps_members) add_incoming_target();
+    if (complete_server_ && selected_.size() == context_.replicas) add_spare_for_blocked_copy();
     std::ranges::sort(selected_, {}, [&](ServerId server) {
       return std::tuple(!is_complete(server), !is_trusted(context_, server),
                         ~estimate_copy_progress(server),
@@ -147,7 +149,7 @@ class MemberSelector {
     }
   }
 
-  bool add_spare(Rank min_rank = {}) {
+  bool add_spare(Rank min_rank = {}, bool needs_backfill_space = false) {
     std::optional<std::tuple<Rank, ptrdiff_t, bool, double, uint64_t, ServerId>> best;
     const std::span<const ServerId> avoided = context_.avoided_servers;
     const std::set<std::string_view> suspected_domains = list_suspected_domains();
@@ -160,6 +162,7 @@ class MemberSelector {
                            ~view_[server].heartbeat.available_bytes, server);
       const Rank rank = std::get<Rank>(key);
       if (rank < min_rank || rank == Rank::kIneligible || !has_new_domain(server)) continue;
+      if (needs_backfill_space && lacks_backfill_space(server)) continue;
       if (!best || key < *best) best = key;
     }
     if (best) selected_.push_back(std::get<5>(*best));
@@ -215,6 +218,22 @@ class MemberSelector {
     selected_.push_back(draining_server);
   }
 
+  // A server stops a new copy before it is full. It stays a member, since it may only have to catch
+  // up, which needs no reserve.
+  void add_spare_for_blocked_copy() {
+    const auto is_blocked = [&](ServerId server) { return lacks_backfill_space(server); };
+    if (std::ranges::any_of(selected_, is_blocked) &&
+        add_spare(Rank::kIncompleteMember, /*needs_backfill_space=*/true) &&
+        get_rank(selected_.back()) > Rank::kSpare) {
+      selected_.pop_back();
+    }
+  }
+
+  bool lacks_backfill_space(ServerId server) const {
+    return !is_complete(server) &&
+           compute_backfill_space(view_[server]) + get_held_bytes(server) < group_bytes_;
+  }
+
   Rank get_rank(ServerId server) const {
     if (!is_ready(context_, server) || view_[server].heartbeat.is_stopping ||
         view_[server].is_isolated || !can_join_epoch(context_.group, view_, server)) {
@@ -258,10 +277,13 @@ class MemberSelector {
              std::ranges::all_of(context_.target, can_complete));
   }
 
-  bool has_space(ServerId server) const {
+  uint64_t get_held_bytes(ServerId server) const {
     const GroupReport* report = view_[server].find_report(context_.group);
-    const uint64_t held_bytes = report == nullptr ? 0 : report->live_bytes;
-    return view_[server].heartbeat.available_bytes + held_bytes >= group_bytes_;
+    return report == nullptr ? 0 : report->live_bytes;
+  }
+
+  bool has_space(ServerId server) const {
+    return view_[server].heartbeat.available_bytes + get_held_bytes(server) >= group_bytes_;
   }
 
   bool is_member(ServerId server) const {

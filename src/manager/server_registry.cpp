@@ -45,9 +45,7 @@ bool may_hold_only_copy(const GroupEntry& group, const ClusterView& view, Server
 
 // The bytes of copies, the stored included, that backfill can bring `server` up to.
 uint64_t compute_backfill_capacity(const ServerView& server) {
-  // Backfill starts no new copy in the last sixteenth of a disk.
-  const uint64_t bytes = server.heartbeat.available_bytes + server.heartbeat.reclaimable_bytes;
-  return bytes - std::min(bytes, server.heartbeat.capacity_bytes / 16) + server.get_live_bytes();
+  return compute_backfill_space(server) + server.get_live_bytes();
 }
 
 // Returns how much file data, the stored included, fits on the live servers except `server`.

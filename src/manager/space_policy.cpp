@@ -107,6 +107,11 @@ void mark_full_servers(ClusterView& view) {
   }
 }
 
+uint64_t compute_backfill_space(const ServerView& server) {
+  const uint64_t bytes = server.heartbeat.available_bytes + server.heartbeat.reclaimable_bytes;
+  return bytes - std::min(bytes, server.heartbeat.capacity_bytes / 16);
+}
+
 // A failure domain stores at most one copy. So if the `count` largest ones store one each, the
 // others must hold the remaining copies.
 uint64_t compute_writable_bytes(const ClusterView& view, uint32_t replicas) {

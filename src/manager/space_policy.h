@@ -14,6 +14,9 @@ void assign_weights(std::vector<TargetServer>& servers,
 // Updates ServerView::keeps_copies_while_full.
 void mark_full_servers(ClusterView& view);
 
+// Returns the free bytes for new copies, which do not use the last sixteenth of a disk.
+uint64_t compute_backfill_space(const ServerView& server);
+
 // Returns how much more file data fits with `replicas` copies in different failure domains.
 uint64_t compute_writable_bytes(const ClusterView& view, uint32_t replicas);
 

@@ -398,7 +398,7 @@ TEST_P(ClusterSpaceTest, KnownFailureReplacedDiskOfAFullClusterStaysIncomplete) 
 }
 
 // N248
-TEST_P(ClusterSpaceTest, KnownFailureNearlyFullTargetBlocksTheCopiesOfADeadServer) {
+TEST_P(ClusterSpaceTest, CopiesOfADeadServerAreRestoredBesideANearlyFullTarget) {
   options_.server_count = 6;
   options_.topology.shard_count = 1;
   options_.manager.groups_per_server = 16;
@@ -415,7 +415,7 @@ TEST_P(ClusterSpaceTest, KnownFailureNearlyFullTargetBlocksTheCopiesOfADeadServe
   run_for(90s);
   const ClusterStatus status = query_status();
   ASSERT_GT(status.writable_bytes, 6 * kMiB);
-  EXPECT_GT(status.groups.degraded, 0);
+  EXPECT_EQ(status.groups.degraded, 0);
 }
 
 // K38
