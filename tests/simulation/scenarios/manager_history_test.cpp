@@ -600,6 +600,19 @@ TEST_F(ManagerHistoryTest, DrainedServersTakeNoChangeOfTheNamespace) {
   EXPECT_EQ(make_directory("/new"), 0);
 }
 
+// N251. The removal should fail, or the last result be ENOENT.
+TEST_F(ManagerHistoryTest, KnownFailureRecoveryUndoesARemovalBesideDrainedServers) {
+  for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
+  run_for(1min);
+  for (const size_t index : {0, 1}) get_server(index).kill();
+  run_for(5s);
+  require_ok(get_simulator().run_task(get_names().unlink_file({}, {kPath})));
+  lose_manager_data(*cluster_);
+  for (const size_t index : {0, 1}) get_server(index).start();
+  run_recovery();
+  EXPECT_EQ(look_up(kPath), 0);
+}
+
 TEST_F(ManagerHistoryTest, ShutdownMovesNoNamespaceCopyOntoDrainedServers) {
   ASSERT_EQ(make_directory("/named"), 0);
   for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
