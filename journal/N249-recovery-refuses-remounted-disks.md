@@ -1,4 +1,4 @@
-# N249: `manager recover` refused servers on their original disks
+# N249 (open): `manager recover` refuses servers on their original disks
 
 **Found by.** An independent check of the fix of N227, of which it is a regression.
 
@@ -6,11 +6,10 @@
 
 **Cause.** The mark of N227 let groups start writable epochs on the empty directories, even if no server had their data. The recovery took every disk in a group's entry for an original one.
 
-**Fix.** A group uses the mark only once the servers report all its data, so the other groups stay with their original disks.
-The recovery ignores a member's missing disk if another member's disk answers, and the server's present disk has data.
+**Partial fix.** A group uses the mark only once the servers report all its data, so the other groups stay with their original disks.
 
-**Remaining limit.** A group whose only members are hidden directories is still refused, as in [N156](N156-copies-below-mount-points.md): its newest data may be there.
+**Open.** A server whose hidden directory has joined a group is still refused on its original disk.
 
-**Failed attempts.** None. **Cost.** None known.
+**Failed attempt.** Ignoring a member's missing disk if another member's disk answers. That protects file data, but not the copy of the namespace, whose holders may share no group. In one run of an independent check, a recovery then accepted two stale disks and undid an acknowledged rename. It was undone.
 
-**Test.** `StaggeredShutdownTest.RecoveryAcceptsRemountedDisks`, which also checks the refusal while the disks are unmounted.
+**Test.** `StaggeredShutdownTest.KnownFailureRecoveryRefusesRemountedDisks`, which also checks the refusal while the disks are unmounted.

@@ -235,20 +235,8 @@ Status RecoveryCollector::check_servers() {
 Status RecoveryCollector::check_disks(const std::set<std::string>& removed_names) {
   const NamespaceImage* image = find_image();
   std::map<ServerId, std::set<DiskId>> member_disks;
-  std::map<ServerId, DiskId> used_disks;  // Those that answer, and have data of some group.
-  for (const auto& [id, server] : state_.journals.servers) {
-    const auto found = state_.disks.find(server.name);
-    if (found == state_.disks.end() || found->second.groups.empty()) continue;
-    used_disks[id] = found->second.disk_id;
-  }
-  const auto is_present = [&](const StoredMember& member) {
-    return used_disks.contains(member.server) && used_disks.at(member.server) == member.disk_id;
-  };
   for (const auto& [id, group] : state_.journals.groups) {
-    const bool has_present_member = std::ranges::any_of(group.write_members, is_present);
     for (const StoredMember& member : group.write_members) {
-      // The group does not need this member, which may be the directory below a mount point.
-      if (has_present_member && used_disks.contains(member.server)) continue;
       member_disks[member.server].insert(member.disk_id);
     }
   }
