@@ -14,7 +14,9 @@ foreach(first_seed RANGE 0 700 100)
   add_test(NAME Swarm.SeedsFrom${first_seed}
            COMMAND ldfs_simulate --seed ${first_seed} --seeds ${seeds_per_test})
 endforeach()
-add_test(NAME Swarm.Seed71013 COMMAND ldfs_simulate --seed 71013 --seeds 1)
+foreach(seed 71013 701208)
+  add_test(NAME Swarm.Seed${seed} COMMAND ldfs_simulate --seed ${seed} --seeds 1)
+endforeach()
 add_test(NAME Swarm.SmallScaleRun COMMAND ldfs_simulate scale --servers 16 --clients 50)
 
 # Each takes half a minute, and several minutes under a sanitizer.
@@ -30,10 +32,10 @@ if(NOT LDFS_SANITIZERS)
            --servers 12 --clients 8 --writers 575 --seconds 8)
   set_tests_properties(Swarm.KnownFailureBalancingOf12Servers PROPERTIES
                        PASS_REGULAR_EXPRESSION "\npassed\n;FAILED: [^\n]*, expected at most")
-  # N253 and N254. Any change of the messages changes the schedules, so these may also pass.
-  foreach(seed 701208 703312 707340)
+  # N253. Any change of the messages changes the schedules, so these may also pass.
+  foreach(seed 703312 707340)
     add_test(NAME Swarm.KnownFailureSeed${seed} COMMAND ldfs_simulate --seed ${seed} --seeds 1)
     set_tests_properties(Swarm.KnownFailureSeed${seed} PROPERTIES PASS_REGULAR_EXPRESSION
-                         "0 of 1 seeds failed;placement oscillates;not healthy[^\n]*a full server")
+                         "0 of 1 seeds failed;placement oscillates")
   endforeach()
 endif()

@@ -64,27 +64,52 @@ class SwarmRun {
       if (options_.manager_loss == ManagerLoss::kAmidFaults) {
         LDFS_RETURN_IF_ERROR(run_recovery_trial(cluster_));
       }
-      LDFS_RETURN_IF_ERROR(add_context(recover_cluster(), "recovery from the faults"));
+      Status recovery = recover_cluster();
+      if (get_errno(recovery) == ETIMEDOUT && is_full_of_file_data()) {
+        LDFS_RETURN_IF_ERROR(unlink_unused_files(workload));
+        recovery = recover_cluster();
+      }
+      LDFS_RETURN_IF_ERROR(add_context(recovery, "recovery from the faults"));
     }
     if (options_.manager_loss == ManagerLoss::kWhenHealthy) {
       LDFS_RETURN_IF_ERROR(run_rollback_trial(cluster_, faults_.get_proxy()));
     }
     if (options_.mode == SwarmMode::kFullCluster) return OkStatus();
     LDFS_RETURN_IF_ERROR(check_placement_settles());
+    LDFS_RETURN_IF_ERROR(unlink_unused_files(workload));
+    for (ClientNode& client : cluster_.get_clients()) {
+      LDFS_RETURN_IF_ERROR(add_context(simulator_.run_task(write_to_all_groups(client)),
+                                       "write after the faults by " + client.get_name()));
+    }
+    return OkStatus();
+  }
+
+  Status unlink_unused_files(const Workload& workload) {
     // A rename could otherwise change which file an unlink below removes.
     if (!simulator_.run_until([&] { return !workload.is_replacing_file(); }))
       return make_error(ETIMEDOUT, "a replacement of a file has not ended");
     LDFS_RETURN_IF_ERROR(read_all_files(cluster_.get_clients().front()));
     // The capacity is sized for the files in use, without those that failed replacements left
     // behind.
-    LDFS_RETURN_IF_ERROR(unlink_files(cluster_.get_clients().front(), [&](const std::string& path) {
+    return unlink_files(cluster_.get_clients().front(), [&](const std::string& path) {
       return !workload.uses_path(path) && path.starts_with("/file");
-    }));
-    for (ClientNode& client : cluster_.get_clients()) {
-      LDFS_RETURN_IF_ERROR(add_context(simulator_.run_task(write_to_all_groups(client)),
-                                       "write after the faults by " + client.get_name()));
+    });
+  }
+
+  // Whether all groups are complete and on their targets, and the copies of readable bytes alone
+  // take 75% of the capacity. Health is then rightly not `ok`; leaked space does not count.
+  bool is_full_of_file_data() {
+    const auto status = simulator_.run_task(cluster_.call_manager(GetStatusRequest{}));
+    if (!status.ok()) return false;
+    for (const auto& [name, count] : status->groups.list_by_name()) {
+      if (count > 0) return false;
     }
-    return OkStatus();
+    uint64_t nonzero_bytes = 0;
+    for (const auto& [inode, stripe_size] : cluster_.get_recorder().get_history().stripe_sizes) {
+      const auto data = simulator_.run_task(read_whole_file(cluster_.get_clients().front(), inode));
+      if (data.ok()) nonzero_bytes += data->size() - std::ranges::count(*data, '\0');
+    }
+    return 4 * nonzero_bytes * status->replicas >= 3 * status->capacity_bytes;
   }
 
   // Fails if the groups keep changing their epochs without faults or load, or have changed them
@@ -149,11 +174,11 @@ class SwarmRun {
   // The checker decides whether a missing file was unlinked.
   Status read_all_files(ClientNode& client) {
     for (const auto& [inode, stripe_size] : cluster_.get_recorder().get_history().stripe_sizes) {
-      Status status = simulator_.run_task(read_whole_file(client, inode));
+      Status status = simulator_.run_task(read_whole_file(client, inode)).status();
       if (get_errno(status) == ETIMEDOUT && options_.mode == SwarmMode::kFullCluster &&
           faults_.has_damaged_disk()) {
         add_capacity();
-        status = simulator_.run_task(read_whole_file(client, inode));
+        status = simulator_.run_task(read_whole_file(client, inode)).status();
       }
       const bool is_lost = get_errno(status) == EIO && options_.mode == SwarmMode::kDataLoss;
       if (get_errno(status) != ENOENT && !is_lost) LDFS_RETURN_IF_ERROR(status);
@@ -170,12 +195,12 @@ class SwarmRun {
     }
   }
 
-  static Task<Status> read_whole_file(ClientNode& client, InodeId inode) {
+  static Task<StatusOr<std::string>> read_whole_file(ClientNode& client, InodeId inode) {
     const auto file = co_await client.open_inode(inode, kTimeout);
     if (!file.ok()) co_return file.status();
     const StatusOr<uint64_t> size = co_await client.get_size(*file, kTimeout);
     if (!size.ok()) co_return size.status();
-    co_return (co_await client.read_range(*file, {0, *size + 1}, kTimeout)).status();
+    co_return co_await client.read_range(*file, {0, *size + 1}, kTimeout);
   }
 
   Status unlink_files(ClientNode& client, absl::FunctionRef<bool(const std::string&)> is_selected) {
