@@ -42,7 +42,8 @@ constexpr auto kDurationUnits = std::to_array<Unit>({{"d", 86'400 * kSecond},
                                                      {"ns", 1}});
 constexpr uint64_t kMaxDuration = kSecond * 86'400 * 3'650;
 
-// Returns a decimal number times its unit, rounded down, unless that exceeds `maximum`.
+// Returns a decimal number times its unit, rounded down, unless that exceeds `maximum` or the
+// number is a fraction of the smallest unit.
 std::optional<uint64_t> parse_quantity(std::string_view text, std::span<const Unit> units,
                                        uint64_t maximum) {
   std::string lowered = absl::AsciiStrToLower(std::string(text));
@@ -58,7 +59,10 @@ std::optional<uint64_t> parse_quantity(std::string_view text, std::span<const Un
   uint64_t mantissa = 0;
   if (unit == units.end() || !absl::SimpleAtoi(digits, &mantissa)) return std::nullopt;
   absl::uint128 value = absl::uint128(mantissa) * unit->multiplier;
-  for (size_t index = point_index; index < digits.size(); ++index) value /= 10;
+  for (size_t index = point_index; index < digits.size(); ++index) {
+    if (unit->multiplier == 1 && value % 10 != 0) return std::nullopt;
+    value /= 10;
+  }
   if (value > maximum) return std::nullopt;
   return static_cast<uint64_t>(value);
 }
@@ -67,10 +71,11 @@ std::optional<uint64_t> parse_quantity(std::string_view text, std::span<const Un
 
 StatusOr<uint64_t> parse_size(std::string_view text) {
   if (const auto bytes = parse_quantity(text, kSizeUnits, kMaxFileSize)) return *bytes;
-  return make_error(EINVAL,
-                    "invalid size {:?}: expected a number of bytes below 2^63, with an optional "
-                    "unit KB, MB, GB, TB (powers of 1000) or KiB, MiB, GiB, TiB (powers of 1024)",
-                    text);
+  return make_error(
+      EINVAL,
+      "invalid size {:?}: expected a number of bytes below 2^63, as an integer or with a "
+      "unit KB, MB, GB, TB (powers of 1000) or KiB, MiB, GiB, TiB (powers of 1024)",
+      text);
 }
 
 StatusOr<Duration> parse_duration(std::string_view text) {

@@ -5,6 +5,8 @@ import os
 import signal
 import subprocess
 
+import pytest
+
 from harness.build import LDFS_PROGRAM
 from harness.process import DEFAULT_TIMEOUT, is_stopped, wait_until
 
@@ -35,6 +37,29 @@ def test_signal_with_end_of_input_preserves_destination(cluster):
             assert process.wait(DEFAULT_TIMEOUT) == 1
         assert cluster.run("get", "/file", "-").stdout == "old"
         assert list_temporary_files(cluster) == []
+
+
+@pytest.mark.parametrize("is_ignored", [False, True])
+def test_hangup_leaves_no_temporary_file(cluster, is_ignored):
+    cluster.run("put", "-", "/file", input="old")
+    action = signal.SIG_IGN if is_ignored else signal.SIG_DFL
+    with start_put(cluster, preexec_fn=lambda: signal.signal(signal.SIGHUP, action)) as process:
+        process.send_signal(signal.SIGHUP)
+        process.communicate(b"new", DEFAULT_TIMEOUT)
+        assert process.returncode == (0 if is_ignored else 1)
+    assert cluster.run("get", "/file", "-").stdout == ("new" if is_ignored else "old")
+    assert list_temporary_files(cluster) == []
+
+
+def test_get_past_the_file_size_limit_leaves_no_temporary_file(cluster, tmp_path):
+    cluster.run("put", "-", "/file", input="data")
+    command = ["prlimit", "--fsize=2", LDFS_PROGRAM, "get", "/file", tmp_path / "copy"]
+    result = subprocess.run(
+        command, env=cluster.environment, capture_output=True, timeout=DEFAULT_TIMEOUT, check=False
+    )
+    assert result.returncode == 1
+    assert b"File too large" in result.stderr
+    assert list(tmp_path.glob(".ldfs*")) == []
 
 
 def test_signal_after_the_copy_preserves_destination(cluster):

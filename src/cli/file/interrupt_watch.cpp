@@ -3,7 +3,10 @@
 namespace ldfs::cli {
 
 Status InterruptWatch::install_handlers() {
-  for (const int signal_number : {SIGINT, SIGTERM}) {
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction action{};
+    sigaction(signal_number, nullptr, &action);
+    if (signal_number == SIGHUP && action.sa_handler == SIG_IGN) continue;  // As under nohup(1).
     auto watch = SignalWatch::create(loop_, signal_number, [this, signal_number] {
       status_ = make_error(EINTR, "interrupted by signal {}", signal_number);
       interrupted_.notify_all();

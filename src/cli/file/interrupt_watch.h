@@ -5,7 +5,7 @@
 
 namespace ldfs::cli {
 
-// Turns SIGINT and SIGTERM into EINTR for as long as it exists, so that a command can clean up.
+// Turns SIGINT, SIGTERM and SIGHUP into EINTR while it exists, so that a command can clean up.
 class InterruptWatch {
  public:
   explicit InterruptWatch(EventLoop& loop) : loop_(loop), interrupted_(loop.get_runtime().clock) {}

@@ -166,6 +166,7 @@ struct Download {
 Task<Status> download_atomically(const Download& download, fs::path target, uint32_t mode) {
   InterruptWatch interrupts(download.session.loop);
   LDFS_CO_RETURN_IF_ERROR(interrupts.install_handlers());
+  std::signal(SIGXFSZ, SIG_IGN);  // A write past RLIMIT_FSIZE then fails with EFBIG.
   const std::string temporary = generate_temporary_path(download.session, target);
   auto file = open_local_file(temporary, O_WRONLY | O_CREAT | O_EXCL);
   if (!file.ok()) co_return add_context(file.status(), fmt::format("write {:?}", target.string()));

@@ -17,6 +17,14 @@ TEST(UnitsTest, ParsesSizes) {
   }
 }
 
+TEST(UnitsTest, RefusesAFractionOfAByte) {
+  for (const char* text : {"1.5", "0.5", "1.5B", "100.001"}) {
+    EXPECT_EQ(get_errno(parse_size(text).status()), EINVAL) << text;
+  }
+  EXPECT_EQ(parse_size("1024.0").value(), kKiB);
+  EXPECT_EQ(parse_size("1.1KiB").value(), 1'126);
+}
+
 TEST(UnitsTest, ParsesDurations) {
   EXPECT_EQ(parse_duration("1.5 S").value(), 1500ms);
   for (const Duration duration : std::initializer_list<Duration>{0s, 7ns, 500ms, 90s, 2min, 48h}) {
