@@ -71,6 +71,8 @@ struct CreditGrant {
   bool is_reclaiming = false;
   // Space is short, so the primary should return its unused credit.
   bool is_recalled = false;
+  // The backup cannot store a tombstone, although that needs no credit.
+  bool is_reserve_exhausted = false;
 
   bool operator==(const CreditGrant&) const = default;
 };

@@ -19,6 +19,7 @@ class CreditBalance {
  public:
   bool has_grant() const { return grant_.has_value(); }
   Admission check_admission(uint64_t cost) const;
+  bool is_reserve_exhausted() const { return grant_ && grant_->is_reserve_exhausted; }
   // Tombstones and repeated records may overdraw the balance.
   void spend(uint64_t cost) { spent_ += cost; }
 

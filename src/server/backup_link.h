@@ -29,6 +29,7 @@ class BackupLink {
   std::optional<TimePoint> get_blocking_time() const { return blocking_time_; }
   // When the backup last acknowledged a record, or the link was created.
   TimePoint get_progress_time() const { return progress_time_; }
+  bool is_reserve_exhausted() const { return credit_.is_reserve_exhausted(); }
 
   // Asks the backup for credit if a record of this cost is not admitted.
   Admission request_admission(uint64_t cost);

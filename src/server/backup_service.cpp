@@ -224,7 +224,10 @@ void BackupService::handle_durable(uint64_t sequence) {
 CreditGrant BackupService::grant_credit(PrimaryLink& link) const {
   const StoreSpace space = context_.store.get_space();
   const uint64_t needed_bytes = link.unsynced.empty() ? std::exchange(link.needed_bytes, 0) : 0;
-  return link.credit.grant(space.available_bytes, context_.expects_space(space), needed_bytes);
+  CreditGrant grant =
+      link.credit.grant(space.available_bytes, context_.expects_space(space), needed_bytes);
+  grant.is_reserve_exhausted = !context_.has_space(get_record_cost(0));
+  return grant;
 }
 
 void BackupService::send_acknowledge(PrimaryLink& link, std::vector<GroupVersion> versions) {

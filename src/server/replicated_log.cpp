@@ -57,18 +57,19 @@ Admission ReplicatedLog::request_admission(const WriteAttempt& attempt) {
       return Admission::kWaiting;
     }
   }
-  if (attempt.request.is_truncate) {
-    if (context_.store.has_reserve(get_record_cost(0))) return Admission::kAdmitted;
+  const bool is_truncate = attempt.request.is_truncate;
+  if (is_truncate && !context_.store.has_reserve(get_record_cost(0))) {
     return context_.store.get_space().is_reclaiming ? Admission::kReclaiming : Admission::kFull;
   }
   const uint64_t cost =
       get_record_cost(attempt.request.payload.data.size(), attempt.target.range_table);
   const StoreSpace space = context_.store.get_space();
-  if (cost > context_.credit_pool.get_ungranted_bytes(space.available_bytes)) {
+  if (!is_truncate && cost > context_.credit_pool.get_ungranted_bytes(space.available_bytes)) {
     return context_.expects_space(space) ? Admission::kReclaiming : Admission::kFull;
   }
   Admission admission = Admission::kAdmitted;
   for (const Backup& backup : backups_) {
+    if (is_truncate && !backup.link->is_reserve_exhausted()) continue;
     admission = std::max(admission, backup.link->request_admission(cost));
   }
   return admission;

@@ -32,10 +32,4 @@ if(NOT LDFS_SANITIZERS)
            --servers 12 --clients 8 --writers 575 --seconds 8)
   set_tests_properties(Swarm.KnownFailureBalancingOf12Servers PROPERTIES
                        PASS_REGULAR_EXPRESSION "\npassed\n;FAILED: [^\n]*, expected at most")
-  # N253. Any change of the messages changes the schedules, so these may also pass.
-  foreach(seed 703312 707340)
-    add_test(NAME Swarm.KnownFailureSeed${seed} COMMAND ldfs_simulate --seed ${seed} --seeds 1)
-    set_tests_properties(Swarm.KnownFailureSeed${seed} PROPERTIES PASS_REGULAR_EXPRESSION
-                         "0 of 1 seeds failed;placement oscillates")
-  endforeach()
 endif()

@@ -295,6 +295,37 @@ TEST_P(ClusterSpaceTest, RecordsThatOutliveTheirPrimaryBlockNoReadWithARunningMa
   require_ok(read_after_member_fills_up(1, 5ms));
 }
 
+// N253
+TEST_P(ClusterSpaceTest, TruncateThatTheBackupCannotStoreCausesNoRepeatedEpochChanges) {
+  options_.server_count = 2;
+  start_cluster();
+  const ClientFile file = open_file();
+  write_range(file, kCheckpointRange);
+  SimulatedDisk& disk = find_member(1).get_disk();
+  disk.get_options().capacity = disk.get_used_bytes();
+  find_member(1).restart();
+  run_for(5s);
+  const Epoch epoch = cluster_->load_map().get_groups()[group_].epoch;
+  EXPECT_EQ(wait_for_result(start_truncate(file, 0, kTimeout)), ENOSPC);
+  EXPECT_LE(cluster_->load_map().get_groups()[group_].epoch, epoch + 1);
+
+  free_file_systems();
+  run_for(5s);
+  EXPECT_EQ(wait_for_result(start_truncate(file, 0, kTimeout)), 0);
+}
+
+TEST_P(ClusterSpaceTest, TruncateSucceedsIfASpareReplacesAFullBackup) {
+  start_cluster();
+  const ClientFile file = open_file();
+  write_range(file, kCheckpointRange);
+  SimulatedDisk& disk = find_member(1).get_disk();
+  disk.get_options().capacity = disk.get_used_bytes();
+  for (uint64_t size = 100; size != 0; --size) {
+    ASSERT_EQ(wait_for_result(start_truncate(file, size, kTimeout)), 0);
+    run_for(30ms);
+  }
+}
+
 // K32: a restarted member that lacks the records cannot prove that it never had them.
 TEST_P(ClusterSpaceTest, KnownFailureRecordsThatOutliveTheirFullPrimaryBlockReads) {
   options_.server_count = 2;
