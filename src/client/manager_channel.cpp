@@ -108,6 +108,11 @@ void ManagerChannel::CallFailures::add_result(size_t address_index, const Connec
                      error_number != EACCES && error_number != EPROTONOSUPPORT;
 }
 
+Status ManagerChannel::CallFailures::convert_refusal(const Status& refusal) const {
+  if (get_errno(refusal) != EKEYREJECTED && get_errno(refusal) != EACCES) return refusal;
+  return make_status(has_sent_mutation ? EIO : EACCES, get_message(refusal));
+}
+
 Task<> ManagerChannel::wait_before_resend(size_t attempt_count, TimePoint deadline) const {
   if (attempt_count % options_.addresses.size() != 0) co_return;
   const auto cycle_count = static_cast<int64_t>(attempt_count / options_.addresses.size());

@@ -41,14 +41,16 @@ class ManagerChannel {
       if constexpr (requires { request.id.timeout; })
         request.id.timeout = deadline - runtime_.clock.now();
       auto reply = co_await send_attempt(*connection, request, start_time, deadline);
-      if (get_errno(reply.status()) == EKEYREJECTED) {
-        co_return make_status(EACCES, get_message(reply.status()));
-      }
+      if constexpr (requires { request.id.request_number; })
+        failures.has_sent_mutation |=
+            request.id.request_number != 0 && connection->is_established();
+      if (get_errno(reply.status()) == EKEYREJECTED)
+        co_return failures.convert_refusal(reply.status());
       failures.add_result(address_index, *connection, reply.status());
       if (finish_attempt(*connection, reply.status())) co_return reply;
       if (attempt_count >= options_.addresses.size() &&
           2 * failures.refusals.size() > options_.addresses.size()) {
-        co_return failures.refusals.begin()->second;
+        co_return failures.convert_refusal(failures.refusals.begin()->second);
       }
       if constexpr (requires { request.id.is_resend; })
         request.id.is_resend |= failures.may_have_effect;
@@ -60,10 +62,13 @@ class ManagerChannel {
  private:
   struct CallFailures {
     void add_result(size_t address_index, const Connection& connection, const Status& status);
+    // A refused credential gives EACCES, or EIO if the call may have changed the namespace.
+    Status convert_refusal(const Status& refusal) const;
 
     std::map<size_t, Status> refusals;  // By address index.
     Status last_answer;                 // It says more than the failure of a manager that is down.
     bool may_have_effect = false;
+    bool has_sent_mutation = false;
   };
 
   template <typename Request>

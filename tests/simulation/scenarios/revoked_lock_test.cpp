@@ -31,5 +31,33 @@ TEST_F(RevokedLockTest, AppliedWriteGetsNoEacces) {
   EXPECT_TRUE(is_stored(write));
 }
 
+TEST_F(RevokedLockTest, AppliedNamespaceChangeGetsNoEacces) {
+  start_cluster();
+  const Credential credential = cluster_->issue_credential(Role::kUser, 0);
+  ClientNode& client = cluster_->add_client(credential);
+  NamespaceClient& names = client.get_namespace();
+  require_ok(get_simulator().run_task(names.make_directory({}, {"/first"}, 0755)).status());
+  get_network().partition_one_way(cluster_->get_managers().front().get_host(), client.get_host());
+  Status result;
+  const auto store_result = [](Task<StatusOr<Attributes>> call, Status* output) -> Task<> {
+    *output = (co_await call).status();
+  };
+  TaskGroup tasks;
+  tasks.spawn(store_result(names.make_directory({kTimeout}, {"/second"}, 0755), &result));
+  run_for(200ms);
+  require_ok(get_simulator()
+                 .run_task(cluster_->call_manager(
+                     RevokeCredentialRequest{credential.identity.credential_id}))
+                 .status());
+  get_network().heal_all();
+  run_for(10s);
+  EXPECT_EQ(get_errno(result), EIO);
+  EXPECT_EQ(
+      get_errno(get_simulator().run_task(names.make_directory({}, {"/third"}, 0755)).status()),
+      EACCES);
+  ClientNode& other = cluster_->add_client(cluster_->issue_credential(Role::kUser, 0));
+  EXPECT_TRUE(get_simulator().run_task(other.get_namespace().look_up({}, {"/second"})).ok());
+}
+
 }  // namespace
 }  // namespace ldfs
