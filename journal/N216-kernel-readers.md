@@ -8,4 +8,4 @@ Found by reading the source of Linux 6.12; no module was loaded. The fix of [N44
 
 **Why it stays.** The only request before that is the `OPEN`, which equals that of any reader. Without the sentinel for readers, `cp`, io_uring and libaio would again find a false end of file, which is worse than this error. A rule on the file's name would bring that back for those names, and miss kernel images.
 
-**Test.** None, since it would change the running kernel.
+**Test.** `test_cached_size_of_a_reader_allows_loading_a_module` is expected to fail. It shows only the cause, since loading a module would change the running kernel.

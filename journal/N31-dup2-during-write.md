@@ -12,7 +12,7 @@ Found by an independent test of the clients.
 
 **Second attempt.** The call ran on a private duplicate, whose close the mount ignored. The holder of an `fcntl` lock could get none, and it caused [N171](N171-lost-duplicate.md) and [N172](N172-fork-deadlock.md).
 
-**Check of the fix.** An independent check found two regressions. `freopen` could no longer be cancelled. And a handler that interrupts the call itself ([N153](N153-offset-after-jump.md)) cannot wait, so its `dup2` failed the call and left a hole. Only such a handler's wrapper now moves the call to a duplicate. The handler's own close releases the `fcntl` lock, so the mount needs no special case. If the file may have such a lock again at the call's end, the duplicate stays open, and a later `execve` releases that lock. The duplicate also causes [N246](N246-duplicate-keeps-flock.md).
+**Check of the fix.** An independent check found two regressions. `freopen` could no longer be cancelled. And a handler that interrupts the call itself ([N153](N153-offset-after-jump.md)) cannot wait, so its `dup2` failed the call and left a hole. Only such a handler's wrapper now moves the call to a duplicate. That caused [N246](N246-duplicate-keeps-flock.md).
 
 **What remains.** `close_range` and a raw system call do not wait, and the others for at most 60 s, since a handler can stop the holder for good. The call then fails with `EBADF`, or an append does not update the closed description's offset. A raw `dup2` can also fall between a check of the descriptor and the `lseek` that follows it.
 

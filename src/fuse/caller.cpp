@@ -252,7 +252,15 @@ uint32_t read_process_id(pid_t thread_id) {
 
 SignalMasks read_signal_masks(pid_t thread_id, uint64_t deferred_signals) {
   const std::string status = read_thread_file(thread_id, "status");
-  return {.pending = (parse_field(status, "\nSigPnd:") | parse_field(status, "\nShdPnd:")) &
+  uint64_t process_signals = parse_field(status, "\nShdPnd:");
+  if ((process_signals & deferred_signals) != 0) {
+    // The kernel gives a process's signal to its main thread, unless that blocks it or has exited.
+    const auto process_id = static_cast<pid_t>(parse_field(status, "\nTgid:", 10));
+    const std::string main_status = read_thread_file(process_id, "status");
+    if (main_status.find("\nState:\tZ") == std::string::npos)
+      process_signals &= ~deferred_signals | parse_field(main_status, "\nSigBlk:");
+  }
+  return {.pending = (parse_field(status, "\nSigPnd:") | process_signals) &
                      (~parse_field(status, "\nSigBlk:") | deferred_signals),
           .caught_or_ignored = parse_field(status, "\nSigCgt:") | parse_field(status, "\nSigIgn:")};
 }

@@ -180,6 +180,8 @@ Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request
   co_await file_system.get_kernel_cache().drop_padding(target_inode);
   // The kernel does not raise the size after an empty copy, and an old kernel never does.
   file_system.get_kernel_cache().record_possible_extension(target_inode, target.offset + copied);
+  if (copied > 0)
+    co_await file_system.get_kernel_cache().raise_under_lock(target_inode, target.offset + copied);
   request.reply_written(copied);
   co_return OkStatus();
 }

@@ -118,6 +118,8 @@ class KernelCache {
 
   // Makes the cached size at least `size`.
   Task<> raise_size(InodeId inode, uint64_t size);
+  // The caller has the inode's lock, and no append is in progress.
+  Task<> raise_under_lock(InodeId inode, uint64_t size);
   // Makes the cached size of an open file at least get_last_size(), whichever replies the kernel
   // takes.
   Task<> refresh_size(InodeId inode);
@@ -220,8 +222,6 @@ class KernelCache {
   bool needs_adjustment(InodeId inode);
   void start_adjustment(InodeId inode);
   Task<> adjust_size(InodeId inode);
-  // The caller has the inode's lock, and no append is in progress.
-  Task<> raise_under_lock(InodeId inode, uint64_t size);
   Task<> raise_to_sentinel(InodeId inode);
   // Without a writer, the sentinel has the low 32 bits of the file's size, so FIONREAD is exact.
   uint32_t get_sentinel_misalignment(InodeId inode);

@@ -79,8 +79,11 @@ Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_fil
 }
 
 Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file) {
+  const bool is_duplicate =
+      file_system.get_file(file.fh)->take_duplicate_close(request.get_thread_id());
   const Status status = co_await serve_flush(file_system, request, file.fh);
-  const uint64_t lock_owner = get_lock_owner(file_system, file);
+  // The kernel's owners are encrypted addresses, so 0 has no lock.
+  const uint64_t lock_owner = is_duplicate ? 0 : get_lock_owner(file_system, file);
   file_system.prepare_unlock(file.fh, lock_owner);
   co_await file_system.get_leases().prepare_close(file_system.get_file(file.fh)->get_description(),
                                                   lock_owner, file_system.get_timeout());

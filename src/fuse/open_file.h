@@ -105,6 +105,9 @@ class OpenFile {
   // See preload::kTakeWriteRefusal.
   void record_write_refusal(pid_t thread_id) { refused_writers_.insert(thread_id); }
   bool take_write_refusal(pid_t thread_id) { return refused_writers_.erase(thread_id) != 0; }
+  // See preload::kAnnounceDuplicateClose.
+  void announce_duplicate_close(pid_t thread_id) { duplicate_closers_.insert(thread_id); }
+  bool take_duplicate_close(pid_t thread_id) { return duplicate_closers_.erase(thread_id) != 0; }
 
   // Converts the kernel's owner of an fcntl lock to that of LockRequest.
   uint64_t resolve_lock_owner(uint64_t kernel_owner) const;
@@ -159,6 +162,7 @@ class OpenFile {
   Status write_error_;
   absl::flat_hash_map<pid_t, preload::ReadFailure> read_failures_;
   absl::flat_hash_set<pid_t> refused_writers_;
+  absl::flat_hash_set<pid_t> duplicate_closers_;
   absl::flat_hash_map<pid_t, SplitWrite> split_writes_;
   absl::flat_hash_map<pid_t, ReadRemainder> read_remainders_;
   FailedWriteGuard write_guard_;

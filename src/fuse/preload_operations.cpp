@@ -181,6 +181,11 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
         file_system.get_file(handle)->take_write_refusal(request.get_thread_id()) ? 1 : 0);
     co_return OkStatus();
   }
+  if (command == preload::kAnnounceDuplicateClose) {
+    file_system.get_file(handle)->announce_duplicate_close(request.get_thread_id());
+    request.reply_ioctl(0);
+    co_return OkStatus();
+  }
   if (command == preload::kGetReadFailure) {
     reply_struct(request, file_system.get_file(handle)->get_read_failure(request.get_thread_id()));
     co_return OkStatus();

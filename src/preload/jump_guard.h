@@ -31,7 +31,7 @@ class JumpGuard {
   _pthread_cleanup_buffer buffer_{};
 };
 
-// For a system call that never waits, and whose result a JumpGuard needs.
+// For brief system calls whose result a JumpGuard needs, or that no handler may separate.
 void run_without_handlers(auto function) {
   sigset_t all_signals;
   sigset_t previous_signals;

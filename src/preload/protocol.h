@@ -154,6 +154,9 @@ inline constexpr unsigned kGetReadFailure = _IOR(0xd7, 0x6a, ReadFailure);
 // EINTR because it could have been an append, and otherwise 0.
 inline constexpr unsigned kTakeWriteRefusal = _IO(0xd7, 0x6b);
 
+// The calling thread's next close of this description releases no fcntl lock.
+inline constexpr unsigned kAnnounceDuplicateClose = _IO(0xd7, 0x6f);
+
 // The message with which the mount process answers a connection.
 class AttachMessage {
  public:

@@ -141,6 +141,7 @@ void Slot::abandon_call() {
 void move_interrupted_call(int descriptor) {
   Slot* const slot = interruptible_slot;
   if (!slot || slot->descriptor_ != descriptor || slot->process_id_ != getpid()) return;
+  if (slot->is_single_transfer_ && slot->get_written_end() != 0) return;  // It has finished.
   constexpr int kMinDescriptor = 32;  // Programs choose lower numbers themselves.
   const int saved_errno = errno;
   if (const int duplicate = fcntl(descriptor, F_DUPFD_CLOEXEC, kMinDescriptor); duplicate >= 0) {
@@ -151,16 +152,17 @@ void move_interrupted_call(int descriptor) {
   errno = saved_errno;
 }
 
-// The handler has released the process's fcntl lock. If there may be a new one, the duplicate stays
-// open. The owner of this query is the description, so the process's own locks conflict too.
+// The process may have taken an fcntl lock since the handler's close, and must keep it.
 void Slot::close_duplicate() const {
-  struct flock lock{.l_type = F_WRLCK};
-  if (is_descriptor_unchanged() && fcntl(descriptor_, F_OFD_GETLK, &lock) == 0 &&
-      lock.l_type == F_UNLCK)
+  run_without_handlers([&] {
+    if (!is_descriptor_unchanged()) return;
+    ioctl(descriptor_, kAnnounceDuplicateClose);
     syscall(SYS_close, descriptor_.load());
+  });
 }
 
-bool Slot::isolate_call(bool needs_duplicate) {
+bool Slot::isolate_call(size_t length, bool needs_duplicate) {
+  is_single_transfer_ = length <= kSlotSize;
   get_control().written_end_offset = 0;
   lock_.acquire_lock(descriptor_, DescriptorLock::Mode::kUse);
   if (can_defer_signals()) {

@@ -37,8 +37,8 @@ class Slot {
   // Protects a call of several system calls from close(), dup2() and signal handlers. Returns false
   // if the descriptor has been replaced already, so that the call must restart. With
   // `needs_duplicate`, the call continues on a duplicate if a handler that is not deferred replaces
-  // it.
-  bool isolate_call(bool needs_duplicate);
+  // it. `length` is that of the call.
+  bool isolate_call(size_t length, bool needs_duplicate);
   bool should_restart_call() const { return should_restart_call_; }
   // Whether the descriptor has the file and flags that it had at the start. Leaves errno alone.
   bool is_descriptor_unchanged() const;
@@ -70,6 +70,7 @@ class Slot {
   std::atomic<int> descriptor_;  // A signal handler can change it.
   pid_t process_id_ = 0;         // Set while it may do so.
   bool has_duplicate_ = false;
+  bool is_single_transfer_ = false;
   DescriptorLock lock_;
   uint64_t deferred_signals_ = 0;  // As in WindowControl.
   DescriptorState state_;

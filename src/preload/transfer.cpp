@@ -124,12 +124,12 @@ std::optional<ssize_t> transfer_bytes(Slot& slot, const IoCall& call, size_t len
     // The kernel writes and advances the offset in one step. But without the sentinel, it runs the
     // node's extending writes one at a time.
     if (slot.has_sentinel() && can_write_through_kernel(call)) return std::nullopt;
-    if (!slot.isolate_call(/*needs_duplicate=*/true)) return std::nullopt;
+    if (!slot.isolate_call(length, /*needs_duplicate=*/true)) return std::nullopt;
     return write_at_file_offset(slot, memory, length);
   }
   // A short append is one transfer, which precedes a handler's dup2() or falls back to the kernel.
   if ((!call.offset || length > kSlotSize) &&
-      !slot.isolate_call(/*needs_duplicate=*/!can_write_through_kernel(call)))
+      !slot.isolate_call(length, /*needs_duplicate=*/!can_write_through_kernel(call)))
     return std::nullopt;
   const uint64_t offset = appends ? kAppendOffset : call.offset.value_or(0);
   OffsetUpdate update{slot, /*is_needed=*/!call.offset};

@@ -110,5 +110,8 @@ $(BUILD_DIRECTORY)/failed_open: failed_open.c | $(BUILD_DIRECTORY)
 $(BUILD_DIRECTORY)/shared_descriptor: shared_descriptor.c | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -o $@ $< -pthread
 
+$(BUILD_DIRECTORY)/reopen_in_handler: reopen_in_handler.c | $(BUILD_DIRECTORY)
+	$(CC) $(CFLAGS) -o $@ $< -pthread
+
 $(BUILD_DIRECTORY):
 	mkdir -p $@

@@ -120,3 +120,13 @@ for name in ("kept", "cleared"):
     subprocess.run(command, user=1000, group=1000, cwd=mounts[0], check=True, timeout=60)
     modes = [(mounts[1] / name).stat().st_mode & 0o7777 for name in ("kept", "cleared")]
     assert modes == [0o2755, 0o755]
+
+
+@pytest.mark.xfail(reason="N267: the managers check them", strict=True, raises=PermissionError)
+def test_relative_path_needs_no_permission_on_ancestors(cluster, start_mount, monkeypatch):
+    mount = start_mount(issue_user_config(cluster, 2000)).path
+    (mount / "parent/child").mkdir(parents=True)
+    with monkeypatch.context() as patch:
+        patch.chdir(mount / "parent/child")
+        (mount / "parent").chmod(0)
+        os.close(os.open("file", os.O_WRONLY | os.O_CREAT))

@@ -605,7 +605,23 @@ def move_program_headers(path):
     path.write_bytes(contents[:32] + offset + contents[40:] + contents[64:4096])
 
 
-@pytest.mark.parametrize("case", ["program", "library", "old_glibc", "moved_headers"])
+@pytest.mark.parametrize(
+    "case",
+    [
+        "program",
+        "library",
+        "old_glibc",
+        "moved_headers",
+        pytest.param(
+            "old_glibc_moved_headers",
+            marks=pytest.mark.xfail(
+                reason="N201: only dl_iterate_phdr() returns them",
+                strict=True,
+                raises=subprocess.CalledProcessError,
+            ),
+        ),
+    ],
+)
 def test_failed_open_after_fork_needs_no_loader_lock(tmp_path, case):
     """The child inherits the lock of dl_iterate_phdr() from another thread."""
     source = b"""#include <errno.h>
@@ -633,11 +649,11 @@ def test_failed_open_after_fork_needs_no_loader_lock(tmp_path, case):
     compiler = ["cc", "-D_GNU_SOURCE", "-pthread", "-fPIC", "-shared" if is_library else "-pie"]
     subprocess.run([*compiler, "-o", program, "-xc", "-"], input=source, check=True)
     prefix = LDFS_RUN
-    if case == "old_glibc":
+    if "old_glibc" in case:
         linker = ["cc", "-shared", "-Wl,--defsym=_dl_find_object=0", "-o", tmp_path / "old.so"]
-        subprocess.run([*linker, "-xc", os.devnull], check=True)
+        subprocess.run([*linker, "-xc", "-"], input=b"int dlinfo() { return -1; }", check=True)
         prefix = make_run_prefix(tmp_path / "old.so")
-    elif case == "moved_headers":
+    if "moved_headers" in case:
         move_program_headers(program)
     if is_library:
         subprocess.run(["cc", "-o", tmp_path / "program", program], check=True)

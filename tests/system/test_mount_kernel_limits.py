@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.mount import WITHOUT_TRACING, build_application
+from harness.mount import WITHOUT_TRACING, build_application, is_size_raised
 from harness.mount_scripts import run_script, start_script
 from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT, wait_for_exit, wait_until
@@ -260,6 +260,26 @@ def test_untraceable_overwrite_at_the_cached_size_succeeds_at_once(cluster, star
     """
     mounts = [start_mount(cluster.config_path, prefix=WITHOUT_TRACING).path for _ in range(2)]
     run_script([], source, *(mount / "file" for mount in mounts))
+
+
+def test_untraceable_overwrite_succeeds_at_once_after_an_own_copy(cluster, start_mount):
+    source = """
+        os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)  # This ends the sentinel.
+        descriptor = os.open(sys.argv[1], os.O_RDWR)
+        os.write(descriptor, b"abc")
+        assert os.copy_file_range(descriptor, descriptor, 3, 0, 3) == 3
+        assert libc.write(descriptor, b"x", 1) == 1
+        assert os.pread(descriptor, 10, 0) == b"abcxbc"
+    """
+    run_script([], source, start_mount(cluster.config_path, prefix=WITHOUT_TRACING).path / "file")
+
+
+@expect_failure("N216: kernel_read_file() finds the sentinel")
+def test_cached_size_of_a_reader_allows_loading_a_module(mounts):
+    """This checks the size that finit_module() would find, without changing the kernel."""
+    (mounts[1] / "module.ko").write_bytes(b"module")
+    with (mounts[0] / "module.ko").open("rb") as file:
+        assert not is_size_raised(file.fileno())
 
 
 @expect_failure("N44: the kernel returns the bytes of a call's earlier requests")

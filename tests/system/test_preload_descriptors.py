@@ -92,12 +92,7 @@ def test_write_finishes_during_the_dup2_of_a_signal_handler(mounts, threads):
     run_shared_descriptor("replace_in_handler", mounts[0], threads=threads)
 
 
-KEEPS_A_DUPLICATE = pytest.mark.xfail(
-    reason="N246: the call's duplicate stays open", strict=True, raises=BlockingIOError
-)
-
-
-@pytest.mark.parametrize("length", [1, pytest.param(20 << 20, marks=KEEPS_A_DUPLICATE)])
+@pytest.mark.parametrize("length", [1, 20 << 20])
 def test_close_in_a_signal_handler_releases_the_flock(cluster, mounts, length):
     source = """
         libc.signal(signal.SIGUSR1, libc.close)  # It closes the descriptor with that number.
@@ -134,6 +129,82 @@ def test_close_in_a_signal_handler_releases_the_flock(cluster, mounts, length):
         if path not in map(Path.readlink, Path(f"/proc/{script.pid}/fd").iterdir()):
             wait_until(lambda: try_flock(file), "the asynchronous RELEASE request has finished")
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@contextlib.contextmanager
+def reopen_in_handler(cluster, path, lock_kind, length):
+    """Yield after a write whose signal handler has reopened and locked `path`."""
+    source = "os.execv(sys.argv[1], sys.argv[1:])"
+    arguments = [build_application("reopen_in_handler"), path, lock_kind, length]
+    with start_script(LDFS_RUN, source, *arguments) as script:
+        cluster.pause(*cluster.get_node_names("server"))
+        resume_until_transfer(script)
+        script.send_signal(signal.SIGUSR1)
+        cluster.resume(*cluster.get_node_names("server"))
+        script.wait_until_paused()
+        yield script
+
+
+def test_handler_that_locks_again_keeps_its_lock_and_no_duplicate(cluster, mounts):
+    path = mounts[0] / "file"
+    with reopen_in_handler(cluster, path, "fcntl", 20 << 20) as script:
+        assert is_locked(mounts[1] / "file")
+        assert list(map(Path.readlink, Path(f"/proc/{script.pid}/fd").iterdir())).count(path) == 1
+        script.resume()
+        assert script.wait(DEFAULT_TIMEOUT) == 0
+    assert not is_locked(mounts[1] / "file")
+
+
+DUPLICATE_HOLDS_THE_FLOCK = pytest.mark.xfail(
+    reason="N246: the unfinished write holds the flock", strict=True, raises=AssertionError
+)
+
+
+@pytest.mark.parametrize(
+    "length", [2 << 20, pytest.param(20 << 20, marks=DUPLICATE_HOLDS_THE_FLOCK)]
+)
+def test_handler_gets_the_flock_of_the_file_that_it_reopens(cluster, mounts, length):
+    with reopen_in_handler(cluster, mounts[0] / "file", "flock", length) as script:
+        script.resume()
+        assert script.wait(DEFAULT_TIMEOUT) == 0
+    assert (mounts[1] / "file").read_bytes() == b"x" * length
+
+
+@pytest.mark.parametrize("is_blocked_by_main_thread", [False, True])
+def test_sigint_cancels_only_the_call_of_its_receiver(cluster, mounts, is_blocked_by_main_thread):
+    source = """
+        from concurrent.futures import ThreadPoolExecutor, wait
+
+        signal.signal(signal.SIGINT, lambda *_: None)
+        signal.pthread_sigmask(signal.SIG_SETMASK, [])
+        descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT | os.O_APPEND)
+        wait_for_test()
+        append = ThreadPoolExecutor(1).submit(libc.write, descriptor, b"x", 1)
+        if sys.argv[2] == "True":
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+            wait_for_test()
+            assert append.result() == -1
+            wait_for_test()
+        else:
+            wait_for_test()
+            assert libc.pread(descriptor, bytes(8), 8, ctypes.c_long(0)) == -1
+            wait([append], timeout=0.5)
+            wait_for_test()
+            assert append.result() == 1
+    """
+    with start_script(LDFS_RUN, source, mounts[0] / "file", is_blocked_by_main_thread) as script:
+        cluster.pause(*cluster.get_node_names("server"))
+        resume_until_transfer(script)
+        script.wait_until_paused()
+        if is_blocked_by_main_thread:
+            script.resume()
+        else:
+            script.resume_until_blocked(thread_count=2)
+        script.send_signal(signal.SIGINT)
+        script.wait_until_paused()
+        cluster.resume(*cluster.get_node_names("server"))
+        script.resume()
+        assert script.wait(DEFAULT_TIMEOUT) == 0
 
 
 def test_deferred_signal_handler_does_not_replace_errno(cluster, start_mount):
