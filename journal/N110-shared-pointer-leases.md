@@ -11,6 +11,11 @@ Found by an independent test of the clients and connectors. After a pause of the
 - **Failed attempts.** An unlinked record of the log's inode number ended with the leases too. It also made each open for writing modify the directory. With one for read-only files,
   beside two ranks that only opened and closed a file 1,500 times, `tar` of its directory failed in 1,390 of 1,443 runs instead of 0 of 853 (one trial each).
 - **Cost.** Each rank resolves the directory in the open, and makes one more lookup whenever it looks for the log. A directory that has had logs keeps a key of up to 8 KiB.
-  `MPI_File_get_position_shared` fails once the directory is removed.
+- **Open: a removed directory.** `MPI_File_get_position_shared` then fails on a rank without the log, even if none ever existed. In 0.3.0 it returned the last position that the rank knew.
+  An attempt restored that for a removed directory. But after a shared write of rank 0, `mv` of the file and `rm -r`, the other ranks then got a stale position with `MPI_SUCCESS`, with all three MPI libraries.
+  A rank cannot tell the two cases apart, because the kernel answers lookups in a removed directory itself. So the error stays.
+  `test_unused_shared_pointer_outlasts_its_directory` is expected to fail, and `test_failures_and_renames[removed_directory_with_log]` refutes the attempt.
 - **Limit.** After 1,024 further removals of logs in the directory, only the next collective call with the pointer, sync or close reports a second log.
+  The manager cannot know when the last rank of a job has ended, since a job outlasts its leases. So a complete record would grow by one entry for each close, without bound.
+  Failing every query once the record is full would disable the shared pointer in a directory after 1,024 ordinary uses. Neither was built.
 - **Test.** `NamespaceTest.DirectoryRemembersItsLatestRemovedPointerLogs`; `test_shared_pointer_outlasts_the_leases`, `test_shared_reads_after_the_removal_of_their_log` and `test_failures_and_renames[removed_pointer_log]` in tests/system/test_mpi_io.py.

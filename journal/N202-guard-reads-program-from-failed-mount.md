@@ -8,6 +8,7 @@ Found by an independent test of the library guards. In 0.3.0 only failed reads a
 - **Cost.** Each start of such a program reads all its code and constants. A program on another file system without a device, such as NFS, makes one `statfs`.
 - **Open: a shared library on the mount** that imports `ftruncate`, `unlink`, MPI or Python is still searched after its failed call, and so is a program that is started as an argument of `ld.so`. That can delay or end the program, but loses nothing.
   Searching all libraries at startup would read gigabytes in each rank, and still miss `dlopen`, which cannot be wrapped without changing its search path.
-  Searching only resident pages would miss flang's marker, which no healthy run touches, and flang would then delete the file. These are arguments; neither was built.
+  Searching only resident pages would miss flang's marker, which no healthy run touches, and flang would then delete the file.
+  Reading with `process_vm_readv` would avoid the signal, but leave the library unidentified: the guard must then still end the program, or risk that deletion. These are arguments; none was built.
 - **Test.** `test_failed_call_returns_to_dynamic_c_code_on_the_mount` (expected to fail for such a library)
   and `test_failed_lookup_ends_a_dynamic_fortran_program_on_the_mount` in tests/system/test_library_failures.py.

@@ -8,3 +8,4 @@ Found by an independent test of the clients and connectors, also in 0.3.0. A rea
   Waiting for the cluster instead would make the call's time unbounded.
 - **Elsewhere.** The same search found N220 and N221.
 - **Test.** `test_repeated_netcdf_call_gives_the_right_result_or_an_error[nc3-redefine-pread64]` in tests/system/test_repeated_calls.py.
+  `test_failed_netcdf_redefinition_keeps_the_values` shows the partly moved file, and is expected to fail.

@@ -10,8 +10,7 @@ succeeded with other contents, and `File.get` returned `None` for an existing da
 - **Failed attempt.** That left two gaps, which an independent check of the fix found. A virtual dataset read as fill values if a call failed in the open of its source,
   and the `core` driver with write tracking lost the data of a failed flush. So the guard also covers `open` without `O_CREAT`, `fstat`, `lstat` and `flock`, and every function of a shared HDF5.
   A second check found the same fill values with the `stdio` driver, so its `fopen` of an existing file is covered too. A locked source is [N247](N247-locked-virtual-source.md).
-- **Open.** With the `stdio` driver, an injected failure of `lseek` still gives fill values, because `fseek` has no guard and sets no error on the stream. The case `stdio-lseek` is expected to fail.
-  By reading, `EMFILE` in a source's open and `EINTR` from its `flock` or `fstat` could do the same with any driver.
+  A third found that a failed `fseeko(SEEK_END)` sets no error on the stream, so that call has a guard too.
 - **Open (K13).** In a static HDF5, `lstat` and the `core` driver's writes are outside the callbacks (by reading).
 - **Rejected.** A permanent error on the descriptor: the repeated read makes no system call.
 - **Cost.** Such a program cannot catch the error, also that of a full cluster.

@@ -91,13 +91,13 @@ std::atomic<void*> next_versioned_fstat64 = nullptr;
 int run_fstat(const char* name, void* next_address, const void* caller, int descriptor,
               void* status, auto... version) {
   const auto next = reinterpret_cast<int (*)(decltype(version)..., int, void*)>(next_address);
-  const int result = next ? next(version..., descriptor, status)
-                          : static_cast<int>(syscall(SYS_fstat, descriptor, status));
-  if (result < 0) {
+  for (;;) {
+    const int result = next ? next(version..., descriptor, status)
+                            : static_cast<int>(syscall(SYS_fstat, descriptor, status));
+    if (result >= 0) return result;
     exit_if_fortran_call(name, descriptor, caller);
-    exit_if_hdf5_call(name, descriptor, caller);
+    if (!check_hdf5_query(name, descriptor, caller)) return result;
   }
-  return result;
 }
 
 template <auto kInterposer>

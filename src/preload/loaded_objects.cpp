@@ -186,17 +186,20 @@ std::optional<dl_phdr_info> find_library(const void* address) {
   return header_count > 0 ? std::optional(object) : std::nullopt;
 }
 
+bool holds_address(const dl_phdr_info& object, const void* address) {
+  const uintptr_t offset = reinterpret_cast<uintptr_t>(address) - object.dlpi_addr;
+  return std::ranges::any_of(get_segments(object), [&](const ElfW(Phdr) & segment) {
+    return segment.p_type == PT_LOAD && offset - segment.p_vaddr < segment.p_memsz;
+  });
+}
+
 // Avoids dl_iterate_phdr() if it can, because fork() does not reset that function's lock.
 std::optional<dl_phdr_info> find_object(const void* address) {
   if (is_in_program(address)) return program.object;
   if (const std::optional<dl_phdr_info> library = find_library(address)) return library;
   std::optional<dl_phdr_info> result;
   visit_objects([&](const dl_phdr_info& object) {
-    const auto holds_address = [&](const ElfW(Phdr) & segment) {
-      const uintptr_t offset = reinterpret_cast<uintptr_t>(address) - object.dlpi_addr;
-      return segment.p_type == PT_LOAD && offset - segment.p_vaddr < segment.p_memsz;
-    };
-    if (std::ranges::any_of(get_segments(object), holds_address)) result = object;
+    if (holds_address(object, address)) result = object;
     return result.has_value();
   });
   return result;
@@ -246,10 +249,13 @@ size_t count_dynamic_symbols(const dl_phdr_info& object) {
   return index + 1;
 }
 
+std::span<const ElfW(Sym)> get_dynamic_symbols(const dl_phdr_info& object) {
+  return {find_dynamic_table<ElfW(Sym)>(object, DT_SYMTAB), count_dynamic_symbols(object)};
+}
+
 const ElfW(Sym) * find_dynamic_symbol(const dl_phdr_info& object, const char* symbol) {
   const char* const names = find_dynamic_table<char>(object, DT_STRTAB);
-  for (const ElfW(Sym) & entry :
-       std::span(find_dynamic_table<ElfW(Sym)>(object, DT_SYMTAB), count_dynamic_symbols(object))) {
+  for (const ElfW(Sym) & entry : get_dynamic_symbols(object)) {
     if (std::strcmp(names + entry.st_name, symbol) == 0) return &entry;
   }
   return nullptr;
@@ -259,8 +265,7 @@ const ElfW(Sym) * find_dynamic_symbol(const dl_phdr_info& object, const char* sy
 bool lacks_symbol_prefix(const dl_phdr_info& object, std::string_view prefix) {
   if (object.dlpi_name[0] == '\0') return false;
   const char* const names = find_dynamic_table<char>(object, DT_STRTAB);
-  const std::span symbols(find_dynamic_table<ElfW(Sym)>(object, DT_SYMTAB),
-                          count_dynamic_symbols(object));
+  const std::span symbols = get_dynamic_symbols(object);
   // The count is unknown for a library that exports nothing.
   return symbols.size() > 1 && std::ranges::none_of(symbols, [&](const ElfW(Sym) & entry) {
            return std::strncmp(names + entry.st_name, prefix.begin(), prefix.size()) == 0;
@@ -306,6 +311,18 @@ void* find_hidden_symbol(const char* library_name, const char* symbol) {
   return get_object_name(address) == own_name ? nullptr : address;
 }
 
+// Calls `visit` for each return address, from the innermost, until it returns true. backtrace()
+// would load libgcc_s, which allocates memory.
+template <typename Visitor>
+void visit_frames(Visitor visit) {
+  _Unwind_Backtrace(
+      [](_Unwind_Context* context, void* data) {
+        const void* const frame = reinterpret_cast<void*>(_Unwind_GetIP(context));
+        return (*static_cast<Visitor*>(data))(frame) ? _URC_END_OF_STACK : _URC_NO_REASON;
+      },
+      &visit);
+}
+
 }  // namespace
 
 void* open_hidden_library(const char* symbol, const void* caller) {
@@ -329,18 +346,11 @@ void* find_symbol_beside(const void* address, const char* symbol) {
 
 const void* skip_interposers(const char* function, const void* caller) {
   if (!defines_symbol(caller, function)) return caller;
-  auto visit_frame = [&](const void* frame) {
-    if (defines_symbol(frame, function)) return _URC_NO_REASON;
+  visit_frames([&](const void* frame) {
+    if (defines_symbol(frame, function)) return false;
     caller = frame;
-    return _URC_END_OF_STACK;
-  };
-  // backtrace() would load libgcc_s, which allocates memory.
-  _Unwind_Backtrace(
-      [](_Unwind_Context* context, void* data) {
-        return (*static_cast<decltype(&visit_frame)>(data))(
-            reinterpret_cast<void*>(_Unwind_GetIP(context)));
-      },
-      &visit_frame);
+    return true;
+  });
   return caller;
 }
 
@@ -363,6 +373,32 @@ bool contains_library(const void* address, GuardedLibrary library) {
 
 bool is_in_shared_library(const void* address) {
   return is_program_recorded && !is_in_program(address);
+}
+
+bool contains_constant(const void* address, std::string_view text) {
+  return test_object(address, [&](const dl_phdr_info& object) { return has_marker(object, text); });
+}
+
+bool is_called_through(const void* caller, std::string_view prefix) {
+  if (!is_in_shared_library(caller)) return false;
+  const std::optional<dl_phdr_info> library = find_object(caller);
+  if (!library) return false;
+  const auto is_active = [&](const ElfW(Sym) & function) {
+    bool has_reached_caller = false;
+    bool is_found = false;
+    visit_frames([&](const void* frame) {
+      has_reached_caller = has_reached_caller || frame == caller;
+      if (!has_reached_caller) return false;
+      const uintptr_t offset = reinterpret_cast<uintptr_t>(frame) - library->dlpi_addr;
+      is_found = offset - function.st_value < function.st_size;
+      return is_found || !holds_address(*library, frame);
+    });
+    return is_found;
+  };
+  const char* const names = find_dynamic_table<char>(*library, DT_STRTAB);
+  return std::ranges::any_of(get_dynamic_symbols(*library), [&](const ElfW(Sym) & entry) {
+    return std::string_view(names + entry.st_name).starts_with(prefix) && is_active(entry);
+  });
 }
 
 bool is_driver_function(const void* frame, const char* driver_name) {

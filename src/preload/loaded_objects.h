@@ -1,6 +1,8 @@
 // Queries about the program and the shared libraries of this process.
 #pragma once
 
+#include <string_view>
+
 namespace ldfs::preload {
 
 enum class GuardedLibrary { kGfortran, kFlang, kNetcdf, kNumpy, kPnetcdf, kHdf5 };
@@ -28,5 +30,12 @@ void* find_symbol_beside(const void* address, const char* symbol);
 [[gnu::visibility("default")]] bool is_driver_function(const void* frame, const char* driver_name);
 
 bool is_in_shared_library(const void* address);
+
+// Whether the object that holds `address` has the constant `text`. It reads the whole object.
+bool contains_constant(const void* address, std::string_view text);
+
+// Whether the return address `caller` was reached, without leaving its shared library, from an
+// exported function whose name starts with `prefix`. Allocates no memory.
+bool is_called_through(const void* caller, std::string_view prefix);
 
 }  // namespace ldfs::preload

@@ -95,8 +95,7 @@ bool handle_failure(const LookupCall& call, int error_number, int attempt_count)
       call.is_used_by_fortran && is_fortran_lookup(caller, call.open_flags, error_number);
   const bool is_pnetcdf =
       call.is_used_by_pnetcdf && contains_library(caller, GuardedLibrary::kPnetcdf);
-  const bool is_hdf5 =
-      call.is_used_by_hdf5 && !is_descriptor_limit(error_number) && is_serial_hdf5_driver(caller);
+  const bool is_hdf5 = call.is_used_by_hdf5 && is_hdf5_lookup(caller, error_number);
   // is_mount_failure() allocates memory and needs a large stack, so other callers must not reach
   // it.
   if (!(is_fortran || is_pnetcdf || is_hdf5) || !is_mount_failure(call.path, error_number))
@@ -225,11 +224,13 @@ int unlink_path(const char* path) {
 
 int lock_file(int descriptor, int operation) {
   auto* const next = LookupFunction("flock").get_next<int(int, int)>();
-  const int result = next ? next(descriptor, operation)
-                          : static_cast<int>(syscall(SYS_flock, descriptor, operation));
-  if (result < 0)
-    ldfs::preload::exit_if_hdf5_call("flock", descriptor, __builtin_return_address(0));
-  return result;
+  const void* const caller = __builtin_return_address(0);
+  for (int attempt_count = 1;; ++attempt_count) {
+    const int result = next ? next(descriptor, operation)
+                            : static_cast<int>(syscall(SYS_flock, descriptor, operation));
+    if (result >= 0 || !ldfs::preload::check_hdf5_lock(descriptor, caller, attempt_count))
+      return result;
+  }
 }
 
 off_t seek_file(int descriptor, off_t offset, int whence) {

@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "preload/next_function.h"
 #include "preload/path_errors.h"
 #include "preload/protocol.h"
 
@@ -22,7 +23,8 @@ constexpr int kFuseMagic = 0x65735546;
 // Returns nothing for a detached mount, or if the mount table is unavailable.
 std::optional<bool> is_mount_device(const struct statx& status) {
   if (status.stx_dev_major != 0) return false;
-  FILE* const table = std::fopen("/proc/self/mountinfo", "re");
+  // The guard in this library's fopen() would call this function again after a failure.
+  FILE* const table = get_next_function<::fopen>("fopen")("/proc/self/mountinfo", "re");
   if (!table) return std::nullopt;
   char* line = nullptr;
   size_t capacity = 0;

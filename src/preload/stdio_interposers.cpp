@@ -24,14 +24,16 @@ namespace {
 [[gnu::constructor]] void resolve_stream_functions() {
   get_next_function<::fopen>("fopen");
   get_next_function<::fopen64>("fopen64");
+  get_next_function<::fseeko>("fseeko");
+  get_next_function<::fseeko64>("fseeko64");
   get_next_function<::fclose>("fclose");
 }
 
 // Whether a mount has failed HDF5's call of `function` on `path`. Leaves errno alone.
 bool is_hdf5_failure(const char* function, const void* caller, const char* path) {
   const int error_number = errno;
-  const bool is_failure = !is_path_error(error_number) && !is_descriptor_limit(error_number) &&
-                          is_serial_hdf5_driver(skip_interposers(function, caller)) &&
+  const bool is_failure = !is_path_error(error_number) &&
+                          is_hdf5_lookup(skip_interposers(function, caller), error_number) &&
                           is_mount_failure(path, error_number);
   errno = error_number;
   return is_failure;
@@ -54,6 +56,16 @@ FILE* open_stream(const char* name, const void* caller, const char* path, const 
   }
   errno = error_number;
   return nullptr;
+}
+
+// HDF5 finds a file's size with SEEK_END, whose failure sets no error on the stream.
+template <auto kInterposer>
+int seek_stream(const char* name, const void* caller, FILE* stream, off_t offset, int whence) {
+  for (;;) {
+    const int result = get_next_function<kInterposer>(name)(stream, offset, whence);
+    if (result == 0 || whence != SEEK_END || errno == EINVAL || errno == ESPIPE) return result;
+    if (!check_hdf5_query(name, get_stream_descriptor(stream), caller)) return result;
+  }
 }
 
 int close_stream(FILE* stream, const void* caller) {
@@ -99,6 +111,16 @@ FILE* fopen(const char* path, const char* mode) {
 
 FILE* fopen64(const char* path, const char* mode) {
   return ldfs::preload::open_stream<fopen64>("fopen64", __builtin_return_address(0), path, mode);
+}
+
+int fseeko(FILE* stream, off_t offset, int whence) {
+  return ldfs::preload::seek_stream<fseeko>("fseeko", __builtin_return_address(0), stream, offset,
+                                            whence);
+}
+
+int fseeko64(FILE* stream, off64_t offset, int whence) {
+  return ldfs::preload::seek_stream<fseeko64>("fseeko64", __builtin_return_address(0), stream,
+                                              offset, whence);
 }
 
 int fclose(FILE* stream) {

@@ -1,7 +1,8 @@
-// Usage: hdf5_serial_calls create|virtual|stdio|core
+// Usage: hdf5_serial_calls create|virtual|stdio|core|extent|source
 // In the working directory, creates a virtual dataset and its source, reads that dataset through
 // the default or the stdio driver, or overwrites the source through the core driver. Exits with 1
-// after an error, and with 2 if all calls have succeeded but the values are wrong.
+// after an error, and with 2 if all calls have succeeded but the values are wrong. `extent` checks
+// the size of an unlimited virtual dataset, and `source` expects the open of the source to fail.
 #include <hdf5.h>
 #include <stdlib.h>
 #include <string.h>
@@ -31,6 +32,22 @@ static int check_values(const char* path, int first_value, hid_t access_properti
   return 0;
 }
 
+static int check_extent(void) {
+  const hid_t file = check_result(H5Fopen("virtual.h5", H5F_ACC_RDONLY, H5P_DEFAULT));
+  const hid_t space = check_result(H5Dget_space(H5Dopen2(file, "unlimited", H5P_DEFAULT)));
+  return H5Sget_simple_extent_npoints(space) == VALUE_COUNT ? 0 : 2;
+}
+
+static void create_unlimited_dataset(hid_t file) {
+  const hsize_t start = 0, count = 1, block = H5S_UNLIMITED;
+  const hid_t space = H5Screate_simple(1, &count, &block);
+  const hid_t properties = H5Pcreate(H5P_DATASET_CREATE);
+  check_result(H5Sselect_hyperslab(space, H5S_SELECT_SET, &start, NULL, &count, &block));
+  check_result(H5Pset_virtual(properties, space, "source.h5", "x", space));
+  check_result(H5Dclose(
+      H5Dcreate2(file, "unlimited", H5T_NATIVE_INT, space, H5P_DEFAULT, properties, H5P_DEFAULT)));
+}
+
 static int create_files(void) {
   const hid_t space = H5Screate_simple(1, (hsize_t[]){VALUE_COUNT}, NULL);
   const hid_t properties = H5Pcreate(H5P_DATASET_CREATE);
@@ -42,6 +59,7 @@ static int create_files(void) {
   file = H5Fcreate("virtual.h5", H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT);
   check_result(
       H5Dclose(H5Dcreate2(file, "x", H5T_NATIVE_INT, space, H5P_DEFAULT, properties, H5P_DEFAULT)));
+  create_unlimited_dataset(file);
   return H5Fclose(file) < 0;
 }
 
@@ -60,6 +78,9 @@ int main(int argc, char** argv) {
   if (argc != 2) return 3;
   if (strcmp(argv[1], "create") == 0) return create_files();
   if (strcmp(argv[1], "core") == 0) return overwrite_source();
+  if (strcmp(argv[1], "extent") == 0) return check_extent();
+  if (strcmp(argv[1], "source") == 0)
+    return H5Fopen("source.h5", H5F_ACC_RDONLY, H5P_DEFAULT) < 0 ? 0 : 2;
   const hid_t properties = H5Pcreate(H5P_FILE_ACCESS);
   if (strcmp(argv[1], "stdio") == 0) check_result(H5Pset_fapl_stdio(properties));
   return check_values("virtual.h5", 1, properties);

@@ -129,6 +129,28 @@ static void check_shared_pointer_after_rename(void) {
   CHECK(MPI_File_close(&file));
 }
 
+// Returns whether this rank gets the position after the file has left its removed directory.
+static int get_position_without_directory(int byte_count) {
+  enter_parent_directory();
+  EXPECT(rank > 0 || mkdir("output", 0700) == 0);
+  path = "output/records";
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  if (rank == 0) {
+    CHECK(MPI_File_write_shared(file, "x", byte_count, MPI_CHAR, MPI_STATUS_IGNORE));
+    EXPECT(system("mv output/records . && rm -r output") == 0);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  MPI_Offset position = -1;
+  const int has_position = MPI_File_get_position_shared(file, &position) == MPI_SUCCESS;
+  EXPECT(!has_position || position == byte_count);
+  CHECK(MPI_File_close(&file));
+  return has_position;
+}
+
+static void check_removed_directory_with_log(void) { get_position_without_directory(1); }
+
+static void check_removed_directory_without_log(void) { EXPECT(get_position_without_directory(0)); }
+
 static void check_shared_pointer_with_umask(void) {
   create_empty_file(path);
   umask(0222);
@@ -456,6 +478,8 @@ int main(int argc, char** argv) {
       {"read_only_open", check_read_only_open, MPI_THREAD_SINGLE},
       {"failed_shared_write", check_failed_shared_write, MPI_THREAD_SINGLE},
       {"shared_pointer_after_rename", check_shared_pointer_after_rename, MPI_THREAD_SINGLE},
+      {"removed_directory_with_log", check_removed_directory_with_log, MPI_THREAD_SINGLE},
+      {"removed_directory_without_log", check_removed_directory_without_log, MPI_THREAD_SINGLE},
       {"delete_after_rename", check_delete_after_rename, MPI_THREAD_SINGLE},
       {"delete_of_link", check_delete_of_link, MPI_THREAD_SINGLE},
       {"umask", check_shared_pointer_with_umask, MPI_THREAD_SINGLE},

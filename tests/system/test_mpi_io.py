@@ -98,6 +98,7 @@ def test_nonblocking_calls_return_while_the_servers_are_paused(cluster, start_mo
         "removed_pointer_log",
         "failed_shared_write",
         "shared_pointer_after_rename",
+        "removed_directory_with_log",
         "delete_after_rename",
         "delete_of_link",
         "different_files",
@@ -204,6 +205,11 @@ def test_shared_reads_after_the_removal_of_their_log(mounts):
 def test_known_failure_only_close_reports_a_second_log(mounts):
     (mounts[0] / "file").write_text("0123")
     check_semantics("mpich", "evicted_log_removal", mounts, "mpiio_failures")
+
+
+@pytest.mark.xfail(reason="N110: the record of removed logs ends with the directory", strict=True)
+def test_unused_shared_pointer_outlasts_its_directory(mounts):
+    check_semantics("mpich", "removed_directory_without_log", mounts, "mpiio_failures")
 
 
 def test_shared_pointer_outlasts_the_leases(cluster, start_mount):

@@ -9,7 +9,7 @@ import pytest
 
 from harness.mount import build_application
 from harness.mpi import LDFS_RUN
-from harness.process import DEFAULT_TIMEOUT
+from harness.process import DEFAULT_TIMEOUT, wait_until
 
 VALUE_COUNT = 300_000  # As in repeated_calls.c.
 
@@ -55,6 +55,35 @@ def test_repeated_netcdf_call_gives_the_right_result_or_an_error(
     assert set(results) - {expected} == {None}
 
 
+@pytest.mark.xfail(reason="N219: netCDF moves data in place", strict=True, raises=AssertionError)
+def test_failed_netcdf_redefinition_keeps_the_values(mounts, tmp_path):
+    path = mounts[0] / "file.nc"
+    path.write_bytes(create_dataset(tmp_path / "original.nc", "nc3"))
+
+    def read_values():
+        return subprocess.check_output(["ncdump", path], timeout=DEFAULT_TIMEOUT).split(b"data:")[1]
+
+    expected_checksum = zlib.crc32(read_values())
+    command = ["strace", "-o", tmp_path / "trace", "-P", path, "--inject=ioctl:error=ENOTTY"]
+    command += ["--inject=pwrite64:error=ETIMEDOUT:when=2+", *LDFS_RUN]
+    command += [build_application("repeated_calls"), "redefine", path]
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 2"):
+        subprocess.run(command, check=True, timeout=DEFAULT_TIMEOUT)
+    assert zlib.crc32(read_values()) == expected_checksum
+
+
+def make_hdf5_command(directory, operation, *options, program="hdf5_serial_calls"):
+    """Return a command that traces the calls on the source. `options` are those of strace."""
+    command = ["strace", "-P", "source.h5", "-P", directory / "source.h5", *options]
+    command += ["--inject=ioctl:error=ENOTTY", *LDFS_RUN]
+    return [*command, build_application(program), operation]
+
+
+def run_hdf5_program(directory, operation, *options, **keywords):
+    command = make_hdf5_command(directory, operation, *options, **keywords)
+    return subprocess.call(command, cwd=directory, timeout=DEFAULT_TIMEOUT)
+
+
 @pytest.mark.parametrize(
     ("operation", "system_call", "failing_calls"),
     [
@@ -65,32 +94,86 @@ def test_repeated_netcdf_call_gives_the_right_result_or_an_error(
         ("core", "pwrite64", "2"),
         ("stdio", "openat", "1+"),
         ("stdio", "newfstatat", "1+"),
-        pytest.param(
-            "stdio",
-            "lseek",
-            "1+",
-            marks=pytest.mark.xfail(reason="N220: fseek", strict=True, raises=AssertionError),
-        ),
+        ("stdio", "lseek", "1+"),
         ("stdio", "read", "1+"),
     ],
 )
 def test_serial_hdf5_hides_no_failed_call(mounts, operation, system_call, failing_calls):
-    def run_program(argument, *options):
-        command = ["strace", "-P", "source.h5", "-P", mounts[0] / "source.h5", *options]
-        command += ["--inject=ioctl:error=ENOTTY", *LDFS_RUN]
-        command += [build_application("hdf5_serial_calls"), argument]
-        return subprocess.call(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT)
-
-    assert [run_program(argument) for argument in ("create", operation, "create")] == [0, 0, 0]
+    for argument in ("create", operation, "create"):
+        assert run_hdf5_program(mounts[0], argument) == 0
     injection = f"--inject={system_call}:error=ETIMEDOUT:when={failing_calls}"
-    assert run_program(operation, injection) == 1
+    assert run_hdf5_program(mounts[0], operation, injection) == 1
 
 
-@pytest.mark.xfail(reason="N247: HDF5 hides EAGAIN from flock", strict=True, raises=AssertionError)
-def test_locked_source_of_a_virtual_dataset_does_not_read_as_fill_values(mounts):
-    command = [*LDFS_RUN, build_application("hdf5_serial_calls")]
-    subprocess.run([*command, "create"], cwd=mounts[0], check=True, timeout=DEFAULT_TIMEOUT)
-    with (mounts[1] / "source.h5").open("rb") as source:
-        fcntl.flock(source, fcntl.LOCK_EX)  # As that of a dead mount, until its lease ends.
-        exit_status = subprocess.call([*command, "virtual"], cwd=mounts[0], timeout=DEFAULT_TIMEOUT)
-    assert exit_status in {0, 1}
+def test_hdf5_hides_no_descriptor_limit_or_interruption(mounts):
+    assert run_hdf5_program(mounts[0], "create") == 0
+    expected_statuses = {
+        ("virtual", "--inject=openat:error=EMFILE"): 1,
+        ("stdio", "--inject=openat:error=EMFILE"): 1,
+        ("extent", "--inject=openat:error=ENFILE"): 1,
+        ("source", "--inject=openat:error=EMFILE"): 0,
+        ("virtual", "--inject=flock:error=EINTR:when=1..5"): 0,
+        ("virtual", "--inject=newfstatat:error=EINTR:when=1..5"): 0,
+        ("stdio", "--inject=lseek:error=EINTR:when=1..5"): 0,
+        # HDF5 tries several paths for a source, and the first need not be accessible.
+        ("virtual", "--inject=openat:error=EACCES:when=1"): 0,
+    }
+    statuses = {case: run_hdf5_program(mounts[0], *case) for case in expected_statuses}
+    assert statuses == expected_statuses
+
+
+def test_virtual_dataset_gives_its_values_or_an_error_at_each_descriptor_limit(mounts):
+    assert run_hdf5_program(mounts[0], "create") == 0
+    command = [build_application("hdf5_serial_calls"), "virtual"]
+    statuses = {
+        subprocess.call(
+            [*LDFS_RUN, "prlimit", f"--nofile={limit}", *command],
+            cwd=mounts[0],
+            timeout=DEFAULT_TIMEOUT,
+        )
+        for limit in range(4, 8)
+    }
+    assert statuses == {0, 1}
+
+
+def test_locked_source_of_a_virtual_dataset_does_not_read_as_fill_values(mounts, tmp_path):
+    assert run_hdf5_program(mounts[0], "create") == 0
+    trace_path = tmp_path / "trace"
+    for operation in ("virtual", "stdio", "extent"):
+        trace_path.write_text("")
+        with (mounts[1] / "source.h5").open("rb") as source:
+            fcntl.flock(source, fcntl.LOCK_EX)  # As that of a dead mount, until its lease ends.
+            assert run_hdf5_program(mounts[0], "source") == 0
+            command = make_hdf5_command(mounts[0], operation, "-o", trace_path)
+            reader = subprocess.Popen(command, cwd=mounts[0])
+            wait_until(
+                lambda reader=reader: (
+                    reader.poll() is not None or trace_path.read_text().count("EAGAIN") > 3
+                ),
+                "the reader has repeated its flock() more often than HDF5 would",
+            )
+        assert reader.wait(DEFAULT_TIMEOUT) == 0
+
+
+def test_source_that_stays_locked_ends_the_program_only_on_a_mount(mounts, tmp_path):
+    for directory, expected_status in ((mounts[0], 1), (tmp_path, 2)):
+        assert run_hdf5_program(directory, "create") == 0
+        # The first flock() is that of the virtual dataset's own file.
+        command = ["strace", "-o", tmp_path / "trace", "--inject=flock:error=EAGAIN:when=2+"]
+        command += ["--inject=clock_nanosleep:retval=0", *LDFS_RUN]
+        command += [build_application("hdf5_serial_calls"), "virtual"]
+        assert subprocess.call(command, cwd=directory, timeout=DEFAULT_TIMEOUT) == expected_status
+
+
+@pytest.mark.xfail(reason="N247: HDF5 hides the error", strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    ("program", "failure"),
+    [
+        pytest.param("hdf5_serial_calls", "openat:error=EACCES", id="permission"),
+    ],
+)
+def test_unguarded_failure_of_a_virtual_source_gives_an_error(mounts, program, failure):
+    subprocess.run(
+        make_hdf5_command(mounts[0], "create"), cwd=mounts[0], check=True, timeout=DEFAULT_TIMEOUT
+    )
+    assert run_hdf5_program(mounts[0], "virtual", f"--inject={failure}", program=program) != 2
