@@ -86,6 +86,9 @@ $(BUILD_DIRECTORY)/pnetcdf_create: pnetcdf_create.c mpiio_cases.h | $(BUILD_DIRE
 $(BUILD_DIRECTORY)/hdf5_serial_calls: hdf5_serial_calls.c | $(BUILD_DIRECTORY)
 	$(MPICC) $(CFLAGS) -o $@ $< $(hdf5_FLAGS)
 
+$(BUILD_DIRECTORY)/hdf5_serial_calls_static: hdf5_serial_calls.c | $(BUILD_DIRECTORY)
+	$(MPICC) $(CFLAGS) -o $@ $< $(hdf5_partial_read_static_FLAGS)
+
 $(BUILD_DIRECTORY)/repeated_calls: repeated_calls.c | $(BUILD_DIRECTORY)
 	$(CC) $(CFLAGS) -o $@ $< $(netcdf_FLAGS)
 

@@ -169,6 +169,7 @@ def test_source_that_stays_locked_ends_the_program_only_on_a_mount(mounts, tmp_p
 @pytest.mark.parametrize(
     ("program", "failure"),
     [
+        pytest.param("hdf5_serial_calls_static", "flock:error=EAGAIN", id="static"),
         pytest.param("hdf5_serial_calls", "openat:error=EACCES", id="permission"),
     ],
 )
