@@ -12,7 +12,7 @@ An independent check still found zeros in 3% of the copies on a loaded machine, 
 
 **Fix.** Yama hides a thread's system call, but not its memory map. A page read of a process that does not map the file is no page fault, and gets `EINVAL`.
 
-**Open.** The first attempt alone protects a caller that also maps the file, or whose memory map is hidden, as in another pid namespace.
+**Open.** The first attempt alone protects a caller that also maps the file, or whose memory map is hidden, as in another pid namespace. `fuse_splice_read` calls `filemap_splice_read` despite `FOPEN_DIRECT_IO`, so a copy and a page fault both reach `fuse_readahead` or `fuse_do_readfolio`, whose requests name no caller's operation. Refusing them would raise `SIGBUS` in every such mapping. Both set `page_zeroing`, and mark the page up to date after a short reply, so no reply avoids the padding. Kernels whose `fuse_splice_read` uses `copy_splice_read` for such files do not have the bug.
 
 **Cost.** Each untraceable page read reads the memory map. It also refused valid reads; see [N152](N152-refused-page-reads.md). One notification follows the first extension after a read of the last page.
 

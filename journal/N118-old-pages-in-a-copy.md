@@ -8,7 +8,7 @@ Found by an independent test of the clients.
 
 **Fix.** The mount refuses its page reads; see [N100](N100-copy-to-another-mount.md) and [N101](N101-padding-of-last-page.md). The preload library drops the pages first, as for `sendfile`.
 
-**Open.** Without `ldfs run`, an untraceable caller on a mount without root still gets the old pages if it also maps the file, or if its memory map is hidden. Its first request equals a page fault, and the second copy sends none.
+**Open.** Without `ldfs run`, an untraceable caller on a mount without root still gets the old pages if it also maps the file, or if its memory map is hidden. Its first request equals a page fault, and the second copy sends none, because `filemap_splice_read` finds the page up to date; [N101](N101-padding-of-last-page.md) has the path. Dropping each page after its reply would race with that second copy, and with the page fault that needs the page.
 
 **Cost.** One `mmap` for each preloaded copy.
 

@@ -14,4 +14,4 @@ Found by an independent test of the clients. The fix of [N44](N44-kernel-limits.
 
 **Cost.** Those calls wait for a concurrent `lseek(SEEK_END)` or first page fault. After an `O_PATH` open of a growing file, one of them can wait for 1 s.
 
-**Test.** `test_private_mapping_keeps_its_changes_beside_remote_appends`. The zeros need a preemption that no test can force.
+**Test.** `test_private_mapping_keeps_its_changes_beside_remote_appends`. What remains has no test. It needs a preemption of over 1 s between two statements of the kernel, and a closed file has no mapping or locked page with which a test could prolong that interval.

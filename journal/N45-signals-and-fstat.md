@@ -8,7 +8,7 @@ Found by independent tests of the clients and of the managers.
 
 **Fix.** Every pending signal that will end the process counts. `ldfs_fstat` uses the last known attributes after 3 s.
 
-**Open.** A second appender waits for the inode's lock uninterruptibly, before any request: `fuse_dio_lock` calls `inode_lock`, which no signal ends, and takes it for every append. The mount cannot release the lock before the first append's result is known. Under `ldfs run`, appends take no such lock. The test is an expected failure.
+**Open.** A second appender waits for the inode's lock uninterruptibly, before any request: `fuse_dio_lock` calls `inode_lock`, which no signal ends, and takes it for every append. The mount cannot release the lock before the first append's result is known. Under `ldfs run`, appends take no such lock. `test_sigkill_ends_an_append_that_waits_for_another` is expected to fail.
 
 **Cost.** None.
 
