@@ -386,7 +386,7 @@ class Manager::Implementation {
            absl::c_none_of(group.write_members, may_be_unmounted);
   }
 
-  // A removed or draining server takes no change of the namespace, even while it has groups.
+  // A removed or draining server is no replica of the namespace, even while it has groups.
   std::optional<Problem> find_needed_removed_server() const {
     const Status status = check_replication();
     for (const ServerView& server : monitor_.get_view()) {

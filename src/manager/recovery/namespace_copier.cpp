@@ -43,8 +43,7 @@ NamespaceCopier::NamespaceCopier(Clock& clock, const ManagerOptions& options, Ke
 }
 
 std::optional<Problem> NamespaceCopier::find_problem() const {
-  if (holders_.size() < get_replicas() && !holder_failure_.ok() &&
-      has_unfinished_flush(FlushLevel::kReplicated)) {
+  if (!is_replicated() && !holder_failure_.ok() && has_unfinished_flush(FlushLevel::kReplicated)) {
     return Problem{
         fmt::format("renames wait, because too few servers store the copy of the namespace: {}",
                     get_message(holder_failure_)),
@@ -53,7 +52,8 @@ std::optional<Problem> NamespaceCopier::find_problem() const {
   const Duration age = clock_.now() - update_time_;
   if (age <= kMaxCopyAge) {
     // With too few failure domains, the status has that problem.
-    if (!lacks_replicas() || choose_holders().size() < get_replicas()) return std::nullopt;
+    if (!lacks_replicas() || count_active_servers(choose_holders()) < get_replicas())
+      return std::nullopt;
     return Problem{
         fmt::format("only {} servers have the copy of the namespace", count_running_holders()),
         "wait, or free space on the servers' file systems"};
@@ -98,19 +98,26 @@ bool NamespaceCopier::has_unfinished_flush(FlushLevel level) const {
 }
 
 std::vector<ServerId> NamespaceCopier::list_needed_servers() const {
-  const bool is_replicated = initial_size_ != 0 && holders_.size() >= get_replicas();
   std::vector<ServerId> servers;
   for (ServerId id = 0; id < monitor_.get_view().size(); ++id) {
     if (monitor_.get_view()[id].mode != ServerMode::kDraining) continue;
-    if (!is_replicated || contains_server(holders_, id)) servers.push_back(id);
+    if (initial_size_ == 0 || !is_replicated() || contains_server(holders_, id))
+      servers.push_back(id);
   }
   return servers;
+}
+
+size_t NamespaceCopier::count_active_servers(const std::vector<Member>& members) const {
+  return std::ranges::count(members, ServerMode::kActive, [&](const Member& member) {
+    return monitor_.get_view()[member.server].mode;
+  });
 }
 
 size_t NamespaceCopier::count_running_holders() const {
   if (!complete_holders_) return 0;
   return std::ranges::count_if(*complete_holders_, [&](const Member& holder) {
-    return monitor_.get_view()[holder.server].is_running(holder);
+    const ServerView& server = monitor_.get_view()[holder.server];
+    return server.is_running(holder) && server.mode == ServerMode::kActive;
   });
 }
 
@@ -121,7 +128,7 @@ bool NamespaceCopier::lacks_replicas() const {
 bool NamespaceCopier::should_restore_replicas() const {
   const Duration delay = std::max(kRetryDelay, kRewritesPerSpaceRetry * rewrite_duration_);
   return lacks_replicas() && clock_.now() >= start_time_ + delay &&
-         choose_holders().size() > count_running_holders();
+         count_active_servers(choose_holders()) > count_running_holders();
 }
 
 Task<> NamespaceCopier::wait_for_update(TimePoint due_time) {
@@ -177,7 +184,8 @@ Task<Status> NamespaceCopier::update_copy(bool is_periodic) {
   });
   std::erase_if(holders_, [&](const Member& holder) {
     const ServerView& server = monitor_.get_view()[holder.server];
-    return !server.is_running(holder) || server.mode != ServerMode::kActive;
+    return !server.is_running(holder) ||
+           (server.mode != ServerMode::kActive && !contains_server(candidates, holder.server));
   });
   // Changes wait for a new copy, so no flush starts one only to restore the extra holder.
   const bool lacks_holder =
@@ -200,23 +208,24 @@ Task<Status> NamespaceCopier::update_copy(bool is_periodic) {
   co_return OkStatus();
 }
 
-// Returns one server more than data has copies, each in its own failure domain. A draining server
-// is none of them, because its drain may have returned.
+// Returns one server more than data has copies, each in its own failure domain. Draining servers
+// only fill up to `replicas`, for FlushLevel::kRunningServers. They count for no other level,
+// because their disks may be discarded at any time.
 std::vector<Member> NamespaceCopier::choose_holders() const {
   std::vector<const ServerView*> servers;
   for (const ServerView& server : monitor_.get_view()) {
-    if (server.is_answering() && server.mode == ServerMode::kActive) servers.push_back(&server);
+    if (server.is_answering() && server.mode != ServerMode::kRemoved) servers.push_back(&server);
   }
   std::ranges::sort(servers, {}, [&](const ServerView* server) {
     const auto failure = failure_times_.find(server->heartbeat.sender.server);
-    return std::tuple(!server->is_healthy(),
+    return std::tuple(server->mode, !server->is_healthy(),
                       failure == failure_times_.end() ? TimePoint::min() : failure->second,
                       server->heartbeat.sender.server);
   });
   std::set<std::string_view> domains;
   std::vector<Member> holders;
   for (const ServerView* server : servers) {
-    if (holders.size() > get_replicas()) break;
+    if (holders.size() >= get_replicas() + (server->mode == ServerMode::kActive ? 1 : 0)) break;
     if (domains.insert(server->failure_domain).second) holders.push_back(server->heartbeat.sender);
   }
   return holders;
@@ -283,7 +292,7 @@ Task<Status> NamespaceCopier::move_change_log() {
     co_await append_frame(std::move(frame));
   }
   if (initial_size_ == 0) initial_size_ = size_;
-  if (holders_.size() >= get_replicas()) finish_flushes(FlushLevel::kReplicated);
+  if (is_replicated()) finish_flushes(FlushLevel::kReplicated);
 
   while (!keys.empty()) {
     const auto batch = std::span(keys).last(std::min(keys.size(), size_t{kChangeLogPageSize}));
@@ -362,7 +371,7 @@ std::vector<ServerId> NamespaceCopier::list_superseded_servers() const {
   std::vector<ServerId> servers;
   for (ServerId server = 0; server < monitor_.get_view().size(); ++server) {
     if (monitor_.get_view()[server].is_answering() &&
-        (holders_.size() >= get_replicas() || contains_server(holders_, server))) {
+        (is_replicated() || contains_server(holders_, server))) {
       servers.push_back(server);
     }
   }

@@ -32,6 +32,8 @@ class NamespaceCopier {
  private:
   uint32_t get_replicas() const { return placement_.get_state().get_replicas(options_.replicas); }
   Task<> run();
+  size_t count_active_servers(const std::vector<Member>& members) const;
+  bool is_replicated() const { return count_active_servers(holders_) >= get_replicas(); }
   size_t count_running_holders() const;
   bool reaches_every_quorum() const;
   bool should_restore_replicas() const;

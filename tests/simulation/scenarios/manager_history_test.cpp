@@ -600,8 +600,7 @@ TEST_F(ManagerHistoryTest, DrainedServersTakeNoChangeOfTheNamespace) {
   EXPECT_EQ(make_directory("/new"), 0);
 }
 
-// N251. The removal should fail, or the last result be ENOENT.
-TEST_F(ManagerHistoryTest, KnownFailureRecoveryUndoesARemovalBesideDrainedServers) {
+TEST_F(ManagerHistoryTest, RecoveryKeepsARemovalThatOnlyDrainedServersHave) {
   for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
   run_for(1min);
   for (const size_t index : {0, 1}) get_server(index).kill();
@@ -610,7 +609,29 @@ TEST_F(ManagerHistoryTest, KnownFailureRecoveryUndoesARemovalBesideDrainedServer
   lose_manager_data(*cluster_);
   for (const size_t index : {0, 1}) get_server(index).start();
   run_recovery();
-  EXPECT_EQ(look_up(kPath), 0);
+  EXPECT_EQ(look_up(kPath), ENOENT);
+}
+
+TEST_F(ManagerHistoryTest, BackupThatLacksARemovalOnDrainedServersIsRefused) {
+  for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
+  run_for(1min);
+  for (const size_t index : {0, 1}) get_server(index).kill();
+  run_for(1min);
+  lose_peer_confirmations();
+  const KeyValueDatabase backup = copy_database();
+  require_ok(get_simulator().run_task(get_names().unlink_file({}, {kPath})));
+  require_ok(restart_managers_from(*cluster_, backup));
+  for (const size_t index : {0, 1}) get_server(index).start();
+  EXPECT_EQ(look_up(kPath), EIO);
+}
+
+TEST_F(ManagerHistoryTest, DrainedServersAcknowledgeNoRenameInProgress) {
+  for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
+  run_for(1min);
+  for (const size_t index : {0, 1}) get_server(index).lose_power();
+  const auto rename = get_simulator().run_task(get_names().rename_entry({40s}, {kPath}, {"/new"}));
+  EXPECT_EQ(get_errno(rename), ETIMEDOUT);
+  ASSERT_EQ(look_up("/new"), 0);  // It took effect before the managers noticed the failures.
 }
 
 TEST_F(ManagerHistoryTest, ShutdownMovesNoNamespaceCopyOntoDrainedServers) {
