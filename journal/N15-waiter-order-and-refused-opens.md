@@ -7,3 +7,4 @@
 - **Rejected or failed:** Unlinking the file after a refusal would not hide it from other clients. Registering each created file regardless of the quota would trust a flag of the client, and void the limit. An exact fix needs reservations in the lease protocol that outlast a change of the leader. None was built.
 - **Cost:** One more round trip for a client's first create. A client that falsely reports its files as created can take seven eighths, not three quarters.
 - **Test:** `LeaseTest.WaitersKeepTheirOrderAcrossLeaderChanges`, `NamespaceTest.UsersCloseClearsOnlySetIdBitsFromBeforeTheOpen`, `test_close_keeps_a_mode_that_was_set_after_the_last_write` and `CredentialQuotaTest.OneCredentialLeavesOpenFilesAndLocksToOthers`. `CredentialQuotaTest.RaceForTheLastOpenFileRefusesNoCreatedFile` covers the race.
+- **Open:** `CredentialQuotaTest.KnownFailureLargeRaceRefusesCreatedFiles`. The race was not run on the real programs, whose limit of 16 million open files is no setting.

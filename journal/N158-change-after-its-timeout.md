@@ -7,3 +7,4 @@
 - **Rejected or failed:** Making attribute changes conditional on a revision, like removals, would make simultaneous callers retry quadratically. Closing the connection at a timeout would turn the client's other calls into resends.
 - **Cost:** 8 bytes in each modifying request. One more round trip for each change of attributes and each close of a written file; two if it takes over 10 ms.
 - **Test:** `ManagerHistoryTest.ChangeThatWaitsForServersHasNoEffectAfterItsTimeout` and `NamespaceTest.TimedOutChangeIsNotRepeatedAfterAConflict`. `ManagerHistoryTest.DelayedRequestReplacesNoLaterMode` delays the request.
+- **On the real programs:** A proxy delayed an `ldfs_chmod` past its timeout and a later `chmod`. The later mode stayed; with 0.3.0 it was replaced (one run each).

@@ -7,3 +7,5 @@
 - **Rejected or failed:** A wait inside the request needed a limit of 250 ms, because it blocked the client's renewals. Waiting until every server quorum has the change was built, and closed the remainder. It stopped first locks while servers are down, which failed `HolderGetsAMarkerThatTheLeaderReadsLate` and a test of K46, so it was undone. A full grace period after each restart would delay all locks by 20 s, and would not stop an expired holder.
 - **Cost:** One batched flush for a client's first lock. New locks also wait for a new leader's copy, about 8 s for each million files, and first locks for any rewrite.
 - **Test:** `LeaseTest.BackupThatLacksTheLeaseOfAHolderIsRefused`, `BackupRestoresNoExpiredLock` and `FirstLockWaitsUntilServersHaveRecordedIt`. `LeaseTest.KnownFailureBackupLacksAHolderThatNoServerHasSeen` shows the remainder.
+- **On the real programs:** With a paused holder, the manager restarted from a backup without its lease. A second client got `EIO`; with 0.3.0 it got the lock (one run each).
+- **Why the rest stays:** If no server has recorded the lock, the restored managers and all servers are in the same state as if it had never been granted. So they must grant it again, unless first locks wait for the servers, which is the failed attempt above.

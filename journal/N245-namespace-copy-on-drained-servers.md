@@ -7,3 +7,4 @@
 - **Rejected or failed:** Giving draining servers no copy at all caused [N251](N251-removal-beside-drained-servers.md). Admitting a draining server while it has groups gains little: the groups that have left it take no writes either.
 - **Cost:** Creates and renames wait, like writes, while fewer than `replicas` domains have a running active server.
 - **Test:** `ManagerHistoryTest.DrainedServersTakeNoChangeOfTheNamespace`. `ShutdownMovesNoNamespaceCopyOntoDrainedServers` recovers after such a shutdown.
+- **On the real programs:** Beside two drained servers, `mv` timed out, and a recovery without them restored every name. 0.3.0 acknowledged the `mv`, and the recovery undid it (one run each).

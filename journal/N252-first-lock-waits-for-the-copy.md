@@ -4,4 +4,4 @@
 - **Symptom:** `flock(LOCK_NB)` took 5 s instead of 0.3 s beside a frozen disk, or after a server's death with 400,000 files. By reading, it reaches the timeout at about 8 million files.
 - **Cause:** The grant waits for the flush without a limit, and the flush includes the new copy.
 - **Attempts:** None. The former limit of 250 ms allowed two holders, which is worse.
-- **Test:** No expected failure. `LeaseTest.FirstLockWaitsUntilServersHaveRecordedIt` shows the wait.
+- **Test:** `LeaseTest.KnownFailureFirstLockWaitsForARewriteOfTheNamespaceCopy`.

@@ -20,16 +20,6 @@ Task<Status> close_file(Client& session, ldfs_file& file, Duration timeout) {
   co_return status;
 }
 
-// Returns the result of the task `make_call(client, options)`.
-template <typename MakeCall>
-auto run_file_call(ldfs_file* file, MakeCall make_call) {
-  const TimePoint start_time = std::chrono::steady_clock::now();
-  return run_call(file, [&](Client& session, Duration timeout) {
-    return file->lock_loss.run_call(start_time, {timeout},
-                                    std::bind_front(make_call, std::ref(session)));
-  });
-}
-
 }  // namespace
 
 extern "C" {

@@ -42,15 +42,15 @@ Task<StatusOr<ldfs_attributes>> read_path_attributes(Client& session, Duration t
 
 // An open file needs neither a manager nor access to its path, so this falls back to the last
 // known attributes.
-Task<StatusOr<ldfs_attributes>> read_file_attributes(Client& session, Duration timeout,
+Task<StatusOr<ldfs_attributes>> read_file_attributes(Client& session, IoOptions options,
                                                      FileHandle& file) {
-  const TimePoint deadline = session.get_clock().now() + timeout;
+  const TimePoint deadline = session.get_clock().now() + options.timeout;
   const auto entry = co_await session.get_namespace().look_up(
-      {std::min(timeout / 2, kOptionalLookupTimeout)},
+      {std::min(options.timeout / 2, kOptionalLookupTimeout)},
       {.base = file.capability.layout.inode, .base_token = file.attributes.token});
   if (entry.ok()) file.attributes = entry->attributes;
-  const auto size =
-      co_await session.get_size({file.capability}, {deadline - session.get_clock().now()});
+  options.timeout = deadline - session.get_clock().now();
+  const auto size = co_await session.get_size(file, std::move(options));
   LDFS_CO_RETURN_IF_ERROR(size.status());
   co_return convert_status(file.attributes, *size);
 }
@@ -99,8 +99,8 @@ int ldfs_lstat(ldfs_client* client, const char* path, ldfs_attributes* attribute
 
 int ldfs_fstat(ldfs_file* file, ldfs_attributes* attributes) {
   if (!attributes) return report_null_argument("attributes");
-  const auto result = run_call(file, [&](Client& session, Duration timeout) {
-    return read_file_attributes(session, timeout, file->file);
+  const auto result = run_file_call(file, [&](Client& session, const IoOptions& options) {
+    return read_file_attributes(session, options, file->file);
   });
   if (result.ok()) *attributes = *result;
   return report_path_status(result.status(), "stat", file ? file->file.path : "");

@@ -127,6 +127,7 @@ Task<Status> Launcher::start_member() {
     }
     if (!quorum_status.ok()) continue;
     LDFS_CO_RETURN_IF_ERROR(check_may_join(reports));
+    LDFS_CO_RETURN_IF_ERROR(check_address_is_listed(reports, options_.local.launcher_address));
     co_await sleep_for(runtime_.clock, get_join_delay(reports));
     co_return co_await join_cluster(peer.get_client_url(), *report);
   }
@@ -428,7 +429,8 @@ Task<bool> Launcher::is_leader_reachable(std::string url, Members members) {
   if (!status.ok()) co_return false;
   const auto leader = std::ranges::find(members, status->leader_id, &MemberEntry::id);
   if (leader == members.end()) co_return false;
-  co_return (co_await membership_.get_status(leader->client_url)).ok();
+  if (!(co_await membership_.get_status(leader->client_url)).ok()) co_return false;
+  co_return co_await membership_.is_peer_url_reachable(leader->peer_url);
 }
 
 Task<Launcher::Reports> Launcher::collect_reports() {
@@ -502,7 +504,10 @@ LauncherReport Launcher::make_report() const {
                         .manager_names = {options_.local.name},
                         .removed_names = {removed_names.begin(), removed_names.end()},
                         .origin = directory_.get_origin()};
-  for (const ManagerEndpoints& peer : options_.peers) report.manager_names.push_back(peer.name);
+  for (const ManagerEndpoints& peer : options_.peers) {
+    report.manager_names.push_back(peer.name);
+    report.peer_addresses.push_back(peer.launcher_address);
+  }
   std::ranges::sort(report.manager_names);
   return report;
 }

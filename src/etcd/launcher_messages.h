@@ -27,6 +27,7 @@ struct LauncherReport {
   std::vector<std::string> manager_names;  // Of all configured managers, sorted.
   std::vector<std::string> removed_names;  // Of those that an administrator has declared lost.
   DataOrigin origin;
+  std::vector<std::string> peer_addresses;  // Of the other configured managers' launchers.
 
   bool operator==(const LauncherReport&) const = default;
 };

@@ -73,6 +73,12 @@ Task<StatusOr<MemberStatus>> Membership::get_status(std::string url) {
                          .is_learner = response->value("isLearner", false)};
 }
 
+// The peer port serves no JSON method, so it answers with an error.
+Task<bool> Membership::is_peer_url_reachable(std::string peer_url) {
+  const int error_number = get_errno((co_await get_status(std::move(peer_url))).status());
+  co_return error_number != EAGAIN&& error_number != ETIMEDOUT;
+}
+
 Task<StatusOr<std::vector<MemberEntry>>> Membership::list_members(std::string url) {
   LDFS_CO_RETURN_IF_ERROR(co_await check_quorum(url));
   co_return co_await read_applied_members(gateway_, url, kRequestTimeout);

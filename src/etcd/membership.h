@@ -35,6 +35,7 @@ class Membership {
   Task<Status> check_quorum(std::string url);
   // A member answers once it has applied an entry that it proposed after its start.
   Task<StatusOr<MemberStatus>> get_status(std::string url);
+  Task<bool> is_peer_url_reachable(std::string peer_url);
   // Includes every change that was committed before the call.
   Task<StatusOr<std::vector<MemberEntry>>> list_members(std::string url);
   // Returns all members, including the new one.

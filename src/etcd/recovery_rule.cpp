@@ -117,6 +117,20 @@ Status check_may_join(std::span<const LauncherReport> reports) {
   return check_same_managers(reports);
 }
 
+Status check_address_is_listed(std::span<const LauncherReport> reports,
+                               const std::string& launcher_address) {
+  for (const LauncherReport& report : reports) {
+    if (report.phase == Phase::kRunning &&
+        absl::c_linear_search(report.peer_addresses, launcher_address)) {
+      return OkStatus();
+    }
+  }
+  return make_error(EAGAIN,
+                    "the running managers have another address for {}; stop it if it was replaced, "
+                    "or else restart them with its cluster.toml",
+                    reports.front().name);
+}
+
 bool is_only_cluster(std::span<const LauncherReport> reports) {
   const LauncherReport& local = reports.front();
   return reports.size() == local.manager_names.size() &&

@@ -10,7 +10,6 @@ static_assert(static_cast<int>(ServerMode::kDraining) == 1 &&
 StoredServer convert_to_stored(const ServerRecord& server) {
   StoredServer stored = convert_to_stored(server.entry);
   stored.mode = static_cast<uint8_t>(server.mode);
-  stored.disk_id = server.disk_id;
   return stored;
 }
 
@@ -39,9 +38,9 @@ ServerRecord convert_from_stored(const StoredServer& server) {
                     .revision = server.revision,
                     .name = server.name,
                     .address = server.address,
-                    .failure_domain = server.failure_domain},
-          .mode = static_cast<ServerMode>(server.mode),
-          .disk_id = server.disk_id};
+                    .failure_domain = server.failure_domain,
+                    .disk_id = server.disk_id},
+          .mode = static_cast<ServerMode>(server.mode)};
 }
 
 TargetTable convert_from_stored(const StoredTargetTable& table) {

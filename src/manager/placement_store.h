@@ -15,7 +15,6 @@ namespace ldfs {
 struct ServerRecord {
   ServerEntry entry;
   ServerMode mode = ServerMode::kActive;
-  DiskId disk_id = 0;  // At the last registration.
 };
 
 struct PlacementState {

@@ -22,19 +22,19 @@ Status check_registration(const RegisterServerRequest& request) {
 }
 
 bool matches_record(const RegisterServerRequest& request, const ServerRecord& record) {
-  return request.address == record.entry.address && request.disk_id == record.disk_id &&
+  return request.address == record.entry.address && request.disk_id == record.entry.disk_id &&
          request.failure_domain == record.entry.failure_domain;
 }
 
 ServerRecord update_record(ServerRecord record, const RegisterServerRequest& request) {
   // A new disk under a removed server's name is its replacement.
-  if (record.mode == ServerMode::kRemoved && record.disk_id != request.disk_id) {
+  if (record.mode == ServerMode::kRemoved && record.entry.disk_id != request.disk_id) {
     record.mode = ServerMode::kActive;
   }
   record.entry.name = request.name;
   record.entry.address = request.address;
   record.entry.failure_domain = request.failure_domain;
-  record.disk_id = request.disk_id;
+  record.entry.disk_id = request.disk_id;
   return record;
 }
 
@@ -192,9 +192,9 @@ Task<StatusOr<EmptyReply>> ServerRegistry::set_server_mode(SetServerModeRequest 
     co_await monitor_.poll_all_servers();
     LDFS_CO_RETURN_IF_ERROR(
         check_mode_change(state, monitor_.get_view(), stored->entry.id, request));
-    const Status status = co_await store_.commit(
-        {.server = ServerRecord{stored->entry, request.mode, stored->disk_id},
-         .servers_unchanged_since = state.map.get_revision()});
+    const Status status =
+        co_await store_.commit({.server = ServerRecord{stored->entry, request.mode},
+                                .servers_unchanged_since = state.map.get_revision()});
     if (status.ok()) co_return EmptyReply{};
     if (get_errno(status) != ESTALE) co_return status;
   }

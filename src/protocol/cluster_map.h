@@ -15,6 +15,7 @@ struct ServerEntry {
   std::string name;
   std::string address;
   std::string failure_domain;
+  DiskId disk_id = 0;  // Of its last registration.
 };
 
 inline constexpr uint32_t kMaxShardCount = 32;

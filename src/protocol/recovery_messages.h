@@ -94,7 +94,8 @@ struct RemoveNamespaceCopiesRequest {
   NamespaceCopyId first_retained_id;
 };
 
-// Durably adds `record` to the recovery journal.
+// Durably adds `record` to the recovery journal. Only that of a recovery has deleted inodes; on a
+// full file system, it suffices that those are durable.
 struct AddRecoveryRecordRequest {
   static constexpr MessageType kType = MessageType::kAddRecoveryRecord;
   using Reply = EmptyReply;

@@ -39,7 +39,8 @@ StoredServer convert_to_stored(const ServerEntry& server) {
           .revision = server.revision,
           .name = server.name,
           .address = server.address,
-          .failure_domain = server.failure_domain};
+          .failure_domain = server.failure_domain,
+          .disk_id = server.disk_id};
 }
 
 StoredGroup convert_to_stored(const GroupEntry& group) { return convert_group<StoredGroup>(group); }

@@ -18,10 +18,24 @@ import pytest
 
 from harness.build import LDFS_PROGRAM
 from harness.cluster import set_config_value
-from harness.process import wait_until
+from harness.process import DEFAULT_TIMEOUT, wait_until
 
 MIB = 1 << 20
 SHORT_LEASE_SECONDS = 4
+# Pauses with a lock, and exits with the errno of the next ldfs_fstat.
+PAUSED_FSTAT_SCRIPT = """
+import ctypes, fcntl, os, signal, sys
+from pathlib import Path
+from harness.client import Client, call_function
+client = Client(Path(sys.argv[1]))
+file = client.open("/file")
+file.flock(fcntl.LOCK_EX)
+os.kill(os.getpid(), signal.SIGSTOP)
+try:
+    call_function("ldfs_fstat", file.handle, ctypes.create_string_buffer(256))
+except OSError as error:
+    os._exit(error.errno)
+"""
 # Takes a lock without waiting, and exits with the errno.
 TRY_LOCK_SCRIPT = """
 import fcntl, sys
@@ -137,6 +151,22 @@ def test_exit_without_close_releases_the_lock(cluster):
     test_directory = Path(__file__).parent
     assert run_script(EXIT_SCRIPT, test_directory, cluster.config_path) == 0
     cluster.connect().open("/file", os.O_RDONLY).flock(fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_c_api_fstat_reports_a_lost_lock(short_lease_cluster):
+    cluster = short_lease_cluster
+    command = [sys.executable, "-c", PAUSED_FSTAT_SCRIPT, cluster.config_path]
+    with subprocess.Popen(command, cwd=Path(__file__).parent) as holder:
+        try:
+            wait_until(
+                lambda: os.waitid(os.P_PID, holder.pid, os.WSTOPPED | os.WNOHANG),
+                "the holder has paused",
+            )
+            cluster.connect().open("/file").flock(fcntl.LOCK_EX)
+            holder.send_signal(signal.SIGCONT)
+            assert holder.wait(DEFAULT_TIMEOUT) == errno.ENOLCK
+        finally:
+            holder.kill()
 
 
 def test_paused_mount_loses_its_lock_and_its_unlinked_file(short_lease_cluster, start_mount):

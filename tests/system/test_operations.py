@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import shutil
 import subprocess
 import tomllib
@@ -176,6 +177,26 @@ def test_replace_a_manager(site, has_new_address):
         if has_new_address:
             site.distribute_manager_list("manager-0", "manager-2")
         site.wait_until_settled()
+    site.kill("manager-0")
+    site.check_contents()
+
+
+def test_previous_host_of_a_replaced_manager_does_not_join(site):
+    site.stop("manager-1")
+    previous_name = "manager-previous"
+    site.initialize(*format_managers(1, 4, 3))
+    previous_directory = (site.directory / "manager-1").rename(site.directory.parent / "previous")
+    site.deploy("manager-1")
+    site.distribute_manager_list("manager-0", "manager-2")
+    site.wait_until_settled()
+    (previous_directory / "log").unlink()
+    previous_directory.rename(site.directory / previous_name)
+    site.start(previous_name)
+    wait_until(
+        lambda: re.search("joining|another address", site.read_log(previous_name)),
+        "the previous host joins or is refused",
+    )
+    assert "joining" not in site.read_log(previous_name)
     site.kill("manager-0")
     site.check_contents()
 

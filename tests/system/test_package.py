@@ -7,7 +7,9 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness.build import BUILD_DIRECTORY
+import pytest
+
+from harness.build import BUILD_DIRECTORY, REPOSITORY_ROOT
 from harness.process import DEFAULT_TIMEOUT
 
 PROGRAM = r"""
@@ -115,3 +117,13 @@ def test_the_package_runs_the_main_job_without_root():
             assert all(path.startswith(root) and Path(path).exists() for path in paths)
         finally:
             installation.run_shell("ldfs cluster down demo")
+
+
+@pytest.mark.parametrize("exists", [False, True])
+def test_server_package_creates_the_state_directory(tmp_path, exists):
+    directory = tmp_path if exists else tmp_path / "ldfs"
+    script = (REPOSITORY_ROOT / "packaging/server/postinst").read_text()
+    mocks = 'adduser() { :; }; systemctl() { :; }; install() { echo "$@"; }\n'
+    command = ["sh", "-c", mocks + script.replace("/var/lib/ldfs", str(directory))]
+    output = subprocess.check_output([*command, "postinst", "configure"], text=True, timeout=60)
+    assert output == ("" if exists else f"-d -o ldfs -g ldfs {directory}\n")

@@ -60,7 +60,7 @@ bool excludes_other_managers(const PlacementState& state, uint32_t replicas,
                              absl::FunctionRef<bool(ServerId)> is_included) {
   std::set<std::string_view> included_domains;
   std::set<std::string_view> other_domains;
-  for (const auto& [entry, mode, disk_id] : state.servers) {
+  for (const auto& [entry, mode] : state.servers) {
     if (mode == ServerMode::kRemoved) continue;
     (is_included(entry.id) ? included_domains : other_domains).insert(entry.failure_domain);
     if (included_domains.size() >= replicas) return true;
@@ -153,12 +153,12 @@ std::vector<std::string> HistoryGuard::list_awaited_servers(const DiskReports& r
                                                             Ballot min_ballot) const {
   std::vector<std::string> names;
   std::set<std::string_view> domains;
-  for (const auto& [entry, mode, disk_id] : state_.servers) {
+  for (const auto& [entry, mode] : state_.servers) {
     const auto report = reports.find(entry.name);
     // A recovery may not know the disk id of a server that it omitted. A server that has started
     // on an unmounted disk has registered the empty directory, and then returns with the original.
     const bool is_present = report != reports.end() &&
-                            (report->second.disk_id == disk_id || disk_id == 0 ||
+                            (report->second.disk_id == entry.disk_id || entry.disk_id == 0 ||
                              has_been_registered(report->second.positions)) &&
                             has_ballot(report->second.positions, min_ballot);
     if (is_present || mode == ServerMode::kRemoved) continue;
@@ -202,7 +202,7 @@ std::vector<Problem> HistoryGuard::list_problems() const {
   std::vector<Problem> problems;
   if (state_.is_rolled_back) return problems;
   std::vector<std::string> names;
-  for (const auto& [entry, mode, disk_id] : state_.servers) {
+  for (const auto& [entry, mode] : state_.servers) {
     if (mode != ServerMode::kRemoved && refused_names_.contains(entry.name)) {
       names.push_back(entry.name);
     }

@@ -118,12 +118,14 @@ StatusOr<std::vector<ServerRecord>> rebuild_servers(const CollectedState& collec
     if (id != servers.size()) break;
     if (collected.image && id < collected.image->commit.servers.size()) {
       const StoredServer& copied = collected.image->commit.servers[id];
-      std::tie(server.mode, server.disk_id) = std::tie(copied.mode, copied.disk_id);
+      server.mode = copied.mode;
+      if (server.disk_id == 0 || copied.revision >= server.revision)
+        server.disk_id = copied.disk_id;
     }
     ServerRecord& record = servers.emplace_back(convert_from_stored(server));
     const auto disk = collected.disks.find(server.name);
     if (disk == collected.disks.end() || !disk->second.is_complete()) continue;
-    if (std::exchange(record.disk_id, disk->second.disk_id) != record.disk_id &&
+    if (std::exchange(record.entry.disk_id, disk->second.disk_id) != record.entry.disk_id &&
         record.mode == ServerMode::kRemoved) {
       record.mode = ServerMode::kActive;
     }
@@ -141,7 +143,7 @@ StatusOr<PlacementState> rebuild_placement(const CollectedState& collected,
   MapDelta map{.revision = collected.map_revision + kRevisionMargin};
   std::set<ServerId> present_servers;
   std::map<GroupId, std::vector<GroupCopy>> copies;
-  for (const auto& [entry, mode, disk_id] : *servers) {
+  for (const auto& [entry, mode] : *servers) {
     const auto disk = collected.disks.find(entry.name);
     if (disk == collected.disks.end()) continue;
     present_servers.insert(entry.id);
@@ -151,7 +153,7 @@ StatusOr<PlacementState> rebuild_placement(const CollectedState& collected,
       if (!group_copies.empty() && group_copies.back().member.server == entry.id) {
         group_copies.pop_back();
       }
-      group_copies.push_back({{entry.id, 0, disk_id}, &contents});
+      group_copies.push_back({{entry.id, 0, entry.disk_id}, &contents});
     }
   }
 

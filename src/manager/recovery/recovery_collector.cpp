@@ -131,6 +131,11 @@ Task<Status> RecoveryCollector::read_report(Source& source) {
     co_await sleep_for(runtime_.clock, 0s);
   }
   state_.map_revision = std::max(state_.map_revision, report->position.revisions.map_revision);
+  // On a full file system, only the history shows the revision of a previous recovery.
+  for (const ManagerRun& run : report->history.runs) {
+    if (run.end == ManagerRun().end) continue;
+    state_.map_revision = std::max(state_.map_revision, run.end.map_revision);
+  }
   disk.positions.push_back(report->position);
   histories_.try_emplace(report->history.ballot, report->history);
   // The shard has reconnected or restarted, and the new report replaces its list of copies.
@@ -230,8 +235,8 @@ Status RecoveryCollector::check_servers() {
                     absl::StrJoin(missing_names, ", "));
 }
 
-// A server that answers from an empty directory, as with an unmounted disk, is as absent as one
-// that is down.
+// A server that answers from an empty directory, as with an unmounted disk, or from a superseded
+// one, is as absent as one that is down.
 Status RecoveryCollector::check_disks(const std::set<std::string>& removed_names) {
   const NamespaceImage* image = find_image();
   std::map<ServerId, std::set<DiskId>> member_disks;
@@ -246,6 +251,8 @@ Status RecoveryCollector::check_disks(const std::set<std::string>& removed_names
     if (removed_names.contains(server.name)) continue;
     if (const auto found = state_.disks.find(server.name); found != state_.disks.end()) {
       const CollectedDisk& disk = found->second;
+      // The last registered disk may have the newest copy of the namespace, even without a group.
+      if (server.disk_id != 0) member_disks[id].insert(server.disk_id);
       member_disks[id].erase(disk.disk_id);
       // A server may lose power between its registration and its first map.
       const bool is_expected = image == nullptr || id >= image->commit.servers.size() ||

@@ -155,8 +155,14 @@ Task<> RecoveryService::delete_inodes(InodeSet inodes) {
 }
 
 Task<StatusOr<EmptyReply>> RecoveryService::handle(AddRecoveryRecordRequest request) {
+  InodeSet inodes;
+  for (const auto& [begin, end] : request.record.deleted_inodes) inodes.insert({begin, end});
   journal_.add_record(std::move(request.record));
-  LDFS_CO_RETURN_IF_ERROR(co_await journal_.sync());
+  const Status status = co_await journal_.sync();
+  if (status.ok()) co_return EmptyReply{};
+  if (inodes.empty()) co_return status;
+  const InodeSet recorded_inodes = co_await deletion_reserve_.record_deletions(inodes);
+  if (!inodes.subtract(recorded_inodes).empty()) co_return status;
   co_return EmptyReply{};
 }
 

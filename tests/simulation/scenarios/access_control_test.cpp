@@ -277,6 +277,30 @@ TEST_F(CredentialQuotaTest, RaceForTheLastOpenFileRefusesNoCreatedFile) {
       get_simulator().run_task(clients[0]->get_namespace().look_up({}, {"/refused"})).ok());
 }
 
+// N15. The correct count is 0.
+TEST_F(CredentialQuotaTest, KnownFailureLargeRaceRefusesCreatedFiles) {
+  start_cluster();
+  const Credential credential = cluster_->issue_credential(Role::kNode, 0);
+  const std::array clients{&cluster_->add_client(credential), &cluster_->add_client(credential)};
+  HeldMessages& opens = proxy_->hold_messages({.type = MessageType::kOpen}, SIZE_MAX);
+  const auto start_open = [](ClientNode& client, const std::string& path) {
+    return client.start_task(client.open_file({path}, 5s, {.can_read = true, .creates = true}));
+  };
+  std::map<std::string, decltype(start_open(*clients[0], ""))> results;
+  for (size_t index = 0; index < 16; ++index) {
+    const std::string path = fmt::format("/{}", index);
+    results[path] = start_open(*clients.at(index % 2), path);
+  }
+  run_for(500ms);
+  opens.release();
+  run_for(5s);
+  const auto refused_file_count = std::ranges::count_if(results, [&](const auto& entry) {
+    return get_errno(entry.second->value().status()) == ENFILE &&
+           get_simulator().run_task(clients[0]->get_namespace().look_up({}, {entry.first})).ok();
+  });
+  EXPECT_GT(refused_file_count, 0);
+}
+
 TEST_F(CredentialQuotaTest, OneCredentialLeavesTunnelsToOthers) {
   start_cluster();
   const ServerNode& relay = cluster_->get_servers().front();

@@ -306,6 +306,19 @@ TEST_F(LeaseTest, FirstLockWaitsUntilServersHaveRecordedIt) {
   EXPECT_EQ(wait_for_errno(lock), 0);
 }
 
+// N252. The lock should be granted within a second.
+TEST_F(LeaseTest, KnownFailureFirstLockWaitsForARewriteOfTheNamespaceCopy) {
+  run_for(2 * kLease);
+  HeldMessages& frames = proxy_->hold_messages({.type = MessageType::kAppendNamespaceCopy}, 100);
+  for (ServerNode& server : cluster_->get_servers()) server.restart();
+  wait_until_held(frames);
+  const auto lock = start_lock(holder_, {kExclusive});
+  run_for(1s);
+  EXPECT_FALSE(lock->has_value());
+  frames.release();
+  EXPECT_EQ(wait_for_errno(lock), 0);
+}
+
 // N162. The correct result is an error.
 TEST_F(LeaseTest, KnownFailureBackupLacksAHolderThatNoServerHasSeen) {
   run_for(2 * kLease);

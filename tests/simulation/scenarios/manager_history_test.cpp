@@ -809,6 +809,62 @@ TEST_F(ManagerHistoryTest, StatusNamesAnOmittedServerThatARecoveryRefuses) {
   EXPECT_TRUE(is_stored(write));
 }
 
+// No group's entry names the disks that have the rename, so only the servers' entries show them.
+TEST_F(ManagerHistoryTest, RecoveryCountsASupersededDiskAsAbsent) {
+  std::map<size_t, DiskSnapshot> old_disks;
+  for (const size_t index : {0, 1}) {
+    old_disks.emplace(index, get_server(index).get_disk().take_snapshot());
+    replace_disk(index);
+    run_for(5s);
+    require_ok(cluster_->wait_until_healthy());
+  }
+  for (const size_t index : {2, 3}) {
+    proxy_->hold_messages(
+        {.type = MessageType::kAppendNamespaceCopy, .destination = &get_server(index)}, SIZE_MAX);
+  }
+  require_ok(get_simulator().run_task(get_names().rename_entry({}, {kPath}, {"/new"})));
+  for (const size_t index : {0, 1}) {
+    get_server(index).kill();
+    run_for(20s);
+  }
+  lose_manager_data(*cluster_);
+  const DiskSnapshot current_disk = get_server(0).get_disk().take_snapshot();
+  for (const auto& [index, disk] : old_disks) {
+    get_server(index).get_disk().restore_snapshot(disk);
+    get_server(index).start();
+  }
+  ASSERT_THAT(get_message(recover_managers(*cluster_).status()),
+              HasSubstr("disks: server-0, server-1;"));
+  get_server(0).kill();
+  get_server(0).get_disk().restore_snapshot(current_disk);
+  get_server(0).start();
+  run_recovery();
+  EXPECT_EQ(look_up("/new"), 0);
+}
+
+TEST_F(ManagerHistoryTest, RecoveriesOnFullFileSystemsRepeatNoInodeOrRevision) {
+  const Mutation write = write_range(open_file());
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.get_disk().get_options().capacity = 0;
+  }
+  RecoveredState previous{};
+  // The first rounds use up the journals' preallocated space.
+  for (int round = 0; round < 12; ++round) {
+    lose_manager_data(*cluster_);
+    for (ServerNode& server : cluster_->get_servers()) server.restart();
+    const StatusOr<RecoveredState> state = recover_managers(*cluster_);
+    ASSERT_EQ(state.status(), OkStatus()) << round;
+    EXPECT_GT(state->names.boundary_inode, previous.names.boundary_inode);
+    EXPECT_GT(state->map_revision, previous.map_revision);
+    previous = *state;
+  }
+  EXPECT_EQ(look_up(kPath), 0);
+  EXPECT_TRUE(is_stored(write));
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
+  }
+}
+
 TEST_F(ManagerHistoryTest, RecoveryCountsAnEmptyDiskAsAbsent) {
   lose_manager_data(*cluster_);
   for (const size_t index : {0, 1}) replace_disk(index);

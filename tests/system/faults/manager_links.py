@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from faults.hosts import Configuration, IsolatedCluster
@@ -20,6 +21,7 @@ from harness.metrics import scrape_metrics
 from harness.process import wait_until
 
 DNS_HEADER_SIZE = 12
+ETCD_PEER_PORT = "7403"
 
 
 class NameServer:
@@ -91,7 +93,7 @@ def start_with_slow_name_server(cluster: IsolatedCluster) -> None:
     name_server.delay_seconds = 0
 
 
-def cut_link_to_leader(cluster: IsolatedCluster) -> None:
+def cut_link_to_leader(cluster: IsolatedCluster, ports: str = "") -> None:
     def is_leader(name: str) -> bool:
         status = call_etcd(cluster.directory / name, "maintenance/status")
         return bool(status.get("leader") == status["header"]["member_id"])
@@ -103,7 +105,8 @@ def cut_link_to_leader(cluster: IsolatedCluster) -> None:
     cluster.wait_until_health()
     leader = wait_until(lambda: list(filter(is_leader, MANAGERS)), "etcd has a leader")[0]
     follower, other = (name for name in MANAGERS if name != leader)
-    cluster.network.drop_packets("leader", [(leader, follower), (follower, leader)])
+    links = [(leader, follower), (follower, leader)]
+    cluster.network.drop_packets("leader", links, destination_ports=ports)
     cluster.network.drop_packets("other", [(other, follower), (follower, other)])
     wait_until(lambda: not is_ready(follower), "the follower reports that it does not serve")
     cluster.network.remove_rule("other")
@@ -112,15 +115,21 @@ def cut_link_to_leader(cluster: IsolatedCluster) -> None:
     wait_until(lambda: is_ready(follower), "the follower serves")
 
 
+def filter_peer_port(cluster: IsolatedCluster) -> None:
+    cut_link_to_leader(cluster, ETCD_PEER_PORT)
+
+
 def main() -> None:
     trial, directory = sys.argv[1:]
     cluster = IsolatedCluster(Path(directory), Configuration(2, "forward", False, "mixed"))
     try:
-        {
+        trials: dict[str, Callable[[IsolatedCluster], None]] = {
             "silent_name_server": start_with_silent_name_server,
             "slow_name_server": start_with_slow_name_server,
             "leader_link": cut_link_to_leader,
-        }[trial](cluster)
+            "leader_peer_port": filter_peer_port,
+        }
+        trials[trial](cluster)
         create_file(cluster, "/file")
         check_files(cluster, "/file")
         assert not any("damaged" in cluster.read_log(name) for name in MANAGERS)

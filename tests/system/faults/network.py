@@ -55,8 +55,10 @@ class Network:
         links: Iterable[tuple[str, str]],
         min_size: int = 0,
         percentage: int = 100,
+        destination_ports: str = "",
     ) -> None:
         """Silently drop packets of at least `min_size` bytes from each link's first host."""
+        port_filter = f" tcp dport {destination_ports}" if destination_ports else ""
         pairs = ", ".join(
             f"{self.addresses[source]} . {self.addresses[destination]}"
             for source, destination in links
@@ -64,7 +66,7 @@ class Network:
         commands = [
             f"add table ip {rule_name}",
             f"add chain ip {rule_name} links {{ type filter hook forward priority 0; }}",
-            f"add rule ip {rule_name} links ip saddr . ip daddr {{ {pairs} }}"
+            f"add rule ip {rule_name} links ip saddr . ip daddr {{ {pairs} }}{port_filter}"
             f" meta length >= {min_size} numgen random mod 100 <= {percentage - 1} drop",
         ]
         run_script(["/usr/sbin/nft", "-f", "-"], commands)
