@@ -6,7 +6,8 @@
 and such a call rightly replaces the writes of the pause.
 
 **Fix.** For a call of over 1 s, the recorder also logs when the call first waited in the library. That time comes from the event loop, not from the ordering rules under test.
+The rule also covers truncates, and calls that returned an error.
 
-**Limit.** A call is still exempt if the pause precedes its first wait, or if the thread that renews the lease has started it.
+**Limit.** A call is still exempt if its client was killed, if the pause precedes its first wait, or if the thread that renews the lease has started it.
 
-**Test.** `CheckerTest.P3PausedWrite*`, `PlantedBugTest.PausedWriterReplacesAYoungerWrite` and `test_paused_clients_replace_no_younger_write`.
+**Test.** `CheckerTest.P3Paused*`, `PlantedBugTest.PausedWriterReplacesAYoungerWrite` and `test_paused_clients_replace_no_younger_write`.

@@ -10,14 +10,15 @@ std::vector<Interval<Duration>> list_protected_intervals(const History& history,
                                                          const Operation& write, ByteRange stripe,
                                                          std::optional<Duration> max_delay) {
   std::vector<Interval<Duration>> intervals;
+  // This also holds for a truncate, and for a call that failed.
+  if (max_delay && write.max_start)
+    intervals.push_back({*write.max_start + std::max(*max_delay, kMaxOvertakingTime), kNever});
   if (write.kind != OperationKind::kWrite) return intervals;
   const auto [first, last] = history.retried_pieces.equal_range(get_pattern(write.tag));
   for (const auto& [pattern, piece] : std::ranges::subrange(first, last)) {
     if (piece.range.overlaps(stripe)) intervals.push_back({piece.failover_time, kNever});
   }
   if (!max_delay || write.error != 0) return intervals;
-  if (write.max_start)
-    intervals.push_back({*write.max_start + std::max(*max_delay, kMaxOvertakingTime), kNever});
   // Two calls that wait for the same server start or end together. If a call lies well inside
   // another, the stripe had a working primary that the first attempt of the other did not reach.
   if (write.elapsed > 2 * *max_delay && write.end - write.start - write.elapsed < *max_delay / 2) {

@@ -233,6 +233,26 @@ TEST_F(CheckerTest, P3PausedWriteReplacesNoWriteThatFollowedItsStartInTheLibrary
   expect_violation(kStaleRetry);
 }
 
+TEST_F(CheckerTest, P3PausedWriteThatFailsReplacesNoYoungerWrite) {
+  options_.max_delay = 1s;
+  add_write({1, 10}, kA, {0, 100}, ETIMEDOUT).max_start = 1s;
+  add_write({4, 5}, kB, {0, 100});
+  add_read({11, 12}, {0, 100}, {{kA, 100}});
+  expect_violation(kStaleRetry);
+}
+
+TEST_F(CheckerTest, P3PausedTruncateCutsNoYoungerWrite) {
+  options_.max_delay = 1s;
+  add_truncate({1, 10}, 0);
+  history_.operations.front().max_start = 1s;
+  add_write({4, 5}, kB, {0, 100});
+  add_read({11, 12}, {0, 100}, {});
+  expect_violation(kStaleRetry);
+  add_truncate({6, 7}, 0);
+  add_read({11, 12}, {0, 100}, {});
+  EXPECT_EQ(get_report(), "");
+}
+
 TEST_F(CheckerTest, P4EstaleNeedsAFailure) {
   add_write({1, 2}, kA, {0, 100}, ESTALE);
   EXPECT_EQ(get_report(), "");
