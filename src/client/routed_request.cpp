@@ -36,7 +36,8 @@ Task<Status> RoutedRequest::wait_for_primary() {
       select_primary();
       co_return OkStatus();
     }
-    if (const Status status = has_waited ? pool.check_credential() : OkStatus(); !status.ok()) {
+    if (const Status status = has_waited ? pool.check_credential(server) : OkStatus();
+        !status.ok()) {
       // EACCES would promise that nothing was written.
       co_return make_status(EIO, get_message(status));
     }

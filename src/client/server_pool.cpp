@@ -33,6 +33,20 @@ ServerPool::~ServerPool() {
   }
 }
 
+Status ServerPool::check_credential(std::optional<ServerId> primary) const {
+  const auto is_rejected = [](const Link& link) {
+    return get_errno(link.last_failure) == EKEYREJECTED;
+  };
+  const auto is_accepted = [](const Link& link) {
+    return link.connection && link.connection->is_established();
+  };
+  if (primary && is_rejected(links_[*primary])) return links_[*primary].last_failure;
+  const auto rejected = std::ranges::find_if(links_, is_rejected);
+  return rejected == links_.end() || std::ranges::any_of(links_, is_accepted)
+             ? OkStatus()
+             : rejected->last_failure;
+}
+
 std::string ServerPool::describe_server(ServerId server) const {
   return fmt::format("server {:?} at {}", links_[server].name, links_[server].address);
 }

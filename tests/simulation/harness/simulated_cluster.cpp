@@ -98,10 +98,13 @@ ClientNode& SimulatedCluster::add_client(std::optional<Credential> credential) {
                                           options_.client_loop_count));
 }
 
-Credential SimulatedCluster::issue_credential(Role role, uint32_t uid) {
-  return ldfs::issue_credential(
-      cluster_key_,
-      {.credential_id = ++last_credential_id_, .role = role, .uid = uid, .gids = {uid}});
+Credential SimulatedCluster::issue_credential(Role role, uint32_t uid,
+                                              std::optional<Duration> expiry_time) {
+  return ldfs::issue_credential(cluster_key_, {.credential_id = ++last_credential_id_,
+                                               .role = role,
+                                               .uid = uid,
+                                               .gids = {uid},
+                                               .expiry_time = expiry_time});
 }
 
 Status SimulatedCluster::wait_for_status(absl::FunctionRef<bool(const ClusterStatus&)> condition,

@@ -46,7 +46,8 @@ class SimulatedCluster {
   // Both start the node.
   ServerNode& add_server();
   ClientNode& add_client(std::optional<Credential> credential = std::nullopt);
-  Credential issue_credential(Role role, uint32_t uid);
+  Credential issue_credential(Role role, uint32_t uid,
+                              std::optional<Duration> expiry_time = std::nullopt);
 
   // The administrator's requests come from a host of their own, which has no faults.
   template <typename Request>

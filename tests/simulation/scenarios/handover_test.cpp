@@ -151,6 +151,28 @@ TEST_F(StaleRouteTest, FailoverBeforeTheCallDoesNotMakeAPieceLate) {
   check_overtaken_write_succeeds(file_a);
 }
 
+TEST_F(StaleRouteTest, WrongClockOfAnotherServerFailsNoWriteThatWaitsForAFailover) {
+  open_file();
+  ServerNode& primary = find_member(0);
+  const Duration expiry_time = primary.get_clock().get_wall_time().time_since_epoch() + 24h;
+  ClientNode& client =
+      cluster_->add_client(cluster_->issue_credential(Role::kUser, 0, expiry_time));
+  const ClientFile file =
+      get_simulator().run_task(client.open_file({kPath}, kTimeout, {.can_write = true})).value();
+  const auto other = std::ranges::find_if(cluster_->get_servers(), [&](const ServerNode& server) {
+    return &server != &primary && &server != &find_member(1);
+  });
+  other->get_clock().step_wall_time(48h);
+  run_for(2s);
+  primary.kill();
+  EXPECT_EQ(wait_for_result(start_write(file)), 0);
+
+  for (ServerNode& server : cluster_->get_servers()) server.get_clock().step_wall_time(48h);
+  run_for(2s);
+  find_member(0).kill();
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(wait_for_result(start_write(file)), EIO);
+}
+
 // An expected failure (K31). The correct delay is that of a failover, under 1 s.
 TEST_F(StaleRouteTest, KnownFailurePowerLossAfterTheLastHandoverDelaysAWriteBySeconds) {
   const ClientFile file = open_file();

@@ -1,0 +1,15 @@
+# N269: one server's wrong clock failed requests for other servers
+
+**Found by.** An independent reading of the client; reproduced in the simulator.
+
+**Symptom.** One server's wall clock was past the expiry of a valid credential. A write that waited for the failover of another server got `EIO`.
+
+**Cause.** A rejection by any server failed each request that waited for a primary.
+
+**Fix.** It does so only if it comes from the request's primary, or if no server has an established connection with the client.
+
+**What remains.** Each node judges the expiry by its own clock, as docs/access-control.md says. So requests to that node still fail.
+
+**Cost.** If a credential is revoked while a server is paused, the requests for that server wait for its failover or their timeout.
+
+**Test.** `StaleRouteTest.WrongClockOfAnotherServerFailsNoWriteThatWaitsForAFailover`.
