@@ -11,4 +11,7 @@ the primary cannot tell whether an unanswered attempt was applied, and applying 
 equal its own ([N213](N213-equal-bytes.md)). A writer without read permission still gets `ESTALE`, because that comparison would tell it what the file contains.
 So does an append, whose offset is unknown, and a write that has been replaced since.
 
-**Test.** `ExpiredEntryTest.ResendOfASoleWriterSucceeds`, with a lifetime of 1 s.
+**No fix is possible** for the append with a bounded table. Another client may have appended equal bytes, so the file's contents do not tell an applied attempt from a lost one.
+Success could then lose the record, and a second application could duplicate it.
+
+**Test.** `ExpiredEntryTest.ResendOfASoleWriterSucceeds`, with a lifetime of 1 s. `KnownFailureResendOfAStoredAppendFails` shows the append.

@@ -9,6 +9,9 @@
 **Fix.** Before it reports `ESTALE`, the client sends the piece once more, with `accepts_equal_bytes`. The primary appends it if each byte above
 its fence is data that equals the payload's.
 
+An independent test found that one differing byte failed all overtaken ranges of a list in its stripe. The primary's refusal now names the ranges that differ
+or have been truncated, and the client sends the others again.
+
 **Rejected designs.**
 
 - Success without a record: the delayed piece of a failed call would meet no conflict in the other bytes, and replace them (P5).
@@ -18,6 +21,9 @@ its fence is data that equals the payload's.
 
 **Failed attempt.** The refused ranges of a list first used the fence that the piece had raised for its other ranges. `RangesOfAListAreCompared` showed them replacing a younger write.
 
-**Cost.** An overtaken piece sends its payload once more, and the primary reads its range. The refused ranges of one piece of a list succeed only together.
+**Cost.** An overtaken piece sends its payload once more, and the primary reads its range. A piece of a list is sent up to four times more.
 
-**Test.** `EqualBytesTest`, `AccessControlTest.ComparisonWithStoredBytesNeedsReadPermission` and `test_long_writes.py`.
+**What remains.** The overtaken ranges of a stripe fail together if each of four comparisons finds a new difference. So they do if there are over 16,384, or if their
+bounds do not fit in the frame beside the payload, which takes over 3.6 MiB. Without these limits a contended piece could be sent once for each of its ranges.
+
+**Test.** `EqualBytesTest`, `AccessControlTest.ComparisonWithStoredBytesNeedsReadPermission` and `test_long_writes.py`. `EqualBytesTest.KnownFailure*` shows the first limit.

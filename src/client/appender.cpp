@@ -123,7 +123,8 @@ Task<Status> Appender::extend(const Capability& capability, uint64_t size, IoOpt
   }
 }
 
-// The tombstones hide the overhangs below `size` from other appenders.
+// The tombstones hide the overhangs below `size` from other appenders, so a known one is copied
+// first. That changes only bytes below `size`: a delayed truncate would conflict with any other.
 Task<Status> Appender::truncate(const Capability& capability, uint64_t size, IoOptions options) {
   const FileLayout& layout = capability.layout;
   Call call{capability, options, router_.get_clock().now() + options.timeout};
@@ -133,7 +134,12 @@ Task<Status> Appender::truncate(const Capability& capability, uint64_t size, IoO
   if (size > layout.stripe_size) {
     const auto snapshot = co_await sizes_.query_size(capability, call.deadline);
     LDFS_CO_RETURN_IF_ERROR(snapshot.status());
-    if ((*snapshot)->overhang_offset) offsets.insert(*(*snapshot)->overhang_offset);
+    if (const auto offset = (*snapshot)->overhang_offset; offset && *offset < size) {
+      offsets.insert(*offset);
+      const TimePoint now = router_.get_clock().now();
+      co_await try_move_overhang({capability, options, now + (call.deadline - now) / 2}, *offset,
+                                 size);
+    }
     offsets.insert(get_stripe(layout, (*snapshot)->size).end);  // Of an append in flight.
     options.timeout = call.deadline - router_.get_clock().now();
   }
@@ -156,8 +162,8 @@ Task<Status> Appender::write(const Capability& capability, std::span<const IoRan
 }
 
 // The record is that of another call, so an error does not concern this one.
-Task<> Appender::try_move_overhang(Call call, uint64_t offset) {
-  (co_await move_overhang(call, offset, {})).IgnoreError();
+Task<> Appender::try_move_overhang(Call call, uint64_t offset, std::optional<uint64_t> max_end) {
+  (co_await move_overhang(call, offset, {}, /*follows_fence=*/false, max_end)).IgnoreError();
 }
 
 Task<StatusOr<uint64_t>> Appender::try_append(Call& call, SizeSnapshot snapshot, PayloadView record,
@@ -297,13 +303,14 @@ Task<Status> Appender::wait_for_truncates(Call& call, GroupId group) {
 }
 
 // The fence precedes the read, so a truncate that follows the read makes the copy conflict.
-Task<Status> Appender::move_overhang(Call& call, uint64_t offset, Version fence,
-                                     bool follows_fence) {
+Task<Status> Appender::move_overhang(Call& call, uint64_t offset, Version fence, bool follows_fence,
+                                     std::optional<uint64_t> max_end) {
   const GroupId source_group = locate_group(call.capability.layout, offset - 1);
   const GroupId target_group = locate_group(call.capability.layout, offset);
   if (source_group == target_group) co_return OkStatus();
   for (;; follows_fence = false) {
-    const auto overhang = co_await read_overhang(call, {call.capability, source_group, offset});
+    const auto overhang = co_await read_overhang(
+        call, {call.capability, source_group, offset, max_end.value_or(kMaxFileSize)});
     if (!overhang.ok() || overhang->payload.data.empty()) co_return overhang.status();
     const ByteRange range{offset, offset + overhang->payload.data.size()};
     const PayloadView payload{overhang->payload.checksum, BufferView(overhang->payload.data)};
@@ -318,13 +325,16 @@ Task<Status> Appender::move_overhang(Call& call, uint64_t offset, Version fence,
       if (has_condition_failed(renewal.status())) continue;
       LDFS_CO_RETURN_IF_ERROR(renewal.status());
     }
-    // The copy fills only holes.
-    const auto copy = co_await send_write(call, {.group = target_group,
-                                                 .range = range,
-                                                 .fence = fence,
-                                                 .seal = overhang->seal,
-                                                 .payload = payload});
+    // The copy fills only holes. To delayed writes it is as old as its append.
+    const auto copy =
+        co_await send_write(call, {.group = target_group,
+                                   .range = range,
+                                   .fence = fence,
+                                   .elapsed = overhang->age - (overhang->age / kClockDriftDivisor),
+                                   .seal = overhang->seal,
+                                   .payload = payload});
     if (copy.ok() && copy->append_offset) {
+      if (max_end) co_return OkStatus();
       const auto removal = co_await send_tombstone(call, source_group, offset,
                                                    {range.end, overhang->newest_tombstone});
       co_return has_condition_failed(removal.status()) ? OkStatus() : removal.status();

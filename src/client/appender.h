@@ -57,10 +57,11 @@ class Appender {
   Task<Status> wait_for_truncates(Call& call, GroupId group);
   // Moves the overhang at `offset`, if there is one, to its stripe. `fence` is a tombstone of
   // that stripe's group whose truncate, if any, has ended. `follows_fence` says that the record was
-  // ordered after that.
-  Task<Status> move_overhang(Call& call, uint64_t offset, Version fence,
-                             bool follows_fence = false);
-  Task<> try_move_overhang(Call call, uint64_t offset);
+  // ordered after that. With `max_end`, it copies only the bytes below that, and removes none.
+  Task<Status> move_overhang(Call& call, uint64_t offset, Version fence, bool follows_fence = false,
+                             std::optional<uint64_t> max_end = std::nullopt);
+  Task<> try_move_overhang(Call call, uint64_t offset,
+                           std::optional<uint64_t> max_end = std::nullopt);
   Task<StatusOr<WriteResult>> send_tombstone(Call& call, GroupId group, uint64_t size,
                                              SizeCondition condition);
   Task<StatusOr<ReadOverhangReply>> read_overhang(Call& call, ReadOverhangRequest request);

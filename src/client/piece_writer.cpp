@@ -110,6 +110,7 @@ void PieceWriter::record_reply(const WriteReply& reply, TimePoint send_time) {
   if (!reply.conflict && !request_.is_conditional)
     call_.start.record_piece(request_, reply.record_version);
   result_ = {reply.append_offset, reply.record_version};
+  if (reply.conflict) result_.differing_ranges = reply.conflict->differing_ranges;
 }
 
 WriteRequestView PieceWriter::prepare_attempt() {
@@ -120,7 +121,7 @@ WriteRequestView PieceWriter::prepare_attempt() {
   WriteRequestView attempt = request_;
   attempt.low_water_mark = call_.low_water_mark;
   attempt.first_request_number = call_.start.get_first_request_number();
-  attempt.elapsed = clock_.now() - call_.start_time;
+  attempt.elapsed += clock_.now() - call_.start_time;
   attempt.max_start_time = get_server_clock().find_upper_bound(call_.start.get_time());
   if (request_.is_bulk && !call_.start.find_group(request_.group)->bulk_fence)
     attempt.fence_time = get_server_clock().find_lower_bound(call_.start.get_delay_time());

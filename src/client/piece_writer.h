@@ -18,10 +18,11 @@ struct WriteCall {
   Status check_caller() const;
 };
 
-// The fields of the same names in a WriteReply.
+// The fields of the same names in a WriteReply or its Conflict.
 struct WriteResult {
   std::optional<uint64_t> append_offset;
   Version record_version;
+  std::vector<uint32_t> differing_ranges;
 };
 
 // Sets the ranges and the payload of `request` to `parts`, which are ascending and in one stripe.

@@ -4,6 +4,7 @@
 
 #include "client/pieces.h"
 #include "runtime/io_loops.h"
+#include "transport/frame.h"
 
 namespace ldfs {
 namespace {
@@ -11,6 +12,10 @@ namespace {
 // Such a call first refreshes its fences, as an open does. It can last so long that the ages no
 // longer tell the records from just before it from younger ones.
 constexpr uint64_t kMinLongCallBytes = 16 * kMiB;
+// Each one sends the payload. Three suffice unless other calls keep writing the piece's ranges.
+constexpr int kMaxByteComparisons = 4;
+constexpr size_t kMaxPartBytes = 32;  // In `range_table` and `compared_ranges` together.
+constexpr size_t kMaxWriteHeaderBytes = 4 * kKiB;
 
 }  // namespace
 
@@ -159,8 +164,11 @@ Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request
   }
   if (status.ok() ? parts.empty() : get_errno(status) != ESTALE) co_return status;
   std::ranges::sort(parts, {}, &IoRange::offset);
-  if (!parts.empty()) set_piece_parts(request, parts);
-  if (co_await write_if_equal(call, std::move(request), deadline)) co_return OkStatus();
+  for (int count = 0; count < kMaxByteComparisons; ++count) {
+    const size_t part_count = parts.size();
+    if (co_await write_if_equal(call, request, parts, deadline)) co_return OkStatus();
+    if (parts.empty() || parts.size() == part_count) break;
+  }
   for (const IoRange& part : parts) call.options.refused_ranges->add_part(part);
   co_return status;
 }
@@ -168,13 +176,29 @@ Task<Status> Writer::write_piece(const WriteCall& call, WriteRequestView request
 // The record also stands for younger calls. With the piece's request number, this session's other
 // running calls would take it for that of an earlier call, and replace it.
 Task<bool> Writer::write_if_equal(const WriteCall& call, WriteRequestView request,
-                                  TimePoint deadline) {
+                                  std::vector<IoRange>& parts, TimePoint deadline) {
   if (!request.capability.can_compare) co_return false;
+  if (!parts.empty()) set_piece_parts(request, parts);
+  // With a large stripe, the payload may leave no room for the parts in the frame.
+  const size_t frame_size =
+      request.payload.data.size() + (parts.size() * kMaxPartBytes) + kMaxWriteHeaderBytes;
+  if (parts.size() <= kMaxListRanges && frame_size <= kMaxClientFrameSize) {
+    for (const IoRange& part : parts) request.compared_ranges.push_back(part.get_range());
+  }
   const uint64_t request_number = request.request_number = reserve_numbers(1);
   const absl::Cleanup finish_call = [&] { release_numbers(request_number); };
   request.is_conditional = request.accepts_equal_bytes = true;
   PieceWriter writer(router_, call, std::move(request), deadline);
-  co_return (co_await writer.write_piece()).ok();
+  if ((co_await writer.write_piece()).ok()) co_return true;
+  const std::vector<IoRange> old_parts = std::exchange(parts, {});
+  for (uint32_t index = 0; index < old_parts.size(); ++index) {
+    if (std::ranges::binary_search(writer.get_result().differing_ranges, index)) {
+      call.options.refused_ranges->add_part(old_parts[index]);
+    } else {
+      parts.push_back(old_parts[index]);
+    }
+  }
+  co_return false;
 }
 
 }  // namespace ldfs

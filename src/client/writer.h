@@ -41,7 +41,9 @@ class Writer {
   Task<Status> write_piece(const WriteCall& call, WriteRequestView request, const PieceList& pieces,
                            size_t index, TimePoint deadline);
   // Writes an overtaken piece, and returns true, if that changes no byte above its fence.
-  Task<bool> write_if_equal(const WriteCall& call, WriteRequestView request, TimePoint deadline);
+  // If there are `parts`, it writes only those, and moves any that differ to the refused ranges.
+  Task<bool> write_if_equal(const WriteCall& call, WriteRequestView request,
+                            std::vector<IoRange>& parts, TimePoint deadline);
 
   Router& router_;
   uint64_t next_request_number_ = 1;

@@ -82,6 +82,8 @@ struct Conflict {
   // For each of the request's `compared_ranges`, the lower of `age` and `recovered_age`.
   std::vector<std::optional<Duration>> range_ages;
   bool has_only_tombstones = false;  // Whether that is known. False for a truncate.
+  // For `accepts_equal_bytes`: ascending indexes of `compared_ranges` that are known to conflict.
+  std::vector<uint32_t> differing_ranges;
 };
 
 struct WriteReply {
@@ -179,7 +181,7 @@ struct BasicWriteRequest {
   std::optional<OverhangSeal> seal;
   // If not empty, the piece is a RangeList with the bounds `range`.
   RangeTable range_table;
-  // Up to kMaxListRanges ascending parts of the piece, for Conflict::range_ages.
+  // Up to kMaxListRanges ascending parts of the piece, which a Conflict describes separately.
   std::vector<ByteRange> compared_ranges;
   PayloadType payload;
 };
@@ -249,6 +251,7 @@ struct ReadOverhangReply {
   Version newest_tombstone;
   OverhangSeal seal;
   Payload payload;  // Sealed. Empty if there is no overhang.
+  Duration age{};   // A lower bound on the time since its append started.
 };
 
 struct ReadOverhangRequest {
@@ -258,6 +261,7 @@ struct ReadOverhangRequest {
   Capability capability;  // For writing.
   GroupId group = 0;
   uint64_t offset = 0;  // Where a stripe of `group` ends, and one of another group starts.
+  uint64_t max_end = kMaxFileSize;  // The reply has no byte from this offset on.
   Duration timeout{};
 };
 

@@ -110,11 +110,11 @@ Task<StatusOr<ReadService::ReservedReply>> ReadService::read_on_backup(Session& 
 
 Task<StatusOr<ReadOverhangReply>> ReadService::read_overhang(Session& session,
                                                              ReadOverhangRequest request) {
-  const auto& [capability, group, offset, timeout] = request;
+  const auto& [capability, group, offset, max_end, timeout] = request;
   const ClusterKey& cluster_key = context_.options.cluster_key;
   LDFS_CO_RETURN_IF_ERROR(check_access(cluster_key, session, capability, Access::kWrite));
   const FileLayout& layout = capability.layout;
-  const FileRange target{layout.inode, {offset, offset + layout.stripe_size}};
+  const FileRange target{layout.inode, {offset, std::min(offset + layout.stripe_size, max_end)}};
   LDFS_CO_RETURN_IF_ERROR(check_piece_ranges(layout, target.get_ranges()));
   if (locate_group(layout, offset - 1) != group || locate_group(layout, offset) == group) {
     co_return make_error(EINVAL, "group {} can have no overhang at offset {}", group, offset);
@@ -129,6 +129,12 @@ Task<StatusOr<ReadOverhangReply>> ReadService::read_overhang(Session& session,
   result->reservation->set_reply_size(bytes.size());
   ReadOverhangReply reply{
       result->reply.file_size.newest_tombstone, {}, {0, Buffer::copy_from(bytes)}};
+  const auto versions =
+      context_.store.find_newer_versions(group, layout.inode, {offset, offset + 1}, {});
+  if (versions && !versions->empty()) {
+    reply.age =
+        groups_.get_state(group).ages.get_order_age(std::ranges::max(*versions), context_.now());
+  }
   reply.seal = seal_overhang(cluster_key, layout.inode, offset,
                              context_.runtime.random.generate_uint64(), reply.payload);
   co_return reply;

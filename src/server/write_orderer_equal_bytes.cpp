@@ -12,33 +12,60 @@ namespace {
 class PayloadComparator {
  public:
   explicit PayloadComparator(const WriteAttempt& attempt)
-      : ranges_(attempt.target.get_ranges()), payload_(attempt.request.payload.data.view()) {}
+      : ranges_(attempt.target.get_ranges()),
+        parts_(attempt.request.compared_ranges),
+        payload_(attempt.request.payload.data.view()) {}
+
+  // It names the `compared_ranges` in which some extent has not matched.
+  Conflict make_conflict() const {
+    return {.differing_ranges = {differing_parts_.begin(), differing_parts_.end()}};
+  }
+  void record_mismatch(ByteRange range) {
+    record_mismatches(range, [](ByteRange /*part*/) { return false; });
+  }
 
   // Whether `extent` is data that equals the payload wherever they overlap.
   bool matches_extent(const Extent& extent) {
-    if (extent.kind != ExtentKind::kData) return false;
+    if (extent.kind != ExtentKind::kData) {
+      record_mismatch(extent.range);
+      return false;
+    }
     bool is_equal = true;
     extent.get_ranges().visit_ranges([&](ByteRange range, uint64_t position) {
-      is_equal = is_equal && matches_range(range, extent.payload.data.view().substr(position));
+      is_equal &= matches_range(range, extent.payload.data.view().substr(position));
     });
     return is_equal;
   }
 
  private:
+  void record_mismatches(ByteRange range, absl::FunctionRef<bool(ByteRange)> is_equal) {
+    for (auto part = std::ranges::upper_bound(parts_, range.begin, {}, &ByteRange::end);
+         part != parts_.end() && part->begin < range.end; ++part) {
+      if (!is_equal(part->intersect(range))) differing_parts_.insert(part - parts_.begin());
+    }
+  }
+
   bool matches_range(ByteRange range, std::string_view bytes) {
+    bool matches = true;
     for (; index_ < ranges_.size(); payload_.remove_prefix(ranges_[index_++].size())) {
       const ByteRange own_range = ranges_[index_];
+      const auto is_equal = [&](ByteRange part) {
+        return payload_.substr(part.begin - own_range.begin, part.size()) ==
+               bytes.substr(part.begin - range.begin, part.size());
+      };
       const ByteRange overlap = own_range.intersect(range);
-      if (!overlap.empty() && payload_.substr(overlap.begin - own_range.begin, overlap.size()) !=
-                                  bytes.substr(overlap.begin - range.begin, overlap.size())) {
-        return false;
+      if (!overlap.empty() && !is_equal(overlap)) {
+        matches = false;
+        record_mismatches(overlap, is_equal);
       }
       if (own_range.end > range.end) break;
     }
-    return true;
+    return matches;
   }
 
   RangeList ranges_;
+  std::span<const ByteRange> parts_;
+  std::set<uint32_t> differing_parts_;
   size_t index_ = 0;
   std::string_view payload_;  // From the range at `index_` on.
 };
@@ -53,8 +80,8 @@ WriteOrderer::Outcome WriteOrderer::try_order_if_equal(WriteAttempt& attempt,
         !attempt.equal_versions.insert(extent.version).second) {
       continue;
     }
-    if (!PayloadComparator(attempt).matches_extent(extent)) {
-      send_reply(attempt, Conflict{});
+    if (PayloadComparator comparator(attempt); !comparator.matches_extent(extent)) {
+      send_reply(attempt, comparator.make_conflict());
       return Outcome::kDone;
     }
   }
@@ -75,25 +102,37 @@ Task<> WriteOrderer::compare_stored_bytes(WriteAttempt attempt, Version max_vers
   PayloadComparator comparator(attempt);
   std::set<Version> equal_versions;
   bool is_equal = true;
-  for (std::optional offset = attempt.target.range.begin; is_equal && offset;) {
+  for (std::optional offset = attempt.target.range.begin; offset;) {
     const auto contents =
         co_await context_.store.read(group_, attempt.target.inode, attempt.target.get_ranges(),
                                      {.start_offset = *offset, .allows_read_ahead = false});
-    is_equal = contents.ok();
-    if (!is_equal) break;
+    is_equal &= contents.ok();
+    if (!contents.ok()) break;
     for (const Extent& extent : contents->extents) {
       if (extent.version <= attempt.request.fence ||
           attempt.equal_versions.contains(extent.version))
         continue;
-      is_equal = is_equal && comparator.matches_extent(extent);
+      is_equal &= comparator.matches_extent(extent);
       equal_versions.insert(extent.version);
     }
+    if (!is_equal && attempt.request.compared_ranges.empty()) break;
     offset = contents->next_offset;
     if (offset) co_await sleep_for(context_.runtime.clock, 1us);  // Lets other requests run.
   }
   // Without an extent, the remaining conflict is a tombstone.
+  if (is_equal && equal_versions.empty()) {
+    const auto is_compared = [&](Version version) {
+      return attempt.equal_versions.contains(version);
+    };
+    for (const ByteRange part : attempt.request.compared_ranges) {
+      const auto versions = context_.store.find_newer_versions(group_, attempt.target.inode, part,
+                                                               attempt.request.fence);
+      if (!versions || !std::ranges::all_of(*versions, is_compared))
+        comparator.record_mismatch(part);
+    }
+  }
   if (!is_equal || equal_versions.empty()) {
-    send_reply(attempt, Conflict{});
+    send_reply(attempt, comparator.make_conflict());
     co_return;
   }
   attempt.equal_versions.insert(equal_versions.begin(), equal_versions.upper_bound(max_version));

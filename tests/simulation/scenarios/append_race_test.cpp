@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/grant_messages.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace ldfs {
@@ -66,6 +67,27 @@ class AppendRaceTest : public RouteScenario {
     wait_until_held(copy);
     writer_.client->lose_power();
   }
+  // Returns the offset of the overhang.
+  uint64_t kill_writer_before_its_copy_to_another_server() {
+    uint64_t offset = size_;
+    for (; &find_primary_at(offset - 1) == &find_primary_at(offset); offset += kStripeSize)
+      EXPECT_EQ(wait_for_result(start_append(writer_, 'o', kStripeSize)), 0);
+    const HeldMessages& copy = hold_data(writer_, offset);
+    start_append(writer_, 'a');
+    wait_until_held(copy);
+    writer_.client->lose_power();
+    return offset;
+  }
+  void kill_truncate_after_its_tombstones(uint64_t size) {
+    MessageFilter filter{.type = MessageType::kWrite, .source = other_.client};
+    filter.predicate = [](const ObservedMessage& message) {
+      return message.decode_body<WriteRequest>().truncate_signal == TruncateSignal::kFinish;
+    };
+    const HeldMessages& signal = proxy_->hold_messages(filter);
+    start_truncate(other_, size, kTimeout);
+    wait_until_held(signal);
+    other_.client->lose_power();
+  }
   // The truncate reaches the first stripe's group 200 ms after the second one's.
   void append_during_truncate() {
     HeldMessages& attempt = proxy_->hold_messages(match_attempts(other_, /*needs_ticket=*/true));
@@ -124,7 +146,7 @@ class AppendRaceTest : public RouteScenario {
 
   ClientFile writer_;
   ClientFile other_;
-  uint64_t size_ = kStripeSize;  // Of append_during_paused_truncate().
+  uint64_t size_ = kStripeSize;  // The end of the file's last stripe.
 };
 LDFS_INSTANTIATE_ROUTES(AppendRaceTest);
 
@@ -289,25 +311,87 @@ TEST_P(AppendRaceTest, SecondDeadWriterKeepsTheRecordOfTheFirstWhole) {
   EXPECT_EQ(read_runs_of_first_records(), "15884*o 1000*a");
 }
 
-// An expected failure (N23). The correct result is that of the previous test.
-TEST_P(AppendRaceTest, KnownFailureDeadTruncateLeavesTheRecordOfADeadWriterPartial) {
+TEST_P(AppendRaceTest, DeadTruncateKeepsTheRecordOfADeadWriterWhole) {
+  kill_writer_before_its_copy();
+  kill_truncate_after_its_tombstones(kStripeSize + 700);
+  EXPECT_EQ(wait_for_result(start_append(open_file(), 'b', 10)), 0);
+  EXPECT_EQ(read_runs(), "15884*o 1000*a 200*0 10*b");
+}
+
+TEST_P(AppendRaceTest, DeadTruncateInsideTheRecordOfADeadWriterLeavesNoHole) {
+  kill_writer_before_its_copy();
+  kill_truncate_after_its_tombstones(kStripeSize + 100);
+  EXPECT_EQ(read_runs(), "15884*o 600*a");
+}
+
+TEST_P(AppendRaceTest, DelayedTruncateDoesNotConflictWithItsCopyOfAnOverhang) {
+  kill_writer_before_its_copy();
+  HeldMessages& copy = hold_data(other_, kStripeSize);
+  const Mutation truncate = start_truncate(other_, kStripeSize + 100, kTimeout);
+  wait_until_held(copy);
+  other_.client->pause();
+  run_for(2s);
+  copy.release();
+  other_.client->resume();
+  EXPECT_EQ(wait_for_result(truncate), 0);
+  EXPECT_EQ(read_runs(), "15884*o 600*a");
+}
+
+// An expected failure (N23). The correct result has the whole record.
+TEST_P(AppendRaceTest, KnownFailureDeadTruncateLeavesTheRecordOfAConcurrentDeadWriterPartial) {
+  HeldMessages& reply = proxy_->hold_messages(
+      {.type = MessageType::kGetSize, .is_reply = true, .destination = other_.client});
+  start_truncate(other_, kStripeSize + 700, kTimeout);
+  wait_until_held(reply);
+  other_.client->pause();
+  reply.release();
+  run_for(5ms);
   kill_writer_before_its_copy();
   const HeldMessages& copy = hold_data(other_, kStripeSize);
-  start_truncate(other_, kStripeSize + 700, kTimeout);
+  other_.client->resume();
   wait_until_held(copy);
   other_.client->lose_power();
   EXPECT_EQ(wait_for_result(start_append(open_file(), 'b', 10)), 0);
   EXPECT_EQ(read_runs_of_first_records(), "15884*o 500*a 500*0");
 }
 
+TEST_P(AppendRaceTest, LongWriteDoesNotConflictWithItsCopyOfAnOverhang) {
+  // The first pieces of a write need no grant.
+  ASSERT_EQ(wait_for_result(start_append(writer_, 'o', size_t{100} * kStripeSize)), 0);
+  size_ += uint64_t{100} * kStripeSize;
+  const uint64_t offset = kill_writer_before_its_copy_to_another_server();
+  bool delays_grants = true;
+  proxy_->add_observer(
+      {.type = MessageType::kRequestGrant, .is_reply = true, .source = &find_primary_at(offset)},
+      [&](ObservedMessage& message) {
+        if (delays_grants) message.body = Buffer::copy_from(encode(Grant{.piece_count = 0}));
+      });
+  const Mutation write = start_write(other_, {0, offset + get_far_range().end});
+  other_.client->pause();
+  run_for(1s);
+  other_.client->resume();
+  run_for(100ms);
+  delays_grants = false;
+  EXPECT_EQ(wait_for_result(write), 0);
+  EXPECT_TRUE(is_stored(write));
+}
+
+TEST_P(AppendRaceTest, PausedWriteReplacesNoOverhangOfAYoungerAppend) {
+  HeldMessages& piece = hold_data(other_, kStripeSize);
+  const Mutation write = start_write(other_, {kStripeSize, kStripeSize + 100});
+  wait_until_held(piece);
+  other_.client->pause();
+  run_for(50ms);
+  ASSERT_EQ(wait_for_result(start_append(writer_, 'a')), 0);
+  run_for(2s);
+  piece.release();
+  other_.client->resume();
+  EXPECT_EQ(wait_for_result(write), ESTALE);
+  EXPECT_EQ(read_runs(), "15884*o 1000*a");
+}
+
 TEST_P(AppendRaceTest, TruncateFailsIfAnOlderOverhangIsCopiedPastIt) {
-  uint64_t offset = kStripeSize;
-  for (; &find_primary_at(offset - 1) == &find_primary_at(offset); offset += kStripeSize)
-    ASSERT_EQ(wait_for_result(start_append(writer_, 'o', kStripeSize)), 0);
-  const HeldMessages& copy = hold_data(writer_, offset);
-  start_append(writer_, 'a');
-  wait_until_held(copy);
-  writer_.client->lose_power();
+  const uint64_t offset = kill_writer_before_its_copy_to_another_server();
   run_for(1s);
   group_ = locate_group(writer_.get_layout(), offset - 1);
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(other_, /*needs_ticket=*/true));

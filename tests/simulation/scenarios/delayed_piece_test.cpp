@@ -734,8 +734,52 @@ TEST_P(EqualBytesTest, RangesOfAListAreCompared) {
     EXPECT_EQ(resume_write(file_a_, a), 0);
     const bool is_equal = younger_bytes == "b.cd.e";
     EXPECT_EQ(refused_ranges.contains(ranges[1]), !is_equal);
-    EXPECT_EQ(read_bytes(), is_equal ? "ab.cd.ef.gh" : ".b.cD.e..gh");
+    EXPECT_FALSE(refused_ranges.contains(ranges[0]) || refused_ranges.contains(ranges[2]));
+    EXPECT_EQ(read_bytes(), is_equal ? "ab.cd.ef.gh" : "ab.cD.ef.gh");
   }
+}
+
+TEST_P(EqualBytesTest, AdjacentRangesOfAListFailSeparately) {
+  disconnect_from_primary(file_a_);
+  const std::array ranges{make_write_range("ab", 0), make_write_range("cd", 2),
+                          make_write_range("ef", 4), make_write_range("gh", 6)};
+  RefusedRanges refused_ranges;
+  const Mutation a{
+      .result = file_a_.client->start_task(file_a_.client->get_unrecorded_client().write_list(
+          file_a_.handle, ranges, {.refused_ranges = &refused_ranges}))};
+  file_a_.client->pause();
+  run_for(2s);
+  ASSERT_EQ(wait_for_result(start_bytes(file_b_, "bCdefgh", 1)), 0);
+  ASSERT_EQ(wait_for_result(start_truncate(file_b_, 7, kTimeout)), 0);
+  EXPECT_EQ(resume_write(file_a_, a), 0);
+  for (size_t index = 0; index < ranges.size(); ++index)
+    EXPECT_EQ(refused_ranges.contains(ranges[index]), index % 2 == 1) << index;
+  EXPECT_EQ(read_bytes(), "abCdefg");
+}
+
+// An expected failure (N213). The last range equals the stored byte, so it should succeed.
+TEST_P(EqualBytesTest, KnownFailureRangesFailTogetherUnderContinuousWrites) {
+  disconnect_from_primary(file_a_);
+  const std::string bytes(100, 'x');
+  std::vector<IoRange> ranges;
+  while (ranges.size() < bytes.size())
+    ranges.push_back(
+        make_write_range(std::string_view(bytes).substr(ranges.size(), 1), ranges.size()));
+  RefusedRanges refused_ranges;
+  const Mutation a{
+      .result = file_a_.client->start_task(file_a_.client->get_unrecorded_client().write_list(
+          file_a_.handle, ranges, {.refused_ranges = &refused_ranges}))};
+  file_a_.client->pause();
+  run_for(2s);
+  ASSERT_EQ(wait_for_result(start_bytes(file_b_, bytes)), 0);
+  file_a_.client->get_host().set_extra_latency(10ms);
+  file_a_.client->resume();
+  for (uint64_t offset = 0; offset < bytes.size() - 1; ++offset) {
+    ASSERT_EQ(wait_for_result(start_bytes(file_b_, "y", offset)), 0);
+    run_for(5ms);
+  }
+  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_TRUE(refused_ranges.contains(ranges.back()));
 }
 
 TEST_P(DelayedPieceTest, EqualTruncatesDoNotConflict) {

@@ -123,6 +123,24 @@ TEST_P(ExpiredEntryTest, ResendOfASoleWriterSucceeds) {
   EXPECT_TRUE(is_stored(write));
 }
 
+// An expected failure (K28). The record is stored, so the append should succeed.
+TEST_P(ExpiredEntryTest, KnownFailureResendOfAStoredAppendFails) {
+  check_options_.reset();  // The append is not recorded.
+  const ClientFile file = open_file();
+  const HeldMessages& reply = proxy_->hold_messages(match_write_replies(file));
+  const auto append =
+      file.client->start_task(file.client->get_unrecorded_client().append(file.handle, "a", {}));
+  wait_until_held(reply);
+  file.client->pause();
+  run_for(5s);
+  replace_primary();
+  file.client->resume();
+
+  wait_until("the append", [&] { return append->has_value(); });
+  EXPECT_EQ(get_errno(append->value_or(0).status()), ESTALE);
+  EXPECT_EQ(read_range(file, {0, 10}).value(), "a");
+}
+
 TEST_P(ExpiredEntryTest, W1_BackfilledPrimaryKnowsTheExpiredVersion) {
   check_resend_is_refused([&] {
     ServerNode& primary = find_member(0);
