@@ -16,8 +16,8 @@ def list_temporary_files(cluster):
 
 
 @contextlib.contextmanager
-def start_put(cluster, **options):
-    command = [str(LDFS_PROGRAM), "put", "-", "/file"]
+def start_put(cluster, *arguments, **options):
+    command = [str(LDFS_PROGRAM), *arguments, "put", "-", "/file"]
     with subprocess.Popen(
         command, stdin=subprocess.PIPE, env=cluster.environment, **options
     ) as process:
@@ -93,6 +93,20 @@ def test_failed_put_says_that_it_may_have_replaced_the_destination(start_cluster
         assert b"replaced the destination" in message
     else:
         assert b"has replaced" not in message
+
+
+def test_put_reports_an_unknown_outcome_when_its_credential_expires(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2)
+    cluster.run("put", "-", "/file", input="old")
+    config_path = tmp_path / "expiring.toml"
+    cluster.run("credential", "issue", "--role=node", "--expires=10s", "--output", config_path)
+    with start_put(cluster, "--config", config_path, stderr=subprocess.PIPE) as process:
+        cluster.pause("server-1")
+        process.stdin.close()
+        assert process.wait(DEFAULT_TIMEOUT) == 1
+        message = process.stderr.read()
+    cluster.resume("server-1")
+    assert cluster.run("get", "/file", "-").stdout == "old" or b"may have replaced" in message
 
 
 def test_get_refuses_a_dangling_link(cluster, tmp_path):

@@ -75,8 +75,10 @@ Task<Status> upload_file(const FileSession& session, LocalStream& source, uint64
   Upload upload{session, temporary};
   // A cancelled create or rename may still take effect, so these get time to finish.
   Status status = co_await interrupts.run_task(upload.create_file(parameters), kCleanupTimeout);
-  if (!status.ok() && get_errno(status) != EINTR && get_errno(status) != ETIMEDOUT)
-    co_return status;
+  const auto is_outcome_unknown = [](const Status& error) {
+    return get_errno(error) == EINTR || get_errno(error) == ETIMEDOUT || get_errno(error) == EIO;
+  };
+  if (!status.ok() && !is_outcome_unknown(status)) co_return status;
   if (status.ok()) status = co_await interrupts.run_task(upload.copy_from(source, expected_size));
   // A signal to a whole pipeline also ends the producer, which looks like the end of the source.
   if (status.ok()) status = interrupts.check_signals();
@@ -84,7 +86,7 @@ Task<Status> upload_file(const FileSession& session, LocalStream& source, uint64
   if (status.ok()) {
     status = co_await interrupts.run_task(
         session.names.rename_entry(session.context, temporary, {target}), kCleanupTimeout);
-    may_be_renamed = get_errno(status) == EINTR || get_errno(status) == ETIMEDOUT;
+    may_be_renamed = is_outcome_unknown(status);
   }
   if (status.ok()) co_return status;
   const Status removal = co_await session.names.unlink_file({kCleanupTimeout}, temporary);
