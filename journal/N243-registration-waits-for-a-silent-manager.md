@@ -7,3 +7,4 @@
 - **Fix:** The handshake has its own timeout of 2 s, which doubles only while consecutive managers are silent.
 - **Cost:** While one manager refuses at once, the next gets 2 s for its handshake.
 - **Test:** `AvailabilityTest.PoweredOffManagerDelaysRegistrationByOneShortTimeout`.
+- **On the real programs:** With the packets to one of three managers dropped, the servers served 0.6 s after the last other manager was ready; with 0.3.0, 9.2 s (one run each).

@@ -11,6 +11,8 @@ constexpr Duration kPollInterval = 20ms;
 // Limits the rate of restarts if etcd cannot start at all.
 constexpr Duration kRestartDelay = 500ms;
 constexpr Duration kShutdownTimeout = 2s;
+// A member that serves has loaded its files, so it gets only this part of the start timeout.
+constexpr int kServingTimeoutDivisor = 4;
 
 // A damaged database can make etcd loop forever, or skip every new log entry.
 Duration compute_start_timeout(const LauncherOptions& options, const fs::path& member_directory) {
@@ -82,15 +84,18 @@ Task<StatusOr<MemberStatus>> LocalMember::wait_until_serving() {
 
 Task<Status> LocalMember::verify_first_member(fs::path member_directory, Revision min_revision) {
   const Duration timeout = compute_start_timeout(options_, member_directory);
-  Status status = co_await run_with_timeout(
-      runtime_.clock, wait_until_applying(), timeout,
-      make_error(
-          ETIME,
-          "the etcd member of {} applied no log entry within {} s of its start; if that repeats "
-          "although its host and disk work, stop all managers and run `ldfs manager recover`",
-          options_.local.name, timeout / 1s));
+  const TimePoint start_time = runtime_.clock.now();
+  Status status = co_await run_with_timeout(runtime_.clock,
+                                            wait_until_applying(timeout / kServingTimeoutDivisor),
+                                            timeout, make_error(ETIME, "timed out"));
   if (!status.ok()) LDFS_CO_RETURN_IF_ERROR(tls_status_);
-  if (get_errno(status) == ETIME) co_return status;
+  if (get_errno(status) == ETIME) {
+    co_return make_error(
+        ETIME,
+        "the etcd member of {} applied no log entry within {} s of its start; if that repeats "
+        "although its host and disk work, stop all managers and run `ldfs manager recover`",
+        options_.local.name, (runtime_.clock.now() - start_time) / 1s);
+  }
   if (status.ok()) status = co_await reclaimer_.defragment_sole_member();
   if (status.ok()) status = co_await contents_.migrate_format();
   if (status.ok()) {
@@ -116,14 +121,17 @@ Task<Status> LocalMember::maintain_data() {
   co_return co_await auditor_.watch_member(directory_);
 }
 
-Task<Status> LocalMember::wait_until_applying() {
-  while (true) {
+Task<Status> LocalMember::wait_until_applying(Duration serving_timeout) {
+  LDFS_CO_RETURN_IF_ERROR((co_await wait_until_serving()).status());
+  for (const TimePoint deadline = runtime_.clock.now() + serving_timeout;
+       runtime_.clock.now() < deadline;) {
     LDFS_CO_RETURN_IF_ERROR((co_await wait_until_serving()).status());
     if ((co_await membership_.check_quorum(options_.local.get_client_url())).ok()) {
       co_return OkStatus();
     }
     co_await sleep_for(runtime_.clock, kPollInterval);
   }
+  co_return make_error(ETIME, "timed out");
 }
 
 bool LocalMember::has_failed_on_data() {

@@ -42,7 +42,7 @@ class LocalMember {
   KeyValueStore& get_store() { return store_; }
 
  private:
-  Task<Status> wait_until_applying();
+  Task<Status> wait_until_applying(Duration serving_timeout);
 
   Runtime runtime_;
   const LauncherOptions& options_;

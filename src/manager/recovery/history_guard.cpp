@@ -198,6 +198,22 @@ bool HistoryGuard::is_disk_registering(const Member& member) const {
          monitor_.get_view()[member.server].heartbeat_time <= admission->second.second;
 }
 
+// A server quorum needs them, because outdated data would not show that they were resumed.
+std::optional<Problem> HistoryGuard::find_stopped_drained_servers() const {
+  std::vector<std::string> names;
+  std::set<std::string_view> domains;
+  for (const ServerView& server : monitor_.get_view()) {
+    if (server.mode != ServerMode::kDraining || server.is_answering()) continue;
+    names.push_back(server.name);
+    domains.insert(server.failure_domain);
+  }
+  if (domains.size() < state_.get_replicas(options_.replicas)) return std::nullopt;
+  return Problem{
+      "after a restart, the managers wait for these stopped servers, although they are draining: " +
+          format_server_names(names),
+      "start them, or run `ldfs server remove NAME...`"};
+}
+
 std::vector<Problem> HistoryGuard::list_problems() const {
   std::vector<Problem> problems;
   if (state_.is_rolled_back) return problems;
@@ -214,6 +230,7 @@ std::vector<Problem> HistoryGuard::list_problems() const {
              format_server_names(names),
          "stop each, move the contents of its data directory elsewhere, and start it again"});
   }
+  if (auto problem = find_stopped_drained_servers()) problems.push_back(*std::move(problem));
   if (state_.lineage.phase == RunPhase::kAccepted) return problems;
   const bool is_proposed = state_.lineage.phase == RunPhase::kProposed;
   names = list_awaited_servers(reports_, is_proposed ? state_.lineage.history.ballot : 0);

@@ -55,6 +55,7 @@ class HistoryGuard {
   // Returns nothing if a quorum has at least `min_ballot`, or else the names of the other servers.
   std::vector<std::string> list_awaited_servers(const DiskReports& reports,
                                                 Ballot min_ballot) const;
+  std::optional<Problem> find_stopped_drained_servers() const;
   bool should_propose(const std::vector<HistoryPosition>& positions) const;
   AcceptHistoryRequest make_proposal() const;
   Task<> send_proposal(ServerId server);

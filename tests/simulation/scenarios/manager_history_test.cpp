@@ -634,6 +634,23 @@ TEST_F(ManagerHistoryTest, DrainedServersAcknowledgeNoRenameInProgress) {
   ASSERT_EQ(look_up("/new"), 0);  // It took effect before the managers noticed the failures.
 }
 
+// N275. The first lookup should succeed too.
+TEST_F(ManagerHistoryTest, KnownFailureRestartWaitsForStoppedDrainedServers) {
+  for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);
+  run_for(1min);
+  for (const size_t index : {2, 3}) get_server(index).kill();
+  run_for(5s);
+  const auto status = get_simulator().run_task(cluster_->call_manager(GetStatusRequest{}));
+  EXPECT_EQ(status.value().health, Health::kOk);
+  EXPECT_THAT(status->problems, testing::Contains(testing::Field(
+                                    &Problem::description,
+                                    testing::ContainsRegex("draining: server-[23], server-[23]"))));
+  require_ok(restart_managers_from(*cluster_, copy_database()));
+  EXPECT_EQ(look_up(kPath), ETIMEDOUT);
+  for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kRemoved);
+  EXPECT_EQ(look_up(kPath), 0);
+}
+
 TEST_F(ManagerHistoryTest, ShutdownMovesNoNamespaceCopyOntoDrainedServers) {
   ASSERT_EQ(make_directory("/named"), 0);
   for (const size_t index : {2, 3}) set_mode(get_server(index), ServerMode::kDraining);

@@ -1,4 +1,6 @@
 // Tests of the store and the log reader against a real etcd process.
+#include <absl/strings/str_replace.h>
+
 #include <fstream>
 #include <thread>
 
@@ -217,6 +219,26 @@ TEST_F(EtcdMemberTest, LauncherRepeatsAStartThatTimesOutDuringAPause) {
   };
   EXPECT_EQ(loop_->run_task(await_result(result)), OkStatus());
   EXPECT_EQ(launcher.get_store().get_health().damage_count, 0);
+}
+
+// etcd skips the entries up to its `consistent_index`, and sends no reply for them.
+TEST_F(EtcdMemberTest, MemberThatSkipsAllEntriesFailsBeforeTheStartTimeout) {
+  execute_transaction({.puts = {{"key", "value"}}});
+  loop_->run_task(member_->shut_down());
+  member_->kill_process();
+  const fs::path path = member_directory_ / "member/snap/db";
+  std::string database = read_local_file(path).value();
+  ASSERT_GT(absl::StrReplaceAll({{"consistent_index\0"s, "consistent_index\1"}}, &database), 0);
+  std::ofstream(path) << database;
+
+  ASSERT_EQ(member_->start_process(member_directory_), OkStatus());
+  const auto status = loop_->run_task(run_with_timeout(
+      runtime_.clock, member_->wait_until_serving(), 60s, make_error(ETIMEDOUT, "timed out")));
+  ASSERT_EQ(status.status(), OkStatus());
+  options_.min_start_timeout = 14s;
+  const TimePoint start_time = runtime_.clock.now();
+  EXPECT_EQ(get_errno(loop_->run_task(member_->verify_first_member(member_directory_, 0))), ETIME);
+  EXPECT_LT(runtime_.clock.now() - start_time, options_.min_start_timeout);
 }
 
 // etcd stores a commit index without syncing it, so a power loss can cut it off the log.
