@@ -10,6 +10,7 @@ constexpr size_t kChecksPerSilenceTimeout = 4;
 constexpr size_t kMaxSilenceDoublings = 3;
 constexpr Duration kResendDelayStep = 10ms;
 constexpr Duration kMaxResendDelay = 250ms;
+constexpr const char* kRefusalPayloadKey = "credential_refusal";
 
 bool is_retryable(const Status& status) {
   return get_errno(status) == EAGAIN || get_errno(status) == ERESTART;
@@ -23,6 +24,10 @@ bool is_refusal(const Connection& connection, const Status& status) {
 }
 
 }  // namespace
+
+bool is_credential_refusal(const Status& status) {
+  return status.GetPayload(kRefusalPayloadKey).has_value();
+}
 
 ManagerChannel::ManagerChannel(Runtime runtime, ManagerChannelOptions options)
     : runtime_(runtime),
@@ -110,7 +115,9 @@ void ManagerChannel::CallFailures::add_result(size_t address_index, const Connec
 
 Status ManagerChannel::CallFailures::convert_refusal(const Status& refusal) const {
   if (get_errno(refusal) != EKEYREJECTED && get_errno(refusal) != EACCES) return refusal;
-  return make_status(has_sent_mutation ? EIO : EACCES, get_message(refusal));
+  Status status = make_status(has_sent_mutation ? EIO : EACCES, get_message(refusal));
+  status.SetPayload(kRefusalPayloadKey, {});
+  return status;
 }
 
 Task<> ManagerChannel::wait_before_resend(size_t attempt_count, TimePoint deadline) const {

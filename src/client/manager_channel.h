@@ -19,6 +19,9 @@ struct ManagerChannelOptions {
   Duration silence_timeout = 500ms;
 };
 
+// Whether a call's EACCES means that the credential is refused, and says nothing of a file.
+bool is_credential_refusal(const Status& status);
+
 // Sends requests to whichever manager answers. All clients try the managers in the same order, so
 // that concurrent requests normally share one manager's transactions. It connects on first use,
 // and must outlive the tasks that it returns.

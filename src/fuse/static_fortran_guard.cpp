@@ -12,6 +12,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "client/manager_channel.h"
 #include "common/local_file.h"
 #include "common/log.h"
 #include "fuse/caller.h"
@@ -115,6 +116,7 @@ Task<> StaticFortranGuard::examine_program(std::shared_ptr<OpenFile> file) {
 }
 
 std::optional<char> StaticFortranGuard::find_attribute(InodeId inode, std::string_view name) const {
+  if (is_credential_refused_ && name == preload::kRefusalAttribute) return '1';
   const auto entry = programs_.find(inode);
   if (name != kRuntimeAttribute || entry == programs_.end() ||
       std::ranges::all_of(entry->second.files, &std::weak_ptr<OpenFile>::expired)) {
@@ -137,6 +139,8 @@ Task<> StaticFortranGuard::handle_failure(pid_t thread_id, Status status) {
 
 Task<> StaticFortranGuard::handle_query_failure(pid_t thread_id, Status status) {
   const int error_number = get_errno(status);
+  if (error_number == EACCES) is_credential_refused_ = is_credential_refusal(status);
+  if (error_number == EACCES && !is_credential_refused_) co_return;
   // The last two need no fault.
   if (preload::is_path_error(error_number) || error_number == ESTALE || error_number == EINTR)
     co_return;

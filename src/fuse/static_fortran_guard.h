@@ -20,7 +20,7 @@ class StaticFortranGuard {
   // For a file that is opened for execution. In an outage it could no longer be read.
   Task<> examine_program(std::shared_ptr<OpenFile> file);
   // A running static program has its result in an extended attribute, which any mount can read
-  // without the cluster.
+  // without the cluster. The other attribute is preload::kRefusalAttribute.
   std::optional<char> find_attribute(InodeId inode, std::string_view name) const;
 
   // For a call on an open file by `thread_id` that has failed with `status`, before its reply.
@@ -40,6 +40,7 @@ class StaticFortranGuard {
   FortranRuntime find_static_runtime(pid_t thread_id);
 
   std::map<InodeId, ExaminedProgram> programs_;  // The static ones that run from this mount.
+  bool is_credential_refused_ = false;           // The cause of the latest EACCES.
 
   // The device, inode, size and ctime of the last program, since all ranks of a job fail together.
   std::tuple<dev_t, ino_t, off_t, time_t, long> last_program_;

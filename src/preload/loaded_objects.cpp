@@ -311,6 +311,19 @@ void* find_hidden_symbol(const char* library_name, const char* symbol) {
   return get_object_name(address) == own_name ? nullptr : address;
 }
 
+// Distinguishes an object from one that is loaded at its address after dlclose(). It is even.
+uint64_t hash_object(const dl_phdr_info& object) {
+  uint64_t hash = object.dlpi_addr;
+  const auto add_value = [&](uint64_t value) { hash = (hash ^ value) * 0x100000001b3U; };
+  for (const unsigned char character : std::string_view(object.dlpi_name)) add_value(character);
+  for (const ElfW(Phdr) & segment : get_segments(object)) add_value(segment.p_filesz);
+  return hash << 1U;
+}
+
+// For each GuardedLibrary, the hashes of searched objects, plus 1 if they contain it. A search
+// takes milliseconds, and healthy programs get EACCES often.
+constinit std::array<std::array<std::atomic<uint64_t>, 31>, kMarkers.size()> search_results{};
+
 // Calls `visit` for each return address, from the innermost, until it returns true. backtrace()
 // would load libgcc_s, which allocates memory.
 template <typename Visitor>
@@ -366,8 +379,13 @@ bool contains_library(const void* address, GuardedLibrary library) {
   if (is_in_program(address) && program.has_markers) return (*program.has_markers)[index];
   // The loader has read the symbols, but in an outage the constants can raise SIGBUS.
   return test_object(address, [&](const dl_phdr_info& object) {
-    return !lacks_symbol_prefix(object, kImportPrefixes[index]) &&
-           has_marker(object, kMarkers[index]);
+    const uint64_t hash = hash_object(object);
+    std::atomic<uint64_t>& entry = search_results[index][hash % search_results[index].size()];
+    if (const uint64_t result = entry ^ hash; result <= 1) return result == 1;
+    const bool is_found =
+        !lacks_symbol_prefix(object, kImportPrefixes[index]) && has_marker(object, kMarkers[index]);
+    entry = hash + (is_found ? 1 : 0);
+    return is_found;
   });
 }
 

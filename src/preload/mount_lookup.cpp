@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -132,7 +133,11 @@ std::optional<MountPath> find_mount_path(const char* path) {
 }
 
 bool is_mount_failure(const char* path, int error_number) {
-  return !is_path_error(error_number) && find_mount_path(path);
+  if (is_path_error(error_number)) return false;
+  const std::optional<MountPath> mount_path = find_mount_path(path);
+  char value = 0;
+  return mount_path && (error_number != EACCES || getxattr(mount_path->mount_point.data(),
+                                                           kRefusalAttribute, &value, 1) == 1);
 }
 
 }  // namespace ldfs::preload

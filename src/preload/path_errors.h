@@ -6,10 +6,14 @@
 
 namespace ldfs::preload {
 
-// Whether `error_number` describes the path or the arguments of a call.
+// Every file of a mount has this one-byte attribute if the mount's latest EACCES was caused by a
+// revoked or expired credential. Otherwise EACCES describes the path.
+inline constexpr const char* kRefusalAttribute = "system.ldfs_credential_refused";
+
+// Whether `error_number` always describes the path or the arguments of a call.
 inline bool is_path_error(int error_number) {
-  constexpr std::array kPathErrors{ENOENT,  ENOTDIR, EACCES, EPERM,  ELOOP,  ENAMETOOLONG, EROFS,
-                                   ETXTBSY, EEXIST,  EISDIR, EINVAL, EFAULT, EOPNOTSUPP,   EBUSY};
+  constexpr std::array kPathErrors{ENOENT, ENOTDIR, EPERM,  ELOOP,  ENAMETOOLONG, EROFS, ETXTBSY,
+                                   EEXIST, EISDIR,  EINVAL, EFAULT, EOPNOTSUPP,   EBUSY};
   return std::ranges::count(kPathErrors, error_number) > 0;
 }
 

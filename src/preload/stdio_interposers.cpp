@@ -50,7 +50,8 @@ FILE* open_stream(const char* name, const void* caller, const char* path, const 
   }
   if (stream != nullptr || mode[0] != 'w') return stream;
   const int error_number = errno;
-  if (is_mount_failure(path, error_number) && is_netcdf_code(skip_interposers(name, caller))) {
+  if (!is_path_error(error_number) && is_netcdf_code(skip_interposers(name, caller)) &&
+      is_mount_failure(path, error_number)) {
     exit_with_error("cannot create %s: %s. Ending the program, because netCDF would hide that.",
                     path, std::strerror(error_number));
   }

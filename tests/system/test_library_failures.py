@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sysconfig
 import tempfile
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -18,7 +19,7 @@ from harness.build import LIBRARY_DIRECTORY
 from harness.cluster import set_config_value
 from harness.mount import APPLICATION_DIRECTORY, Mount, build_application
 from harness.mpi import LDFS_RUN, make_launcher
-from harness.process import DEFAULT_TIMEOUT
+from harness.process import DEFAULT_TIMEOUT, wait_until
 
 # As in library_steps.py.
 NEW_VALUES = b"n" * 2000
@@ -134,7 +135,10 @@ def run_steps(cluster, mount, commands, fault):
             stack.callback(processes[name].terminate)
         for name, process in processes.items():
             assert process.stdout.readline(), name
-        start_fault(cluster, mount, fault)
+        if callable(fault):
+            fault()
+        else:
+            start_fault(cluster, mount, fault)
         if fault == "dead_mount":
             stack.callback(mount.kill)
         elif fault == "remount":
@@ -331,6 +335,48 @@ def test_failed_call_returns_to_dynamic_c_code_on_the_mount(cluster, start_mount
             program = tmp_path / name
         commands[name] = [*LDFS_RUN, program]
     assert run_steps(cluster, mount, commands, "all_nodes") == dict.fromkeys(commands, 0)
+
+
+def test_revoked_credential_does_not_pass_for_an_absent_file(cluster, start_mount, tmp_path):
+    config_path = tmp_path / "revoked.toml"
+    cluster.run("credential", "issue", "--role=node", "--output", config_path)
+    mount = start_mount(config_path)
+
+    def revoke_credential():
+        credential = tomllib.loads(config_path.read_text())["credential"]
+        cluster.run("credential", "revoke", credential["id"])
+        wait_until(lambda: not os.access(mount.path / "shared", os.F_OK), "the mount is refused")
+
+    expected = {"shared": 1, "flang": 1, "static": -signal.SIGBUS}
+    commands = {
+        linkage: [*LDFS_RUN, build_application(f"fortran_steps_{linkage}"), "exist", "stream"]
+        for linkage in expected
+    }
+    assert run_steps(cluster, mount, commands, revoke_credential) == expected
+    with pytest.raises(PermissionError):
+        (mount.path / "shared").stat()
+
+
+@pytest.mark.parametrize("options", [[], ["-static"]], ids=["shared", "static"])
+def test_missing_permission_returns_to_a_fortran_program(mounts, tmp_path, options):
+    source = b"""interface
+          subroutine setuid(uid) bind(c)
+            integer, value :: uid
+          end
+        end interface
+        character(200) message
+        call setuid(65534)
+        open(10, file='public', action='read')
+        open(11, file='private', action='read', iostat=istatus, iomsg=message)
+        if (istatus == 0 .or. index(message, 'Permission denied') == 0) stop 2
+        end"""
+    compiler = ["gfortran", "-ffree-form", *options, "-o", tmp_path / "program", "-xf95", "-"]
+    subprocess.run(compiler, input=source, check=True)
+    for name, mode in (("public", 0o644), ("private", 0o600)):
+        (mounts[0] / name).touch()
+        (mounts[0] / name).chmod(mode)
+    command = [*LDFS_RUN, tmp_path / "program"]
+    assert subprocess.call(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT) == 0
 
 
 def test_failed_lookup_ends_a_dynamic_fortran_program_on_the_mount(cluster, start_mount):
