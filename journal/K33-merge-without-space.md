@@ -5,4 +5,6 @@
 - **Cause:** Only a complete primary serves, and it has no space for the extents that it lacks.
 - **Not fixed:** The missing part can be a whole group, so no fixed reserve holds it. Reads would have to merge the indexes
   and tombstones of several servers. That is a new read protocol, and was not built.
+- **Failed attempt:** Every new segment could use the spare files and the internal reserve. The reads still timed out, and
+  deletions stopped freeing space; see [K38](K38-full-file-system-limits.md).
 - **Test:** `ClusterSpaceTest.KnownFailureFullClusterServesNoGroupWhoseCopiesArePartial`

@@ -5,13 +5,15 @@
 - **Cause:** The server read the block five times before it asked another copy, and no read had a time limit.
 - **Fix:** After 3 s it reads the index again, and fetches those versions from the other copies, as a repair does. The first
   complete result wins. If that is the peers', it scrubs the group in the background, which finds and repairs the block.
+- **Second fix:** While hung reads held all slots, each read that the peers had answered left its request in the queue for ever.
+  Cancelled requests are now dropped whenever the queue has doubled and grown by 1,024.
 - **Rejected:** A timeout that counts as damage: an overloaded disk with the only copy would give `EIO`. Taking the disk
   out of service: without a spare, one sector would stop all writes.
 - **What remains** (`SlowSectorTest.KnownFailure*`; timeouts, no wrong answers):
   - A read waits for such a block if it holds an index page. Without the index, the server does not know which versions to fetch.
   - A read that never returns blocks that shard's background repair.
   - It also keeps one of the shard's 64 read slots and its share of 8 MiB, so repeated reads of the block stop all reads of the shard.
-    By reading, each further one then leaves a request without a buffer in the queue. Joining the hung read instead was rejected:
+    Joining the hung read instead was rejected:
     a read is merged with its intact neighbours, whose retries succeed today.
 - **Cost:** A timer for each read that waits for the disk. A stalled read causes reads on peers, and a background scrub; see [N211](N211-peer-reads-on-busy-disks.md).
-- **Tests:** `SlowSectorTest`. The original case restores in 3.1 s.
+- **Tests:** `SlowSectorTest`, `PagingTest.CancelledReadsDoNotAccumulateBehindHungReads`. The original case restores in 3.1 s.

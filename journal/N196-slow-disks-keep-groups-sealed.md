@@ -11,6 +11,9 @@ Its failure renewed the back-off, and a writable epoch, which needs at most one 
 
 **Open.** The stall detector evicts such disks in turn, and each failover's tail copy outlasts its fixed timeout of 5 s. The retry discards the unacknowledged tail, so a write starts again.
 
-**Failed attempts.** None. **Cost.** None known.
+**Failed attempt.** A timeout of 30 s for the managers' requests and the tail copy. With 10 s for each disk operation, 119 to 179 of 480 writes
+then timed out, against 60 to 115 (three seeds).
+
+**Cost.** None known.
 
 **Tests.** `SlowDiskTest.SealedGroupsBecomeWritableAfterAFailover`, and `SlowDiskTest.KnownFailure*` for the rest.

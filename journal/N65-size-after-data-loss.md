@@ -8,8 +8,11 @@
   error is wrong for one of them.
 - **Fix, in part:** `ldfs get PATH -` writes the bytes up to the size that the other groups know, and then fails with a
   message that the file may have had more. `stat`, reads that reach the end, and `get` to a file still give `EIO`.
-- **Rejected:** The size of the other groups as the file's size: a sparse file would be cut without an error. A record
-  of each file's groups in the managers: it puts them into the write path. The size in the managers at each close:
+- **Failed attempt:** The size of the other groups as the file's size. On real servers, `get` then exited with 0 for all of
+  200 files, and returned 12 of them empty.
+- **Rejected:** A record of each file's groups in the managers: it puts them into the write path. The size in the managers at each close:
   a writer that has died, or still has the file open, has reported nothing, so its acknowledged bytes would be cut without an error.
+  A durable mark from each open for writing to its close would make that size safe, but costs two updates of the namespace
+  for each open, and helps neither existing files nor those of dead writers. None of these was built.
 - **Cost:** None.
 - **Tests:** `test_intact_files_stay_readable`; `test_intact_files_keep_their_size` is expected to fail.

@@ -175,8 +175,29 @@ def test_a_joining_manager_refuses_a_damaged_copy(cluster):
     assert intact_database.exists()
 
 
+def damage_deleted_token(cluster, name):
+    """Return the database's path. A member reads a deleted token only when it loads a database."""
+    with pause_member(cluster, name):
+        database = get_database(cluster, name)
+        tokens = list(re.finditer(rb"token/(?=0{15}5\x10)", database.read_bytes()))
+        assert tokens
+        flip_bits(database, [token.end() for token in tokens])
+    return database
+
+
+@pytest.mark.xfail(reason="K79: audits read only current records", strict=True, raises=TimeoutError)
+def test_an_audit_finds_a_damaged_deleted_token(cluster):
+    extend_log_past_snapshot(cluster)
+    create_stored_files(cluster)
+    damage_deleted_token(cluster, DAMAGED)
+    wait_until(
+        lambda: scrape_metrics(cluster.directory / DAMAGED)["ldfs_manager_damage_total"],
+        "an audit, which runs every 5 s, finds the damage",
+        timeout=7,
+    )
+
+
 def test_a_leader_whose_database_no_member_can_load_is_replaced(cluster):
-    """A member reads a deleted token only when it loads a database."""
     extend_log_past_snapshot(cluster)
     create_file(cluster, "/file")
     statuses = {
@@ -186,11 +207,7 @@ def test_a_leader_whose_database_no_member_can_load_is_replaced(cluster):
         MANAGERS, key=lambda name: statuses[name]["leader"] == statuses[name]["header"]["member_id"]
     )
     kill_managers(cluster, joiner)
-    with pause_member(cluster, leader):
-        database = get_database(cluster, leader)
-        tokens = list(re.finditer(rb"token/(?=0{15}5\x10)", database.read_bytes()))
-        assert tokens
-        flip_bits(database, [token.end() for token in tokens])
+    database = damage_deleted_token(cluster, leader)
     cluster.up()
     assert f"the copy from {leader} is damaged" in cluster.read_log(joiner)
     wait_until(lambda: not database.exists(), "the former leader has a new copy")

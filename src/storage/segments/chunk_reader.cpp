@@ -1,5 +1,7 @@
 #include "storage/segments/chunk_reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/checksum.h"
 
 namespace ldfs::storage {
@@ -12,6 +14,8 @@ constexpr uint64_t kMaxReadSize = kMiB;
 constexpr uint64_t kMaxGapSize = 16 * kKiB;
 // Counted from MergedRead::due_time.
 constexpr Duration kStallTimeout = 2s;
+// The queue is searched for cancelled requests when it has doubled and grown by this many.
+constexpr size_t kMinQueueGrowth = 1024;
 
 }  // namespace
 
@@ -34,6 +38,7 @@ Task<StatusOr<std::vector<ChunkBytes>>> ChunkReader::read_chunks(std::vector<Chu
     ++call->remaining_count;
   }
   if (call->remaining_count > 0) {
+    const absl::Cleanup end_wait = [&call] { call->is_awaited = false; };
     start_reads_.schedule();
     LDFS_CO_RETURN_IF_ERROR(co_await call->completion);
   }
@@ -56,6 +61,18 @@ void ChunkReader::start_reads() {
          in_flight_bytes_ < kMaxBytesInFlight) {
     tasks_.spawn(run_read(in_flight_reads_.insert(in_flight_reads_.end(), take_next_read())));
   }
+  if (arrival_order_.size() >= (2 * retained_count_) + kMinQueueGrowth) drop_cancelled_requests();
+}
+
+void ChunkReader::drop_cancelled_requests() {
+  absl::erase_if(queue_, [this](const auto& entry) {
+    const Request& request = entry.second;
+    if (request.call->is_awaited) return false;
+    segments_.remove_read_pin(request.chunk.segment);
+    return true;
+  });
+  std::erase_if(arrival_order_, [this](const RequestKey& key) { return !queue_.contains(key); });
+  retained_count_ = arrival_order_.size();
 }
 
 bool ChunkReader::MergedRead::try_add(const Request& request) {

@@ -31,6 +31,7 @@ class ChunkReader {
     std::vector<ChunkBytes> results;
     size_t remaining_count = 0;
     Future<Status> completion;
+    bool is_awaited = true;
   };
   struct Request {
     Chunk chunk;
@@ -51,6 +52,8 @@ class ChunkReader {
   };
 
   void start_reads();
+  // Hung reads can hold all slots for ever, so cancelled requests must also leave a blocked queue.
+  void drop_cancelled_requests();
   MergedRead take_next_read();
   Task<> run_read(std::list<MergedRead>::iterator position);
 
@@ -60,6 +63,7 @@ class ChunkReader {
   absl::btree_map<RequestKey, Request> queue_;
   // May still list requests that were merged into an earlier read.
   std::deque<RequestKey> arrival_order_;
+  size_t retained_count_ = 0;  // By the last drop_cancelled_requests().
   uint64_t request_count_ = 0;
   std::list<MergedRead> in_flight_reads_;  // In order of submission.
   uint64_t in_flight_bytes_ = 0;

@@ -453,6 +453,22 @@ TEST_P(SlowSectorTest, LongQueueCausesNoPeerReads) {
   EXPECT_EQ(fetches.messages.size(), 0);
 }
 
+// N211: the peer is equally slow, so the correct count of fetches is 0.
+TEST_P(SlowSectorTest, KnownFailureSlowDiskDuplicatesItsOldestRead) {
+  options_.server_count = 2;
+  start_cluster();
+  const ClientFile file = open_file();
+  write_range(file);
+  run_for(10s);
+  for (ServerNode& server : cluster_->get_servers()) {
+    SimulatedDiskOptions& options = server.get_disk().get_options();
+    options.min_latency = options.max_latency = 4s;
+  }
+  const HeldMessages& fetches = proxy_->hold_messages({.type = MessageType::kFetchRange});
+  require_ok(read_range(file, kRange).status());
+  EXPECT_GT(fetches.messages.size(), 0);
+}
+
 TEST_P(SlowSectorTest, SlowReadOfTheOnlyCopySucceeds) {
   options_.server_count = 1;
   options_.manager.replicas = 1;

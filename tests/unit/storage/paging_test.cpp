@@ -3,6 +3,10 @@
 namespace ldfs {
 namespace {
 
+Task<StatusOr<RangeContents>> await_result(Future<StatusOr<RangeContents>> result) {
+  co_return co_await result;
+}
+
 class PagingTest : public StoreFixture {
  public:
   static constexpr uint64_t kExtentCount = 50'000;
@@ -46,6 +50,18 @@ TEST_F(PagingTest, TruncationDropsInteriorPagesWithoutReadingThem) {
   EXPECT_EQ(get_checked_value(simulator.run_task(store->get_file_size(kGroup, kInode))).size, 15);
   EXPECT_EQ(store->get_live_bytes(kGroup), 15);
   EXPECT_LT(take_read_bytes(), 64 * kKiB);
+}
+
+// K76: a call should remove a bounded number of pages, as for a deletion.
+TEST_F(PagingTest, KnownFailureTruncationRemovesAllPagesInOneCall) {
+  options.max_page_extents = 4;
+  reopen_store();
+  write_extents_and_reopen();
+  append_extent(make_tombstone(kInode, 0, {1, ++last_index}));
+  wait_until_durable(last_sequence);
+  ASSERT_EQ(store->get_live_bytes(kGroup), 10 * kExtentCount);
+  store->commit(kGroup, {1, last_index});
+  EXPECT_LT(store->get_live_bytes(kGroup), 100);
 }
 
 TEST_F(PagingTest, ManySmallFilesLeaveNothingAfterDeletion) {
@@ -107,6 +123,45 @@ TEST_F(PagingTest, ChunkCacheEvictsDuringAHungPrefetch) {
   take_read_bytes();
   EXPECT_EQ(count_intact_bytes(kInode + 1, {1, 2}), 1);
   EXPECT_GE(take_read_bytes(), kRecordSize);
+}
+
+// N176
+TEST_F(PagingTest, CancelledReadsDoNotAccumulateBehindHungReads) {
+  constexpr uint64_t kRecordCount = 6000;
+  write_file(kInode, kRecordCount * kBlockSize, kBlockSize);
+  sync_store();
+  const auto read_record = [&](uint64_t number) {
+    return store->read(kGroup, kInode, get_record_range(number, kBlockSize),
+                       {.allows_read_ahead = false});
+  };
+  const SimulatedDiskOptions initial_options = disk.get_options();
+  disk.get_options().min_latency = disk.get_options().max_latency = 10s;
+  take_read_bytes();
+  TaskGroup awaited_reads;
+  std::vector<Future<StatusOr<RangeContents>>> results;
+  for (uint64_t number = 0; number < kRecordCount; ++number) {
+    const Future<StatusOr<RangeContents>> result(process.get_clock());
+    TaskGroup cancelled_read;
+    const bool is_awaited = number % 100 == 0;
+    (is_awaited ? awaited_reads : cancelled_read)
+        .spawn(forward_result(read_record(number), result));
+    if (is_awaited) results.push_back(result);
+    simulator.run_for(1ms);
+  }
+  disk.get_options() = initial_options;
+  simulator.run_for(10s);
+  EXPECT_LT(take_read_bytes(), 1500 * kBlockSize);
+  for (const auto& result : results) {
+    ASSERT_TRUE(result.is_ready());
+    const RangeContents contents = get_checked_value(simulator.run_task(await_result(result)));
+    EXPECT_TRUE(has_expected_payload(contents.extents.at(0)));
+  }
+
+  // No segment stays pinned.
+  const std::vector<std::string> log_files = list_files(".log");
+  delete_file(kInode);
+  simulator.run_for(1min);
+  EXPECT_FALSE(disk.get_files().contains(log_files.front()));
 }
 
 TEST_F(PagingTest, ConcurrentNeighbouringReadsAreMerged) {
