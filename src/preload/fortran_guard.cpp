@@ -15,10 +15,17 @@ namespace {
 
 constexpr int kMaxLookupAttemptCount = 100;
 
+// If open() returns a standard descriptor, gfortran replaces it with a dup() without FD_CLOEXEC.
+bool has_closed_standard_descriptor() {
+  return std::ranges::any_of(std::array{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO},
+                             [](int descriptor) { return fcntl(descriptor, F_GETFD) < 0; });
+}
+
 bool is_fortran_call(int descriptor, const void* caller) {
   // With a static libgfortran, this excludes most files of the program's C code.
   const bool can_be_gfortran_unit =
-      descriptor <= STDERR_FILENO || fcntl(descriptor, F_GETFD) == FD_CLOEXEC;
+      descriptor <= STDERR_FILENO || fcntl(descriptor, F_GETFD) == FD_CLOEXEC ||
+      is_in_shared_library(caller) || has_closed_standard_descriptor();
   return (can_be_gfortran_unit && contains_library(caller, GuardedLibrary::kGfortran)) ||
          contains_library(caller, GuardedLibrary::kFlang);
 }

@@ -2,6 +2,8 @@
 // and ncmpi_create() take any failure for an absent file. flang deletes the file if open() or
 // lseek() fails in OPEN, and ignores a failed unlink(). HDF5 reads a virtual dataset's source as
 // fill values if any call fails in its open.
+#include "preload/lookup_interposers.h"
+
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -75,6 +77,7 @@ struct FailedExistenceTest {
 
 // With another TLS model, an access could allocate memory.
 [[gnu::tls_model("initial-exec")]] constinit thread_local FailedExistenceTest failed_test;
+[[gnu::tls_model("initial-exec")]] constinit thread_local FailedExistenceTest failed_stat;
 
 size_t hash_path(std::string_view path) {
   size_t hash = 0;
@@ -83,9 +86,9 @@ size_t hash_path(std::string_view path) {
 }
 
 // Returns the error of the failed existence test of `path` once, and otherwise 0.
-int take_test_error(const char* path) {
-  if (failed_test.error_number == 0 || !path || failed_test.path_hash != hash_path(path)) return 0;
-  return std::exchange(failed_test.error_number, 0);
+int take_test_error(const char* path, FailedExistenceTest& test = failed_test) {
+  if (test.error_number == 0 || !path || test.path_hash != hash_path(path)) return 0;
+  return std::exchange(test.error_number, 0);
 }
 
 // Returns whether to repeat the call.
@@ -140,10 +143,16 @@ int run_stat(LookupCall call, int flags, void* status, auto... version) {
   call.is_used_by_fortran = flags == 0;
   call.is_used_by_pnetcdf = call.is_used_by_hdf5 = flags == AT_SYMLINK_NOFOLLOW;
   auto* const next = call.function.get_next<int(decltype(version)..., const char*, void*)>();
-  return run_lookup(call, [&] {
+  const int result = run_lookup(call, [&] {
     return next ? next(version..., call.path, status)
                 : syscall(SYS_newfstatat, AT_FDCWD, call.path, status, flags);
   });
+  if (result < 0 && !is_path_error(errno)) {
+    failed_stat = {hash_path(call.path), errno};
+  } else if (result >= 0 || errno == ENOENT) {
+    take_test_error(call.path, failed_stat);
+  }
+  return result;
 }
 
 off_t run_seek(LookupFunction function, const void* caller, int descriptor, off_t offset,
@@ -159,6 +168,12 @@ off_t run_seek(LookupFunction function, const void* caller, int descriptor, off_
 }
 
 }  // namespace
+
+int take_stat_error(const char* path) {
+  const int error_number = take_test_error(path, failed_stat);
+  return error_number != 0 && is_mount_failure(path, error_number) ? error_number : 0;
+}
+
 }  // namespace ldfs::preload
 
 using ldfs::preload::LookupCall;

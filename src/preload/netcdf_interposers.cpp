@@ -12,6 +12,7 @@
 
 #include "preload/fatal_error.h"
 #include "preload/loaded_objects.h"
+#include "preload/lookup_interposers.h"
 #include "preload/mount_lookup.h"
 #include "preload/region_buffer.h"
 
@@ -150,6 +151,10 @@ int replace_buffer(const NetcdfLibrary& library, const IoResults& results) {
 template <typename... Arguments>
 int open_dataset(const char* symbol, const void* caller, const char* path, int mode,
                  size_t* block_size, int* dataset_id, Arguments... arguments) {
+  constexpr bool kCreates = sizeof...(arguments) > 0;
+  // To append, netCDF4-python creates the file anew if stat() has failed with any error.
+  if (const int error_number = take_stat_error(path); error_number != 0 && kCreates)
+    return error_number;
   size_t default_size = 0;
   if (!block_size) block_size = &default_size;
   if (*block_size == 0 && (mode & kUnbufferedModes) == 0 && path != nullptr &&

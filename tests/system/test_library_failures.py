@@ -526,6 +526,41 @@ def test_own_failed_open_of_a_gfortran_program_returns(cluster, start_mount):
     assert run_steps(cluster, mount, {"file": command}, "removed_mount") == {"file": 0}
 
 
+@pytest.mark.parametrize("options", [[], ["-static-libgfortran"]], ids=["shared", "static_runtime"])
+def test_gfortran_is_guarded_with_closed_standard_input(mounts, tmp_path, options):
+    source = b"open(10, file='file', access='stream'); write(10) 'x'; close(10); end"
+    compiler = ["gfortran", "-ffree-form", *options, "-o", tmp_path / "program", "-xf95", "-"]
+    subprocess.run(compiler, input=source, check=True)
+    command = ["strace", "-o", tmp_path / "trace", "-P", mounts[0] / "file"]
+    command += ["--inject=ioctl:error=ENOTTY", "--inject=write:error=ETIMEDOUT", *LDFS_RUN]
+    command += ["sh", "-c", 'exec "$0" <&-', tmp_path / "program"]
+    result = subprocess.run(
+        command, cwd=mounts[0], capture_output=True, timeout=DEFAULT_TIMEOUT, check=False
+    )
+    assert result.returncode == 1
+    assert b"Fortran write" in result.stderr
+
+
+def test_netcdf_does_not_replace_a_file_after_a_failed_existence_test(mounts, tmp_path):
+    """netCDF4-python makes these calls for the modes "a" and "r+"."""
+    source = """if True:
+        import ctypes, errno, os
+        def create_dataset(path):
+            return ctypes.CDLL(None).nc_create(path, 0, ctypes.byref(ctypes.c_int()))
+        ctypes.CDLL("libnetcdf.so")
+        assert not os.path.exists("file")
+        assert create_dataset(b"other") == 0
+        assert create_dataset(b"file") == errno.ETIMEDOUT
+        assert os.read(os.open("file", os.O_RDONLY), 9) == b"old"
+        assert not os.path.exists("file") and os.path.exists("file")
+        assert create_dataset(b"file") == 0"""
+    (mounts[0] / "file").write_bytes(b"old")
+    command = ["strace", "-o", tmp_path / "trace", "-P", "file"]
+    command += ["--inject=newfstatat:error=ETIMEDOUT:when=1..2", *LDFS_RUN]
+    command += ["/usr/bin/python3", "-c", source]
+    assert subprocess.call(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT) == 0
+
+
 def make_run_prefix(library_path):
     """Return `ldfs run` with `library_path` after the preload library."""
     return [*LDFS_RUN, "sh", "-c", 'LD_PRELOAD="$LD_PRELOAD $0" exec "$@"', library_path]
