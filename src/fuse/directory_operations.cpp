@@ -77,7 +77,7 @@ Task<Status> serve_readdir(FileSystem& file_system, FuseRequest& request, uint64
   const auto entries = co_await file_system.get_directory(handle).read_entries(offset);
   LDFS_CO_RETURN_IF_ERROR(entries.status());
   std::string buffer;
-  for (const DirectoryEntry& entry : *entries) {
+  for (const ListedEntry& entry : *entries) {
     if (!request.append_directory_entry(buffer, max_size, entry, ++offset)) break;
   }
   request.reply_data(Buffer::copy_from(buffer));

@@ -194,6 +194,11 @@ Status FileSystem::refuse_request(const FuseRequest& request, int error_number,
   return make_status(error_number, reason);
 }
 
+bool FileSystem::has_waited_for_managers(TimePoint start_time) const {
+  const TimePoint now = clock_.now();
+  return now < managers_presumed_down_until_ && now - start_time >= kOptionalCallTimeout;
+}
+
 Duration FileSystem::get_optional_call_timeout() const {
   return clock_.now() < managers_presumed_down_until_ ? kOptionalCallTimeoutInOutage
                                                       : kOptionalCallTimeout;

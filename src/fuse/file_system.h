@@ -74,6 +74,8 @@ class FileSystem {
   // These two keep an open file usable while the managers are down: they fail after a short time.
   Task<StatusOr<LookupReply>> try_look_up(CallContext context, InodeId inode);
   Task<> try_update_modification_time(std::shared_ptr<OpenFile> file);
+  // Whether a request that began at `start_time` has already waited for that time in an outage.
+  bool has_waited_for_managers(TimePoint start_time) const;
 
   // Returns an error for an unsafe call, and logs `reason`, at most once per second.
   Status refuse_request(const FuseRequest& request, int error_number, const std::string& reason);

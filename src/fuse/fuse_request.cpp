@@ -94,10 +94,10 @@ User FuseRequest::read_user() const {
 }
 
 bool FuseRequest::append_directory_entry(std::string& buffer, size_t max_size,
-                                         const DirectoryEntry& entry, off_t next_offset) const {
+                                         const ListedEntry& entry, off_t next_offset) const {
   struct stat status{};
-  status.st_ino = entry.attributes.layout.inode;
-  status.st_mode = entry.attributes.mode;
+  status.st_ino = entry.inode;
+  status.st_mode = entry.mode;
   const size_t offset = buffer.size();
   const size_t entry_size = fuse_add_direntry(request_, nullptr, 0, entry.name.c_str(), nullptr, 0);
   if (offset + entry_size > max_size) return false;

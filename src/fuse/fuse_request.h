@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "fuse/directory_stream.h"
 #include "fuse/interruption.h"
 #include "fuse/kernel_cache.h"
 #include "protocol/namespace_messages.h"
@@ -41,7 +42,7 @@ class FuseRequest {
   // The caller, with its supplementary groups if /proc shows them.
   User read_user() const;
   // Appends an entry to `buffer`, unless it would then exceed `max_size`.
-  bool append_directory_entry(std::string& buffer, size_t max_size, const DirectoryEntry& entry,
+  bool append_directory_entry(std::string& buffer, size_t max_size, const ListedEntry& entry,
                               off_t next_offset) const;
 
   // The kernel may cache nothing from these replies.

@@ -81,12 +81,15 @@ Task<Status> serve_getlk(FileSystem& file_system, FuseRequest& request, fuse_fil
 Task<Status> serve_close(FileSystem& file_system, FuseRequest& request, fuse_file_info file) {
   const bool is_duplicate =
       file_system.get_file(file.fh)->take_duplicate_close(request.get_thread_id());
+  const TimePoint start_time = file_system.get_clock().now();
   const Status status = co_await serve_flush(file_system, request, file.fh);
+  const Duration timeout =
+      file_system.has_waited_for_managers(start_time) ? 0s : file_system.get_timeout();
   // The kernel's owners are encrypted addresses, so 0 has no lock.
   const uint64_t lock_owner = is_duplicate ? 0 : get_lock_owner(file_system, file);
   file_system.prepare_unlock(file.fh, lock_owner);
   co_await file_system.get_leases().prepare_close(file_system.get_file(file.fh)->get_description(),
-                                                  lock_owner, file_system.get_timeout());
+                                                  lock_owner, timeout);
   co_await file_system.get_kernel_cache().get_own_calls().record_close(file.fh,
                                                                        request.get_thread_id());
   co_return status;

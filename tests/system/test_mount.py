@@ -1,6 +1,7 @@
 """Ordinary system calls and tools on two mounts, and the mount's life cycle."""
 
 import configparser
+import ctypes
 import errno
 import os
 import shlex
@@ -97,6 +98,33 @@ def test_concurrent_creates_and_paged_listing(mounts):
         assert [path.name for path in mounts[0].iterdir()] == [path.name for path in paths]
         list(executor.map(os.unlink, paths))
     assert not list(mounts[1].iterdir())
+
+
+def test_saved_directory_positions_survive_unlinks(mounts):
+    paths = [mounts[0] / f"{index:0200}" for index in range(600)]
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda path: path.open("xb").close(), paths))
+    libc = ctypes.CDLL(None)
+    libc.opendir.restype = libc.readdir.restype = ctypes.c_void_p
+    stream = ctypes.c_void_p(libc.opendir(bytes(mounts[0])))
+    name_offset = 19  # Of d_name in struct dirent.
+
+    def read_entry():
+        position, entry = libc.telldir(stream), libc.readdir(stream)
+        return entry and (position, ctypes.string_at(entry + name_offset))
+
+    try:
+        entries = list(iter(read_entry, None))
+        assert len(entries) == 602
+        for path in paths[:5]:
+            path.unlink()
+        for index in (10, 590, 300):
+            libc.seekdir(stream, ctypes.c_long(entries[index][0]))
+            assert read_entry() == entries[index]
+        libc.rewinddir(stream)
+        assert len(list(iter(read_entry, None))) == 597
+    finally:
+        libc.closedir(stream)
 
 
 def test_open_never_misses_a_file_that_is_being_replaced(mounts):
