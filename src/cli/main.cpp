@@ -1,4 +1,7 @@
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include "cli/commands.h"
 
@@ -31,10 +34,21 @@ void raise_open_file_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Otherwise a connection or data file would get the number of a closed standard descriptor, and its
+// output. An unconnected socket fails all I/O and, unlike /dev/null, an open of /dev/stdin. Each
+// new descriptor gets the lowest free number. The program of `ldfs run` finds them closed again.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
+  }
+  if (fcntl(STDERR_FILENO, F_GETFD) < 0) open("/dev/null", O_WRONLY | O_CLOEXEC);
+}
+
 }  // namespace
 }  // namespace ldfs::cli
 
 int main(int argc, char** argv) {
+  ldfs::cli::reserve_standard_descriptors();
   ldfs::cli::raise_open_file_limit();
   return ldfs::cli::Command::run_program(argc, argv, ldfs::cli::add_commands);
 }

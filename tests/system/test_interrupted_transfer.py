@@ -124,3 +124,20 @@ def test_get_reports_a_deferred_write_error(cluster, tmp_path):
     result = subprocess.run(command, env=cluster.environment, capture_output=True, check=False)
     assert result.returncode == 1
     assert not (tmp_path / "copy").exists()
+
+
+def test_transfer_with_a_closed_standard_stream_fails(cluster):
+    cluster.run("put", "-", "/file", input="12345678")  # An eventfd accepts 8 bytes.
+    for arguments in (
+        "get /file - <&- >&-",
+        "get /file /dev/fd/1 <&- >&-",
+        "get /missing - <&- >&- 2>&-",
+        "put - /file <&-",
+        "put /dev/stdin /file <&-",
+    ):
+        command = ["sh", "-c", f'exec "$0" {arguments}', LDFS_PROGRAM]
+        result = subprocess.run(
+            command, env=cluster.environment, timeout=DEFAULT_TIMEOUT, check=False
+        )
+        assert result.returncode == 1, arguments
+    assert cluster.run("get", "/file", "-").stdout == "12345678"
