@@ -128,8 +128,9 @@ def test_recovery_after_scrub_finds_the_namespace(start_cluster, damage):
     for server in cluster.get_node_names("server"):
         damage_files(cluster, server, "namespace-*", damage)
     assert cluster.run_json("scrub")["repaired_bytes"] > 0
-    cluster.kill("manager-0")
+    cluster.kill(*cluster.get_node_names())
     cluster.wipe_disk("manager-0")
+    cluster.start(*cluster.get_node_names("server"))
     cluster.run("manager", "recover", "--config", cluster.directory / "manager-0/manager.toml")
     cluster.start("manager-0")
     assert get_file(cluster) == contents
