@@ -32,6 +32,11 @@ Status check_result(LockResult result, bool waits) {
 
 Task<Status> LockClient::acquire_lock(LockKeySet& description, LockKey key, LockMode mode,
                                       bool waits, TimePoint deadline) {
+  // The upgrade below releases the shared lock, which would hide its loss.
+  if (key.kind == LockKind::kFlock && description.contains(key) && locks_.at(key).held < mode) {
+    const LockKeySet keys{key};
+    LDFS_CO_RETURN_IF_ERROR(co_await confirm_locks(keys, deadline));
+  }
   if (locks_.size() >= kMaxLocksPerLease && !has_lock(key)) {
     co_return make_error(ENOLCK, "the client has its limit of {} locks", kMaxLocksPerLease);
   }

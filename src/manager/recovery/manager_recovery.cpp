@@ -36,8 +36,9 @@ Task<StatusOr<RecoveredState>> recover_manager_state(Runtime runtime, RecoveryOp
 
   // A further recovery then continues above these inode numbers and this revision.
   RecoveryRecord record{.deleted_inodes = {{boundary, boundary + 1}}};
-  for (const ServerEntry& server : placement->map.get_servers()) {
-    record.servers.push_back(convert_to_stored(server));
+  for (const auto& [entry, mode] : placement->servers) {
+    // A further recovery would wait for a removed server whose entry is newer than the copy.
+    if (mode != ServerMode::kRemoved) record.servers.push_back(convert_to_stored(entry));
   }
   LDFS_CO_RETURN_IF_ERROR(co_await collector.store_record(history, std::move(record)));
 

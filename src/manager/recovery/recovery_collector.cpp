@@ -223,6 +223,10 @@ Status RecoveryCollector::check_servers() {
   const NamespaceImage* image = find_image();
   std::set<std::string> removed_names;
   for (const StoredServer& server : image ? image->commit.servers : std::vector<StoredServer>{}) {
+    // A server that has been resumed or replaced since may have a newer copy.
+    const auto entry = state_.journals.servers.find(server.id);
+    if (entry != state_.journals.servers.end() && entry->second.revision > server.revision)
+      continue;
     if (static_cast<ServerMode>(server.mode) == ServerMode::kRemoved) {
       missing_names.erase(server.name);
       removed_names.insert(server.name);

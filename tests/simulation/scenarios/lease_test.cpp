@@ -333,6 +333,17 @@ TEST_F(LeaseTest, KnownFailureBackupLacksAHolderThatNoServerHasSeen) {
   EXPECT_EQ(wait_for_lock(other_), 0);
 }
 
+TEST_F(LeaseTest, UpgradeReportsTheLossOfTheSharedLock) {
+  ASSERT_EQ(try_lock(holder_, kShared), 0);
+  holder_.client->pause();
+  ASSERT_EQ(wait_for_lock(other_), 0);
+  ASSERT_EQ(try_lock(other_, kUnlocked), 0);
+  holder_.client->resume();
+  EXPECT_EQ(try_lock(holder_, kExclusive), ENOLCK);
+  EXPECT_EQ(try_lock(holder_, kUnlocked), ENOLCK);
+  EXPECT_EQ(try_lock(holder_, kExclusive), 0);
+}
+
 TEST_F(LeaseTest, BackupRestoresNoExpiredLock) {
   ASSERT_EQ(try_lock(holder_, kExclusive), 0);
   ASSERT_EQ(try_lock(other_, kExclusive), EAGAIN);

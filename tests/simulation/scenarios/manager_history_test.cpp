@@ -882,6 +882,37 @@ TEST_F(ManagerHistoryTest, RecoveriesOnFullFileSystemsRepeatNoInodeOrRevision) {
   }
 }
 
+TEST_F(ManagerHistoryTest, RecoveryWaitsForServersThatAnObsoleteCopyListsAsRemoved) {
+  for (const size_t index : {0, 1}) set_mode(get_server(index), ServerMode::kDraining);
+  run_for(20s);
+  for (const size_t index : {0, 1}) set_mode(get_server(index), ServerMode::kRemoved);
+  for (const size_t index : {2, 3}) {
+    for (const MessageType type :
+         {MessageType::kAppendNamespaceCopy, MessageType::kRemoveNamespaceCopies}) {
+      proxy_->hold_messages({.type = type, .destination = &get_server(index)}, SIZE_MAX);
+    }
+  }
+  for (const size_t index : {0, 1}) set_mode(get_server(index), ServerMode::kActive);
+  ASSERT_EQ(make_directory("/new"), 0);
+  run_for(10s);
+  lose_manager_data(*cluster_);
+  for (const size_t index : {0, 1}) get_server(index).kill();
+  ASSERT_THAT(get_message(recover_managers(*cluster_).status()),
+              HasSubstr("do not answer: server-0, server-1;"));
+  for (const size_t index : {0, 1}) get_server(index).start();
+  run_recovery();
+  EXPECT_EQ(look_up("/new"), 0);
+}
+
+TEST_F(ManagerHistoryTest, RepeatedRecoveryWaitsForNoRemovedServer) {
+  get_server(0).kill();
+  run_for(5s);
+  set_mode(get_server(0), ServerMode::kRemoved);
+  run_recovery();
+  run_recovery();
+  EXPECT_EQ(look_up(kPath), 0);
+}
+
 TEST_F(ManagerHistoryTest, RecoveryCountsAnEmptyDiskAsAbsent) {
   lose_manager_data(*cluster_);
   for (const size_t index : {0, 1}) replace_disk(index);
