@@ -6,4 +6,4 @@
   leader either, so two voters were left.
 - **Fix:** Only time in which the manager reaches the leader, on its client port and on its peer port, counts. That also spares a member right after a long partition.
 - **Cost:** A member that hangs during a partition is replaced 60 election timeouts after its end.
-- **Test:** `test_two_managers_serve_after_a_network_fault[leader_link]`, which blocks only the peer port.
+- **Test:** `test_two_managers_serve_after_a_network_fault[leader_link]` and `[leader_peer_port]`.

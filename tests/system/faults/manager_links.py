@@ -93,7 +93,7 @@ def start_with_slow_name_server(cluster: IsolatedCluster) -> None:
     name_server.delay_seconds = 0
 
 
-def cut_link_to_leader(cluster: IsolatedCluster) -> None:
+def cut_link_to_leader(cluster: IsolatedCluster, ports: str = "") -> None:
     def is_leader(name: str) -> bool:
         status = call_etcd(cluster.directory / name, "maintenance/status")
         return bool(status.get("leader") == status["header"]["member_id"])
@@ -106,13 +106,17 @@ def cut_link_to_leader(cluster: IsolatedCluster) -> None:
     leader = wait_until(lambda: list(filter(is_leader, MANAGERS)), "etcd has a leader")[0]
     follower, other = (name for name in MANAGERS if name != leader)
     links = [(leader, follower), (follower, leader)]
-    cluster.network.drop_packets("leader", links, destination_ports=ETCD_PEER_PORT)
-    cluster.network.drop_packets("other", [*links, (other, follower), (follower, other)])
+    cluster.network.drop_packets("leader", links, destination_ports=ports)
+    cluster.network.drop_packets("other", [(other, follower), (follower, other)])
     wait_until(lambda: not is_ready(follower), "the follower reports that it does not serve")
     cluster.network.remove_rule("other")
     time.sleep(18)  # A member counts as hung after 60 election timeouts, and a check takes 4 s.
     cluster.kill(leader)
     wait_until(lambda: is_ready(follower), "the follower serves")
+
+
+def filter_peer_port(cluster: IsolatedCluster) -> None:
+    cut_link_to_leader(cluster, ETCD_PEER_PORT)
 
 
 def main() -> None:
@@ -123,6 +127,7 @@ def main() -> None:
             "silent_name_server": start_with_silent_name_server,
             "slow_name_server": start_with_slow_name_server,
             "leader_link": cut_link_to_leader,
+            "leader_peer_port": filter_peer_port,
         }
         trials[trial](cluster)
         create_file(cluster, "/file")
