@@ -49,7 +49,7 @@ class Cluster:
         while True:
             status = json.loads(self.run("status", "--json", check=False).stdout)
             states = {manager["state"] for manager in status["managers"]}
-            if "leader" in states and "down" not in states:
+            if "leader" in states and not states & {"down", "unready"}:
                 return round(time.monotonic() - start_time, 1)
             time.sleep(0.5)
 

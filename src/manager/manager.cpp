@@ -288,7 +288,8 @@ class Manager::Implementation {
   }
 
   Task<StatusOr<ClusterStatus>> handle_request(GetStatusRequest /*request*/) {
-    const Duration timeout = 2 * options_.failure_timeout;
+    const TimePoint start_time = runtime_.clock.now();
+    const Duration timeout = std::min<Duration>(2 * options_.failure_timeout, 3s);
     Status store_status =
         co_await run_with_timeout(runtime_.clock, store_.refresh(), timeout,
                                   make_error(ETIMEDOUT, "no reply in {} ms", timeout / 1ms));
@@ -299,8 +300,15 @@ class Manager::Implementation {
     }
     // A copy, so that the heartbeats are at least as new as the entries that they are held against.
     const PlacementState state = store_.get_state();
-    co_await monitor_.poll_all_servers();
+    const auto poll_servers = [](ServerMonitor& monitor) -> Task<bool> {
+      co_await monitor.poll_all_servers();
+      co_return true;
+    };
+    const bool has_all_answers =
+        co_await run_with_timeout(runtime_.clock, poll_servers(monitor_),
+                                  start_time + kMaxStatusWaitTime - runtime_.clock.now(), false);
     ClusterStatus status = build_status(state, store_status);
+    if (!has_all_answers) add_silent_servers(monitor_.get_view(), start_time, status);
     co_await count_namespace_copies(status);
     co_return status;
   }
@@ -309,7 +317,7 @@ class Manager::Implementation {
     const FlushNamespaceCopyRequest flush{FlushLevel::kRunningServers,
                                           /*includes_server_modes=*/true};
     return run_with_timeout(runtime_.clock, flusher_.flush_changes(flush),
-                            options_.failure_timeout / 2,
+                            std::min<Duration>(options_.failure_timeout / 2, 500ms),
                             make_error(EAGAIN, "the leader has not answered"));
   }
 

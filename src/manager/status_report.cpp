@@ -365,6 +365,21 @@ ClusterStatus build_cluster_status(const PlacementState& state, const ClusterVie
   return StatusBuilder(state, view, options).build_status(store_status);
 }
 
+void add_silent_servers(const ClusterView& view, TimePoint start_time, ClusterStatus& status) {
+  for (ServerId id = 0; id < status.servers.size(); ++id) {
+    ServerStatus& server = status.servers[id];
+    if (server.state == ServerState::kDown || server.mode == ServerMode::kRemoved ||
+        view[id].heartbeat_time >= start_time) {
+      continue;
+    }
+    if (server.state == ServerState::kUp) server.state = ServerState::kUnknown;
+    status.health = std::max(status.health, Health::kDegraded);
+    status.problems.push_back(
+        {fmt::format("server {} at {} does not answer", server.name, server.address),
+         "check its host and network; it is down once the managers' failure_timeout has passed"});
+  }
+}
+
 std::string format_start_commands(std::string_view name) {
   return fmt::format("`systemctl start ldfs-{}` (`ldfs cluster start DIR {}` in a local cluster)",
                      absl::StrReplaceAll(std::string(name), {{"-", "@"}}), name);

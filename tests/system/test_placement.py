@@ -8,6 +8,7 @@ from functools import partial
 
 import pytest
 
+from faults.trial import run_isolated
 from harness.cluster import set_config_value
 from harness.load import run_workloads
 from harness.process import wait_until
@@ -219,6 +220,29 @@ def test_status_names_what_is_wrong(cluster):
     cluster.kill("manager-0")
     assert cluster.get_health() == "unavailable"
     assert "systemctl start ldfs-manager@" in cluster.run("status", expected_status=1).stdout
+
+
+def test_status_names_a_silent_server_before_a_long_failure_timeout(start_cluster):
+    cluster = start_cluster(servers=3, capacity="64MiB")
+    cluster.terminate("manager-0")
+    set_config_value(cluster.directory / "manager-0/manager.toml", "failure_timeout", "10s")
+    cluster.start("manager-0")
+    cluster.wait_until_health()
+    cluster.pause("server-1")
+    status = cluster.get_status()
+    cluster.resume("server-1")
+    assert [manager["state"] for manager in status["managers"]] == ["leader"], status["problems"]
+    assert status["health"] == "degraded"
+    assert any("server server-1 " in problem["description"] for problem in status["problems"])
+
+
+def test_status_does_not_call_a_cut_off_manager_down(tmp_path):
+    status = run_isolated("faults.cut_off_manager", tmp_path / "cluster")
+    states = [manager["state"] for manager in status["managers"]]
+    assert "down" not in states
+    assert status["health"] != "ok"
+    address = status["managers"][states.index("unready")]["address"]
+    assert any(f"{address} runs, but" in problem["description"] for problem in status["problems"])
 
 
 def test_status_is_degraded_while_a_manager_is_down(start_cluster):

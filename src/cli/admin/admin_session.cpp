@@ -7,8 +7,7 @@
 namespace ldfs::cli {
 namespace {
 
-// A manager may wait 2 s for etcd, and 2 s more for a server that has just gone silent.
-constexpr Duration kStatusTimeout = 6s;
+constexpr Duration kStatusTimeout = kMaxStatusWaitTime + 1500ms;
 // How long the other managers may take after the leader has answered.
 constexpr Duration kFollowerTimeout = 1s;
 
@@ -51,9 +50,15 @@ Problem describe_down_manager(const ManagerAnswer& manager) {
     return {fmt::format("{} is removed, so the namespace has one copy fewer", name),
             "start it, or its replacement, with " + format_start_commands(name)};
   }
-  return {fmt::format("{} at {} is down or has not rejoined etcd: {}",
-                      manager.name.empty() ? "the manager" : manager.name, manager.address,
-                      get_message(manager.status.status())),
+  const std::string subject =
+      fmt::format("{} at {}", manager.name.empty() ? "the manager" : manager.name, manager.address);
+  const std::string reason = get_message(manager.status.status());
+  if (manager.is_running) {
+    return {fmt::format("{} runs, but is cut off, overloaded or has not rejoined etcd: {}", subject,
+                        reason),
+            "if this lasts, check its log, and its links to the other managers and the servers"};
+  }
+  return {fmt::format("{} is down or unreachable: {}", subject, reason),
           fmt::format("start it with {}; if its host is gone for good, replace it, starting with "
                       "`ldfs manager remove {}`",
                       format_start_commands(name), name)};
@@ -110,13 +115,18 @@ Task<ClusterReport> AdminSession::fetch_report() const {
     report.managers.push_back({address, make_error(ETIMEDOUT, "no reply")});
   }
   Condition answered(runtime_.clock);
+  std::vector<std::shared_ptr<Connection>> connections;
   TaskGroup calls;
   for (ManagerAnswer& answer : report.managers) {
-    calls.spawn(fetch_answer(connect(answer.address), answer, answered));
+    calls.spawn(fetch_answer(connections.emplace_back(connect(answer.address)), answer, answered));
   }
   while (!calls.empty()) {
     const bool has_leader = std::ranges::any_of(report.managers, is_from_leader);
     if (!co_await answered.wait_for(has_leader ? kFollowerTimeout : kStatusTimeout)) break;
+  }
+  for (size_t index = 0; index < connections.size(); ++index) {
+    report.managers[index].is_running =
+        connections[index]->is_established() && !connections[index]->is_closed();
   }
   calls.cancel_all();
   assign_names(report.managers);

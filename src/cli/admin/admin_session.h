@@ -13,6 +13,7 @@ struct ManagerAnswer {
   StatusOr<ClusterStatus> status;
   std::string name;  // Empty if unknown.
   bool is_removed = false;
+  bool is_running = false;  // It has completed the handshake, and has not closed the connection.
 
   bool is_credential_refused() const {
     return get_errno(status.status()) == EKEYREJECTED || get_errno(status.status()) == EACCES;

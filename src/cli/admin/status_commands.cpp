@@ -12,7 +12,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 std::string get_manager_state(const ManagerAnswer& manager) {
   if (manager.is_credential_refused()) return "unknown";
-  if (!manager.status.ok()) return manager.is_removed ? "removed" : "down";
+  if (manager.is_removed) return "removed";
+  if (!manager.status.ok()) return manager.is_running ? "unready" : "down";
   return manager.status->is_leader ? "leader" : "up";
 }
 
