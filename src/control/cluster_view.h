@@ -17,6 +17,7 @@ struct ServerView {
   ServerMode mode = ServerMode::kActive;
 
   ServerState liveness = ServerState::kUnknown;  // kUnknown, kUp or kDown.
+  bool refuses_connections = false;              // The last heartbeat failed with ECONNREFUSED.
   // The heartbeat intervals that it has let pass without answering this manager or another server.
   uint32_t silent_round_count = 0;
   // These five are set only on the leader.

@@ -56,7 +56,9 @@ Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, 
   Change change{context, std::move(plan)};
   co_await seal_primary(change);
   Status status = co_await seal_epoch(change);
-  if (status.ok()) {
+  if (status.ok() && change.plan.only_marks_empty) {
+    status = co_await mark_empty_epoch(change);
+  } else if (status.ok()) {
     status = co_await (change.plan.members.empty() ? start_read_only_epoch(change)
                                                    : start_writable_epoch(change));
   }
@@ -145,6 +147,15 @@ Task<Status> EpochChanger::seal_epoch(Change& change) {
     co_return OkStatus();
   }
   co_return make_error(EHOSTDOWN, "too few members sealed epoch {}", group.epoch);
+}
+
+Task<Status> EpochChanger::mark_empty_epoch(const Change& change) {
+  GroupEntry group = change.context.group;
+  if (!is_write_epoch_empty(group, change.seals)) co_return OkStatus();
+  hit_probe<"manager.stopped_epoch_marked_empty">();
+  group.awaits_copy = true;
+  Task<Status> commit = store_.commit({.group = std::move(group)});
+  co_return co_await std::move(commit);
 }
 
 Task<Status> EpochChanger::start_read_only_epoch(Change& change) {

@@ -50,6 +50,7 @@ class EpochChanger {
   Task<> seal_primary(Change& change);
   Task<Status> seal_epoch(Change& change);
   Task<Status> commit_successor(const Change& change, GroupEntry successor);
+  Task<Status> mark_empty_epoch(const Change& change);
   Task<Status> start_read_only_epoch(Change& change);
   Task<Status> start_writable_epoch(Change& change);
   Task<StatusOr<GroupEntry>> prepare_members(Change& change);

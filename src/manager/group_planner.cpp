@@ -203,10 +203,12 @@ class MemberSelector {
     }
   }
 
-  // A drain does not wait for a target that cannot join, as behind a broken link.
+  // A drain does not wait for a target that cannot join: behind a broken link, or absent for long.
   void add_incoming_spare() {
     const auto has_failed = [&](ServerId target) {
-      return absl::c_linear_search(context_.avoided_servers, target);
+      return absl::c_linear_search(context_.avoided_servers, target) ||
+             (!view_[target].is_healthy() &&
+              view_[target].last_healthy_time <= context_.grace_period_start);
     };
     const auto draining = std::ranges::find(selected_, Rank::kDrainingMember,
                                             [&](ServerId server) { return get_rank(server); });
@@ -221,16 +223,25 @@ class MemberSelector {
   // A server stops a new copy before it is full. It stays a member, since it may only have to catch
   // up, which needs no reserve.
   void add_spare_for_blocked_copy() {
-    const auto is_blocked = [&](ServerId server) { return lacks_backfill_space(server); };
-    if (std::ranges::any_of(selected_, is_blocked) &&
-        add_spare(Rank::kIncompleteMember, /*needs_backfill_space=*/true) &&
-        get_rank(selected_.back()) > Rank::kSpare) {
+    const auto try_add_spare = [&] {
+      if (!add_spare(Rank::kIncompleteMember, /*needs_backfill_space=*/true)) return false;
+      if (get_rank(selected_.back()) <= Rank::kSpare) return true;
       selected_.pop_back();
+      return false;
+    };
+    for (const ServerId server : std::vector(selected_)) {
+      if (!lacks_backfill_space(server)) continue;
+      std::erase(selected_, server);  // The spare may be in its failure domain.
+      const bool has_spare = try_add_spare();
+      selected_.push_back(server);
+      if (has_spare) return;
     }
   }
 
   bool lacks_backfill_space(ServerId server) const {
-    return !is_complete(server) &&
+    if (is_complete(server)) return false;
+    const GroupReport* report = view_[server].find_report(context_.group);
+    return (report != nullptr && report->is_backfill_out_of_space) ||
            compute_backfill_space(view_[server]) + get_held_bytes(server) < group_bytes_;
   }
 
@@ -460,6 +471,28 @@ void plan_tail_discard(const PlanningContext& context, EpochPlan& plan) {
     plan.servers_to_seal.push_back(primary);
 }
 
+// A stopped epoch without a successor may lose its last member too. Only that process can prove
+// that the holders have all data. A member that is merely silent may still serve, so it causes no
+// seal.
+std::optional<EpochPlan> plan_empty_epoch_mark(const GroupEntry& group, const ClusterView& view) {
+  const auto has_exited = [&](const Member& member) {
+    return view[member.server].refuses_connections;
+  };
+  if (!group.is_writable() || group.awaits_copy || group.holders.empty() ||
+      std::ranges::none_of(group.members, has_exited)) {
+    return std::nullopt;
+  }
+  EpochPlan plan{.is_failover = true, .only_marks_empty = true};
+  for (const Member& member : group.members) {
+    const GroupReport* report = view[member.server].find_report(group);
+    if (view[member.server].is_running(member) && report != nullptr && !report->is_sealed) {
+      plan.servers_to_seal.push_back(member);
+    }
+  }
+  if (plan.servers_to_seal.empty()) return std::nullopt;
+  return plan;
+}
+
 // A group stays lost while the servers that lost its disks are merely unknown to this manager.
 bool are_all_disks_lost(const GroupEntry& group, const ClusterView& view) {
   return group.epoch != 0 && !may_rebuild_from_holders(group, view) &&
@@ -545,7 +578,7 @@ std::optional<EpochPlan> plan_epoch(const PlanningContext& context,
   }
   if (plan.members.empty() &&
       !(needs_read_only_epoch(context) && choose_servers_to_seal(context, plan))) {
-    return std::nullopt;
+    return plan_empty_epoch_mark(context.group, context.view);
   }
   plan_tail_discard(context, plan);
   plan.defers_backfill = can_members_defer(context, plan.members);

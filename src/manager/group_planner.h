@@ -47,6 +47,8 @@ struct EpochPlan {
   // Ends the epoch at find_min_end_index().
   bool discards_tail = false;
   bool discards_data = false;
+  // Starts no epoch, and only sets GroupEntry::awaits_copy if the sealed one is empty.
+  bool only_marks_empty = false;
 };
 
 // Whether the group is as assigned, complete and healthy, so that neither plan_epoch() nor

@@ -176,11 +176,12 @@ Task<> PlacementController::change_epoch(GroupEntry group, std::vector<ServerId>
       co_await epoch_changer_.change_epoch(make_context(group, target), plan);
   progress_[group.id].is_changing = false;
   progress_[group.id].planned_members.clear();
-  if (outcome.status.ok()) ++batch_.success_count;
+  if (outcome.status.ok() && !plan.only_marks_empty) ++batch_.success_count;
   if (--batch_.running_count == 0 && batch_.success_count != 0) {
     log_info("{} groups got a new epoch in {} ms", std::exchange(batch_.success_count, 0),
              (clock_.now() - batch_.start_time) / 1ms);
   }
+  if (plan.only_marks_empty) co_return;
   if (outcome.status.ok()) {
     ++counters_.epoch_change_count;
     if (plan.is_failover) ++counters_.failover_count;

@@ -88,6 +88,7 @@ void ServerMonitor::handle_heartbeat(ServerId server, HeartbeatReply heartbeat) 
   view.silent_round_count = 0;
   view.has_answered = true;
   view.liveness = ServerState::kUp;
+  view.refuses_connections = false;
   monitored.was_retried = false;
   if (std::exchange(monitored.is_silent, false) && is_same_process) retry_silent_servers();
   update_map(server);
@@ -99,6 +100,7 @@ void ServerMonitor::handle_heartbeat(ServerId server, HeartbeatReply heartbeat) 
 
 void ServerMonitor::handle_failure(ServerId server, const Status& error) {
   servers_[server].is_silent = get_errno(error) == ETIMEDOUT;
+  view_[server].refuses_connections = get_errno(error) == ECONNREFUSED;
   heartbeat_finished_.notify_all();
   if (std::exchange(view_[server].liveness, ServerState::kDown) == ServerState::kDown) return;
   log_warning("server {:?} is down: {}", view_[server].name, get_message(error));

@@ -52,6 +52,8 @@ struct GroupReport {
   bool is_unsynced = false;
   // Backfill needs versions that no member or holder has, except perhaps `failed_sources`.
   bool is_backfill_blocked = false;
+  // It is blocked because the group's shard lacks space, which the disk's total may not show.
+  bool is_backfill_out_of_space = false;
   std::vector<ServerId> failed_sources;
   uint64_t live_bytes = 0;
   VersionSet missing_versions;  // Empty if `is_complete`.

@@ -71,6 +71,7 @@ Task<> Backfiller::copy_ages(GroupId group, ServerId source) {
 
 Task<> Backfiller::backfill_group(GroupId group) {
   GroupState& state = groups_.get_state(group);
+  state.is_backfill_out_of_space = false;
   std::set<int> logged_errnos;
   Duration retry_delay = kRetryDelay;
   while (groups_.needs_backfill(group)) {
@@ -93,6 +94,7 @@ Task<> Backfiller::backfill_group(GroupId group) {
                   status.ok() ? "no server has the missing versions" : get_message(status));
     }
     state.is_backfill_blocked = is_blocked;
+    state.is_backfill_out_of_space = is_blocked && get_errno(status) == ENOSPC;
     state.failed_sources = std::move(failed_sources);
     state.is_unrecoverable = is_blocked && status.ok() && groups_.get_entry(group) == entry;
     groups_.notify_change(group);

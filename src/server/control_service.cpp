@@ -86,6 +86,7 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
         .has_unrepairable_damage =
             store.has_damage(group) && groups_.get_state(group).has_unrepairable_damage,
         .is_backfill_blocked = groups_.get_state(group).is_backfill_blocked,
+        .is_backfill_out_of_space = groups_.get_state(group).is_backfill_out_of_space,
         .live_bytes = store.get_live_bytes(group),
         .missing_versions = groups_.get_missing_versions(group)};
     reply.groups.push_back(report);

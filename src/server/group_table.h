@@ -24,6 +24,8 @@ struct GroupState {
   uint64_t backfill_count = 0;  // How often a copy from another server has raised the coverage.
   // The last backfill pass left versions missing.
   bool is_backfill_blocked = false;
+  // It failed with ENOSPC. A holder keeps this, so that it does not become the spare again.
+  bool is_backfill_out_of_space = false;
   std::vector<ServerId> failed_sources;  // Of that pass.
   // Moreover, every server that could have them answered.
   bool is_unrecoverable = false;

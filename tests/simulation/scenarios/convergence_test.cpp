@@ -30,6 +30,16 @@ TEST_F(PlacementConvergenceTest, DrainFinishesDespiteABrokenLinkBetweenNewTarget
   finish_load();
 }
 
+TEST_F(PlacementConvergenceTest, DrainFinishesWhileAnotherServerIsDown) {
+  start_load();
+  stop_writers();
+  get_server(0).kill();
+  run_for(options_.manager.backfill_grace_period);
+  EXPECT_EQ(drain_host(get_server(2)), OkStatus());
+  get_server(0).start();
+  finish_load();
+}
+
 TEST_F(PlacementConvergenceTest, NewLeaderReturnsTheRolesOfAServerThatWasOnlyAbsent) {
   start_load(8, 5ms);
   get_server(0).kill();

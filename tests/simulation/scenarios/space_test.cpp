@@ -33,6 +33,23 @@ class ClusterSpaceTest : public RouteScenario {
       server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
   }
 
+  void kill_server_beside_nearly_full_servers(const std::vector<size_t>& full_indexes) {
+    options_.server_count = 6;
+    options_.manager.groups_per_server = 16;
+    options_.server.store.capacity_bytes = 8 * kMiB;
+    options_.server.store.segment_bytes = 16 * kKiB;
+    start_cluster();
+    const ClientFile file = open_file();
+    for (uint64_t offset = 0; offset < 6 * kMiB; offset += kMiB)
+      write_range(file, {offset, offset + kMiB});
+    for (const size_t index : full_indexes) {
+      SimulatedDisk& disk = cluster_->get_servers()[index].get_disk();
+      disk.get_options().capacity = disk.get_used_bytes() + (128 * kKiB);
+    }
+    run_for(8s);
+    cluster_->get_servers()[1].kill();
+  }
+
   // Returns ranges of `total_bytes` in the group of kRange.
   std::vector<ByteRange> list_group_stripes(const ClientFile& file, uint64_t total_bytes) const {
     std::vector<ByteRange> ranges;
@@ -430,23 +447,46 @@ TEST_P(ClusterSpaceTest, KnownFailureReplacedDiskOfAFullClusterStaysIncomplete) 
 
 // N248
 TEST_P(ClusterSpaceTest, CopiesOfADeadServerAreRestoredBesideANearlyFullTarget) {
-  options_.server_count = 6;
   options_.topology.shard_count = 1;
-  options_.manager.groups_per_server = 16;
-  options_.server.store.capacity_bytes = 8 * kMiB;
-  options_.server.store.segment_bytes = 16 * kKiB;
-  start_cluster();
-  const ClientFile file = open_file();
-  for (uint64_t offset = 0; offset < 6 * kMiB; offset += kMiB)
-    write_range(file, {offset, offset + kMiB});
-  SimulatedDisk& disk = cluster_->get_servers()[0].get_disk();
-  disk.get_options().capacity = disk.get_used_bytes() + (128 * kKiB);
-  run_for(8s);
-  cluster_->get_servers()[1].kill();
+  kill_server_beside_nearly_full_servers({0});
   run_for(90s);
   const ClusterStatus status = query_status();
   ASSERT_GT(status.writable_bytes, 6 * kMiB);
   EXPECT_EQ(status.groups.degraded, 0);
+}
+
+TEST_P(ClusterSpaceTest, CopiesOfADeadServerAreRestoredBesideNearlyFullShards) {
+  options_.topology.shard_count = 2;
+  options_.manager.replicas = 3;
+  kill_server_beside_nearly_full_servers({0, 2});
+  run_for(90s);
+  const ClusterStatus status = query_status();
+  EXPECT_EQ(status.groups.degraded, 0);
+  run_for(30s);
+  EXPECT_EQ(query_status().map_revision, status.map_revision);
+}
+
+// N271
+TEST_P(ClusterSpaceTest, CopiesOfADeadServerAreRestoredOnTheLargerServerOfItsRack) {
+  options_.server_count = 6;
+  options_.rack_count = 2;
+  options_.topology.shard_count = 1;
+  options_.manager.groups_per_server = 16;
+  options_.server.store.segment_bytes = 16 * kKiB;
+  start_cluster();
+  for (size_t index = 0; index < options_.server_count; ++index)
+    set_capacity(cluster_->get_servers()[index], (4 * kMiB) << (index / 2));
+  run_for(5s);
+  require_ok(cluster_->wait_until_healthy());
+  const ClientFile file = open_file();
+  for (uint64_t offset = 0; offset < 12 * kMiB; offset += kMiB)
+    write_range(file, {offset, offset + kMiB});
+  cluster_->get_servers()[2].kill();
+  run_for(90s);
+  const ClusterStatus status = query_status();
+  EXPECT_EQ(status.groups.degraded, 0);
+  run_for(30s);
+  EXPECT_EQ(query_status().map_revision, status.map_revision);
 }
 
 // K38

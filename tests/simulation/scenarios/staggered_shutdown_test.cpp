@@ -109,10 +109,45 @@ TEST_F(StaggeredShutdownTest, GroupsFailOverIfAServerStopsDuringARecovery) {
   EXPECT_TRUE(is_stored(write_range(open_file(), kAllGroups)));
 }
 
-// N227. The correct result is 0.
-TEST_F(StaggeredShutdownTest, KnownFailureLossOfTheLastKilledServersLosesFurtherGroups) {
-  check_options_.reset();  // It would report the same reads.
-  EXPECT_GT(count_further_lost_groups(&ServerNode::kill), 0);
+TEST_F(StaggeredShutdownTest, LossOfTheLastKilledServersLosesNoFurtherGroup) {
+  EXPECT_EQ(count_further_lost_groups(&ServerNode::kill), 0);
+}
+
+TEST_F(StaggeredShutdownTest, HoldersServeNoOldBytesAfterAWriteToTheLastKilledServers) {
+  check_options_.reset();  // It would report the reads that give EIO.
+  write_all_groups();
+  const ClientFile file = open_file();
+  std::vector<Mutation> writes;
+  stop_servers([&](ServerNode& server) {
+    if (&server == &get_server(4)) {
+      for (uint64_t offset = 0; offset < kAllGroups.end; offset += kStripeSize)
+        writes.push_back(start_write(file, {offset, offset + 100}, 1s));
+      run_for(2s);
+    }
+    server.kill();
+  });
+  restart_without({4, 5});
+  std::erase_if(writes, [&](const Mutation& write) { return wait_for_result(write) != 0; });
+  ASSERT_FALSE(writes.empty());
+  for (const Mutation& write : writes)
+    EXPECT_EQ(get_errno(read_range(file, write.range).status()), EIO);
+}
+
+TEST_F(StaggeredShutdownTest, SilentServerCausesNoSealOfAnIncompleteLastMember) {
+  write_all_groups();
+  for (const size_t index : {0, 1, 2, 3}) {
+    get_server(index).kill();
+    run_for(300ms);
+  }
+  get_server(4).pause();
+  run_for(5s);
+  EXPECT_EQ(get_probe_count("manager.stopped_epoch_marked_empty"), 0);
+  get_server(4).kill();
+  run_for(5s);
+  EXPECT_GT(get_probe_count("manager.stopped_epoch_marked_empty"), 0);
+  for (const size_t index : {0, 1, 2, 3, 4}) get_server(index).start();
+  require_ok(cluster_->wait_until_healthy());
+  EXPECT_TRUE(is_stored(write_range(open_file(), kAllGroups)));
 }
 
 // N227. The correct result is 0.

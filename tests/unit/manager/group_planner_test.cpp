@@ -88,6 +88,19 @@ TEST_F(GroupPlannerTest, SpareIsTheLeastLoadedServerWithSpace) {
   EXPECT_EQ(plan_members(), (Servers{1, 2}));
 }
 
+// N248. The correct plan includes server 4, which has space.
+TEST_F(GroupPlannerTest, KnownFailureGroupWithTwoNearlyFullTargetsGetsNoSpare) {
+  view = make_view(5);
+  loads.resize(view.size());
+  complete_backfill();
+  stop_servers({0});
+  target = {2, 3};
+  ASSERT_EQ(start_planned_epoch(), (Servers{1, 2, 3}));
+  for (const ServerId server : target)
+    set_report(view[server], group, false).is_backfill_out_of_space = true;
+  EXPECT_EQ(plan_members(), std::nullopt);
+}
+
 TEST_F(GroupPlannerTest, SpareNeedsAnotherFailureDomainAndTheDeletedInodes) {
   stop_servers({0});
   view[2].failure_domain = view[1].failure_domain;
