@@ -23,5 +23,16 @@ after a restart of all members. Until the copy arrives, conflicts wait.
 **Regression.** An audit of the tests found writes of over 3 s in 10 of 80 seeds of a saturated rolling restart, and none with 0.3.0. A new primary's conflicts wait for the ages,
 and it copied one group from each source at a time. Its own groups now go first, four at a time: 3 of 120 seeds remain. Without any limit 1 of 80 did, but such a burst could delay heartbeats.
 
-**Test.** `AgeCopyTest`, `DelayedPieceTest.RestartOfThePrimaryFailsNoPausedTruncateOfOlderData`, `RestartedPrimaryKnowsThatALaterRecordIsFromAnOlderCall`, and
+Later attempts removed one mechanism at a time. None removes the delay, and each protects a promise, so none was kept. With so few failing seeds, the differences may be chance.
+
+| Removed | Seeds of 120 with a write of over 3 s |
+|---|---|
+| Nothing | 9 |
+| The wait of conflicts for the ages | 7 |
+| That wait and the copy of the ages | 3 |
+| Grants for the resends after a conflict (N18) | 9 |
+| The rules for delayed pieces (N16) | 5 |
+
+**Test.** `SaturatedHandoverTest.KnownFailureRollingRestart*` restarts servers until a write takes over 3 s; it was not run on 0.3.0.
+`AgeCopyTest`, `DelayedPieceTest.RestartOfThePrimaryFailsNoPausedTruncateOfOlderData`, `RestartedPrimaryKnowsThatALaterRecordIsFromAnOlderCall`, and
 `WriteAgesTest.CopiedEntriesGiveTheAgesOfTheirSource`.

@@ -27,7 +27,8 @@ names the list's own pieces ([N179](N179-list-with-a-repeated-range.md)). And a 
   gets the same replies as in case 3. Only wall clocks could tell the two apart.
 - The parts of an [unidentified long call](N16-long-calls-through-a-mount.md) start when the mount gets them. The truncate of `O_TRUNC` starts after the lookup, so
   a delayed open erases younger writes (`KnownFailureDelayedOpen*`). Counting from the start of `ldfs_open` was tried and undone: after a pause of 0.8 s, up to 14 of 16 ranks
-  got `ESTALE` because a faster one had set the size. On a mount, the lookup and the truncate are separate requests.
+  got `ESTALE` because a faster one had set the size. [N276](N276-truncates-of-many-ranks.md) removes that trigger, but an open would still fail
+  whenever the managers are slow and another rank has written its first line to a shared log. On a mount, the lookup and the truncate are separate requests.
 
 **Cost.** An overtaken call gets `ESTALE` after these waits too. A bulk call's first reply from each shard has one more list of fences.
 

@@ -191,7 +191,11 @@ Status PieceWriter::handle_conflict(const ReceivedConflict& conflict) {
                              call_.start_time);
   }
   const bool is_delayed = now >= call_.start.get_delay_time();
-  if (is_delayed && !has_started_before(conflict, get_record_age(conflict), start_limit_))
+  // Thousands of ranks may open with O_TRUNC and then set the size, which delays them all.
+  const bool cuts_no_younger_write =
+      request_.is_truncate && has_started_before(conflict, conflict.write_age, start_limit_);
+  if (is_delayed && !cuts_no_younger_write &&
+      !has_started_before(conflict, get_record_age(conflict), start_limit_))
     return handle_delayed_conflict(conflict);
   // A ticket would stay valid after the younger call's append.
   const bool requires_fence =

@@ -34,7 +34,7 @@ void set_piece_parts(WriteRequestView& request, std::span<const IoRange> parts);
 // failed over during the call. A late piece replaces only calls that provably started before its
 // own. Refusals, handovers and reserved resends do not make it late.
 //
-// A piece is delayed from kTicketLifetime after the start of its call. It then replaces no call
+// A piece is delayed from kTicketLifetime after the start of its call. It then replaces no write
 // that is known to be younger. Its tickets may expire in transit, so it raises its fence over the
 // records that it may replace.
 //

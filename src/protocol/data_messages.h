@@ -84,6 +84,9 @@ struct Conflict {
   bool has_only_tombstones = false;  // Whether that is known. False for a truncate.
   // For `accepts_equal_bytes`: ascending indexes of `compared_ranges` that are known to conflict.
   std::vector<uint32_t> differing_ranges;
+  // For a truncate: a lower bound on the age of each conflicting call, other than truncates and
+  // extensions. Empty if there is none.
+  std::optional<Duration> write_age;
 };
 
 struct WriteReply {

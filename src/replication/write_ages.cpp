@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 namespace ldfs {
 namespace {
@@ -62,9 +63,10 @@ std::optional<RecordAge> WriteAges::find_record_age(Version version, TimePoint n
 
 FetchAgesReply WriteAges::list_entries(TimePoint now) const {
   FetchAgesReply reply;
-  for (const auto& [version, write_id, start_time, receive_time, inode, offset] : exact_entries_)
+  for (const auto& [version, write_id, start_time, receive_time, inode, offset, last_write] :
+       exact_entries_)
     reply.records.push_back({version, write_id, now - start_time, now - receive_time});
-  for (const auto& [version, write_id, start_time, receive_time, inode, offset] :
+  for (const auto& [version, write_id, start_time, receive_time, inode, offset, last_write] :
        tombstone_entries_)
     reply.tombstones.push_back({version, write_id, now - start_time, now - receive_time});
   for (const auto& [first, last, first_time, last_time] : coarse_entries_)
@@ -160,6 +162,28 @@ Duration WriteAges::get_order_age(Version version, TimePoint now) const {
 
 bool WriteAges::is_known_tombstone(Version version) const {
   return std::ranges::binary_search(tombstone_entries_, version, {}, &ExactEntry::version);
+}
+
+void WriteAges::record_size_change(Version version) {
+  ExactEntry& tombstone = exact_entries_.back();
+  if (tombstone.version != version || tombstone.inode == 0) return;
+  // Skips the consecutive records that are known to be of other files.
+  Version previous{version.epoch, version.index - 1};
+  for (const ExactEntry& entry : std::views::reverse(exact_entries_)) {
+    if (entry.version > previous) continue;
+    if (entry.version != previous || entry.inode == 0) break;
+    if (entry.inode == tombstone.inode) {
+      previous = find_last_write(previous);
+      break;
+    }
+    --previous.index;
+  }
+  tombstone_entries_.back().last_write = tombstone.last_write = previous;
+}
+
+Version WriteAges::find_last_write(Version version) const {
+  const ExactEntry* entry = find_exact_entry(version);
+  return entry != nullptr ? entry->last_write.value_or(version) : version;
 }
 
 Version WriteAges::find_version_at(TimePoint time) const {

@@ -364,13 +364,23 @@ WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Tick
       std::min(attempt.get_start_time(), reservations_.get_start_time(write_id));
   reservations_.remove_write(write_id);
   record_running_truncate(attempt);
+  const bool only_sets_size = is_truncate_or_extension(attempt);
   attempt.hidden_overhang = hidden_overhang;
   attempt.record_version = {log_->get_epoch(), log_->get_last_version().index + 1};
   log_->append(std::move(attempt));
   groups_.get_state(group_).ages.add_record(log_->get_last_version(), write_id, start_time,
                                             context_.now(),
                                             log_->get_uncommitted().back().record.extent);
+  if (only_sets_size) groups_.get_state(group_).ages.record_size_change(log_->get_last_version());
   return Outcome::kDone;
+}
+
+// Any other conditional tombstone, a barrier or the removal of an overhang, stands for an append.
+bool WriteOrderer::is_truncate_or_extension(const WriteAttempt& attempt) {
+  if (!attempt.request.is_truncate || !attempt.request.is_conditional)
+    return attempt.request.is_truncate;
+  const std::optional<FileSize> file = context_.store.find_file_size(group_, attempt.target.inode);
+  return file && file->size < attempt.target.range.begin;
 }
 
 WriteOrderer::Outcome WriteOrderer::send_no_space_error(const WriteAttempt& attempt) {
@@ -426,6 +436,11 @@ Conflict WriteOrderer::find_record_ages(const WriteAttempt& attempt,
       ages.merge_into(conflict, version,
                       {attempt.write_id.session, attempt.request.first_request_number}, now);
     }
+  }
+  if (attempt.request.is_truncate && !newer_versions.empty()) {
+    const Version last_write = ages.find_last_write(std::ranges::max(newer_versions));
+    if (last_write > attempt.request.fence)
+      conflict.write_age = ages.get_order_age(last_write, now);
   }
   if (!newer_versions.empty() && may_have_expired(attempt.request)) {
     conflict.expired_age = ages.get_order_age(context_.store.get_expired_version(group_), now);

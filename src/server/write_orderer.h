@@ -117,6 +117,7 @@ class WriteOrderer {
   Outcome resolve_tickets(WriteAttempt& attempt, const std::vector<Version>& newer_versions);
   Outcome try_append_conditionally(WriteAttempt& attempt);
   Outcome try_append(WriteAttempt& attempt, const Ticket* ticket);
+  bool is_truncate_or_extension(const WriteAttempt& attempt);
   Outcome send_no_space_error(const WriteAttempt& attempt);
   void reserve_resend(const WriteAttempt& attempt, const NewerRecords& newer);
   // Returns a conflict that has only the ages of the records at `newer_versions`.

@@ -390,6 +390,25 @@ TEST_P(AppendRaceTest, PausedWriteReplacesNoOverhangOfAYoungerAppend) {
   EXPECT_EQ(read_runs(), "15884*o 1000*a");
 }
 
+TEST_P(AppendRaceTest, TruncateFailsIfAnAppendHasUsedTheOldSizeOfASparseFile) {
+  ASSERT_EQ(wait_for_result(start_truncate(writer_, 0, kTimeout)), 0);
+  while (&find_primary_at(size_ - 1) == &find_primary_at(size_)) size_ += kStripeSize;
+  ASSERT_EQ(wait_for_result(start_truncate(writer_, size_, kTimeout)), 0);
+  EXPECT_EQ(append_during_paused_truncate(3s, [&] { disconnect_from_last_primary(); }), ESTALE);
+}
+
+// An expected failure (K45). An append should not wait for truncates that start after it.
+TEST_P(AppendRaceTest, KnownFailureContinuousTruncatesStarveAnAppend) {
+  other_.client->get_host().set_extra_latency(50ms);
+  std::optional<Mutation> append;
+  for (int count = 0; count < 50; ++count) {
+    start_truncate(other_, 0, kTimeout);
+    run_for(50ms);
+    if (count == 5) append = start_append(writer_, 'a', 10, 2s);
+  }
+  EXPECT_EQ(wait_for_result(append.value()), ETIMEDOUT);
+}
+
 TEST_P(AppendRaceTest, TruncateFailsIfAnOlderOverhangIsCopiedPastIt) {
   const uint64_t offset = kill_writer_before_its_copy_to_another_server();
   run_for(1s);

@@ -782,6 +782,39 @@ TEST_P(EqualBytesTest, KnownFailureRangesFailTogetherUnderContinuousWrites) {
   EXPECT_TRUE(refused_ranges.contains(ranges.back()));
 }
 
+TEST_P(DelayedPieceTest, PausedTruncatePassesYoungerSizeChangesButNoWriteBelowThem) {
+  check_options_.reset();  // The extension is not recorded.
+  for (const bool writes : {false, true}) {
+    write_range(file_b_);
+    run_for(100ms);
+    const Mutation truncate = start_truncate(file_a_, kStripeSize + 1, kTimeout);
+    file_a_.client->pause();  // In its size query.
+    run_for(2s);
+    if (writes) write_range(file_b_, {2 * kStripeSize, 2 * kStripeSize + 50});
+    for (const uint64_t size : {kMiB + 1, kMiB})
+      ASSERT_EQ(wait_for_result(start_truncate(file_b_, size, kTimeout)), 0);
+    require_ok(get_simulator().run_task(
+        file_b_.client->get_unrecorded_client().extend(file_b_.handle, 2 * kMiB, {})));
+    file_a_.client->resume();
+    EXPECT_EQ(wait_for_result(truncate), writes ? ESTALE : 0);
+  }
+}
+
+// An expected failure (N276). The file has no data, so the truncate should succeed.
+TEST_P(DelayedPieceTest, KnownFailurePausedTruncateFailsBehindASizeChangeAfterAHandover) {
+  check_options_ = check::CheckOptions{};
+  const Mutation truncate = start_truncate(file_a_, kStripeSize + 1, kTimeout);
+  file_a_.client->pause();
+  run_for(2s);
+  ASSERT_EQ(wait_for_result(start_truncate(file_b_, kMiB, kTimeout)), 0);
+  ServerNode& primary = find_member(0);
+  const SetServerModeRequest drain{primary.get_name(), ServerMode::kDraining};
+  require_ok(get_simulator().run_task(cluster_->call_manager(drain)).status());
+  wait_for_failover(primary);
+  file_a_.client->resume();
+  EXPECT_EQ(wait_for_result(truncate), ESTALE);
+}
+
 TEST_P(DelayedPieceTest, EqualTruncatesDoNotConflict) {
   std::vector<Mutation> truncates;
   for (int count = 0; count < 100; ++count) {

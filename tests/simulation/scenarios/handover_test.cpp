@@ -87,6 +87,23 @@ TEST_P(SaturatedHandoverTest, KnownFailureHandoversFailOverlappingWrites) {
   EXPECT_EQ(get_probe_count("client.former_primary_abandoned"), 0);
 }
 
+// An expected failure (N155). Most restarts delay no write for that long, so they are repeated.
+TEST_P(SaturatedHandoverTest, KnownFailureRollingRestartDelaysAWriteByOver3Seconds) {
+  allow_overtaken_writes(UINT64_MAX);
+  for (size_t round = 0; round < 60 && longest_write_ms_ <= 3000; ++round) {
+    ServerNode& server = get_server(round % 4);
+    server.request_stop();
+    wait_until("the exit", [&] { return server.get_exit_status().has_value(); });
+    run_for(200ms);
+    server.start();
+    run_for(1500ms);
+    require_ok(cluster_->wait_for_status(
+        [](const ClusterStatus& status) { return status.groups.degraded == 0; }));
+  }
+  finish_load();
+  EXPECT_GT(longest_write_ms_, 3000);
+}
+
 using AgeCopyTest = LoadScenario;
 
 // Its conflicts wait for those ages.
