@@ -10,9 +10,9 @@ Found by an independent check of the fix of [N31](N31-dup2-during-write.md), whi
 
 Fewer calls get a duplicate. An append that fits one FUSE request either precedes the handler or runs on what the handler has left at that descriptor. A call of up to 8 MiB has finished if the signal arrived during its transfer.
 
-**Cost.** Such an append does not update the offset of the description that the handler has closed, as in 0.3.0. Signals are blocked during the duplicate's close, so another thread can get one.
+**Cost.** Signals are blocked during the duplicate's close, so another thread can get one.
 
-**What remains.** A handler still finds the `flock` held if it closes the descriptor of a write of over 8 MiB, or of a shorter one that is still copying its bytes. If it waits for that lock, it deadlocks. Threads of other pid namespaces share one id, so a close of the same description can take another thread's announcement (by reading).
+**What remains.** A handler still finds the `flock` held if it closes the descriptor of a write of over 8 MiB, or of a shorter one that is still copying its bytes or has failed. If it waits for that lock, it deadlocks. Threads of other pid namespaces share one id, so a close of the same description can take another thread's announcement (by reading).
 
 | Option | Why not |
 |---|---|

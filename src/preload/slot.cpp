@@ -23,8 +23,7 @@ namespace {
 // The mount verifies and copies the pieces of a longer read in parallel.
 constexpr uint64_t kMaxDeferredLength = 256 * kKiB;
 
-// The outermost call that a handler can move to a duplicate. Another TLS model could allocate
-// memory.
+// The outermost isolated call that defers no handlers. Another TLS model could allocate memory.
 [[gnu::tls_model("initial-exec")]] constinit thread_local Slot* interruptible_slot = nullptr;
 
 // Takes work from the mount's threads, which all processes of the node share.
@@ -141,7 +140,11 @@ void Slot::abandon_call() {
 void move_interrupted_call(int descriptor) {
   Slot* const slot = interruptible_slot;
   if (!slot || slot->descriptor_ != descriptor || slot->process_id_ != getpid()) return;
-  if (slot->is_single_transfer_ && slot->get_written_end() != 0) return;  // It has finished.
+  if (slot->is_single_transfer_ && slot->get_written_end() != 0) {  // It has finished.
+    slot->update_file_offset();
+    return;
+  }
+  if (!slot->needs_duplicate_) return;
   constexpr int kMinDescriptor = 32;  // Programs choose lower numbers themselves.
   const int saved_errno = errno;
   if (const int duplicate = fcntl(descriptor, F_DUPFD_CLOEXEC, kMinDescriptor); duplicate >= 0) {
@@ -163,17 +166,26 @@ void Slot::close_duplicate() const {
 
 bool Slot::isolate_call(size_t length, bool needs_duplicate) {
   is_single_transfer_ = length <= kSlotSize;
+  needs_duplicate_ = needs_duplicate;
   get_control().written_end_offset = 0;
   lock_.acquire_lock(descriptor_, DescriptorLock::Mode::kUse);
   if (can_defer_signals()) {
     get_control().deferred_signals = deferred_signals_ = find_caught_signals();
     change_signal_mask(SIG_BLOCK, deferred_signals_);
-  } else if (needs_duplicate && !interruptible_slot) {
+  } else if (!interruptible_slot) {
     process_id_ = getpid();
     interruptible_slot = this;
   }
   should_restart_call_ = !is_descriptor_unchanged();
   return !should_restart_call_;
+}
+
+void Slot::update_file_offset() {
+  if (!needs_offset_update_ || get_written_end() == 0) return;
+  run_without_handlers([&] {
+    if (needs_offset_update_.exchange(false) && is_descriptor_unchanged())
+      lseek(descriptor_, static_cast<off_t>(get_written_end()), SEEK_SET);
+  });
 }
 
 bool Slot::is_descriptor_unchanged() const {

@@ -45,6 +45,10 @@ class Slot {
   int get_descriptor() const { return descriptor_; }
   // Returns the offset after the last byte that was written since isolate_call(), or 0.
   uint64_t get_written_end() const { return get_control().written_end_offset; }
+  void request_offset_update() { needs_offset_update_ = true; }
+  // If requested, sets the file offset to get_written_end(). It does so only once, because a
+  // handler can reopen the file at the same descriptor.
+  void update_file_offset();
   // Has the result and errno of pread or pwrite.
   ssize_t transfer_range(ListRange range, MemoryCursor memory) const;
   // As ldfs_preload_transfer_list().
@@ -69,6 +73,8 @@ class Slot {
   Operation operation_;
   std::atomic<int> descriptor_;  // A signal handler can change it.
   pid_t process_id_ = 0;         // Set while it may do so.
+  std::atomic<bool> needs_offset_update_ = false;
+  bool needs_duplicate_ = false;
   bool has_duplicate_ = false;
   bool is_single_transfer_ = false;
   DescriptorLock lock_;

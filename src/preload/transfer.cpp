@@ -101,19 +101,11 @@ std::optional<ssize_t> write_at_file_offset(Slot& slot, MemoryCursor memory, siz
   return uses_kernel ? std::nullopt : std::optional(result);
 }
 
-// Sets the file offset after an append.
+// For a JumpGuard. Sets the file offset after an append.
 struct OffsetUpdate {
-  const Slot& slot;
-  bool is_needed = false;
+  Slot& slot;
 
-  void set_file_offset() const {
-    const auto end = is_needed ? static_cast<off_t>(slot.get_written_end()) : 0;
-    if (end == 0) return;
-    run_without_handlers([&] {
-      if (slot.is_descriptor_unchanged()) lseek(slot.get_descriptor(), end, SEEK_SET);
-    });
-  }
-  void abandon_call() const { set_file_offset(); }
+  void abandon_call() const { slot.update_file_offset(); }
 };
 
 std::optional<ssize_t> transfer_bytes(Slot& slot, const IoCall& call, size_t length) {
@@ -132,10 +124,11 @@ std::optional<ssize_t> transfer_bytes(Slot& slot, const IoCall& call, size_t len
       !slot.isolate_call(length, /*needs_duplicate=*/!can_write_through_kernel(call)))
     return std::nullopt;
   const uint64_t offset = appends ? kAppendOffset : call.offset.value_or(0);
-  OffsetUpdate update{slot, /*is_needed=*/!call.offset};
+  if (!call.offset) slot.request_offset_update();
+  OffsetUpdate update{slot};
   const JumpGuard guard(update);
   const ssize_t result = slot.transfer_range({offset, length}, memory);
-  if (result > 0) update.set_file_offset();
+  if (result > 0) slot.update_file_offset();
   return result < 0 && slot.should_use_kernel() ? std::nullopt : std::optional(result);
 }
 

@@ -1,6 +1,7 @@
 // The handler of SIGUSR1 reopens and locks a file during a write of the main thread of two.
 //
-// Usage: reopen_in_handler PATH flock|fcntl LENGTH
+// Usage: reopen_in_handler PATH flock|fcntl|append LENGTH
+// The mode append is fcntl with O_APPEND, and checks the offsets of both descriptions.
 // Before and after the write, it prints an empty line and reads one.
 // Exit status: 0 if all results are correct, 1 after a wrong result, 2 if the set-up failed.
 #define _GNU_SOURCE
@@ -16,11 +17,11 @@
 #include <unistd.h>
 
 static const char* path;
-static bool uses_flock;
+static bool uses_flock, uses_append;
 static volatile sig_atomic_t descriptor, lock_count;
 
 static void open_and_lock_file(void) {
-  descriptor = open(path, O_WRONLY | O_CREAT, 0644);
+  descriptor = open(path, O_WRONLY | O_CREAT | (uses_append ? O_APPEND : 0), 0644);
   struct flock lock = {.l_type = F_WRLCK};
   lock_count +=
       (uses_flock ? flock(descriptor, LOCK_EX | LOCK_NB) : fcntl(descriptor, F_SETLK, &lock)) == 0;
@@ -42,9 +43,10 @@ static void wait_for_test(void) {
 }
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 4) errx(2, "usage: reopen_in_handler PATH flock|fcntl LENGTH");
+  if (argument_count != 4) errx(2, "usage: reopen_in_handler PATH flock|fcntl|append LENGTH");
   path = arguments[1];
   uses_flock = strcmp(arguments[2], "flock") == 0;
+  uses_append = strcmp(arguments[2], "append") == 0;
   const ssize_t length = atol(arguments[3]);
   char* const data = malloc(length);
   pthread_t thread;
@@ -55,10 +57,16 @@ int main(int argument_count, char** arguments) {
   pthread_sigmask(SIG_SETMASK, &no_signals, NULL);
   signal(SIGUSR1, reopen_file);
   open_and_lock_file();
+  const int original = uses_append ? dup(descriptor) : -1;
   wait_for_test();
   const ssize_t count = write(descriptor, data, length);
   free(data);
   wait_for_test();
   if (count != length || lock_count != 2) errx(1, "count=%zd lock_count=%d", count, lock_count);
+  if (!uses_append) return 0;
+  const long old_offset = lseek(original, 0, SEEK_CUR);
+  const long new_offset = lseek(descriptor, 0, SEEK_CUR);
+  if (old_offset != length || new_offset != 0)
+    errx(1, "old_offset=%ld new_offset=%ld", old_offset, new_offset);
   return 0;
 }

@@ -526,9 +526,32 @@ def test_own_failed_open_of_a_gfortran_program_returns(cluster, start_mount):
     assert run_steps(cluster, mount, {"file": command}, "removed_mount") == {"file": 0}
 
 
-@pytest.mark.parametrize("options", [[], ["-static-libgfortran"]], ids=["shared", "static_runtime"])
-def test_gfortran_is_guarded_with_closed_standard_input(mounts, tmp_path, options):
-    source = b"open(10, file='file', access='stream'); write(10) 'x'; close(10); end"
+@pytest.mark.parametrize(
+    ("options", "reuses_descriptor"),
+    [
+        pytest.param([], False, id="shared"),
+        pytest.param(["-static-libgfortran"], False, id="static_runtime"),
+        pytest.param([], True, id="shared-reused"),
+        pytest.param(
+            ["-static-libgfortran"],
+            True,
+            id="static_runtime-reused",
+            marks=pytest.mark.xfail(
+                reason="N280: the unit counts as a C file", strict=True, raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_gfortran_is_guarded_with_closed_standard_input(
+    mounts, tmp_path, options, reuses_descriptor
+):
+    source = f"""
+        interface
+        integer function dup(number) bind(c); integer, value :: number; end
+        end interface
+        open(10, file='file', access='stream')
+        {"if (dup(1) /= 0) stop 2" if reuses_descriptor else ""}
+        write(10) 'x'; close(10); end""".encode()
     compiler = ["gfortran", "-ffree-form", *options, "-o", tmp_path / "program", "-xf95", "-"]
     subprocess.run(compiler, input=source, check=True)
     command = ["strace", "-o", tmp_path / "trace", "-P", mounts[0] / "file"]

@@ -132,10 +132,10 @@ def test_close_in_a_signal_handler_releases_the_flock(cluster, mounts, length):
 
 
 @contextlib.contextmanager
-def reopen_in_handler(cluster, path, lock_kind, length):
+def reopen_in_handler(cluster, path, mode, length):
     """Yield after a write whose signal handler has reopened and locked `path`."""
     source = "os.execv(sys.argv[1], sys.argv[1:])"
-    arguments = [build_application("reopen_in_handler"), path, lock_kind, length]
+    arguments = [build_application("reopen_in_handler"), path, mode, length]
     with start_script(LDFS_RUN, source, *arguments) as script:
         cluster.pause(*cluster.get_node_names("server"))
         resume_until_transfer(script)
@@ -168,6 +168,13 @@ def test_handler_gets_the_flock_of_the_file_that_it_reopens(cluster, mounts, len
         script.resume()
         assert script.wait(DEFAULT_TIMEOUT) == 0
     assert (mounts[1] / "file").read_bytes() == b"x" * length
+
+
+@pytest.mark.parametrize("length", [100, 2 << 20, 20 << 20])
+def test_append_sets_the_offset_of_the_description_that_a_handler_closed(cluster, mounts, length):
+    with reopen_in_handler(cluster, mounts[0] / "file", "append", length) as script:
+        script.resume()
+        assert script.wait(DEFAULT_TIMEOUT) == 0
 
 
 @pytest.mark.parametrize("is_blocked_by_main_thread", [False, True])
