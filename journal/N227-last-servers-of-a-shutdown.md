@@ -12,7 +12,7 @@ Such a group is rebuilt from its holders. The original case then discards 3 grou
 
 **Second fix.** After `SIGKILL`, the last member is often incomplete, so it gets no read-only epoch. Once another member refuses connections, the leader now seals it all the same, and stores the mark in the stopped epoch.
 The original case then discards 3 or 4 groups in 5 of 7 runs, and 14 in the others. With the manager stopped first, so that nothing moves, 19 of 20 runs lose up to 4 groups, and one 12.
-So some pairs of servers share that many groups; the lost ones were not compared with the initial placement.
+In 20 further runs, the groups that the last two servers shared were counted first. No run lost more than those, also where they were 12 and 14.
 
 **Rejected.** Accepting a restarted member's proof: its disk may be old. Sealing an incomplete last member if the other is merely silent: the group would stop if its primary were only cut off from the managers.
 [N156](N156-copies-below-mount-points.md) rejected recording each epoch's first write in etcd.

@@ -63,7 +63,7 @@ std::optional<uint64_t> parse_quantity(std::string_view text, std::span<const Un
     if (unit->multiplier == 1 && value % 10 != 0) return std::nullopt;
     value /= 10;
   }
-  if (value > maximum) return std::nullopt;
+  if (value > maximum || (value == 0 && mantissa != 0)) return std::nullopt;
   return static_cast<uint64_t>(value);
 }
 

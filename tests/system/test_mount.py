@@ -100,8 +100,20 @@ def test_concurrent_creates_and_paged_listing(mounts):
     assert not list(mounts[1].iterdir())
 
 
-def test_saved_directory_positions_survive_unlinks(mounts):
-    paths = [mounts[0] / f"{index:0200}" for index in range(600)]
+SEEK_TO_START = pytest.mark.xfail(
+    reason="N277: the kernel sends the same request as for rewinddir",
+    strict=True,
+    raises=AssertionError,
+)
+
+
+@pytest.mark.parametrize(
+    ("file_count", "indexes"),
+    [(600, [10, 590, 300]), pytest.param(20, [0, 10], marks=SEEK_TO_START)],
+    ids=["pages", "start"],
+)
+def test_saved_directory_positions_survive_unlinks(mounts, file_count, indexes):
+    paths = [mounts[0] / f"{index:0200}" for index in range(file_count)]
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(lambda path: path.open("xb").close(), paths))
     libc = ctypes.CDLL(None)
@@ -115,14 +127,14 @@ def test_saved_directory_positions_survive_unlinks(mounts):
 
     try:
         entries = list(iter(read_entry, None))
-        assert len(entries) == 602
+        assert len(entries) == file_count + 2
         for path in paths[:5]:
             path.unlink()
-        for index in (10, 590, 300):
+        for index in indexes:
             libc.seekdir(stream, ctypes.c_long(entries[index][0]))
             assert read_entry() == entries[index]
         libc.rewinddir(stream)
-        assert len(list(iter(read_entry, None))) == 597
+        assert len(list(iter(read_entry, None))) == len(entries) - 5
     finally:
         libc.closedir(stream)
 

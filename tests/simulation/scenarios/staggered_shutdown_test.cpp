@@ -176,7 +176,9 @@ TEST_F(StaggeredShutdownTest, KnownFailureRecoveryRefusesRemountedDisks) {
     get_server(index).get_disk().restore_snapshot(disk);
     get_server(index).start();
   }
-  EXPECT_EQ(get_errno(recover_managers(*cluster_).status()), ENODATA);
+  const Status refusal = recover_managers(*cluster_).status();
+  EXPECT_EQ(get_errno(refusal), ENODATA);
+  EXPECT_NE(get_message(refusal).find("without their original disks"), std::string::npos) << refusal;
 }
 
 TEST_F(StaggeredShutdownTest, OneRequestDiscardsAllGroupsWithoutACopy) {

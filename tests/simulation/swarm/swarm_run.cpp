@@ -1,5 +1,7 @@
 #include "simulation/swarm/swarm_run.h"
 
+#include <absl/strings/match.h>
+
 #include "common/probe.h"
 #include "simulation/swarm/dishonest_client.h"
 #include "simulation/swarm/dying_caller.h"
@@ -96,7 +98,7 @@ class SwarmRun {
     });
   }
 
-  // Whether all groups are complete and on their targets, and the copies of readable bytes alone
+  // Whether space is the only problem, no group moves, and the copies of readable bytes alone
   // take 75% of the capacity. Health is then rightly not `ok`; leaked space does not count.
   bool is_full_of_file_data() {
     const auto status = simulator_.run_task(cluster_.call_manager(GetStatusRequest{}));
@@ -104,6 +106,13 @@ class SwarmRun {
     for (const auto& [name, count] : status->groups.list_by_name()) {
       if (count > 0) return false;
     }
+    for (const Problem& problem : status->problems) {
+      if (!absl::StrContains(problem.description, "have a full server") &&
+          !absl::StrContains(problem.description, "of its space left")) {
+        return false;
+      }
+    }
+    if (status->problems.empty()) return false;
     uint64_t nonzero_bytes = 0;
     for (const auto& [inode, stripe_size] : cluster_.get_recorder().get_history().stripe_sizes) {
       const auto data = simulator_.run_task(read_whole_file(cluster_.get_clients().front(), inode));

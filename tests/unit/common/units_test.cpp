@@ -18,7 +18,7 @@ TEST(UnitsTest, ParsesSizes) {
 }
 
 TEST(UnitsTest, RefusesAFractionOfAByte) {
-  for (const char* text : {"1.5", "0.5", "1.5B", "100.001"}) {
+  for (const char* text : {"1.5", "0.5", "1.5B", "100.001", "0.0001KB"}) {
     EXPECT_EQ(get_errno(parse_size(text).status()), EINVAL) << text;
   }
   EXPECT_EQ(parse_size("1024.0").value(), kKiB);

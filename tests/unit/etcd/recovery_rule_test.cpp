@@ -104,6 +104,13 @@ TEST(RecoveryRuleTest, WaitsForAnAbsentManagerUntilAllOthersMarkItRemoved) {
   EXPECT_EQ(describe_choice(reports), "a");
 }
 
+// N274. "b" is new, and "a" should start the cluster.
+TEST(RecoveryRuleTest, KnownFailureReplacementWaitsForAnotherRemovedManager) {
+  std::vector reports{make_report("a", {2, 9}), make_report("b")};
+  reports[0].removed_names = {"b", "c"};
+  EXPECT_THAT(describe_choice(reports), HasSubstr("ldfs manager remove c"));
+}
+
 TEST(RecoveryRuleTest, WaitsWhileAnyMemberRuns) {
   std::vector reports{make_report("a", {2, 9}), make_report("b"), make_report("c")};
   reports[2].phase = Phase::kJoining;
