@@ -178,7 +178,8 @@ TEST_F(StaggeredShutdownTest, KnownFailureRecoveryRefusesRemountedDisks) {
   }
   const Status refusal = recover_managers(*cluster_).status();
   EXPECT_EQ(get_errno(refusal), ENODATA);
-  EXPECT_NE(get_message(refusal).find("without their original disks"), std::string::npos) << refusal;
+  EXPECT_NE(get_message(refusal).find("without their original disks"), std::string::npos)
+      << refusal;
 }
 
 TEST_F(StaggeredShutdownTest, OneRequestDiscardsAllGroupsWithoutACopy) {
