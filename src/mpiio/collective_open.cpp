@@ -12,6 +12,7 @@
 
 #include "common/pointer_log_name.h"
 #include "mpiio/background_thread.h"
+#include "preload/fatal_error.h"
 #include "preload/mount_lookup.h"
 #include "preload/mpi_backend.h"
 
@@ -85,10 +86,12 @@ void wait_for_other_ranks(MPI_Comm communicator, int rank, const char* path) {
   std::promise<void> arrival;
   std::thread watchdog = start_background_thread([&, future = arrival.get_future()] {
     if (future.wait_for(delay) == std::future_status::ready || has_warned.test_and_set()) return;
-    std::fprintf(stderr,
-                 "ldfs: MPI_File_open of %s has waited %d s on rank %d for the other ranks. It "
-                 "cannot return unless every rank was started under `ldfs run`.\n",
-                 path, static_cast<int>(delay.count()), rank);
+    if (!preload::may_standard_error_be_data_file()) {
+      std::fprintf(stderr,
+                   "ldfs: MPI_File_open of %s has waited %d s on rank %d for the other ranks. It "
+                   "cannot return unless every rank was started under `ldfs run`.\n",
+                   path, static_cast<int>(delay.count()), rank);
+    }
   });
   const int result = PMPI_Barrier(communicator);
   arrival.set_value();

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "mpiio/error_handlers.h"
+#include "preload/fatal_error.h"
 
 #ifdef MPICH
 // MPICH exports this for ROMIO. Its MPI_Add_error_code loses the text of a predefined class.
@@ -82,7 +83,9 @@ int report_result(MPI_File handle, const std::string& path, int error_class) {
   int error_code = error_class;
   if (std::string message = take_message(); !message.empty()) {
     message = path + ": " + message;
-    std::fprintf(stderr, "ldfs: MPI-IO on %s\n", message.c_str());
+    if (!preload::may_standard_error_be_data_file()) {
+      std::fprintf(stderr, "ldfs: MPI-IO on %s\n", message.c_str());
+    }
     error_code = make_error_code(error_class, message);
   }
   return handle == MPI_FILE_NULL ? error_code : call_error_handler(handle, error_code);

@@ -9,6 +9,7 @@
 
 #include "mpiio/collective.h"
 #include "mpiio/hdf5_reads.h"
+#include "preload/fatal_error.h"
 
 namespace ldfs::mpiio {
 namespace {
@@ -93,12 +94,14 @@ void File::record_result(const DataCall& call, const Access& access, const auto&
 void File::check_io_result(const SavedError& error) const {
   if (error.error_class == MPI_SUCCESS) return;
   if (const bool is_hdf5 = is_called_by_hdf5(); is_hdf5 || is_called_by_pnetcdf()) {
-    std::fprintf(stderr,
-                 "ldfs: MPI-IO on %s: %s; aborting the job, because %s could corrupt the file or "
-                 "deadlock\n",
-                 file_.path.c_str(),
-                 error.message.empty() ? "a read or write failed" : error.message.c_str(),
-                 is_hdf5 ? "HDF5" : "PnetCDF");
+    if (!preload::may_standard_error_be_data_file()) {
+      std::fprintf(stderr,
+                   "ldfs: MPI-IO on %s: %s; aborting the job, because %s could corrupt the file or "
+                   "deadlock\n",
+                   file_.path.c_str(),
+                   error.message.empty() ? "a read or write failed" : error.message.c_str(),
+                   is_hdf5 ? "HDF5" : "PnetCDF");
+    }
     // MPICH calls exit(), and HDF5's exit handler would flush the file.
     std::atexit([] { _exit(EXIT_FAILURE); });
     PMPI_Abort(communicator_->get(), EXIT_FAILURE);

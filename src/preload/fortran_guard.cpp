@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstring>
 
@@ -16,6 +17,9 @@ namespace {
 constexpr int kMaxLookupAttemptCount = 100;
 
 // If open() returns a standard descriptor, gfortran replaces it with a dup() without FD_CLOEXEC.
+constinit std::atomic<bool> has_opened_standard_descriptor = false;
+
+// For scratch files, which gfortran does not create with open().
 bool has_closed_standard_descriptor() {
   return std::ranges::any_of(std::array{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO},
                              [](int descriptor) { return fcntl(descriptor, F_GETFD) < 0; });
@@ -25,12 +29,18 @@ bool is_fortran_call(int descriptor, const void* caller) {
   // With a static libgfortran, this excludes most files of the program's C code.
   const bool can_be_gfortran_unit =
       descriptor <= STDERR_FILENO || fcntl(descriptor, F_GETFD) == FD_CLOEXEC ||
-      is_in_shared_library(caller) || has_closed_standard_descriptor();
+      is_in_shared_library(caller) || has_opened_standard_descriptor ||
+      has_closed_standard_descriptor();
   return (can_be_gfortran_unit && contains_library(caller, GuardedLibrary::kGfortran)) ||
          contains_library(caller, GuardedLibrary::kFlang);
 }
 
 }  // namespace
+
+void record_opened_descriptor(int descriptor, int flags) {
+  if (descriptor <= STDERR_FILENO && (flags & O_CLOEXEC) != 0)
+    has_opened_standard_descriptor = true;
+}
 
 void exit_if_fortran_call(const char* function, int descriptor, const void* caller) {
   const int error_number = errno;

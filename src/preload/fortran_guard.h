@@ -4,6 +4,9 @@
 
 namespace ldfs::preload {
 
+// To be called after each successful open() with `flags`. Is async-signal-safe.
+void record_opened_descriptor(int descriptor, int flags);
+
 // To be called when the libc `function` has failed for the code at `caller`. Ends the process if
 // that is a Fortran runtime and `descriptor` is on a mount. Leaves errno alone.
 //

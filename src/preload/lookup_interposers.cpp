@@ -128,7 +128,7 @@ int run_open(LookupCall call, int flags, va_list arguments) {
   call.open_flags = flags;
   call.is_used_by_hdf5 = !creates;
   auto* const next = call.function.get_next<int(const char*, int, ...)>();
-  return run_lookup(call, [&]() -> long {
+  const int descriptor = run_lookup(call, [&]() -> long {
     if (const int error_number = creates ? take_test_error(call.path) : 0) {
       errno = error_number;
       return -1;
@@ -136,6 +136,8 @@ int run_open(LookupCall call, int flags, va_list arguments) {
     return next ? next(call.path, flags, mode)
                 : syscall(SYS_openat, AT_FDCWD, call.path, flags, mode);
   });
+  if (descriptor >= 0) record_opened_descriptor(descriptor, flags);
+  return descriptor;
 }
 
 // `flags` are those of fstatat().
@@ -233,8 +235,11 @@ int check_path_access(const char* path, int mode) {
 int unlink_path(const char* path) {
   const LookupCall call{LookupFunction("unlink"), __builtin_return_address(0), path};
   auto* const next = call.function.get_next<int(const char*)>();
-  return ldfs::preload::run_lookup(
+  const int result = ldfs::preload::run_lookup(
       call, [&] { return next ? next(path) : syscall(SYS_unlinkat, AT_FDCWD, path, 0); });
+  if (result == 0 || errno == ENOENT)
+    ldfs::preload::take_test_error(path, ldfs::preload::failed_stat);
+  return result;
 }
 
 int lock_file(int descriptor, int operation) {

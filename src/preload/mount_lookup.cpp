@@ -1,6 +1,8 @@
 #include "preload/mount_lookup.h"
 
+#include <alloca.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/xattr.h>
@@ -10,6 +12,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <new>
 
 #include "preload/next_function.h"
 #include "preload/path_errors.h"
@@ -58,15 +61,52 @@ bool read_cached_status(int directory, const char* path, int flags, struct statx
   return statx(directory, path, flags | AT_STATX_DONT_SYNC, STATX_TYPE, &status) == 0;
 }
 
-// Replaces the symbolic link that `path` has from `begin` to `end` with its target.
-bool expand_link(const char* link_path, PathBuffer& path, size_t begin, size_t end) {
-  PathBuffer target{};
+struct LookupBuffers {
+  MountPath result;
+  PathBuffer full_path;
+  PathBuffer original_path;
+  PathBuffer link_target;
+};
+
+// Replaces the symbolic link that `buffers.full_path` has from `begin` to `end` with its target.
+bool expand_link(const char* link_path, LookupBuffers& buffers, size_t begin, size_t end) {
+  auto& [result, path, original, target] = buffers;
+  target.fill('\0');
   if (readlink(link_path, target.data(), target.size() - 1) <= 0) return false;
-  const PathBuffer original = path;
+  original = path;
   const int length = std::snprintf(path.data(), path.size(), "%.*s%s%s",
                                    target[0] == '/' ? 0 : static_cast<int>(begin), original.data(),
                                    target.data(), &original[end]);
   return length < PATH_MAX;
+}
+
+// As find_mount_path(). Returns whether it has set `buffers.result`.
+bool resolve_mount_path(const char* path, LookupBuffers& buffers) {
+  // The first component is the working directory or the root.
+  PathBuffer& full_path = buffers.full_path;
+  auto& [mount_point, remainder] = buffers.result;
+  if (std::snprintf(full_path.data(), full_path.size(), "%s%s", path[0] == '/' ? "/." : "./",
+                    path) >= PATH_MAX) {
+    return false;
+  }
+  int link_count = 0;
+  for (size_t end = 0; full_path[end] != '\0';) {
+    const size_t begin = end + std::strspn(&full_path[end], "/");
+    end = begin + std::strcspn(&full_path[begin], "/");
+    mount_point = full_path;
+    mount_point[end] = '\0';
+    struct statx status;
+    if (!read_cached_status(AT_FDCWD, mount_point.data(), AT_SYMLINK_NOFOLLOW, status)) break;
+    if (is_mount_entry(mount_point.data(), status)) {
+      std::strcpy(remainder.data(), &full_path[end]);
+      return true;
+    }
+    if (!S_ISLNK(status.stx_mode)) continue;
+    if (++link_count > kMaxLinkCount) break;
+    if (!expand_link(mount_point.data(), buffers, begin, end)) break;
+    end = 0;
+  }
+  return false;
 }
 
 }  // namespace
@@ -105,39 +145,24 @@ PathBuffer read_descriptor_path(int descriptor) {
 }
 
 std::optional<MountPath> find_mount_path(const char* path) {
-  // The first component is the working directory or the root.
-  PathBuffer full_path;
-  if (std::snprintf(full_path.data(), full_path.size(), "%s%s", path[0] == '/' ? "/." : "./",
-                    path) >= PATH_MAX) {
-    return std::nullopt;
-  }
-  int link_count = 0;
-  for (size_t end = 0; full_path[end] != '\0';) {
-    const size_t begin = end + std::strspn(&full_path[end], "/");
-    end = begin + std::strcspn(&full_path[begin], "/");
-    PathBuffer mount_point = full_path;
-    mount_point[end] = '\0';
-    struct statx status;
-    if (!read_cached_status(AT_FDCWD, mount_point.data(), AT_SYMLINK_NOFOLLOW, status)) break;
-    if (is_mount_entry(mount_point.data(), status)) {
-      MountPath result{.mount_point = mount_point};
-      std::strcpy(result.remainder.data(), &full_path[end]);
-      return result;
-    }
-    if (!S_ISLNK(status.stx_mode)) continue;
-    if (++link_count > kMaxLinkCount) break;
-    if (!expand_link(mount_point.data(), full_path, begin, end)) break;
-    end = 0;
-  }
-  return std::nullopt;
+  LookupBuffers buffers{};
+  if (!resolve_mount_path(path, buffers)) return std::nullopt;
+  return buffers.result;
 }
 
 bool is_mount_failure(const char* path, int error_number) {
   if (is_path_error(error_number)) return false;
-  const std::optional<MountPath> mount_path = find_mount_path(path);
+  // Any file system's EACCES leads here, also on a small stack or in a signal handler.
+  void* const mapping = mmap(nullptr, sizeof(LookupBuffers), PROT_READ | PROT_WRITE,
+                             MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  void* const memory = mapping != MAP_FAILED ? mapping : alloca(sizeof(LookupBuffers));
+  LookupBuffers& buffers = *new (memory) LookupBuffers;
   char value = 0;
-  return mount_path && (error_number != EACCES || getxattr(mount_path->mount_point.data(),
-                                                           kRefusalAttribute, &value, 1) == 1);
+  const bool is_failure = resolve_mount_path(path, buffers) &&
+                          (error_number != EACCES || getxattr(buffers.result.mount_point.data(),
+                                                              kRefusalAttribute, &value, 1) == 1);
+  if (mapping != MAP_FAILED) munmap(mapping, sizeof(LookupBuffers));
+  return is_failure;
 }
 
 }  // namespace ldfs::preload

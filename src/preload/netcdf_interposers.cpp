@@ -23,7 +23,8 @@ namespace {
 // that was linked with -Bsymbolic-functions.
 constexpr size_t kFallbackBlockSize = size_t{64} << 10U;
 
-constexpr int kWriteMode = 0x0001;  // NC_WRITE.
+constexpr int kWriteMode = 0x0001;      // NC_WRITE.
+constexpr int kNoClobberMode = 0x0004;  // NC_NOCLOBBER.
 // NC_SHARE turns buffering off. NC_DISKLESS, NC_MMAP and NC_INMEMORY keep the file in memory.
 constexpr int kUnbufferedModes = 0x0800 | 0x0008 | 0x0010 | 0x8000;
 constexpr int kWritableRegion = 0x4;  // RGN_WRITE.
@@ -147,13 +148,24 @@ int replace_buffer(const NetcdfLibrary& library, const IoResults& results) {
   return error_number;
 }
 
+// To append, netCDF4-python creates the file anew if stat() has failed with any error.
+int take_create_error(const char* path, int mode) {
+  const int error_number = take_stat_error(path);
+  return (mode & kNoClobberMode) == 0 ? error_number : 0;
+}
+
+int create_dataset(const char* symbol, const void* caller, const char* path, int mode,
+                   auto... arguments) {
+  if (const int error_number = take_create_error(path, mode)) return error_number;
+  return NetcdfLibrary(symbol, caller).call_function(path, mode, arguments...);
+}
+
 // Calls nc__open or nc__create, which has an additional argument after `mode`.
 template <typename... Arguments>
 int open_dataset(const char* symbol, const void* caller, const char* path, int mode,
                  size_t* block_size, int* dataset_id, Arguments... arguments) {
   constexpr bool kCreates = sizeof...(arguments) > 0;
-  // To append, netCDF4-python creates the file anew if stat() has failed with any error.
-  if (const int error_number = take_stat_error(path); error_number != 0 && kCreates)
+  if (const int error_number = take_create_error(path, mode); error_number != 0 && kCreates)
     return error_number;
   size_t default_size = 0;
   if (!block_size) block_size = &default_size;
@@ -168,6 +180,7 @@ int open_dataset(const char* symbol, const void* caller, const char* path, int m
 }  // namespace
 }  // namespace ldfs::preload
 
+using ldfs::preload::create_dataset;
 using ldfs::preload::NetcdfIo;
 using ldfs::preload::NetcdfLibrary;
 using ldfs::preload::open_dataset;
@@ -193,6 +206,23 @@ int nc__create(const char* path, int mode, size_t initial_size, size_t* block_si
                int* dataset_id) {
   return open_dataset("nc__create", __builtin_return_address(0), path, mode, block_size, dataset_id,
                       initial_size);
+}
+
+// The MPI handles are integers or pointers, which are passed in registers and forwarded unchanged.
+int nc_create_par(const char* path, int mode, void* communicator, void* info, int* dataset_id) {
+  return create_dataset("nc_create_par", __builtin_return_address(0), path, mode, communicator,
+                        info, dataset_id);
+}
+
+int nc_create_par_fortran(const char* path, int mode, int communicator, int info, int* dataset_id) {
+  return create_dataset("nc_create_par_fortran", __builtin_return_address(0), path, mode,
+                        communicator, info, dataset_id);
+}
+
+int nc__create_mp(const char* path, int mode, size_t initial_size, int base_rank,
+                  size_t* block_size, int* dataset_id) {
+  return create_dataset("nc__create_mp", __builtin_return_address(0), path, mode, initial_size,
+                        base_rank, block_size, dataset_id);
 }
 
 // Versions before 4.4 lack `parameters`. The last argument is then undefined, and only passed on.

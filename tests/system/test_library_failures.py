@@ -532,14 +532,7 @@ def test_own_failed_open_of_a_gfortran_program_returns(cluster, start_mount):
         pytest.param([], False, id="shared"),
         pytest.param(["-static-libgfortran"], False, id="static_runtime"),
         pytest.param([], True, id="shared-reused"),
-        pytest.param(
-            ["-static-libgfortran"],
-            True,
-            id="static_runtime-reused",
-            marks=pytest.mark.xfail(
-                reason="N280: the unit counts as a C file", strict=True, raises=AssertionError
-            ),
-        ),
+        pytest.param(["-static-libgfortran"], True, id="static_runtime-reused"),
     ],
 )
 def test_gfortran_is_guarded_with_closed_standard_input(
@@ -582,6 +575,87 @@ def test_netcdf_does_not_replace_a_file_after_a_failed_existence_test(mounts, tm
     command += ["--inject=newfstatat:error=ETIMEDOUT:when=1..2", *LDFS_RUN]
     command += ["/usr/bin/python3", "-c", source]
     assert subprocess.call(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT) == 0
+
+
+def test_unlink_clears_a_failed_existence_test(mounts, tmp_path):
+    source = """if True:
+        import ctypes, os
+        ctypes.CDLL("libnetcdf.so")
+        assert not os.path.exists("file")
+        os.unlink("file")
+        assert ctypes.CDLL(None).nc_create(b"file", 0, ctypes.byref(ctypes.c_int())) == 0"""
+    (mounts[0] / "file").touch()
+    command = ["strace", "-o", tmp_path / "trace", "-P", "file"]
+    command += ["--inject=newfstatat:error=ETIMEDOUT:when=1", *LDFS_RUN]
+    command += ["/usr/bin/python3", "-c", source]
+    assert subprocess.call(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT) == 0
+
+
+@pytest.mark.parametrize(
+    ("function", "null_argument_count"),
+    [("nc_create", 0), ("nc__create_mp", 3), ("nc_create_par", 2), ("nc_create_par_fortran", 2)],
+)
+def test_failed_existence_test_stops_only_a_clobbering_netcdf_create(
+    mounts, tmp_path, function, null_argument_count
+):
+    source = f"""if True:
+        import ctypes, errno, os, sys
+        NC_CLOBBER, NC_NOCLOBBER, NC_EEXIST, NC_ENOPAR = 0, 4, -35, -114
+        is_parallel = "_par" in sys.argv[1]  # The serial library ignores MPI handles.
+        arguments = [None] * {null_argument_count} + [ctypes.byref(ctypes.c_int())]
+        ctypes.CDLL("libnetcdf.so", ctypes.RTLD_GLOBAL)
+        create_dataset = ctypes.CDLL(None)[sys.argv[1]]
+        assert not os.path.exists("file")
+        assert create_dataset(b"file", NC_CLOBBER, *arguments) == errno.ETIMEDOUT
+        assert not os.path.exists("file")
+        expected = NC_ENOPAR if is_parallel else NC_EEXIST
+        assert create_dataset(b"file", NC_NOCLOBBER, *arguments) == expected"""
+    (mounts[0] / "file").write_bytes(b"old")
+    command = ["strace", "-o", tmp_path / "trace", "-P", "file"]
+    command += ["--inject=newfstatat:error=ETIMEDOUT:when=1..2", *LDFS_RUN]
+    command += ["/usr/bin/python3", "-c", source, function]
+    assert subprocess.call(command, cwd=mounts[0], timeout=DEFAULT_TIMEOUT) == 0
+    assert (mounts[1] / "file").read_bytes() == b"old"
+
+
+def test_denied_local_lookup_fits_a_small_stack(tmp_path):
+    source = b"""logical exists
+        !$omp parallel private(exists) num_threads(2)
+        inquire(file='file', exist=exists)
+        !$omp end parallel
+        end"""
+    compiler = ["gfortran", "-ffree-form", "-fopenmp", "-o", tmp_path / "program", "-xf95", "-"]
+    subprocess.run(compiler, input=source, check=True)
+    command = ["strace", "-f", "-P", "file", "--inject=%file:error=EACCES", *LDFS_RUN]
+    command += ["env", "OMP_STACKSIZE=32K", "./program"]
+    assert subprocess.call(command, cwd=tmp_path, timeout=DEFAULT_TIMEOUT) == 0
+
+
+@pytest.mark.parametrize(
+    ("redirection", "flags", "has_message"),
+    [
+        ("2>&-", os.O_RDWR, False),
+        ("2>&-", os.O_WRONLY, False),
+        ("", os.O_RDWR, False),
+        ("", os.O_WRONLY | os.O_CLOEXEC, False),
+        ("", os.O_WRONLY, True),
+        ("2<>file", os.O_RDWR, True),
+    ],
+)
+def test_fatal_message_overwrites_no_data_file(tmp_path, redirection, flags, has_message):
+    source = f"""if True:
+        import ctypes, os
+        ctypes.CDLL(None).close(2)
+        assert ctypes.CDLL(None).open(b"file", {flags}) == 2
+        print("opened", flush=True)
+        ctypes.CDLL(None).nc_open(b"other", 0, None)  # This is fatal without netCDF."""
+    (tmp_path / "file").write_bytes(b"values")
+    command = [*LDFS_RUN, "sh", "-c", f'exec /usr/bin/python3 -c "$0" {redirection}', source]
+    result = subprocess.run(
+        command, cwd=tmp_path, capture_output=True, timeout=DEFAULT_TIMEOUT, check=False
+    )
+    assert (result.returncode, result.stdout) == (1, b"opened\n")
+    assert (tmp_path / "file").read_bytes()[:9] == (b"ldfs: no " if has_message else b"values")
 
 
 def make_run_prefix(library_path):

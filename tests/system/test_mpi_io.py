@@ -353,6 +353,22 @@ def test_language_bindings(mounts, mpi):
         assert values.tolist() == list(range(1, 4001))
 
 
+def test_error_message_overwrites_no_data_file(mounts):
+    source = """if True:
+        import contextlib, os, sys
+        from mpi4py import MPI
+        file = MPI.File.Open(MPI.COMM_WORLD, sys.argv[1], MPI.MODE_RDWR)
+        with contextlib.suppress(MPI.Exception): file.Set_atomicity(True)
+        os.close(2)
+        assert os.open(sys.argv[1], os.O_RDWR) == 2
+        with contextlib.suppress(MPI.Exception): file.Set_atomicity(True)
+        file.Close()"""
+    (mounts[0] / "file").write_bytes(b"values")
+    command = ["/usr/bin/python3", "-c", source, mounts[0] / "file"]
+    assert "atomic mode is not supported" in run_ranks("openmpi", *command, rank_count=1)
+    assert (mounts[1] / "file").read_bytes() == b"values"
+
+
 def test_unknown_mpi_library_is_refused_only_on_a_mount(mounts, tmp_path):
     library_path = tmp_path / "libmpi.so"
     compiler = ["cc", "-shared", "-xc", "-o", library_path, "-"]

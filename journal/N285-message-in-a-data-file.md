@@ -1,0 +1,11 @@
+# N285: a guard's message overwrote an HDF5 superblock
+
+Found by an independent check of the library guards. The HDF5 guard caused it, so release 0.3.0 kept that file.
+
+- **Symptom.** A program started with `2>&-` opened an HDF5 file for writing. After a failed read, the file began with `ldfs: `.
+- **Cause.** The file got descriptor 2, to which the guards print before they end the program.
+- **Fix.** They print nothing if descriptor 2 is a regular file other than at the start, and is read-write, has `FD_CLOEXEC` or was closed at the start. The MPI-IO backends' messages follow the same rule.
+- **Rejected (by reasoning).** Opening `/dev/null` in its place: that changes every program, and misses a later close. Printing only to the initial file: a program that redirects its own log would end without a reason.
+- **Cost.** Two system calls at the start. A log that the program itself has opened read-write gets no message; the exit status is still 1.
+- **Limit.** If a program closes descriptor 2 itself and then opens a write-only file without `O_CLOEXEC`, that is its standard error, as for any library's message: a redirection makes the same calls. So is a file that it inherits there. The C API prints only for a failed assertion, as libc does.
+- **Test.** `test_fatal_message_overwrites_no_data_file` in tests/system/test_library_failures.py, and `test_error_message_overwrites_no_data_file` in tests/system/test_mpi_io.py.
