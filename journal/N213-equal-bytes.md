@@ -23,7 +23,10 @@ or have been truncated, and the client sends the others again.
 
 **Cost.** An overtaken piece sends its payload once more, and the primary reads its range. A piece of a list is sent up to four times more.
 
-**What remains.** The overtaken ranges of a stripe fail together if each of four comparisons finds a new difference. So they do if there are over 16,384, or if their
+**What remains.** Older bytes above the piece's fence must be equal too, as an independent test showed. A fence is one version, and the records of older and younger
+calls can lie in any order above it. Skipping the older ones needs a lower bound on the call's start at the primary, which was not built.
+
+The overtaken ranges of a stripe fail together if each of four comparisons finds a new difference. So they do if there are over 16,384, or if their
 bounds do not fit in the frame beside the payload, which takes over 3.6 MiB. Without these limits a contended piece could be sent once for each of its ranges.
 
 **Test.** `EqualBytesTest`, `AccessControlTest.ComparisonWithStoredBytesNeedsReadPermission` and `test_long_writes.py`. `EqualBytesTest.KnownFailure*` shows the first limit.

@@ -28,6 +28,9 @@ A tester suspected that [N120](N120-overhang-over-later-write.md) also followed 
 
 The first version moved the overhang only after the write had hidden it, so the death of that client left the record partial. It also missed uncommitted records, as an independent test showed.
 
+A truncate used to remove the overhang after its tombstones. An independent test showed that this failed the equal truncates of slower ranks with `ESTALE`, and far more often
+once they had a copy to wait for. A truncate now leaves the hidden bytes, which take less than one stripe.
+
 ## Cost
 
 A size query and a read for each truncate to more than one stripe. One that keeps an overhang takes a few more round trips; if the next group is full, it takes 1.04 s instead of 0.53 s, and counts as delayed.

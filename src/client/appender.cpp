@@ -146,7 +146,8 @@ Task<Status> Appender::truncate(const Capability& capability, uint64_t size, IoO
   LDFS_CO_RETURN_IF_ERROR(co_await writer_.truncate(capability, size, std::move(options)));
   for (const uint64_t offset : offsets) {
     if (offset >= size || offset - layout.stripe_size > kMaxAppendOffset) break;
-    const Status status = co_await move_overhang(call, offset, {});
+    // A removal would conflict with the equal truncates of other ranks.
+    const Status status = co_await move_overhang(call, offset, {}, /*follows_fence=*/false, size);
     // A truncate must work on a full cluster.
     if (!status.ok() && get_errno(status) != ENOSPC) co_return status;
   }
@@ -360,7 +361,11 @@ Task<StatusOr<WriteResult>> Appender::send_tombstone(Call& call, GroupId group, 
 Task<StatusOr<ReadOverhangReply>> Appender::read_overhang(Call& call, ReadOverhangRequest request) {
   for (RoutedRequest route(router_, {&request.group, 1}, call.deadline);;) {
     LDFS_CO_RETURN_IF_ERROR(co_await route.wait_for_primary());
-    const StatusOr<ReadOverhangReply> reply = co_await route.send_attempt(request);
+    StatusOr<ReadOverhangReply> reply = co_await route.send_attempt(request);
+    if (reply.ok() && !reply->payload.has_valid_checksum()) {
+      reply = make_refusal(Refusal::kCorruptPayload, "the reply's overhang at offset {} is corrupt",
+                           request.offset);
+    }
     if (reply.ok()) co_return reply;
     LDFS_CO_RETURN_IF_ERROR(co_await route.prepare_resend(reply.status()));
   }

@@ -409,6 +409,32 @@ TEST_P(AppendRaceTest, KnownFailureContinuousTruncatesStarveAnAppend) {
   EXPECT_EQ(wait_for_result(append.value()), ETIMEDOUT);
 }
 
+TEST_P(AppendRaceTest, EqualTruncatesThatKeepAnOverhangDoNotConflict) {
+  kill_writer_before_its_copy();
+  const Mutation truncate = start_truncate(other_, kStripeSize + 100, kTimeout);
+  other_.client->pause();
+  run_for(2s);
+  EXPECT_EQ(wait_for_result(start_truncate(open_file(), kStripeSize + 100, kTimeout)), 0);
+  other_.client->resume();
+  EXPECT_EQ(wait_for_result(truncate), 0);
+  EXPECT_EQ(wait_for_result(start_append(other_, 'b', 10)), 0);
+  EXPECT_EQ(read_runs(), "15884*o 600*a 10*b");
+}
+
+TEST_P(AppendRaceTest, CorruptReplyWithAnOverhangIsRequestedAgain) {
+  bool is_corrupted = false;
+  proxy_->add_observer({.type = MessageType::kReadOverhang, .is_reply = true},
+                       [&](ObservedMessage& message) {
+                         if (std::exchange(is_corrupted, true)) return;
+                         auto reply = message.decode_body<ReadOverhangReply>();
+                         reply.payload.data = Buffer::copy_from(std::string(kPartSize, 'x'));
+                         message.body = Buffer::copy_from(encode(reply));
+                       });
+  EXPECT_EQ(wait_for_result(start_append(writer_, 'a')), 0);
+  EXPECT_TRUE(is_corrupted);
+  EXPECT_EQ(read_runs(), "15884*o 1000*a");
+}
+
 TEST_P(AppendRaceTest, TruncateFailsIfAnOlderOverhangIsCopiedPastIt) {
   const uint64_t offset = kill_writer_before_its_copy_to_another_server();
   run_for(1s);

@@ -684,6 +684,15 @@ TEST_P(EqualBytesTest, OnlyTheBytesOfYoungerWritesMustBeEqual) {
   }
 }
 
+// An expected failure (N213). The differing bytes are older than the call, so it should succeed.
+TEST_P(EqualBytesTest, KnownFailureOlderBytesAboveTheFenceAreComparedToo) {
+  ASSERT_EQ(wait_for_result(start_bytes(file_b_, "....")), 0);
+  const Mutation a = start_paused_write(file_a_, "abcd");
+  ASSERT_EQ(wait_for_result(start_bytes(file_b_, "ab")), 0);
+  EXPECT_EQ(resume_write(file_a_, a), ESTALE);
+  EXPECT_EQ(read_bytes(), "ab..");
+}
+
 TEST_P(EqualBytesTest, UncommittedRecordIsCompared) {
   for (const std::string last_bytes : {"ab", "aB"}) {
     const Mutation a = start_paused_write(file_a_, "ab");
