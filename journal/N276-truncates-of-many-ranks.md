@@ -13,6 +13,9 @@ A barrier counts as a write, because it protects an append in another group (N22
 of `WriteAges` still failed 85 of 1,000 ranks, because a smaller size removes those entries.
 
 **Cost.** As in 0.3.0, a paused truncate can replace the size that a younger truncate or extension has set. It cuts no younger write.
+An independent test showed one extending a file that had been emptied and rewritten meanwhile, also when it then got `ESTALE`: each group decides alone, and the size is their maximum
+(`AppendRaceTest.KnownFailurePausedTruncateExtends*`). The fix was kept. That result needs a pause and loses no byte, whereas the old bug failed most ranks of a job without any fault.
+Exempting only truncates to 0 would not do: 815 of the 837 failed calls set the larger size.
 
 **What remains.** Only the primary knows the bound, for its epoch. A failover or handover during such calls still gives `ESTALE`: to 3,876 of 4,000 ranks in one run with a failover.
 

@@ -435,6 +435,30 @@ TEST_P(AppendRaceTest, CorruptReplyWithAnOverhangIsRequestedAgain) {
   EXPECT_EQ(read_runs(), "15884*o 1000*a");
 }
 
+// An expected failure (N290). The record should precede both writes, or follow the far one.
+TEST_P(AppendRaceTest, KnownFailureDelayedAppendFollowsOnlyTheLaterOfTwoWrites) {
+  HeldMessages& record = hold_data(writer_, kStripeSize - kPartSize);
+  const Mutation append = start_append(writer_, 'a', 10);
+  wait_until_held(record);
+  for (const uint64_t offset : {kStripeSize + 100, kStripeSize - 100})
+    require_ok(get_simulator().run_task(get_other_client().write(other_.handle, "w", offset, {})));
+  record.release();
+  EXPECT_EQ(wait_for_result(append), 0);
+  EXPECT_EQ(read_runs(), "15884*o 400*0 1*w 10*a 189*0 1*w");
+}
+
+// An expected failure (N276). The truncate is overtaken, so it should fail without an effect.
+TEST_P(AppendRaceTest, KnownFailurePausedTruncateExtendsARewrittenFile) {
+  const Mutation truncate = start_truncate(other_, kStripeSize + 10, kTimeout);
+  other_.client->pause();
+  run_for(2s);
+  ASSERT_EQ(wait_for_result(start_truncate(writer_, 0, kTimeout)), 0);
+  ASSERT_EQ(wait_for_result(start_append(writer_, 'a', 10)), 0);
+  other_.client->resume();
+  EXPECT_EQ(wait_for_result(truncate), ESTALE);
+  EXPECT_EQ(read_runs(), "10*a 16384*0");
+}
+
 TEST_P(AppendRaceTest, TruncateFailsIfAnOlderOverhangIsCopiedPastIt) {
   const uint64_t offset = kill_writer_before_its_copy_to_another_server();
   run_for(1s);
