@@ -117,11 +117,10 @@ Status check_may_join(std::span<const LauncherReport> reports) {
   return check_same_managers(reports);
 }
 
-Status check_address_is_listed(std::span<const LauncherReport> reports,
+Status check_address_is_listed(std::span<const LauncherReport> reports, const std::string& name,
                                const std::string& launcher_address) {
   for (const LauncherReport& report : reports) {
-    if (report.phase == Phase::kRunning &&
-        absl::c_linear_search(report.peer_addresses, launcher_address)) {
+    if (report.name == name && absl::c_linear_search(report.peer_addresses, launcher_address)) {
       return OkStatus();
     }
   }

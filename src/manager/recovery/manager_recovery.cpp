@@ -38,7 +38,14 @@ Task<StatusOr<RecoveredState>> recover_manager_state(Runtime runtime, RecoveryOp
   RecoveryRecord record{.deleted_inodes = {{boundary, boundary + 1}}};
   for (const auto& [entry, mode] : placement->servers) {
     // A further recovery would wait for a removed server whose entry is newer than the copy.
-    if (mode != ServerMode::kRemoved) record.servers.push_back(convert_to_stored(entry));
+    if (mode == ServerMode::kRemoved) continue;
+    StoredServer& server = record.servers.emplace_back(convert_to_stored(entry));
+    // Another disk counts as registered only once the managers run, and their map replaces this.
+    const DiskId registered_disk_id = find_registered_disk_id(*collected, entry.id);
+    if (registered_disk_id != 0 && registered_disk_id != entry.disk_id) {
+      server.disk_id = registered_disk_id;
+      --server.revision;
+    }
   }
   LDFS_CO_RETURN_IF_ERROR(co_await collector.store_record(history, std::move(record)));
 

@@ -116,11 +116,12 @@ StatusOr<std::vector<ServerRecord>> rebuild_servers(const CollectedState& collec
   std::vector<ServerRecord> servers;
   for (auto [id, server] : collected.journals.servers) {
     if (id != servers.size()) break;
+    server.disk_id = find_registered_disk_id(collected, id);
     if (collected.image && id < collected.image->commit.servers.size()) {
       const StoredServer& copied = collected.image->commit.servers[id];
-      server.mode = copied.mode;
-      if (server.disk_id == 0 || copied.revision >= server.revision)
-        server.disk_id = copied.disk_id;
+      const bool is_replaced = static_cast<ServerMode>(copied.mode) == ServerMode::kRemoved &&
+                               copied.disk_id != server.disk_id;
+      server.mode = is_replaced ? static_cast<uint8_t>(ServerMode::kActive) : copied.mode;
     }
     ServerRecord& record = servers.emplace_back(convert_from_stored(server));
     const auto disk = collected.disks.find(server.name);
@@ -135,6 +136,15 @@ StatusOr<std::vector<ServerRecord>> rebuild_servers(const CollectedState& collec
 }
 
 }  // namespace
+
+DiskId find_registered_disk_id(const CollectedState& collected, ServerId id) {
+  const StoredServer& server = collected.journals.servers.at(id);
+  if (collected.image && id < collected.image->commit.servers.size()) {
+    const StoredServer& copied = collected.image->commit.servers[id];
+    if (server.disk_id == 0 || copied.revision >= server.revision) return copied.disk_id;
+  }
+  return server.disk_id;
+}
 
 StatusOr<PlacementState> rebuild_placement(const CollectedState& collected,
                                            InodeId boundary_inode) {

@@ -913,6 +913,53 @@ TEST_F(ManagerHistoryTest, RepeatedRecoveryWaitsForNoRemovedServer) {
   EXPECT_EQ(look_up(kPath), 0);
 }
 
+TEST_F(ManagerHistoryTest, RecoveryKeepsAReplacementThatTheCopyListsAsRemoved) {
+  get_server(0).kill();
+  run_for(5s);
+  set_mode(get_server(0), ServerMode::kRemoved);
+  run_for(20s);
+  proxy_->hold_messages({.type = MessageType::kAppendNamespaceCopy}, SIZE_MAX);
+  get_server(0).wipe_disk();
+  get_server(0).start();
+  run_for(3s);
+  run_recovery();
+  run_for(5s);
+  const auto status = get_simulator().run_task(cluster_->call_manager(GetStatusRequest{}));
+  ASSERT_EQ(status.value().servers.size(), 4);
+  for (const auto& server : status->servers) EXPECT_EQ(server.mode, ServerMode::kActive);
+}
+
+TEST_F(ManagerHistoryTest, RepeatedRecoveryAcceptsARemountedDisk) {
+  lose_manager_data(*cluster_);
+  const DiskSnapshot original_disk = get_server(0).get_disk().take_snapshot();
+  replace_disk(0);
+  run_recovery();
+  lose_manager_data(*cluster_);
+  for (const size_t index : {0, 1}) get_server(index).kill();
+  get_server(0).get_disk().restore_snapshot(original_disk);
+  get_server(0).start();
+  ASSERT_EQ(recover_managers(*cluster_, {"server-1"}).status(), OkStatus());
+  EXPECT_EQ(look_up(kPath), 0);
+}
+
+TEST_F(ManagerHistoryTest, DiskThatRegistersAfterARecoverySupersedesTheOriginal) {
+  set_mode(get_server(0), ServerMode::kDraining);  // No group's entry names its disks.
+  run_for(20s);
+  lose_manager_data(*cluster_);
+  const DiskSnapshot original_disk = get_server(0).get_disk().take_snapshot();
+  replace_disk(0);
+  run_recovery();
+  run_for(10s);
+  lose_manager_data(*cluster_);
+  for (const size_t index : {0, 1}) get_server(index).kill();
+  get_server(0).get_disk().restore_snapshot(original_disk);
+  get_server(0).start();
+  EXPECT_THAT(get_message(recover_managers(*cluster_, {"server-1"}).status()),
+              HasSubstr("disks: server-0;"));
+  get_server(1).start();
+  run_recovery();
+}
+
 TEST_F(ManagerHistoryTest, RecoveryCountsAnEmptyDiskAsAbsent) {
   lose_manager_data(*cluster_);
   for (const size_t index : {0, 1}) replace_disk(index);

@@ -141,6 +141,15 @@ TEST(RecoveryRuleTest, RefusesDifferentManagerLists) {
   EXPECT_FALSE(check_may_join(reports).ok());
 }
 
+TEST(RecoveryRuleTest, AManagerJoinsOnlyThroughOneThatListsItsAddress) {
+  std::vector reports{make_report("a"), make_report("b"), make_report("c")};
+  reports[1].phase = reports[2].phase = Phase::kRunning;
+  reports[1].peer_addresses = {"new-a", "new-c"};
+  reports[2].peer_addresses = {"previous-a", "b"};
+  EXPECT_FALSE(check_address_is_listed(reports, "b", "previous-a").ok());
+  EXPECT_TRUE(check_address_is_listed(reports, "b", "new-a").ok());
+}
+
 TEST(RecoveryRuleTest, ARemovedManagerJoinsOnlyAfterItsMarksAreCleared) {
   std::vector reports{make_report("a"), make_report("b"), make_report("c")};
   EXPECT_TRUE(check_may_join(reports).ok());
