@@ -6,10 +6,10 @@
 
 **Cause.** A rejection by any server failed each request that waited for a primary.
 
-**Fix.** It does so only if it comes from the request's primary, or if no server has an established connection with the client.
+**Fix.** It does so only if it comes from the request's primary, or if every server has rejected the credential or failed. A first attempt required only that no connection was established; an independent check showed that this ignored servers that the client had not asked yet.
 
 **What remains.** Each node judges the expiry by its own clock, as docs/access-control.md says. So requests to that node still fail.
 
 **Cost.** If a credential is revoked while a server is paused, the requests for that server wait for its failover or their timeout.
 
-**Test.** `StaleRouteTest.WrongClockOfAnotherServerFailsNoWriteThatWaitsForAFailover`.
+**Test.** `StaleRouteTest.WrongClockOfAnotherServerFailsNoWriteThatWaitsForAFailover` and `StaleRouteTest.WrongClockOfAnotherServerEndsNoWaitOfAnUnconnectedClient`.

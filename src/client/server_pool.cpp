@@ -37,12 +37,13 @@ Status ServerPool::check_credential(std::optional<ServerId> primary) const {
   const auto is_rejected = [](const Link& link) {
     return get_errno(link.last_failure) == EKEYREJECTED;
   };
-  const auto is_accepted = [](const Link& link) {
-    return link.connection && link.connection->is_established();
+  const auto may_accept = [](const Link& link) {
+    return (link.connection && link.connection->is_established()) ||
+           (!link.address.empty() && link.last_failure.ok());
   };
   if (primary && is_rejected(links_[*primary])) return links_[*primary].last_failure;
   const auto rejected = std::ranges::find_if(links_, is_rejected);
-  return rejected == links_.end() || std::ranges::any_of(links_, is_accepted)
+  return rejected == links_.end() || std::ranges::any_of(links_, may_accept)
              ? OkStatus()
              : rejected->last_failure;
 }

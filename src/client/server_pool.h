@@ -44,8 +44,8 @@ class ServerPool {
   // Why the last connection ended, unless the server has answered since.
   const Status& get_last_failure(ServerId server) const { return links_[server].last_failure; }
   // Fails if the last connection to `primary` ended for a revoked or expired credential. The clock
-  // of another server may be wrong, so its rejection counts only if no server accepts the
-  // credential.
+  // of another server may be wrong, so its rejection counts only if every server has rejected the
+  // credential or failed.
   Status check_credential(std::optional<ServerId> primary) const;
   ServerClock& get_server_clock(ServerId server) { return links_[server].clock; }
   std::string describe_server(ServerId server) const;

@@ -190,6 +190,34 @@ TEST_F(StaleRouteTest, WrongClockOfAnotherServerFailsNoWriteThatWaitsForAFailove
   for (int count = 0; count < 2; ++count) EXPECT_EQ(wait_for_result(start_write(file)), EIO);
 }
 
+TEST_F(StaleRouteTest, WrongClockOfAnotherServerEndsNoWaitOfAnUnconnectedClient) {
+  open_file();
+  ServerNode& primary = find_member(0);
+  const Duration expiry_time = primary.get_clock().get_wall_time().time_since_epoch() + 24h;
+  const auto other = std::ranges::find_if(cluster_->get_servers(), [&](const ServerNode& server) {
+    return &server != &primary && &server != &find_member(1);
+  });
+  other->get_clock().step_wall_time(48h);
+  std::vector<ClientFile> files;  // Each client asks a random server for routes first.
+  for (int count = 0; count < 16; ++count) {
+    ClientNode& client =
+        cluster_->add_client(cluster_->issue_credential(Role::kUser, 0, expiry_time));
+    files.push_back(
+        get_simulator().run_task(client.open_file({kPath}, kTimeout, {.can_read = true})).value());
+  }
+  ServerNode& backup = find_member(1);
+  primary.kill();
+  backup.kill();
+  std::vector<PendingResult<StatusOr<std::string>>> reads;
+  reads.reserve(files.size());
+  for (const ClientFile& file : files)
+    reads.push_back(file.client->start_task(file.client->read_range(file, kRange, 1s)));
+  for (const auto& read : reads) {
+    wait_until("the result of a read", [&] { return read->has_value(); });
+    EXPECT_EQ(get_errno((*read)->status()), ETIMEDOUT);
+  }
+}
+
 // An expected failure (K31). The correct delay is that of a failover, under 1 s.
 TEST_F(StaleRouteTest, KnownFailurePowerLossAfterTheLastHandoverDelaysAWriteBySeconds) {
   const ClientFile file = open_file();
