@@ -308,7 +308,8 @@ class Manager::Implementation {
         co_await run_with_timeout(runtime_.clock, poll_servers(monitor_),
                                   start_time + kMaxStatusWaitTime - runtime_.clock.now(), false);
     ClusterStatus status = build_status(state, store_status);
-    if (!has_all_answers) add_silent_servers(monitor_.get_view(), start_time, status);
+    if (!has_all_answers)
+      add_silent_servers(state, monitor_.get_view(), options_, start_time, status);
     co_await count_namespace_copies(status);
     co_return status;
   }

@@ -365,7 +365,9 @@ ClusterStatus build_cluster_status(const PlacementState& state, const ClusterVie
   return StatusBuilder(state, view, options).build_status(store_status);
 }
 
-void add_silent_servers(const ClusterView& view, TimePoint start_time, ClusterStatus& status) {
+void add_silent_servers(const PlacementState& state, ClusterView view,
+                        const ManagerOptions& options, TimePoint start_time,
+                        ClusterStatus& status) {
   for (ServerId id = 0; id < status.servers.size(); ++id) {
     ServerStatus& server = status.servers[id];
     if (server.state == ServerState::kDown || server.mode == ServerMode::kRemoved ||
@@ -377,7 +379,11 @@ void add_silent_servers(const ClusterView& view, TimePoint start_time, ClusterSt
     status.problems.push_back(
         {fmt::format("server {} at {} does not answer", server.name, server.address),
          "check its host and network; it is down once the managers' failure_timeout has passed"});
+    view[id].liveness = ServerState::kDown;
   }
+  const ClusterStatus effective_status = build_cluster_status(state, view, options, OkStatus());
+  status.health = std::max(status.health, effective_status.health);
+  status.groups = effective_status.groups;
 }
 
 std::string format_start_commands(std::string_view name) {

@@ -14,7 +14,9 @@ inline constexpr Duration kMaxStatusWaitTime = 4500ms;
 ClusterStatus build_cluster_status(const PlacementState& state, const ClusterView& view,
                                    const ManagerOptions& options, const Status& store_status);
 // Reports the servers that are not down yet, but have answered no heartbeat since `start_time`.
-void add_silent_servers(const ClusterView& view, TimePoint start_time, ClusterStatus& status);
+// The health and the group counts treat them as down.
+void add_silent_servers(const PlacementState& state, ClusterView view,
+                        const ManagerOptions& options, TimePoint start_time, ClusterStatus& status);
 
 // Returns the commands that start the node `name`, which has the form KIND-NUMBER.
 std::string format_start_commands(std::string_view name);

@@ -95,6 +95,9 @@ Task<> Backfiller::backfill_group(GroupId group) {
     }
     state.is_backfill_blocked = is_blocked;
     state.is_backfill_out_of_space = is_blocked && get_errno(status) == ENOSPC;
+    const StoreSpace space = context_.store.get_space();
+    state.backfill_retry_bytes =
+        space.available_bytes + space.reclaimable_bytes + (space.capacity_bytes / 64);
     state.failed_sources = std::move(failed_sources);
     state.is_unrecoverable = is_blocked && status.ok() && groups_.get_entry(group) == entry;
     groups_.notify_change(group);

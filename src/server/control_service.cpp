@@ -86,7 +86,10 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
         .has_unrepairable_damage =
             store.has_damage(group) && groups_.get_state(group).has_unrepairable_damage,
         .is_backfill_blocked = groups_.get_state(group).is_backfill_blocked,
-        .is_backfill_out_of_space = groups_.get_state(group).is_backfill_out_of_space,
+        .is_backfill_out_of_space = groups_.get_state(group).is_backfill_out_of_space &&
+                                    (groups_.get_state(group).is_backfill_blocked ||
+                                     space.available_bytes + space.reclaimable_bytes <=
+                                         groups_.get_state(group).backfill_retry_bytes),
         .live_bytes = store.get_live_bytes(group),
         .missing_versions = groups_.get_missing_versions(group)};
     reply.groups.push_back(report);

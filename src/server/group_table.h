@@ -26,6 +26,8 @@ struct GroupState {
   bool is_backfill_blocked = false;
   // It failed with ENOSPC. A holder keeps this, so that it does not become the spare again.
   bool is_backfill_out_of_space = false;
+  // A holder stops reporting that failure while its shard has more free bytes than this.
+  uint64_t backfill_retry_bytes = 0;
   std::vector<ServerId> failed_sources;  // Of that pass.
   // Moreover, every server that could have them answered.
   bool is_unrecoverable = false;

@@ -236,6 +236,19 @@ def test_status_names_a_silent_server_before_a_long_failure_timeout(start_cluste
     assert any("server server-1 " in problem["description"] for problem in status["problems"])
 
 
+def test_status_is_unavailable_if_all_servers_are_silent(start_cluster):
+    cluster = start_cluster(servers=2, capacity="64MiB")
+    cluster.terminate("manager-0")
+    set_config_value(cluster.directory / "manager-0/manager.toml", "failure_timeout", "30s")
+    cluster.start("manager-0")
+    cluster.wait_until_health()
+    cluster.pause("server-0", "server-1")
+    status = cluster.get_status()
+    cluster.resume("server-0", "server-1")
+    assert status["health"] == "unavailable"
+    assert status["groups"]["unavailable"] > 0
+
+
 def test_status_does_not_call_a_cut_off_manager_down(tmp_path):
     status = run_isolated("faults.cut_off_manager", tmp_path / "cluster")
     states = [manager["state"] for manager in status["managers"]]

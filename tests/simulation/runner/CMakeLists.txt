@@ -14,7 +14,7 @@ foreach(first_seed RANGE 0 700 100)
   add_test(NAME Swarm.SeedsFrom${first_seed}
            COMMAND ldfs_simulate --seed ${first_seed} --seeds ${seeds_per_test})
 endforeach()
-foreach(seed 71013 701208)
+foreach(seed 71013 701208 703312 707340)
   add_test(NAME Swarm.Seed${seed} COMMAND ldfs_simulate --seed ${seed} --seeds 1)
 endforeach()
 add_test(NAME Swarm.SmallScaleRun COMMAND ldfs_simulate scale --servers 16 --clients 50)

@@ -466,6 +466,32 @@ TEST_P(ClusterSpaceTest, CopiesOfADeadServerAreRestoredBesideNearlyFullShards) {
   EXPECT_EQ(query_status().map_revision, status.map_revision);
 }
 
+// N292
+TEST_P(ClusterSpaceTest, HolderBecomesASpareAgainAfterATruncateFreesSpace) {
+  options_.server_count = 6;
+  options_.rack_count = 2;
+  options_.topology.shard_count = 1;
+  options_.manager.groups_per_server = 16;
+  options_.server.store.segment_bytes = 16 * kKiB;
+  start_cluster();
+  for (size_t index = 0; index < options_.server_count; ++index)
+    set_capacity(cluster_->get_servers()[index], (4 * kMiB) << (index / 2));
+  run_for(5s);
+  require_ok(cluster_->wait_until_healthy());
+  const ClientFile file = open_file();
+  for (uint64_t offset = 0; offset < 14 * kMiB; offset += kMiB)
+    write_range(file, {offset, offset + kMiB});
+  cluster_->get_servers()[4].kill();
+  run_for(90s);
+  ASSERT_GT(query_status().groups.degraded, 0);
+  ASSERT_EQ(wait_for_result(start_truncate(file, 9 * kMiB, kTimeout)), 0);
+  run_for(60s);
+  const ClusterStatus status = query_status();
+  EXPECT_EQ(status.groups.degraded, 0);
+  run_for(30s);
+  EXPECT_EQ(query_status().map_revision, status.map_revision);
+}
+
 // N271
 TEST_P(ClusterSpaceTest, CopiesOfADeadServerAreRestoredOnTheLargerServerOfItsRack) {
   options_.server_count = 6;

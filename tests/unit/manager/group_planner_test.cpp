@@ -15,7 +15,7 @@ struct GroupPlannerTest : testing::Test {
   GroupPlannerTest() { complete_backfill(); }
 
   PlanningContext get_context() const {
-    return {view, group, target, 2, grace_period_start, {}, accepts_data_loss};
+    return {view, group, target, replicas, grace_period_start, {}, accepts_data_loss};
   }
 
   // Returns the planned members, which are none for a read-only epoch.
@@ -56,6 +56,7 @@ struct GroupPlannerTest : testing::Test {
   ClusterView view = make_view(4);
   GroupEntry group = make_group({0, 1});
   Servers target{0, 1};
+  uint32_t replicas = 2;
   std::vector<ServerLoad> loads{4};
   TimePoint grace_period_start{-1s};
   bool accepts_data_loss = false;
@@ -99,6 +100,21 @@ TEST_F(GroupPlannerTest, KnownFailureGroupWithTwoNearlyFullTargetsGetsNoSpare) {
   for (const ServerId server : target)
     set_report(view[server], group, false).is_backfill_out_of_space = true;
   EXPECT_EQ(plan_members(), std::nullopt);
+}
+
+// N291. A correct planner stops planning epochs, since no three servers reach each other.
+TEST_F(GroupPlannerTest, KnownFailureMembersAlternateWithThreeBrokenLinks) {
+  replicas = 3;
+  target = {0, 1, 2};
+  group = make_group({0, 1, 2});
+  complete_backfill();
+  view[0].unreachable_partners = {2};
+  view[1].unreachable_partners = {0};
+  view[3].unreachable_partners = {1};
+  for (int cycle = 0; cycle < 5; ++cycle) {
+    ASSERT_EQ(start_planned_epoch(), (Servers{2, 0, 3}));
+    ASSERT_EQ(start_planned_epoch(), (Servers{2, 0, 1}));
+  }
 }
 
 TEST_F(GroupPlannerTest, SpareNeedsAnotherFailureDomainAndTheDeletedInodes) {
