@@ -8,7 +8,7 @@
 
 **Fix.** It does so only if it comes from the request's primary, or if every server has rejected the credential or failed. A first attempt required only that no connection was established; an independent check showed that this ignored servers that the client had not asked yet.
 
-**What remains.** Each node judges the expiry by its own clock, as docs/access-control.md says. So requests to that node still fail.
+**What remains.** Each node judges the expiry by its own clock, as docs/access-control.md says. So requests to that node still fail. One manager's rejection is final too (`StaleRouteTest.KnownFailureWrongClock*`); asking the others was not attempted.
 
 **Cost.** If a credential is revoked while a server is paused, the requests for that server wait for its failover or their timeout.
 

@@ -218,6 +218,20 @@ TEST_F(StaleRouteTest, WrongClockOfAnotherServerEndsNoWaitOfAnUnconnectedClient)
   }
 }
 
+// N269. The other two managers accept the credential, so the open should succeed.
+TEST_F(StaleRouteTest, KnownFailureWrongClockOfOneManagerFailsAnOpen) {
+  options_.manager_count = 3;
+  open_file();
+  ManagerNode& manager = cluster_->get_managers().front();
+  const Duration expiry_time = manager.get_clock().get_wall_time().time_since_epoch() + 24h;
+  manager.get_clock().step_wall_time(48h);
+  ClientNode& client =
+      cluster_->add_client(cluster_->issue_credential(Role::kUser, 0, expiry_time));
+  const auto file =
+      get_simulator().run_task(client.open_file({kPath}, kTimeout, {.can_read = true}));
+  EXPECT_EQ(get_errno(file.status()), EACCES);
+}
+
 // An expected failure (K31). The correct delay is that of a failover, under 1 s.
 TEST_F(StaleRouteTest, KnownFailurePowerLossAfterTheLastHandoverDelaysAWriteBySeconds) {
   const ClientFile file = open_file();
