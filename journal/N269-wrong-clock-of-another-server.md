@@ -8,8 +8,8 @@
 
 **Fix.** It does so only if it comes from the request's primary, or if every server has rejected the credential or failed. A first attempt required only that no connection was established; an independent check showed that this ignored servers that the client had not asked yet.
 
-**What remains.** Each node judges the expiry by its own clock, as docs/access-control.md says. So requests to that node still fail. One manager's rejection is final too (`StaleRouteTest.KnownFailureWrongClock*`); asking the others was not attempted.
+**What remains.** Each node judges the expiry by its own clock, as docs/access-control.md says. So requests to that node still fail. One manager's rejection is final too (`ManagerClockTest.KnownFailure*`); asking the others was not attempted.
 
-**Cost.** If a credential is revoked while a server is paused, the requests for that server wait for its failover or their timeout.
+**Cost.** If a credential is revoked while a server is paused, the requests for that server wait for its failover or their timeout. An independent check measured 10 s for the first read of 2 to 4 of 16 clients; 0.3.0 failed it at once.
 
 **Test.** `StaleRouteTest.WrongClockOfAnotherServerFailsNoWriteThatWaitsForAFailover` and `StaleRouteTest.WrongClockOfAnotherServerEndsNoWaitOfAnUnconnectedClient`.

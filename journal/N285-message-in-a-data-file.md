@@ -9,3 +9,5 @@ Found by an independent check of the library guards. The HDF5 guard caused it, s
 - **Cost.** Two system calls at the start. A log that the program itself has opened read-write gets no message; the exit status is still 1.
 - **Limit.** If a program closes descriptor 2 itself and then opens a write-only file without `O_CLOEXEC`, that is its standard error, as for any library's message: a redirection makes the same calls. So is a file that it inherits there. The C API prints only for a failed assertion, as libc does.
 - **Test.** `test_fatal_message_overwrites_no_data_file` in tests/system/test_library_failures.py, and `test_error_message_overwrites_no_data_file` in tests/system/test_mpi_io.py.
+
+An independent check confirmed the cost: after `freopen` of standard error with mode `a+`, `w+` or `ae`, a guard ends the program without a message, unlike in 0.3.0. The fix stays, because the old bug destroyed data.

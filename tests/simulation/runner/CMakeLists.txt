@@ -32,4 +32,8 @@ if(NOT LDFS_SANITIZERS)
            --servers 12 --clients 8 --writers 575 --seconds 8)
   set_tests_properties(Swarm.KnownFailureBalancingOf12Servers PROPERTIES
                        PASS_REGULAR_EXPRESSION "\npassed\n;FAILED: [^\n]*, expected at most")
+  # N294. Any change of the messages changes the schedule, so it may also pass.
+  add_test(NAME Swarm.KnownFailureSeed1007062 COMMAND ldfs_simulate --seed 1007062 --seeds 1)
+  set_tests_properties(Swarm.KnownFailureSeed1007062 PROPERTIES PASS_REGULAR_EXPRESSION
+                       "0 of 1 seeds failed;not healthy[^\n]* lost=1 ")
 endif()

@@ -218,9 +218,12 @@ TEST_F(StaleRouteTest, WrongClockOfAnotherServerEndsNoWaitOfAnUnconnectedClient)
   }
 }
 
+using ManagerClockTest = LoadScenario;
+
 // N269. The other two managers accept the credential, so the open should succeed.
-TEST_F(StaleRouteTest, KnownFailureWrongClockOfOneManagerFailsAnOpen) {
+TEST_F(ManagerClockTest, KnownFailureWrongClockOfOneManagerFailsAnOpen) {
   options_.manager_count = 3;
+  start_cluster();
   open_file();
   ManagerNode& manager = cluster_->get_managers().front();
   const Duration expiry_time = manager.get_clock().get_wall_time().time_since_epoch() + 24h;
