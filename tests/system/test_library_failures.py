@@ -631,6 +631,11 @@ def test_denied_local_lookup_fits_a_small_stack(tmp_path):
     assert subprocess.call(command, cwd=tmp_path, timeout=DEFAULT_TIMEOUT) == 0
 
 
+AMBIGUOUS_FILE = pytest.mark.xfail(
+    reason="N285: a log and a data file are opened alike", strict=True, raises=AssertionError
+)
+
+
 @pytest.mark.parametrize(
     ("redirection", "flags", "has_message"),
     [
@@ -640,6 +645,8 @@ def test_denied_local_lookup_fits_a_small_stack(tmp_path):
         ("", os.O_WRONLY | os.O_CLOEXEC, False),
         ("", os.O_WRONLY, True),
         ("2<>file", os.O_RDWR, True),
+        pytest.param("", os.O_WRONLY, False, marks=AMBIGUOUS_FILE, id="ambiguous_data"),
+        pytest.param("", os.O_RDWR, True, marks=AMBIGUOUS_FILE, id="ambiguous_log"),
     ],
 )
 def test_fatal_message_overwrites_no_data_file(tmp_path, redirection, flags, has_message):
