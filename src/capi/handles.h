@@ -5,7 +5,7 @@
 
 #include "capi/lease_keeper.h"
 #include "client/client.h"
-#include "client/lock_loss.h"
+#include "client/leases/lock_loss.h"
 #include "ldfs/ldfs.h"
 
 namespace ldfs::capi {

@@ -1,7 +1,7 @@
 #include "capi/list_batches.h"
 
 #include "capi/handles.h"
-#include "client/pieces.h"
+#include "client/data/pieces.h"
 
 namespace ldfs::capi {
 namespace {

@@ -1,6 +1,6 @@
 #include "capi/handles.h"
 #include "capi/list_batches.h"
-#include "client/pieces.h"
+#include "client/data/pieces.h"
 
 namespace ldfs::capi {
 namespace {

@@ -1,5 +1,5 @@
 #include "capi/handles.h"
-#include "client/path_status.h"
+#include "client/metadata/path_status.h"
 
 struct ldfs_directory : ldfs::capi::Handle {
   std::string path;  // For error messages.

@@ -1,9 +1,9 @@
 #include "client/client.h"
 
-#include "client/appender.h"
-#include "client/range_reader.h"
-#include "client/range_runs.h"
-#include "client/writer.h"
+#include "client/data/appender.h"
+#include "client/data/range_reader.h"
+#include "client/data/range_runs.h"
+#include "client/data/writer.h"
 #include "ldfs/ldfs.h"
 
 namespace ldfs {

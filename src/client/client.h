@@ -4,13 +4,13 @@
 #include <span>
 #include <string_view>
 
-#include "client/call_start.h"
 #include "client/client_options.h"
+#include "client/data/call_start.h"
+#include "client/data/write_at_end.h"
 #include "client/file_handle.h"
-#include "client/lease_client.h"
-#include "client/modification_marker.h"
-#include "client/namespace_client.h"
-#include "client/write_at_end.h"
+#include "client/leases/lease_client.h"
+#include "client/metadata/modification_marker.h"
+#include "client/metadata/namespace_client.h"
 
 namespace ldfs {
 

@@ -4,13 +4,13 @@
 
 #include <cstring>
 
-#include "fuse/attribute_operations.h"
-#include "fuse/directory_operations.h"
-#include "fuse/file_operations.h"
-#include "fuse/lock_operations.h"
-#include "fuse/page_operations.h"
-#include "fuse/preload_operations.h"
-#include "fuse/write_operations.h"
+#include "fuse/agent/preload_operations.h"
+#include "fuse/operations/attribute_operations.h"
+#include "fuse/operations/directory_operations.h"
+#include "fuse/operations/file_operations.h"
+#include "fuse/operations/lock_operations.h"
+#include "fuse/operations/page_operations.h"
+#include "fuse/operations/write_operations.h"
 #include "preload/mapping_protocol.h"
 
 namespace ldfs {

@@ -1,7 +1,7 @@
 #include "fuse/file_system.h"
 
 #include "common/log.h"
-#include "fuse/caller.h"
+#include "fuse/compatibility/caller.h"
 
 namespace ldfs {
 namespace {

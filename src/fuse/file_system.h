@@ -2,17 +2,17 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fuse/directory_stream.h"
+#include "fuse/agent/preload_regions.h"
+#include "fuse/compatibility/node_aliases.h"
+#include "fuse/compatibility/recent_lookups.h"
+#include "fuse/compatibility/size_reporter.h"
+#include "fuse/compatibility/splice_guard.h"
+#include "fuse/compatibility/static_fortran_guard.h"
 #include "fuse/fuse_request.h"
-#include "fuse/node_aliases.h"
 #include "fuse/open_file.h"
 #include "fuse/open_grants.h"
-#include "fuse/preload_regions.h"
-#include "fuse/recent_lookups.h"
-#include "fuse/size_reporter.h"
+#include "fuse/operations/directory_stream.h"
 #include "fuse/space_cache.h"
-#include "fuse/splice_guard.h"
-#include "fuse/static_fortran_guard.h"
 
 namespace ldfs {
 

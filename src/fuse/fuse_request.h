@@ -4,9 +4,9 @@
 
 #include <utility>
 
-#include "fuse/directory_stream.h"
+#include "fuse/compatibility/kernel_cache.h"
 #include "fuse/interruption.h"
-#include "fuse/kernel_cache.h"
+#include "fuse/operations/directory_stream.h"
 #include "protocol/namespace_messages.h"
 #include "runtime/io_loops.h"
 

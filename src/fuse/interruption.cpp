@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "common/log.h"
-#include "fuse/caller.h"
+#include "fuse/compatibility/caller.h"
 
 namespace ldfs {
 namespace {

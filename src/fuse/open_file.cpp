@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/log.h"
-#include "fuse/caller.h"
+#include "fuse/compatibility/caller.h"
 #include "fuse/connection.h"
 
 namespace ldfs {

@@ -5,12 +5,12 @@
 #include <map>
 
 #include "client/client.h"
-#include "client/lock_loss.h"
+#include "client/leases/lock_loss.h"
 #include "common/buffer.h"
-#include "fuse/failed_write_guard.h"
-#include "fuse/kernel_cache.h"
-#include "fuse/ring_guard.h"
-#include "fuse/truncate_guard.h"
+#include "fuse/compatibility/failed_write_guard.h"
+#include "fuse/compatibility/kernel_cache.h"
+#include "fuse/compatibility/ring_guard.h"
+#include "fuse/compatibility/truncate_guard.h"
 #include "preload/protocol.h"
 
 namespace ldfs {

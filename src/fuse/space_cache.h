@@ -2,7 +2,7 @@
 
 #include <sys/statvfs.h>
 
-#include "client/manager_channel.h"
+#include "client/metadata/manager_channel.h"
 
 namespace ldfs {
 

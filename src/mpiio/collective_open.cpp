@@ -12,7 +12,7 @@
 
 #include "common/pointer_log_name.h"
 #include "mpiio/background_thread.h"
-#include "preload/fatal_error.h"
+#include "preload/guards/fatal_error.h"
 #include "preload/mount_lookup.h"
 #include "preload/mpi_backend.h"
 

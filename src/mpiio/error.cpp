@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "mpiio/error_handlers.h"
-#include "preload/fatal_error.h"
+#include "preload/guards/fatal_error.h"
 
 #ifdef MPICH
 // MPICH exports this for ROMIO. Its MPI_Add_error_code loses the text of a predefined class.

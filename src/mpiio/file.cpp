@@ -9,7 +9,7 @@
 
 #include "mpiio/collective.h"
 #include "mpiio/hdf5_reads.h"
-#include "preload/fatal_error.h"
+#include "preload/guards/fatal_error.h"
 
 namespace ldfs::mpiio {
 namespace {

@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "mpiio/access.h"
-#include "preload/loaded_objects.h"
+#include "preload/guards/loaded_objects.h"
 
 namespace ldfs::mpiio {
 namespace {

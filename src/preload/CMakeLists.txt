@@ -1,5 +1,5 @@
 # It is loaded into every process of a job, so it depends on libc alone.
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_library(ldfs_preload SHARED ${sources})
 target_include_directories(ldfs_preload PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(ldfs_preload PRIVATE -fno-exceptions -fno-rtti -U_FORTIFY_SOURCE)

@@ -13,12 +13,12 @@
 
 #include "common/file_descriptor.h"
 #include "common/thread_cancellation.h"
-#include "preload/fortran_guard.h"
-#include "preload/hdf5_guard.h"
+#include "preload/guards/fortran_guard.h"
+#include "preload/guards/hdf5_guard.h"
+#include "preload/guards/netcdf_guard.h"
 #include "preload/kernel_io.h"
 #include "preload/mapping_protocol.h"
 #include "preload/mount_lookup.h"
-#include "preload/netcdf_guard.h"
 #include "preload/next_function.h"
 #include "preload/transfer.h"
 

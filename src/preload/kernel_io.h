@@ -41,7 +41,7 @@ inline bool is_request_boundary(std::span<const iovec> vectors, size_t count) {
   return false;
 }
 
-// Sentinels start between this and 1.5 times this; see fuse/kernel_cache.h.
+// Sentinels start between this and 1.5 times this; see fuse/compatibility/kernel_cache.h.
 inline constexpr uint64_t kMinSentinel = uint64_t{1} << 62U;
 
 inline constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.

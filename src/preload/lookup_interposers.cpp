@@ -16,9 +16,9 @@
 #include <string_view>
 #include <utility>
 
-#include "preload/fortran_guard.h"
-#include "preload/hdf5_guard.h"
-#include "preload/loaded_objects.h"
+#include "preload/guards/fortran_guard.h"
+#include "preload/guards/hdf5_guard.h"
+#include "preload/guards/loaded_objects.h"
 #include "preload/mount_lookup.h"
 #include "preload/path_errors.h"
 

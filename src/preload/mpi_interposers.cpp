@@ -9,8 +9,8 @@
 #include <string_view>
 #include <tuple>
 
-#include "preload/fatal_error.h"
-#include "preload/loaded_objects.h"
+#include "preload/guards/fatal_error.h"
+#include "preload/guards/loaded_objects.h"
 #include "preload/mount_lookup.h"
 #include "preload/mpi_backend.h"
 

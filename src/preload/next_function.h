@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "preload/loaded_objects.h"
+#include "preload/guards/loaded_objects.h"
 
 namespace ldfs::preload {
 

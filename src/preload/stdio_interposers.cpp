@@ -8,12 +8,12 @@
 #include <cstring>
 
 #include "preload/descriptor_lock.h"
-#include "preload/fatal_error.h"
-#include "preload/fortran_guard.h"
-#include "preload/hdf5_guard.h"
-#include "preload/loaded_objects.h"
+#include "preload/guards/fatal_error.h"
+#include "preload/guards/fortran_guard.h"
+#include "preload/guards/hdf5_guard.h"
+#include "preload/guards/loaded_objects.h"
+#include "preload/guards/netcdf_guard.h"
 #include "preload/mount_lookup.h"
-#include "preload/netcdf_guard.h"
 #include "preload/next_function.h"
 #include "preload/path_errors.h"
 

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "protocol/control_messages.h"
-#include "server/full_detector.h"
-#include "server/peer_channels.h"
+#include "server/replication/peer_channels.h"
+#include "server/write/full_detector.h"
 
 namespace ldfs {
 

@@ -2,14 +2,14 @@
 
 #include <memory>
 
-#include "server/backfiller.h"
-#include "server/backup_service.h"
 #include "server/control_service.h"
 #include "server/modification_forwarder.h"
-#include "server/peer_service.h"
-#include "server/read_service.h"
+#include "server/read/read_service.h"
 #include "server/relay_service.h"
-#include "server/write_service.h"
+#include "server/replication/backfiller.h"
+#include "server/replication/backup_service.h"
+#include "server/replication/peer_service.h"
+#include "server/write/write_service.h"
 
 namespace ldfs {
 

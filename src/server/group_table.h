@@ -4,8 +4,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
-#include "replication/failover_clock.h"
-#include "replication/write_ages.h"
+#include "ordering/failover_clock.h"
+#include "ordering/write_ages.h"
 #include "runtime/future.h"
 #include "server/server_context.h"
 

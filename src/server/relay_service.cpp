@@ -3,7 +3,7 @@
 #include "common/probe.h"
 #include "protocol/packet_size.h"
 #include "protocol/relay_messages.h"
-#include "server/peer_channels.h"
+#include "server/replication/peer_channels.h"
 
 namespace ldfs {
 namespace {

@@ -1,7 +1,7 @@
 #include "server/shard.h"
 
 #include "server/dispatcher.h"
-#include "server/write_age_file.h"
+#include "server/write/write_age_file.h"
 
 namespace ldfs {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "client/manager_channel.h"
+#include "client/metadata/manager_channel.h"
 #include "config/client_config.h"
 #include "protocol/admin_messages.h"
 

@@ -4,7 +4,7 @@
 #include "cli/commands.h"
 #include "cli/file/file_session.h"
 #include "cli/json_output.h"
-#include "client/path_status.h"
+#include "client/metadata/path_status.h"
 #include "common/units.h"
 
 namespace ldfs::cli {

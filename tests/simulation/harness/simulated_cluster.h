@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "check/checker.h"
-#include "client/manager_channel.h"
+#include "client/metadata/manager_channel.h"
 #include "protocol/control_messages.h"
 #include "simulation/harness/client_node.h"
 #include "simulation/harness/manager_node.h"

@@ -1,6 +1,6 @@
 // A stat whose file a rename replaces between the lookup and the size query.
 
-#include "client/path_status.h"
+#include "client/metadata/path_status.h"
 
 #include "simulation/scenarios/scenario.h"
 

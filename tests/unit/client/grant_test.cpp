@@ -1,4 +1,4 @@
-#include "client/pieces.h"
+#include "client/data/pieces.h"
 #include "protocol/grant_messages.h"
 #include "unit/client/scripted_cluster.h"
 

@@ -1,4 +1,4 @@
-#include "client/manager_channel.h"
+#include "client/metadata/manager_channel.h"
 
 #include <gtest/gtest.h>
 

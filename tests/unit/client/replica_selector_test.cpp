@@ -1,4 +1,4 @@
-#include "client/replica_selector.h"
+#include "client/data/replica_selector.h"
 
 #include <gtest/gtest.h>
 

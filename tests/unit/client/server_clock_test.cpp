@@ -1,4 +1,4 @@
-#include "client/server_clock.h"
+#include "client/routing/server_clock.h"
 
 #include <gtest/gtest.h>
 

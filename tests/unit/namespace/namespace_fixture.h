@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
-#include "client/namespace_client.h"
+#include "client/metadata/namespace_client.h"
 #include "namespace/namespace_service.h"
 #include "simulator/simulator.h"
 #include "transport/acceptor.h"

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "client/metadata/manager_channel.h"
+#include "client/routing/server_pool.h"
+
+namespace ldfs {
+
+// Looks for new routes while requests are stalled, with one long poll at a time that rotates over
+// the servers. It asks the managers only if that does not help.
+class RoutePoller {
+ public:
+  RoutePoller(Runtime runtime, const ClientOptions& options, ServerPool& pool,
+              ManagerChannel& managers);
+
+  // Polls for a short time, on behalf of a request that has been waiting for `wait_time`.
+  void request_polling(Duration wait_time);
+
+ private:
+  Task<> poll_servers();
+  std::optional<ServerId> start_next_poll();
+  void start_manager_query();
+  Task<> query_managers();
+
+  Clock& clock_;
+  Duration poll_duration_;
+  ServerPool& pool_;
+  ManagerChannel& managers_;
+  uint64_t rotation_;
+  TimePoint polling_deadline_;
+  Duration unanswered_time_{};  // Spent polling since a server last answered.
+  uint64_t seen_reply_count_ = 0;
+  TimePoint next_manager_time_ = TimePoint::min();
+  TaskGroup server_task_;
+  TaskGroup manager_task_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,65 @@
+#include "client/routing/route_table.h"
+
+namespace ldfs {
+
+const RouteTable::Entry& RouteTable::get_entry(GroupId group) const {
+  static constexpr Entry kUnknownGroup;
+  return group < groups_.size() ? groups_[group] : kUnknownGroup;
+}
+
+std::optional<ServerId> RouteTable::find_primary(GroupId group) const {
+  const Entry& entry = get_entry(group);
+  if (entry.member_count == 0 || entry.is_lost) return std::nullopt;
+  return entry.members.front();
+}
+
+std::span<const ServerId> RouteTable::get_backups(GroupId group) const {
+  const Entry& entry = get_entry(group);
+  if (entry.member_count == 0) return {};
+  return std::span(entry.members).subspan(1, entry.member_count - 1);
+}
+
+std::vector<ServerId> RouteTable::apply_delta(const RouteDelta& delta) {
+  revision_ = std::max(revision_, delta.revision);
+  groups_.reserve(delta.groups.size());
+  std::vector<ServerId> new_primaries;
+  for (const GroupRoute& route : delta.groups) {
+    if (route.id >= groups_.size()) groups_.resize(size_t{route.id} + 1);
+    Entry& entry = groups_[route.id];
+    if (route.revision <= entry.revision) continue;
+    const std::optional<ServerId> old_primary = find_primary(route.id);
+    entry.revision = route.revision;
+    entry.fence = std::max(entry.fence, Version{route.write_epoch, 0});
+    if (old_primary && route.failover_epoch > entry.epoch) {
+      failover_counts_.resize(std::max(failover_counts_.size(), size_t{*old_primary} + 1));
+      ++failover_counts_[*old_primary];
+    }
+    entry.epoch = std::max(route.write_epoch, route.failover_epoch);
+    entry.is_lost = route.is_lost;
+    entry.has_holders = route.has_holders;
+    entry.member_count = std::min(route.servers.size(), entry.members.size());
+    std::copy_n(route.servers.begin(), entry.member_count, entry.members.begin());
+    if (const auto primary = find_primary(route.id); primary != old_primary) {
+      entry.is_active = false;
+      if (primary) new_primaries.push_back(*primary);
+    }
+  }
+  return new_primaries;
+}
+
+void RouteTable::record_fence(ServerId sender, GroupId group, Version fence) {
+  if (group >= groups_.size()) return;
+  Entry& entry = groups_[group];
+  entry.fence = std::max(entry.fence, fence);
+  if (find_primary(group) == sender) entry.is_active = true;
+}
+
+void RouteTable::deactivate_group(GroupId group) { groups_.at(group).is_active = false; }
+
+void RouteTable::deactivate_server(ServerId server) {
+  for (Entry& entry : groups_) {
+    if (entry.members.front() == server) entry.is_active = false;
+  }
+}
+
+}  // namespace ldfs

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <boost/intrusive/list.hpp>
+#include <deque>
+
+#include "client/data/grant_queue.h"
+#include "client/data/replica_selector.h"
+#include "client/data/resend_reservation.h"
+#include "client/routing/route_poller.h"
+#include "client/routing/server_pool.h"
+
+namespace ldfs {
+
+class RoutedRequest;
+
+// Keeps a client's routes and connections usable for its pending requests. It runs no timer while
+// there are none.
+class Router {
+ public:
+  Router(Runtime runtime, const ClientOptions& options, ManagerChannel& managers);
+
+  Clock& get_clock() { return clock_; }
+  const ClientOptions& get_options() const { return options_; }
+  ServerPool& get_pool() { return pool_; }
+  ReplicaSelector& get_replica_selector() { return replica_selector_; }
+  RouteTable& get_routes() { return pool_.get_routes(); }
+
+  // Waits until the routes have `group_count` groups.
+  Task<Status> load_routes(uint32_t group_count, TimePoint deadline);
+  // Asks the primaries of the first `group_count` groups, and waits briefly for their replies.
+  // In a large cluster it leaves out those that the session has never contacted, because a client
+  // that writes little must not connect to every server.
+  Task<> refresh_fences(uint32_t group_count, TimePoint deadline);
+  // The same for the active ones of `groups`.
+  Task<> refresh_fences(const std::vector<GroupId>& groups, TimePoint deadline);
+  // Whether a call that writes to `group` should start with load_fences().
+  bool lacks_fence(GroupId group);
+  // As refresh_fences(), for the primaries of `groups` that it left out.
+  Task<> load_fences(std::vector<GroupId> groups, TimePoint deadline);
+
+ private:
+  friend class RoutedRequest;
+
+  struct PendingRequest : boost::intrusive::list_base_hook<
+                              boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    std::span<const GroupId> groups;
+    TimePoint start_time;
+    std::optional<ServerId> server;  // That it waits for, or was last sent to.
+    bool is_in_flight = false;
+    std::optional<Future<bool>> grant;  // Set while it waits in the GrantQueue of `server`.
+    bool is_bulk = false;
+    bool may_use_backup = false;
+    bool needs_routes = false;
+    bool is_write = false;
+    ResendReservation* resend_reservation = nullptr;  // Set for a piece or a truncate.
+    // The last server whose connection failed while the request used it or waited for it.
+    std::optional<ServerId> disconnected_server;
+    uint32_t failover_count = 0;  // Of `server`, when the last attempt was sent.
+    // When it was first found in flight to a former primary.
+    std::optional<TimePoint> misrouted_time;
+  };
+
+  absl::btree_set<ServerId> find_primaries(size_t group_count);
+  void start_fence_query(ServerId server);
+  Task<> wait_for_fences(absl::btree_set<ServerId> servers, TimePoint deadline);
+  // Returns a backup of `group` that should serve the next read, and has a working connection.
+  std::optional<ServerId> select_backup(GroupId group);
+  GrantQueue& get_grant_queue(ServerId server, bool is_read);
+  // `duration` is the time from the transmission of a bulk piece to its reply.
+  void record_bulk_duration(Duration duration);
+  bool has_moved(const PendingRequest& request);
+  void add_request(PendingRequest& request);
+  void schedule_check();
+  GroupStall find_longest_stall() const;
+  void check_requests();
+  void handle_disconnect(ServerId server, bool is_lost);
+  bool is_write_on_connection(const PendingRequest& request, ServerId server) const;
+  ServerPool::Reservations reserve_resends(ServerId server,
+                                           const std::shared_ptr<Connection>& successor);
+  void continue_replacements();
+  void abandon_misrouted_attempts();
+  void check_misrouted_attempt(const PendingRequest& request, Duration misrouted_duration);
+
+  Clock& clock_;
+  const ClientOptions& options_;
+  boost::intrusive::list<PendingRequest, boost::intrusive::constant_time_size<false>> requests_;
+  ServerPool pool_;
+  std::deque<GrantQueue> grant_queues_;  // For each server, of writes and of reads.
+  RoutePoller poller_;
+  ReplicaSelector replica_selector_;
+  Timer check_timer_;
+  DeferredCall replacing_;  // Follows the replies to reservations.
+  Duration mean_bulk_duration_{};
+  // For each server that has been asked for fences, when to stop waiting for the last query.
+  absl::btree_map<ServerId, TimePoint> fence_deadlines_;
+};
+
+}  // namespace ldfs

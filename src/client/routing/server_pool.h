@@ -1,0 +1,145 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/backoff.h"
+#include "client/client_options.h"
+#include "client/routing/connection_prober.h"
+#include "client/routing/route_table.h"
+#include "client/routing/server_clock.h"
+#include "protocol/data_messages.h"
+#include "transport/silence_detector.h"
+
+namespace ldfs {
+
+// A session's connections to the storage servers, at most one to each address, and the fences and
+// routes that arrive on them.
+class ServerPool {
+ public:
+  enum class Reservations : uint8_t { kGranted, kPending, kRefused };
+
+  struct Handlers {
+    // `is_lost` is false if the resends are reserved, or if the connection never carried a frame.
+    absl::AnyInvocable<void(ServerId, bool is_lost)> on_disconnect;
+    // Reserves the resends of the writes in flight on the connection to the server. `successor` is
+    // the connection that would replace it, or null.
+    absl::AnyInvocable<Reservations(ServerId, const std::shared_ptr<Connection>& successor)>
+        reserve_resends;
+    Callback on_primary_change;
+  };
+
+  ServerPool(Runtime runtime, const ClientOptions& options, Handlers handlers);
+  ~ServerPool();
+
+  RouteTable& get_routes() { return routes_; }
+  // Notified when routes or requested fences arrive, and when a connection ends.
+  Condition& get_change_condition() { return changed_; }
+  size_t get_server_count() const { return links_.size(); }
+  // Null if there is no open connection. The disks of a host share one, so each frame needs a
+  // Destination.
+  const std::shared_ptr<Connection>& get_connection(ServerId server) const {
+    return links_[server].connection;
+  }
+  // Why the last connection ended, unless the server has answered since.
+  const Status& get_last_failure(ServerId server) const { return links_[server].last_failure; }
+  // Fails if the last connection to `primary` ended for a revoked or expired credential. The clock
+  // of another server may be wrong, so its rejection counts only if every server has rejected the
+  // credential or failed.
+  Status check_credential(std::optional<ServerId> primary) const;
+  ServerClock& get_server_clock(ServerId server) { return links_[server].clock; }
+  std::string describe_server(ServerId server) const;
+
+  void apply_routes(const RouteDelta& delta);
+  // Also fetches the routes from `sender` if `map_revision` is new.
+  void record_fences(ServerId sender, Revision map_revision, std::span<const GroupVersion> fences);
+
+  // Connects if necessary. Does nothing if a query is unanswered.
+  void query_fences(ServerId server);
+  // As query_fences(), with a backoff. Returns when to call it again, unless notified earlier.
+  TimePoint poll_fences(ServerId server);
+  bool has_fence_query(ServerId server) const { return links_[server].has_fence_query; }
+
+  // Calls `on_finish`, if any, after it has applied the reply, or after a failure.
+  void query_routes(ServerId server, Duration max_wait, Callback on_finish = nullptr);
+  // Starts a long poll. Returns false if one is unanswered or the server is unlikely to answer.
+  bool poll_routes(ServerId server, Duration max_wait);
+  // The polls carry it.
+  void set_longest_stall(GroupStall stall) { longest_stall_ = stall; }
+  bool has_route_query(ServerId server) const { return links_[server].has_route_query; }
+  uint64_t get_route_reply_count() const { return route_reply_count_; }
+
+  // Call it repeatedly while a request to `server` is unanswered. It sends keepalives, replaces a
+  // silent connection by one that answers, and resets a dead one. Only one call in each
+  // get_check_interval() has an effect.
+  void check_liveness(ServerId server);
+  Duration get_check_interval() const { return options_.stall_threshold / 2; }
+  // Whether the connection can carry a request now. If not, query the fences, and ask again.
+  bool is_connection_fresh(ServerId server);
+  // Whether a keepalive is unanswered.
+  bool is_silent(ServerId server) const;
+  // For how long a keepalive has been unanswered. Unlike the connection's idle time, it excludes
+  // the time in which nothing was asked.
+  Duration get_silent_time(ServerId server) const {
+    return is_silent(server) ? links_[server].silent_time : 0s;
+  }
+  // Affects all servers at the address of `server`. `is_planned` requires reserved resends.
+  void reset_connection(ServerId server, const Status& reason, bool is_planned = false);
+  // As reset_connection(), but does nothing if that would make a write late.
+  void try_reset_connection(ServerId server, const Status& reason);
+  // Replaces a silent connection by one that has answered, unless that would make a write late.
+  void try_replace_connection(ServerId server);
+
+ private:
+  struct Relay {
+    ServerId server = 0;
+    uint32_t failover_count = 0;  // When the tunnel was opened.
+  };
+
+  struct Link {
+    std::string name;
+    std::string address;
+    Revision revision = 0;
+    std::shared_ptr<Connection> connection;
+    Status last_failure;
+    ServerClock clock;
+    Backoff backoff;  // Of connection attempts and fence queries.
+    SilenceDetector silence;
+    std::unique_ptr<ConnectionProber> prober;  // While the server fails its liveness checks.
+    // While `connection` is a tunnel. The time is that of its last probe or answer.
+    std::unique_ptr<ConnectionProber> direct_prober;
+    TimePoint direct_probe_time;
+    TimePoint check_time = TimePoint::min();
+    Duration silent_time{};      // At `check_time`.
+    Duration round_trip{};       // The longest recent silence that ended with an answer.
+    TimePoint query_time;        // Since when a query has been unanswered.
+    std::optional<Relay> relay;  // Set if `connection` is a tunnel.
+    Relay probe_relay;           // Of the last relayed probe.
+    bool has_fence_query = false;
+    bool has_route_query = false;
+  };
+
+  Connection& connect(ServerId server);
+  std::shared_ptr<Connection> open_connection(ServerId server, Network& network);
+  void adopt_connection(ServerId server, std::shared_ptr<Connection> connection);
+  std::shared_ptr<Connection> open_probe(ServerId server, ConnectionProber::Path path);
+  // Replaces a tunnel once the direct link works. Returns whether new requests must wait for that.
+  bool leave_tunnel(ServerId server);
+  bool may_be_in_backoff(ServerId server) const;
+  void record_query(ServerId server);
+  bool is_unreachable(ServerId server) const;
+
+  Runtime runtime_;
+  const ClientOptions& options_;
+  Handlers handlers_;
+  SessionId session_nonce_;
+  RouteTable routes_;
+  Revision requested_revision_ = 0;
+  GroupStall longest_stall_;
+  uint64_t route_reply_count_ = 0;
+  uint64_t relay_rotation_;
+  Condition changed_;
+  std::vector<Link> links_;
+};
+
+}  // namespace ldfs

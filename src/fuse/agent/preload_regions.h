@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "common/file_descriptor.h"
+#include "fuse/agent/preload_window.h"
+#include "preload/protocol.h"
+#include "runtime/event_loop.h"
+
+namespace ldfs {
+
+// The shared memory of one process.
+class PreloadRegion {
+ public:
+  PreloadRegion(Clock& clock, std::shared_ptr<char> memory)
+      : clock_(clock), memory_(std::move(memory)) {}
+
+  // Unlike this object, it may be released on any thread.
+  const std::shared_ptr<char>& get_memory() const { return memory_; }
+  // `index` is below preload::kSlotCount.
+  char* get_slot(size_t index) const { return memory_.get() + index * preload::kSlotStride; }
+  preload::WindowControl& get_control(size_t index) const {
+    return preload::get_window_control(get_slot(index));
+  }
+  PreloadWindow& get_window(size_t index);
+
+ private:
+  Clock& clock_;
+  std::shared_ptr<char> memory_;
+  std::array<std::unique_ptr<PreloadWindow>, preload::kSlotCount> windows_;
+};
+
+// Gives a shared memory region to each process that uses the preload library, and drops it when the
+// process has exited or, after exec(), attaches again.
+class PreloadRegions {
+ public:
+  explicit PreloadRegions(EventLoop& loop)
+      : loop_(loop), exit_check_timer_(loop.get_runtime().clock) {}
+
+  // Starts listening on first use.
+  StatusOr<preload::Endpoint> open_endpoint();
+  // Returns null for an unknown token. The region stays mapped while the pointer exists.
+  std::shared_ptr<PreloadRegion> find_region(const preload::RegionToken& token) const;
+  // Drops all regions, which cancels the transfers of their windows.
+  void detach_processes();
+
+ private:
+  void accept_connection();
+  Status attach_process(int connection);
+  void detach_process(pid_t pid);
+  void schedule_exit_check();
+
+  EventLoop& loop_;
+  preload::Endpoint endpoint_;
+  FileDescriptor listener_;
+  std::unique_ptr<Watch> listener_watch_;
+  absl::flat_hash_map<pid_t, preload::RegionToken> processes_;
+  absl::flat_hash_map<preload::RegionToken, std::shared_ptr<PreloadRegion>> regions_;
+  Timer exit_check_timer_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,268 @@
+#include "fuse/compatibility/caller.h"
+
+#include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <bit>
+#include <climits>
+#include <filesystem>
+#include <utility>
+
+#include "common/local_file.h"
+#include "preload/kernel_io.h"
+#include "runtime/future.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kMinPollInterval = 10us;
+constexpr Duration kMaxPollInterval = 5s;
+constexpr Duration kReadTimeout = 5s;
+constexpr size_t kMaxCallReaderCount = 64;
+constexpr size_t kMaxControlBlocks = 65536;  // The default of fs.aio-max-nr.
+
+// Returns the number of bytes read, which is short at an unreadable page.
+ssize_t read_bytes(pid_t thread_id, uint64_t address, iovec destination) {
+  const iovec source{std::bit_cast<void*>(address), destination.iov_len};
+  return process_vm_readv(thread_id, &destination, 1, &source, 1, 0);
+}
+
+template <typename Value>
+std::optional<Value> read_memory(pid_t thread_id, uint64_t address) {
+  Value value{};
+  if (read_bytes(thread_id, address, {&value, sizeof(value)}) != sizeof(value)) return std::nullopt;
+  return value;
+}
+
+std::vector<iovec> read_vectors(pid_t thread_id, uint64_t address, uint64_t count,
+                                bool is_vectored) {
+  if (!is_vectored) return {{std::bit_cast<void*>(address), count}};
+  std::vector<iovec> vectors(std::min<uint64_t>(count, IOV_MAX));
+  const size_t size = vectors.size() * sizeof(iovec);
+  if (std::cmp_not_equal(read_bytes(thread_id, address, {vectors.data(), size}), size))
+    vectors.clear();
+  return vectors;
+}
+
+// Returns the write of an io_submit call that covers `offset`, or else one that can append. If one
+// covers it and another has RWF_APPEND, the request can belong to either, and the call is unknown.
+std::optional<CallerWrite> find_submitted_write(pid_t thread_id, const SystemCall& call,
+                                                uint64_t offset) {
+  std::optional<CallerWrite> append;
+  std::optional<CallerWrite> covering_write;
+  for (size_t index = 0; index < std::min(call.arguments[1], kMaxControlBlocks); ++index) {
+    const auto address =
+        read_memory<uint64_t>(thread_id, call.arguments[2] + index * sizeof(void*));
+    const auto block = read_memory<iocb>(thread_id, address.value_or(0));
+    if (!block) break;
+    const bool is_vectored = block->aio_lio_opcode == IOCB_CMD_PWRITEV;
+    if (!is_vectored && block->aio_lio_opcode != IOCB_CMD_PWRITE) continue;
+    CallerWrite write{static_cast<int>(block->aio_rw_flags),
+                      read_vectors(thread_id, block->aio_buf, block->aio_nbytes, is_vectored)};
+    write.offset = block->aio_offset;
+    const bool covers_offset = offset - block->aio_offset < write.count_bytes();
+    // The request does not show which of several writes it belongs to.
+    if (call.arguments[1] > 1) write.vectors.clear();
+    if ((write.flags & RWF_APPEND) == 0 && covers_offset) {
+      if (!covering_write) covering_write = std::move(write);
+    } else if ((write.flags & RWF_APPEND) != 0 ||
+               (!append && (write.flags & preload::kNoAppendFlag) == 0)) {
+      append = std::move(write);
+    }
+  }
+  if (!covering_write) return append;
+  return append && (append->flags & RWF_APPEND) != 0 ? std::nullopt : covering_write;
+}
+
+SystemCall parse_system_call(const std::string& text) {
+  char* position = nullptr;
+  SystemCall call{.number = std::strtol(text.c_str(), &position, 10), .is_identified = true};
+  if (call.number >= 0) {
+    for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
+  }
+  // A worker of io_uring has no stack pointer, and shows the call during which it was started.
+  return std::strtoull(position, nullptr, 16) == 0 ? SystemCall{} : call;
+}
+
+uint64_t parse_field(const std::string& status, std::string_view label, int base = 16) {
+  const size_t position = status.find(label);
+  if (position == std::string::npos) return 0;
+  return std::strtoull(&status[position + label.size()], nullptr, base);
+}
+
+}  // namespace
+
+std::string read_thread_file(pid_t thread_id, std::string_view name) {
+  return read_local_file(fmt::format("/proc/{}/{}", thread_id, name)).value_or("");
+}
+
+CallerReader::CallerReader(EventLoop& loop, int device)
+    : clock_(loop.get_runtime().clock),
+      call_readers_(loop, kMaxCallReaderCount),
+      memory_reader_(loop, device) {}
+
+Task<SystemCall> CallerReader::read_system_call(pid_t thread_id) {
+  const auto read_text = [thread_id] { return read_thread_file(thread_id, "syscall"); };
+  for (Duration delay = kMinPollInterval; delay < kMaxPollInterval; delay *= 2) {
+    const std::string text =
+        co_await run_with_timeout(clock_, call_readers_.run(read_text), kReadTimeout, "");
+    // The request can arrive before its thread has gone to sleep.
+    if (text != "running\n") co_return parse_system_call(text);
+    co_await sleep_for(clock_, delay);
+  }
+  co_return SystemCall{};
+}
+
+size_t CallerWrite::count_bytes() const {
+  size_t count = 0;
+  for (const iovec& vector : vectors) count += std::min(vector.iov_len, preload::kMaxCallLength);
+  return count;
+}
+
+Task<std::optional<CallerWrite>> CallerReader::read_write_call(pid_t thread_id, uint64_t offset) {
+  const SystemCall call = co_await read_system_call(thread_id);
+  const bool is_vectored =
+      call.number == SYS_writev || call.number == SYS_pwritev || call.number == SYS_pwritev2;
+  const auto read_write = [=]() -> std::optional<CallerWrite> {
+    if (call.number == SYS_io_submit) return find_submitted_write(thread_id, call, offset);
+    return CallerWrite{
+        .flags = call.number == SYS_pwritev2 ? static_cast<int>(call.arguments[5]) : 0,
+        .vectors = read_vectors(thread_id, call.arguments[1], call.arguments[2], is_vectored),
+        .uses_file_offset = call.number == SYS_write || call.number == SYS_writev ||
+                            (call.number == SYS_pwritev2 && call.arguments[3] == UINT64_MAX),
+        .descriptor = static_cast<int>(call.arguments[0]),
+        .offset = call.arguments[3]};
+  };
+  // These have no flags, and the kernel refuses them on a descriptor with O_APPEND.
+  if (call.number == SYS_sendfile || call.number == SYS_splice) co_return CallerWrite{};
+  // These have all arguments in registers.
+  if (call.number == SYS_write || call.number == SYS_pwrite64) co_return read_write();
+  if (!is_vectored && call.number != SYS_io_submit) co_return std::nullopt;
+  co_return co_await run_with_timeout(clock_, memory_reader_.run(read_write), kReadTimeout,
+                                      std::nullopt);
+}
+
+bool is_read_call(const SystemCall& call) {
+  return call.number == SYS_read || call.number == SYS_pread64 || call.number == SYS_readv ||
+         call.number == SYS_preadv || call.number == SYS_preadv2;
+}
+
+Task<ByteRange> CallerReader::find_split_read(pid_t thread_id, SystemCall call, InodeId inode,
+                                              size_t request_length) {
+  if (!is_read_call(call)) co_return ByteRange{};
+  size_t length = call.arguments[2];
+  if (call.number != SYS_read && call.number != SYS_pread64) {
+    const auto count_bytes = [=] {
+      return CallerWrite{.vectors = read_vectors(thread_id, call.arguments[1], call.arguments[2],
+                                                 /*is_vectored=*/true)}
+          .count_bytes();
+    };
+    length = co_await run_with_timeout(clock_, memory_reader_.run(count_bytes), kReadTimeout, 0);
+  }
+  if (length <= request_length) co_return ByteRange{};
+  const auto file_offset = read_file_offset(thread_id, static_cast<int>(call.arguments[0]), inode);
+  if (!file_offset) co_return ByteRange{};
+  const bool uses_file_offset =
+      call.number == SYS_read || call.number == SYS_readv || call.arguments[3] == UINT64_MAX;
+  const uint64_t offset = uses_file_offset ? *file_offset : call.arguments[3];
+  co_return ByteRange{offset, offset + std::min(length, preload::kMaxCallLength)};
+}
+
+Task<Buffer> CallerReader::read_data(pid_t thread_id, std::vector<iovec> vectors, ByteRange range) {
+  for (size_t skip_count = range.begin; auto& [base, size] : vectors) {
+    const size_t count = std::min(size, skip_count);
+    base = static_cast<char*>(base) + count;
+    size -= count;
+    skip_count -= count;
+  }
+  return memory_reader_.run(
+      [thread_id, vectors = std::move(vectors), length = range.end - range.begin] {
+        Buffer buffer = Buffer::allocate(length);
+        const iovec destination{buffer.data(), length};
+        const ssize_t count =
+            process_vm_readv(thread_id, &destination, 1, vectors.data(), vectors.size(), 0);
+        return buffer.slice(0, std::max<ssize_t>(count, 0));
+      });
+}
+
+Task<std::string> CallerReader::read_memory_map(pid_t thread_id) {
+  const auto read_map = [thread_id] { return read_thread_file(thread_id, "maps"); };
+  return run_with_timeout(clock_, call_readers_.run(read_map), kReadTimeout, "");
+}
+
+Task<bool> CallerReader::may_have_descriptor(pid_t thread_id, InodeId inode) {
+  const auto search_descriptors = [=] {
+    if (is_io_uring_thread(thread_id)) return true;  // A registered file needs none.
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error);
+         !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+      struct statx status{};
+      if (statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
+                &status) != 0 &&
+          errno != ENOENT) {
+        return true;
+      }
+      // overlayfs shows another device, and can set the inode's high bits.
+      if (S_ISREG(status.stx_mode) && static_cast<uint32_t>(status.stx_ino ^ inode) == 0)
+        return true;
+    }
+    return static_cast<bool>(error);
+  };
+  return run_with_timeout(clock_, call_readers_.run(search_descriptors), kReadTimeout, true);
+}
+
+int read_status_flags(pid_t thread_id, int descriptor) {
+  const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
+  return static_cast<int>(parse_field(text, "\nflags:", 8));
+}
+
+std::optional<uint64_t> read_file_offset(pid_t thread_id, int descriptor, uint64_t inode) {
+  const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
+  const uint64_t shown_inode = parse_field(text, "\nino:", 10);  // Since Linux 5.14.
+  if (text.empty() || (shown_inode != 0 && shown_inode != inode)) return std::nullopt;
+  return parse_field(text, "pos:", 10);
+}
+
+bool has_file_size_limit(pid_t thread_id) {
+  rlimit limit{};
+  return prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
+}
+
+bool is_io_uring_worker(pid_t thread_id) {
+  return read_thread_file(thread_id, "comm").starts_with("iou-wrk");
+}
+
+bool is_io_uring_thread(pid_t thread_id) {
+  return read_thread_file(thread_id, "comm").starts_with("iou-");
+}
+
+bool is_program_visible(pid_t thread_id) {
+  char character = 0;
+  return readlink(fmt::format("/proc/{}/exe", thread_id).c_str(), &character, 1) == 1;
+}
+
+uint32_t read_process_id(pid_t thread_id) {
+  return parse_field(read_thread_file(thread_id, "status"), "\nTgid:", 10);
+}
+
+SignalMasks read_signal_masks(pid_t thread_id, uint64_t deferred_signals) {
+  const std::string status = read_thread_file(thread_id, "status");
+  uint64_t process_signals = parse_field(status, "\nShdPnd:");
+  if ((process_signals & deferred_signals) != 0) {
+    // The kernel gives a process's signal to its main thread, unless that blocks it or has exited.
+    const auto process_id = static_cast<pid_t>(parse_field(status, "\nTgid:", 10));
+    const std::string main_status = read_thread_file(process_id, "status");
+    if (main_status.find("\nState:\tZ") == std::string::npos)
+      process_signals &= ~deferred_signals | parse_field(main_status, "\nSigBlk:");
+  }
+  return {.pending = (parse_field(status, "\nSigPnd:") | process_signals) &
+                     (~parse_field(status, "\nSigBlk:") | deferred_signals),
+          .caught_or_ignored = parse_field(status, "\nSigCgt:") | parse_field(status, "\nSigIgn:")};
+}
+
+}  // namespace ldfs

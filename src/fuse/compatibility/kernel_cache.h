@@ -1,0 +1,257 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "fuse/compatibility/caller.h"
+#include "fuse/compatibility/own_calls.h"
+#include "fuse/compatibility/size_set.h"
+#include "protocol/namespace_messages.h"
+
+namespace ldfs {
+
+// What the offset of a WRITE request shows about its call.
+enum class WriteKind : uint8_t {
+  kPositional,  // It is not the cached size.
+  kAppend,      // It is the sentinel.
+  kInvalid,     // It is an earlier sentinel, which an append has left as a file offset.
+  kUnknown,     // It may be the cached size.
+};
+
+// How a handle was opened.
+struct HandleUse {
+  bool can_read = false;
+  bool can_write = false;
+  bool appends = false;         // It has O_APPEND.
+  bool has_size_limit = false;  // Its opener has a finite RLIMIT_FSIZE.
+};
+
+// Tracks and corrects what the kernel caches about files.
+//
+// Despite direct I/O and zero timeouts, the kernel keeps each file's size. It ends copies and
+// asynchronous reads there, appends there, and returns it from lseek(SEEK_END). It takes the size
+// from a reply only if it has taken no other since it sent the request, and does not say which.
+//
+// While a file is open for writing, its cached size is kept at a *sentinel*: a huge random offset.
+// An append then shows by its offset, and the kernel runs extending writes in parallel. The replies
+// to stat and lookups carry the real size, but the kernel is made to discard it. lseek(SEEK_END)
+// lowers the cached size. It is raised again only under the inode's lock, which that call holds
+// too.
+class KernelCache {
+ public:
+  // `device` is the descriptor of /dev/fuse.
+  KernelCache(EventLoop& loop, CallerReader& callers, int device, const std::string& mount_point);
+
+  // Each reply with an entry adds a reference to its inode, until a FORGET request removes it.
+  void add_reference(const Attributes& attributes);
+  void remove_references(InodeId inode, uint64_t count);
+  // The last reported attributes of a directory, or null unless the kernel has a reference to it.
+  Attributes* find_directory(InodeId inode);
+
+  // Call it before the kernel gets a handle.
+  void record_open(InodeId inode, uint64_t handle, HandleUse use);
+  // Gives a reader the sentinel too, so that the kernel finds no end of the file without a request.
+  void request_sentinel(InodeId inode);
+  // Makes that do nothing from now on, since the sentinel would fail such a program's next open.
+  void record_32_bit_opener(InodeId inode);
+  // Ends the sentinel before the reply to that program's lookup. On ESTALE, the kernel repeats it.
+  Task<Status> prepare_32_bit_open(InodeId inode);
+  // Call it after record_open(). It adjusts the cached size for the new handle, unless a reply with
+  // an entry follows.
+  Task<> prepare_handle(InodeId inode, uint64_t handle, bool is_only_handle);
+  void record_release(InodeId inode, uint64_t handle);
+  void record_last_release(InodeId inode);
+  // Ends the use of the sentinel until the last release: an append would leave it as the file
+  // offset, and a mapping would have no end.
+  void require_exact_size(InodeId inode);
+
+  // Whether the node appends to the file or maps it. The cached size can then be of any age.
+  bool is_appended_or_mapped(InodeId inode) const;
+  bool has_writer(InodeId inode) const { return !open_states_.at(inode).writing_handles.empty(); }
+  bool can_discard_replies() const { return can_discard_replies_; }
+  bool has_reference(InodeId inode) const { return entries_.contains(inode); }
+
+  // Returns the size for the reply to a CREATE request, given the real `size`.
+  uint64_t choose_created_size(InodeId inode, uint64_t size);
+  // The same for a SETATTR request, whose size the kernel always takes, under the inode's lock.
+  uint64_t choose_changed_size(InodeId inode, uint64_t size, pid_t thread_id);
+  // To be called before the reply to a LOOKUP or GETATTR request. Returns true if the cached size
+  // will stay the sentinel. Each other reply needs the next two.
+  bool try_discard_reply(const Attributes& attributes, uint64_t size, pid_t thread_id,
+                         bool is_lookup);
+  void record_reported_mode(const Attributes& attributes);
+  void record_reported_size(InodeId inode, uint64_t size);
+  void record_min_file_size(InodeId inode, uint64_t size);
+  // Records and returns the result of `query`, which asks the servers for the file's size.
+  Task<StatusOr<uint64_t>> run_size_query(InodeId inode, Task<StatusOr<uint64_t>> query);
+  // After the reply to a lookup whose size query has failed.
+  void record_unknown_size(InodeId inode);
+  // Whether no query has succeeded since.
+  bool is_size_unknown(InodeId inode);
+  // For the result of such a query, which no reply carries. Call it before prepare_handle().
+  void record_unreported_size(InodeId inode, uint64_t size);
+  // The file's size as of the last query or local change.
+  uint64_t get_last_size(InodeId inode);
+  bool should_use_sentinel(InodeId inode);
+  // Whether the cached size may be above `size`.
+  bool may_exceed(InodeId inode, uint64_t size);
+  // Whether `offset` is or was the sentinel.
+  bool is_sentinel(InodeId inode, uint64_t offset);
+
+  WriteKind classify_write(InodeId inode, uint64_t offset);
+  // For a successful write of the kernel, before the reply. `end` is that of the request's range.
+  // If the call `may_append`, its next request must not pass for a positional one.
+  Task<> finish_write(InodeId inode, uint64_t end, size_t length, bool may_append);
+  // For a write of kind kUnknown that is refused because the file has `size`, before the reply.
+  // Returns whether the cached size will change, so that the call can be repeated.
+  Task<bool> correct_size(InodeId inode, uint64_t size, uint64_t offset);
+  // For a successful call that makes the kernel raise the cached size to `end`, under the inode's
+  // lock.
+  void record_extension(InodeId inode, uint64_t end);
+  // For anything else that can raise the cached size to `end`.
+  void record_possible_extension(InodeId inode, uint64_t end);
+
+  // Makes the cached size at least `size`.
+  Task<> raise_size(InodeId inode, uint64_t size);
+  // The caller has the inode's lock, and no append is in progress.
+  Task<> raise_under_lock(InodeId inode, uint64_t size);
+  // Makes the cached size of an open file at least get_last_size(), whichever replies the kernel
+  // takes.
+  Task<> refresh_size(InodeId inode);
+  // Makes the cached size at most get_last_size(), while a page read waits for its reply.
+  Task<Status> lower_size_for_page_read(InodeId inode);
+  // Makes the cached size `size`, or that of a later reply, while `thread_id` waits in lseek.
+  Task<Status> set_size(InodeId inode, uint64_t size, pid_t thread_id);
+
+  // After the kernel has lowered the cached size, it zeroes or drops the pages past that size, also
+  // private ones. So no program may learn of a larger size until then.
+  Task<> wait_for_lowering(InodeId inode);
+  // A lookup lowers the sentinel of a closed file. That has ended by its thread's next request.
+  void record_request(pid_t thread_id) { lowering_lookups_.erase(thread_id); }
+
+  OwnCalls& get_own_calls() { return own_calls_; }
+  // Whether this object has sent a request. Answer it at once with get_last_size().
+  bool is_own_thread(pid_t thread_id) const { return own_calls_.is_own_thread(thread_id); }
+  // Returns the inode that the `name` of such a LOOKUP stands for.
+  std::optional<InodeId> resolve_own_name(pid_t thread_id, const char* name);
+
+  // `file_size` is set if the read has reached the end of the file.
+  void record_page_read(InodeId inode, std::optional<uint64_t> file_size);
+  // Before a short reply to a page read, which the kernel pads with zeros from `offset`.
+  void record_padding(InodeId inode, uint64_t offset);
+  // Removes those pages if the file has grown. Call it before anything raises the cached size.
+  Task<> drop_padding(InodeId inode);
+  // Removes the pages that mappings have read from the page cache, where sendfile could find them.
+  Task<> drop_pages(InodeId inode);
+
+  // Waits for the running notifications, each of which keeps the connection open.
+  Task<> stop_notifications();
+
+ private:
+  struct Entry {
+    uint64_t reference_count = 0;
+    uint64_t last_size = 0;
+    uint64_t min_size = UINT64_MAX;  // A lower bound of the cached size.
+    // The cached sizes that a write can have found, if it has its inode lock now or takes it before
+    // the next reply. So a raise without the lock removes none.
+    SizeSet append_offsets;
+    // The highest real size that a write or a notification may still set after a smaller reply.
+    uint64_t max_raised_size = 0;
+    uint32_t notification_count = 0;  // Of those in progress.
+    uint64_t adjustment_count = 0;
+    uint64_t report_count = 0;
+    uint64_t sentinel = 0;  // Each append there advances it.
+    bool has_reader_sentinel = false;
+    bool may_be_raised =
+        false;                  // To the sentinel, since the last adjustment that lowered the size.
+    bool is_adjusting = false;  // adjust_size() runs.
+    bool has_failed_adjustment = false;  // The last one.
+    bool is_size_too_large = false;      // As a query has shown since the last adjustment.
+    bool is_lowering = false;  // The kernel may have yet to apply the size from an adjustment.
+    bool is_size_unknown = false;
+    bool has_pages = false;
+    bool has_32_bit_opener = false;
+    bool is_executable = false;  // In the last reply that the kernel may have taken.
+
+    bool is_raised() const { return append_offsets.get_min() >= sentinel; }
+  };
+
+  struct SizeQuery {
+    uint64_t write_end = 0;    // The highest end of the local writes that have finished meanwhile.
+    bool is_outdated = false;  // A query that started later has succeeded.
+  };
+
+  struct LoweringLookup {
+    InodeId inode = 0;
+    uint64_t size = 0;
+    TimePoint deadline;
+  };
+
+  struct Directory {
+    uint64_t reference_count = 0;
+    Attributes attributes;
+  };
+
+  struct OpenState {
+    // A notification locks a page, whose holder may be waiting for the reply to a read. So those
+    // for a readable inode need another thread.
+    bool is_readable = false;
+    bool is_writable = false;
+    bool is_sentinel_requested = false;
+    bool has_size_limit = false;
+    bool has_read_pages = false;
+    bool is_size_pinned = false;           // By require_exact_size().
+    uint64_t padding_offset = UINT64_MAX;  // The lowest of record_padding().
+    uint64_t padding_number = 0;           // `padding_count_` after its last call.
+    absl::flat_hash_set<uint64_t> writing_handles;
+    absl::flat_hash_set<uint64_t> appending_handles;
+
+    bool is_appended_or_mapped() const { return is_size_pinned || !appending_handles.empty(); }
+    bool needs_exact_size() const { return has_size_limit || is_appended_or_mapped(); }
+  };
+
+  // Returns null unless the kernel has a reference to `inode`.
+  Entry* find_entry(InodeId inode);
+  bool is_readable(InodeId inode) const;
+  bool has_read_pages(InodeId inode) const;
+  bool needs_adjustment(InodeId inode);
+  void start_adjustment(InodeId inode);
+  Task<> adjust_size(InodeId inode);
+  Task<> raise_to_sentinel(InodeId inode);
+  // Without a writer, the sentinel has the low 32 bits of the file's size, so FIONREAD is exact.
+  uint32_t get_sentinel_misalignment(InodeId inode);
+  // Adds that to the sentinel, and returns it. No append may be in progress.
+  uint64_t align_sentinel(InodeId inode);
+  Task<> notify_size(InodeId inode, uint64_t size);
+  // For a notification that can wait for a page.
+  Task<> run_notification(std::function<void()> send);
+  // Keeps `inode` in `lowerings_` while the result exists.
+  auto start_lowering(InodeId inode);
+  Task<> wait_for_lowering_lookups(InodeId inode);
+  Task<Status> lower_size(OwnCalls::Target target);
+
+  Clock& clock_;
+  CallerReader& callers_;
+  int device_;
+  uint64_t first_sentinel_;
+  bool can_discard_replies_;
+  absl::flat_hash_map<InodeId, Entry> entries_;
+  absl::flat_hash_map<InodeId, Directory> directories_;
+  absl::flat_hash_map<InodeId, OpenState> open_states_;
+  std::multimap<InodeId, SizeQuery> size_queries_;  // The running ones, the oldest first.
+  std::multiset<InodeId> lowerings_;
+  absl::flat_hash_map<pid_t, LoweringLookup> lowering_lookups_;
+  uint64_t padding_count_ = 0;
+  Condition size_adjusted_;
+  std::atomic<size_t> running_notification_count_ = 0;
+  WorkerPool notifier_;
+  OwnCalls own_calls_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs

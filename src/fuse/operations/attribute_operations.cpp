@@ -1,0 +1,354 @@
+#include "fuse/operations/attribute_operations.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/syscall.h>
+
+#include "common/log.h"
+#include "fuse/compatibility/caller.h"
+#include "fuse/operations/file_operations.h"
+#include "preload/conditional_name.h"
+
+namespace ldfs {
+namespace {
+
+Task<StatusOr<uint64_t>> query_entry_size(FileSystem& file_system, const LookupReply& entry,
+                                          bool is_lookup) {
+  if (!entry.attributes.is_regular_file()) co_return entry.attributes.link_target.size();
+  SizeReporter& sizes = file_system.get_sizes();
+  const auto size = co_await (is_lookup ? sizes.query_size_for_lookup(entry.capability)
+                                        : sizes.query_size_for_cache(entry.capability));
+  co_await file_system.get_kernel_cache().wait_for_lowering(entry.attributes.layout.inode);
+  co_await file_system.get_kernel_cache().drop_padding(entry.attributes.layout.inode);
+  co_return size;
+}
+
+std::optional<TimeChange> convert_time(const timespec& time, int field_mask, int set_flag,
+                                       int now_flag) {
+  if ((field_mask & (set_flag | now_flag)) == 0) return std::nullopt;
+  constexpr int64_t kMaxSeconds = Duration::max() / 1s - 1;
+  const std::chrono::seconds seconds(std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds));
+  return TimeChange{(field_mask & now_flag) != 0, seconds + Duration(time.tv_nsec)};
+}
+
+AttributeChanges convert_changes(const struct stat& values, int field_mask) {
+  AttributeChanges changes{
+      .access_time =
+          convert_time(values.st_atim, field_mask, FUSE_SET_ATTR_ATIME, FUSE_SET_ATTR_ATIME_NOW),
+      .modification_time =
+          convert_time(values.st_mtim, field_mask, FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW)};
+  if ((field_mask & FUSE_SET_ATTR_MODE) != 0) changes.mode = values.st_mode;
+  if ((field_mask & FUSE_SET_ATTR_UID) != 0) changes.uid = values.st_uid;
+  if ((field_mask & FUSE_SET_ATTR_GID) != 0) changes.gid = values.st_gid;
+  return changes;
+}
+
+// Whether an unidentified truncate can be the kernel's own despite its announcement, which
+// getxattr() also makes, and which all threads of other pid namespaces share.
+Task<bool> may_follow_failed_write(FileSystem& file_system, pid_t thread_id, InodeId inode,
+                                   uint64_t size) {
+  if (file_system.get_kernel_cache().classify_write(inode, size) != WriteKind::kUnknown)
+    co_return false;
+  const std::string map = co_await file_system.get_callers().read_memory_map(thread_id);
+  co_return map.empty() || map.find("[aio]") != std::string::npos ||
+      map.find("[io_uring]") != std::string::npos;
+}
+
+// Removes no bytes. After EINTR, `size` is no longer the cached size, so a repetition succeeds.
+Task<Status> resize_without_loss(FileSystem& file_system, FuseRequest& request, OpenFile& file,
+                                 uint64_t size) {
+  const InodeId inode = file.get_capability().layout.inode;
+  const auto file_size = co_await file_system.get_sizes().query_size(file.get_capability());
+  LDFS_CO_RETURN_IF_ERROR(file_size.status());
+  if (*file_size <= size) co_return co_await file.extend(size);
+  co_await file_system.get_kernel_cache().correct_size(inode, *file_size, size);
+  file.record_write_refusal(request.get_thread_id());
+  co_return file_system.refuse_request(
+      request, EINTR,
+      fmt::format("a truncate of inode {} to its cached size {}, which may be the kernel's own",
+                  inode, size));
+}
+
+Task<Status> truncate_descriptor(FileSystem& file_system, FuseRequest& request,
+                                 std::shared_ptr<OpenFile> file, uint64_t size, bool is_announced) {
+  const Attributes& attributes = file->get_inode().attributes;
+  const SystemCall call =
+      co_await file_system.get_callers().read_system_call(request.get_thread_id());
+  if (call.number == SYS_io_submit || (call.number != SYS_ftruncate && !is_announced)) {
+    log_warning("inode {}: refused the kernel's truncate to {} bytes after a failed write",
+                attributes.layout.inode, size);
+    co_return make_error(EIO, "no application asked for this truncate");
+  }
+  file->add_process_locks(request.get_thread_id());
+  Status status;
+  if (call.number != SYS_ftruncate &&
+      co_await may_follow_failed_write(file_system, request.get_thread_id(),
+                                       attributes.layout.inode, size)) {
+    status = co_await resize_without_loss(file_system, request, *file, size);
+  } else {
+    status = co_await file->truncate(size);
+  }
+  co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(), status);
+  LDFS_CO_RETURN_IF_ERROR(status);
+  request.reply_attributes(attributes, size);
+  co_return OkStatus();
+}
+
+Task<Status> truncate_inode(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                            uint64_t size) {
+  const auto opened = co_await file_system.open_file(request, {.base = inode}, {.can_write = true});
+  LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
+  const std::shared_ptr<OpenFile> file = file_system.get_file(opened->handle);
+  absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
+  LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_write_exclusion(file->get_inode()));
+  std::move(remove_file).Invoke();
+  file->add_process_locks(request.get_thread_id());
+  LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(size));
+  co_await file_system.try_update_modification_time(file);
+  request.reply_attributes(file->get_inode().attributes, size);
+  co_return OkStatus();
+}
+
+bool is_change_by_path(const SystemCall& call) {
+  // futimens() passes a null path. The other calls that take a path can get an empty one too, but
+  // rarely do.
+  return call.is_identified && call.number != SYS_fchmod && call.number != SYS_fchown &&
+         (call.number != SYS_utimensat || call.arguments[1] != 0);
+}
+
+// The request of fchmod, fchown or futimens has no handle, so it depends on all locks of `inode`.
+Task<Status> confirm_locks_for_change(FileSystem& file_system, pid_t thread_id, InodeId inode) {
+  for (const std::shared_ptr<OpenFile>& file : file_system.find_locked_files(inode)) {
+    if (file->are_locks_valid()) continue;
+    if (is_change_by_path(co_await file_system.get_callers().read_system_call(thread_id))) break;
+    LDFS_CO_RETURN_IF_ERROR(co_await file->confirm_locks());
+  }
+  co_return OkStatus();
+}
+
+Task<Status> change_attributes(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                               AttributeChanges changes) {
+  NamespaceClient& names = file_system.get_namespace();
+  const CallContext context = file_system.make_context(request);
+  LDFS_CO_RETURN_IF_ERROR(
+      co_await file_system.get_modifications().wait_for_updates(context.timeout, inode));
+  const StatusOr<LookupReply> entry = co_await names.look_up(context, {.base = inode});
+  LDFS_CO_RETURN_IF_ERROR(entry.status());
+  const pid_t thread_id = request.get_thread_id();
+  LDFS_CO_RETURN_IF_ERROR(co_await confirm_locks_for_change(file_system, thread_id, inode));
+  // The close would record the earlier writes, and so clear these bits.
+  if (const auto open_inode = file_system.find_open_inode(inode);
+      open_inode && open_inode->change_count != open_inode->marked_change_count &&
+      (changes.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0 && !changes.modification_time) {
+    changes.modification_time = TimeChange{};
+  }
+  const auto attributes = co_await names.set_attributes(context, {.base = inode}, changes);
+  LDFS_CO_RETURN_IF_ERROR(attributes.status());
+  LDFS_CO_RETURN_IF_ERROR(co_await confirm_locks_for_change(file_system, thread_id, inode));
+  if (const auto open_inode = file_system.find_open_inode(inode)) {
+    open_inode->attributes = *attributes;
+    // cp -p and tar set the time before they close the file, and closing must not replace it.
+    if (changes.modification_time) open_inode->marked_change_count = open_inode->change_count;
+  }
+  const StatusOr<uint64_t> size =
+      co_await query_entry_size(file_system, *entry, /*is_lookup=*/false);
+  request.reply_attributes(*attributes,
+                           size.value_or(file_system.get_kernel_cache().get_last_size(inode)));
+  co_return OkStatus();
+}
+
+// Returns the attributes of an open inode, which fall back to the last known ones.
+Task<LookupReply> look_up_open_inode(FileSystem& file_system, const FuseRequest& request,
+                                     OpenInode& inode, bool is_size_query) {
+  if (!is_size_query) {
+    const StatusOr<LookupReply> entry = co_await file_system.try_look_up(
+        file_system.make_context(request), inode.attributes.layout.inode);
+    if (get_errno(entry.status()) == ENOENT) inode.attributes.is_unlinked = true;
+    if (entry.ok()) inode.attributes = entry->attributes;
+  }
+  co_return LookupReply{.attributes = inode.attributes, .capability = inode.capability};
+}
+
+// Whether it is an open of a 32-bit program without O_LARGEFILE. The calls of x86-64 that have
+// these numbers look up no path.
+bool has_32_bit_offsets([[maybe_unused]] const SystemCall& call) {
+#ifdef __x86_64__
+  constexpr long kOpen = 5;
+  constexpr long kOpenAt = 295;
+  if (call.number == kOpen || call.number == kOpenAt)
+    return (call.arguments[call.number == kOpen ? 1 : 2] & kLargeFileFlag) == 0;
+#endif
+  return false;
+}
+
+Task<Status> reply_with_entry(FileSystem& file_system, FuseRequest& request, Location location,
+                              const LookupReply& entry) {
+  const InodeId inode = entry.attributes.layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  // The replies to the own calls must not bring an older mode back.
+  if (const auto open_inode = file_system.find_open_inode(inode))
+    open_inode->attributes = entry.attributes;
+  // The kernel would fail that open with EOVERFLOW, before its request. An older one takes the size
+  // from this reply, and would block the identification until an execve() has ended.
+  const bool refuses_sentinel =
+      entry.attributes.is_regular_file() && cache.can_discard_replies() &&
+      has_32_bit_offsets(
+          co_await file_system.get_callers().read_system_call(request.get_thread_id()));
+  if (refuses_sentinel) LDFS_CO_RETURN_IF_ERROR(co_await cache.prepare_32_bit_open(inode));
+  const StatusOr<uint64_t> size = co_await query_entry_size(file_system, entry, /*is_lookup=*/true);
+  request.reply_entry(entry.attributes, size.value_or(cache.get_last_size(inode)));
+  if (refuses_sentinel) cache.record_32_bit_opener(inode);
+  if (!size.ok()) cache.record_unknown_size(inode);
+  file_system.get_recent_lookups().add_entry(std::move(location), entry);
+  co_return OkStatus();
+}
+
+Task<Status> serve_conditional_lookup(FileSystem& file_system, FuseRequest& request,
+                                      Location location, InodeId inode) {
+  const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
+      file_system.make_context(request), location, /*follows_last_link=*/false);
+  LDFS_CO_RETURN_IF_ERROR(entry.status());
+  // The kernel would move a directory's only entry to the conditional name.
+  if (entry->attributes.layout.inode != inode || entry->attributes.is_directory())
+    co_return make_error(ENOENT, "{:?} is not the file with inode {}", location.path, inode);
+  co_return co_await reply_with_entry(file_system, request, std::move(location), *entry);
+}
+
+}  // namespace
+
+Status request_new_lookup_if_deleted(const Status& status) {
+  return get_errno(status) == ENOENT ? make_status(ESTALE, get_message(status)) : status;
+}
+
+Task<Status> serve_lookup(FileSystem& file_system, FuseRequest& request, Location location) {
+  if (auto condition = preload::decode_conditional_name(location.path)) {
+    location.path = std::move(condition->name);
+    co_return co_await serve_conditional_lookup(file_system, request, location, condition->inode);
+  }
+  if (OpenGrants::is_grant(location.path)) {
+    const User user = file_system.make_context(request).user.value_or(User{request.get_uid()});
+    const StatusOr<Attributes> granted =
+        file_system.get_open_grants().present_grant(location.path, request.get_thread_id(), user);
+    LDFS_CO_RETURN_IF_ERROR(granted.status());
+    file_system.get_namespace().add_token(*granted);
+    request.reply_entry(*granted,
+                        file_system.get_kernel_cache().get_last_size(granted->layout.inode));
+    co_return OkStatus();
+  }
+  const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
+      file_system.make_context(request), location, /*follows_last_link=*/false);
+  NodeAliases& aliases = file_system.get_node_aliases();
+  if (!entry.ok()) aliases.remove_name(location);
+  LDFS_CO_RETURN_IF_ERROR(entry.status());
+  const StatusOr<uint64_t> alias =
+      co_await aliases.choose_alias(request.get_thread_id(), location, entry->attributes);
+  LDFS_CO_RETURN_IF_ERROR(alias.status());
+  if (*alias != 0) {
+    request.reply_alias(entry->attributes, *alias);
+    co_return OkStatus();
+  }
+  co_return co_await reply_with_entry(file_system, request, std::move(location), *entry);
+}
+
+Task<Status> serve_getattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                           std::optional<uint64_t> handle) {
+  const bool is_size_query = handle.has_value();
+  StatusOr<LookupReply> entry;
+  if (const auto open_inode = file_system.find_open_inode(inode)) {
+    if (KernelCache& cache = file_system.get_kernel_cache();
+        cache.is_own_thread(request.get_thread_id())) {
+      request.reply_attributes(open_inode->attributes, cache.get_last_size(inode));
+      co_return OkStatus();
+    }
+    entry = co_await look_up_open_inode(file_system, request, *open_inode, is_size_query);
+  } else {
+    entry = co_await file_system.get_namespace().look_up(file_system.make_context(request),
+                                                         {.base = inode});
+    // A descriptor or a working directory can outlive its directory.
+    const Attributes* directory = file_system.get_kernel_cache().find_directory(inode);
+    if (get_errno(entry.status()) == ENOENT && directory != nullptr) {
+      entry = LookupReply{.attributes = *directory};
+      entry->attributes.is_unlinked = true;
+    }
+  }
+  LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(entry.status()));
+  StatusOr<uint64_t> size = entry->attributes.link_target.size();
+  if (entry->attributes.is_regular_file()) {
+    SizeReporter& sizes = file_system.get_sizes();
+    size = co_await (is_size_query
+                         ? sizes.query_size_for_seek(entry->capability, request.get_thread_id())
+                         : sizes.query_size(entry->capability));
+  }
+  if (get_errno(size.status()) != ENOENT && file_system.find_open_inode(inode)) {
+    co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(), size.status());
+  }
+  LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(size.status()));
+  if (handle) {
+    const std::shared_ptr<OpenFile> file = file_system.get_file(*handle);
+    file->add_process_locks(request.get_thread_id());
+    LDFS_CO_RETURN_IF_ERROR(co_await file->confirm_locks());
+  } else {
+    // The kernel may discard this reply, and during a fallocate even return its cached size.
+    co_await file_system.get_kernel_cache().refresh_size(inode);
+  }
+  request.reply_attributes(entry->attributes, *size);
+  co_return OkStatus();
+}
+
+Task<Status> serve_setattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                           struct stat values, int field_mask, std::optional<uint64_t> handle) {
+  request.mark_as_setattr();
+  const auto open_inode = file_system.find_open_inode(inode);
+  const bool is_announced =
+      open_inode && open_inode->truncate_guard.consume_announcement(request.get_thread_id());
+  // chown(path, -1, -1) changes nothing, so it needs no permission.
+  if (field_mask == 0) {
+    if (open_inode) co_return co_await serve_own_setattr(file_system, request, inode);
+    co_return co_await serve_getattr(file_system, request, inode, /*handle=*/std::nullopt);
+  }
+  if ((field_mask & FUSE_SET_ATTR_SIZE) == 0) {
+    co_return request_new_lookup_if_deleted(co_await change_attributes(
+        file_system, request, inode, convert_changes(values, field_mask)));
+  }
+  if (!handle) {  // Also for O_TRUNC.
+    const Status status = co_await truncate_inode(file_system, request, inode, values.st_size);
+    if (status.ok()) co_return status;  // The reply has freed the request.
+    co_await file_system.get_fortran_guard().handle_query_failure(request.get_thread_id(), status);
+    co_return status;
+  }
+  co_return co_await truncate_descriptor(file_system, request, file_system.get_file(*handle),
+                                         values.st_size, is_announced);
+}
+
+Task<Status> serve_getxattr(FileSystem& file_system, FuseRequest& request, InodeId inode,
+                            std::string name, size_t max_size) {
+  const auto open_inode = file_system.find_open_inode(inode);
+  if (open_inode && name == "security.capability" && max_size == 0) {
+    open_inode->truncate_guard.announce_truncate(request.get_thread_id());
+  }
+  if (const auto value = file_system.get_fortran_guard().find_attribute(inode, name);
+      value && max_size > 0) {
+    request.reply_data(Buffer::copy_from({&*value, 1}));
+    co_return OkStatus();
+  }
+  // After ENOSYS the kernel would never ask again.
+  co_return make_error(EOPNOTSUPP, "extended attributes are not supported");
+}
+
+Task<Status> serve_access(FileSystem& file_system, FuseRequest& request, InodeId inode, int mask) {
+  co_return request_new_lookup_if_deleted(co_await file_system.get_namespace().check_access(
+      file_system.make_context(request), {.base = inode}, mask));
+}
+
+Task<Status> serve_readlink(FileSystem& file_system, FuseRequest& request, InodeId inode) {
+  const StatusOr<LookupReply> entry = co_await file_system.get_namespace().look_up(
+      file_system.make_context(request), {.base = inode});
+  if (entry.ok()) request.reply_data(Buffer::copy_from(entry->attributes.link_target));
+  co_return request_new_lookup_if_deleted(entry.status());
+}
+
+Task<Status> serve_statfs(FileSystem& file_system, FuseRequest& request) {
+  request.reply_space(co_await file_system.get_space_cache().query_space());
+  co_return OkStatus();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,232 @@
+#include "fuse/operations/file_operations.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "fuse/compatibility/split_read.h"
+#include "fuse/operations/attribute_operations.h"
+#include "fuse/operations/page_operations.h"
+
+namespace ldfs {
+namespace {
+
+constexpr size_t kCopyBufferSize = 16 * kMiB;
+// The caller cannot be interrupted during a request, so a longer copy returns a short count.
+constexpr size_t kMaxCopyLength = 256 * kMiB;
+
+// Returns the size of a file that a create request found to exist, after applying O_TRUNC.
+Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
+                                               std::shared_ptr<OpenFile> file, int flags) {
+  if ((flags & O_TRUNC) == 0) {
+    co_return (co_await file_system.get_sizes().query_size_for_cache(file->get_capability()))
+        .value_or(0);
+  }
+  LDFS_CO_RETURN_IF_ERROR(co_await file->truncate(0));
+  co_return 0;
+}
+
+}  // namespace
+
+Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags) {
+  if (try_open_for_mapping(file_system, request, inode, flags)) co_return OkStatus();
+  const bool executes = (flags & kExecuteFlag) != 0;
+  // The kernel only checks that somebody may execute the file.
+  if (executes) {
+    LDFS_CO_RETURN_IF_ERROR(co_await serve_access(file_system, request, inode, X_OK));
+  }
+  const StatusOr<OpenParameters> parameters = make_open_parameters(flags & O_ACCMODE, 0);
+  LDFS_CO_RETURN_IF_ERROR(parameters.status());
+  const auto opened = co_await file_system.open_file(request, {.base = inode}, *parameters,
+                                                     (flags & O_APPEND) != 0);
+  LDFS_CO_RETURN_IF_ERROR(request_new_lookup_if_deleted(opened.status()));
+  absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
+  OpenInode& open_inode = file_system.get_file(opened->handle)->get_inode();
+  if (executes) open_inode.executing_handles.insert(opened->handle);
+  if (executes || parameters->can_write) {
+    LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_write_exclusion(open_inode));
+  }
+  if (executes) {
+    co_await file_system.get_fortran_guard().examine_program(file_system.get_file(opened->handle));
+  }
+  KernelCache& cache = file_system.get_kernel_cache();
+  // The kernel sends no FLUSH request for a program.
+  if (!executes) cache.get_own_calls().add_handle(opened->handle, request.get_thread_id());
+  if ((flags & kLargeFileFlag) == 0) cache.record_32_bit_opener(inode);
+  // For any other reader, lseek(SEEK_END) could fail, and sendfile could not be refused.
+  if (!executes && !parameters->can_write &&
+      (co_await file_system.get_callers().read_system_call(request.get_thread_id()))
+          .is_identified) {
+    cache.request_sentinel(inode);
+  }
+  if (cache.is_size_unknown(inode)) {
+    SizeReporter& sizes = file_system.get_sizes();
+    // The kernel would end a reader's copies and mappings at an outdated size.
+    const bool needs_size = parameters->can_read && !cache.should_use_sentinel(inode);
+    const StatusOr<uint64_t> size =
+        co_await (needs_size ? sizes.query_size(opened->capability)
+                             : sizes.query_size_for_cache(opened->capability));
+    if (needs_size) LDFS_CO_RETURN_IF_ERROR(size.status());
+    if (size.ok()) cache.record_unreported_size(inode, *size);
+  }
+  co_await cache.prepare_handle(
+      inode, opened->handle, file_system.get_file(opened->handle)->get_inode().handle_count == 1);
+  if (request.reply_open(opened->handle, /*has_direct_io=*/true)) std::move(remove_file).Cancel();
+  co_return OkStatus();
+}
+
+Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Location location,
+                          int flags, mode_t mode) {
+  // If another node has just created a symbolic link here, the kernel must resolve it.
+  StatusOr<OpenParameters> parameters = make_open_parameters(flags | O_NOFOLLOW, mode);
+  LDFS_CO_RETURN_IF_ERROR(parameters.status());
+  const auto opened =
+      co_await file_system.open_file(request, location, *parameters, (flags & O_APPEND) != 0);
+  if (get_errno(opened.status()) == ELOOP) co_return make_error(ESTALE, "the name is now a link");
+  LDFS_CO_RETURN_IF_ERROR(opened.status());
+
+  absl::Cleanup remove_file = [&] { file_system.remove_file(opened->handle); };
+  // The kernel would take the size in this reply at any later time, without the inode's lock.
+  if (!opened->is_created &&
+      file_system.get_kernel_cache().has_reference(opened->attributes.layout.inode)) {
+    co_return make_error(ESTALE, "a file that the kernel knows has been renamed to this name");
+  }
+  file_system.get_kernel_cache().get_own_calls().add_handle(opened->handle,
+                                                            request.get_thread_id());
+  StatusOr<uint64_t> size = 0;
+  if (!opened->is_created) {
+    size = co_await prepare_existing_file(file_system, file_system.get_file(opened->handle), flags);
+  }
+  if (size.ok() && request.reply_create(opened->attributes, *size, opened->handle)) {
+    std::move(remove_file).Cancel();
+    file_system.get_node_aliases().add_name(location, opened->attributes);
+    file_system.get_recent_lookups().add_entry(std::move(location), {opened->attributes});
+  }
+  co_return size.status();
+}
+
+Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
+                        size_t length, int flags) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
+  const auto offset = static_cast<uint64_t>(position.offset);
+  const IoRequest io_request{request.get_thread_id(),
+                             file->get_capability().layout.inode,
+                             {offset, offset + length},
+                             flags};
+  const auto call =
+      co_await file->get_ring_guard().check_read(file_system.get_callers(), io_request);
+  if (get_errno(call.status()) == EOPNOTSUPP)
+    co_return file_system.refuse_request(request, EOPNOTSUPP, get_message(call.status()));
+  LDFS_CO_RETURN_IF_ERROR(call.status());
+  StatusOr<size_t> count = make_status(EINTR, "");  // If a signal cancels this task.
+  const absl::Cleanup record_failure = [&, thread_id = request.get_thread_id()] {
+    file->get_ring_guard().record_read(io_request, *call, count.value_or(0));
+    if (count.ok() && *count == length) return;
+    file->set_read_failure(thread_id, {offset, get_errno(count.status())});
+  };
+  const StatusOr<Buffer> bytes =
+      co_await read_whole_pieces(file_system.get_callers(), *file, io_request, *call);
+  if (bytes.ok()) {
+    count = bytes->size();
+    request.reply_data(*bytes);
+  } else {
+    count = bytes.status();
+    co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(),
+                                                            count.status());
+  }
+  co_return count.status();
+}
+
+Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, FilePosition end,
+                             int mode) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(end.handle);
+  file->get_inode().truncate_guard.consume_announcement(request.get_thread_id());
+  if (mode != 0) co_return make_error(EOPNOTSUPP, "fallocate mode {:#x} is not supported", mode);
+  file->add_process_locks(request.get_thread_id());
+  LDFS_CO_RETURN_IF_ERROR(co_await file->extend(end.offset));
+  const InodeId inode = file->get_capability().layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  co_await cache.drop_padding(inode);
+  cache.record_extension(inode, end.offset);
+  co_return OkStatus();
+}
+
+Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request,
+                                   FilePosition source, FilePosition target, size_t length) {
+  const std::shared_ptr<OpenFile> source_file = file_system.get_file(source.handle);
+  const std::shared_ptr<OpenFile> target_file = file_system.get_file(target.handle);
+  target_file->get_inode().truncate_guard.consume_announcement(request.get_thread_id());
+  target_file->add_process_locks(request.get_thread_id());
+  // A copy within one file can extend its own source.
+  const StatusOr<uint64_t> size =
+      co_await file_system.get_sizes().query_size(source_file->get_capability());
+  LDFS_CO_RETURN_IF_ERROR(size.status());
+  length = std::min({length, kMaxCopyLength, *size - std::min<uint64_t>(*size, source.offset)});
+  Buffer buffer = Buffer::allocate(std::min(length, kCopyBufferSize));
+  size_t copied = 0;
+  while (copied < length) {
+    const std::span<char> chunk = buffer.span().first(std::min(length - copied, buffer.size()));
+    const StatusOr<size_t> count = co_await source_file->read(chunk, source.offset + copied);
+    LDFS_CO_RETURN_IF_ERROR(count.status());
+    if (*count == 0) break;
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await target_file->write(buffer.view().substr(0, *count), target.offset + copied));
+    copied += *count;
+  }
+  // The kernel cuts `length` at its cached size, where the next call would see the end of the file.
+  if (*size > source.offset + copied) {
+    co_await file_system.get_kernel_cache().raise_size(source_file->get_capability().layout.inode,
+                                                       *size);
+  }
+  const InodeId target_inode = target_file->get_capability().layout.inode;
+  co_await file_system.get_kernel_cache().drop_padding(target_inode);
+  // The kernel does not raise the size after an empty copy, and an old kernel never does.
+  file_system.get_kernel_cache().record_possible_extension(target_inode, target.offset + copied);
+  if (copied > 0)
+    co_await file_system.get_kernel_cache().raise_under_lock(target_inode, target.offset + copied);
+  request.reply_written(copied);
+  co_return OkStatus();
+}
+
+Task<Status> serve_own_lookup(FileSystem& file_system, FuseRequest& request, Location location) {
+  if (location.base != OwnCalls::kDirectoryInode) {
+    request.reply_entry({.layout = {.inode = OwnCalls::kDirectoryInode}, .mode = S_IFDIR},
+                        /*size=*/0);
+    co_return OkStatus();
+  }
+  if (OwnCalls::parse_name(location.path) == OwnCalls::kProbeInode) {
+    request.reply_entry({.layout = {.inode = OwnCalls::kProbeInode}, .mode = S_IFREG}, /*size=*/1);
+    co_return OkStatus();
+  }
+  KernelCache& cache = file_system.get_kernel_cache();
+  const InodeId inode =
+      cache.resolve_own_name(request.get_thread_id(), location.path.c_str()).value_or(0);
+  const std::shared_ptr<OpenInode> open_inode = file_system.find_open_inode(inode);
+  if (!open_inode) co_return make_error(ENOENT, "inode {} needs no new size", inode);
+  request.reply_entry(open_inode->attributes, cache.get_last_size(inode));
+  co_return OkStatus();
+}
+
+Task<Status> serve_own_setattr(FileSystem& file_system, FuseRequest& request, InodeId inode) {
+  const std::shared_ptr<OpenInode> open_inode = file_system.find_open_inode(inode);
+  if (!open_inode) co_return make_error(ENOENT, "inode {} is no longer open", inode);
+  request.mark_as_setattr();
+  request.reply_attributes(open_inode->attributes,
+                           file_system.get_kernel_cache().get_last_size(inode));
+  co_return OkStatus();
+}
+
+Task<Status> serve_flush(FileSystem& file_system, FuseRequest& request, uint64_t handle) {
+  request.ignore_signals();
+  const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+  co_await file_system.get_kernel_cache().drop_pages(file->get_capability().layout.inode);
+  co_await file_system.try_update_modification_time(file);
+  co_return file->get_write_error();
+}
+
+Task<Status> serve_fsync(FileSystem& file_system, FuseRequest& request, uint64_t handle) {
+  LDFS_CO_RETURN_IF_ERROR(co_await serve_flush(file_system, request, handle));
+  const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+  file->add_process_locks(request.get_thread_id());
+  co_return co_await file->check_locks();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,154 @@
+#include "fuse/operations/page_operations.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include "fuse/compatibility/caller.h"
+#include "preload/mapping_protocol.h"
+
+namespace ldfs {
+namespace {
+
+bool has_mapping(const std::string& map, InodeId inode) {
+  for (const absl::string_view line : absl::StrSplit(map, '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 5));
+    // The fifth is the inode. overlayfs can set its high bits.
+    if (fields.size() > 4 && static_cast<uint32_t>(std::strtoull(fields[4].c_str(), nullptr, 10)) ==
+                                 static_cast<uint32_t>(inode))
+      return true;
+  }
+  return false;
+}
+
+// A mount that may not trace a process can often still read its memory map. The page fault of
+// process_vm_readv() comes from the reader, whereas the mapping belongs to a user of `file`.
+Task<bool> may_be_page_fault(CallerReader& callers, pid_t thread_id, OpenFile& file) {
+  const InodeId inode = file.get_capability().layout.inode;
+  const std::string map = co_await callers.read_memory_map(thread_id);
+  if (map.empty()) {
+    file.mark_as_mapped();  // That read may have timed out.
+    co_return true;
+  }
+  if (has_mapping(map, inode)) {
+    file.set_mapper_process_id(static_cast<pid_t>(read_process_id(thread_id)));
+    co_return true;
+  }
+  co_return has_mapping(co_await callers.read_memory_map(file.get_opener_process_id()), inode) ||
+      has_mapping(co_await callers.read_memory_map(file.get_mapper_process_id()), inode);
+}
+
+// The copy-up of overlayfs splices, and has no fallback. It opens a lower file with O_NOATIME.
+// overlayfs requires that such a file does not change, so its pages cannot be outdated.
+bool may_be_overlay_read(const std::string& mount_point, pid_t thread_id, int flags) {
+  if ((flags & O_NOATIME) == 0) return false;
+  const std::string mounts = read_thread_file(thread_id, "mountinfo");
+  for (const absl::string_view line : absl::StrSplit(mounts, '\n')) {
+    const size_t position = line.find(" - overlay ");
+    if (position != line.npos && line.find(mount_point, position) != line.npos) return true;
+  }
+  return false;
+}
+
+// The kernel pads a short reply with zeros, which a copy would return up to the cached size. So
+// this repeats the read until it ends at the last known size, and lowers a larger cached size.
+Task<StatusOr<size_t>> read_pages(FileSystem& file_system, OpenFile& file, std::span<char> pages,
+                                  uint64_t offset) {
+  const InodeId inode = file.get_capability().layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  const TimePoint deadline = file_system.get_clock().now() + file_system.get_timeout();
+  do {
+    const uint64_t previous_size = cache.get_last_size(inode);
+    const StatusOr<size_t> count = co_await file.read(pages, offset);
+    LDFS_CO_RETURN_IF_ERROR(count.status());
+    const uint64_t end = offset + *count;
+    cache.record_page_read(inode, *count < pages.size() ? std::optional(end) : std::nullopt);
+    if (*count == pages.size()) co_return count;
+    if (previous_size > end) {  // The file has been truncated.
+      LDFS_CO_RETURN_IF_ERROR(
+          (co_await file_system.get_sizes().query_size(file.get_capability())).status());
+    }
+    if (cache.get_last_size(inode) <= end && cache.may_exceed(inode, end)) {
+      // An error would end the program. The kernel usually lowers the size by itself.
+      (co_await cache.lower_size_for_page_read(inode)).IgnoreError();
+    }
+    if (cache.get_last_size(inode) <= end) {
+      cache.record_padding(inode, end);
+      co_return count;
+    }
+  } while (file_system.get_clock().now() < deadline);
+  co_return make_error(ETIMEDOUT, "inode {} grew during each read of its last page", inode);
+}
+
+}  // namespace
+
+Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
+                             size_t length, int flags) {
+  const SystemCall call =
+      co_await file_system.get_callers().read_system_call(request.get_thread_id());
+  if (call.number == SYS_sendfile || call.number == SYS_splice) {
+    // On EINVAL, their callers fall back to read.
+    co_return file_system.refuse_request(
+        request, EINVAL, "sendfile or splice: the page cache would return outdated bytes");
+  }
+  // The kernel splices a copy to another mount.
+  if (call.number == SYS_copy_file_range) {
+    co_return make_error(EXDEV, "the page cache would return outdated bytes");
+  }
+  // These calls ignore the error. Their pages would stay in the cache for sendfile to find.
+  if (call.number == SYS_fadvise64 || call.number == SYS_readahead) {
+    co_return make_error(EINVAL, "readahead is not supported");
+  }
+  const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
+  const Capability& capability = file->get_capability();
+  const InodeId inode = capability.layout.inode;
+  if (!call.is_identified && !file->may_be_mapped() &&
+      !may_be_overlay_read(file_system.get_mount_point(), request.get_thread_id(), flags)) {
+    // Unlike a copy-up of overlayfs or a fault in another process, a copy needs a descriptor.
+    CallerReader& callers = file_system.get_callers();
+    if (!co_await may_be_page_fault(callers, request.get_thread_id(), *file) &&
+        co_await callers.may_have_descriptor(request.get_thread_id(), inode)) {
+      co_return file_system.refuse_request(
+          request, EINVAL, "a copy through the page cache, which would return outdated bytes");
+    }
+  }
+  KernelCache& cache = file_system.get_kernel_cache();
+  SizeReporter& sizes = file_system.get_sizes();
+  co_await file_system.get_splice_guard().add_inode(inode);
+  // The last size is about to replace the sentinel.
+  if (cache.should_use_sentinel(inode) && !(co_await sizes.query_size_for_cache(capability)).ok() &&
+      cache.is_size_unknown(inode)) {
+    LDFS_CO_RETURN_IF_ERROR((co_await sizes.query_size(capability)).status());
+  }
+  Buffer buffer = Buffer::allocate(length);
+  const StatusOr<size_t> count =
+      co_await read_pages(file_system, *file, buffer.span(), position.offset);
+  LDFS_CO_RETURN_IF_ERROR(count.status());
+  request.reply_data(buffer.slice(0, *count));
+  co_return OkStatus();
+}
+
+Task<Status> serve_mapping_announcement(FileSystem& file_system, FuseRequest& request,
+                                        uint64_t handle) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+  if (!file->get_capability().can_read) co_return make_error(EACCES, "the descriptor cannot read");
+  file->get_inode().announced_mappings.emplace(
+      std::pair(request.get_uid(), request.get_thread_id()), handle);
+  request.reply_ioctl(0);
+  co_return OkStatus();
+}
+
+bool try_open_for_mapping(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags) {
+  const std::shared_ptr<OpenInode> open_inode = file_system.find_open_inode(inode);
+  if (!open_inode ||
+      (flags & (O_ACCMODE | preload::kMappingOpenFlags)) != preload::kMappingOpenFlags)
+    return false;
+  const auto announcement =
+      open_inode->announced_mappings.extract({request.get_uid(), request.get_thread_id()});
+  if (!announcement) return false;
+  const uint64_t handle = file_system.add_mapping_handle(announcement.mapped());
+  if (!request.reply_open(handle, /*has_direct_io=*/false)) file_system.remove_file(handle);
+  return true;
+}
+
+}  // namespace ldfs

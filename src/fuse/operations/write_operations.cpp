@@ -1,0 +1,224 @@
+#include "fuse/operations/write_operations.h"
+
+#include "fuse/compatibility/caller.h"
+#include "preload/kernel_io.h"
+
+namespace ldfs {
+namespace {
+
+struct WriteOutcome {
+  size_t byte_count = 0;
+  bool may_append = false;
+};
+
+// The kernel splits a call with many vectors or pages into several requests. Given the `data` of
+// one at the start of `range`, this returns that range of the call's bytes, or else `data`.
+Task<Buffer> complete_data(FileSystem& file_system, pid_t thread_id, const CallerWrite& call,
+                           Buffer data, ByteRange range) {
+  const size_t length = range.end - range.begin;
+  if (length <= data.size()) co_return data;
+  const Buffer bytes = co_await file_system.get_callers().read_data(thread_id, call.vectors, range);
+  const bool is_valid = bytes.size() == length && bytes.view().starts_with(data.view());
+  co_return is_valid ? bytes : data;
+}
+
+// Returns the range of `call` if it has other requests than that for `range`, or else an empty one.
+ByteRange find_split_range(pid_t thread_id, const std::optional<CallerWrite>& call, InodeId inode,
+                           ByteRange range) {
+  if (!call || call->count_bytes() <= range.size()) return {};
+  const std::optional<uint64_t> offset =
+      call->uses_file_offset ? read_file_offset(thread_id, call->descriptor, inode) : call->offset;
+  if (!offset || *offset > range.begin || range.end > *offset + call->count_bytes()) return {};
+  return {*offset, *offset + call->count_bytes()};
+}
+
+// Extends `data` to the end of its last stripe, or of the call, so that this piece stays atomic.
+// All requests of a call count from the first, so that none replaces a younger write.
+Task<Status> write_whole_pieces(FileSystem& file_system, FuseRequest& request, OpenFile& file,
+                                uint64_t offset, Buffer data, std::optional<CallerWrite> call) {
+  const pid_t thread_id = request.get_thread_id();
+  const FileLayout& layout = file.get_capability().layout;
+  const uint64_t end = offset + data.size();
+  const uint64_t stripe_end = ((end - 1) / layout.stripe_size + 1) * layout.stripe_size;
+  std::optional<SplitWrite> split = file.take_split_write(thread_id);
+  if (!call && (split || data.size() >= preload::kMinRequestPages))
+    call = co_await file_system.get_callers().read_write_call(thread_id, offset);
+  const ByteRange call_range = find_split_range(thread_id, call, layout.inode, {offset, end});
+  IoOptions options{.is_caller_alive = [&request] { return request.is_caller_alive(); }};
+  if (!call || call_range.empty())
+    co_return co_await file.write(data.view(), offset, std::move(options));
+
+  if (split && split->next_offset == offset && call_range.begin < offset &&
+      data.view().starts_with(split->remainder.view().substr(0, data.size()))) {
+    options.is_bulk = true;
+  } else {
+    split = SplitWrite{file.record_call_start(), offset};
+  }
+  if (const size_t written_count = split->remainder.size(); written_count < data.size()) {
+    data = data.slice(written_count, data.size() - written_count);
+    offset += written_count;
+    const uint64_t piece_end = std::min(stripe_end, call_range.end);
+    // RLIMIT_FSIZE can shorten a call.
+    if (end < piece_end && !has_file_size_limit(thread_id)) {
+      data = co_await complete_data(file_system, thread_id, *call, data,
+                                    {offset - call_range.begin, piece_end - call_range.begin});
+    }
+    options.call_start = split->start.get();
+    LDFS_CO_RETURN_IF_ERROR(co_await file.write(data.view(), offset, std::move(options)));
+  } else {
+    data = split->remainder;
+  }
+  if (end < call_range.end) {
+    file.set_split_write(thread_id,
+                         {split->start, end, data.slice(end - offset, offset + data.size() - end)});
+  }
+  co_return OkStatus();
+}
+
+// Acknowledges a later request of a record that has been appended whole.
+Status continue_append(SplitAppend& append, std::string_view data) {
+  const bool is_unchanged = append.remainder.view().starts_with(data);
+  append.remainder =
+      is_unchanged ? append.remainder.slice(data.size(), append.remainder.size() - data.size())
+                   : Buffer();
+  append.next_offset += data.size();
+  return is_unchanged ? OkStatus() : make_error(EIO, "the buffer changed during an append");
+}
+
+Task<Status> append_data(FileSystem& file_system, FuseRequest& request, OpenFile& file,
+                         uint64_t offset, Buffer data, std::optional<CallerWrite> call) {
+  // The kernel holds the inode's lock from a call's first request to its last.
+  SplitAppend& split_append = file.get_inode().split_append;
+  const pid_t thread_id = request.get_thread_id();
+  if (!split_append.remainder.empty() && split_append.thread_id == thread_id &&
+      split_append.next_offset == offset) {
+    co_return continue_append(split_append, data.view());
+  }
+  split_append = {};
+  const FileLayout& layout = file.get_capability().layout;
+  Buffer record = data;
+  if (call && call->count_bytes() <= layout.stripe_size) {
+    record = co_await complete_data(file_system, thread_id, *call, data, {0, call->count_bytes()});
+  }
+  request.mark_as_unrepeatable();
+  const StatusOr<uint64_t> end_offset =
+      co_await file.append(record.view(), [&request] { return request.is_caller_alive(); });
+  LDFS_CO_RETURN_IF_ERROR(end_offset.status());
+  if (record.size() > data.size()) {
+    split_append = {thread_id, offset + data.size(),
+                    record.slice(data.size(), record.size() - data.size())};
+  }
+  co_return OkStatus();
+}
+
+// For a write that may be positional or an append at the cached size. It is applied only as far as
+// it replaces no data, and where possible only if both readings agree. See
+// journal/sentinel-size.md.
+Task<StatusOr<WriteOutcome>> write_ambiguous_data(FileSystem& file_system, FuseRequest& request,
+                                                  OpenFile& file, uint64_t offset, Buffer data) {
+  const InodeId inode = file.get_capability().layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  // An untraceable rank of a checkpoint writes at the cached size while other nodes extend the
+  // file.
+  const HolePolicy hole_policy =
+      cache.is_appended_or_mapped(inode) || is_io_uring_thread(request.get_thread_id())
+          ? HolePolicy::kRefuse
+          : HolePolicy::kFill;
+  request.mark_as_unrepeatable();
+  const StatusOr<WriteAtEndResult> result = co_await file.write_at_end(
+      data.view(), offset, hole_policy, [&request] { return request.is_caller_alive(); });
+  LDFS_CO_RETURN_IF_ERROR(result.status());
+  if (result->byte_count > 0) co_return WriteOutcome{result->byte_count, /*may_append=*/true};
+  const bool is_repeatable = co_await cache.correct_size(inode, result->file_size, offset);
+  if (is_repeatable) file.record_write_refusal(request.get_thread_id());
+  co_return file_system.refuse_request(
+      request, is_repeatable ? EINTR : EIO,
+      fmt::format("a write that may be an append at offset {} of inode {}, which has {} bytes",
+                  offset, inode, result->file_size));
+}
+
+Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseRequest& request,
+                                             OpenFile& file, uint64_t offset, Buffer data,
+                                             int flags) {
+  const InodeId inode = file.get_capability().layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  CallerReader& callers = file_system.get_callers();
+  const ByteRange range{offset, offset + data.size()};
+  const IoRequest io_request{request.get_thread_id(), inode, range, flags};
+  if (const Status status = co_await file.get_ring_guard().check_write(callers, io_request);
+      !status.ok()) {
+    co_return file_system.refuse_request(request, get_errno(status), get_message(status));
+  }
+  const WriteKind kind = cache.classify_write(inode, offset);
+  std::optional<CallerWrite> call;
+  if (kind != WriteKind::kPositional)
+    call = co_await callers.read_write_call(request.get_thread_id(), offset);
+  if (kind == WriteKind::kUnknown && !call && is_io_uring_thread(request.get_thread_id()))
+    call = co_await find_ring_write(callers, io_request, data.view());
+  if ((flags & O_APPEND) != 0) cache.require_exact_size(inode);
+  if (kind == WriteKind::kAppend ||
+      (kind != WriteKind::kPositional && preload::is_append(flags, call ? call->flags : 0))) {
+    if (call && call->uses_file_offset) cache.require_exact_size(inode);
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await append_data(file_system, request, file, offset, data, std::move(call)));
+    co_return WriteOutcome{data.size(), /*may_append=*/true};
+  }
+  if (kind == WriteKind::kInvalid) {
+    co_return file_system.refuse_request(
+        request, EFBIG,
+        fmt::format("a write at the file offset {}, which an append has left", offset));
+  }
+  FailedWriteGuard& guard = file.get_write_guard();
+  if (const Status status = guard.check_range(range); !status.ok()) {
+    co_return file_system.refuse_request(request, EIO, get_message(status));
+  }
+  StatusOr<WriteOutcome> outcome = WriteOutcome{data.size(), /*may_append=*/false};
+  if (kind == WriteKind::kUnknown && !call) {
+    outcome = co_await write_ambiguous_data(file_system, request, file, offset, data);
+  } else if (const Status status = co_await write_whole_pieces(file_system, request, file, offset,
+                                                               data, std::move(call));
+             !status.ok()) {
+    outcome = status;
+  }
+  const int error_number = get_errno(outcome.status());
+  if (outcome.ok()) {
+    guard.record_success({offset, offset + outcome->byte_count});
+  } else if (error_number != EINTR && error_number != EFBIG &&
+             !is_program_visible(request.get_thread_id())) {
+    guard.record_failure(range);  // StaticFortranGuard cannot examine this program.
+  }
+  co_return outcome;
+}
+
+}  // namespace
+
+Task<Status> serve_write(FileSystem& file_system, FuseRequest& request, FilePosition position,
+                         Buffer data, int flags) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
+  OpenInode& inode = file->get_inode();
+  file->add_process_locks(request.get_thread_id());
+  file_system.get_kernel_cache().get_own_calls().add_handle(position.handle,
+                                                            request.get_thread_id());
+  file->take_write_refusal(request.get_thread_id());
+  const StatusOr<WriteOutcome> outcome =
+      co_await write_or_append(file_system, request, *file, position.offset, data, flags);
+  if (!outcome.ok()) {
+    inode.truncate_guard.discard_announcements(request.get_thread_id());
+    // Fortran runtimes repeat the call after EINTR.
+    if (get_errno(outcome.status()) != EINTR) {
+      co_await file_system.get_fortran_guard().handle_failure(request.get_thread_id(),
+                                                              outcome.status());
+    }
+    co_return outcome.status();
+  }
+  if (inode.has_unprivileged_writer && (inode.attributes.mode & (S_ISUID | S_ISGID)) != 0) {
+    co_await file_system.try_update_modification_time(file);  // Clears those bits.
+  }
+  const auto [byte_count, may_append] = *outcome;
+  co_await file_system.get_kernel_cache().finish_write(
+      inode.attributes.layout.inode, position.offset + byte_count, byte_count, may_append);
+  request.reply_written(byte_count);
+  co_return OkStatus();
+}
+
+}  // namespace ldfs

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+
+#include "ordering/ticket_table.h"
+#include "server/read/epoch_confirmer.h"
+#include "server/read/read_assembler.h"
+#include "server/read/read_memory.h"
+#include "server/session.h"
+
+namespace ldfs {
+
+// Serves reads and size queries on a primary, and reads on a backup. Each returns committed data of
+// a confirmed epoch.
+class ReadService {
+ public:
+  ReadService(ServerContext& context, GroupTable& groups, EpochConfirmer& confirmer,
+              Repairer& repairer);
+
+  // Leaves ReadReply::fence to the caller.
+  Task<StatusOr<ReadReply>> read(Session& session, ReadRequest request);
+  Task<StatusOr<ReadOverhangReply>> read_overhang(Session& session, ReadOverhangRequest request);
+  Task<StatusOr<GetSizeReply>> get_size(Session& session, GetSizeRequest request);
+
+ private:
+  struct ReservedReply {
+    ReadReply reply;
+    std::unique_ptr<ReadMemory::Reservation> reservation;
+  };
+
+  // Repeats `query`, which reads the store, until its result is confirmed. Refusal::kBusy means
+  // that the query should be repeated.
+  template <typename Result, typename Query>
+  Task<StatusOr<Result>> run_confirmed(Session& session, GroupId group, InodeId inode,
+                                       Duration timeout, Query query);
+  // One attempt. Empty if it was not confirmed.
+  template <typename Result, typename Query>
+  Task<std::optional<StatusOr<Result>>> try_confirmed(GroupId group, InodeId inode, Query& query);
+  // Leaves every error, and every wait for the group, to the primary.
+  Task<StatusOr<ReservedReply>> read_on_backup(Session& session, GroupId group,
+                                               const FileRange& target);
+  Task<StatusOr<ReservedReply>> read_store(Session& session, GroupId group, const FileRange& target,
+                                           bool allows_read_ahead);
+  Task<StatusOr<FileSize>> get_stored_size(GroupId group, InodeId inode);
+  Status check_undecided_records(GroupId group, const FileRange& target) const;
+
+  ServerContext& context_;
+  GroupTable& groups_;
+  EpochConfirmer& confirmer_;
+  ReadAssembler assembler_;
+  ReadMemory memory_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "runtime/semaphore.h"
+#include "server/replication/peer_channels.h"
+
+namespace ldfs {
+
+// Makes this server complete in the groups of which it is a member: fetches the extents of the
+// versions that it lacks from members and holders. It needs no active primary.
+class Backfiller {
+ public:
+  Backfiller(ServerContext& context, GroupTable& groups, PeerChannels& channels);
+
+  void handle_group_change() { starting_.schedule(); }
+
+ private:
+  bool is_catching_up(GroupId group) const;
+  void start_backfills();
+  void start_age_copy(GroupId group);
+  Task<> copy_ages(GroupId group, ServerId source);
+  Task<> backfill_group(GroupId group);
+  uint64_t compute_retained_bytes(GroupId group) const;
+  Task<Semaphore::Permit> acquire_page_slot(GroupId group);
+  Task<Status> copy_from(GroupId group, ServerId source);
+  void adjust_page_size(uint64_t requested_bytes, Duration page_time);
+
+  ServerContext& context_;
+  GroupTable& groups_;
+  PeerChannels& channels_;
+  std::set<GroupId> running_groups_;
+  std::map<GroupId, ServerId> copying_age_sources_;
+  Semaphore page_slots_;
+  uint64_t page_bytes_;
+  DeferredCall starting_;
+  Timer timer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,146 @@
+#include "server/replication/backup_link.h"
+
+#include "common/probe.h"
+#include "server/replication/peer_channels.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kReconnectDelay = 50ms;
+constexpr Duration kKeepaliveInterval = 1s;
+// Shorter than the time for which a write waits before it gets ENOSPC.
+constexpr Duration kFullKeepaliveInterval = 100ms;
+// Short, because a silent connection is in TCP's retransmission backoff when the link returns. For
+// the same reason, a connection must be established within one keepalive interval.
+constexpr Duration kIdleTimeout = 2s;
+constexpr Duration kMaxBulkDelay = 20ms;
+
+}  // namespace
+
+BackupLink::BackupLink(ServerContext& context, const GroupTable& groups, ServerId server,
+                       uint32_t shard_index, Handlers& handlers)
+    : context_(context),
+      groups_(groups),
+      server_(server),
+      shard_index_(shard_index),
+      handlers_(handlers),
+      progress_time_(context.now()),
+      commit_timer_(context.runtime.clock),
+      timer_(context.runtime.clock) {
+  timer_.start(0s, [this] { connect(); });
+}
+
+void BackupLink::connect() {
+  const std::string address = find_server_address(groups_.get_map(), server_);
+  if (address.empty()) {
+    disconnect();
+    return;
+  }
+  connection_ = Connection::connect(context_.runtime, address, context_.credential, {},
+                                    {.on_message =
+                                         [this](const Frame& frame) {
+                                           if (!handle_frame(frame).ok()) disconnect();
+                                         },
+                                     .on_close = [this](const Status&) { disconnect(); }},
+                                    Destination::make(server_, shard_index_));
+  connection_->send(OpenReplication{context_.self, link_id_, ++connection_count_});
+  timer_.start(kKeepaliveInterval, [this] { check_liveness(); });
+  handlers_.on_connect(*this);
+}
+
+void BackupLink::disconnect() {
+  if (connection_) connection_->close();
+  connection_.reset();
+  silence_ = {};
+  credit_ = {};
+  is_awaiting_acknowledge_ = false;
+  announced_epochs_.clear();
+  delayed_commits_.clear();
+  commit_timer_.cancel();
+  timer_.start(kReconnectDelay, [this] { connect(); });
+}
+
+void BackupLink::check_liveness() {
+  if (!connection_->is_established() ||
+      silence_.check_connection(*connection_, context_.now(), kKeepaliveInterval) >= kIdleTimeout) {
+    hit_probe<"server.backup_link_timeout">();
+    disconnect();
+    return;
+  }
+  timer_.start(kKeepaliveInterval, [this] { check_liveness(); });
+}
+
+Status BackupLink::handle_frame(const Frame& frame) {
+  if (frame.type == RequestPayload::kType) {
+    const auto request = decode<RequestPayload>(frame.body);
+    if (request.ok()) handlers_.on_payload_request(*this, *request);
+    return request.status();
+  }
+  const auto message = decode<Acknowledge>(frame.body);
+  if (!message.ok()) return message.status();
+  blocking_time_.reset();
+  if (const auto request = credit_.apply_grant(message->credit)) connection_->send(*request);
+  handlers_.on_acknowledge(*this, message->versions);
+  if (message->versions.empty()) return OkStatus();
+  progress_time_ = context_.now();
+  // After the handler, so that the commit notices that it schedules join the waiting records.
+  is_awaiting_acknowledge_ = connection_->has_delayed_frames();
+  connection_->set_flush_delay(0s);
+  return OkStatus();
+}
+
+Admission BackupLink::request_admission(uint64_t cost) {
+  if (!credit_.has_grant() && !blocking_time_) blocking_time_ = context_.now();
+  const Admission admission = credit_.check_admission(cost);
+  if (admission == Admission::kWaiting) {
+    if (const auto request = credit_.request_credit(cost)) {
+      connection_->set_flush_delay(0s);
+      connection_->send(*request);
+    }
+  } else if (admission == Admission::kFull && context_.now() >= next_full_keepalive_time_) {
+    // The grant may be from a process whose host has since restarted, which sends no reset.
+    next_full_keepalive_time_ = context_.now() + kFullKeepaliveInterval;
+    connection_->send_keepalive();
+  }
+  return admission;
+}
+
+void BackupLink::send_record(const Record& record, Duration age, bool is_staged, bool is_bulk,
+                             bool may_delay_write) {
+  if (!connection_) return;
+  const bool is_busy = std::exchange(is_awaiting_acknowledge_, true);
+  connection_->set_flush_delay(is_bulk && is_busy ? kMaxBulkDelay : 0s);
+  send_delayed_commits();
+  const Epoch epoch = record.extent.version.epoch;
+  if (std::exchange(announced_epochs_[record.group], epoch) != epoch) {
+    connection_->send(AnnounceEpoch{groups_.get_entry(record.group)});
+  }
+  credit_.spend(get_record_cost(record.extent));
+  Append message{age, is_staged, may_delay_write, record};
+  if (is_staged) {
+    message.payload_digest = compute_payload_digest(record.extent.payload);
+    message.record.extent.payload.data = {};
+  }
+  connection_->send(message);
+}
+
+void BackupLink::send_commit(GroupId group, Version version, Duration max_delay) {
+  if (!connection_) return;
+  delayed_commits_.push_back({group, version});
+  // A link that awaits an acknowledgement may be about to send records. Without a spare, a backup
+  // that survives alone serves only the records whose notices it has.
+  if (max_delay == 0s || is_awaiting_acknowledge_ || !groups_.has_many_spares(group)) {
+    send_delayed_commits();
+  } else if (!commit_timer_.is_pending()) {
+    hit_probe<"server.commit_notice_delayed">();
+    commit_timer_.start(max_delay, [this] { send_delayed_commits(); });
+  }
+}
+
+void BackupLink::send_delayed_commits() {
+  commit_timer_.cancel();
+  for (const Commit& commit : delayed_commits_) connection_->send(commit);
+  delayed_commits_.clear();
+}
+
+}  // namespace ldfs

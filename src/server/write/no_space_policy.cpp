@@ -1,0 +1,35 @@
+#include "server/write/no_space_policy.h"
+
+#include "common/probe.h"
+
+namespace ldfs {
+namespace {
+
+// A deletion may be on its way from the managers, so ENOSPC is reported only after this delay.
+constexpr Duration kNoSpaceDelay = 500ms;
+// Longer than a silent primary can keep its credit.
+constexpr Duration kMinReclamationTime = 6s;
+
+}  // namespace
+
+bool NoSpacePolicy::record_admission(Admission admission, const WriteAttempt& attempt,
+                                     TimePoint now) {
+  const auto get_wait_time = [&](std::optional<TimePoint>& since) {
+    if (!since) since = now;
+    return now - std::max(*since, attempt.arrival_time);
+  };
+  if (admission == Admission::kFull) return get_wait_time(full_since_) >= kNoSpaceDelay;
+  full_since_.reset();
+  if (admission == Admission::kAdmitted) reclaiming_since_.reset();
+  if (admission != Admission::kReclaiming) return false;
+
+  // ENOSPC names the cause, which the timeout that is about to follow would not.
+  const TimePoint deadline = attempt.arrival_time + clamp_duration(attempt.request.timeout);
+  if (get_wait_time(reclaiming_since_) < kMinReclamationTime || deadline - now > kNoSpaceDelay) {
+    return false;
+  }
+  hit_probe<"server.reclamation_too_slow">();
+  return true;
+}
+
+}  // namespace ldfs

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "ordering/ticket_table.h"
+#include "protocol/data_messages.h"
+#include "server/session.h"
+
+namespace ldfs {
+
+// A validated WriteRequest that has not been answered yet.
+struct WriteAttempt {
+  FileRange target;
+  WriteId write_id;
+  WriteRequest request;
+  std::shared_ptr<Session> session;
+  uint64_t request_id = 0;
+  std::shared_ptr<void> reservation;
+  TimePoint arrival_time;
+  TimePoint max_start_time = TimePoint::max();  // Of the call, from other sources than `elapsed`.
+  // A truncate also stands for the tombstone that it replaces, whose call may be younger.
+  TimePoint min_start_time = TimePoint::min();
+  std::optional<uint64_t> append_offset;
+  Version record_version;
+  std::optional<uint64_t> hidden_overhang;
+  // Set once the copy of an overhang has been reduced to holes: whether it covers all of them.
+  std::optional<bool> fills_all_holes;
+  // For `accepts_equal_bytes`: the records whose bytes in `target` equal those of the payload.
+  std::set<Version> equal_versions;
+  bool is_resend_reservation = false;  // It came as a ReserveResendRequest.
+
+  // An upper bound on the start of the caller's call.
+  TimePoint get_start_time() const {
+    return std::max(min_start_time,
+                    std::min(max_start_time, arrival_time - clamp_duration(request.elapsed)));
+  }
+  // The age of the call at `time`, without this attempt's time in the network.
+  Duration get_wait_time(TimePoint time) const {
+    return time - arrival_time + clamp_duration(request.elapsed);
+  }
+  void send_error(const Status& error) const { session->connection->send_error(request_id, error); }
+
+  // Returns true, after answering if possible, if the caller is no longer waiting.
+  bool drop_if_abandoned(TimePoint now) const {
+    if (session->connection->is_closed()) return true;
+    if (now - arrival_time <= clamp_duration(request.timeout)) return false;
+    send_error(make_error(ETIMEDOUT, "group {} did not become writable", request.group));
+    return true;
+  }
+};
+
+}  // namespace ldfs

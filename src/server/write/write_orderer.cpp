@@ -1,0 +1,521 @@
+#include "server/write/write_orderer.h"
+
+#include <ranges>
+
+#include "common/probe.h"
+#include "replication/epoch_history.h"
+
+namespace ldfs {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+// Longer than an epoch change takes.
+constexpr Duration kMinMemoryHoldTime = 500ms;
+constexpr Duration kMinPriorityTime = 2ms;
+constexpr Duration kMaxPriorityTime = kTicketLifetime * 4 / 5;
+
+// A few round trips, doubled for each conflict that the caller has already had.
+Duration compute_priority_time(Duration round_trip, uint32_t conflict_count) {
+  const int64_t factor = int64_t{1} << std::min(conflict_count, 8U);
+  return std::min(std::max(3 * round_trip, kMinPriorityTime) * factor, kMaxPriorityTime);
+}
+
+// A staged payload is on the members of the epoch in which the client sent it, and only briefly.
+void forward_payload(WriteRequest& request) {
+  if (request.payload_source == PayloadSource::kStaged) {
+    request.payload_source = PayloadSource::kRequest;
+  }
+}
+
+}  // namespace
+
+WriteOrderer::WriteOrderer(ServerContext& context, GroupTable& groups, Owner& owner, GroupId group)
+    : context_(context),
+      groups_(groups),
+      owner_(owner),
+      group_(group),
+      processing_(context.runtime.clock, [this] { process_waiting(); }),
+      timer_(context.runtime.clock) {}
+
+Version WriteOrderer::get_fence() const {
+  return log_ ? log_->get_last_version() : Version{groups_.get_entry(group_).write_epoch, 0};
+}
+
+void WriteOrderer::submit(WriteAttempt attempt) {
+  if (attempt.request.truncate_signal == TruncateSignal::kFinish) {
+    truncates_.remove_truncate(attempt.target.inode, attempt.write_id);
+    send_reply(attempt, std::nullopt);
+    if (has_waiting_attempts()) processing_.schedule();
+    return;
+  }
+  if (const Ticket* ticket = find_ticket(attempt)) {
+    ticket_round_trip_ += (context_.now() - ticket->issue_time - ticket_round_trip_) / 8;
+  }
+  // A ticket or a reservation would expire in the bulk queue.
+  const WriteRequest& request = attempt.request;
+  const bool needs_window = request.is_bulk && request.ticket == 0 &&
+                            request.payload_source != PayloadSource::kTicket &&
+                            !request.has_unanswered_attempt && !attempt.is_resend_reservation;
+  if (needs_window && (has_waiting_attempts() || !is_active_ || !log_->has_bulk_room())) {
+    hit_probe<"server.bulk_write_queued">();
+    bulk_queue_.push_back(std::move(attempt));
+  } else {
+    const bool may_pass = waiting_.empty() || attempt.is_resend_reservation;
+    if (may_pass && try_order(attempt) == Outcome::kDone) return;
+    // In the order of their tickets, one pass appends all attempts that wait for each other.
+    auto position = waiting_.end();
+    while (request.ticket != 0 && position != waiting_.begin() &&
+           std::prev(position)->request.ticket > request.ticket) {
+      --position;
+    }
+    waiting_.insert(position, std::move(attempt));
+  }
+  processing_.schedule();
+}
+
+void WriteOrderer::advance(uint64_t durable_sequence) {
+  if (!is_active_) return;
+  LDFS_CHECK(!groups_.is_sealed(group_), "group {} commits in a sealed epoch", group_);
+  for (const WriteAttempt& attempt : log_->commit(durable_sequence)) {
+    send_reply(attempt, std::nullopt);
+  }
+  if (has_waiting_attempts()) processing_.schedule();
+}
+
+void WriteOrderer::handle_group_change() {
+  const GroupEntry& entry = groups_.get_entry(group_);
+  const bool is_primary = groups_.is_primary(group_);
+  // Obtained before the old log is destroyed, so that links to remaining backups stay connected.
+  std::vector<std::shared_ptr<BackupLink>> links;
+  for (size_t index = 1; is_primary && index < entry.members.size(); ++index) {
+    links.push_back(owner_.get_link(entry.members[index], group_));
+  }
+  if (log_ && (!is_primary || log_->get_epoch() != entry.write_epoch)) finish_epoch();
+  if (!is_primary) {
+    truncates_.clear();
+    takeover_.reset();
+  }
+  if (!log_ && is_primary && entry.is_writable()) {
+    log_ = std::make_unique<ReplicatedLog>(context_, group_, entry.epoch, links);
+    if (!takeover_) takeover_ = {entry.epoch, context_.now()};
+    if (entry.epoch > 1) ++context_.metrics.epoch_change_count;
+    for (WriteAttempt& attempt : waiting_) forward_payload(attempt.request);
+    for (WriteAttempt& attempt : bulk_queue_) forward_payload(attempt.request);
+  }
+  is_active_ = log_ && !entry.awaits_copy && groups_.is_active(group_, log_->get_epoch());
+  if (log_ && !is_active_) {
+    // The sealed log no longer grows, and may wait indefinitely for a successor.
+    for (UncommittedWrite& write : log_->get_uncommitted()) write.attempt.reservation.reset();
+  }
+  if (has_waiting_attempts()) processing_.schedule();
+}
+
+// Each member of the next writable epoch has the records up to the end index, so they are
+// committed.
+void WriteOrderer::finish_epoch() {
+  const std::unique_ptr<ReplicatedLog> log = std::move(log_);
+  tickets_.clear();
+  reservations_.clear();
+  const std::optional<uint64_t> end_index =
+      find_end_index(groups_.get_entry(group_), log->get_epoch());
+  const auto first_waiting = waiting_.begin();
+  for (UncommittedWrite& write : log->get_uncommitted()) {
+    if (!end_index) {
+      write.attempt.send_error(make_refusal(Refusal::kInterrupted,
+                                            "epoch {} of group {} has no known end index",
+                                            log->get_epoch(), group_));
+    } else if (write.record.extent.version.index <= *end_index) {
+      hit_probe<"server.tail_acknowledged">();
+      send_reply(write.attempt, std::nullopt);
+    } else {
+      hit_probe<"server.tail_discarded">();
+      waiting_.insert(first_waiting, std::move(write.attempt));
+    }
+  }
+}
+
+void WriteOrderer::release_memory() {
+  if (is_active_ && groups_.is_complete(group_)) return;
+  const TimePoint now = context_.now();
+  remove_attempts([&](const WriteAttempt& attempt) {
+    if (now - attempt.arrival_time < kMinMemoryHoldTime) return false;
+    hit_probe<"server.waiting_write_released">();
+    attempt.send_error(make_refusal(Refusal::kBusy, "group {} is not writable", group_));
+    return true;
+  });
+}
+
+void WriteOrderer::remove_attempts(absl::FunctionRef<bool(WriteAttempt&)> predicate) {
+  waiting_.remove_if(predicate);
+  bulk_queue_.remove_if(predicate);
+}
+
+void WriteOrderer::process_waiting() {
+  const size_t initial_count = waiting_.size();
+  auto position = waiting_.begin();
+  while (position != waiting_.end()) {
+    const Outcome outcome = try_order(*position);
+    if (outcome == Outcome::kBlocked) break;
+    position = outcome == Outcome::kDone ? waiting_.erase(position) : std::next(position);
+  }
+  // An append may have consumed the ticket that an earlier attempt in the list was waiting behind.
+  if (!waiting_.empty() && waiting_.size() < initial_count) processing_.schedule();
+  if (position == waiting_.end()) process_bulk_queue();
+  if (has_waiting_attempts()) schedule_timer(context_.now() + kPollInterval);
+}
+
+void WriteOrderer::process_bulk_queue() {
+  while (!bulk_queue_.empty() && (!is_active_ || log_->has_bulk_room())) {
+    const Outcome outcome = try_order(bulk_queue_.front());
+    if (outcome == Outcome::kBlocked) return;
+    if (outcome == Outcome::kDeferred) waiting_.push_back(std::move(bulk_queue_.front()));
+    bulk_queue_.pop_front();
+  }
+}
+
+void WriteOrderer::schedule_timer(TimePoint deadline) {
+  if (timer_.is_pending() && timer_deadline_ <= deadline) return;
+  timer_deadline_ = deadline;
+  timer_.start(deadline - context_.now(), [this] { handle_timer(); });
+}
+
+void WriteOrderer::handle_timer() {
+  const TimePoint now = context_.now();
+  remove_attempts([&](const WriteAttempt& attempt) { return attempt.drop_if_abandoned(now); });
+  process_waiting();
+  context_.metrics.refused_stale_write_count += tickets_.remove_expired(now);
+  if (!tickets_.empty()) schedule_timer(now + kTicketLifetime);
+}
+
+WriteOrderer::Outcome WriteOrderer::try_order(WriteAttempt& attempt) {
+  if (attempt.drop_if_abandoned(context_.now())) return Outcome::kDone;
+  const StatusOr<bool> can_serve = groups_.can_serve(group_, attempt.target.inode);
+  if (!can_serve.ok()) {
+    attempt.send_error(can_serve.status());
+    return Outcome::kDone;
+  }
+  if (!*can_serve || !is_active_) return Outcome::kBlocked;
+  const bool only_waits = attempt.request.truncate_signal == TruncateSignal::kWait;
+  const std::optional<bool> must_wait = only_waits || attempt.request.size_condition
+                                            ? may_have_running_truncate(attempt.target.inode)
+                                            : false;
+  if (!must_wait) {
+    tasks_.spawn(load_index(std::move(attempt)));
+    return Outcome::kDone;
+  }
+  if (*must_wait) {
+    hit_probe<"server.append_waits_for_truncate">();
+    return Outcome::kDeferred;
+  }
+  if (only_waits) {
+    send_reply(attempt, std::nullopt);
+    return Outcome::kDone;
+  }
+  if (const auto condition = attempt.request.size_condition)
+    return try_order_at_end(attempt, *condition);
+
+  context_.metrics.refused_stale_write_count += tickets_.remove_expired(context_.now());
+  if (const Ticket* ticket = find_ticket(attempt);
+      ticket && !attempt.request.requires_fence && wait_for_priority(attempt.target, ticket))
+    return Outcome::kDeferred;
+  const std::optional<NewerRecords> newer = find_newer_records(attempt);
+  if (!newer) {
+    tasks_.spawn(load_index(std::move(attempt)));
+    return Outcome::kDone;
+  }
+  if (attempt.is_resend_reservation) {
+    reserve_resend(attempt, *newer);
+    return Outcome::kDone;
+  }
+  if (newer->has_own_uncommitted) return Outcome::kDeferred;
+  // A record's version is above its own fence, so a piece without newer records is no duplicate.
+  if ((attempt.request.is_truncate || !newer->versions.empty()) && answer_resend(attempt))
+    return Outcome::kDone;
+  if (!attempt.request.is_conditional) return resolve_tickets(attempt, newer->versions);
+  if (attempt.request.accepts_equal_bytes) return try_order_if_equal(attempt, newer->versions);
+  return try_order_conditionally(attempt, !newer->versions.empty());
+}
+
+bool WriteOrderer::answer_resend(WriteAttempt& attempt) {
+  const std::optional<Version> version = context_.store.find_applied(group_, attempt.write_id);
+  if (!version) return false;
+  attempt.record_version = *version;
+  // A first attempt that follows its own resend is abandoned, so no kFinish follows it.
+  if (attempt.request.has_unanswered_attempt) record_running_truncate(attempt);
+  hit_probe<"server.duplicate_write">();
+  ++context_.metrics.duplicate_write_count;
+  send_reply(attempt, std::nullopt);
+  return true;
+}
+
+bool WriteOrderer::may_have_expired(const WriteRequest& request) const {
+  if (!request.has_unanswered_attempt ||
+      request.fence >= context_.store.get_expired_version(group_)) {
+    return false;
+  }
+  hit_probe<"server.write_id_expired">();
+  return true;
+}
+
+bool WriteOrderer::has_uncommitted_record(const WriteId& write_id) const {
+  return std::ranges::any_of(log_->get_uncommitted(), [&](const UncommittedWrite& write) {
+    return write.record.write_id == write_id;
+  });
+}
+
+std::optional<bool> WriteOrderer::is_truncated_already(const FileRange& target) {
+  for (const UncommittedWrite& write : std::views::reverse(log_->get_uncommitted())) {
+    if (write.attempt.target.overlaps(target))
+      return write.attempt.request.is_truncate && write.attempt.target == target;
+  }
+  const std::optional<FileSize> file = context_.store.find_file_size(group_, target.inode);
+  if (!file) return std::nullopt;
+  return file->size == target.range.begin && file->truncated_size == target.range.begin;
+}
+
+std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_newer_records(
+    const WriteAttempt& attempt) {
+  if (attempt.request.is_truncate) {
+    const std::optional<bool> is_repeated = is_truncated_already(attempt.target);
+    if (!is_repeated) return std::nullopt;
+    // It replaces nothing, but the delayed pieces of earlier calls must conflict with its record.
+    if (*is_repeated) return NewerRecords{{}, has_uncommitted_record(attempt.write_id)};
+  }
+  return find_records_above_fence(attempt, attempt.target);
+}
+
+std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_records_above_fence(
+    const WriteAttempt& attempt, const FileRange& target) {
+  const Version fence = attempt.request.fence;
+  auto committed =
+      context_.store.find_newer_versions(group_, target.inode, target.get_ranges(), fence);
+  if (!committed) return std::nullopt;
+  NewerRecords newer{std::move(*committed)};
+  for (const UncommittedWrite& write : log_->get_uncommitted()) {
+    if (!write.attempt.target.overlaps(target)) continue;
+    if (write.record.extent.version > fence) newer.versions.push_back(write.record.extent.version);
+    if (write.record.write_id == attempt.write_id) newer.has_own_uncommitted = true;
+  }
+  return newer;
+}
+
+WriteOrderer::Outcome WriteOrderer::resolve_tickets(WriteAttempt& attempt,
+                                                    const std::vector<Version>& newer_versions) {
+  WriteRequest& request = attempt.request;
+  const Ticket* ticket = find_ticket(attempt);
+  // The ticket of a truncate has no payload, and its range may also be that of a piece.
+  if (request.payload_source == PayloadSource::kTicket && ticket != nullptr && ticket->payload &&
+      ticket->payload->data.size() == attempt.target.get_ranges().count_bytes()) {
+    request.payload = *ticket->payload;
+    request.payload_source = PayloadSource::kRequest;
+  }
+  const bool lacks_ticket =
+      request.requires_fence
+          ? !newer_versions.empty()
+          : ticket == nullptr &&
+                (!newer_versions.empty() ||
+                 tickets_.find_priority_deadline(attempt.target, nullptr, context_.now()));
+  if (request.payload_source == PayloadSource::kTicket || lacks_ticket) {
+    // Until the ages have been copied, older records may look younger than the call.
+    if (!newer_versions.empty() && groups_.find_age_source(group_)) return Outcome::kDeferred;
+    send_conflict(attempt, newer_versions);
+    return Outcome::kDone;
+  }
+  return try_append(attempt, ticket);
+}
+
+bool WriteOrderer::wait_for_priority(const FileRange& target, const Ticket* ticket) {
+  const auto deadline = tickets_.find_priority_deadline(target, ticket, context_.now());
+  if (deadline) schedule_timer(*deadline);
+  return deadline.has_value();
+}
+
+WriteOrderer::Outcome WriteOrderer::try_append_conditionally(WriteAttempt& attempt) {
+  return wait_for_priority(attempt.target, nullptr) ? Outcome::kDeferred
+                                                    : try_append(attempt, nullptr);
+}
+
+WriteOrderer::Outcome WriteOrderer::try_append(WriteAttempt& attempt, const Ticket* ticket) {
+  if (!reservations_.admit_append(attempt.write_id, attempt.target, context_.now())) {
+    // A waiting attempt would hold request memory that the resend may need.
+    hit_probe<"server.write_delayed_for_resend">();
+    attempt.send_error(make_refusal(Refusal::kBusy, "the range is reserved for a resend"));
+    return Outcome::kDone;
+  }
+  const std::optional<uint64_t> hidden_overhang = find_hidden_overhang(attempt);
+  if (hidden_overhang && !attempt.request.may_hide_overhang) {
+    attempt.hidden_overhang = hidden_overhang;
+    send_reply(attempt, Conflict{});
+    return Outcome::kDone;
+  }
+  const Admission admission = log_->request_admission(attempt);
+  if (no_space_policy_.record_admission(admission, attempt, context_.now()))
+    return send_no_space_error(attempt);
+  if (admission != Admission::kAdmitted) return Outcome::kBlocked;
+
+  LDFS_CHECK(groups_.is_primary(group_) && groups_.is_active(group_, log_->get_epoch()),
+             "group {} orders a record outside its active epoch", group_);
+  tickets_.consume(attempt.target, ticket);
+  const WriteId write_id = attempt.write_id;
+  if (attempt.request.is_truncate)
+    attempt.min_start_time = get_tombstone_start_time(attempt.target.inode);
+  // A delay of the resend must not make it look younger than the calls that have waited for it.
+  const TimePoint start_time = attempt.max_start_time =
+      std::min(attempt.get_start_time(), reservations_.get_start_time(write_id));
+  reservations_.remove_write(write_id);
+  record_running_truncate(attempt);
+  const bool only_sets_size = is_truncate_or_extension(attempt);
+  attempt.hidden_overhang = hidden_overhang;
+  attempt.record_version = {log_->get_epoch(), log_->get_last_version().index + 1};
+  log_->append(std::move(attempt));
+  groups_.get_state(group_).ages.add_record(log_->get_last_version(), write_id, start_time,
+                                            context_.now(),
+                                            log_->get_uncommitted().back().record.extent);
+  if (only_sets_size) groups_.get_state(group_).ages.record_size_change(log_->get_last_version());
+  return Outcome::kDone;
+}
+
+// Any other conditional tombstone, a barrier or the removal of an overhang, stands for an append.
+bool WriteOrderer::is_truncate_or_extension(const WriteAttempt& attempt) {
+  if (!attempt.request.is_truncate || !attempt.request.is_conditional)
+    return attempt.request.is_truncate;
+  const std::optional<FileSize> file = context_.store.find_file_size(group_, attempt.target.inode);
+  return file && file->size < attempt.target.range.begin;
+}
+
+WriteOrderer::Outcome WriteOrderer::send_no_space_error(const WriteAttempt& attempt) {
+  hit_probe<"server.no_space">();
+  ++context_.metrics.no_space_count;
+  attempt.send_error(make_error(ENOSPC, "a server of group {} has no space for {} bytes", group_,
+                                attempt.request.payload.data.size()));
+  return Outcome::kDone;
+}
+
+void WriteOrderer::reserve_resend(const WriteAttempt& attempt, const NewerRecords& newer) {
+  const auto failover_age = groups_.find_failover_age(group_, attempt.request.fence);
+  ReserveResendReply reply{.is_late = failover_age && *failover_age <= attempt.request.elapsed};
+  if (!reply.is_late && !newer.has_own_uncommitted &&
+      !context_.store.find_applied(group_, attempt.write_id)) {
+    const Conflict conflict = find_record_ages(attempt, newer.versions, context_.now());
+    for (const auto& age : {conflict.age, conflict.recovered_age, conflict.expired_age}) {
+      if (age) merge_age(reply.age, *age);
+    }
+    reply.is_overtaken = reply.age && *reply.age <= attempt.request.elapsed;
+    if (reply.is_overtaken) {
+      hit_probe<"server.resend_reservation_refused">();
+    } else if (!reservations_.try_reserve(attempt.session->id, attempt.write_id, attempt.target,
+                                          context_.now(), attempt.get_start_time())) {
+      hit_probe<"server.resend_reservation_refused">();
+      attempt.send_error(
+          make_refusal(Refusal::kConditionFailed, "another call overlaps the piece"));
+      return;
+    } else {
+      hit_probe<"server.resend_reserved">();
+    }
+  }
+  attempt.session->connection->send_reply(attempt.request_id, reply);
+}
+
+Conflict WriteOrderer::find_record_ages(const WriteAttempt& attempt,
+                                        const std::vector<Version>& newer_versions,
+                                        TimePoint now) const {
+  const WriteAges& ages = groups_.get_state(group_).ages;
+  Conflict conflict;
+  for (const Version version : newer_versions) {
+    const std::optional<RecordAge> record = ages.find_record_age(version, now);
+    const auto is_record_of = [&](const OwnPiece& piece) {
+      return piece.version == version ||
+             (record &&
+              record->write_id == WriteId{attempt.write_id.session, piece.request_number});
+    };
+    if (std::ranges::any_of(attempt.request.own_pieces, is_record_of)) continue;
+    // For a truncate, the store lists only the highest version.
+    if (attempt.request.is_truncate) {
+      ages.merge_all_into(conflict, version, now);
+    } else {
+      ages.merge_into(conflict, version,
+                      {attempt.write_id.session, attempt.request.first_request_number}, now);
+    }
+  }
+  if (attempt.request.is_truncate && !newer_versions.empty()) {
+    const Version last_write = ages.find_last_write(std::ranges::max(newer_versions));
+    if (last_write > attempt.request.fence)
+      conflict.write_age = ages.get_order_age(last_write, now);
+  }
+  if (!newer_versions.empty() && may_have_expired(attempt.request)) {
+    conflict.expired_age = ages.get_order_age(context_.store.get_expired_version(group_), now);
+  }
+  return conflict;
+}
+
+std::optional<Duration> WriteOrderer::find_range_age(const WriteAttempt& attempt, ByteRange range) {
+  const auto newer = find_records_above_fence(attempt, {attempt.target.inode, range});
+  if (!newer) return 0s;
+  Conflict conflict = find_record_ages(attempt, newer->versions, context_.now());
+  if (conflict.recovered_age) merge_age(conflict.age, *conflict.recovered_age);
+  return conflict.age;
+}
+
+void WriteOrderer::send_conflict(const WriteAttempt& attempt,
+                                 const std::vector<Version>& newer_versions) {
+  hit_probe<"server.conflict">();
+  ++context_.metrics.conflict_count;
+  const WriteRequest& request = attempt.request;
+  // These lower bounds must not be measured after `now`.
+  const std::optional<Duration> failover_age = groups_.find_failover_age(group_, request.fence);
+  std::vector<std::optional<Duration>> range_ages(request.compared_ranges.size());
+  std::ranges::transform(request.compared_ranges, range_ages.begin(),
+                         [&](ByteRange range) { return find_range_age(attempt, range); });
+  const TimePoint now = context_.now();
+  Conflict conflict = find_record_ages(attempt, newer_versions, now);
+  conflict.failover_age = failover_age;
+  conflict.range_ages = std::move(range_ages);
+  conflict.ticket = ++last_ticket_number_;
+  conflict.fence = get_fence();
+  const std::optional<FileSize> file = context_.store.find_file_size(group_, attempt.target.inode);
+  conflict.has_only_tombstones =
+      !request.is_truncate && std::ranges::all_of(newer_versions, [&](Version version) {
+        return (file && version == file->newest_tombstone) ||
+               groups_.get_state(group_).ages.is_known_tombstone(version);
+      });
+  tickets_.merge_into(conflict, attempt.target, attempt.write_id, now,
+                      request.first_request_number);
+
+  const bool has_payload = request.payload_source != PayloadSource::kTicket;
+  conflict.is_payload_retained = tickets_.issue({
+      .number = conflict.ticket,
+      .connection_id = attempt.session->id,
+      .write_id = attempt.write_id,
+      .target = attempt.target,
+      .start_time = attempt.get_start_time(),
+      .issue_time = now,
+      .priority_deadline = now + compute_priority_time(ticket_round_trip_, request.conflict_count),
+      .payload = has_payload ? std::optional(request.payload) : std::nullopt,
+  });
+  schedule_timer(now + kTicketLifetime);
+  owner_.send_reply(attempt, conflict, now);
+}
+
+Task<> WriteOrderer::load_index(WriteAttempt attempt) {
+  hit_probe<"server.index_load">();
+  const InodeId inode = attempt.target.inode;
+  Status status;
+  if (attempt.request.size_condition) {
+    status = (co_await context_.store.get_file_size(group_, inode)).status();
+    if (status.ok() && context_.store.find_applied(group_, attempt.write_id)) {
+      const RangeList offsets(attempt.request.range.begin,
+                              attempt.request.size_condition->max_size + 1);
+      status = co_await context_.store.load_index(group_, inode, offsets);
+    }
+  } else {
+    status = co_await context_.store.load_index(group_, inode, attempt.target.get_ranges());
+    if (status.ok() && attempt.request.is_truncate)
+      status = (co_await context_.store.get_file_size(group_, inode)).status();
+  }
+  // An unreadable index shrinks the coverage, and the attempt then waits for the backfill.
+  if (!status.ok()) co_await sleep_for(context_.runtime.clock, kPollInterval);
+  waiting_.push_back(std::move(attempt));
+  processing_.schedule();
+}
+
+}  // namespace ldfs

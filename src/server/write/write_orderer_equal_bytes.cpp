@@ -1,0 +1,143 @@
+// WriteOrderer's rules for WriteRequest::accepts_equal_bytes.
+//
+// Such a piece changes no byte above its fence, so it needs no ticket, however late it arrives. It
+// appends a record even if it changes nothing, because the pieces of failed calls must conflict.
+
+#include "server/write/write_orderer.h"
+
+namespace ldfs {
+namespace {
+
+// Compares ascending ranges of a file with the payload of a piece.
+class PayloadComparator {
+ public:
+  explicit PayloadComparator(const WriteAttempt& attempt)
+      : ranges_(attempt.target.get_ranges()),
+        parts_(attempt.request.compared_ranges),
+        payload_(attempt.request.payload.data.view()) {}
+
+  // It names the `compared_ranges` in which some extent has not matched.
+  Conflict make_conflict() const {
+    return {.differing_ranges = {differing_parts_.begin(), differing_parts_.end()}};
+  }
+  void record_mismatch(ByteRange range) {
+    record_mismatches(range, [](ByteRange /*part*/) { return false; });
+  }
+
+  // Whether `extent` is data that equals the payload wherever they overlap.
+  bool matches_extent(const Extent& extent) {
+    if (extent.kind != ExtentKind::kData) {
+      record_mismatch(extent.range);
+      return false;
+    }
+    bool is_equal = true;
+    extent.get_ranges().visit_ranges([&](ByteRange range, uint64_t position) {
+      is_equal &= matches_range(range, extent.payload.data.view().substr(position));
+    });
+    return is_equal;
+  }
+
+ private:
+  void record_mismatches(ByteRange range, absl::FunctionRef<bool(ByteRange)> is_equal) {
+    for (auto part = std::ranges::upper_bound(parts_, range.begin, {}, &ByteRange::end);
+         part != parts_.end() && part->begin < range.end; ++part) {
+      if (!is_equal(part->intersect(range))) differing_parts_.insert(part - parts_.begin());
+    }
+  }
+
+  bool matches_range(ByteRange range, std::string_view bytes) {
+    bool matches = true;
+    for (; index_ < ranges_.size(); payload_.remove_prefix(ranges_[index_++].size())) {
+      const ByteRange own_range = ranges_[index_];
+      const auto is_equal = [&](ByteRange part) {
+        return payload_.substr(part.begin - own_range.begin, part.size()) ==
+               bytes.substr(part.begin - range.begin, part.size());
+      };
+      const ByteRange overlap = own_range.intersect(range);
+      if (!overlap.empty() && !is_equal(overlap)) {
+        matches = false;
+        record_mismatches(overlap, is_equal);
+      }
+      if (own_range.end > range.end) break;
+    }
+    return matches;
+  }
+
+  RangeList ranges_;
+  std::span<const ByteRange> parts_;
+  std::set<uint32_t> differing_parts_;
+  size_t index_ = 0;
+  std::string_view payload_;  // From the range at `index_` on.
+};
+
+}  // namespace
+
+WriteOrderer::Outcome WriteOrderer::try_order_if_equal(WriteAttempt& attempt,
+                                                       std::vector<Version> newer_versions) {
+  for (const UncommittedWrite& write : log_->get_uncommitted()) {
+    const Extent& extent = write.record.extent;
+    if (extent.version <= attempt.request.fence || !write.attempt.target.overlaps(attempt.target) ||
+        !attempt.equal_versions.insert(extent.version).second) {
+      continue;
+    }
+    if (PayloadComparator comparator(attempt); !comparator.matches_extent(extent)) {
+      send_reply(attempt, comparator.make_conflict());
+      return Outcome::kDone;
+    }
+  }
+  // To other delayed pieces, the record stands for the younger calls whose records it replaces.
+  const WriteAges& ages = groups_.get_state(group_).ages;
+  const TimePoint now = context_.now();
+  for (const Version version : newer_versions)
+    attempt.min_start_time = std::max(attempt.min_start_time, ages.get_start_time(version, now));
+  std::erase_if(newer_versions,
+                [&](Version version) { return attempt.equal_versions.contains(version); });
+  if (newer_versions.empty()) return try_append(attempt, nullptr);
+  tasks_.spawn(compare_stored_bytes(std::move(attempt), std::ranges::max(newer_versions)));
+  return Outcome::kDone;
+}
+
+// The records up to `max_version` are committed. The reads may miss a part of a later one.
+Task<> WriteOrderer::compare_stored_bytes(WriteAttempt attempt, Version max_version) {
+  PayloadComparator comparator(attempt);
+  std::set<Version> equal_versions;
+  bool is_equal = true;
+  for (std::optional offset = attempt.target.range.begin; offset;) {
+    const auto contents =
+        co_await context_.store.read(group_, attempt.target.inode, attempt.target.get_ranges(),
+                                     {.start_offset = *offset, .allows_read_ahead = false});
+    is_equal &= contents.ok();
+    if (!contents.ok()) break;
+    for (const Extent& extent : contents->extents) {
+      if (extent.version <= attempt.request.fence ||
+          attempt.equal_versions.contains(extent.version))
+        continue;
+      is_equal &= comparator.matches_extent(extent);
+      equal_versions.insert(extent.version);
+    }
+    if (!is_equal && attempt.request.compared_ranges.empty()) break;
+    offset = contents->next_offset;
+    if (offset) co_await sleep_for(context_.runtime.clock, 1us);  // Lets other requests run.
+  }
+  // Without an extent, the remaining conflict is a tombstone.
+  if (is_equal && equal_versions.empty()) {
+    const auto is_compared = [&](Version version) {
+      return attempt.equal_versions.contains(version);
+    };
+    for (const ByteRange part : attempt.request.compared_ranges) {
+      const auto versions = context_.store.find_newer_versions(group_, attempt.target.inode, part,
+                                                               attempt.request.fence);
+      if (!versions || !std::ranges::all_of(*versions, is_compared))
+        comparator.record_mismatch(part);
+    }
+  }
+  if (!is_equal || equal_versions.empty()) {
+    send_reply(attempt, comparator.make_conflict());
+    co_return;
+  }
+  attempt.equal_versions.insert(equal_versions.begin(), equal_versions.upper_bound(max_version));
+  waiting_.push_back(std::move(attempt));
+  processing_.schedule();
+}
+
+}  // namespace ldfs

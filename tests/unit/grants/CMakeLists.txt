@@ -1,1 +1,0 @@
-ldfs_add_test(grants_test ldfs_server)

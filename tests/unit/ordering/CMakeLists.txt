@@ -1,0 +1,1 @@
+ldfs_add_test(ordering_test ldfs_ordering)

@@ -1,0 +1,104 @@
+#include "ordering/write_ages.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace ldfs {
+namespace {
+
+constexpr WriteId kCaller{{1, 1}, 10};
+constexpr WriteId kOtherWriter{{2, 2}, 1};
+
+TEST(WriteAgesTest, SeparatesReceivedRecoveredAndOwnRecords) {
+  WriteAges ages;
+  ages.add_bounds({{{2, 0}}}, TimePoint(1s));
+  ages.add_record({2, 1}, kOtherWriter, TimePoint(2s), TimePoint(3s));
+  ages.add_record({2, 2}, {kCaller.session, 9}, TimePoint(4s), TimePoint(4s));
+  Conflict conflict;
+  for (const Version version : {Version{1, 7}, Version{2, 1}, Version{2, 2}}) {
+    ages.merge_into(conflict, version, kCaller, TimePoint(10s));
+  }
+  EXPECT_EQ(conflict.age, 8s);
+  EXPECT_EQ(conflict.recovered_age, 9s);
+}
+
+TEST(WriteAgesTest, NeverOverstatesAnAgeAfterEviction) {
+  std::mt19937_64 random(1);
+  WriteAges ages;
+  std::vector<TimePoint> start_times;
+  TimePoint now(1h);
+  for (uint64_t index = 0; index < 20'000; ++index) {
+    now += 1ms * static_cast<int64_t>(random() % 40);
+    start_times.push_back(now - 1ms * static_cast<int64_t>(random() % 500));
+    ages.add_record({1, index}, kOtherWriter, start_times.back(), now);
+  }
+  for (uint64_t index = 0; index < start_times.size(); ++index) {
+    Conflict conflict;
+    ages.merge_into(conflict, {1, index}, kCaller, now);
+    const Duration true_age = now - start_times[index];
+    ASSERT_LE(conflict.age, true_age) << index;
+    ASSERT_GE(conflict.age, std::min<Duration>(true_age - 1s, 100s)) << index;
+  }
+}
+
+TEST(WriteAgesTest, BoundsKeepFourFifthsOfEachAgeThroughManyEpochChanges) {
+  std::mt19937_64 random(1);
+  WriteAges ages;
+  std::vector<std::pair<Version, TimePoint>> records;
+  TimePoint now(1h);
+  for (Epoch epoch = 1; epoch <= 200; ++epoch) {
+    for (uint64_t index = 1; index <= 50; ++index) {
+      now += 1ms * static_cast<int64_t>(random() % 40);
+      records.emplace_back(Version{epoch, index}, now);
+      ages.add_record(records.back().first, kOtherWriter, now, now);
+    }
+    const std::vector<AgeBound> bounds = std::exchange(ages, {}).list_bounds(now);
+    ASSERT_LE(bounds.size(), 100);
+    ages.add_bounds(bounds, now);
+  }
+  for (const auto& [version, order_time] : records) {
+    Conflict conflict;
+    ages.merge_into(conflict, version, kCaller, now);
+    ASSERT_LE(conflict.age, now - order_time);
+    ASSERT_GE(conflict.age, (now - order_time) * 4 / 5 - 1ms);
+  }
+}
+
+TEST(WriteAgesTest, CopiedEntriesGiveTheAgesOfTheirSource) {
+  WriteAges source;
+  WriteAges copy;
+  const auto add_records = [](WriteAges& ages, int64_t begin, int64_t end) {
+    for (int64_t index = begin; index < end; ++index) {
+      const TimePoint time(10ms * index);
+      ages.add_record({1, static_cast<uint64_t>(index)}, kOtherWriter, time - 1s, time);
+    }
+  };
+  const TimePoint now(40s);
+  add_records(source, 1, 4000);
+  add_records(copy, 1, 1500);  // From an earlier membership.
+  copy.add_entries(source.list_entries(now), now);
+  add_records(copy, 3990, 4000);
+  for (int64_t index = 1; index < 4000; ++index) {
+    const Version version{1, static_cast<uint64_t>(index)};
+    Conflict expected;
+    Conflict actual;
+    source.merge_into(expected, version, kCaller, now);
+    copy.merge_into(actual, version, kCaller, now);
+    ASSERT_GE(actual.age, expected.age) << index;
+    ASSERT_LE(actual.age, now - TimePoint(10ms * index - 1s)) << index;
+    const Version fence = copy.find_version_at(TimePoint(10ms * index));
+    ASSERT_LE(fence, version);
+    ASSERT_GE(fence.index + 11, version.index);
+  }
+}
+
+TEST(WriteAgesTest, RecordWithoutABoundHasAgeZero) {
+  WriteAges ages;
+  ages.add_bounds({{{1, 5}, 1s}}, TimePoint(2s));
+  EXPECT_EQ(ages.get_order_age({1, 4}, TimePoint(3s)), 2s);
+  EXPECT_EQ(ages.get_order_age({1, 5}, TimePoint(3s)), 0s);
+}
+
+}  // namespace
+}  // namespace ldfs

@@ -1,0 +1,1 @@
+ldfs_add_test(server_test ldfs_server)
