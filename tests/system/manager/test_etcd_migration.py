@@ -5,15 +5,14 @@ throwaway keys. Its log has a snapshot, and manager-2 lacks /late. Never regener
 """
 
 import subprocess
-from pathlib import Path
 
 import pytest
 
 from faults.network import ISOLATION_COMMAND
-from harness.build import LDFS_PROGRAM
+from harness.build import LDFS_PROGRAM, SYSTEM_TEST_DIRECTORY
 from harness.process import DEFAULT_TIMEOUT
 
-FIXTURE = Path(__file__).parent / "fixtures/etcd_version_1.tar.xz"
+FIXTURE = SYSTEM_TEST_DIRECTORY / "fixtures/etcd_version_1.tar.xz"
 DIRECTORY_COUNT = 1100
 SCRIPT = """
 ldfs() { "$0" --config cluster/client.toml "$@"; }

@@ -6,12 +6,12 @@ LDFS_TEST_FILE_SYSTEMS="ext4 xfs" selects other types than tmpfs. They need root
 import os
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
 from faults.full_file_systems import TRIALS
 from faults.network import ISOLATION_COMMAND
+from harness.build import SYSTEM_TEST_DIRECTORY
 from harness.process import DEFAULT_TIMEOUT
 
 FILE_SYSTEM_TYPES = os.environ.get("LDFS_TEST_FILE_SYSTEMS", "tmpfs").split()
@@ -25,7 +25,7 @@ def test_full_file_system(tmp_path, trial, file_system_type):
         command.remove("--map-root-user")  # A user namespace cannot mount a block device.
     subprocess.run(
         [*command, trial, file_system_type, tmp_path],
-        env={**os.environ, "PYTHONPATH": str(Path(__file__).parent)},
+        env={**os.environ, "PYTHONPATH": str(SYSTEM_TEST_DIRECTORY)},
         check=True,
         timeout=3 * DEFAULT_TIMEOUT,
     )

@@ -3,12 +3,12 @@
 import os
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
 from faults.manager_disks import is_refused, recover_on, stop_nodes
 from faults.network import ISOLATION_COMMAND
+from harness.build import SYSTEM_TEST_DIRECTORY
 from harness.cluster import set_config_value
 from harness.etcd import MANAGERS, check_files, create_file, remove_manager
 from harness.metrics import read_node_config
@@ -76,7 +76,7 @@ def test_replaced_and_added_managers_keep_the_settings(tmp_path):
 
 def run_isolated(module, *arguments, timeout=4 * DEFAULT_TIMEOUT):
     command = [*ISOLATION_COMMAND, sys.executable, "-m", module, *map(str, arguments)]
-    environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parent)}
+    environment = {**os.environ, "PYTHONPATH": str(SYSTEM_TEST_DIRECTORY)}
     subprocess.run(command, env=environment, check=True, timeout=timeout)
 
 

@@ -8,10 +8,10 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
+from harness.build import SYSTEM_TEST_DIRECTORY
 from harness.cluster import set_config_value
 from harness.process import send_signal, wait_until
 
@@ -52,7 +52,7 @@ def start_writer(cluster, stack, rank):
     command = [sys.executable, "-c", WRITER_PROGRAM, config_path, str(rank)]
     writer = stack.enter_context(
         subprocess.Popen(
-            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd=Path(__file__).parent
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd=SYSTEM_TEST_DIRECTORY
         )
     )
     stack.callback(writer.kill)

@@ -6,10 +6,10 @@ import signal
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import pytest
 
+from harness.build import SYSTEM_TEST_DIRECTORY
 from harness.cluster import set_config_value
 from harness.etcd import create_file
 from harness.process import is_stopped, wait_for_exit, wait_until
@@ -51,7 +51,7 @@ def cluster(start_cluster):
 
 def run_dying_client(cluster):
     command = [sys.executable, "-c", DYING_CLIENT, cluster.config_path]
-    environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parent)}
+    environment = {**os.environ, "PYTHONPATH": str(SYSTEM_TEST_DIRECTORY)}
     subprocess.run(command, env=environment, check=True)
 
 
@@ -77,7 +77,7 @@ def test_dead_client_without_locks_delays_no_lock_past_its_lease(cluster):
 def test_recovery_with_a_shorter_lease_duration_gives_no_second_holder(cluster):
     restart_manager(cluster, "60s")
     command = [sys.executable, "-c", HOLDER, cluster.config_path]
-    environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parent)}
+    environment = {**os.environ, "PYTHONPATH": str(SYSTEM_TEST_DIRECTORY)}
     holder = subprocess.Popen(command, env=environment)
     try:
         wait_until(lambda: is_stopped(holder.pid), "the holder has its lock")

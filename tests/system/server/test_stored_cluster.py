@@ -7,12 +7,11 @@ one: add another for each new format version.
 import itertools
 import json
 import subprocess
-from pathlib import Path
 
 import pytest
 
 from faults.network import ISOLATION_COMMAND
-from harness.build import LDFS_PROGRAM
+from harness.build import LDFS_PROGRAM, SYSTEM_TEST_DIRECTORY
 from harness.process import DEFAULT_TIMEOUT
 
 # The stored ports are always free in a new network namespace.
@@ -43,7 +42,7 @@ for index in 0 1 2; do "$0" cluster start cluster "server-$index"; done >&2
 
 
 def run_on_fixture(directory, version, script):
-    fixture = Path(__file__).parent / f"fixtures/cluster_version_{version}.tar.xz"
+    fixture = SYSTEM_TEST_DIRECTORY / f"fixtures/cluster_version_{version}.tar.xz"
     subprocess.run(["tar", "--no-same-owner", "-xf", fixture], cwd=directory, check=True)
     command = [*ISOLATION_COMMAND, "bash", "-ec", SCRIPT_PREFIX + script, LDFS_PROGRAM]
     return subprocess.check_output(command, cwd=directory, text=True, timeout=DEFAULT_TIMEOUT)

@@ -18,7 +18,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.build import LIBRARY_DIRECTORY
+from harness.build import LIBRARY_DIRECTORY, SYSTEM_TEST_DIRECTORY
 from harness.mount import WITHOUT_TRACING
 from harness.process import DEFAULT_TIMEOUT
 
@@ -217,7 +217,8 @@ def test_random_calls(cluster, start_mount, tmp_path, mount_prefix, prefix, seed
     seed = 4 * seed_index + 2 * bool(mount_prefix) + bool(prefix)
     arguments = [str(seed), str(CALL_COUNT), tmp_path / "local", *mounts]
     command = [*prefix, sys.executable, __file__, *arguments]
-    subprocess.run(command, check=True, timeout=5 * DEFAULT_TIMEOUT)
+    environment = {**os.environ, "PYTHONPATH": str(SYSTEM_TEST_DIRECTORY)}
+    subprocess.run(command, check=True, env=environment, timeout=5 * DEFAULT_TIMEOUT)
 
 
 if __name__ == "__main__":

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.build import LDFS_PROGRAM
+from harness.build import LDFS_PROGRAM, SYSTEM_TEST_DIRECTORY
 from harness.cluster import set_config_value
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
@@ -148,7 +148,7 @@ def test_idle_c_api_client_keeps_its_file_and_lock(short_lease_cluster):
 
 
 def test_exit_without_close_releases_the_lock(cluster):
-    test_directory = Path(__file__).parent
+    test_directory = SYSTEM_TEST_DIRECTORY
     assert run_script(EXIT_SCRIPT, test_directory, cluster.config_path) == 0
     cluster.connect().open("/file", os.O_RDONLY).flock(fcntl.LOCK_EX | fcntl.LOCK_NB)
 
@@ -156,7 +156,7 @@ def test_exit_without_close_releases_the_lock(cluster):
 def test_c_api_fstat_reports_a_lost_lock(short_lease_cluster):
     cluster = short_lease_cluster
     command = [sys.executable, "-c", PAUSED_FSTAT_SCRIPT, cluster.config_path]
-    with subprocess.Popen(command, cwd=Path(__file__).parent) as holder:
+    with subprocess.Popen(command, cwd=SYSTEM_TEST_DIRECTORY) as holder:
         try:
             wait_until(
                 lambda: os.waitid(os.P_PID, holder.pid, os.WSTOPPED | os.WNOHANG),
