@@ -7,7 +7,7 @@
 **Cause.** An append that loses the race for the end of the file backs off and retries. No server keeps its position in a queue.
 
 **Not fixed.** Changes of the backoff raised the rate, but not that maximum. A queue at one fixed server costs a round trip for each append,
-and was not built; see [append.md](append.md).
+and was not built; see [append.md](../append.md).
 
 **Attempts.** 48 appenders in the simulator, seeds 1 to 3. Arrival order allows 47 overtaking appends.
 

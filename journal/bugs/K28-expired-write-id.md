@@ -7,7 +7,7 @@
 **Cause.** The applied table keeps a write id for an hour, for 15 s on a nearly full disk, and for less under the memory budget. After that
 the primary cannot tell whether an unanswered attempt was applied, and applying it twice could replace a younger write.
 
-**Fix.** The table must stay bounded; see [compaction-under-load.md](compaction-under-load.md). So the resend succeeds if the stored bytes
+**Fix.** The table must stay bounded; see [compaction-under-load.md](../compaction-under-load.md). So the resend succeeds if the stored bytes
 equal its own ([N213](N213-equal-bytes.md)). A writer without read permission still gets `ESTALE`, because that comparison would tell it what the file contains.
 So does an append, whose offset is unknown, and a write that has been replaced since.
 

@@ -6,7 +6,7 @@
 `GrantWindowTest.WindowFollowsTheServersSpeed` allows 400 ms, about what a window that never adapts gives.
 
 **Cause.** The window shrinks to its minimum of 4 MiB, which is 131 ms of the slower server. There `update_base_latency` takes that queue for the disk's own latency,
-and the window's time becomes twice that: 264 ms in the test. [grant-window.md](grant-window.md) has the window's rules.
+and the window's time becomes twice that: 264 ms in the test. [grant-window.md](../grant-window.md) has the window's rules.
 
 **Not fixed.** At the minimum, a slow queue and a fast disk with a long latency give the same measurements, and the latter needs the wider window (`SlowDiskStaysBusy`).
 Telling them apart needs a probe of the rate with both widths, which was not built. It costs only latency.

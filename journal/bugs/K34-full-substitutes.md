@@ -1,6 +1,6 @@
 # K34: Beside a very slow server, a checkpoint that fits can get `ENOSPC` (open)
 
-- **Found by:** the design of [capacity control](capacity-control.md). The simulator reproduces the symptom.
+- **Found by:** the design of [capacity control](../capacity-control.md). The simulator reproduces the symptom.
 - **Symptom:** With one of four disks at 1/16 of the speed, the first `ENOSPC` came at 84% of the capacity. At 1/32 to 1/256 it came below 80%.
 - **Cause:** Substitutes store the slow server's share, and fill before it has taken its copies back. In these runs they
   refused as full servers do. The recorded variant, a write that waits for the return until its timeout, did not occur.

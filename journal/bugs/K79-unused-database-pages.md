@@ -1,6 +1,6 @@
 # K79: damage to unused parts of etcd's database passes verification (open)
 
-- **Found by:** a script that damaged managers at random ([etcd-integrity.md](etcd-integrity.md)).
+- **Found by:** a script that damaged managers at random ([etcd-integrity.md](../etcd-integrity.md)).
 - **Symptom:** Each learner that received the database crashed. No answer was wrong.
 - **Cause:** etcd's pages have no checksums. The managers verify only their own current records.
 - **Fix:** None for the detection. A learner that crashes takes its next copy from another voter, and then makes the sender join again. A member that starts the cluster loads its database as a learner does, and counts as damaged if that fails. So the damage stays unnoticed until the next join or restart, and delays that.

@@ -3,7 +3,7 @@
 - **Found by:** a documented limit, reproduced by an independent test of the operator's tools.
 - **Symptom:** After `manager remove` on a partitioned manager, both sides acknowledged changes, and the minority's data won. After the first fix, a side that reached no server still answered lookups, locks and removals.
 - **Cause:** Nothing outside the managers decided which side served.
-- **Fix:** The ballots of [N1](N1-outdated-manager.md) and the flush of [N8](N8-undone-rename.md) let only one side acknowledge changes. After the partition, its data outranks the other's. A manager also [serves only](../docs/internals/managers.md#which-data-is-current) for 3 s after all other managers, or enough servers, have confirmed it, and a side that starts without a manager waits that long. A removal that too few servers have needs a confirmation of all managers. No lease expires while the leader is unconfirmed.
+- **Fix:** The ballots of [N1](N1-outdated-manager.md) and the flush of [N8](N8-undone-rename.md) let only one side acknowledge changes. After the partition, its data outranks the other's. A manager also [serves only](../../docs/internals/managers.md#which-data-is-current) for 3 s after all other managers, or enough servers, have confirmed it, and a side that starts without a manager waits that long. A removal that too few servers have needs a confirmation of all managers. No lease expires while the leader is unconfirmed.
 - **Rejected or failed:** Always requiring servers would stop opens and removals while the servers are down, which work today. Requiring `replicas` domains even where the others are too few for a change would stop all reads in a cluster of two hosts that has lost one. So if the servers are split too, and neither side has `replicas` domains, both still answer lookups, locks and removals. While all managers answer, a leader that reaches no server still acknowledges removals from etcd alone; only the loss of all managers' data undoes them, and that loses no file.
 - **Why the rest stays:** With one of two servers, each side sees exactly what it would see if the other side had been destroyed. In that case the majority must serve reads, and so must the side that ran `manager remove`. No message crosses the partition, so no rule can stop one side without stopping it after a real loss.
 - **Cost:** While a manager is absent, opens, lookups, new locks and removals wait if fewer than `replicas` domains run and at least as many do not. A manager that starts while another is absent serves 3 s later. With that few domains and all managers, a removal takes up to 0.75 s.

@@ -18,6 +18,6 @@ to that server. Since [N16](N16-delayed-resend.md) such a piece fails after 0.5 
 That also narrows K26 to clients whose new connections are delayed too. `StaleRouteTest.KnownFailure*` shows the second part of K31, a delay of
 5 s from a server that fails just after it has handed over its last primary. Its silence equals that of a saturated former primary.
 
-**Not fixed.** No threshold separates congestion from a failure. [delayed-connections.md](delayed-connections.md) has the options that were tried.
+**Not fixed.** No threshold separates congestion from a failure. [delayed-connections.md](../delayed-connections.md) has the options that were tried.
 In all three cases a retry has met a younger acknowledged write, so P3 requires the error; see [K29](K29-estale-from-a-handover.md).
 The result is an error or a delay, and the younger write's bytes stay.

@@ -1,6 +1,6 @@
 # K80: a write can wait 5 s after a server has been retired (open)
 
-**Found by.** A checkpoint on separate machines right after `ldfs server remove`, once ([record](promise-check.md)). No call failed.
+**Found by.** A checkpoint on separate machines right after `ldfs server remove`, once ([record](../promise-check.md)). No call failed.
 
 **Cause.** That run's is unknown. The simulator shows one way to the same delay: a client with old routes sends to a drained server that has lost power.
 That server has no group, so no failover follows, and the client waits its full 5 s for the answer of a former primary.

@@ -1,6 +1,6 @@
 # K75: the balancer keeps changing epochs on 12 saturated servers (open)
 
-- **Found by:** three benchmark runs on separate machines ([record](replication-window.md)).
+- **Found by:** three benchmark runs on separate machines ([record](../replication-window.md)).
 - **Symptom:** 123 to 182 epoch changes in a healthy checkpoint, against 30 to 64 earlier on other machines. No call failed.
 - **Cause:** Unknown for those runs.
 - **Measured:** `ldfs_simulate --seed S saturation --servers 12 --clients 8 --writers 144 --seconds 12`, seeds 1 to 4, with noisy hosts and a killed server:

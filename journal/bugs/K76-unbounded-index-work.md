@@ -1,6 +1,6 @@
 # K76: One overwrite or truncate visits every extent that it replaces (open)
 
-- **Found by:** reading the code; see [bounded-reads.md](bounded-reads.md)
+- **Found by:** reading the code; see [bounded-reads.md](../bounded-reads.md)
 - **Suspicion:** That work stalls the event loop and causes a failover.
 - **Attempt:** Real servers with default settings, on a loaded machine, one run each. Each stripe had 4,194,304 extents of one byte, the most that a write can replace.
 
