@@ -27,7 +27,8 @@ build_and_install() {
   PKG_CONFIG_LIBDIR=$environment/lib/pkgconfig \
     cmake --preset release -B "$output_directory/objects" -DBUILD_TESTING=OFF \
     -DCMAKE_C_COMPILER="$compiler_prefix-clang" -DCMAKE_CXX_COMPILER="$compiler_prefix-clang++" \
-    -DCMAKE_PREFIX_PATH="$environment" -DLDFS_STATIC_CXX_LIBRARIES=ON
+    -DCMAKE_PREFIX_PATH="$environment" -DLDFS_STATIC_CXX_LIBRARIES=ON \
+    -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON
   cmake --build "$output_directory/objects" --target product --parallel "${LDFS_JOBS:-$(nproc)}"
   rm -rf "$root"
   cmake --install "$output_directory/objects" --component client --prefix "$root" --strip >/dev/null

@@ -65,8 +65,9 @@ if [[ -n $python_files ]]; then
     < <(grep -Ev '/(test_[^/]*|conftest)\.py$' <<<"$python_files")
 fi
 if [[ -n $translation_units ]]; then
-  [[ -f build/release/compile_commands.json ]] || cmake --preset release >/dev/null
+  # Precompiled headers would hide a missing #include.
+  cmake --preset release -B build/lint -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON >/dev/null
   run_linter --max-args 1 --max-procs "${LDFS_JOBS:-$(nproc)}" \
-    clang-tidy-19 -p build/release --quiet --extra-arg=-fno-caret-diagnostics <<<"$translation_units"
+    clang-tidy-19 -p build/lint --quiet --extra-arg=-fno-caret-diagnostics <<<"$translation_units"
 fi
 exit "$status"

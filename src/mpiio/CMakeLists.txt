@@ -1,5 +1,8 @@
 # One source, built for each MPI ABI. The preload library loads the build that fits the process's
 # MPI library, so neither is linked: their symbols are already there.
+if(LDFS_SANITIZERS)
+  return()  # Applications have no sanitizer runtime, so they load the release build.
+endif()
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 
 function(ldfs_add_mpi_backend abi package)

@@ -1,0 +1,106 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. An
+entry describes the code of its time; [the internals](../docs/internals/README.md) describe today's.
+[bugs/](bugs/) has a note for each fixed or known bug, named after its id.
+[experiments/](experiments/) has the patches of designs that were measured and not adopted.
+
+## Ordering and replication
+
+- [Appends](append.md)
+- [A choice between two backups](backup-choice.md)
+- [`ESTALE` from congestion](delayed-connections.md)
+- [Epoch changes, coverage and read-only epochs](epoch-change.md)
+- [Planned moves, and when a piece is late](handover.md)
+
+## Data path and flow control
+
+- [Bounding reads, scans and applied tables](bounded-reads.md)
+- [The client's data path](client-data-path.md)
+- [A mount that keeps up with a node's ranks](client-io-loops.md)
+- [The grant window under 32,000 ranks](grant-window.md)
+- [List I/O](list-io.md)
+- [Batches and flow control](pipeline.md)
+- [A window for each group, and grants for sparse clients](replication-window.md)
+- [The server's cost for each record](server-cost-per-record.md)
+- [Fewer wakeups and disk writes for each record](server-wakeups.md)
+- [One server process on all cores and disks](sharded-server.md)
+- [Receiving 47 KB frames from 4,000 connections](transport.md)
+
+## Storage
+
+- [Compaction under load](compaction-under-load.md)
+- [What checkpoints and restores cost on a disk](disk-costs.md)
+- [Errors of a disk](disk-errors.md)
+- [Index compaction on a full disk](index-compaction.md)
+- [A server that misses an unlink](missed-deletions.md)
+- [Space after rebalancing](space-after-rebalancing.md)
+- [Full and unequal servers, and lost credit](space-and-credit.md)
+- [The extent index, checkpoints and space](storage-index.md)
+- [The log: format, batching and reads](storage-log.md)
+
+## Failure detection and placement
+
+- [Control by capacity](capacity-control.md)
+- [The control on noisy, saturated hosts](control-on-noisy-hosts.md)
+- [Failure detection and eviction](failure-detection.md)
+- [The cluster map in etcd](placement-state.md)
+- [Proportional control of slow servers](slow-servers.md)
+- [Silent servers, broken links and TCP backoff](stalls-and-broken-links.md)
+- [The target table](target-table.md)
+
+## Managers, names and leases
+
+- [Trusting no byte of etcd's database](etcd-integrity.md)
+- [Restarting etcd members safely](etcd-launcher.md)
+- [Leases, unlinked files and locks](leases.md)
+- [Recovery of the managers' data from the servers](manager-recovery.md)
+- [Namespace transactions](namespace.md)
+- [Managers after many epoch changes, on 1,000 machines](restart-at-scale.md)
+
+## Mount, preload library and MPI-IO
+
+- [Errors that the layers above the client hide](hidden-errors.md)
+- [The mount and the kernel's cached size](mount.md)
+- [The cost of a record between a rank and its socket](mount-handovers.md)
+- [MPI-IO inside ldfs](mpi-io.md)
+- [Serial netCDF's buffer](netcdf-buffer.md)
+- [The preload library](preload-library.md)
+- [A sliding window from the rank](preload-window.md)
+- [Recognizing an append by the cached size](sentinel-size.md)
+
+## Access control
+
+- [Review of the fields that clients supply](client-input.md)
+- [Revocation, expiry and key rotation](credential-lifetime.md)
+- [Keeping one credential from stopping the others](credential-quotas.md)
+
+## Protocol, packaging and operation
+
+- [The allocator of the client archive](client-archive.md)
+- [The cluster job, and lists in the benchmark](cluster-job.md)
+- [Ports and processes of local clusters](local-clusters.md)
+- [Where `ldfs top` gets its figures](top.md)
+
+## Tests and checks
+
+- [The time of a cold CI run](build-time.md)
+- [The fault driver](fault-driver.md)
+- [The history checker](history-checker.md)
+- [Tests that failed without a fault of the system](intermittent-tests.md)
+- [Independent check of the promises](promise-check.md)
+- [Recording histories across hosts](recording-across-hosts.md)
+- [Deterministic simulation](simulation.md)
+- [Tests that became weaker since 0.3.0](tests-audit-of-changed-tests.md)
+- [Sanitizer clusters starved beside the other test stages](tests-starved-sanitizer-clusters.md)
+- [The mount under ThreadSanitizer](tests-under-thread-sanitizer.md)
+
+## Measurements and reviews
+
+- [The baseline](baseline.md)
+- [Design review of the whole tree](design-review.md)
+- [One-machine figures of the pipeline](list-figures.md)
+- [Checkpoint throughput and one server's ingest rate](performance.md)
+- [What we took from Lustre, DAOS and OrangeFS](prior-art.md)
+- [The figures of the releases](release-figures.md)
+- [Throughput on separate machines, and the default payload route](separate-machines.md)
