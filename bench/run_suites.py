@@ -31,7 +31,6 @@ SUITES: dict[str, Callable[[Path], Figures]] = {
     "light-load": disk.measure_light_load,
     "patterns": throughput.measure_patterns,
     "overwrite": throughput.measure_overwrite,
-    "routes": throughput.measure_routes,
     "ingest": throughput.measure_ingest,
     "server": server.measure_server,
     "cores": server.measure_cores,

@@ -8,7 +8,7 @@ import time
 from operator import sub
 from pathlib import Path
 
-from harness.cluster import Cluster, set_config_value
+from harness.cluster import Cluster
 from harness.process import wait_until
 from suites.measurement import (
     GIB,
@@ -143,21 +143,6 @@ def measure_overwrite(directory: Path) -> Figures:
         yield "new_file_mib_s", reference
         for name, rate in rates.items():
             yield f"{name}_ratio", rate / reference
-
-
-def measure_routes(directory: Path) -> Figures:
-    """The checkpoint on each payload route twice, in an order that cancels the disk's drift."""
-    with start_cluster(directory) as cluster:
-        write_and_verify(cluster, "/state", size=CHECKPOINT_SIZE)  # Allocates the segments.
-        for route in ("forward", "direct", "direct", "forward"):
-            remove_files(cluster, "/state")
-            set_config_value(cluster.config_path, "payload_route", route)
-            result = write_and_verify(cluster, "/state", writers=1, size=32 * MIB)
-            yield f"{route}_1_writer_p50_ms", result["p50_ms"]
-            remove_files(cluster, "/state")
-            result = write_and_verify(cluster, "/state", size=CHECKPOINT_SIZE)
-            yield f"{route}_mib_s", result["mib_per_second"]
-            yield f"{route}_p99_ms", result["p99_ms"]
 
 
 def sample_progress(cluster: Cluster) -> tuple[float, float, float]:

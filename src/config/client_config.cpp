@@ -1,5 +1,6 @@
 #include "config/client_config.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <sys/utsname.h>
 #include <unistd.h>
@@ -12,8 +13,13 @@
 namespace ldfs {
 namespace {
 
-// Indexed by PayloadRoute.
-constexpr std::array<std::string_view, 2> kPayloadRouteNames{"forward", "direct"};
+// The files that releases up to 0.4.0 generate have `payload_route = "forward"`.
+void check_payload_route(ConfigTable& root) {
+  if (absl::EqualsIgnoreCase(root.get_string("payload_route", "forward"), "forward")) return;
+  root.reject_value("payload_route",
+                    "the \"direct\" route has been removed, and only \"forward\" remains; "
+                    "delete this key");
+}
 
 Credential read_credential(ConfigTable table) {
   Credential credential{
@@ -59,8 +65,7 @@ StatusOr<ClientConfig> load_client_config(const std::string& path) {
     config.manager_addresses = root.get_addresses("managers");
     config.timeout = root.get_duration("timeout", config.timeout);
     if (config.timeout < 1ms) root.reject_value("timeout", "expected at least 1ms");
-    config.payload_route = static_cast<PayloadRoute>(root.get_choice(
-        "payload_route", kPayloadRouteNames, static_cast<size_t>(config.payload_route)));
+    check_payload_route(root);
     config.client_name = fmt::format("{}:{}", read_node_name(root), getpid());
     config.credential = read_credential(root.get_table("credential"));
   };
@@ -80,7 +85,6 @@ std::string format_client_config(const ClientConfig& config) {
       R"(# ldfs client configuration. Whoever can read this file has the access of its credential.
 managers = {}
 timeout = "{}"
-payload_route = "{}"
 
 # The secret signs the other values, so changing one makes the credential invalid.
 [credential]
@@ -93,7 +97,6 @@ gids = [{}]
 cluster_public_key = {}
 )",
       format_toml_strings(config.manager_addresses), format_duration(config.timeout),
-      kPayloadRouteNames.at(static_cast<size_t>(config.payload_route)),
       format_toml_id(identity.cluster_id), format_toml_id(identity.credential_id),
       kRoleNames.at(static_cast<size_t>(identity.role)), identity.uid,
       fmt::join(identity.gids, ", "), expiry_line, format_toml_secret(config.credential.secret),

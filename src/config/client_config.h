@@ -7,16 +7,10 @@
 
 namespace ldfs {
 
-enum class PayloadRoute : uint8_t {
-  kForward,  // The client sends the payload to the primary, which forwards it.
-  kDirect,   // The client sends the payload to every member.
-};
-
 struct ClientConfig {
   std::vector<std::string> manager_addresses;
   Credential credential;
-  Duration timeout = 60s;  // Of one call.
-  PayloadRoute payload_route = PayloadRoute::kForward;
+  Duration timeout = 60s;   // Of one call.
   std::string client_name;  // "NODE:PID", as `ldfs top` shows it.
 };
 

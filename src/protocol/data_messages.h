@@ -13,6 +13,7 @@
 
 #include "common/record.h"
 #include "protocol/cluster_map.h"
+#include "protocol/conflict.h"
 #include "protocol/credential.h"
 #include "protocol/message_type.h"
 #include "protocol/overhang.h"
@@ -20,19 +21,11 @@
 
 namespace ldfs {
 
-inline constexpr Duration kTicketLifetime = 500ms;
-inline constexpr Duration kResendReservationLifetime = 5s;
 inline constexpr uint64_t kMaxAppendOffset = kMaxFileSize - (2 * uint64_t{kMaxStripeSize});
 
 struct GroupVersion {
   GroupId group = 0;
   Version version;
-};
-
-// A time on the monotonic clock of one server process.
-struct ServerTime {
-  BootId boot_id = 0;
-  Duration time{};
 };
 
 struct GetFencesReply {
@@ -58,35 +51,6 @@ struct GetRoutesRequest {
   Revision known_revision = 0;
   Duration max_wait{};
   GroupStall longest_stall;  // For `ldfs status`.
-};
-
-// Ages are lower bounds on the time since the youngest conflicting call started.
-struct Conflict {
-  uint64_t ticket = 0;
-  // Whether the next attempt may leave out the payload.
-  bool is_payload_retained = false;
-  // Over the records whose times some member has measured. Empty if none.
-  std::optional<Duration> age;
-  // Over the other records, whose times were lost in a restart of all members. Empty if none.
-  std::optional<Duration> recovered_age;
-  // Since the group's last failover. Empty if the request's fence is more recent.
-  std::optional<Duration> failover_age;
-  // Since the last record whose write id has expired was ordered. Empty unless the request has an
-  // unanswered attempt, which may have appended such a record.
-  std::optional<Duration> expired_age;
-  Version fence;  // The group's last version when the ages were measured.
-  // The lowest upper bound on the time since a conflicting record was ordered. So some conflicting
-  // call had not returned that long ago. Empty if there is none.
-  std::optional<Duration> max_age;
-  std::optional<Duration> ticket_age;  // Over the overlapping tickets. Empty if none.
-  // For each of the request's `compared_ranges`, the lower of `age` and `recovered_age`.
-  std::vector<std::optional<Duration>> range_ages;
-  bool has_only_tombstones = false;  // Whether that is known. False for a truncate.
-  // For `accepts_equal_bytes`: ascending indexes of `compared_ranges` that are known to conflict.
-  std::vector<uint32_t> differing_ranges;
-  // For a truncate: a lower bound on the age of each conflicting call, other than truncates and
-  // extensions. Empty if there is none.
-  std::optional<Duration> write_age;
 };
 
 struct WriteReply {
@@ -115,7 +79,6 @@ struct SizeCondition {
 
 enum class PayloadSource : uint8_t {
   kRequest,  // In this request; the primary forwards it.
-  kStaged,   // In this request, and the client has sent StagePayload to the other members.
   kTicket,   // Retained with `ticket`. If it is gone, the reply is another conflict.
 };
 
@@ -124,15 +87,6 @@ enum class TruncateSignal : uint8_t {
   kNone,
   kFinish,  // The truncate with this write id has ended in all groups.
   kWait,    // The reply follows the kFinish of each truncate that the group has applied.
-};
-
-inline constexpr size_t kMaxOwnPieces = 2048;  // Twice what a call's window holds.
-
-struct OwnPiece {
-  uint64_t request_number = 0;
-  Version version;  // Once it has succeeded. The primary knows the numbers of only recent records.
-
-  bool operator==(const OwnPiece&) const = default;
 };
 
 // One attempt of a piece, or of a truncate on one group.
@@ -156,16 +110,8 @@ struct BasicWriteRequest {
   bool requires_fence = false;
   uint32_t conflict_count = 0;
   bool has_unanswered_attempt = false;
-  Duration elapsed{};  // Since the call started.
   Duration timeout{};  // Until the call fails.
-  // An upper bound on the start of the call, which unlike `elapsed` is independent of this
-  // request's delay. Another process ignores it.
-  std::optional<ServerTime> max_start_time;
-  // The session's requests with lower numbers are those of calls that started earlier.
-  uint64_t first_request_number = 0;
-  // Up to kMaxOwnPieces pieces of the same list, whose records a Conflict's ages leave out.
-  std::vector<OwnPiece> own_pieces;
-  std::optional<ServerTime> fence_time;  // For WriteReply::requested_fences.
+  WriteTiming timing;
   PayloadSource payload_source = PayloadSource::kRequest;
   // The request is not repeated after a conflict, so it gets no ticket.
   bool is_conditional = false;
@@ -193,15 +139,6 @@ using WriteRequest = BasicWriteRequest<Payload>;
 // What a client sends, without a copy of the application's memory.
 using WriteRequestView = BasicWriteRequest<PayloadView>;
 
-struct ReserveResendReply {
-  // The youngest of the ages that a Conflict would have. Empty if the resend would have none.
-  std::optional<Duration> age;
-  // The group has failed over during the call, so the piece is late and nothing is reserved.
-  bool is_late = false;
-  // A younger call may have overlapped the piece already, so nothing is reserved.
-  bool is_overtaken = false;
-};
-
 // Precedes the replacement of a connection on which an attempt of `write` is unanswered. The
 // primary appends no overlapping record of another write until it has appended this one, this
 // connection or the epoch ends, or kResendReservationLifetime has passed. It answers with
@@ -212,17 +149,6 @@ struct ReserveResendRequest {
 
   // Unconditional, and with PayloadSource::kTicket. Servers decode the body as a WriteRequest.
   WriteRequestView write;
-};
-
-// Gives a backup the payload of a piece ahead of the primary's order. It has no reply; a backup
-// that lacks the payload gets it from the primary.
-struct StagePayload {
-  static constexpr MessageType kType = MessageType::kStagePayload;
-
-  Capability capability;
-  GroupId group = 0;
-  uint64_t request_number = 0;
-  Payload payload;
 };
 
 struct ReadFragment {

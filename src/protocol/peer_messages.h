@@ -1,7 +1,7 @@
 // Messages between storage servers. They need Role::kServer.
 //
 // A primary has one replication connection to each of its backups, which carries the one-way
-// messages from OpenReplication to RequestPayload. The requests use other connections.
+// messages from OpenReplication to RequestCredit. The requests use other connections.
 #pragma once
 
 #include <optional>
@@ -10,7 +10,6 @@
 #include "common/interval_set.h"
 #include "common/record.h"
 #include "protocol/cluster_map.h"
-#include "protocol/cryptography.h"
 #include "protocol/data_messages.h"
 #include "protocol/message_type.h"
 #include "protocol/packet_size.h"
@@ -41,17 +40,9 @@ struct Append {
 
   // A lower bound on the time since the writer's call started.
   Duration age{};
-  // The payload has only its checksum; the client has sent the data with StagePayload.
-  bool is_staged = false;
   bool is_bulk = false;  // As in WriteRequest.
   Record record;
-  // Of a staged payload. Its writer could stage other bytes that have the same checksum.
-  std::optional<Key> payload_digest;
 };
-
-inline Key compute_payload_digest(const Payload& payload) {
-  return compute_hmac(Key{}, payload.data.view());
-}
 
 struct Commit {
   static constexpr MessageType kType = MessageType::kCommit;
@@ -91,14 +82,6 @@ struct RequestCredit {
 
   uint64_t returned_bytes = 0;
   uint64_t needed_bytes = 0;
-};
-
-// From a backup whose staged payload has not arrived. The primary repeats the record with its data.
-struct RequestPayload {
-  static constexpr MessageType kType = MessageType::kRequestPayload;
-
-  GroupId group = 0;
-  Version version;
 };
 
 struct EpochConfirmation {

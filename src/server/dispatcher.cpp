@@ -81,8 +81,6 @@ Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame
       context_.metrics.submitted_bytes += request->payload.data.size();
       return writes_.handle_write(session, std::move(frame), *std::move(request));
     }
-    case MessageType::kStagePayload:
-      return pass_to_backups<StagePayload>(*session, frame);
     case MessageType::kRead:
       return start_request<ReadRequest>(session, std::move(frame), [&](ReadRequest request) {
         return read(*session, std::move(request));

@@ -135,7 +135,7 @@ class FrameRouter {
   // Gives each shard a copy of the request with only its own `items`. `make_merger` gets the index
   // of each item's part. A request without items, which is a probe, goes to all shards.
   template <typename Request, typename Item>
-  StatusOr<ShardRoute> split_items(std::vector<Item> Request::* items, auto make_merger) const {
+  StatusOr<ShardRoute> split_items(std::vector<Item> Request::*items, auto make_merger) const {
     StatusOr<Request> request = decode<Request>(frame_.body);
     if (!request.ok()) return request.status();
     std::vector<uint32_t> shard_indexes;
@@ -160,8 +160,8 @@ class FrameRouter {
 
   // As split_items(), for a reply that has one of `results` for each item, in the same order.
   template <typename Request, typename Item, typename Reply, typename Result>
-  StatusOr<ShardRoute> split_in_order(std::vector<Item> Request::* items,
-                                      std::vector<Result> Reply::* results) const {
+  StatusOr<ShardRoute> split_in_order(std::vector<Item> Request::*items,
+                                      std::vector<Result> Reply::*results) const {
     return split_items(items, [results](std::vector<size_t> part_indexes) {
       return [results, part_indexes = std::move(part_indexes)](
                  std::span<const Buffer> bodies, Connection& connection, uint64_t request_id) {
@@ -192,8 +192,6 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
     case MessageType::kWrite:
     case MessageType::kReserveResend:
       return router.route_by_group<WriteRequest>();
-    case MessageType::kStagePayload:
-      return router.route_by_group<StagePayload>();
     case MessageType::kRead:
       return router.route_by_group<ReadRequest>();
     case MessageType::kReadOverhang:

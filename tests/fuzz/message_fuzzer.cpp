@@ -34,8 +34,8 @@ void run_input(const Buffer& input) {
   check_round_trips<GetStatusRequest, SetServerModeRequest, AcceptDataLossRequest>(input);
   check_round_trips<RegisterServerRequest, HeartbeatRequest, UpdateMapRequest, SealRequest,
                     PrepareRequest, DeleteInodesRequest, ScrubRequest>(input);
-  check_round_trips<GetFencesRequest, GetRoutesRequest, WriteRequest, StagePayload, ReadRequest,
-                    GetSizeRequest, ReadOverhangRequest>(input);
+  check_round_trips<GetFencesRequest, GetRoutesRequest, WriteRequest, ReadRequest, GetSizeRequest,
+                    ReadOverhangRequest>(input);
   check_round_trips<ReserveResendReply>(input);
   check_round_trips<UpdateLeaseRequest, EndLeaseRequest, WatchLocksRequest, TestLockRequest,
                     ReportUnlinkedRequest>(input);
@@ -43,8 +43,8 @@ void run_input(const Buffer& input) {
                     RemoveEntryRequest, RenameRequest, SetAttributesRequest, MarkModifiedRequest>(
       input);
   check_round_trips<OpenReplication, AnnounceEpoch, Append, Commit, Acknowledge, RequestCredit,
-                    RequestPayload, ConfirmEpochsRequest, FetchTailRequest, ScanRequest,
-                    FetchRangeRequest, CompareExtentsRequest, FetchAgesRequest>(input);
+                    ConfirmEpochsRequest, FetchTailRequest, ScanRequest, FetchRangeRequest,
+                    CompareExtentsRequest, FetchAgesRequest>(input);
 }
 
 }  // namespace

@@ -331,7 +331,7 @@ Task<Status> Appender::move_overhang(Call& call, uint64_t offset, Version fence,
         co_await send_write(call, {.group = target_group,
                                    .range = range,
                                    .fence = fence,
-                                   .elapsed = overhang->age - (overhang->age / kClockDriftDivisor),
+                                   .timing = {overhang->age - (overhang->age / kClockDriftDivisor)},
                                    .seal = overhang->seal,
                                    .payload = payload});
     if (copy.ok() && copy->append_offset) {

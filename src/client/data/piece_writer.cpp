@@ -10,8 +10,6 @@ constexpr Duration kTicketWait = kTicketLifetime + kTicketLifetime / kClockDrift
 // A call with a shorter timeout may overrun it by kTicketWait, or else it could never overwrite.
 constexpr Duration kMinStrictTimeout = 4 * kTicketLifetime;
 constexpr uint32_t kMaxOpenComparisons = 4;
-// A backup with more unsent bytes gets its payloads from the primary.
-constexpr size_t kMaxStagedBytes = 8 * kMiB;
 
 std::optional<Duration> select_younger(std::optional<Duration> left,
                                        std::optional<Duration> right) {
@@ -120,11 +118,11 @@ WriteRequestView PieceWriter::prepare_attempt() {
   }
   WriteRequestView attempt = request_;
   attempt.low_water_mark = call_.low_water_mark;
-  attempt.first_request_number = call_.start.get_first_request_number();
-  attempt.elapsed += clock_.now() - call_.start_time;
-  attempt.max_start_time = get_server_clock().find_upper_bound(call_.start.get_time());
+  attempt.timing.first_request_number = call_.start.get_first_request_number();
+  attempt.timing.elapsed += clock_.now() - call_.start_time;
+  attempt.timing.max_start_time = get_server_clock().find_upper_bound(call_.start.get_time());
   if (request_.is_bulk && !call_.start.find_group(request_.group)->bulk_fence)
-    attempt.fence_time = get_server_clock().find_lower_bound(call_.start.get_delay_time());
+    attempt.timing.fence_time = get_server_clock().find_lower_bound(call_.start.get_delay_time());
   if (ticket_) {
     attempt.ticket = ticket_->number;
     attempt.requires_fence = ticket_->requires_fence;
@@ -135,36 +133,8 @@ WriteRequestView PieceWriter::prepare_attempt() {
   if (!needs_payload()) {
     attempt.payload_source = PayloadSource::kTicket;
     attempt.payload = {};
-  } else if (!is_resent_ && request_.conflict_count == 0 && stage_payload()) {
-    attempt.payload_source = PayloadSource::kStaged;
   }
   return attempt;
-}
-
-bool PieceWriter::stage_payload() {
-  if (router_.get_options().config.payload_route != PayloadRoute::kDirect || request_.is_truncate ||
-      request_.is_conditional) {
-    return false;
-  }
-  ServerPool& pool = router_.get_pool();
-  const std::span<const ServerId> backups = router_.get_routes().get_backups(request_.group);
-  bool are_backups_ready = !backups.empty();
-  for (const ServerId backup : backups) {
-    const std::shared_ptr<Connection> connection = pool.get_connection(backup);
-    if (!connection) pool.poll_fences(backup);
-    are_backups_ready = are_backups_ready && connection && connection->is_established() &&
-                        connection->get_unsent_bytes() < kMaxStagedBytes;
-  }
-  if (!are_backups_ready) return false;
-  // A copy, because a slow backup's queue may outlast the call and its buffer.
-  const StagePayload message{
-      request_.capability,
-      request_.group,
-      request_.request_number,
-      {request_.payload.checksum, Buffer::copy_from(request_.payload.data.view())}};
-  for (const ServerId backup : backups)
-    pool.get_connection(backup)->send(message, Destination::make(backup));
-  return true;
 }
 
 bool PieceWriter::has_started_before(const ReceivedConflict& conflict, std::optional<Duration> age,
@@ -237,9 +207,10 @@ Status PieceWriter::handle_delayed_conflict(const ReceivedConflict& conflict) {
 Status PieceWriter::repeat_comparison(const ReceivedConflict& conflict, bool is_open,
                                       TimePoint limit) {
   const bool has_part_ages = conflict.range_ages.size() == parts_.size();
-  const auto old_pieces = std::exchange(request_.own_pieces, call_.start.list_own_pieces(request_));
+  const auto old_pieces =
+      std::exchange(request_.timing.own_pieces, call_.start.list_own_pieces(request_));
   if ((is_open && ++open_comparison_count_ < kMaxOpenComparisons) ||
-      request_.own_pieces != old_pieces || (has_comparable_parts() && !has_part_ages)) {
+      request_.timing.own_pieces != old_pieces || (has_comparable_parts() && !has_part_ages)) {
     hit_probe<"client.age_comparison_repeated">();
     is_comparison_pending_ = true;
     return OkStatus();

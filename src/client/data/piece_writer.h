@@ -71,7 +71,6 @@ class PieceWriter {
   void record_first_transmission();
   void record_reply(const WriteReply& reply, TimePoint send_time);
   WriteRequestView prepare_attempt();
-  bool stage_payload();
   bool needs_payload() const {
     return !is_comparison_pending_ && !(ticket_ && ticket_->is_payload_retained);
   }

@@ -23,7 +23,7 @@ std::optional<bool> ResendReservation::poll_reservation(
   request.write.payload = {};
   request.write.payload_source = PayloadSource::kTicket;
   request.write.has_unanswered_attempt = true;
-  request.write.elapsed = now - call_start_time_;
+  request.write.timing.elapsed = now - call_start_time_;
   request.write.timeout = kMaxAnswerAge;
   connection->start_call(
       request,

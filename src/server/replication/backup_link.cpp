@@ -71,11 +71,6 @@ void BackupLink::check_liveness() {
 }
 
 Status BackupLink::handle_frame(const Frame& frame) {
-  if (frame.type == RequestPayload::kType) {
-    const auto request = decode<RequestPayload>(frame.body);
-    if (request.ok()) handlers_.on_payload_request(*this, *request);
-    return request.status();
-  }
   const auto message = decode<Acknowledge>(frame.body);
   if (!message.ok()) return message.status();
   blocking_time_.reset();
@@ -105,7 +100,7 @@ Admission BackupLink::request_admission(uint64_t cost) {
   return admission;
 }
 
-void BackupLink::send_record(const Record& record, Duration age, bool is_staged, bool is_bulk,
+void BackupLink::send_record(const Record& record, Duration age, bool is_bulk,
                              bool may_delay_write) {
   if (!connection_) return;
   const bool is_busy = std::exchange(is_awaiting_acknowledge_, true);
@@ -116,12 +111,7 @@ void BackupLink::send_record(const Record& record, Duration age, bool is_staged,
     connection_->send(AnnounceEpoch{groups_.get_entry(record.group)});
   }
   credit_.spend(get_record_cost(record.extent));
-  Append message{age, is_staged, may_delay_write, record};
-  if (is_staged) {
-    message.payload_digest = compute_payload_digest(record.extent.payload);
-    message.record.extent.payload.data = {};
-  }
-  connection_->send(message);
+  connection_->send(Append{age, may_delay_write, record});
 }
 
 void BackupLink::send_commit(GroupId group, Version version, Duration max_delay) {

@@ -18,7 +18,6 @@ class BackupLink {
     absl::AnyInvocable<void(BackupLink&)> on_connect;
     // The credit may have changed too.
     absl::AnyInvocable<void(BackupLink&, const std::vector<GroupVersion>&)> on_acknowledge;
-    absl::AnyInvocable<void(BackupLink&, const RequestPayload&)> on_payload_request;
   };
 
   BackupLink(ServerContext& context, const GroupTable& groups, ServerId server,
@@ -33,10 +32,9 @@ class BackupLink {
 
   // Asks the backup for credit if a record of this cost is not admitted.
   Admission request_admission(uint64_t cost);
-  // With `is_staged`, leaves out the payload's data. Records with `is_bulk` gather until the backup
-  // has acknowledged earlier ones, so that the batches grow with the load.
-  void send_record(const Record& record, Duration age, bool is_staged, bool is_bulk,
-                   bool may_delay_write);
+  // Records with `is_bulk` gather until the backup has acknowledged earlier ones, so that the
+  // batches grow with the load.
+  void send_record(const Record& record, Duration age, bool is_bulk, bool may_delay_write);
   // The notice waits for the next record or notice, for at most `max_delay`.
   void send_commit(GroupId group, Version version, Duration max_delay);
 

@@ -7,32 +7,14 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kTimerInterval = 50ms;
-// Under load, a client's two connections can be this far apart, and a fallback adds to the load.
-constexpr Duration kStagedPayloadTimeout = 200ms;
 // How long a silent primary keeps its credit, without and with an active group on this server.
 constexpr Duration kFormerPrimaryCreditTimeout = 200ms;
 constexpr Duration kActivePrimaryCreditTimeout = 5s;
 
-// Gives `message` its data if `payload`, whose checksum is verified, is the one that was ordered.
-bool attach_payload(Append& message, Payload payload) {
-  Extent& extent = message.record.extent;
-  if (payload.checksum != extent.payload.checksum ||
-      payload.data.size() != extent.get_data_size() ||
-      compute_payload_digest(payload) != message.payload_digest) {
-    return false;
-  }
-  extent.payload = std::move(payload);
-  message.is_staged = false;
-  return true;
-}
-
 }  // namespace
 
 BackupService::BackupService(ServerContext& context, GroupTable& groups)
-    : context_(context),
-      groups_(groups),
-      staged_payloads_(context.options.replication_window_bytes / 2),
-      timer_(context.runtime.clock) {
+    : context_(context), groups_(groups), timer_(context.runtime.clock) {
   handle_timer();
 }
 
@@ -52,7 +34,6 @@ Status BackupService::handle(Session& session, const OpenReplication& message) {
     }
     hit_probe<"server.credit_inherited">();
     inherited_bytes = predecessor->second.credit.get_reserved_bytes();
-    forget_awaited_payloads(predecessor->first);
     links_.erase(predecessor);
   }
   PrimaryLink& link = links_.try_emplace(session.id, context_.credit_pool).first->second;
@@ -77,37 +58,14 @@ Status BackupService::handle(Session& session, Append message) {
   const uint64_t cost = get_record_cost(record.extent);
   link.credit.note_spent(cost);
 
-  if (message.is_staged) {
-    std::optional<Payload> payload = staged_payloads_.take(record.write_id);
-    if (!payload || !attach_payload(message, std::move(*payload))) {
-      awaited_payloads_[record.write_id] = {session.id, position};
-    }
-  } else if (!record.extent.has_valid_payload()) {
+  if (!record.extent.has_valid_payload()) {
     return make_error(EBADMSG, "a record of group {} does not match its checksum", record.group);
   }
   HeldRecord& held = link.held[position.group][position.version];
-  link.credit.release_space(held.cost);  // Nonzero if `message` answers a RequestPayload.
+  link.credit.release_space(held.cost);  // Nonzero for a duplicate.
   link.credit.hold_space(cost);
-  held = {std::move(message), context_.now(), cost};
+  held = {std::move(message), cost};
   store_held_records(link, position.group);
-  return OkStatus();
-}
-
-Status BackupService::handle(Session& session, StagePayload message) {
-  LDFS_RETURN_IF_ERROR(
-      check_access(context_.options.cluster_key, session, message.capability, Access::kWrite));
-  if (!message.payload.has_valid_checksum()) return OkStatus();
-  const WriteId write_id{session.connection->get_session(), message.request_number};
-  const auto awaited = awaited_payloads_.extract(write_id);
-  if (awaited.empty()) {
-    staged_payloads_.insert(write_id, std::move(message.payload));
-    return OkStatus();
-  }
-  hit_probe<"server.payload_after_order">();
-  const auto [group, version] = awaited.mapped().position;
-  PrimaryLink& link = links_.at(awaited.mapped().session_id);
-  attach_payload(link.held.at(group).at(version).message, std::move(message.payload));
-  store_held_records(link, group);
   return OkStatus();
 }
 
@@ -117,8 +75,7 @@ void BackupService::store_held_records(PrimaryLink& link, GroupId group) {
     auto& [version, first] = *held.begin();
     const bool is_active = groups_.is_active(group, version.epoch);
     // A record that is stored is acknowledged, so it would add to the deferred commits.
-    if (is_active && (first.message.is_staged || !deferred_commits_.empty())) return;
-    awaited_payloads_.erase(first.message.record.write_id);
+    if (is_active && !deferred_commits_.empty()) return;
     link.credit.release_space(first.cost);
     if (is_active) store_record(link, std::move(first.message));
     held.erase(held.begin());
@@ -195,12 +152,6 @@ void BackupService::handle_close(const Session& session) {
   link.silent_since = link.silent_since.value_or(context_.now());
   link.held.clear();
   link.unsynced.clear();
-  forget_awaited_payloads(session.id);
-}
-
-void BackupService::forget_awaited_payloads(uint64_t session_id) {
-  std::erase_if(awaited_payloads_,
-                [&](const auto& entry) { return entry.second.session_id == session_id; });
 }
 
 void BackupService::handle_durable(uint64_t sequence) {
@@ -235,20 +186,6 @@ void BackupService::send_acknowledge(PrimaryLink& link, std::vector<GroupVersion
   link.connection->send(Acknowledge{std::move(versions), link.last_grant});
 }
 
-void BackupService::request_missing_payloads(PrimaryLink& link) {
-  const TimePoint now = context_.now();
-  for (auto& [group, records] : link.held) {
-    store_held_records(link, group);  // Drops the records of an ended epoch.
-    for (auto& [version, record] : records) {
-      if (record.message.is_staged && now - record.arrival_time >= kStagedPayloadTimeout &&
-          !std::exchange(record.is_payload_requested, true)) {
-        hit_probe<"server.payload_requested">();
-        link.connection->send(RequestPayload{group, version});
-      }
-    }
-  }
-}
-
 void BackupService::update_credit(PrimaryLink& link) const {
   const uint64_t available_bytes = context_.store.get_space().available_bytes;
   if (link.credit.has_excess(available_bytes) && has_credit_expired(link)) {
@@ -278,9 +215,7 @@ void BackupService::handle_timer() {
     return !entry.second.connection && has_credit_expired(entry.second);
   });
   for (auto& [session_id, link] : links_) {
-    if (!link.connection) continue;
-    request_missing_payloads(link);
-    update_credit(link);
+    if (link.connection) update_credit(link);
   }
   timer_.start(kTimerInterval, [this] { handle_timer(); });
 }

@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "protocol/peer_messages.h"
-#include "replication/staged_payloads.h"
 #include "server/group_table.h"
 #include "server/session.h"
 #include "server/write/commit_budget.h"
@@ -23,17 +22,14 @@ class BackupService {
   Status handle(Session& session, Append message);
   Status handle(Session& session, const Commit& message);
   Status handle(Session& session, const RequestCredit& message);
-  Status handle(Session& session, StagePayload message);
   void handle_close(const Session& session);
   void handle_durable(uint64_t sequence);
 
  private:
-  // A record that waits for its staged payload, behind one that does, or for `deferred_commits_`.
+  // A record that waits for `deferred_commits_`.
   struct HeldRecord {
     Append message;
-    TimePoint arrival_time;
     uint64_t cost = 0;
-    bool is_payload_requested = false;
   };
   struct UnsyncedRecord {
     GroupVersion position;
@@ -56,20 +52,14 @@ class BackupService {
     std::map<GroupId, std::map<Version, HeldRecord>> held;
     std::deque<UnsyncedRecord> unsynced;
   };
-  struct HeldPosition {
-    uint64_t session_id = 0;
-    GroupVersion position;
-  };
 
   StatusOr<PrimaryLink*> find_link(uint64_t session_id);
-  void forget_awaited_payloads(uint64_t session_id);
   void store_held_records(PrimaryLink& link, GroupId group);
   void store_record(PrimaryLink& link, Append message);
   void apply_commit(const Commit& message);
   void apply_deferred_commits();
   CreditGrant grant_credit(PrimaryLink& link) const;
   void send_acknowledge(PrimaryLink& link, std::vector<GroupVersion> versions = {});
-  void request_missing_payloads(PrimaryLink& link);
   void update_credit(PrimaryLink& link) const;
   bool has_credit_expired(const PrimaryLink& link) const;
   void handle_timer();
@@ -81,8 +71,6 @@ class BackupService {
   absl::flat_hash_map<GroupId, Version> last_versions_;
   uint64_t last_sequence_ = 0;
   uint64_t durable_sequence_ = 0;
-  StagedPayloads staged_payloads_;
-  std::map<WriteId, HeldPosition> awaited_payloads_;
   std::deque<Commit> deferred_commits_;
   CommitBudget commit_budget_{context_.runtime.clock, context_.store,
                               [this] { apply_deferred_commits(); }};

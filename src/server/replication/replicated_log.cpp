@@ -93,8 +93,7 @@ void ReplicatedLog::append(WriteAttempt attempt) {
   const Duration age = now - attempt.get_start_time();
   const Duration max_write_delay = get_max_write_delay(request.is_bulk, attempt.get_wait_time(now));
   for (const Backup& backup : backups_) {
-    backup.link->send_record(record, age, request.payload_source == PayloadSource::kStaged,
-                             request.is_bulk, max_write_delay > 0s);
+    backup.link->send_record(record, age, request.is_bulk, max_write_delay > 0s);
   }
   const size_t range_count = attempt.target.get_ranges().size();
   uncommitted_range_count_ += range_count;
@@ -170,15 +169,11 @@ void ReplicatedLog::resend_unacknowledged(BackupLink& link) {
   link.send_commit(group_, {epoch_, commit_index_}, 0s);
   for (uint64_t index = backup->durable_index + 1; index <= get_last_version().index; ++index) {
     hit_probe<"server.record_resent">();
-    resend_record(link, index);
+    if (index <= commit_index_) continue;
+    const UncommittedWrite& write = get_write(index);
+    link.send_record(write.record, context_.now() - write.attempt.get_start_time(),
+                     /*is_bulk=*/false, /*may_delay_write=*/false);
   }
-}
-
-void ReplicatedLog::resend_record(BackupLink& link, uint64_t index) {
-  if (index <= commit_index_ || index > get_last_version().index) return;
-  const UncommittedWrite& write = get_write(index);
-  link.send_record(write.record, context_.now() - write.attempt.get_start_time(),
-                   /*is_staged=*/false, /*is_bulk=*/false, /*may_delay_write=*/false);
 }
 
 void ReplicatedLog::report_stalls(PeerReports& reports) const {

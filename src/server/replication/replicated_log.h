@@ -45,7 +45,6 @@ class ReplicatedLog {
 
   void acknowledge(const BackupLink& link, uint64_t index, PeerReport& report);
   void resend_unacknowledged(BackupLink& link);
-  void resend_record(BackupLink& link, uint64_t index);
   // Raises the stall time of each member that is holding up a record, or a write without credit.
   void report_stalls(PeerReports& reports) const;
 

@@ -32,12 +32,13 @@ struct WriteAttempt {
 
   // An upper bound on the start of the caller's call.
   TimePoint get_start_time() const {
-    return std::max(min_start_time,
-                    std::min(max_start_time, arrival_time - clamp_duration(request.elapsed)));
+    return std::max(
+        min_start_time,
+        std::min(max_start_time, arrival_time - clamp_duration(request.timing.elapsed)));
   }
   // The age of the call at `time`, without this attempt's time in the network.
   Duration get_wait_time(TimePoint time) const {
-    return time - arrival_time + clamp_duration(request.elapsed);
+    return time - arrival_time + clamp_duration(request.timing.elapsed);
   }
   void send_error(const Status& error) const { session->connection->send_error(request_id, error); }
 

@@ -11,21 +11,6 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 // Longer than an epoch change takes.
 constexpr Duration kMinMemoryHoldTime = 500ms;
-constexpr Duration kMinPriorityTime = 2ms;
-constexpr Duration kMaxPriorityTime = kTicketLifetime * 4 / 5;
-
-// A few round trips, doubled for each conflict that the caller has already had.
-Duration compute_priority_time(Duration round_trip, uint32_t conflict_count) {
-  const int64_t factor = int64_t{1} << std::min(conflict_count, 8U);
-  return std::min(std::max(3 * round_trip, kMinPriorityTime) * factor, kMaxPriorityTime);
-}
-
-// A staged payload is on the members of the epoch in which the client sent it, and only briefly.
-void forward_payload(WriteRequest& request) {
-  if (request.payload_source == PayloadSource::kStaged) {
-    request.payload_source = PayloadSource::kRequest;
-  }
-}
 
 }  // namespace
 
@@ -99,8 +84,6 @@ void WriteOrderer::handle_group_change() {
     log_ = std::make_unique<ReplicatedLog>(context_, group_, entry.epoch, links);
     if (!takeover_) takeover_ = {entry.epoch, context_.now()};
     if (entry.epoch > 1) ++context_.metrics.epoch_change_count;
-    for (WriteAttempt& attempt : waiting_) forward_payload(attempt.request);
-    for (WriteAttempt& attempt : bulk_queue_) forward_payload(attempt.request);
   }
   is_active_ = log_ && !entry.awaits_copy && groups_.is_active(group_, log_->get_epoch());
   if (log_ && !is_active_) {
@@ -299,31 +282,6 @@ std::optional<WriteOrderer::NewerRecords> WriteOrderer::find_records_above_fence
   return newer;
 }
 
-WriteOrderer::Outcome WriteOrderer::resolve_tickets(WriteAttempt& attempt,
-                                                    const std::vector<Version>& newer_versions) {
-  WriteRequest& request = attempt.request;
-  const Ticket* ticket = find_ticket(attempt);
-  // The ticket of a truncate has no payload, and its range may also be that of a piece.
-  if (request.payload_source == PayloadSource::kTicket && ticket != nullptr && ticket->payload &&
-      ticket->payload->data.size() == attempt.target.get_ranges().count_bytes()) {
-    request.payload = *ticket->payload;
-    request.payload_source = PayloadSource::kRequest;
-  }
-  const bool lacks_ticket =
-      request.requires_fence
-          ? !newer_versions.empty()
-          : ticket == nullptr &&
-                (!newer_versions.empty() ||
-                 tickets_.find_priority_deadline(attempt.target, nullptr, context_.now()));
-  if (request.payload_source == PayloadSource::kTicket || lacks_ticket) {
-    // Until the ages have been copied, older records may look younger than the call.
-    if (!newer_versions.empty() && groups_.find_age_source(group_)) return Outcome::kDeferred;
-    send_conflict(attempt, newer_versions);
-    return Outcome::kDone;
-  }
-  return try_append(attempt, ticket);
-}
-
 bool WriteOrderer::wait_for_priority(const FileRange& target, const Ticket* ticket) {
   const auto deadline = tickets_.find_priority_deadline(target, ticket, context_.now());
   if (deadline) schedule_timer(*deadline);
@@ -389,111 +347,6 @@ WriteOrderer::Outcome WriteOrderer::send_no_space_error(const WriteAttempt& atte
   attempt.send_error(make_error(ENOSPC, "a server of group {} has no space for {} bytes", group_,
                                 attempt.request.payload.data.size()));
   return Outcome::kDone;
-}
-
-void WriteOrderer::reserve_resend(const WriteAttempt& attempt, const NewerRecords& newer) {
-  const auto failover_age = groups_.find_failover_age(group_, attempt.request.fence);
-  ReserveResendReply reply{.is_late = failover_age && *failover_age <= attempt.request.elapsed};
-  if (!reply.is_late && !newer.has_own_uncommitted &&
-      !context_.store.find_applied(group_, attempt.write_id)) {
-    const Conflict conflict = find_record_ages(attempt, newer.versions, context_.now());
-    for (const auto& age : {conflict.age, conflict.recovered_age, conflict.expired_age}) {
-      if (age) merge_age(reply.age, *age);
-    }
-    reply.is_overtaken = reply.age && *reply.age <= attempt.request.elapsed;
-    if (reply.is_overtaken) {
-      hit_probe<"server.resend_reservation_refused">();
-    } else if (!reservations_.try_reserve(attempt.session->id, attempt.write_id, attempt.target,
-                                          context_.now(), attempt.get_start_time())) {
-      hit_probe<"server.resend_reservation_refused">();
-      attempt.send_error(
-          make_refusal(Refusal::kConditionFailed, "another call overlaps the piece"));
-      return;
-    } else {
-      hit_probe<"server.resend_reserved">();
-    }
-  }
-  attempt.session->connection->send_reply(attempt.request_id, reply);
-}
-
-Conflict WriteOrderer::find_record_ages(const WriteAttempt& attempt,
-                                        const std::vector<Version>& newer_versions,
-                                        TimePoint now) const {
-  const WriteAges& ages = groups_.get_state(group_).ages;
-  Conflict conflict;
-  for (const Version version : newer_versions) {
-    const std::optional<RecordAge> record = ages.find_record_age(version, now);
-    const auto is_record_of = [&](const OwnPiece& piece) {
-      return piece.version == version ||
-             (record &&
-              record->write_id == WriteId{attempt.write_id.session, piece.request_number});
-    };
-    if (std::ranges::any_of(attempt.request.own_pieces, is_record_of)) continue;
-    // For a truncate, the store lists only the highest version.
-    if (attempt.request.is_truncate) {
-      ages.merge_all_into(conflict, version, now);
-    } else {
-      ages.merge_into(conflict, version,
-                      {attempt.write_id.session, attempt.request.first_request_number}, now);
-    }
-  }
-  if (attempt.request.is_truncate && !newer_versions.empty()) {
-    const Version last_write = ages.find_last_write(std::ranges::max(newer_versions));
-    if (last_write > attempt.request.fence)
-      conflict.write_age = ages.get_order_age(last_write, now);
-  }
-  if (!newer_versions.empty() && may_have_expired(attempt.request)) {
-    conflict.expired_age = ages.get_order_age(context_.store.get_expired_version(group_), now);
-  }
-  return conflict;
-}
-
-std::optional<Duration> WriteOrderer::find_range_age(const WriteAttempt& attempt, ByteRange range) {
-  const auto newer = find_records_above_fence(attempt, {attempt.target.inode, range});
-  if (!newer) return 0s;
-  Conflict conflict = find_record_ages(attempt, newer->versions, context_.now());
-  if (conflict.recovered_age) merge_age(conflict.age, *conflict.recovered_age);
-  return conflict.age;
-}
-
-void WriteOrderer::send_conflict(const WriteAttempt& attempt,
-                                 const std::vector<Version>& newer_versions) {
-  hit_probe<"server.conflict">();
-  ++context_.metrics.conflict_count;
-  const WriteRequest& request = attempt.request;
-  // These lower bounds must not be measured after `now`.
-  const std::optional<Duration> failover_age = groups_.find_failover_age(group_, request.fence);
-  std::vector<std::optional<Duration>> range_ages(request.compared_ranges.size());
-  std::ranges::transform(request.compared_ranges, range_ages.begin(),
-                         [&](ByteRange range) { return find_range_age(attempt, range); });
-  const TimePoint now = context_.now();
-  Conflict conflict = find_record_ages(attempt, newer_versions, now);
-  conflict.failover_age = failover_age;
-  conflict.range_ages = std::move(range_ages);
-  conflict.ticket = ++last_ticket_number_;
-  conflict.fence = get_fence();
-  const std::optional<FileSize> file = context_.store.find_file_size(group_, attempt.target.inode);
-  conflict.has_only_tombstones =
-      !request.is_truncate && std::ranges::all_of(newer_versions, [&](Version version) {
-        return (file && version == file->newest_tombstone) ||
-               groups_.get_state(group_).ages.is_known_tombstone(version);
-      });
-  tickets_.merge_into(conflict, attempt.target, attempt.write_id, now,
-                      request.first_request_number);
-
-  const bool has_payload = request.payload_source != PayloadSource::kTicket;
-  conflict.is_payload_retained = tickets_.issue({
-      .number = conflict.ticket,
-      .connection_id = attempt.session->id,
-      .write_id = attempt.write_id,
-      .target = attempt.target,
-      .start_time = attempt.get_start_time(),
-      .issue_time = now,
-      .priority_deadline = now + compute_priority_time(ticket_round_trip_, request.conflict_count),
-      .payload = has_payload ? std::optional(request.payload) : std::nullopt,
-  });
-  schedule_timer(now + kTicketLifetime);
-  owner_.send_reply(attempt, conflict, now);
 }
 
 Task<> WriteOrderer::load_index(WriteAttempt attempt) {

@@ -21,8 +21,9 @@ namespace ldfs {
 //    and cuts nothing: append.
 // 3. The attempt holds a valid ticket, and does not require its fence: append.
 // 4. Otherwise: a conflict, with a new ticket.
-// write_orderer_appends.cpp has the rules for O_APPEND, and write_orderer_equal_bytes.cpp those for
-// an overtaken piece that changes no byte of a younger write.
+// write_orderer_conflicts.cpp builds the conflicts. write_orderer_appends.cpp has the rules for
+// O_APPEND, and write_orderer_equal_bytes.cpp those for an overtaken piece that changes no byte of
+// a younger write.
 class WriteOrderer {
  public:
   // What an orderer needs from the service that owns it.

@@ -44,11 +44,6 @@ WriteService::WriteService(ServerContext& context, GroupTable& groups)
           .on_connect = [this](BackupLink& link) { handle_connect(link); },
           .on_acknowledge = [this](BackupLink& link,
                                    const auto& versions) { handle_acknowledge(link, versions); },
-          .on_payload_request =
-              [this](BackupLink& link, const RequestPayload& request) {
-                ReplicatedLog* log = find_active_log(request.group, request.version.epoch);
-                if (log != nullptr) log->resend_record(link, request.version.index);
-              },
       },
       advancing_(context.runtime.clock, [this] { advance_orderers(); }) {
   context.age_file.attach_groups(groups);
@@ -70,9 +65,9 @@ Status WriteService::validate_request(Session& session, const WriteRequest& requ
   const FileLayout& layout = request.capability.layout;
   const ByteRange range = request.range;
   LDFS_RETURN_IF_ERROR(check_compared_ranges(request));
-  if (request.own_pieces.size() > kMaxOwnPieces) {
+  if (request.timing.own_pieces.size() > kMaxOwnPieces) {
     return make_error(EINVAL, "own_pieces has {} elements, expected at most {}",
-                      request.own_pieces.size(), kMaxOwnPieces);
+                      request.timing.own_pieces.size(), kMaxOwnPieces);
   }
   if (request.accepts_equal_bytes) {
     if (!request.capability.can_compare)
@@ -130,7 +125,7 @@ Status WriteService::handle_write(const std::shared_ptr<Session>& session, Frame
   }
   LDFS_RETURN_IF_ERROR(
       context_.recovery.get_files().record_file(request.capability, request.group));
-  const std::optional<ServerTime> start = request.max_start_time;
+  const std::optional<ServerTime> start = request.timing.max_start_time;
   const TimePoint max_start_time = start && start->boot_id == context_.self.boot_id
                                        ? TimePoint(std::max(start->time, Duration::zero()))
                                        : TimePoint::max();
@@ -168,7 +163,7 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
   } else if (groups_.is_primary(attempt.request.group)) {
     reply.fences = {{attempt.request.group, get_fence(attempt.request.group)}};
   }
-  if (const auto time = attempt.request.fence_time;
+  if (const auto time = attempt.request.timing.fence_time;
       time && time->boot_id == context_.self.boot_id) {
     reply.requested_fences = list_fences();
     for (auto& [group, fence] : reply.requested_fences) {

@@ -19,10 +19,6 @@ check::Operation add_description(const ClientFile& file, check::Operation operat
 
 }  // namespace
 
-std::string_view get_route_name(PayloadRoute route) {
-  return route == PayloadRoute::kForward ? "Forward" : "Direct";
-}
-
 std::string make_content(uint64_t tag, ByteRange range) {
   std::string bytes(range.size(), '\0');
   check::fill_content(tag, range.begin, bytes);

@@ -8,9 +8,6 @@
 
 namespace ldfs {
 
-inline constexpr std::array kPayloadRoutes{PayloadRoute::kForward, PayloadRoute::kDirect};
-
-std::string_view get_route_name(PayloadRoute route);
 // Returns the bytes that the write `tag` stores in `range`.
 std::string make_content(uint64_t tag, ByteRange range);
 

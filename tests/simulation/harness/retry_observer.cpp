@@ -53,7 +53,7 @@ class RetryObserver {
     const auto [first_attempt, is_first] =
         first_attempt_times_.try_emplace({pattern, request->range.begin}, now);
     unanswered_pieces_[{message.flow.get_reverse().get_id(), message.request_id}] = {
-        pattern, {request->range, now - request->elapsed + kMaxTimelyDelay}};
+        pattern, {request->range, now - request->timing.elapsed + kMaxTimelyDelay}};
     if (is_first) return;
     for (const auto [start, end] : failovers_[request->group]) {
       if (start < first_attempt->second) continue;

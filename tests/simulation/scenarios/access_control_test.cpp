@@ -12,7 +12,7 @@ namespace {
 
 testing::Matcher<int> is_denied() { return testing::AnyOf(EACCES, EPERM); }
 
-class AccessControlTest : public RouteScenario {
+class AccessControlTest : public Scenario {
  protected:
   static constexpr const char* kPrivatePath = "/private";
 
@@ -65,9 +65,8 @@ class AccessControlTest : public RouteScenario {
   ClientFile file_;
   std::string content_;
 };
-LDFS_INSTANTIATE_ROUTES(AccessControlTest);
 
-TEST_P(AccessControlTest, OtherUserCannotOpenOrUseTheOwnersCapability) {
+TEST_F(AccessControlTest, OtherUserCannotOpenOrUseTheOwnersCapability) {
   EXPECT_EQ(get_errno(open_private_file(other_credential_, {.can_read = true}).status()), EACCES);
   EXPECT_EQ(get_errno(open_private_file(other_credential_, {.can_write = true}).status()), EACCES);
   EXPECT_EQ(send_read(owner_credential_, file_.get_capability()), 0);
@@ -75,7 +74,7 @@ TEST_P(AccessControlTest, OtherUserCannotOpenOrUseTheOwnersCapability) {
   EXPECT_EQ(send_truncate(other_credential_, file_.get_capability()), EACCES);
 }
 
-TEST_P(AccessControlTest, ReadCapabilityDoesNotAllowWrites) {
+TEST_F(AccessControlTest, ReadCapabilityDoesNotAllowWrites) {
   Capability capability =
       open_private_file(owner_credential_, {.can_read = true})->get_capability();
   EXPECT_EQ(send_truncate(owner_credential_, capability), EACCES);
@@ -83,7 +82,7 @@ TEST_P(AccessControlTest, ReadCapabilityDoesNotAllowWrites) {
   EXPECT_EQ(send_truncate(owner_credential_, capability), EACCES);
 }
 
-TEST_P(AccessControlTest, InvalidCredentialsAreRefused) {
+TEST_F(AccessControlTest, InvalidCredentialsAreRefused) {
   Credential edited = other_credential_;
   edited.identity = owner_credential_.identity;
   const Credential foreign = issue_credential({.cluster_id = 47}, owner_credential_.identity);
@@ -94,7 +93,7 @@ TEST_P(AccessControlTest, InvalidCredentialsAreRefused) {
   }
 }
 
-TEST_P(AccessControlTest, ClientCredentialsCannotActAsServer) {
+TEST_F(AccessControlTest, ClientCredentialsCannotActAsServer) {
   const ServerNode& server = find_member(0);
   const ManagerNode& manager = cluster_->get_managers().front();
   const GroupEntry group = load_group();
@@ -113,52 +112,9 @@ TEST_P(AccessControlTest, ClientCredentialsCannotActAsServer) {
   EXPECT_THAT(call_node(manager, other_credential_, drain), is_denied());
 }
 
-class StagedPayloadTest : public Scenario {
- protected:
-  StagedPayloadTest() : Scenario(PayloadRoute::kDirect) {}
-
-  void SetUp() override {
-    start_cluster();
-    file_ = open_file();
-    write_range(file_);
-  }
-
-  ClientFile file_;
-};
-
-// K50. The correct result is that the other client's write takes a few milliseconds.
-TEST_F(StagedPayloadTest, KnownFailureWithheldPayloadDelaysOtherWriters) {
-  const ClientFile other_file = open_file();
-  EXPECT_EQ(wait_for_result(start_write(other_file, kNeighborRange, 50ms)), 0);
-  const HeldMessages& payload =
-      proxy_->hold_messages({.type = MessageType::kStagePayload, .source = file_.client});
-  const Mutation write = start_write(file_);
-  wait_until_held(payload);
-  run_for(10ms);
-  const Duration start_time = get_simulator().now();
-  write_range(other_file, kNeighborRange);
-  EXPECT_GT(get_simulator().now() - start_time, 150ms);
-  EXPECT_EQ(wait_for_result(write), 0);
-}
-
-TEST_F(StagedPayloadTest, BackupIgnoresAnotherPayloadWithTheSameChecksum) {
-  proxy_->add_observer({.type = MessageType::kStagePayload}, [](ObservedMessage& message) {
-    // Adding the generator polynomial to a message preserves its CRC32C.
-    constexpr std::string_view kPolynomial = "\xf1\x76\xec\x05\x01";
-    char* next = message.body.data() + (message.body.size() / 2);
-    for (const char byte : kPolynomial) *next++ ^= byte;
-  });
-  const std::string content = make_content(write_range(file_).tag, kRange);
-  EXPECT_EQ(read_range(file_).value(), content);
-  ServerNode& primary = find_member(0);
-  primary.kill();
-  wait_for_failover(primary);
-  EXPECT_EQ(read_range(file_).value(), content);
-}
-
 class CredentialQuotaTest : public Scenario {
  protected:
-  CredentialQuotaTest() : Scenario(PayloadRoute::kForward) {
+  CredentialQuotaTest() {
     options_.server.max_client_connections = 40;
     options_.manager.max_client_connections = 40;
     options_.manager.lease_limits = {.lease_count = 8, .open_file_count = 16, .lock_count = 8};
@@ -314,7 +270,7 @@ TEST_F(CredentialQuotaTest, OneCredentialLeavesTunnelsToOthers) {
   EXPECT_EQ(count_successes(relay, greedy, OpenRelayRequest{1}, 10), 6);
 }
 
-TEST_P(AccessControlTest, ComparisonWithStoredBytesNeedsReadPermission) {
+TEST_F(AccessControlTest, ComparisonWithStoredBytesNeedsReadPermission) {
   for (const uint32_t mode : {0622U, 0666U}) {
     const Location location{fmt::format("/mode-{:o}", mode)};
     const auto open_for_writing = [&](const Credential& credential) {

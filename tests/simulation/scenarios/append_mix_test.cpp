@@ -37,7 +37,7 @@ Task<Status> run_call(ClientFile file, std::shared_ptr<MixedCall> call) {
 
 class AppendMixTest : public testing::WithParamInterface<int>, public Scenario {
  protected:
-  AppendMixTest() : Scenario(PayloadRoute::kForward), random_(GetParam()) {
+  AppendMixTest() : random_(GetParam()) {
     check_options_.reset();  // The calls are not recorded.
   }
 

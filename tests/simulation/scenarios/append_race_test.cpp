@@ -37,7 +37,7 @@ Task<Status> append_records(ClientFile file, char first_byte, int count) {
   co_return OkStatus();
 }
 
-class AppendRaceTest : public RouteScenario {
+class AppendRaceTest : public Scenario {
  protected:
   void SetUp() override {
     check_options_.reset();  // The appends are not recorded.
@@ -148,9 +148,8 @@ class AppendRaceTest : public RouteScenario {
   ClientFile other_;
   uint64_t size_ = kStripeSize;  // The end of the file's last stripe.
 };
-LDFS_INSTANTIATE_ROUTES(AppendRaceTest);
 
-TEST_P(AppendRaceTest, PieceOfADeadWriterReplacesNoPartOfALaterAppend) {
+TEST_F(AppendRaceTest, PieceOfADeadWriterReplacesNoPartOfALaterAppend) {
   HeldMessages& piece = hold_data(other_, kStripeSize);
   start_write(other_, {kStripeSize, kStripeSize + 100});
   wait_until_held(piece);
@@ -165,7 +164,7 @@ TEST_P(AppendRaceTest, PieceOfADeadWriterReplacesNoPartOfALaterAppend) {
   EXPECT_EQ(read_runs(), "15884*o 1000*a");
 }
 
-TEST_P(AppendRaceTest, ExtensionCutsNoDelayedAppend) {
+TEST_F(AppendRaceTest, ExtensionCutsNoDelayedAppend) {
   HeldMessages& record = hold_data(writer_, kStripeSize - kPartSize);
   const Mutation append = start_append(writer_, 'a');
   wait_until_held(record);
@@ -175,7 +174,7 @@ TEST_P(AppendRaceTest, ExtensionCutsNoDelayedAppend) {
   EXPECT_EQ(read_runs(), "15884*o 1000*a");
 }
 
-TEST_P(AppendRaceTest, DelayedAppendFollowsTheAppendAfterAnExtension) {
+TEST_F(AppendRaceTest, DelayedAppendFollowsTheAppendAfterAnExtension) {
   HeldMessages& record = hold_data(writer_, kStripeSize - kPartSize);
   const Mutation append = start_append(writer_, 'a');
   wait_until_held(record);
@@ -186,7 +185,7 @@ TEST_P(AppendRaceTest, DelayedAppendFollowsTheAppendAfterAnExtension) {
   EXPECT_EQ(read_runs(), "15884*o 600*0 10*b 1000*a");
 }
 
-TEST_P(AppendRaceTest, OverhangOfADeadWriterIsMergedAroundALaterWrite) {
+TEST_F(AppendRaceTest, OverhangOfADeadWriterIsMergedAroundALaterWrite) {
   kill_writer_before_its_copy();
   require_ok(get_simulator().run_task(
       get_other_client().write(other_.handle, "ww", kStripeSize + 100, {})));
@@ -194,13 +193,13 @@ TEST_P(AppendRaceTest, OverhangOfADeadWriterIsMergedAroundALaterWrite) {
   EXPECT_EQ(read_runs(), "15884*o 600*a 2*w 398*a 10*b");
 }
 
-TEST_P(AppendRaceTest, ExtendingTruncateKeepsTheRecordOfADeadWriterWhole) {
+TEST_F(AppendRaceTest, ExtendingTruncateKeepsTheRecordOfADeadWriterWhole) {
   kill_writer_before_its_copy();
   EXPECT_EQ(wait_for_result(start_truncate(other_, kStripeSize + 700, kTimeout)), 0);
   EXPECT_EQ(read_runs(), "15884*o 1000*a 200*0");
 }
 
-TEST_P(AppendRaceTest, TruncateCopiesTheOverhangOfADeadWriterOverNoLaterWrite) {
+TEST_F(AppendRaceTest, TruncateCopiesTheOverhangOfADeadWriterOverNoLaterWrite) {
   kill_writer_before_its_copy();
   require_ok(
       get_simulator().run_task(get_other_client().write(other_.handle, "ww", kStripeSize, {})));
@@ -208,12 +207,12 @@ TEST_P(AppendRaceTest, TruncateCopiesTheOverhangOfADeadWriterOverNoLaterWrite) {
   EXPECT_EQ(read_runs(), "15884*o 500*a 2*w 498*a 200*0");
 }
 
-TEST_P(AppendRaceTest, TruncateIntoTheLastStripeSucceeds) {
+TEST_F(AppendRaceTest, TruncateIntoTheLastStripeSucceeds) {
   for (const uint64_t size : {kMaxFileSize - kStripeSize - 100, kMaxFileSize - 100})
     EXPECT_EQ(wait_for_result(start_truncate(other_, size, kTimeout)), 0);
 }
 
-TEST_P(AppendRaceTest, ExtensionFailsNoLateWriteButHidesNoYoungerTruncate) {
+TEST_F(AppendRaceTest, ExtensionFailsNoLateWriteButHidesNoYoungerTruncate) {
   for (const bool truncates : {false, true}) {
     HeldMessages& attempt = hold_data(writer_, kStripeSize - 100);
     const Mutation write = start_write(writer_, {kStripeSize - 100, kStripeSize});
@@ -229,29 +228,29 @@ TEST_P(AppendRaceTest, ExtensionFailsNoLateWriteButHidesNoYoungerTruncate) {
   }
 }
 
-TEST_P(AppendRaceTest, ExtensionKeepsTheRecordOfADeadWriterWhole) {
+TEST_F(AppendRaceTest, ExtensionKeepsTheRecordOfADeadWriterWhole) {
   kill_writer_before_its_copy();
   extend_file(kStripeSize + 700);
   EXPECT_EQ(read_runs(), "15884*o 1000*a 200*0");
 }
 
-TEST_P(AppendRaceTest, CrossingAppendWaitsForAPartlyAppliedTruncate) {
+TEST_F(AppendRaceTest, CrossingAppendWaitsForAPartlyAppliedTruncate) {
   append_during_truncate();
   EXPECT_THAT(read_runs(), testing::AnyOf("", "1000*a"));
 }
 
-TEST_P(AppendRaceTest, AppendAtAStripeBoundaryWaitsForAPartlyAppliedTruncate) {
+TEST_F(AppendRaceTest, AppendAtAStripeBoundaryWaitsForAPartlyAppliedTruncate) {
   ASSERT_EQ(wait_for_result(start_append(writer_, 'o', kPartSize)), 0);
   append_during_truncate();
   EXPECT_THAT(read_runs(), testing::AnyOf("", "1000*a"));
 }
 
-TEST_P(AppendRaceTest, TruncateThatIsPausedFor30SecondsFailsBehindAnAppend) {
+TEST_F(AppendRaceTest, TruncateThatIsPausedFor30SecondsFailsBehindAnAppend) {
   EXPECT_EQ(append_during_paused_truncate(30s, [] {}), ESTALE);
   EXPECT_THAT(read_runs(), testing::EndsWith("*o 1000*a"));
 }
 
-TEST_P(AppendRaceTest, TruncateLeavesNoHoleAfterAChangeOfPrimary) {
+TEST_F(AppendRaceTest, TruncateLeavesNoHoleAfterAChangeOfPrimary) {
   const auto hand_over = [&] {
     const ServerNode* primary = &find_primary_at(size_);
     const SetServerModeRequest drain{primary->get_name(), ServerMode::kDraining};
@@ -262,31 +261,31 @@ TEST_P(AppendRaceTest, TruncateLeavesNoHoleAfterAChangeOfPrimary) {
   EXPECT_EQ(read_runs(), "1000*a");
 }
 
-TEST_P(AppendRaceTest, TruncateLeavesNoHoleAfterALostConnection) {
+TEST_F(AppendRaceTest, TruncateLeavesNoHoleAfterALostConnection) {
   EXPECT_EQ(append_during_paused_truncate(200ms, [&] { disconnect_from_last_primary(); }), 0);
   EXPECT_EQ(read_runs(), "1000*a");
 }
 
-TEST_P(AppendRaceTest, TruncateFailsIfAnAppendHasUsedTheOldSize) {
+TEST_F(AppendRaceTest, TruncateFailsIfAnAppendHasUsedTheOldSize) {
   EXPECT_EQ(append_during_paused_truncate(3s, [&] { disconnect_from_last_primary(); }), ESTALE);
   EXPECT_THAT(read_runs(), testing::EndsWith("*o 1000*a"));
 }
 
 // An expected failure (N22). The correct result is all the old bytes before the record, or none.
-TEST_P(AppendRaceTest, KnownFailureFailedTruncateLeavesAHoleBeforeLaterAppends) {
+TEST_F(AppendRaceTest, KnownFailureFailedTruncateLeavesAHoleBeforeLaterAppends) {
   ASSERT_EQ(wait_for_result(start_append(writer_, 'o', size_t{20} * kStripeSize)), 0);
   size_ += uint64_t{20} * kStripeSize;
   EXPECT_EQ(append_during_paused_truncate(3s, [&] { disconnect_from_last_primary(); }), ESTALE);
   EXPECT_THAT(read_runs(), testing::HasSubstr("*0 "));
 }
 
-TEST_P(AppendRaceTest, WriteFarPastTheEndKeepsTheRecordOfADeadWriterWhole) {
+TEST_F(AppendRaceTest, WriteFarPastTheEndKeepsTheRecordOfADeadWriterWhole) {
   kill_writer_before_its_copy();
   write_range(other_, get_far_range());
   EXPECT_EQ(read_runs_of_first_records(), "15884*o 1000*a");
 }
 
-TEST_P(AppendRaceTest, WriteFarPastTheEndKeepsAnUncommittedRecordWhole) {
+TEST_F(AppendRaceTest, WriteFarPastTheEndKeepsAnUncommittedRecordWhole) {
   HeldMessages& record = hold_data(writer_, kStripeSize - kPartSize);
   start_append(writer_, 'a');
   wait_until_held(record);
@@ -301,7 +300,7 @@ TEST_P(AppendRaceTest, WriteFarPastTheEndKeepsAnUncommittedRecordWhole) {
   EXPECT_EQ(read_runs_of_first_records(), "15884*o 1000*a");
 }
 
-TEST_P(AppendRaceTest, SecondDeadWriterKeepsTheRecordOfTheFirstWhole) {
+TEST_F(AppendRaceTest, SecondDeadWriterKeepsTheRecordOfTheFirstWhole) {
   kill_writer_before_its_copy();
   const HeldMessages& copy = hold_data(other_, kStripeSize);
   start_write(other_, get_far_range());
@@ -311,20 +310,20 @@ TEST_P(AppendRaceTest, SecondDeadWriterKeepsTheRecordOfTheFirstWhole) {
   EXPECT_EQ(read_runs_of_first_records(), "15884*o 1000*a");
 }
 
-TEST_P(AppendRaceTest, DeadTruncateKeepsTheRecordOfADeadWriterWhole) {
+TEST_F(AppendRaceTest, DeadTruncateKeepsTheRecordOfADeadWriterWhole) {
   kill_writer_before_its_copy();
   kill_truncate_after_its_tombstones(kStripeSize + 700);
   EXPECT_EQ(wait_for_result(start_append(open_file(), 'b', 10)), 0);
   EXPECT_EQ(read_runs(), "15884*o 1000*a 200*0 10*b");
 }
 
-TEST_P(AppendRaceTest, DeadTruncateInsideTheRecordOfADeadWriterLeavesNoHole) {
+TEST_F(AppendRaceTest, DeadTruncateInsideTheRecordOfADeadWriterLeavesNoHole) {
   kill_writer_before_its_copy();
   kill_truncate_after_its_tombstones(kStripeSize + 100);
   EXPECT_EQ(read_runs(), "15884*o 600*a");
 }
 
-TEST_P(AppendRaceTest, DelayedTruncateDoesNotConflictWithItsCopyOfAnOverhang) {
+TEST_F(AppendRaceTest, DelayedTruncateDoesNotConflictWithItsCopyOfAnOverhang) {
   kill_writer_before_its_copy();
   HeldMessages& copy = hold_data(other_, kStripeSize);
   const Mutation truncate = start_truncate(other_, kStripeSize + 100, kTimeout);
@@ -338,7 +337,7 @@ TEST_P(AppendRaceTest, DelayedTruncateDoesNotConflictWithItsCopyOfAnOverhang) {
 }
 
 // An expected failure (N23). The correct result has the whole record.
-TEST_P(AppendRaceTest, KnownFailureDeadTruncateLeavesTheRecordOfAConcurrentDeadWriterPartial) {
+TEST_F(AppendRaceTest, KnownFailureDeadTruncateLeavesTheRecordOfAConcurrentDeadWriterPartial) {
   HeldMessages& reply = proxy_->hold_messages(
       {.type = MessageType::kGetSize, .is_reply = true, .destination = other_.client});
   start_truncate(other_, kStripeSize + 700, kTimeout);
@@ -355,7 +354,7 @@ TEST_P(AppendRaceTest, KnownFailureDeadTruncateLeavesTheRecordOfAConcurrentDeadW
   EXPECT_EQ(read_runs_of_first_records(), "15884*o 500*a 500*0");
 }
 
-TEST_P(AppendRaceTest, LongWriteDoesNotConflictWithItsCopyOfAnOverhang) {
+TEST_F(AppendRaceTest, LongWriteDoesNotConflictWithItsCopyOfAnOverhang) {
   // The first pieces of a write need no grant.
   ASSERT_EQ(wait_for_result(start_append(writer_, 'o', size_t{100} * kStripeSize)), 0);
   size_ += uint64_t{100} * kStripeSize;
@@ -376,7 +375,7 @@ TEST_P(AppendRaceTest, LongWriteDoesNotConflictWithItsCopyOfAnOverhang) {
   EXPECT_TRUE(is_stored(write));
 }
 
-TEST_P(AppendRaceTest, PausedWriteReplacesNoOverhangOfAYoungerAppend) {
+TEST_F(AppendRaceTest, PausedWriteReplacesNoOverhangOfAYoungerAppend) {
   HeldMessages& piece = hold_data(other_, kStripeSize);
   const Mutation write = start_write(other_, {kStripeSize, kStripeSize + 100});
   wait_until_held(piece);
@@ -390,7 +389,7 @@ TEST_P(AppendRaceTest, PausedWriteReplacesNoOverhangOfAYoungerAppend) {
   EXPECT_EQ(read_runs(), "15884*o 1000*a");
 }
 
-TEST_P(AppendRaceTest, TruncateFailsIfAnAppendHasUsedTheOldSizeOfASparseFile) {
+TEST_F(AppendRaceTest, TruncateFailsIfAnAppendHasUsedTheOldSizeOfASparseFile) {
   ASSERT_EQ(wait_for_result(start_truncate(writer_, 0, kTimeout)), 0);
   while (&find_primary_at(size_ - 1) == &find_primary_at(size_)) size_ += kStripeSize;
   ASSERT_EQ(wait_for_result(start_truncate(writer_, size_, kTimeout)), 0);
@@ -398,7 +397,7 @@ TEST_P(AppendRaceTest, TruncateFailsIfAnAppendHasUsedTheOldSizeOfASparseFile) {
 }
 
 // An expected failure (K45). An append should not wait for truncates that start after it.
-TEST_P(AppendRaceTest, KnownFailureContinuousTruncatesStarveAnAppend) {
+TEST_F(AppendRaceTest, KnownFailureContinuousTruncatesStarveAnAppend) {
   other_.client->get_host().set_extra_latency(50ms);
   std::optional<Mutation> append;
   for (int count = 0; count < 50; ++count) {
@@ -409,7 +408,7 @@ TEST_P(AppendRaceTest, KnownFailureContinuousTruncatesStarveAnAppend) {
   EXPECT_EQ(wait_for_result(append.value()), ETIMEDOUT);
 }
 
-TEST_P(AppendRaceTest, EqualTruncatesThatKeepAnOverhangDoNotConflict) {
+TEST_F(AppendRaceTest, EqualTruncatesThatKeepAnOverhangDoNotConflict) {
   kill_writer_before_its_copy();
   const Mutation truncate = start_truncate(other_, kStripeSize + 100, kTimeout);
   other_.client->pause();
@@ -421,7 +420,7 @@ TEST_P(AppendRaceTest, EqualTruncatesThatKeepAnOverhangDoNotConflict) {
   EXPECT_EQ(read_runs(), "15884*o 600*a 10*b");
 }
 
-TEST_P(AppendRaceTest, CorruptReplyWithAnOverhangIsRequestedAgain) {
+TEST_F(AppendRaceTest, CorruptReplyWithAnOverhangIsRequestedAgain) {
   bool is_corrupted = false;
   proxy_->add_observer({.type = MessageType::kReadOverhang, .is_reply = true},
                        [&](ObservedMessage& message) {
@@ -436,7 +435,7 @@ TEST_P(AppendRaceTest, CorruptReplyWithAnOverhangIsRequestedAgain) {
 }
 
 // An expected failure (N290). The record should precede both writes, or follow the far one.
-TEST_P(AppendRaceTest, KnownFailureDelayedAppendFollowsOnlyTheLaterOfTwoWrites) {
+TEST_F(AppendRaceTest, KnownFailureDelayedAppendFollowsOnlyTheLaterOfTwoWrites) {
   HeldMessages& record = hold_data(writer_, kStripeSize - kPartSize);
   const Mutation append = start_append(writer_, 'a', 10);
   wait_until_held(record);
@@ -448,7 +447,7 @@ TEST_P(AppendRaceTest, KnownFailureDelayedAppendFollowsOnlyTheLaterOfTwoWrites) 
 }
 
 // An expected failure (N276). The truncate is overtaken, so it should fail without an effect.
-TEST_P(AppendRaceTest, KnownFailurePausedTruncateExtendsARewrittenFile) {
+TEST_F(AppendRaceTest, KnownFailurePausedTruncateExtendsARewrittenFile) {
   const Mutation truncate = start_truncate(other_, kStripeSize + 10, kTimeout);
   other_.client->pause();
   run_for(2s);
@@ -459,7 +458,7 @@ TEST_P(AppendRaceTest, KnownFailurePausedTruncateExtendsARewrittenFile) {
   EXPECT_EQ(read_runs(), "10*a 16384*0");
 }
 
-TEST_P(AppendRaceTest, TruncateFailsIfAnOlderOverhangIsCopiedPastIt) {
+TEST_F(AppendRaceTest, TruncateFailsIfAnOlderOverhangIsCopiedPastIt) {
   const uint64_t offset = kill_writer_before_its_copy_to_another_server();
   run_for(1s);
   group_ = locate_group(writer_.get_layout(), offset - 1);
@@ -486,7 +485,7 @@ TEST_P(AppendRaceTest, TruncateFailsIfAnOlderOverhangIsCopiedPastIt) {
 }
 
 // An expected failure (N236). The correct result has only the first 500 bytes of the record.
-TEST_P(AppendRaceTest, KnownFailureDeadTruncateBringsBackAReplacedOverhang) {
+TEST_F(AppendRaceTest, KnownFailureDeadTruncateBringsBackAReplacedOverhang) {
   MessageFilter filter = match_attempts(writer_);
   filter.predicate = [](const ObservedMessage& message) {
     return message.decode_body<WriteRequest>().range == ByteRange{kStripeSize, kMaxFileSize};
@@ -508,7 +507,7 @@ TEST_P(AppendRaceTest, KnownFailureDeadTruncateBringsBackAReplacedOverhang) {
   EXPECT_EQ(read_runs(), "15884*o 1000*a 10*b");
 }
 
-TEST_P(AppendRaceTest, TruncateFailsIfAWriteAtTheEndHasUsedTheOldSize) {
+TEST_F(AppendRaceTest, TruncateFailsIfAWriteAtTheEndHasUsedTheOldSize) {
   const std::string bytes(10, 'w');
   const auto write_at_end = [&] {
     disconnect_from_last_primary();
@@ -521,7 +520,7 @@ TEST_P(AppendRaceTest, TruncateFailsIfAWriteAtTheEndHasUsedTheOldSize) {
   EXPECT_THAT(read_runs(), testing::EndsWith("*o 10*w 1000*a"));
 }
 
-TEST_P(AppendRaceTest, WriteAtTheEndFillsOnlyHolesBelowABarrier) {
+TEST_F(AppendRaceTest, WriteAtTheEndFillsOnlyHolesBelowABarrier) {
   const auto write_at_end = [&](uint64_t offset) {
     return get_simulator()
         .run_task(
@@ -538,7 +537,7 @@ TEST_P(AppendRaceTest, WriteAtTheEndFillsOnlyHolesBelowABarrier) {
   EXPECT_EQ(read_runs(), "2*w 16381*0 1*o 2*w");
 }
 
-TEST_P(AppendRaceTest, DuplicateOfAFinishedTruncateDelaysNoAppend) {
+TEST_F(AppendRaceTest, DuplicateOfAFinishedTruncateDelaysNoAppend) {
   other_ = open_file();
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(other_));
   const Mutation truncate = start_truncate(other_, 0, kTimeout);
@@ -551,7 +550,7 @@ TEST_P(AppendRaceTest, DuplicateOfAFinishedTruncateDelaysNoAppend) {
   EXPECT_EQ(wait_for_result(start_append(writer_, 'a', 10, 500ms)), 0);
 }
 
-TEST_P(AppendRaceTest, OverhangOfATimedOutAppendReplacesNoLaterWrite) {
+TEST_F(AppendRaceTest, OverhangOfATimedOutAppendReplacesNoLaterWrite) {
   HeldMessages& copy = hold_data(writer_, kStripeSize);
   EXPECT_EQ(wait_for_result(start_append(writer_, 'a', 2 * kPartSize, 100ms)), ETIMEDOUT);
   require_ok(
@@ -562,7 +561,7 @@ TEST_P(AppendRaceTest, OverhangOfATimedOutAppendReplacesNoLaterWrite) {
   EXPECT_EQ(read_runs(), "15884*o 500*a 2*w 498*a 200*0 10*b");
 }
 
-TEST_P(AppendRaceTest, AppendWhoseCopyFindsNoSpaceIsCompletedLater) {
+TEST_F(AppendRaceTest, AppendWhoseCopyFindsNoSpaceIsCompletedLater) {
   constexpr size_t kLength = kStripeSize;
   HeldMessages& copy = hold_data(writer_, kStripeSize);
   const Mutation append = start_append(writer_, 'a', kLength, 10min);
@@ -593,7 +592,7 @@ TEST_P(AppendRaceTest, AppendWhoseCopyFindsNoSpaceIsCompletedLater) {
   EXPECT_EQ(read_runs(), "15884*o 16384*a 10*c");
 }
 
-TEST_P(AppendRaceTest, DelayedAppendReplacesNoWriteBelowAnExtension) {
+TEST_F(AppendRaceTest, DelayedAppendReplacesNoWriteBelowAnExtension) {
   HeldMessages& record = hold_data(writer_, kStripeSize - kPartSize);
   const Mutation append = start_append(writer_, 'a');
   wait_until_held(record);
@@ -605,7 +604,7 @@ TEST_P(AppendRaceTest, DelayedAppendReplacesNoWriteBelowAnExtension) {
   EXPECT_EQ(read_runs(), "15884*o 500*a 2*w 498*a 200*0");
 }
 
-TEST_P(AppendRaceTest, AppenderOfWholeStripesDoesNotBlockOthers) {
+TEST_F(AppendRaceTest, AppenderOfWholeStripesDoesNotBlockOthers) {
   ASSERT_EQ(wait_for_result(start_truncate(other_, 0, kTimeout)), 0);
   ASSERT_EQ(wait_for_result(start_append(writer_, 'a', kStripeSize)), 0);
   const Mutation append = start_append(other_, 'b', 9, 1s);
@@ -616,7 +615,7 @@ TEST_P(AppendRaceTest, AppenderOfWholeStripesDoesNotBlockOthers) {
   EXPECT_EQ(wait_for_result(append), 0);
 }
 
-TEST_P(AppendRaceTest, RandomTruncatesAndExtensionsCutNoRecord) {
+TEST_F(AppendRaceTest, RandomTruncatesAndExtensionsCutNoRecord) {
   constexpr int kRecordCount = 15;  // Of each appender in each round.
   const std::vector<ClientFile> files{writer_, open_file(), open_file(), open_file()};
   SeededRandom& random = get_simulator().get_random();
@@ -650,13 +649,13 @@ TEST_P(AppendRaceTest, RandomTruncatesAndExtensionsCutNoRecord) {
   }
 }
 
-TEST_P(AppendRaceTest, TimeoutAppliesToEachRecord) {
+TEST_F(AppendRaceTest, TimeoutAppliesToEachRecord) {
   const Duration start_time = get_simulator().now();
   EXPECT_EQ(wait_for_result(start_append(writer_, 'a', size_t{200} * kStripeSize, 100ms)), 0);
   EXPECT_GT(get_simulator().now() - start_time, 100ms);
 }
 
-TEST_P(AppendRaceTest, OutageDoesNotLengthenTheWaitForAnOverhang) {
+TEST_F(AppendRaceTest, OutageDoesNotLengthenTheWaitForAnOverhang) {
   kill_writer_before_its_copy();
   const Mutation append = start_append(other_, 'b', 10, 12s);
   other_.client->pause();
@@ -665,7 +664,7 @@ TEST_P(AppendRaceTest, OutageDoesNotLengthenTheWaitForAnOverhang) {
   EXPECT_EQ(wait_for_result(append), 0);
 }
 
-TEST_P(AppendRaceTest, AppendThatGetsEfbigChangesNothing) {
+TEST_F(AppendRaceTest, AppendThatGetsEfbigChangesNothing) {
   constexpr uint64_t kSize = kMaxAppendOffset - kStripeSize;
   ASSERT_EQ(wait_for_result(start_truncate(other_, kSize, kTimeout)), 0);
   EXPECT_EQ(wait_for_result(start_append(writer_, 'a', size_t{4} * kStripeSize)), EFBIG);

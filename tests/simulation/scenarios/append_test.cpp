@@ -6,7 +6,7 @@
 namespace ldfs {
 namespace {
 
-class AppendTest : public RouteScenario {
+class AppendTest : public Scenario {
  protected:
   static constexpr uint32_t kRecordSize = 1000;
   static constexpr uint32_t kFirstSize = kStripeSize - (kRecordSize / 2);
@@ -36,9 +36,8 @@ class AppendTest : public RouteScenario {
   ClientFile writer_;
   ClientFile other_;
 };
-LDFS_INSTANTIATE_ROUTES(AppendTest);
 
-TEST_P(AppendTest, ConcurrentRecordsOfUpToAStripeStayWhole) {
+TEST_F(AppendTest, ConcurrentRecordsOfUpToAStripeStayWhole) {
   std::vector<ClientFile> files;
   while (files.size() < 64) files.push_back(open_file());
   std::vector<Mutation> appends;
@@ -64,7 +63,7 @@ Task<Status> append_until(ClientFile file, Duration duration, Duration timeout) 
 }
 
 // In arrival order, an append would wait for about a tenth of its timeout.
-TEST_P(AppendTest, NoAppenderStarves) {
+TEST_F(AppendTest, NoAppenderStarves) {
   std::vector<ClientFile> files;
   while (files.size() < 48) files.push_back(open_file());
   check_options_.reset();  // The appends are not recorded.
@@ -95,7 +94,7 @@ Task<Status> record_append_order(ClientFile file, int append_count,
 }
 
 // K45. In arrival order, each other client could overtake an append at most once.
-TEST_P(AppendTest, KnownFailureAppendsAreNotServedInArrivalOrder) {
+TEST_F(AppendTest, KnownFailureAppendsAreNotServedInArrivalOrder) {
   std::vector<ClientFile> files;
   while (files.size() < 48) files.push_back(open_file());
   check_options_.reset();  // The appends are not recorded.
@@ -117,7 +116,7 @@ TEST_P(AppendTest, KnownFailureAppendsAreNotServedInArrivalOrder) {
   EXPECT_GT(max_overtaking_count, files.size());
 }
 
-TEST_P(AppendTest, NextAppendCompletesTheRecordOfADeadWriter) {
+TEST_F(AppendTest, NextAppendCompletesTheRecordOfADeadWriter) {
   append_record(writer_, kFirstSize);
   const HeldMessages& copies = hold_second_stripe();
   start_append(writer_);
@@ -141,7 +140,7 @@ TEST_P(AppendTest, NextAppendCompletesTheRecordOfADeadWriter) {
   EXPECT_EQ(read_log(), kFirstSize + (2 * kRecordSize));
 }
 
-TEST_P(AppendTest, PausedWriterSucceedsAfterAnotherHasCompletedItsRecord) {
+TEST_F(AppendTest, PausedWriterSucceedsAfterAnotherHasCompletedItsRecord) {
   append_record(writer_, kFirstSize);
   HeldMessages& copies = hold_second_stripe();
   const Mutation append = start_append(writer_);
@@ -154,7 +153,7 @@ TEST_P(AppendTest, PausedWriterSucceedsAfterAnotherHasCompletedItsRecord) {
   EXPECT_EQ(read_log(), kFirstSize + kRecordSize + (10 * kStripeSize));
 }
 
-TEST_P(AppendTest, ResendAfterALostReplyAppendsOnce) {
+TEST_F(AppendTest, ResendAfterALostReplyAppendsOnce) {
   append_record(writer_, kFirstSize);
   MessageFilter filter = match_write_replies(writer_);
   filter.predicate = [](const ObservedMessage& message) {
@@ -169,7 +168,7 @@ TEST_P(AppendTest, ResendAfterALostReplyAppendsOnce) {
   EXPECT_EQ(read_log(), kFirstSize + kRecordSize);
 }
 
-TEST_P(AppendTest, ResendAfterALostReplyReturnsTheEndOfItsOwnRecord) {
+TEST_F(AppendTest, ResendAfterALostReplyReturnsTheEndOfItsOwnRecord) {
   HeldMessages& attempts = proxy_->hold_messages(match_attempts(writer_));
   const HeldMessages& replies = proxy_->hold_messages(match_write_replies(writer_));
   const Mutation append = start_append(writer_);
@@ -185,7 +184,7 @@ TEST_P(AppendTest, ResendAfterALostReplyReturnsTheEndOfItsOwnRecord) {
   EXPECT_EQ(other_.client->get_last_append_end(), 777 + kRecordSize + 555);
 }
 
-TEST_P(AppendTest, AttemptThatArrivesAfterItsIdIsForgottenAppendsNothing) {
+TEST_F(AppendTest, AttemptThatArrivesAfterItsIdIsForgottenAppendsNothing) {
   HeldMessages& attempts = proxy_->hold_messages(match_attempts(writer_));
   const Mutation append = start_append(writer_);
   wait_until_held(attempts);
@@ -198,7 +197,7 @@ TEST_P(AppendTest, AttemptThatArrivesAfterItsIdIsForgottenAppendsNothing) {
   EXPECT_EQ(read_log(), 2 * kRecordSize);
 }
 
-TEST_P(AppendTest, AppendThatATruncateOvertakesLeavesNoHole) {
+TEST_F(AppendTest, AppendThatATruncateOvertakesLeavesNoHole) {
   check_options_.reset();  // The checker's logs are never truncated.
   append_record(writer_);
   HeldMessages& attempts = proxy_->hold_messages(match_attempts(writer_));
@@ -210,7 +209,7 @@ TEST_P(AppendTest, AppendThatATruncateOvertakesLeavesNoHole) {
   EXPECT_EQ(read_log(), kRecordSize);
 }
 
-TEST_P(AppendTest, EachWriteOfUpToAStripeOrdersItsPieces) {
+TEST_F(AppendTest, EachWriteOfUpToAStripeOrdersItsPieces) {
   write_range(writer_, {0, kFirstSize});
   for (const uint64_t gap_size : {0, 1}) {
     HeldMessages& second_piece = hold_second_stripe();

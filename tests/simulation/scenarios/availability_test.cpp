@@ -5,14 +5,13 @@
 namespace ldfs {
 namespace {
 
-class AvailabilityTest : public RouteScenario {
+class AvailabilityTest : public Scenario {
  protected:
   // Has a stripe in every group.
   static constexpr ByteRange kCheckpointRange{0, 16 * kStripeSize};
 };
-LDFS_INSTANTIATE_ROUTES(AvailabilityTest);
 
-TEST_P(AvailabilityTest, OpenFilesWorkWithAllManagersDown) {
+TEST_F(AvailabilityTest, OpenFilesWorkWithAllManagersDown) {
   options_.manager_count = 3;
   start_cluster();
   const ClientFile writer = open_file();
@@ -27,7 +26,7 @@ TEST_P(AvailabilityTest, OpenFilesWorkWithAllManagersDown) {
   EXPECT_EQ(get_simulator().run_task(reader.client->get_size(reader, kTimeout)).value(), 47);
 }
 
-TEST_P(AvailabilityTest, PoweredOffManagerDelaysRegistrationByOneShortTimeout) {
+TEST_F(AvailabilityTest, PoweredOffManagerDelaysRegistrationByOneShortTimeout) {
   options_.manager_count = 3;
   start_cluster();
   std::deque<ManagerNode>& managers = cluster_->get_managers();
@@ -47,7 +46,7 @@ TEST_P(AvailabilityTest, PoweredOffManagerDelaysRegistrationByOneShortTimeout) {
   }
 }
 
-TEST_P(AvailabilityTest, RestoreWorksAndRedundancyReturnsWithOneServerGone) {
+TEST_F(AvailabilityTest, RestoreWorksAndRedundancyReturnsWithOneServerGone) {
   options_.server_count = 4;
   start_cluster();
   const Mutation checkpoint = write_range(open_file(), kCheckpointRange);
@@ -61,7 +60,7 @@ TEST_P(AvailabilityTest, RestoreWorksAndRedundancyReturnsWithOneServerGone) {
   EXPECT_TRUE(is_stored(checkpoint));
 }
 
-TEST_P(AvailabilityTest, RestoreWorksWithoutSpareAndAfterLossOfTheSurvivor) {
+TEST_F(AvailabilityTest, RestoreWorksWithoutSpareAndAfterLossOfTheSurvivor) {
   options_.server_count = 2;
   start_cluster();
   ServerNode& absent = find_member(0);

@@ -5,7 +5,7 @@
 namespace ldfs {
 namespace {
 
-class BackupReadTest : public RouteScenario {
+class BackupReadTest : public Scenario {
  protected:
   void SetUp() override {
     start_cluster();
@@ -37,9 +37,8 @@ class BackupReadTest : public RouteScenario {
   ClientFile reader_;
   int backup_read_count_ = 0;
 };
-LDFS_INSTANTIATE_ROUTES(BackupReadTest);
 
-TEST_P(BackupReadTest, ReadsLeaveASlowPrimaryAndReturn) {
+TEST_F(BackupReadTest, ReadsLeaveASlowPrimaryAndReturn) {
   const auto count_backup_reads = [&] {
     for (int index = 0; index < 100; ++index)
       require_ok(read_range(reader_, {0, kStripeSize}).status());
@@ -53,7 +52,7 @@ TEST_P(BackupReadTest, ReadsLeaveASlowPrimaryAndReturn) {
 }
 
 // A refusal would suspend the client's reads from the backups of all groups.
-TEST_P(BackupReadTest, IncompleteSpareGetsNoReads) {
+TEST_F(BackupReadTest, IncompleteSpareGetsNoReads) {
   backup_->kill();
   wait_for_failover(*backup_);
   write_range(reader_);  // It learns the new route.
@@ -63,14 +62,14 @@ TEST_P(BackupReadTest, IncompleteSpareGetsNoReads) {
   EXPECT_EQ(get_probe_count("server.read_on_backup_refused"), 0);
 }
 
-TEST_P(BackupReadTest, BackupThatLacksTheCommitNoticeReturnsNoOldData) {
+TEST_F(BackupReadTest, BackupThatLacksTheCommitNoticeReturnsNoOldData) {
   proxy_->hold_messages({.type = MessageType::kCommit, .source = primary_}, SIZE_MAX);
   const Mutation write = write_range(writer_);
   repeat_until_backup_is_read(
       [&] { EXPECT_EQ(read_range(reader_).value(), make_content(write.tag, write.range)); });
 }
 
-TEST_P(BackupReadTest, ReplacedBackupReturnsNoOldData) {
+TEST_F(BackupReadTest, ReplacedBackupReturnsNoOldData) {
   cluster_->partition_nodes({backup_, reader_.client});
   wait_for_failover(*backup_);
   const Mutation write = write_range(writer_);

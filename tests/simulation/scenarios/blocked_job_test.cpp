@@ -10,7 +10,7 @@ class BlockedJobTest : public Scenario {
  protected:
   static constexpr uint64_t kListLength = 32;
 
-  BlockedJobTest() : Scenario(PayloadRoute::kForward) {
+  BlockedJobTest() {
     options_.server_count = 2;
     options_.server.store.capacity_bytes = 256 * kMiB;
     options_.server.min_grant_window_bytes = 64 * kKiB;

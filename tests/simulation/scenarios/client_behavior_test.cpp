@@ -7,8 +7,7 @@
 namespace ldfs {
 namespace {
 
-using ClientBehaviorTest = RouteScenario;
-LDFS_INSTANTIATE_ROUTES(ClientBehaviorTest);
+using ClientBehaviorTest = Scenario;
 
 struct ResultCounts {
   size_t success_count = 0;
@@ -25,7 +24,7 @@ Task<> write_repeatedly(ClientFile file, ByteRange range, Duration timeout, Dura
   }
 }
 
-TEST_P(ClientBehaviorTest, W11_ReadAtEndOfFileNeverReturnsZerosForAppend) {
+TEST_F(ClientBehaviorTest, W11_ReadAtEndOfFileNeverReturnsZerosForAppend) {
   start_cluster();
   const ClientFile writer = open_file();
   write_range(writer, kRange);
@@ -43,7 +42,7 @@ TEST_P(ClientBehaviorTest, W11_ReadAtEndOfFileNeverReturnsZerosForAppend) {
   EXPECT_THAT((*result)->value(), testing::AnyOf("", make_content(append.tag, append.range)));
 }
 
-TEST_P(ClientBehaviorTest, ReadAcrossTruncateNeverPadsToTheOldSize) {
+TEST_F(ClientBehaviorTest, ReadAcrossTruncateNeverPadsToTheOldSize) {
   options_.server_count = options_.manager.replicas = options_.manager.groups_per_server = 1;
   options_.client.call_window_bytes = 1;  // One piece at a time.
   start_cluster();
@@ -100,7 +99,7 @@ TEST_P(LateRemovalTest, W12_TimedOutRemovalKeepsReopenedFile) {
   EXPECT_TRUE(is_stored(write));
 }
 
-TEST_P(ClientBehaviorTest, W13_ContendingClientsAllMakeProgress) {
+TEST_F(ClientBehaviorTest, W13_ContendingClientsAllMakeProgress) {
   start_cluster();
   std::array<ResultCounts, 32> counts{};
   std::vector<ClientFile> files(counts.size());
@@ -128,7 +127,7 @@ TEST_P(ClientBehaviorTest, W13_ContendingClientsAllMakeProgress) {
 }
 
 // ClientNode overwrites each buffer on return, with bytes that the checker reports as corrupt.
-TEST_P(ClientBehaviorTest, W14_ReusedBufferIsNeverStored) {
+TEST_F(ClientBehaviorTest, W14_ReusedBufferIsNeverStored) {
   start_cluster();
   get_network().get_options().buffer_size = 4 * kKiB;  // Calls fail with their payload half sent.
   constexpr ByteRange kLargeRange{100, 3 * kStripeSize};
@@ -150,7 +149,7 @@ TEST_P(ClientBehaviorTest, W14_ReusedBufferIsNeverStored) {
   EXPECT_GT(counts.failure_count, 0);
 }
 
-TEST_P(ClientBehaviorTest, WriteOverUnavailableStripeFailsAndKeepsOtherBytes) {
+TEST_F(ClientBehaviorTest, WriteOverUnavailableStripeFailsAndKeepsOtherBytes) {
   options_.server_count = 6;
   start_cluster();
   const ClientFile file = open_file();
@@ -165,7 +164,7 @@ TEST_P(ClientBehaviorTest, WriteOverUnavailableStripeFailsAndKeepsOtherBytes) {
   EXPECT_TRUE(is_stored({original.tag, {kFailedRange.end, original.range.end}}));
 }
 
-TEST_P(ClientBehaviorTest, RecordsAcrossPageAndStripeBoundariesSurvivePowerLoss) {
+TEST_F(ClientBehaviorTest, RecordsAcrossPageAndStripeBoundariesSurvivePowerLoss) {
   start_cluster();
   const ClientFile file = open_file();
   std::vector<Mutation> writes;

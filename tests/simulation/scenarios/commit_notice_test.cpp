@@ -10,7 +10,7 @@ class CommitNoticeTest : public Scenario {
  protected:
   static constexpr ByteRange kFileRange{0, 256 * kStripeSize};
 
-  CommitNoticeTest() : Scenario(PayloadRoute::kForward) {
+  CommitNoticeTest() {
     options_.server.store = {.capacity_bytes = kGiB, .segment_bytes = 4 * kMiB};
     options_.server.min_grant_window_bytes = 64 * kKiB;
   }

@@ -11,16 +11,15 @@ namespace {
 constexpr Duration kRecoveryTime = 1400ms;
 
 // Call B starts after call A, and covers the same bytes.
-class DelayedWriteTest : public RouteScenario {
+class DelayedWriteTest : public Scenario {
  protected:
   void SetUp() override {
     check_options_ = check::CheckOptions{.has_failures = false};
     start_cluster();
   }
 };
-LDFS_INSTANTIATE_ROUTES(DelayedWriteTest);
 
-TEST_P(DelayedWriteTest, OvertakenAttemptKeepsItsConnectionUntilItIsDelayed) {
+TEST_F(DelayedWriteTest, OvertakenAttemptKeepsItsConnectionUntilItIsDelayed) {
   const ClientFile file_a = open_file();
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
   const Mutation a = start_write(file_a);
@@ -37,7 +36,7 @@ TEST_P(DelayedWriteTest, OvertakenAttemptKeepsItsConnectionUntilItIsDelayed) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(DelayedWriteTest, YoungerCallWaitsForADelayedResend) {
+TEST_F(DelayedWriteTest, YoungerCallWaitsForADelayedResend) {
   const ClientFile file_a = open_file();
   const ClientFile file_b = open_file();
   HeldMessages& attempts = proxy_->hold_messages(match_attempts(file_a), 2);
@@ -54,7 +53,7 @@ TEST_P(DelayedWriteTest, YoungerCallWaitsForADelayedResend) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(DelayedWriteTest, ReservationEndsWithItsClient) {
+TEST_F(DelayedWriteTest, ReservationEndsWithItsClient) {
   const ClientFile file_a = open_file();
   HeldMessages& attempts = proxy_->hold_messages(match_attempts(file_a), 2);
   start_write(file_a);
@@ -69,7 +68,7 @@ TEST_P(DelayedWriteTest, ReservationEndsWithItsClient) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(DelayedWriteTest, OverlappingCallsOfOneClientBothSucceed) {
+TEST_F(DelayedWriteTest, OverlappingCallsOfOneClientBothSucceed) {
   const ClientFile file = open_file();
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(file));
   const Mutation a = start_write(file);
@@ -82,7 +81,7 @@ TEST_P(DelayedWriteTest, OverlappingCallsOfOneClientBothSucceed) {
   EXPECT_EQ(wait_for_result(b), 0);
 }
 
-TEST_P(DelayedWriteTest, HandoverBetweenTheReservationAndTheResendFailsNoWrite) {
+TEST_F(DelayedWriteTest, HandoverBetweenTheReservationAndTheResendFailsNoWrite) {
   const ClientFile file_a = open_file();
   HeldMessages& attempts = proxy_->hold_messages(match_attempts(file_a), 2);
   const Mutation a = start_write(file_a);
@@ -96,7 +95,7 @@ TEST_P(DelayedWriteTest, HandoverBetweenTheReservationAndTheResendFailsNoWrite) 
   EXPECT_EQ(wait_for_result(a), 0);
 }
 
-TEST_P(DelayedWriteTest, ShortageOfReadMemoryClosesNoDelayedWritersConnection) {
+TEST_F(DelayedWriteTest, ShortageOfReadMemoryClosesNoDelayedWritersConnection) {
   for (ServerNode& server : cluster_->get_servers()) {
     server.get_options().read_memory_bytes = kKiB;
     server.restart();
@@ -137,7 +136,7 @@ TEST_P(DelayedWriteTest, ShortageOfReadMemoryClosesNoDelayedWritersConnection) {
   for (const auto& read : reads) wait_until("a read ends", [&] { return read->has_value(); });
 }
 
-TEST_P(DelayedWriteTest, StoppingServerWaitsUntilItsCloseReasonHasArrived) {
+TEST_F(DelayedWriteTest, StoppingServerWaitsUntilItsCloseReasonHasArrived) {
   get_network().get_options().discard_on_close_probability = 1;
   const ClientFile file_a = open_file();
   ServerNode& primary = find_member(0);
@@ -158,7 +157,7 @@ TEST_P(DelayedWriteTest, StoppingServerWaitsUntilItsCloseReasonHasArrived) {
 
 // Call B overtakes call A, whose delay is under the 500 ms in which it may still succeed. Each
 // known failure has a control without its trigger, and its correct result is that of the control.
-class ShortDelayTest : public RouteScenario {
+class ShortDelayTest : public Scenario {
  protected:
   void SetUp() override {
     start_cluster();
@@ -221,14 +220,13 @@ class ShortDelayTest : public RouteScenario {
   ClientFile file_a_;
   ClientFile file_b_;
 };
-LDFS_INSTANTIATE_ROUTES(ShortDelayTest);
 
-TEST_P(ShortDelayTest, OvertakenWriteSucceeds) {
+TEST_F(ShortDelayTest, OvertakenWriteSucceeds) {
   EXPECT_EQ(run_overtaken_write([&] { run_for(400ms); }), 0);
 }
 
 // K24.
-TEST_P(ShortDelayTest, KnownFailureShortSilenceOfThePrimaryFailsAnOvertakenWrite) {
+TEST_F(ShortDelayTest, KnownFailureShortSilenceOfThePrimaryFailsAnOvertakenWrite) {
   const ServerNode& primary = find_member(0);
   const auto silence_primary = [&] {
     for (const ManagerNode& manager : cluster_->get_managers())
@@ -244,7 +242,7 @@ TEST_P(ShortDelayTest, KnownFailureShortSilenceOfThePrimaryFailsAnOvertakenWrite
 }
 
 // K25.
-TEST_P(ShortDelayTest, KnownFailureTimeoutOfAnotherWriteFailsAnOvertakenWrite) {
+TEST_F(ShortDelayTest, KnownFailureTimeoutOfAnotherWriteFailsAnOvertakenWrite) {
   Mutation other_write;
   const auto time_out_other_write = [&] {
     other_write = start_write(file_a_, kNeighborRange, 100ms);
@@ -254,21 +252,20 @@ TEST_P(ShortDelayTest, KnownFailureTimeoutOfAnotherWriteFailsAnOvertakenWrite) {
   EXPECT_EQ(wait_for_result(other_write), ETIMEDOUT);
 }
 
-TEST_P(ShortDelayTest, ShortageOfReadMemoryFailsNoWriteOfAKnownWriter) {
+TEST_F(ShortDelayTest, ShortageOfReadMemoryFailsNoWriteOfAKnownWriter) {
   EXPECT_EQ(run_write_behind_stalled_reads(/*has_earlier_write=*/true), 0);
   EXPECT_EQ(get_probe_count("server.stalled_reader_closed"), 0);
 }
 
 // K26.
-TEST_P(ShortDelayTest, KnownFailureShortageOfReadMemoryFailsAWriteOfANewWriter) {
+TEST_F(ShortDelayTest, KnownFailureShortageOfReadMemoryFailsAWriteOfANewWriter) {
   EXPECT_EQ(run_write_behind_stalled_reads(/*has_earlier_write=*/false), ESTALE);
   EXPECT_GT(get_probe_count("server.stalled_reader_closed"), 0);
 }
 
-using BrokenLinkTest = RouteScenario;
-LDFS_INSTANTIATE_ROUTES(BrokenLinkTest);
+using BrokenLinkTest = Scenario;
 
-TEST_P(BrokenLinkTest, OvertakenWriteDoesNotBlockItsConnection) {
+TEST_F(BrokenLinkTest, OvertakenWriteDoesNotBlockItsConnection) {
   start_cluster();
   const ClientFile file_a = open_file();
   const ClientFile file_b = open_file();
@@ -361,7 +358,7 @@ TEST_F(TunnelTest, WriteIsLateOnceItsRelayHasFailedOver) {
 
 class RequestMemoryTest : public Scenario {
  protected:
-  RequestMemoryTest() : Scenario(PayloadRoute::kDirect) {
+  RequestMemoryTest() {
     check_options_ = check::CheckOptions{.has_failures = false};
     options_.server.request_memory_bytes = 8 * kKiB;
     options_.manager.groups_per_server = 4;
@@ -381,7 +378,7 @@ class RequestMemoryTest : public Scenario {
   }
 };
 
-// Staged payloads have no replies. Each waits for the memory of one write of another client.
+// Each write waits for the memory of one write of another client.
 TEST_F(RequestMemoryTest, SeriesOfShortWaitsFailsOnlyTheOvertakenWrite) {
   start_cluster();
   const ClientFile file_a = open_file();

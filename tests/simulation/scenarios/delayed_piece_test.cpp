@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kQueueTime = 700ms;
 
-class DelayedPieceTest : public RouteScenario {
+class DelayedPieceTest : public Scenario {
  protected:
   static constexpr ByteRange kLongRange{0, 100 * uint64_t{kStripeSize}};
 
@@ -107,9 +107,8 @@ class DelayedPieceTest : public RouteScenario {
   ClientFile file_a_;
   ClientFile file_b_;
 };
-LDFS_INSTANTIATE_ROUTES(DelayedPieceTest);
 
-TEST_P(DelayedPieceTest, SoleWriterOverwritesAnOldRecordBehindALongQueue) {
+TEST_F(DelayedPieceTest, SoleWriterOverwritesAnOldRecordBehindALongQueue) {
   write_range(file_b_);
   file_a_.client->pause();  // It does not learn the new fence.
   run_for(10s);
@@ -119,18 +118,18 @@ TEST_P(DelayedPieceTest, SoleWriterOverwritesAnOldRecordBehindALongQueue) {
   EXPECT_GT(get_probe_count("client.fence_raised"), 0);
 }
 
-TEST_P(DelayedPieceTest, SoleWriterDirectlyAfterATruncateSucceedsBehindALongQueue) {
+TEST_F(DelayedPieceTest, SoleWriterDirectlyAfterATruncateSucceedsBehindALongQueue) {
   ASSERT_EQ(wait_for_result(start_truncate(file_b_, 0, kTimeout)), 0);
   verify_overwrite_in_a_busy_group();
 }
 
-TEST_P(DelayedPieceTest, SoleWriterDirectlyAfterAWriteSucceedsBehindALongQueue) {
+TEST_F(DelayedPieceTest, SoleWriterDirectlyAfterAWriteSucceedsBehindALongQueue) {
   write_range(file_b_);
   verify_overwrite_in_a_busy_group();
   EXPECT_GT(get_probe_count("client.fence_raised_to_first_conflict"), 0);
 }
 
-TEST_P(DelayedPieceTest, ResendBehindAStandingQueueReplacesNoYoungerWrite) {
+TEST_F(DelayedPieceTest, ResendBehindAStandingQueueReplacesNoYoungerWrite) {
   file_a_.client->get_host().set_extra_latency(kQueueTime);
   const Mutation a = start_write(file_a_);
   run_for(kQueueTime / 2);
@@ -139,7 +138,7 @@ TEST_P(DelayedPieceTest, ResendBehindAStandingQueueReplacesNoYoungerWrite) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(DelayedPieceTest, OlderCallFromTheSameQueueFailsNoWrite) {
+TEST_F(DelayedPieceTest, OlderCallFromTheSameQueueFailsNoWrite) {
   for (const ClientFile& file : {file_a_, file_b_})
     file.client->get_host().set_extra_latency(kQueueTime);
   const Mutation a = start_write(file_a_);
@@ -150,7 +149,7 @@ TEST_P(DelayedPieceTest, OlderCallFromTheSameQueueFailsNoWrite) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(DelayedPieceTest, TicketOfAYoungerCallFailsNoWrite) {
+TEST_F(DelayedPieceTest, TicketOfAYoungerCallFailsNoWrite) {
   write_range(open_file());
   file_a_.client->get_host().set_extra_latency(kQueueTime);
   const Mutation a = start_write(file_a_);
@@ -166,7 +165,7 @@ TEST_P(DelayedPieceTest, TicketOfAYoungerCallFailsNoWrite) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(DelayedPieceTest, OvertakenRangeFailsNoOtherRangeOfItsPiece) {
+TEST_F(DelayedPieceTest, OvertakenRangeFailsNoOtherRangeOfItsPiece) {
   file_a_.client->get_host().set_extra_latency(kQueueTime);
   const auto list = file_a_.client->start_task(write_list(cluster_->get_recorder(), file_a_,
                                                           {{0, 100},
@@ -189,7 +188,7 @@ TEST_P(DelayedPieceTest, OvertakenRangeFailsNoOtherRangeOfItsPiece) {
   require_ok(read_range(file_b_, {0, 500}).status());  // For the check of the history.
 }
 
-TEST_P(DelayedPieceTest, SecondPieceOfAPausedRecordReplacesNoYoungerWrite) {
+TEST_F(DelayedPieceTest, SecondPieceOfAPausedRecordReplacesNoYoungerWrite) {
   HeldMessages& reply = proxy_->hold_messages(
       {.type = MessageType::kWrite, .is_reply = true, .destination = file_a_.client});
   const Mutation a = start_write(file_a_, {kStripeSize - 100, kStripeSize + 100});
@@ -203,7 +202,7 @@ TEST_P(DelayedPieceTest, SecondPieceOfAPausedRecordReplacesNoYoungerWrite) {
   EXPECT_EQ(wait_for_result(a), ESTALE);
 }
 
-TEST_P(DelayedPieceTest, TruncateThatWaitsForItsSizeQueryCutsNoYoungerWrite) {
+TEST_F(DelayedPieceTest, TruncateThatWaitsForItsSizeQueryCutsNoYoungerWrite) {
   const Mutation truncate = start_truncate(file_a_, kStripeSize + 1, kTimeout);
   file_a_.client->pause();
   run_for(2s);
@@ -214,7 +213,7 @@ TEST_P(DelayedPieceTest, TruncateThatWaitsForItsSizeQueryCutsNoYoungerWrite) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(DelayedPieceTest, SecondPieceCountsTheWaitOfTheFirstForItsPrimary) {
+TEST_F(DelayedPieceTest, SecondPieceCountsTheWaitOfTheFirstForItsPrimary) {
   const ByteRange record{kStripeSize - 100, kStripeSize + 100};
   run_for(61s);  // The first piece must confirm its idle connection.
   HeldMessages& query = proxy_->hold_messages(
@@ -232,7 +231,7 @@ TEST_P(DelayedPieceTest, SecondPieceCountsTheWaitOfTheFirstForItsPrimary) {
 }
 
 // An expected failure, which docs/guarantees.md describes. A fix must reverse the last two checks.
-TEST_P(DelayedPieceTest, KnownFailureResendWithinATicketsLifetimeReplacesAYoungerWrite) {
+TEST_F(DelayedPieceTest, KnownFailureResendWithinATicketsLifetimeReplacesAYoungerWrite) {
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
   const Mutation a = start_write(file_a_);
   wait_until_held(attempt);
@@ -243,17 +242,17 @@ TEST_P(DelayedPieceTest, KnownFailureResendWithinATicketsLifetimeReplacesAYounge
   EXPECT_TRUE(is_stored(a));
 }
 
-TEST_P(DelayedPieceTest, WritePausedInItsFenceQueryReplacesNoYoungerWrite) {
+TEST_F(DelayedPieceTest, WritePausedInItsFenceQueryReplacesNoYoungerWrite) {
   run_for(61s);  // The piece must confirm its idle connection.
   verify_pause_in_fence_query();
 }
 
-TEST_P(DelayedPieceTest, WritePausedOnANewConnectionReplacesNoYoungerWrite) {
+TEST_F(DelayedPieceTest, WritePausedOnANewConnectionReplacesNoYoungerWrite) {
   disconnect_from_primary(file_a_);
   verify_pause_in_fence_query();
 }
 
-TEST_P(DelayedPieceTest, RestartHidesNoYoungerWriteFromAFirstTransmission) {
+TEST_F(DelayedPieceTest, RestartHidesNoYoungerWriteFromAFirstTransmission) {
   check_options_ = check::CheckOptions{};
   for (const size_t restart_count : {1, 2}) {
     file_a_ = open_file();
@@ -273,7 +272,7 @@ TEST_P(DelayedPieceTest, RestartHidesNoYoungerWriteFromAFirstTransmission) {
   }
 }
 
-TEST_P(DelayedPieceTest, WriteThatCannotConnectReplacesNoYoungerWrite) {
+TEST_F(DelayedPieceTest, WriteThatCannotConnectReplacesNoYoungerWrite) {
   disconnect_from_primary(file_a_);
   for (const ServerNode& server : cluster_->get_servers())
     get_network().partition(file_a_.client->get_host(), server.get_host());
@@ -285,7 +284,7 @@ TEST_P(DelayedPieceTest, WriteThatCannotConnectReplacesNoYoungerWrite) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(DelayedPieceTest, WritePausedAfterARefusalReplacesNoYoungerWrite) {
+TEST_F(DelayedPieceTest, WritePausedAfterARefusalReplacesNoYoungerWrite) {
   ServerNode& primary = find_member(0);
   file_a_.client->pause();  // It keeps its routes.
   const SetServerModeRequest drain{primary.get_name(), ServerMode::kDraining};
@@ -299,7 +298,7 @@ TEST_P(DelayedPieceTest, WritePausedAfterARefusalReplacesNoYoungerWrite) {
   EXPECT_GT(get_probe_count("client.redirected"), 0);
 }
 
-TEST_P(DelayedPieceTest, PieceThatWaitsForAGrantReplacesNoYoungerWrite) {
+TEST_F(DelayedPieceTest, PieceThatWaitsForAGrantReplacesNoYoungerWrite) {
   HeldMessages& grant = proxy_->hold_messages(
       {.type = MessageType::kRequestGrant, .is_reply = true, .destination = file_a_.client});
   const Mutation a = start_write(file_a_, kLongRange);
@@ -307,7 +306,7 @@ TEST_P(DelayedPieceTest, PieceThatWaitsForAGrantReplacesNoYoungerWrite) {
   verify_pause(a, grant, {kLongRange.end - 100, kLongRange.end});
 }
 
-TEST_P(DelayedPieceTest, PieceOutsideTheWindowReplacesNoYoungerWrite) {
+TEST_F(DelayedPieceTest, PieceOutsideTheWindowReplacesNoYoungerWrite) {
   file_a_ = open_file_with_small_window();
   const Mutation a = start_write(file_a_, kLongRange);
   run_for(1s);
@@ -316,7 +315,7 @@ TEST_P(DelayedPieceTest, PieceOutsideTheWindowReplacesNoYoungerWrite) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(DelayedPieceTest, OverlappingListReplacesItsOwnRecordButNoYoungerWrite) {
+TEST_F(DelayedPieceTest, OverlappingListReplacesItsOwnRecordButNoYoungerWrite) {
   for (const ClientFile& younger_file : {file_b_, file_a_}) {
     file_a_.client->get_host().set_extra_latency(20ms);
     // Each repeated range is a run of its own, so the list takes 4 s.
@@ -336,7 +335,7 @@ TEST_P(DelayedPieceTest, OverlappingListReplacesItsOwnRecordButNoYoungerWrite) {
   }
 }
 
-TEST_P(DelayedPieceTest, ExtensionFailsNoPausedWriteDirectlyAfterATruncate) {
+TEST_F(DelayedPieceTest, ExtensionFailsNoPausedWriteDirectlyAfterATruncate) {
   check_options_.reset();  // The extension is not recorded.
   const auto other_file = get_simulator().run_task(
       file_b_.client->open_file({"/other"}, kTimeout, {.can_write = true, .creates = true}));
@@ -356,7 +355,7 @@ TEST_P(DelayedPieceTest, ExtensionFailsNoPausedWriteDirectlyAfterATruncate) {
   EXPECT_EQ(wait_for_result(a), 0);
 }
 
-TEST_P(DelayedPieceTest, RestartedPrimaryReportsNoConflictBeforeItHasTheAges) {
+TEST_F(DelayedPieceTest, RestartedPrimaryReportsNoConflictBeforeItHasTheAges) {
   check_options_ = check::CheckOptions{};
   HeldMessages& ages = proxy_->hold_messages({.type = MessageType::kFetchAges}, SIZE_MAX);
   proxy_->add_observer({.type = MessageType::kWrite}, [&](const ObservedMessage& message) {
@@ -366,7 +365,7 @@ TEST_P(DelayedPieceTest, RestartedPrimaryReportsNoConflictBeforeItHasTheAges) {
   EXPECT_EQ(run_paused_truncate(/*restarts_primary=*/true), 0);
 }
 
-TEST_P(DelayedPieceTest, LongCallsThatStartTogetherBothSucceed) {
+TEST_F(DelayedPieceTest, LongCallsThatStartTogetherBothSucceed) {
   file_a_ = open_file_with_small_window();
   const Mutation a = start_write(file_a_, kLongRange);
   run_for(300ms);
@@ -374,7 +373,7 @@ TEST_P(DelayedPieceTest, LongCallsThatStartTogetherBothSucceed) {
   EXPECT_EQ(wait_for_result(a), 0);
 }
 
-TEST_P(DelayedPieceTest, LongOverwriteWithOldFencesConflictsOnceOnEachShard) {
+TEST_F(DelayedPieceTest, LongOverwriteWithOldFencesConflictsOnceOnEachShard) {
   file_a_ = open_file_with_small_window();
   write_range(file_b_, kLongRange);
   write_range(file_a_, kLongRange);
@@ -382,7 +381,7 @@ TEST_P(DelayedPieceTest, LongOverwriteWithOldFencesConflictsOnceOnEachShard) {
             options_.server_count * options_.topology.shard_count);
 }
 
-TEST_P(DelayedPieceTest, FailoverFailsNoWriteDirectlyAfterATruncate) {
+TEST_F(DelayedPieceTest, FailoverFailsNoWriteDirectlyAfterATruncate) {
   check_options_ = check::CheckOptions{};
   for (const ByteRange range : {kRange, kLongRange}) {
     write_range(file_a_);
@@ -401,7 +400,7 @@ TEST_P(DelayedPieceTest, FailoverFailsNoWriteDirectlyAfterATruncate) {
 }
 
 // An expected failure (N16). After a younger write, the correct result is ESTALE.
-TEST_P(DelayedPieceTest, KnownFailureDelayedOpenTruncatesAYoungerWrite) {
+TEST_F(DelayedPieceTest, KnownFailureDelayedOpenTruncatesAYoungerWrite) {
   check_options_.reset();  // The truncate is not recorded.
   for (const bool has_younger_write : {false, true}) {
     for (ClientNode* client : {file_a_.client, &cluster_->add_client()}) {
@@ -421,9 +420,8 @@ class LongOverwriteTest : public DelayedPieceTest {
  protected:
   LongOverwriteTest() { options_.server.store.capacity_bytes = 128 * kMiB; }
 };
-LDFS_INSTANTIATE_ROUTES(LongOverwriteTest);
 
-TEST_P(LongOverwriteTest, FailoverFailsNoCallDirectlyAfterAnotherClientsWrite) {
+TEST_F(LongOverwriteTest, FailoverFailsNoCallDirectlyAfterAnotherClientsWrite) {
   check_options_ = check::CheckOptions{};
   write_range(file_b_);
   const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
@@ -437,7 +435,7 @@ TEST_P(LongOverwriteTest, FailoverFailsNoCallDirectlyAfterAnotherClientsWrite) {
 }
 
 // An expected failure (N27). The correct result is 0.
-TEST_P(DelayedPieceTest, KnownFailureFailoverFailsAnOverwriteDirectlyAfterAnotherClientsWrite) {
+TEST_F(DelayedPieceTest, KnownFailureFailoverFailsAnOverwriteDirectlyAfterAnotherClientsWrite) {
   check_options_ = check::CheckOptions{};
   write_range(file_b_);
   ServerNode& primary = find_member(0);
@@ -450,7 +448,7 @@ TEST_P(DelayedPieceTest, KnownFailureFailoverFailsAnOverwriteDirectlyAfterAnothe
   EXPECT_EQ(wait_for_result(a), ESTALE);
 }
 
-TEST_P(DelayedPieceTest, SlowServerReportsTheSameTimeForARecord) {
+TEST_F(DelayedPieceTest, SlowServerReportsTheSameTimeForARecord) {
   write_range(open_file(), {kRange.begin, kNeighborRange.end});
   std::vector<Duration> order_times;
   proxy_->add_observer(
@@ -466,13 +464,13 @@ TEST_P(DelayedPieceTest, SlowServerReportsTheSameTimeForARecord) {
   EXPECT_EQ(order_times.front(), order_times.back());
 }
 
-TEST_P(DelayedPieceTest, RestartOfThePrimaryFailsNoPausedTruncateOfOlderData) {
+TEST_F(DelayedPieceTest, RestartOfThePrimaryFailsNoPausedTruncateOfOlderData) {
   check_options_ = check::CheckOptions{};
   EXPECT_EQ(run_paused_truncate(/*restarts_primary=*/false), 0);
   EXPECT_EQ(run_paused_truncate(/*restarts_primary=*/true), 0);
 }
 
-TEST_P(DelayedPieceTest, RestartedPrimaryKnowsThatALaterRecordIsFromAnOlderCall) {
+TEST_F(DelayedPieceTest, RestartedPrimaryKnowsThatALaterRecordIsFromAnOlderCall) {
   std::vector<Mutation> writes;
   for (const ClientFile& file : {file_b_, file_a_}) {
     disconnect_from_primary(file);
@@ -492,7 +490,7 @@ TEST_P(DelayedPieceTest, RestartedPrimaryKnowsThatALaterRecordIsFromAnOlderCall)
 }
 
 // An expected failure (N106). The correct result is that of the previous test.
-TEST_P(DelayedPieceTest, KnownFailureSlowCopyOfTheAgesMakesAnOlderCallLookYounger) {
+TEST_F(DelayedPieceTest, KnownFailureSlowCopyOfTheAgesMakesAnOlderCallLookYounger) {
   check_options_ = check::CheckOptions{};
   std::vector<Mutation> writes;
   for (const ClientFile& file : {file_b_, file_a_}) {
@@ -521,7 +519,7 @@ TEST_P(DelayedPieceTest, KnownFailureSlowCopyOfTheAgesMakesAnOlderCallLookYounge
   EXPECT_EQ(wait_for_result(writes.back()), ESTALE);
 }
 
-TEST_P(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {
+TEST_F(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {
   write_range(file_b_);
   file_a_.client->get_host().set_extra_latency(kQueueTime);
   MessageFilter filter = match_attempts(file_a_);
@@ -538,7 +536,7 @@ TEST_P(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(DelayedPieceTest, PausedTruncateCutsNoYoungerWrite) {
+TEST_F(DelayedPieceTest, PausedTruncateCutsNoYoungerWrite) {
   write_range(file_b_);
   MessageFilter filter = match_write_replies(file_a_);
   filter.predicate = [](const ObservedMessage& message) {
@@ -556,7 +554,7 @@ TEST_P(DelayedPieceTest, PausedTruncateCutsNoYoungerWrite) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(DelayedPieceTest, LateTruncateFindsAYoungerWriteBeforeTheRecordOfAnOlderOne) {
+TEST_F(DelayedPieceTest, LateTruncateFindsAYoungerWriteBeforeTheRecordOfAnOlderOne) {
   check_options_ = check::CheckOptions{};
   const ClientFile file_c = open_file();
   const Mutation older = start_write(file_c, kNeighborRange);
@@ -566,7 +564,7 @@ TEST_P(DelayedPieceTest, LateTruncateFindsAYoungerWriteBeforeTheRecordOfAnOlderO
   // As if the older call had been refused, and were resent now.
   proxy_->add_observer(match_attempts(file_c), [](ObservedMessage& message) {
     auto request = message.decode_body<WriteRequest>();
-    request.elapsed = 1s;
+    request.timing.elapsed = 1s;
     message.body = Buffer::copy_from(encode(request));
   });
   const Mutation truncate = start_truncate(file_a_, 0, kTimeout);
@@ -580,7 +578,7 @@ TEST_P(DelayedPieceTest, LateTruncateFindsAYoungerWriteBeforeTheRecordOfAnOlderO
   EXPECT_TRUE(is_stored(younger));
 }
 
-TEST_P(DelayedPieceTest, OlderTruncateHidesNoYoungerEqualOne) {
+TEST_F(DelayedPieceTest, OlderTruncateHidesNoYoungerEqualOne) {
   HeldMessages& tombstone = proxy_->hold_messages(match_attempts(file_b_));
   const Mutation older_truncate = start_truncate(file_b_, 0, kTimeout);
   wait_until_held(tombstone);
@@ -601,7 +599,7 @@ TEST_P(DelayedPieceTest, OlderTruncateHidesNoYoungerEqualOne) {
   EXPECT_EQ(read_range(file_b_).value(), "");
 }
 
-TEST_P(DelayedPieceTest, OwnOlderTruncateHidesNoYoungerEqualOne) {
+TEST_F(DelayedPieceTest, OwnOlderTruncateHidesNoYoungerEqualOne) {
   constexpr uint64_t kSize = kLongRange.end - 100;
   file_a_ = open_file_with_small_window();
   group_ = locate_group(file_a_.get_layout(), kSize);
@@ -620,7 +618,7 @@ TEST_P(DelayedPieceTest, OwnOlderTruncateHidesNoYoungerEqualOne) {
 }
 
 // An expected failure (N16). The correct result is ESTALE.
-TEST_P(DelayedPieceTest, KnownFailureRebootOfAllMembersHidesAYoungerWriteFromANewConnection) {
+TEST_F(DelayedPieceTest, KnownFailureRebootOfAllMembersHidesAYoungerWriteFromANewConnection) {
   check_options_.reset();
   disconnect_from_primary(file_a_);
   const Mutation a = start_write(file_a_);
@@ -663,9 +661,8 @@ class EqualBytesTest : public DelayedPieceTest {
   }
   std::string read_bytes() { return read_range(open_file(), {0, 100}).value(); }
 };
-LDFS_INSTANTIATE_ROUTES(EqualBytesTest);
 
-TEST_P(EqualBytesTest, OvertakenLongCallSucceeds) {
+TEST_F(EqualBytesTest, OvertakenLongCallSucceeds) {
   const std::string bytes(kLongRange.size(), 'x');
   const Mutation a = start_bytes(open_file_with_small_window(), bytes);
   run_for(1s);
@@ -673,7 +670,7 @@ TEST_P(EqualBytesTest, OvertakenLongCallSucceeds) {
   EXPECT_EQ(wait_for_result(a), 0);
 }
 
-TEST_P(EqualBytesTest, OnlyTheBytesOfYoungerWritesMustBeEqual) {
+TEST_F(EqualBytesTest, OnlyTheBytesOfYoungerWritesMustBeEqual) {
   for (const std::string last_bytes : {"ef", "eF"}) {
     ASSERT_EQ(wait_for_result(start_bytes(file_a_, "......")), 0);
     const Mutation a = start_paused_write(file_a_, "abcdef");
@@ -685,7 +682,7 @@ TEST_P(EqualBytesTest, OnlyTheBytesOfYoungerWritesMustBeEqual) {
 }
 
 // An expected failure (N213). The differing bytes are older than the call, so it should succeed.
-TEST_P(EqualBytesTest, KnownFailureOlderBytesAboveTheFenceAreComparedToo) {
+TEST_F(EqualBytesTest, KnownFailureOlderBytesAboveTheFenceAreComparedToo) {
   ASSERT_EQ(wait_for_result(start_bytes(file_b_, "....")), 0);
   const Mutation a = start_paused_write(file_a_, "abcd");
   ASSERT_EQ(wait_for_result(start_bytes(file_b_, "ab")), 0);
@@ -693,7 +690,7 @@ TEST_P(EqualBytesTest, KnownFailureOlderBytesAboveTheFenceAreComparedToo) {
   EXPECT_EQ(read_bytes(), "ab..");
 }
 
-TEST_P(EqualBytesTest, UncommittedRecordIsCompared) {
+TEST_F(EqualBytesTest, UncommittedRecordIsCompared) {
   for (const std::string last_bytes : {"ab", "aB"}) {
     const Mutation a = start_paused_write(file_a_, "ab");
     ASSERT_EQ(wait_for_result(start_bytes(file_b_, "ab")), 0);
@@ -709,7 +706,7 @@ TEST_P(EqualBytesTest, UncommittedRecordIsCompared) {
   }
 }
 
-TEST_P(EqualBytesTest, ZerosDoNotUndoAYoungerTruncate) {
+TEST_F(EqualBytesTest, ZerosDoNotUndoAYoungerTruncate) {
   const Mutation a = start_paused_write(file_a_, std::string(4, '\0'));
   ASSERT_EQ(wait_for_result(start_truncate(file_b_, 0, kTimeout)), 0);
   ASSERT_EQ(wait_for_result(start_bytes(file_b_, std::string(2, '\0'))), 0);
@@ -717,7 +714,7 @@ TEST_P(EqualBytesTest, ZerosDoNotUndoAYoungerTruncate) {
   EXPECT_EQ(read_bytes().size(), 2);
 }
 
-TEST_P(EqualBytesTest, RecordHidesNoYoungerWriteFromAThirdCall) {
+TEST_F(EqualBytesTest, RecordHidesNoYoungerWriteFromAThirdCall) {
   const ClientFile file_c = open_file();
   const Mutation a = start_paused_write(file_a_, "same");
   const Mutation c = start_paused_write(file_c, "else");
@@ -727,7 +724,7 @@ TEST_P(EqualBytesTest, RecordHidesNoYoungerWriteFromAThirdCall) {
   EXPECT_EQ(read_bytes(), "same");
 }
 
-TEST_P(EqualBytesTest, RangesOfAListAreCompared) {
+TEST_F(EqualBytesTest, RangesOfAListAreCompared) {
   for (const std::string younger_bytes : {"b.cd.e", "b.cD.e"}) {
     ASSERT_EQ(wait_for_result(start_bytes(file_a_, "...........")), 0);
     disconnect_from_primary(file_a_);
@@ -748,7 +745,7 @@ TEST_P(EqualBytesTest, RangesOfAListAreCompared) {
   }
 }
 
-TEST_P(EqualBytesTest, AdjacentRangesOfAListFailSeparately) {
+TEST_F(EqualBytesTest, AdjacentRangesOfAListFailSeparately) {
   disconnect_from_primary(file_a_);
   const std::array ranges{make_write_range("ab", 0), make_write_range("cd", 2),
                           make_write_range("ef", 4), make_write_range("gh", 6)};
@@ -767,7 +764,7 @@ TEST_P(EqualBytesTest, AdjacentRangesOfAListFailSeparately) {
 }
 
 // An expected failure (N213). The last range equals the stored byte, so it should succeed.
-TEST_P(EqualBytesTest, KnownFailureRangesFailTogetherUnderContinuousWrites) {
+TEST_F(EqualBytesTest, KnownFailureRangesFailTogetherUnderContinuousWrites) {
   disconnect_from_primary(file_a_);
   const std::string bytes(100, 'x');
   std::vector<IoRange> ranges;
@@ -791,7 +788,7 @@ TEST_P(EqualBytesTest, KnownFailureRangesFailTogetherUnderContinuousWrites) {
   EXPECT_TRUE(refused_ranges.contains(ranges.back()));
 }
 
-TEST_P(DelayedPieceTest, PausedTruncatePassesYoungerSizeChangesButNoWriteBelowThem) {
+TEST_F(DelayedPieceTest, PausedTruncatePassesYoungerSizeChangesButNoWriteBelowThem) {
   check_options_.reset();  // The extension is not recorded.
   for (const bool writes : {false, true}) {
     write_range(file_b_);
@@ -810,7 +807,7 @@ TEST_P(DelayedPieceTest, PausedTruncatePassesYoungerSizeChangesButNoWriteBelowTh
 }
 
 // An expected failure (N276). The file has no data, so the truncate should succeed.
-TEST_P(DelayedPieceTest, KnownFailurePausedTruncateFailsBehindASizeChangeAfterAHandover) {
+TEST_F(DelayedPieceTest, KnownFailurePausedTruncateFailsBehindASizeChangeAfterAHandover) {
   check_options_ = check::CheckOptions{};
   const Mutation truncate = start_truncate(file_a_, kStripeSize + 1, kTimeout);
   file_a_.client->pause();
@@ -824,7 +821,7 @@ TEST_P(DelayedPieceTest, KnownFailurePausedTruncateFailsBehindASizeChangeAfterAH
   EXPECT_EQ(wait_for_result(truncate), ESTALE);
 }
 
-TEST_P(DelayedPieceTest, EqualTruncatesDoNotConflict) {
+TEST_F(DelayedPieceTest, EqualTruncatesDoNotConflict) {
   std::vector<Mutation> truncates;
   for (int count = 0; count < 100; ++count) {
     truncates.push_back(start_truncate(file_a_, kMiB, kTimeout));
@@ -834,7 +831,7 @@ TEST_P(DelayedPieceTest, EqualTruncatesDoNotConflict) {
   EXPECT_EQ(get_probe_count("server.conflict"), 0);
 }
 
-TEST_P(DelayedPieceTest, RepeatedTruncateStopsThePieceOfADeadWriter) {
+TEST_F(DelayedPieceTest, RepeatedTruncateStopsThePieceOfADeadWriter) {
   ASSERT_EQ(wait_for_result(start_truncate(file_a_, 0, kTimeout)), 0);
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
   start_write(file_a_);

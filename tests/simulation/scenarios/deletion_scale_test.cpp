@@ -4,10 +4,7 @@
 namespace ldfs {
 namespace {
 
-class DeletionScaleTest : public Scenario {
- protected:
-  DeletionScaleTest() : Scenario(PayloadRoute::kForward) {}
-};
+using DeletionScaleTest = Scenario;
 
 TEST_F(DeletionScaleTest, NewLeaderFailsOverBeforeItHasReadTheDeletedInodes) {
   start_cluster();

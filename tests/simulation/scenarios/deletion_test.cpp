@@ -7,8 +7,6 @@ namespace {
 
 class MissedDeletionTest : public Scenario {
  protected:
-  MissedDeletionTest() : Scenario(PayloadRoute::kForward) {}
-
   void SetUp() override {
     start_cluster();
     const ClientFile opened_file = open_file();

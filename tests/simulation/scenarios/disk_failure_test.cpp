@@ -5,7 +5,7 @@
 namespace ldfs {
 namespace {
 
-class DiskFailureTest : public RouteScenario {
+class DiskFailureTest : public Scenario {
  protected:
   // Returns the disk of the primary of `write_`, once it is idle.
   SimulatedDisk& start_idle_cluster() {
@@ -26,26 +26,25 @@ class DiskFailureTest : public RouteScenario {
   std::optional<Mutation> write_;
   ServerNode* server_ = nullptr;
 };
-LDFS_INSTANTIATE_ROUTES(DiskFailureTest);
 
-TEST_P(DiskFailureTest, IdleDeadDiskIsNoticed) {
+TEST_F(DiskFailureTest, IdleDeadDiskIsNoticed) {
   start_idle_cluster().get_options().read_error_probability = 1;
   expect_failover_within_30_seconds();
 }
 
-TEST_P(DiskFailureTest, ReadThatFindsTheDiskDeadUsesTheOtherCopy) {
+TEST_F(DiskFailureTest, ReadThatFindsTheDiskDeadUsesTheOtherCopy) {
   start_idle_cluster().get_options().read_error_probability = 1;
   EXPECT_TRUE(is_stored(*write_));
   EXPECT_GT(get_probe_count("storage.device_probe_failed"), 0);
 }
 
-TEST_P(DiskFailureTest, IdleEmptiedDiskIsNoticed) {
+TEST_F(DiskFailureTest, IdleEmptiedDiskIsNoticed) {
   SimulatedDisk& disk = start_idle_cluster();
   while (!disk.get_files().empty()) disk.delete_file(std::string(disk.get_files().begin()->first));
   expect_failover_within_30_seconds();
 }
 
-TEST_P(DiskFailureTest, IdleHungDiskIsNoticedAndReturnsByItself) {
+TEST_F(DiskFailureTest, IdleHungDiskIsNoticedAndReturnsByItself) {
   SimulatedDiskOptions& disk = start_idle_cluster().get_options();
   const SimulatedDiskOptions healthy_disk = std::exchange(disk, {.min_latency = 40s});
   expect_failover_within_30_seconds();
@@ -55,7 +54,7 @@ TEST_P(DiskFailureTest, IdleHungDiskIsNoticedAndReturnsByItself) {
   EXPECT_FALSE(server_->get_exit_status());
 }
 
-TEST_P(DiskFailureTest, ServerStartsWithBadBlockInEachRecoveryFile) {
+TEST_F(DiskFailureTest, ServerStartsWithBadBlockInEachRecoveryFile) {
   const SimulatedDisk& disk = start_idle_cluster();
   server_->kill();
   for (const auto& [name, image] : disk.get_files()) {

@@ -22,8 +22,6 @@ class LastingFaultScenario : public Scenario {
  protected:
   static constexpr Duration kCallTimeout = 15s;
 
-  LastingFaultScenario() : Scenario(PayloadRoute::kForward) {}
-
   void set_shape(ClusterShape shape) {
     options_.server_count = shape.host_count;
     options_.topology.disk_count = shape.disk_count;

@@ -13,8 +13,6 @@ constexpr Duration kLease = kDefaultLeaseDuration;
 
 class LeaseTest : public Scenario {
  protected:
-  LeaseTest() : Scenario(PayloadRoute::kForward) {}
-
   void SetUp() override {
     options_.manager_count = 3;
     start_cluster();

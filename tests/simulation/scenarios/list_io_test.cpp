@@ -6,7 +6,7 @@
 namespace ldfs {
 namespace {
 
-class ListIoTest : public RouteScenario {
+class ListIoTest : public Scenario {
  protected:
   static constexpr ByteRange kStripe{0, kStripeSize};
 
@@ -57,9 +57,8 @@ class ListIoTest : public RouteScenario {
  private:
   std::map<MessageType, size_t> counts_;
 };
-LDFS_INSTANTIATE_ROUTES(ListIoTest);
 
-TEST_P(ListIoTest, ListOfRecordsStartsNoReadAhead) {
+TEST_F(ListIoTest, ListOfRecordsStartsNoReadAhead) {
   constexpr uint64_t kRecordSize = kStripeSize / 4;
   start_cluster();
   const ClientFile file = open_file();
@@ -81,7 +80,7 @@ TEST_P(ListIoTest, ListOfRecordsStartsNoReadAhead) {
   EXPECT_LE(count_read_bytes() - initial_count, (ranges.size() + 4) * (kRecordSize + kBlockSize));
 }
 
-TEST_P(ListIoTest, CommitsOfManyGroupsAreSpreadOverLoopIterations) {
+TEST_F(ListIoTest, CommitsOfManyGroupsAreSpreadOverLoopIterations) {
   constexpr uint64_t kStripeCount = 48;
   options_.server.store = {.capacity_bytes = 256 * kMiB, .memory_budget_bytes = 64 * kMiB};
   start_cluster();
@@ -103,7 +102,7 @@ TEST_P(ListIoTest, CommitsOfManyGroupsAreSpreadOverLoopIterations) {
   EXPECT_TRUE(are_replicas_equal());
 }
 
-TEST_P(ListIoTest, StripeTakesOneRequestAndOneRecord) {
+TEST_F(ListIoTest, StripeTakesOneRequestAndOneRecord) {
   start_cluster();
   const ClientFile file = open_file();
   const size_t& write_count = count_messages(MessageType::kWrite);
@@ -117,7 +116,7 @@ TEST_P(ListIoTest, StripeTakesOneRequestAndOneRecord) {
   EXPECT_EQ(read_count, 3);
 }
 
-TEST_P(ListIoTest, InterleavedListsDoNotConflict) {
+TEST_F(ListIoTest, InterleavedListsDoNotConflict) {
   start_cluster();
   const std::array files{open_file(), open_file(), open_file()};
   std::vector<Mutation> lists;
@@ -129,7 +128,7 @@ TEST_P(ListIoTest, InterleavedListsDoNotConflict) {
   EXPECT_EQ(read_range(files[0], kStripe).value().size(), kStripeSize - 16);
 }
 
-TEST_P(ListIoTest, LateListThatOverlapsInOneByteWritesNothing) {
+TEST_F(ListIoTest, LateListThatOverlapsInOneByteWritesNothing) {
   start_cluster();
   const ClientFile file = open_file();
   HeldMessages& held = proxy_->hold_messages(match_attempts(file));
@@ -142,7 +141,7 @@ TEST_P(ListIoTest, LateListThatOverlapsInOneByteWritesNothing) {
             std::string(newer.range.begin, '\0') + make_content(newer.tag, newer.range));
 }
 
-TEST_P(ListIoTest, ResendAfterFailoverKeepsNewerBytes) {
+TEST_F(ListIoTest, ResendAfterFailoverKeepsNewerBytes) {
   start_cluster();
   const ClientFile file = open_file();
   const HeldMessages& reply = proxy_->hold_messages(match_write_replies(file));
@@ -156,7 +155,7 @@ TEST_P(ListIoTest, ResendAfterFailoverKeepsNewerBytes) {
   EXPECT_EQ(read_range(file, kStripe).value().size(), kStripeSize - 48);
 }
 
-TEST_P(ListIoTest, MalformedTableIsRefused) {
+TEST_F(ListIoTest, MalformedTableIsRefused) {
   start_cluster();
   const ClientFile file = open_file();
   proxy_->add_observer(match_attempts(file), [](ObservedMessage& message) {
@@ -168,7 +167,7 @@ TEST_P(ListIoTest, MalformedTableIsRefused) {
   EXPECT_EQ(read_range(file, kStripe).value(), "");
 }
 
-TEST_P(ListIoTest, LargeTableThatIsCorruptedInTransitIsResent) {
+TEST_F(ListIoTest, LargeTableThatIsCorruptedInTransitIsResent) {
   start_cluster();
   const ClientFile file = open_file();
   const std::vector<ByteRange> ranges = make_rank_ranges(0);
@@ -188,7 +187,7 @@ TEST_P(ListIoTest, LargeTableThatIsCorruptedInTransitIsResent) {
   EXPECT_TRUE(are_replicas_equal());
 }
 
-TEST_P(ListIoTest, ScrubRepairsAllExtentsOfAChunkTogether) {
+TEST_F(ListIoTest, ScrubRepairsAllExtentsOfAChunkTogether) {
   options_.server_count = 2;
   start_cluster();
   const ClientFile file = open_file();
@@ -207,7 +206,7 @@ TEST_P(ListIoTest, ScrubRepairsAllExtentsOfAChunkTogether) {
   EXPECT_EQ(read_range(file, kStripe).value().size(), kStripeSize - 32);
 }
 
-TEST_P(ListIoTest, SlicedReadIncludesAllOfAConcurrentWrite) {
+TEST_F(ListIoTest, SlicedReadIncludesAllOfAConcurrentWrite) {
   const auto read = start_sliced_read();
   const Mutation write = write_range(writer_, {1, kStripeSize - 1});
   ASSERT_FALSE(read->has_value());
@@ -215,7 +214,7 @@ TEST_P(ListIoTest, SlicedReadIncludesAllOfAConcurrentWrite) {
   EXPECT_EQ(read->value().value().substr(1, kStripeSize - 2), make_content(write.tag, write.range));
 }
 
-TEST_P(ListIoTest, SlicedReadIncludesAConcurrentTruncateAndList) {
+TEST_F(ListIoTest, SlicedReadIncludesAConcurrentTruncateAndList) {
   const auto read = start_sliced_read();
   ASSERT_EQ(wait_for_result(start_truncate(writer_, 40, kTimeout)), 0);
   ASSERT_EQ(wait_for_result(start_list(writer_, make_rank_ranges(3))), 0);
@@ -224,7 +223,7 @@ TEST_P(ListIoTest, SlicedReadIncludesAConcurrentTruncateAndList) {
   EXPECT_TRUE(read_range(writer_, kStripe).value().starts_with(read->value().value()));
 }
 
-TEST_P(ListIoTest, StoppedReadersNeitherKeepMemoryNorBlockOthers) {
+TEST_F(ListIoTest, StoppedReadersNeitherKeepMemoryNorBlockOthers) {
   constexpr ByteRange kFileRange{0, 64 * kStripe.end};
   options_.server.read_memory_bytes = 256 * kKiB;
   start_cluster();

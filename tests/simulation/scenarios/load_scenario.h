@@ -7,7 +7,7 @@ namespace ldfs {
 
 class LoadScenario : public Scenario {
  protected:
-  LoadScenario() : Scenario(PayloadRoute::kForward) {
+  LoadScenario() {
     options_.server_count = 4;
     options_.server.store.capacity_bytes = 128 * kMiB;
     options_.server.store.segment_bytes = kMiB;
@@ -81,7 +81,7 @@ class LoadScenario : public Scenario {
   }
 
   // Returns the difference between the highest and the lowest nonzero count.
-  uint32_t compute_spread(uint32_t ServerStatus::* field) {
+  uint32_t compute_spread(uint32_t ServerStatus::*field) {
     std::vector<uint32_t> counts;
     for (const ServerStatus& server : get_status().servers) {
       if (server.*field != 0) counts.push_back(server.*field);

@@ -15,8 +15,6 @@ using testing::HasSubstr;
 
 class ManagerHistoryTest : public Scenario {
  protected:
-  ManagerHistoryTest() : Scenario(PayloadRoute::kForward) {}
-
   void SetUp() override {
     options_.server_count = 4;
     options_.manager_count = 3;

@@ -12,7 +12,7 @@ constexpr ByteRange kFileRange{0, 40'000};
 
 class ManagerRecoveryTest : public Scenario {
  protected:
-  ManagerRecoveryTest() : Scenario(PayloadRoute::kForward) { options_.server_count = 4; }
+  ManagerRecoveryTest() { options_.server_count = 4; }
 
   void SetUp() override {
     start_cluster();

@@ -14,7 +14,7 @@ constexpr uint64_t kServerCount = 4;
 
 class ManyRanksTest : public Scenario {
  protected:
-  ManyRanksTest() : Scenario(PayloadRoute::kForward) {
+  ManyRanksTest() {
     options_.server_count = kServerCount;
     options_.server.store = {.capacity_bytes = kGiB, .segment_bytes = 4 * kMiB};
     options_.manager.groups_per_server = 16;

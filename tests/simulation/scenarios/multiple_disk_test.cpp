@@ -5,7 +5,7 @@
 namespace ldfs {
 namespace {
 
-class MultipleDiskTest : public RouteScenario {
+class MultipleDiskTest : public Scenario {
  protected:
   MultipleDiskTest() { options_.topology = {.loop_count = 2, .disk_count = 2}; }
 
@@ -30,9 +30,8 @@ class MultipleDiskTest : public RouteScenario {
     return std::ranges::find(map.get_servers(), name, &ServerEntry::name)->id;
   }
 };
-LDFS_INSTANTIATE_ROUTES(MultipleDiskTest);
 
-TEST_P(MultipleDiskTest, ClientHasOneConnectionToEachHost) {
+TEST_F(MultipleDiskTest, ClientHasOneConnectionToEachHost) {
   start_cluster();
   std::set<uint64_t> flow_ids;
   proxy_->add_observer({.type = MessageType::kWrite}, [&](const ObservedMessage& message) {
@@ -43,7 +42,7 @@ TEST_P(MultipleDiskTest, ClientHasOneConnectionToEachHost) {
   EXPECT_EQ(flow_ids.size(), 3);
 }
 
-TEST_P(MultipleDiskTest, FailedDiskFailsNoWriteAndKeepsTheConnection) {
+TEST_F(MultipleDiskTest, FailedDiskFailsNoWriteAndKeepsTheConnection) {
   start_cluster();
   const ClientFile file = open_file();
   const ServerNode& host = cluster_->get_servers().front();
@@ -65,7 +64,7 @@ TEST_P(MultipleDiskTest, FailedDiskFailsNoWriteAndKeepsTheConnection) {
   }
 }
 
-TEST_P(MultipleDiskTest, StalledDiskDoesNotBlockTheOtherDiskOfItsHost) {
+TEST_F(MultipleDiskTest, StalledDiskDoesNotBlockTheOtherDiskOfItsHost) {
   options_.manager.replicas = 1;
   options_.server.request_memory_bytes = 256 * kKiB;
   start_cluster();
@@ -92,7 +91,7 @@ TEST_P(MultipleDiskTest, StalledDiskDoesNotBlockTheOtherDiskOfItsHost) {
   for (const Mutation& write : stalled_writes) ASSERT_EQ(wait_for_result(write), 0);
 }
 
-TEST_P(MultipleDiskTest, ShardsCountFreeSpaceOnceAndOneCanTakeIt) {
+TEST_F(MultipleDiskTest, ShardsCountFreeSpaceOnceAndOneCanTakeIt) {
   constexpr uint64_t kFileSystemBytes = 16 * kMiB;
   options_.topology = {.shard_count = 4};
   options_.server_count = options_.manager.replicas = 1;
@@ -117,7 +116,7 @@ TEST_P(MultipleDiskTest, ShardsCountFreeSpaceOnceAndOneCanTakeIt) {
   }
 }
 
-TEST_P(MultipleDiskTest, DiskThatLosesAShardIsRefilled) {
+TEST_F(MultipleDiskTest, DiskThatLosesAShardIsRefilled) {
   start_cluster();
   const Mutation checkpoint = write_range(open_file(), {0, 24 * kStripeSize});
   ServerNode& server = cluster_->get_servers()[0];

@@ -65,7 +65,7 @@ TEST_P(OverwriteTest, NewPrimaryKnowsTheAgeOfBackfilledRecords) {
 }
 
 // The writer's fence is older than a record, and all members restart during its call.
-class GroupRestartTest : public RouteScenario {
+class GroupRestartTest : public Scenario {
  protected:
   void SetUp() override {
     start_cluster();
@@ -73,7 +73,8 @@ class GroupRestartTest : public RouteScenario {
     other_file_ = open_file();
   }
 
-  int interrupt_write(void (Node::*stop)(), absl::FunctionRef<void()> before_stop = [] {}) {
+  int interrupt_write(
+      void (Node::*stop)(), absl::FunctionRef<void()> before_stop = [] {}) {
     const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_));
     const Mutation write = start_write(file_);
     wait_until_held(attempt);
@@ -90,15 +91,14 @@ class GroupRestartTest : public RouteScenario {
   ClientFile file_;
   ClientFile other_file_;
 };
-LDFS_INSTANTIATE_ROUTES(GroupRestartTest);
 
-TEST_P(GroupRestartTest, SoleWriterSurvivesAKill) {
+TEST_F(GroupRestartTest, SoleWriterSurvivesAKill) {
   write_range(other_file_);
   run_for(2s);
   EXPECT_EQ(interrupt_write(&Node::kill), 0);
 }
 
-TEST_P(GroupRestartTest, YoungerWriteStands) {
+TEST_F(GroupRestartTest, YoungerWriteStands) {
   Mutation younger;
   const auto write_younger = [&] {
     run_for(10ms);
@@ -109,7 +109,7 @@ TEST_P(GroupRestartTest, YoungerWriteStands) {
   EXPECT_TRUE(is_stored(younger));
 }
 
-TEST_P(GroupRestartTest, SoleWriterOfAnOldRecordSurvivesAPowerLoss) {
+TEST_F(GroupRestartTest, SoleWriterOfAnOldRecordSurvivesAPowerLoss) {
   write_range(other_file_);
   file_.client->pause();  // It does not learn the new fence.
   run_for(40s);

@@ -7,10 +7,7 @@
 namespace ldfs {
 namespace {
 
-class PathStatusTest : public Scenario {
- protected:
-  PathStatusTest() : Scenario(PayloadRoute::kForward) {}
-};
+using PathStatusTest = Scenario;
 
 TEST_F(PathStatusTest, FindsTheFileThatReplacesADeletedOne) {
   start_cluster();

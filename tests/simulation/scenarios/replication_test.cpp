@@ -6,7 +6,7 @@
 namespace ldfs {
 namespace {
 
-class ReplicationTest : public RouteScenario {
+class ReplicationTest : public Scenario {
  protected:
   void start_group() {
     start_cluster();
@@ -39,9 +39,8 @@ class ReplicationTest : public RouteScenario {
   ServerNode* a_ = nullptr;
   ServerNode* b_ = nullptr;
 };
-LDFS_INSTANTIATE_ROUTES(ReplicationTest);
 
-TEST_P(ReplicationTest, R1_PrimaryRestartsOnOldDisk) {
+TEST_F(ReplicationTest, R1_PrimaryRestartsOnOldDisk) {
   start_group();
   const DiskSnapshot before_v = a_->get_disk().take_snapshot();
   const ClientFile file = open_file();
@@ -54,7 +53,7 @@ TEST_P(ReplicationTest, R1_PrimaryRestartsOnOldDisk) {
   EXPECT_TRUE(is_stored(v));
 }
 
-TEST_P(ReplicationTest, R2_BackupThatLostItsSealConfirmsNoRead) {
+TEST_F(ReplicationTest, R2_BackupThatLostItsSealConfirmsNoRead) {
   start_group();
   const ClientFile reader = open_file();
   write_range(reader);
@@ -77,7 +76,7 @@ TEST_P(ReplicationTest, R2_BackupThatLostItsSealConfirmsNoRead) {
   EXPECT_TRUE(is_stored(w));
 }
 
-TEST_P(ReplicationTest, R3_PrimaryCrashesBeforeItsOwnWrite) {
+TEST_F(ReplicationTest, R3_PrimaryCrashesBeforeItsOwnWrite) {
   start_group();
   const ClientFile file = open_file();
   a_->get_disk().get_options() = {.min_latency = 1s};
@@ -98,7 +97,7 @@ TEST_P(ReplicationTest, R3_PrimaryCrashesBeforeItsOwnWrite) {
   EXPECT_TRUE(is_stored(w));
 }
 
-TEST_P(ReplicationTest, R4_PausedManagerCannotApplyItsEndIndex) {
+TEST_F(ReplicationTest, R4_PausedManagerCannotApplyItsEndIndex) {
   options_.manager_count = 3;
   start_group();
   auto& managers = cluster_->get_managers();
@@ -132,7 +131,7 @@ TEST_P(ReplicationTest, R4_PausedManagerCannotApplyItsEndIndex) {
   EXPECT_TRUE(are_replicas_equal());
 }
 
-TEST_P(ReplicationTest, R5_OldDiskWithDiscardedRecordsIsNotTheLongestLog) {
+TEST_F(ReplicationTest, R5_OldDiskWithDiscardedRecordsIsNotTheLongestLog) {
   start_group();
   write_to_primary_only({kRange, kNeighborRange});
   const DiskSnapshot with_v = a_->get_disk().take_snapshot();
@@ -151,7 +150,7 @@ TEST_P(ReplicationTest, R5_OldDiskWithDiscardedRecordsIsNotTheLongestLog) {
   EXPECT_TRUE(are_replicas_equal());
 }
 
-TEST_P(ReplicationTest, R6_TwoIncompleteCopiesAreMerged) {
+TEST_F(ReplicationTest, R6_TwoIncompleteCopiesAreMerged) {
   start_group();
   const ClientFile file = open_file();
   const Mutation v = write_range(file, kRange);
@@ -167,7 +166,7 @@ TEST_P(ReplicationTest, R6_TwoIncompleteCopiesAreMerged) {
   EXPECT_TRUE(is_stored(w));
 }
 
-TEST_P(ReplicationTest, R6_OneEpochIsMergedFromTwoCopies) {
+TEST_F(ReplicationTest, R6_OneEpochIsMergedFromTwoCopies) {
   start_group();
   const ClientFile file = open_file();
   const Mutation v = write_range(file, kRange);
@@ -188,7 +187,7 @@ TEST_P(ReplicationTest, R6_OneEpochIsMergedFromTwoCopies) {
   EXPECT_EQ(load_group().revision, entry.revision);
 }
 
-TEST_P(ReplicationTest, R7_RejoinedMemberIgnoresOldDeletion) {
+TEST_F(ReplicationTest, R7_RejoinedMemberIgnoresOldDeletion) {
   start_group();
   const Mutation v = write_range(open_file());
   const ServerId b_id = load_group().members.at(1).server;
@@ -221,7 +220,7 @@ TEST_P(ReplicationTest, R7_RejoinedMemberIgnoresOldDeletion) {
   EXPECT_TRUE(is_stored(v));
 }
 
-TEST_P(ReplicationTest, R8_EmptyDisksGiveEioUntilAnOriginalReturns) {
+TEST_F(ReplicationTest, R8_EmptyDisksGiveEioUntilAnOriginalReturns) {
   check_options_->is_eio_allowed = true;
   start_group();
   const ClientFile file = open_file();
@@ -236,7 +235,7 @@ TEST_P(ReplicationTest, R8_EmptyDisksGiveEioUntilAnOriginalReturns) {
   EXPECT_EQ(read_range(file).value(), make_content(v.tag, v.range));
 }
 
-TEST_P(ReplicationTest, R9_RestartedMemberAloneServesNothing) {
+TEST_F(ReplicationTest, R9_RestartedMemberAloneServesNothing) {
   start_group();
   const DiskSnapshot before_v = a_->get_disk().take_snapshot();
   const ClientFile file = open_file();
@@ -249,7 +248,7 @@ TEST_P(ReplicationTest, R9_RestartedMemberAloneServesNothing) {
   EXPECT_TRUE(is_stored(v));
 }
 
-TEST_P(ReplicationTest, R10_OneOfTwoConfirmationsServesNoRead) {
+TEST_F(ReplicationTest, R10_OneOfTwoConfirmationsServesNoRead) {
   options_.server_count = 5;
   options_.manager.replicas = 3;
   start_group();
@@ -272,7 +271,7 @@ TEST_P(ReplicationTest, R10_OneOfTwoConfirmationsServesNoRead) {
   EXPECT_EQ(read_range(reader).value(), make_content(w.tag, w.range));
 }
 
-TEST_P(ReplicationTest, CopiedTailSurvivesPowerLossWithoutSnapshot) {
+TEST_F(ReplicationTest, CopiedTailSurvivesPowerLossWithoutSnapshot) {
   start_group();
   write_to_primary_only({kRange});
   ServerNode& spare = *std::ranges::find_if(
@@ -293,7 +292,7 @@ TEST_P(ReplicationTest, CopiedTailSurvivesPowerLossWithoutSnapshot) {
   EXPECT_EQ(read_range(open_file()).value(), expected);
 }
 
-TEST_P(ReplicationTest, RemovedServerIsNoSpare) {
+TEST_F(ReplicationTest, RemovedServerIsNoSpare) {
   start_group();
   for (const ServerNode& server : cluster_->get_servers()) {
     if (&server == a_ || &server == b_) continue;
@@ -308,7 +307,7 @@ TEST_P(ReplicationTest, RemovedServerIsNoSpare) {
 }
 
 // Partial copies may differ although their coverage overlaps.
-TEST_P(ReplicationTest, ScrubDoesNotCompareDiscardedData) {
+TEST_F(ReplicationTest, ScrubDoesNotCompareDiscardedData) {
   start_group();
   write_range(open_file());
   a_->kill();
@@ -331,7 +330,7 @@ TEST_P(ReplicationTest, ScrubDoesNotCompareDiscardedData) {
   EXPECT_EQ(comparison_count, 0);
 }
 
-TEST_P(ReplicationTest, FailoverSkipsIdleSpareWithAHungDisk) {
+TEST_F(ReplicationTest, FailoverSkipsIdleSpareWithAHungDisk) {
   options_.server_count = 4;
   start_group();
   const ClientFile file = open_file();
@@ -351,7 +350,7 @@ TEST_P(ReplicationTest, FailoverSkipsIdleSpareWithAHungDisk) {
   EXPECT_TRUE(is_stored(w));
 }
 
-TEST_P(ReplicationTest, FailoverWaitsForSparesThatAreAllSlow) {
+TEST_F(ReplicationTest, FailoverWaitsForSparesThatAreAllSlow) {
   options_.server_count = 5;
   start_group();
   write_to_primary_only({kNeighborRange});

@@ -6,10 +6,7 @@
 namespace ldfs {
 namespace {
 
-class RevokedLockTest : public Scenario {
- protected:
-  RevokedLockTest() : Scenario(PayloadRoute::kForward) {}
-};
+using RevokedLockTest = Scenario;
 
 TEST_F(RevokedLockTest, AppliedWriteGetsNoEacces) {
   start_cluster();

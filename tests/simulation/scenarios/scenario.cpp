@@ -9,10 +9,7 @@
 
 namespace ldfs {
 
-void PrintTo(PayloadRoute route, std::ostream* stream) { *stream << get_route_name(route); }
-
-Scenario::Scenario(PayloadRoute route) {
-  options_.client.config.payload_route = route;
+Scenario::Scenario() {
   if (const char* seed = std::getenv("LDFS_SCENARIO_SEED")) options_.seed = std::stoull(seed);
 }
 

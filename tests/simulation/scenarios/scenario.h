@@ -1,4 +1,4 @@
-// The fixture of the scripted tests. Each runs on both payload routes, and ends with a check of the
+// The fixture of the scripted tests. Each ends with a check of the
 // history of all its calls.
 #pragma once
 
@@ -27,7 +27,7 @@ class Scenario : public testing::Test {
   static constexpr Duration kTimeout = 60s;
 
   // The environment variable LDFS_SCENARIO_SEED replaces the default seed.
-  explicit Scenario(PayloadRoute route);
+  Scenario();
   void TearDown() override;
 
   // Starts a cluster with `options_` and creates kPath.
@@ -78,22 +78,12 @@ class Scenario : public testing::Test {
   std::map<std::string, uint64_t> initial_probe_counts_;
 };
 
-class RouteScenario : public testing::WithParamInterface<PayloadRoute>, public Scenario {
- protected:
-  RouteScenario() : Scenario(GetParam()) {}
-};
-
 // `Variant` has a `name`.
 template <typename Variant>
-class VariantScenario : public testing::WithParamInterface<std::tuple<Variant, PayloadRoute>>,
-                        public Scenario {
+class VariantScenario : public testing::WithParamInterface<Variant>, public Scenario {
  protected:
-  VariantScenario() : Scenario(std::get<PayloadRoute>(this->GetParam())) {}
-
-  Variant variant_ = std::get<Variant>(this->GetParam());
+  Variant variant_ = this->GetParam();
 };
-
-void PrintTo(PayloadRoute route, std::ostream* stream);
 
 struct NamedVariant {
   std::string name;
@@ -103,15 +93,7 @@ struct NamedVariant {
   }
 };
 
-#define LDFS_INSTANTIATE_ROUTES(Suite)                                 \
-  INSTANTIATE_TEST_SUITE_P(, Suite, testing::ValuesIn(kPayloadRoutes), \
-                           testing::PrintToStringParamName())
-
-#define LDFS_INSTANTIATE_VARIANTS(Suite, variants)                                                 \
-  INSTANTIATE_TEST_SUITE_P(, Suite, testing::Combine(variants, testing::ValuesIn(kPayloadRoutes)), \
-                           [](const auto& info) {                                                  \
-                             return std::get<0>(info.param).name + "_" +                           \
-                                    testing::PrintToString(std::get<1>(info.param));               \
-                           })
+#define LDFS_INSTANTIATE_VARIANTS(Suite, variants) \
+  INSTANTIATE_TEST_SUITE_P(, Suite, variants, [](const auto& info) { return info.param.name; })
 
 }  // namespace ldfs

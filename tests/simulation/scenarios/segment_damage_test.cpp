@@ -80,10 +80,9 @@ TEST_P(SegmentDamageTest, R12_DamagedSegmentIsRepaired) {
   EXPECT_TRUE(is_stored(v));
 }
 
-using ScrubTest = RouteScenario;
-LDFS_INSTANTIATE_ROUTES(ScrubTest);
+using ScrubTest = Scenario;
 
-TEST_P(ScrubTest, RepairThatCannotBeStoredIsNotCounted) {
+TEST_F(ScrubTest, RepairThatCannotBeStoredIsNotCounted) {
   options_.server_count = 2;
   start_cluster();
   ServerNode& damaged = find_member(1);
@@ -115,7 +114,7 @@ TEST_P(ScrubTest, RepairThatCannotBeStoredIsNotCounted) {
   EXPECT_TRUE(is_stored(write));
 }
 
-class ScrubOfDamagedBackupTest : public RouteScenario {
+class ScrubOfDamagedBackupTest : public Scenario {
  protected:
   // Damages the backup's copy of kRange, which stays unnoticed until a scrub.
   void start_with_damage() {
@@ -152,9 +151,8 @@ class ScrubOfDamagedBackupTest : public RouteScenario {
   std::optional<ClientFile> file_;
   std::string payload_;
 };
-LDFS_INSTANTIATE_ROUTES(ScrubOfDamagedBackupTest);
 
-TEST_P(ScrubOfDamagedBackupTest, OverwrittenBytesOfAHolderAreNoLoss) {
+TEST_F(ScrubOfDamagedBackupTest, OverwrittenBytesOfAHolderAreNoLoss) {
   start_with_damage();
   make_backup_a_holder();
   const Mutation overwrite = write_range(*file_, {kRange.begin + 100, kRange.end - 100});
@@ -164,7 +162,7 @@ TEST_P(ScrubOfDamagedBackupTest, OverwrittenBytesOfAHolderAreNoLoss) {
   EXPECT_TRUE(is_stored(overwrite));
 }
 
-TEST_P(ScrubOfDamagedBackupTest, TruncatedBytesOfAHolderAreNoLoss) {
+TEST_F(ScrubOfDamagedBackupTest, TruncatedBytesOfAHolderAreNoLoss) {
   start_with_damage();
   make_backup_a_holder();
   ASSERT_EQ(wait_for_result(start_truncate(*file_, kRange.begin + 100, kTimeout)), 0);
@@ -173,7 +171,7 @@ TEST_P(ScrubOfDamagedBackupTest, TruncatedBytesOfAHolderAreNoLoss) {
   EXPECT_EQ(total.repaired_bytes, 100);
 }
 
-TEST_P(ScrubOfDamagedBackupTest, BytesWithAPendingOverwriteAreNoLoss) {
+TEST_F(ScrubOfDamagedBackupTest, BytesWithAPendingOverwriteAreNoLoss) {
   start_with_damage();
   const HeldMessages& commits =
       proxy_->hold_messages({.type = MessageType::kCommit, .destination = backup_});
@@ -182,7 +180,7 @@ TEST_P(ScrubOfDamagedBackupTest, BytesWithAPendingOverwriteAreNoLoss) {
   EXPECT_EQ(scrub_servers().unrecoverable_bytes, 0);
 }
 
-TEST_P(ScrubOfDamagedBackupTest, ResetConnectionToTheValidCopyIsNoLoss) {
+TEST_F(ScrubOfDamagedBackupTest, ResetConnectionToTheValidCopyIsNoLoss) {
   start_with_damage();
   proxy_->add_observer({.type = MessageType::kFetchRange},
                        [this, is_first = true](const ObservedMessage& message) mutable {
@@ -196,13 +194,13 @@ TEST_P(ScrubOfDamagedBackupTest, ResetConnectionToTheValidCopyIsNoLoss) {
   EXPECT_EQ(total.repaired_bytes, kRange.size());
 }
 
-TEST_P(ScrubOfDamagedBackupTest, BytesThatAreDamagedOnAllServersAreALoss) {
+TEST_F(ScrubOfDamagedBackupTest, BytesThatAreDamagedOnAllServersAreALoss) {
   start_with_damage();
   damage_copy(*primary_);
   EXPECT_EQ(scrub_servers().unrecoverable_bytes, 2 * kRange.size());
 }
 
-TEST_P(ScrubOfDamagedBackupTest, DamageThatABackfillCopiesDuringTheScrubIsALoss) {
+TEST_F(ScrubOfDamagedBackupTest, DamageThatABackfillCopiesDuringTheScrubIsALoss) {
   start_with_damage();
   make_backup_a_holder();
   HeldMessages& scans =
@@ -278,7 +276,7 @@ TEST_P(HolderDamageTest, DiskLossAfterScrubLosesNothing) {
 // N235: each server has more shards than groups.
 class EmptyShardTest : public Scenario {
  protected:
-  EmptyShardTest() : Scenario(PayloadRoute::kForward) {
+  EmptyShardTest() {
     options_.server_count = 2;
     options_.manager.groups_per_server = 1;
     options_.topology.shard_count = 4;
@@ -312,10 +310,9 @@ TEST_F(EmptyShardTest, DiskLossAfterPeriodicScrubLosesNothing) {
   verify_repair([&] { run_for(12s); });
 }
 
-using ForeignFileTest = RouteScenario;
-LDFS_INSTANTIATE_ROUTES(ForeignFileTest);
+using ForeignFileTest = Scenario;
 
-TEST_P(ForeignFileTest, WriteAgesOfAnotherClusterLetNoDelayedWriteWin) {
+TEST_F(ForeignFileTest, WriteAgesOfAnotherClusterLetNoDelayedWriteWin) {
   const auto restart_servers = [this] {
     for (ServerNode& server : cluster_->get_servers()) server.restart();
     run_for(1s);
@@ -354,7 +351,7 @@ TEST_P(ForeignFileTest, WriteAgesOfAnotherClusterLetNoDelayedWriteWin) {
   EXPECT_TRUE(is_stored(younger));
 }
 
-class SlowSectorTest : public RouteScenario {
+class SlowSectorTest : public Scenario {
  protected:
   // The primary's copy of the result is in a block whose reads fail after `latency`.
   Mutation write_to_bad_block(Duration latency) {
@@ -371,9 +368,8 @@ class SlowSectorTest : public RouteScenario {
     return write;
   }
 };
-LDFS_INSTANTIATE_ROUTES(SlowSectorTest);
 
-TEST_P(SlowSectorTest, SlowErrorsFailNoReadAndAreRepaired) {
+TEST_F(SlowSectorTest, SlowErrorsFailNoReadAndAreRepaired) {
   const Mutation write = write_to_bad_block(30s);
   EXPECT_TRUE(is_stored(write));
   run_for(3min);
@@ -381,7 +377,7 @@ TEST_P(SlowSectorTest, SlowErrorsFailNoReadAndAreRepaired) {
   require_ok(read_range(open_file(), kRange, 1s).status());
 }
 
-TEST_P(SlowSectorTest, HungReadSurvivesAnOverwriteOfAPart) {
+TEST_F(SlowSectorTest, HungReadSurvivesAnOverwriteOfAPart) {
   write_to_bad_block(24h);
   const ClientFile writer = open_file();
   HeldMessages& fetch = proxy_->hold_messages({.type = MessageType::kFetchRange});
@@ -395,7 +391,7 @@ TEST_P(SlowSectorTest, HungReadSurvivesAnOverwriteOfAPart) {
 }
 
 // N176: each abandoned read keeps one of the shard's 64 read slots.
-TEST_P(SlowSectorTest, KnownFailureHungReadsBlockIntactData) {
+TEST_F(SlowSectorTest, KnownFailureHungReadsBlockIntactData) {
   options_.topology.shard_count = 1;
   const Mutation write = write_to_bad_block(24h);
   const ClientFile file = open_file();
@@ -405,7 +401,7 @@ TEST_P(SlowSectorTest, KnownFailureHungReadsBlockIntactData) {
 }
 
 // N176: the background repair waits for the hung read.
-TEST_P(SlowSectorTest, KnownFailureHungBlockIsNotRepaired) {
+TEST_F(SlowSectorTest, KnownFailureHungBlockIsNotRepaired) {
   EXPECT_TRUE(is_stored(write_to_bad_block(24h)));
   run_for(3min);
   EXPECT_GT(get_probe_count("server.read_from_peers"), 0);
@@ -413,7 +409,7 @@ TEST_P(SlowSectorTest, KnownFailureHungBlockIsNotRepaired) {
 }
 
 // N176: only the payload is fetched from the peers.
-TEST_P(SlowSectorTest, KnownFailureReadWaitsForASlowIndexPage) {
+TEST_F(SlowSectorTest, KnownFailureReadWaitsForASlowIndexPage) {
   options_.server_count = 2;
   start_cluster();
   const Mutation write = write_range(open_file());
@@ -433,7 +429,7 @@ TEST_P(SlowSectorTest, KnownFailureReadWaitsForASlowIndexPage) {
   EXPECT_TRUE(is_stored(write));
 }
 
-TEST_P(SlowSectorTest, LongQueueCausesNoPeerReads) {
+TEST_F(SlowSectorTest, LongQueueCausesNoPeerReads) {
   options_.server_count = 2;
   options_.topology.shard_count = 1;
   options_.server.store.segment_bytes = 128 * kKiB;  // Bounds the time of one disk read.
@@ -454,7 +450,7 @@ TEST_P(SlowSectorTest, LongQueueCausesNoPeerReads) {
 }
 
 // N211: the peer is equally slow, so the correct count of fetches is 0.
-TEST_P(SlowSectorTest, KnownFailureSlowDiskDuplicatesItsOldestRead) {
+TEST_F(SlowSectorTest, KnownFailureSlowDiskDuplicatesItsOldestRead) {
   options_.server_count = 2;
   start_cluster();
   const ClientFile file = open_file();
@@ -469,7 +465,7 @@ TEST_P(SlowSectorTest, KnownFailureSlowDiskDuplicatesItsOldestRead) {
   EXPECT_GT(fetches.messages.size(), 0);
 }
 
-TEST_P(SlowSectorTest, SlowReadOfTheOnlyCopySucceeds) {
+TEST_F(SlowSectorTest, SlowReadOfTheOnlyCopySucceeds) {
   options_.server_count = 1;
   options_.manager.replicas = 1;
   start_cluster();

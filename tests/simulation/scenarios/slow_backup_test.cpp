@@ -11,7 +11,7 @@ constexpr uint64_t kRecordSize = 8 * kKiB;
 
 class SlowBackupTest : public Scenario {
  protected:
-  SlowBackupTest() : Scenario(PayloadRoute::kForward) {
+  SlowBackupTest() {
     options_.server_count = 8;
     options_.server.store = {.capacity_bytes = kGiB, .segment_bytes = 4 * kMiB};
     options_.server.min_grant_window_bytes = 256 * kKiB;

@@ -9,7 +9,7 @@ class SlowReaderTest : public Scenario {
  protected:
   static constexpr ByteRange kFileRange{0, 64 * uint64_t{kStripeSize}};
 
-  SlowReaderTest() : Scenario(PayloadRoute::kForward) {
+  SlowReaderTest() {
     options_.server_count = options_.manager.replicas = 1;
     options_.topology.shard_count = 1;
     options_.server.read_memory_bytes = kMiB;

@@ -204,9 +204,8 @@ TEST_F(StallTest, BackfillOverASlowNetworkCausesNoEviction) {
   EXPECT_LE(longest_read / 1ms, 125);
 }
 
-TEST_F(StallTest, DirectWritesReachAllFourMembersOfAMovingGroup) {
+TEST_F(StallTest, WritesReachAllFourMembersOfAMovingGroup) {
   options_.manager.replicas = 3;
-  options_.client.config.payload_route = PayloadRoute::kDirect;
   start_cluster();
   write_range(open_file());
   proxy_->hold_messages({.type = MessageType::kScan}, SIZE_MAX);

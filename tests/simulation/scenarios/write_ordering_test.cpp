@@ -13,10 +13,9 @@ constexpr Duration kShortTimeout = 200ms;
 // Longer than the delivery and processing of a released message.
 constexpr Duration kDeliveryTime = 50ms;
 
-class WriteOrderingTest : public RouteScenario {
+class WriteOrderingTest : public Scenario {
   void SetUp() override { start_cluster(); }
 };
-LDFS_INSTANTIATE_ROUTES(WriteOrderingTest);
 
 struct PrimaryChange : NamedVariant {
   bool restarts_group = false;  // Otherwise the backup takes over.
@@ -154,7 +153,7 @@ TEST_P(ExpiredEntryTest, W1_BackfilledPrimaryKnowsTheExpiredVersion) {
   EXPECT_TRUE(are_replicas_equal());
 }
 
-TEST_P(WriteOrderingTest, W1_BackfilledPrimaryKnowsAppliedWrites) {
+TEST_F(WriteOrderingTest, W1_BackfilledPrimaryKnowsAppliedWrites) {
   const ClientFile file_a = open_file();
   const HeldMessages& reply = proxy_->hold_messages(match_write_replies(file_a));
   const Mutation a = start_write(file_a);
@@ -174,7 +173,7 @@ TEST_P(WriteOrderingTest, W1_BackfilledPrimaryKnowsAppliedWrites) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(WriteOrderingTest, W2_HeldResendFailsWithEstale) {
+TEST_F(WriteOrderingTest, W2_HeldResendFailsWithEstale) {
   const ClientFile file_a = open_file();
   HeldMessages& attempts = proxy_->hold_messages(match_attempts(file_a), 2);
   const Mutation a = start_write(file_a);
@@ -238,7 +237,7 @@ TEST_P(FailedCallTest, W3_FailedCallNeverReplacesLaterOne) {
   EXPECT_EQ(read_range(file_b).value(), variant_.is_b_truncate ? "" : make_content(b.tag, kRange));
 }
 
-TEST_P(WriteOrderingTest, W4_FailedWriteWithFreshFenceCancelsTicket) {
+TEST_F(WriteOrderingTest, W4_FailedWriteWithFreshFenceCancelsTicket) {
   const ClientFile file_b = open_file();
   write_range(open_file());
   const ClientFile file_a = open_file();
@@ -257,7 +256,7 @@ TEST_P(WriteOrderingTest, W4_FailedWriteWithFreshFenceCancelsTicket) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(WriteOrderingTest, W5_AttemptOfPrunedWriteIsRefused) {
+TEST_F(WriteOrderingTest, W5_AttemptOfPrunedWriteIsRefused) {
   const ClientFile file_a = open_file();
   write_range(open_file());
   run_for(1s);
@@ -277,7 +276,7 @@ TEST_P(WriteOrderingTest, W5_AttemptOfPrunedWriteIsRefused) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(WriteOrderingTest, W6_LateWriteYieldsToYoungerTicket) {
+TEST_F(WriteOrderingTest, W6_LateWriteYieldsToYoungerTicket) {
   const ClientFile file_a = open_file();
   const ClientFile file_b = open_file();
   write_range(open_file());
@@ -345,7 +344,7 @@ TEST_P(FormerPrimaryTest, W7_WriteThatAResumedPrimaryRedirectsFailsWithEstale) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(WriteOrderingTest, W8_TicketedAttemptOfFailedCallIsRefused) {
+TEST_F(WriteOrderingTest, W8_TicketedAttemptOfFailedCallIsRefused) {
   const ClientFile file_a = open_file();
   HeldMessages& first_attempt = proxy_->hold_messages(match_attempts(file_a));
   const Mutation a = start_write(file_a);
@@ -364,7 +363,7 @@ TEST_P(WriteOrderingTest, W8_TicketedAttemptOfFailedCallIsRefused) {
   EXPECT_TRUE(is_stored(b));
 }
 
-TEST_P(WriteOrderingTest, W8_TicketExpiresBeforeItsCallTimesOut) {
+TEST_F(WriteOrderingTest, W8_TicketExpiresBeforeItsCallTimesOut) {
   const ClientFile file_a = open_file();
   const Mutation b = write_range(open_file());
   HeldMessages& ticketed = proxy_->hold_messages(match_attempts(file_a, /*needs_ticket=*/true));
@@ -411,7 +410,7 @@ TEST_P(ServerPauseTest, W9_WriteThatWaitedForPausedServerSucceeds) {
   EXPECT_TRUE(is_stored(error == 0 ? b : a));
 }
 
-TEST_P(WriteOrderingTest, W10_OverwriteSurvivesOutageOfWholeGroup) {
+TEST_F(WriteOrderingTest, W10_OverwriteSurvivesOutageOfWholeGroup) {
   write_range(open_file());
   const std::array members{&find_member(0), &find_member(1)};
   for (ServerNode* member : members) member->kill();

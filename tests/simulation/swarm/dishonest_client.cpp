@@ -161,9 +161,9 @@ WriteRequest DishonestClient::draw_write(const Capability& capability) {
           .fence = {random_.draw_choice<Epoch>({0, 0, UINT32_MAX}), draw_number()},
           .conflict_count = static_cast<uint32_t>(draw_number()),
           .has_unanswered_attempt = random_.draw_bool(),
-          .elapsed = Duration(draw_number()),
           .timeout = random_.draw_choice({kTimeout, kTimeout, Duration(draw_number())}),
-          .payload_source = static_cast<PayloadSource>(random_.draw_choice({0, 0, 1, 2, 2, 255})),
+          .timing = {.elapsed = Duration(draw_number())},
+          .payload_source = static_cast<PayloadSource>(random_.draw_choice({0, 0, 0, 1, 1, 255})),
           .payload = make_payload(Buffer::copy_from(random_.draw_bytes(kLength)))};
 }
 

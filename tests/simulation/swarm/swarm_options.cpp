@@ -66,7 +66,6 @@ ClusterOptions draw_cluster_options(SeededRandom& random, const WorkloadOptions&
         .delay_margin = 10us, .min_queue_length = 0, .busy_bytes_per_second = kKiB};
   }
   options.manager.namespace_service.max_cached_keys = random.draw_choice({2U, 65'536U});
-  options.client.config.payload_route = random.draw_element(kPayloadRoutes);
   return options;
 }
 
@@ -135,14 +134,14 @@ std::string describe_options(const SwarmOptions& options) {
   const StoreOptions& store = cluster.server.store;
   constexpr std::array kModeNames{"standard", "full_cluster", "data_loss", "planned_changes"};
   return fmt::format(
-      "mode={} replicas={} servers={} managers={} clients={} route={} stripe_size={} "
+      "mode={} replicas={} servers={} managers={} clients={} stripe_size={} "
       "capacity_bytes={} "
       "segment_bytes={} memory_budget_bytes={} loops={} disks={} shards={}",
       kModeNames.at(static_cast<size_t>(options.mode)), cluster.manager.replicas,
       cluster.server_count, cluster.manager_count, options.workload.client_count,
-      get_route_name(cluster.client.config.payload_route), options.workload.stripe_size,
-      store.capacity_bytes, store.segment_bytes, store.memory_budget_bytes,
-      cluster.topology.loop_count, cluster.topology.disk_count, cluster.topology.shard_count);
+      options.workload.stripe_size, store.capacity_bytes, store.segment_bytes,
+      store.memory_budget_bytes, cluster.topology.loop_count, cluster.topology.disk_count,
+      cluster.topology.shard_count);
 }
 
 }  // namespace ldfs

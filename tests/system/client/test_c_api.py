@@ -15,7 +15,6 @@ import pytest
 
 from harness.build import LIBRARY_DIRECTORY
 from harness.client import Client, File, call_function, load_library
-from harness.cluster import set_config_value
 from harness.list_io import ListOperation
 from harness.process import wait_until
 
@@ -83,9 +82,7 @@ def test_library_exports_only_the_c_api():
     assert [symbol for symbol in symbols if not symbol.startswith("ldfs_")] == []
 
 
-@pytest.mark.parametrize("payload_route", ["forward", "direct"])
-def test_records_across_page_and_stripe_boundaries_read_back(cluster, payload_route):
-    set_config_value(cluster.config_path, "payload_route", payload_route)
+def test_records_across_page_and_stripe_boundaries_read_back(cluster):
     generator = random.Random(1)
     clients = [cluster.connect() for _ in range(3)]
     for record_size in (1, 47, 4_700, RECORD_SIZE, 5 * MIB):

@@ -27,7 +27,6 @@ SERVER_CAPACITY = "128MiB"
 @dataclass(frozen=True)
 class Configuration:
     replicas: int
-    payload_route: str
     # Without proxies a dead server refuses connections, which is detected in another way.
     has_proxies: bool
     contended_workload: str
@@ -88,7 +87,6 @@ class IsolatedCluster(Cluster):
         """Start the managers, the collector and all but two servers."""
         managers = [f"--manager={self.network.addresses[name]}" for name in self.managers]
         self.add_servers(len(self.unused_servers) - 2, *managers)
-        set_config_value(self.config_path, "payload_route", self.configuration.payload_route)
         for name in self.managers:
             set_config_value(self._get_config_path(name), "backfill_grace_period", "1s")
         self.start(*self.managers)

@@ -26,7 +26,6 @@ def get_configuration(seed: int) -> Configuration:
     """Every 36 consecutive seeds cover all configurations."""
     return Configuration(
         replicas=3 if seed % 3 == 2 else 2,
-        payload_route=("forward", "direct")[seed % 2],
         has_proxies=seed % 4 < 2,
         contended_workload=("readers", "zipf", "truncate")[(seed + seed // 12) % 3],
     )

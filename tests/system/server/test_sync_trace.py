@@ -68,8 +68,7 @@ def find_sync_time(calls, marker):
     return min(times, default=None)
 
 
-@pytest.mark.parametrize("payload_route", ["forward", "direct"])
-def test_write_returns_only_after_both_copies_are_synced(start_cluster, tmp_path, payload_route):
+def test_write_returns_only_after_both_copies_are_synced(start_cluster, tmp_path):
     cluster = start_cluster(servers=2, replicas=2)
     # strace does not see the transfers of io_uring, which get the same flags.
     cluster.down()
@@ -77,7 +76,6 @@ def test_write_returns_only_after_both_copies_are_synced(start_cluster, tmp_path
         set_config_value(cluster.directory / name / "server.toml", "disk_io", "threads")
     cluster.up()
     cluster.wait_until_balanced(group_count=32)
-    set_config_value(cluster.config_path, "payload_route", payload_route)
     file = cluster.connect().open("/file")
     start_times, return_times = {}, {}
     # Consecutive stripes have different primaries, so the delayed server has both roles.

@@ -173,7 +173,7 @@ TEST_F(GrantTest, TimeoutOfAPieceStartsWhenItEntersTheWindow) {
   simulator.run_for(4s);
   for (int count = 0; count < 32; ++count) primary.wait_for_write().send_reply();
   const auto last_piece = primary.wait_for_write();
-  EXPECT_GT(last_piece.elapsed, 4s);
+  EXPECT_GT(last_piece.timing.elapsed, 4s);
   simulator.run_for(4s);
   last_piece.send_reply();
   EXPECT_EQ(wait_for_errno(result), 0);

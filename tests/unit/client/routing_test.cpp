@@ -23,8 +23,8 @@ TEST_F(RoutingTest, SilentConnectionIsReplacedOnceANewOneAnswers) {
   start_write();
   const auto resent = primary.wait_for_write();
   EXPECT_TRUE(resent.has_unanswered_attempt);
-  EXPECT_GE(resent.elapsed, 2 * ClientOptions{}.stall_threshold);
-  EXPECT_LT(resent.elapsed, 3 * ClientOptions{}.stall_threshold);
+  EXPECT_GE(resent.timing.elapsed, 2 * ClientOptions{}.stall_threshold);
+  EXPECT_LT(resent.timing.elapsed, 3 * ClientOptions{}.stall_threshold);
 }
 
 // A ReserveResendRequest as a server decodes it.
@@ -68,7 +68,7 @@ TEST_F(ReservationTest, RedirectedReservationIsRepeatedOnTheSameConnection) {
   const auto second = primary.wait_for_request<ReservationBody>();
   EXPECT_EQ(second.connection, first.connection);
   second.send_reply();
-  EXPECT_LT(primary.wait_for_write().elapsed, 450ms);
+  EXPECT_LT(primary.wait_for_write().timing.elapsed, 450ms);
 }
 
 TEST_F(ReservationTest, ResendIsLateIfThePrimarySaysSo) {
@@ -80,8 +80,8 @@ TEST_F(ReservationTest, ResendIsLateIfThePrimarySaysSo) {
 TEST_F(ReservationTest, OverlappedWriteKeepsItsConnectionUntilTheKeepaliveTimeout) {
   hold_write().send_refusal(Refusal::kConditionFailed);
   const auto second = primary.wait_for_request<ReservationBody>();
-  second.send_reply({.age = second.write.elapsed});
-  EXPECT_GE(primary.wait_for_write().elapsed, ClientOptions{}.keepalive_timeout);
+  second.send_reply({.age = second.write.timing.elapsed});
+  EXPECT_GE(primary.wait_for_write().timing.elapsed, ClientOptions{}.keepalive_timeout);
   EXPECT_TRUE(second.connection->is_closed());
 }
 
@@ -115,7 +115,7 @@ TEST_F(RoutingTest, FailoverFromAPausedPrimaryNeedsOnlyRoundTripsAndNoManager) {
   start_write();
   simulator.run_for(1530ms);
   fail_over();
-  EXPECT_LT(backup.wait_for_write().elapsed, 1532ms);
+  EXPECT_LT(backup.wait_for_write().timing.elapsed, 1532ms);
   EXPECT_EQ(manager.frame_count, manager_frame_count);
 }
 
@@ -185,14 +185,14 @@ TEST_F(RoutingTest, FormerPrimaryIsAbandonedOnceAnotherOfItsGroupsFailsOver) {
   EXPECT_EQ(backup.get_queued_count(MessageType::kWrite), 0);
   routes.groups[1] = {1, ++routes.revision, 3, false, {1}, /*failover_epoch=*/3};
   backup.routes_changed.notify_all();
-  EXPECT_LT(backup.wait_for_write().elapsed, 2010ms);
+  EXPECT_LT(backup.wait_for_write().timing.elapsed, 2010ms);
 }
 
 TEST_F(RoutingTest, FormerPrimaryThatAnswersOnlyKeepalivesIsAbandoned) {
   start_write();
   primary.wait_for_write();
   hand_over();
-  EXPECT_LT(backup.wait_for_write().elapsed, 6s);
+  EXPECT_LT(backup.wait_for_write().timing.elapsed, 6s);
 }
 
 TEST_F(RoutingTest, ManagersAreAskedWhenNoKnownServerAnswers) {
@@ -201,7 +201,7 @@ TEST_F(RoutingTest, ManagersAreAskedWhenNoKnownServerAnswers) {
   routes.servers.push_back({2, ++routes.revision, "new", "manager:1"});
   routes.groups[0] = {0, routes.revision, 2, false, {2}, /*failover_epoch=*/2};
   start_write();
-  EXPECT_LT(manager.wait_for_write().elapsed, 2s);
+  EXPECT_LT(manager.wait_for_write().timing.elapsed, 2s);
 }
 
 TEST_F(RoutingTest, LostGroupGivesEioUntilItReturns) {
@@ -222,7 +222,7 @@ TEST_F(RoutingTest, IdleClientSendsNothing) {
   simulator.run_for(15min);
   EXPECT_EQ(client_process.get_host().get_sent_bytes(), sent_bytes);
   start_write();
-  EXPECT_LT(primary.wait_for_write().elapsed, 5ms);
+  EXPECT_LT(primary.wait_for_write().timing.elapsed, 5ms);
 }
 
 }  // namespace

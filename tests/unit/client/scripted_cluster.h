@@ -109,10 +109,9 @@ class ScriptedClusterTest : public testing::Test {
  public:
   ScriptedClusterTest() { start_client(); }
 
-  void start_client(PayloadRoute payload_route = PayloadRoute::kForward) {
-    client.emplace(
-        client_process.get_runtime(),
-        ClientOptions{{{"manager:1"}, issue_credential(kClusterKey, {}), 60s, payload_route}});
+  void start_client() {
+    client.emplace(client_process.get_runtime(),
+                   ClientOptions{{{"manager:1"}, issue_credential(kClusterKey, {}), 60s}});
     EXPECT_EQ(simulator.run_task(client->prepare_file(file.capability, /*is_created=*/false,
                                                       client_process.get_clock().now() + 60s)),
               OkStatus());

@@ -24,7 +24,7 @@ TEST_F(WriteTest, RequestNumbersAndFencesAreThoseOfTheStartOfTheCall) {
     EXPECT_EQ(piece.request_number, number);
     EXPECT_EQ(piece.low_water_mark, 1);
     EXPECT_EQ(piece.fence, (Version{1, number <= 32 ? 0U : 1U}));
-    EXPECT_EQ(piece.fence_time.has_value(), number <= 32);
+    EXPECT_EQ(piece.timing.fence_time.has_value(), number <= 32);
     piece.send_reply({.fences = {{0, {1, number}}}, .requested_fences = {{0, {1, 1}}}});
     simulator.run_for(10ms);
   }
@@ -283,25 +283,6 @@ TEST_F(WriteTest, ExtendNeverOverwritesAConcurrentWrite) {
   primary.wait_for_request<GetSizeRequest>().send_reply({{{100, {1, 3}}}});
   EXPECT_EQ(wait_for_errno(result), 0);
   EXPECT_EQ(primary.get_queued_count(MessageType::kWrite), 0);
-}
-
-TEST_F(WriteTest, DirectRouteForwardsOnceAPausedBackupHasAFullQueue) {
-  start_client(PayloadRoute::kDirect);
-  const std::string data(kMiB, 'x');
-  size_t staged_count = 0;
-  for (int index = 0; index < 30; ++index) {
-    const auto result = start_task(client->write(file, data, 0, {}));
-    const auto attempt = primary.wait_for_write();
-    if (attempt.payload_source == PayloadSource::kStaged) ++staged_count;
-    attempt.send_reply();
-    EXPECT_EQ(wait_for_errno(result), 0);
-    simulator.run_for(10ms);
-    backup.process.pause();
-  }
-  EXPECT_EQ(staged_count, 9);
-  backup.process.resume();
-  simulator.run_for(1s);
-  EXPECT_EQ(backup.get_queued_count(MessageType::kStagePayload), staged_count);
 }
 
 }  // namespace

@@ -31,13 +31,12 @@ class ConfigTest : public testing::Test {
   std::string text_ = format_client_config(
       {{"manager-0:7000", "[::1]:7001"},
        issue_credential(cluster_key_, {.role = Role::kNode, .uid = 5, .gids = {6, 7}}),
-       1500ms,
-       PayloadRoute::kDirect});
+       1500ms});
 };
 
 TEST_F(ConfigTest, ToleratesByteOrderMarkLineEndingsAndCase) {
   const std::string edited = absl::StrReplaceAll(
-      text_, {{"\n", " \r\n\r\n"}, {"1500ms", "1.5 S"}, {"\"direct\"", "'Direct'"}});
+      text_, {{"\n", " \r\n\r\n"}, {"1500ms", "1.5 S"}, {"\"node\"", "'Node'"}});
   const auto config = load_client_config(write_file("\xEF\xBB\xBF" + edited));
   EXPECT_EQ(format_client_config(config.value()), text_);
 }
@@ -51,8 +50,15 @@ TEST_F(ConfigTest, ErrorsNameLineAndKey) {
   EXPECT_THAT(get_error_after_edit("\"1500ms\"", "30"), HasSubstr(":3: timeout: invalid duration"));
   EXPECT_THAT(get_error_after_edit("\"1500ms\"", "30s"), HasSubstr(":3: invalid TOML"));
   EXPECT_THAT(get_error_after_edit(":7000", ":70000"), HasSubstr("invalid address"));
-  EXPECT_THAT(get_error_after_edit("direct", "chain"), HasSubstr("\"forward\", \"direct\""));
+  EXPECT_THAT(get_error_after_edit("\"node\"", "\"guest\""), HasSubstr("\"node\""));
   EXPECT_THAT(get_error_after_edit("secret = \"", "secret = \"0"), HasSubstr("64 hexadecimal"));
+}
+
+TEST_F(ConfigTest, AcceptsOnlyTheForwardPayloadRoute) {
+  EXPECT_EQ(load_client_config(write_file("payload_route = 'Forward'\n" + text_)).status(),
+            OkStatus());
+  EXPECT_THAT(get_error_after_edit("timeout", "payload_route = 'direct'\ntimeout"),
+              HasSubstr(":3: payload_route: the \"direct\" route has been removed"));
 }
 
 TEST_F(ConfigTest, RefusesInputPastLimits) {
