@@ -121,6 +121,10 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
   operations.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
     start_operation<serve_mkdir>(request, Location{name, parent}, mode);
   };
+  operations.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                        dev_t) {
+    start_operation<serve_mknod>(request, Location{name, parent}, mode);
+  };
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
                           const char* name) {
     start_operation<serve_symlink>(request, Location{name, parent}, std::string(target));
@@ -178,7 +182,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   };
   operations.fallocate = [](fuse_req_t request, fuse_ino_t, int mode, off_t offset, off_t length,
                             fuse_file_info* file) {
-    start_operation<serve_fallocate>(request, FilePosition{file->fh, offset + length}, mode);
+    start_operation<serve_fallocate>(request, FilePosition{file->fh, offset}, length, mode);
   };
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t, off_t source_offset,
                                   fuse_file_info* source, fuse_ino_t, off_t target_offset,
@@ -228,7 +232,6 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
 
 void add_refused_operations(fuse_lowlevel_ops& operations) {
   operations.link = reply_with_error<EPERM>;
-  operations.mknod = reply_with_error<EPERM>;
 }
 
 }  // namespace

@@ -25,6 +25,19 @@ Task<Status> serve_mkdir(FileSystem& file_system, FuseRequest& request, Location
   co_return OkStatus();
 }
 
+// The kernel would open a FIFO or socket without a request, so nobody would check its permissions.
+Task<Status> serve_mknod(FileSystem& file_system, FuseRequest& request, Location location,
+                         mode_t mode) {
+  if (!S_ISREG(mode)) co_return make_error(EPERM, "mknod mode {:#o} is not a regular file", mode);
+  const StatusOr<OpenReply> created = co_await file_system.get_namespace().open_file(
+      file_system.make_context(request), location,
+      {.creates = true, .is_exclusive = true, .mode = mode});
+  LDFS_CO_RETURN_IF_ERROR(created.status());
+  file_system.get_node_aliases().add_name(location, created->attributes);
+  request.reply_entry(created->attributes, /*size=*/0);
+  co_return OkStatus();
+}
+
 Task<Status> serve_symlink(FileSystem& file_system, FuseRequest& request, Location location,
                            std::string link_target) {
   const StatusOr<Attributes> attributes = co_await file_system.get_namespace().make_symbolic_link(
@@ -78,7 +91,9 @@ Task<Status> serve_readdir(FileSystem& file_system, FuseRequest& request, uint64
   LDFS_CO_RETURN_IF_ERROR(entries.status());
   std::string buffer;
   for (const ListedEntry& entry : *entries) {
-    if (!request.append_directory_entry(buffer, max_size, entry, ++offset)) break;
+    if (!request.append_directory_entry(buffer, max_size, entry,
+                                        static_cast<off_t>(entry.next_position)))
+      break;
   }
   request.reply_data(Buffer::copy_from(buffer));
   co_return OkStatus();

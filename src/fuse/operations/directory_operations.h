@@ -7,6 +7,8 @@ namespace ldfs {
 
 Task<Status> serve_mkdir(FileSystem& file_system, FuseRequest& request, Location location,
                          mode_t mode);
+Task<Status> serve_mknod(FileSystem& file_system, FuseRequest& request, Location location,
+                         mode_t mode);
 Task<Status> serve_symlink(FileSystem& file_system, FuseRequest& request, Location location,
                            std::string link_target);
 Task<Status> serve_unlink(FileSystem& file_system, FuseRequest& request, Location location);

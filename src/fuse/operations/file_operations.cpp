@@ -24,6 +24,16 @@ Task<StatusOr<uint64_t>> prepare_existing_file(FileSystem& file_system,
   co_return 0;
 }
 
+// Fails with ENOSPC if writing `range` cannot succeed. The bytes below the size count as stored.
+Task<Status> check_free_space(FileSystem& file_system, Capability capability, ByteRange range) {
+  SpaceCache& cache = file_system.get_space_cache();
+  if ((co_await cache.check_space(range.size(), range.size())).ok()) co_return OkStatus();
+  const StatusOr<uint64_t> size = co_await file_system.get_sizes().query_size(capability);
+  LDFS_CO_RETURN_IF_ERROR(size.status());
+  co_return co_await cache.check_space(range.end - std::clamp(*size, range.begin, range.end),
+                                       range.size());
+}
+
 }  // namespace
 
 Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags) {
@@ -135,17 +145,20 @@ Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosit
   co_return count.status();
 }
 
-Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, FilePosition end,
-                             int mode) {
-  const std::shared_ptr<OpenFile> file = file_system.get_file(end.handle);
+Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, FilePosition start,
+                             off_t length, int mode) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(start.handle);
   file->get_inode().truncate_guard.consume_announcement(request.get_thread_id());
   if (mode != 0) co_return make_error(EOPNOTSUPP, "fallocate mode {:#x} is not supported", mode);
   file->add_process_locks(request.get_thread_id());
-  LDFS_CO_RETURN_IF_ERROR(co_await file->extend(end.offset));
+  const ByteRange range{static_cast<uint64_t>(start.offset),
+                        static_cast<uint64_t>(start.offset + length)};
+  LDFS_CO_RETURN_IF_ERROR(co_await check_free_space(file_system, file->get_capability(), range));
+  LDFS_CO_RETURN_IF_ERROR(co_await file->extend(range.end));
   const InodeId inode = file->get_capability().layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
   co_await cache.drop_padding(inode);
-  cache.record_extension(inode, end.offset);
+  cache.record_extension(inode, range.end);
   co_return OkStatus();
 }
 

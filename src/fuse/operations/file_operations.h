@@ -17,8 +17,8 @@ Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Locatio
 
 Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
                         size_t length, int flags);
-Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, FilePosition end,
-                             int mode);
+Task<Status> serve_fallocate(FileSystem& file_system, FuseRequest& request, FilePosition start,
+                             off_t length, int mode);
 Task<Status> serve_copy_file_range(FileSystem& file_system, FuseRequest& request,
                                    FilePosition source, FilePosition target, size_t length);
 // The requests of KernelCache's own threads.

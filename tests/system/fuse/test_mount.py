@@ -79,6 +79,33 @@ def test_other_mount_sees_names_and_attributes_at_once(mounts):
     assert 0 < space.f_bavail <= space.f_blocks
 
 
+def test_mknod_creates_only_regular_files(mounts):
+    os.mknod(mounts[0] / "file", stat.S_IFREG | 0o600)
+    status = (mounts[1] / "file").stat()
+    assert (status.st_mode, status.st_size) == (0o100600, 0)
+    (mounts[0] / "file").write_bytes(b"data")
+    with pytest.raises(FileExistsError):
+        os.mknod(mounts[1] / "file")
+    assert (mounts[1] / "file").read_bytes() == b"data"
+    with pytest.raises(PermissionError):
+        os.mkfifo(mounts[0] / "fifo")
+
+
+def test_fallocate_fails_if_the_range_exceeds_the_free_space(mounts):
+    space = os.statvfs(mounts[0])
+    capacity, free_bytes = space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize
+    with (mounts[0] / "file").open("wb") as file:
+        for length in (2 * capacity, (capacity + free_bytes) // 2):
+            with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+                os.posix_fallocate(file.fileno(), 0, length)
+        assert os.fstat(file.fileno()).st_size == 0
+        os.posix_fallocate(file.fileno(), 0, free_bytes // 2)
+        os.posix_fallocate(file.fileno(), 2 * capacity, 4096)  # The hole needs no space.
+        assert os.fstat(file.fileno()).st_size == 2 * capacity + 4096
+        with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+            os.posix_fallocate(file.fileno(), 0, 2 * capacity)
+
+
 def test_close_updates_modification_time_unless_it_was_set(mounts):
     local, remote = (mount / "file" for mount in mounts)
     with local.open("wb", 0) as file:
@@ -100,16 +127,9 @@ def test_concurrent_creates_and_paged_listing(mounts):
     assert not list(mounts[1].iterdir())
 
 
-SEEK_TO_START = pytest.mark.xfail(
-    reason="N277: the kernel sends the same request as for rewinddir",
-    strict=True,
-    raises=AssertionError,
-)
-
-
 @pytest.mark.parametrize(
     ("file_count", "indexes"),
-    [(600, [10, 590, 300]), pytest.param(20, [0, 10], marks=SEEK_TO_START)],
+    [(600, [10, 590, 300]), (20, [0, 10, 0, 0, 15, 1])],
     ids=["pages", "start"],
 )
 def test_saved_directory_positions_survive_unlinks(mounts, file_count, indexes):
