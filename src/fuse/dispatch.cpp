@@ -27,8 +27,10 @@ Task<> run_operation(fuse_req_t raw_request, Arguments... arguments) {
   FileSystem& file_system = get_file_system(raw_request);
   FuseRequest request(raw_request, file_system.get_clock(), file_system.get_kernel_cache(),
                       file_system.get_io_loops());
-  request.reply_status(co_await request.run_interruptibly(
-      kOperation(file_system, request, std::move(arguments)...)));
+  const Status status =
+      co_await request.run_interruptibly(kOperation(file_system, request, std::move(arguments)...));
+  file_system.log_unknown_groups(request, status);
+  request.reply_status(status);
 }
 
 // `arguments` must own their data, because the request's buffer is freed.

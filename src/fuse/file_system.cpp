@@ -187,11 +187,29 @@ Task<> FileSystem::try_update_modification_time(std::shared_ptr<OpenFile> file) 
 
 Status FileSystem::refuse_request(const FuseRequest& request, int error_number,
                                   const std::string& reason) {
-  if (clock_.now() >= next_refusal_log_time_) {
-    next_refusal_log_time_ = clock_.now() + 1s;
+  if (should_log_refusal(error_number))
     log_warning("thread {}: refused {}", request.get_thread_id(), reason);
-  }
   return make_status(error_number, reason);
+}
+
+void FileSystem::log_unknown_groups(const FuseRequest& request, const Status& status) {
+  const int error_number = get_errno(status);
+  if (request.get_groups_status().ok() || (error_number != EACCES && error_number != EPERM) ||
+      !should_log_refusal(EACCES)) {
+    return;
+  }
+  log_warning(
+      "{}; the caller's supplementary groups are unknown ({}); run the mount in the host's pid "
+      "namespace, and with CAP_SYS_PTRACE if /proc has the option hidepid",
+      get_message(status), get_message(request.get_groups_status()));
+}
+
+bool FileSystem::should_log_refusal(int error_number) {
+  TimePoint& next_time =
+      next_refusal_log_times_.try_emplace(error_number, TimePoint::min()).first->second;
+  if (clock_.now() < next_time) return false;
+  next_time = clock_.now() + 1s;
+  return true;
 }
 
 bool FileSystem::has_waited_for_managers(TimePoint start_time) const {

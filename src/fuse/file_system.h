@@ -79,12 +79,16 @@ class FileSystem {
 
   // Returns an error for an unsafe call, and logs `reason`, at most once per second.
   Status refuse_request(const FuseRequest& request, int error_number, const std::string& reason);
+  // Logs the remedy if `status` may deny `request` only because its caller's groups are unknown.
+  void log_unknown_groups(const FuseRequest& request, const Status& status);
 
  private:
   static constexpr uint64_t kMappingHandleBase = uint64_t{1} << 63U;
 
   // `start_time` precedes the request that `opened` answers.
   Task<StatusOr<OpenResult>> add_file(OpenReply opened, TimePoint start_time);
+  // Returns true at most once per second for each `error_number`.
+  bool should_log_refusal(int error_number);
   Duration get_optional_call_timeout() const;
   void record_optional_call(const Status& status);
 
@@ -110,7 +114,7 @@ class FileSystem {
   RecentLookups recent_lookups_;
   NodeAliases node_aliases_{callers_};
   TimePoint managers_presumed_down_until_ = TimePoint::min();
-  TimePoint next_refusal_log_time_ = TimePoint::min();
+  absl::flat_hash_map<int, TimePoint> next_refusal_log_times_;  // By error number.
   TaskGroup operations_;
 };
 

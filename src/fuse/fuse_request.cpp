@@ -3,6 +3,7 @@
 #include <linux/fuse.h>
 
 #include "common/buffer.h"
+#include "fuse/compatibility/proc_files.h"
 
 namespace ldfs {
 namespace {
@@ -83,13 +84,10 @@ User FuseRequest::read_user() const {
   const fuse_ctx& caller = *fuse_req_ctx(request_);
   User user{caller.uid, {caller.gid}};
   if (caller.uid == 0) return user;  // No permission of the superuser depends on its groups.
-  std::vector<gid_t> groups;
-  int group_count = 64;
-  while (std::cmp_greater(group_count, groups.size())) {
-    groups.resize(group_count);
-    group_count = fuse_req_getgroups(request_, group_count, groups.data());
-  }
-  user.gids.insert(user.gids.end(), groups.begin(), groups.begin() + std::max(group_count, 0));
+  const auto gids = read_supplementary_gids(caller.pid, caller.uid);
+  groups_status_ = gids.status();
+  user.has_unknown_gids = !gids.ok();
+  if (gids.ok()) user.gids.insert(user.gids.end(), gids->begin(), gids->end());
   return user;
 }
 

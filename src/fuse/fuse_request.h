@@ -41,6 +41,8 @@ class FuseRequest {
   uid_t get_uid() const { return fuse_req_ctx(request_)->uid; }
   // The caller, with its supplementary groups if /proc shows them.
   User read_user() const;
+  // Why the last read_user() has not found those groups, or OK.
+  const Status& get_groups_status() const { return groups_status_; }
   // Appends an entry to `buffer`, unless it would then exceed `max_size`.
   bool append_directory_entry(std::string& buffer, size_t max_size, const ListedEntry& entry,
                               off_t next_offset) const;
@@ -76,6 +78,7 @@ class FuseRequest {
   KernelCache& cache_;
   IoLoops& io_loops_;
   Interruption interruption_;
+  mutable Status groups_status_;
   bool is_setattr_ = false;
 };
 

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "common/log.h"
+#include "fuse/compatibility/proc_files.h"
 #include "fuse/connection.h"
 #include "fuse/dispatch.h"
 #include "fuse/file_system.h"
@@ -145,9 +146,17 @@ Status run_mount(const ClientConfig& config, const MountOptions& options) {
   }
   LDFS_RETURN_IF_ERROR(check_cluster_access(config));
 
+  const bool serves_other_users =
+      options.allows_other_users || (acts_for_local_users && geteuid() == 0);
+  if (const Status status = check_caller_visibility(serves_other_users); !status.ok()) {
+    log_warning("{}. Otherwise, calls fail if their result depends on such a caller's {}",
+                get_message(status),
+                acts_for_local_users ? "supplementary groups or memory map" : "memory map");
+  }
+
   SessionState state{mount_point};
   const std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)> session(
-      create_session(options.allows_other_users || (acts_for_local_users && geteuid() == 0), state),
+      create_session(serves_other_users, state),
       fuse_session_destroy);
   // libfuse prints the cause of a failure.
   if (!session || fuse_session_mount(session.get(), mount_point.c_str()) != 0) {

@@ -13,6 +13,16 @@ bool is_group_member(const User& user, uint32_t gid) {
   return std::ranges::find(user.gids, gid) != user.gids.end();
 }
 
+// Whether `user` may or may not be a member of group `gid`.
+bool is_membership_unknown(const User& user, uint32_t gid) {
+  return user.has_unknown_gids && !is_superuser(user) && !is_group_member(user, gid);
+}
+
+Status make_unknown_membership_error(int error_number, const User& user, uint32_t gid) {
+  return make_error(error_number, "it is unknown whether uid {} is a member of group {}", user.uid,
+                    gid);
+}
+
 bool has_owner_rights(const User& user, const Attributes& attributes) {
   return is_superuser(user) || user.uid == attributes.uid;
 }
@@ -25,6 +35,7 @@ Status check_attribute_changes(const User& user, const Attributes& attributes,
   }
   const uint32_t gid = changes.gid.value_or(attributes.gid);
   if (gid != attributes.gid && !is_group_member(user, gid)) {
+    if (user.has_unknown_gids) return make_unknown_membership_error(EPERM, user, gid);
     return make_error(EPERM, "uid {} is not a member of group {}", user.uid, gid);
   }
   if (user.uid == attributes.uid) return OkStatus();
@@ -41,8 +52,11 @@ Duration compute_time(const TimeChange& change, Duration now) {
   return change.is_now ? now : change.time;
 }
 
-void clear_unauthorized_setgid(const User& user, Attributes& attributes) {
+Status clear_unauthorized_setgid(const User& user, Attributes& attributes) {
+  if ((attributes.mode & S_ISGID) != 0 && is_membership_unknown(user, attributes.gid))
+    return make_unknown_membership_error(EPERM, user, attributes.gid);
   if (!is_superuser(user) && !is_group_member(user, attributes.gid)) attributes.mode &= ~S_ISGID;
+  return OkStatus();
 }
 
 }  // namespace
@@ -67,6 +81,8 @@ bool has_access(const User& user, const Attributes& attributes, uint32_t access_
     granted >>= 6;
   } else if (is_group_member(user, attributes.gid)) {
     granted >>= 3;
+  } else if (user.has_unknown_gids) {
+    granted &= granted >> 3;
   }
   return (granted & access_mask & S_IRWXO) == access_mask;
 }
@@ -77,8 +93,8 @@ bool is_protected_by_sticky_bit(const User& user, const Attributes& directory,
          !has_owner_rights(user, entry);
 }
 
-Attributes make_initial_attributes(const User& user, const Attributes& directory, uint32_t mode,
-                                   Duration now) {
+StatusOr<Attributes> make_initial_attributes(const User& user, const Attributes& directory,
+                                             uint32_t mode, Duration now) {
   Attributes attributes{.mode = mode,
                         .uid = user.uid,
                         .gid = user.gids.empty() ? kNoGroup : user.gids.front(),
@@ -87,8 +103,11 @@ Attributes make_initial_attributes(const User& user, const Attributes& directory
                         .change_time = now};
   const bool inherits_group = (directory.mode & S_ISGID) != 0;
   if (inherits_group) attributes.gid = directory.gid;
-  clear_unauthorized_setgid(user, attributes);
-  if (inherits_group && attributes.is_directory()) attributes.mode |= S_ISGID;
+  if (inherits_group && attributes.is_directory()) {
+    attributes.mode |= S_ISGID;
+  } else {
+    LDFS_RETURN_IF_ERROR(clear_unauthorized_setgid(user, attributes));
+  }
   return attributes;
 }
 
@@ -103,7 +122,7 @@ StatusOr<Attributes> apply_attribute_changes(const User& user, Attributes attrib
   if (changes.mode) {
     if (attributes.is_symbolic_link()) return make_error(ENOTSUP, "a symbolic link has no mode");
     attributes.mode = (attributes.mode & S_IFMT) | (*changes.mode & ALLPERMS);
-    clear_unauthorized_setgid(user, attributes);
+    LDFS_RETURN_IF_ERROR(clear_unauthorized_setgid(user, attributes));
   }
   if (changes.access_time) attributes.access_time = compute_time(*changes.access_time, now);
   if (changes.modification_time) {

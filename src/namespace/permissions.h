@@ -8,15 +8,16 @@ namespace ldfs {
 // Returns the user for whom a request with `requested_user` acts, or EACCES.
 StatusOr<User> authorize_user(const Identity& identity, const std::optional<User>& requested_user);
 
-// `access_mask` combines R_OK, W_OK and X_OK.
+// `access_mask` combines R_OK, W_OK and X_OK. If it is unknown whether `user` is a member of the
+// file's group, both the group's bits and the others' must grant it.
 bool has_access(const User& user, const Attributes& attributes, uint32_t access_mask);
 // Whether the sticky bit of `directory` keeps `user` from removing or renaming `entry`.
 bool is_protected_by_sticky_bit(const User& user, const Attributes& directory,
                                 const Attributes& entry);
 
 // Returns the mode, owner and times of a new entry of `directory`. `mode` includes the type.
-Attributes make_initial_attributes(const User& user, const Attributes& directory, uint32_t mode,
-                                   Duration now);
+StatusOr<Attributes> make_initial_attributes(const User& user, const Attributes& directory,
+                                             uint32_t mode, Duration now);
 // Applies the rules of chmod(2), chown(2) and utimensat(2).
 StatusOr<Attributes> apply_attribute_changes(const User& user, Attributes attributes,
                                              const AttributeChanges& changes, Duration now);

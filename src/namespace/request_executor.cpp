@@ -287,13 +287,14 @@ StatusOr<Attributes> RequestExecutor::create_entry(const ResolvedPath& path,
   }
   const StatusOr<InodeId> inode = allocate_inode(view_, environment_.inode_block_index);
   LDFS_RETURN_IF_ERROR(inode.status());
-  Attributes attributes = make_initial_attributes(environment_.user, path.parent.attributes,
-                                                  prototype.mode, environment_.now);
-  attributes.layout = prototype.layout;
-  attributes.layout.inode = *inode;
-  attributes.link_target = prototype.link_target;
-  attributes.token = compute_token(*inode);
-  link_entry(path.entry.name, attributes);
+  StatusOr<Attributes> attributes = make_initial_attributes(
+      environment_.user, path.parent.attributes, prototype.mode, environment_.now);
+  LDFS_RETURN_IF_ERROR(attributes.status());
+  attributes->layout = prototype.layout;
+  attributes->layout.inode = *inode;
+  attributes->link_target = prototype.link_target;
+  attributes->token = compute_token(*inode);
+  link_entry(path.entry.name, *attributes);
   return attributes;
 }
 

@@ -32,6 +32,8 @@ inline constexpr uint64_t kMaxPendingMutations = 256;
 struct User {
   uint32_t uid = 0;
   std::vector<uint32_t> gids;  // The primary group first.
+  // True if `gids` may lack supplementary groups. A request whose result depends on them fails.
+  bool has_unknown_gids = false;
 
   bool operator==(const User&) const = default;
   bool is_valid() const { return gids.size() <= kMaxUserGids; }

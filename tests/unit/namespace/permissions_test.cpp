@@ -30,6 +30,25 @@ TEST_F(NamespaceTest, ChecksModeBitsOfEveryComponent) {
   EXPECT_EQ(unlink_file("/private/file"), 0);
 }
 
+TEST_F(NamespaceTest, FailsOnlyWhereTheResultDependsOnUnknownGroups) {
+  ASSERT_EQ(create_file("/others_only", 0604), 0);
+  ASSERT_EQ(create_file("/readable", 0664), 0);
+  ASSERT_EQ(make_directory("/shared"), 0);
+  ASSERT_EQ(set_attributes("/shared", {.mode = 02777}), 0);
+  context_.user = User{kOtherId, {kOtherId}, /*has_unknown_gids=*/true};
+  EXPECT_EQ(open_file("/others_only", O_RDONLY), EACCES);
+  EXPECT_EQ(open_file("/readable", O_RDONLY), 0);
+  EXPECT_EQ(open_file("/readable", O_WRONLY), EACCES);
+  EXPECT_EQ(create_file("/shared/setgid", 02755), EPERM);
+  ASSERT_EQ(create_file("/shared/file"), 0);
+  EXPECT_EQ(set_attributes("/shared/file", {.mode = 02755}), EPERM);
+  EXPECT_EQ(set_attributes("/shared/file", {.mode = 0755}), 0);
+  EXPECT_EQ(make_directory("/shared/child", 02755), 0);
+
+  context_.user = User{kOtherId, {kOwnerId}, /*has_unknown_gids=*/true};
+  EXPECT_EQ(open_file("/readable", O_WRONLY), 0);
+}
+
 TEST_F(NamespaceTest, OnlyCreatorMayWriteReadOnlyFile) {
   EXPECT_EQ(open_file("/file", O_RDWR | O_CREAT, 0444), 0);
   EXPECT_EQ(open_file("/file", O_RDWR | O_CREAT, 0444), EACCES);

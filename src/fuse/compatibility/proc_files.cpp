@@ -1,0 +1,101 @@
+#include "fuse/compatibility/proc_files.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <optional>
+#include <sstream>
+
+#include "common/local_file.h"
+
+namespace ldfs {
+namespace {
+
+constexpr ino_t kInitialPidNamespaceInode = 0xeffffffc;  // The kernel's PROC_PID_INIT_INO.
+
+// Returns the numbers of the line that starts with `label`, unless `status` has no such line.
+std::optional<std::vector<uint32_t>> parse_id_list(std::string_view status,
+                                                   std::string_view label) {
+  const size_t position = status.find(fmt::format("\n{}:", label));
+  if (position == std::string_view::npos) return std::nullopt;
+  status.remove_prefix(position + label.size() + 2);
+  std::istringstream line(std::string(status.substr(0, status.find('\n'))));
+  std::vector<uint32_t> ids;
+  for (uint32_t id = 0; line >> id;) ids.push_back(id);
+  return ids;
+}
+
+// NSpid lists the process's id in the pid namespace of /proc, and in each nested one.
+bool does_proc_show_own_pid_namespace() {
+  static const bool result = [] {
+    const StatusOr<std::string> status = read_local_file("/proc/self/status");
+    return status.ok() &&
+           parse_id_list(*status, "NSpid").value_or(std::vector<uint32_t>()).size() <= 1;
+  }();
+  return result;
+}
+
+}  // namespace
+
+StatusOr<std::string> get_proc_path(pid_t thread_id, std::string_view name) {
+  if (thread_id == 0) return make_error(ESRCH, "the caller is outside the mount's pid namespace");
+  if (!does_proc_show_own_pid_namespace())
+    return make_error(ESRCH, "/proc does not show the mount's pid namespace");
+  return fmt::format("/proc/{}/{}", thread_id, name);
+}
+
+StatusOr<std::string> read_proc_file(pid_t thread_id, std::string_view name) {
+  const StatusOr<std::string> path = get_proc_path(thread_id, name);
+  return path.ok() ? read_local_file(*path) : path;
+}
+
+StatusOr<std::vector<uint32_t>> read_supplementary_gids(pid_t thread_id, uid_t uid) {
+  const StatusOr<std::string> status = read_proc_file(thread_id, "status");
+  LDFS_RETURN_IF_ERROR(status.status());
+  return parse_supplementary_gids(*status, uid);
+}
+
+StatusOr<std::vector<uint32_t>> parse_supplementary_gids(std::string_view status, uid_t uid) {
+  const auto uids = parse_id_list(status, "Uid");
+  auto gids = parse_id_list(status, "Groups");
+  if (!uids || !gids || std::ranges::count(*uids, uid) == 0)
+    return make_error(ESRCH, "/proc does not show the credentials of the request of uid {}", uid);
+  return *std::move(gids);
+}
+
+MemoryMap parse_memory_map(std::string_view text) {
+  MemoryMap map;
+  for (const absl::string_view line :
+       absl::StrSplit(absl::string_view(text.data(), text.size()), '\n', absl::SkipEmpty())) {
+    std::istringstream fields{std::string(line)};
+    MemoryMapping mapping;
+    char separator = 0;
+    std::string permissions;
+    std::string device;
+    fields >> std::hex >> mapping.begin >> separator >> mapping.end >> permissions >>
+        mapping.file_offset >> device >> std::dec >> mapping.inode;
+    std::getline(fields >> std::ws, mapping.path);
+    map.push_back(std::move(mapping));
+  }
+  return map;
+}
+
+Status check_caller_visibility(bool serves_other_users) {
+  struct stat pid_namespace{};
+  if (!does_proc_show_own_pid_namespace() || (stat("/proc/self/ns/pid", &pid_namespace) == 0 &&
+                                              pid_namespace.st_ino != kInitialPidNamespaceInode)) {
+    return make_error(ESRCH,
+                      "the mount cannot examine callers outside its pid namespace; if there are "
+                      "any, run it in the host's pid namespace, with the host's /proc");
+  }
+  if (serves_other_users && !read_proc_file(1, "status").ok()) {
+    return make_error(EACCES,
+                      "/proc hides the processes of other users (hidepid); give the mount "
+                      "CAP_SYS_PTRACE, or the group of the gid option of /proc");
+  }
+  return OkStatus();
+}
+
+}  // namespace ldfs
