@@ -26,6 +26,7 @@ FileSystem::FileSystem(EventLoop& loop, IoLoops& io_loops, const ClientConfig& c
       callers_(loop, device),
       kernel_cache_(loop, callers_, device, mount_point),
       fortran_guard_(loop, device),
+      mpi_rank_guard_(loop, device, callers_),
       splice_guard_(loop, device, std::move(mount_point)),
       client_(loop.get_runtime(), {config, &io_loops}),
       sizes_(clock_, client_, kernel_cache_, timeout_),
@@ -47,6 +48,12 @@ Task<> FileSystem::shut_down() {
   preload_regions_.detach_processes();
   co_await get_leases().end_lease();
   co_await kernel_cache_.stop_notifications();
+}
+
+Task<Status> FileSystem::check_opener(const FuseRequest& request, int flags) {
+  if ((flags & O_ACCMODE) == O_RDONLY) co_return OkStatus();
+  const Status status = co_await mpi_rank_guard_.check_writer(request.get_thread_id());
+  co_return status.ok() ? status : refuse_request(request, get_errno(status), get_message(status));
 }
 
 Task<StatusOr<OpenResult>> FileSystem::open_file(const FuseRequest& request, Location location,

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "fuse/agent/preload_regions.h"
+#include "fuse/compatibility/mpi_rank_guard.h"
 #include "fuse/compatibility/node_aliases.h"
 #include "fuse/compatibility/recent_lookups.h"
 #include "fuse/compatibility/size_reporter.h"
@@ -50,6 +51,8 @@ class FileSystem {
   // Fails all operations, and then ends the lease. The caller rejects new requests meanwhile.
   Task<> shut_down();
 
+  // Fails with EPERM if the caller must not open files with `flags`; see MpiRankGuard.
+  Task<Status> check_opener(const FuseRequest& request, int flags);
   Task<StatusOr<OpenResult>> open_file(const FuseRequest& request, Location location,
                                        OpenParameters parameters, bool appends = false);
   // The kernel passes only handles that it has not released.
@@ -100,6 +103,7 @@ class FileSystem {
   CallerReader callers_;
   KernelCache kernel_cache_;
   StaticFortranGuard fortran_guard_;
+  MpiRankGuard mpi_rank_guard_;
   SpliceGuard splice_guard_;
   Client client_;
   SizeReporter sizes_;

@@ -146,6 +146,7 @@ Status run_mount(const ClientConfig& config, const MountOptions& options) {
   }
   LDFS_RETURN_IF_ERROR(check_cluster_access(config));
 
+  set_log_sink(write_to_stderr);
   const bool serves_other_users =
       options.allows_other_users || (acts_for_local_users && geteuid() == 0);
   if (const Status status = check_caller_visibility(serves_other_users); !status.ok()) {
@@ -156,8 +157,7 @@ Status run_mount(const ClientConfig& config, const MountOptions& options) {
 
   SessionState state{mount_point};
   const std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)> session(
-      create_session(serves_other_users, state),
-      fuse_session_destroy);
+      create_session(serves_other_users, state), fuse_session_destroy);
   // libfuse prints the cause of a failure.
   if (!session || fuse_session_mount(session.get(), mount_point.c_str()) != 0) {
     return make_error(EIO, "cannot mount on {:?}", mount_point);

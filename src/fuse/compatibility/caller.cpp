@@ -13,7 +13,6 @@
 #include <filesystem>
 #include <utility>
 
-#include "common/local_file.h"
 #include "preload/kernel_io.h"
 #include "runtime/future.h"
 
@@ -98,7 +97,7 @@ uint64_t parse_field(const std::string& status, std::string_view label, int base
 }  // namespace
 
 std::string read_thread_file(pid_t thread_id, std::string_view name) {
-  return read_local_file(fmt::format("/proc/{}/{}", thread_id, name)).value_or("");
+  return read_proc_file(thread_id, name).value_or("");
 }
 
 CallerReader::CallerReader(EventLoop& loop, int device)
@@ -107,12 +106,11 @@ CallerReader::CallerReader(EventLoop& loop, int device)
       memory_reader_(loop, device) {}
 
 Task<SystemCall> CallerReader::read_system_call(pid_t thread_id) {
-  const auto read_text = [thread_id] { return read_thread_file(thread_id, "syscall"); };
   for (Duration delay = kMinPollInterval; delay < kMaxPollInterval; delay *= 2) {
-    const std::string text =
-        co_await run_with_timeout(clock_, call_readers_.run(read_text), kReadTimeout, "");
+    const StatusOr<std::string> text = co_await read_file(thread_id, "syscall");
+    if (!text.ok()) break;
     // The request can arrive before its thread has gone to sleep.
-    if (text != "running\n") co_return parse_system_call(text);
+    if (*text != "running\n") co_return parse_system_call(*text);
     co_await sleep_for(clock_, delay);
   }
   co_return SystemCall{};
@@ -190,16 +188,30 @@ Task<Buffer> CallerReader::read_data(pid_t thread_id, std::vector<iovec> vectors
       });
 }
 
-Task<std::string> CallerReader::read_memory_map(pid_t thread_id) {
-  const auto read_map = [thread_id] { return read_thread_file(thread_id, "maps"); };
-  return run_with_timeout(clock_, call_readers_.run(read_map), kReadTimeout, "");
+Task<StatusOr<std::string>> CallerReader::read_file(pid_t thread_id, const char* name) {
+  const auto read_text = [thread_id, name] { return read_proc_file(thread_id, name); };
+  return run_with_timeout(clock_, call_readers_.run(read_text), kReadTimeout,
+                          make_status(ETIMEDOUT, "a read of /proc has timed out"));
+}
+
+Task<StatusOr<MemoryMap>> CallerReader::read_memory_map(pid_t thread_id) {
+  const auto read_map = [thread_id]() -> StatusOr<MemoryMap> {
+    const StatusOr<std::string> text = read_proc_file(thread_id, "maps");
+    LDFS_RETURN_IF_ERROR(text.status());
+    // Kernel threads have no mappings, but act for processes that do.
+    if (text->empty()) return make_error(ESRCH, "thread {} has no memory map", thread_id);
+    return parse_memory_map(*text);
+  };
+  return run_with_timeout(clock_, call_readers_.run(read_map), kReadTimeout,
+                          make_status(ETIMEDOUT, "a read of /proc has timed out"));
 }
 
 Task<bool> CallerReader::may_have_descriptor(pid_t thread_id, InodeId inode) {
   const auto search_descriptors = [=] {
     if (is_io_uring_thread(thread_id)) return true;  // A registered file needs none.
     std::error_code error;
-    for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error);
+    for (std::filesystem::directory_iterator entry(get_proc_path(thread_id, "fd").value_or(""),
+                                                   error);
          !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
       struct statx status{};
       if (statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
@@ -243,7 +255,7 @@ bool is_io_uring_thread(pid_t thread_id) {
 
 bool is_program_visible(pid_t thread_id) {
   char character = 0;
-  return readlink(fmt::format("/proc/{}/exe", thread_id).c_str(), &character, 1) == 1;
+  return readlink(get_proc_path(thread_id, "exe").value_or("").c_str(), &character, 1) == 1;
 }
 
 uint32_t read_process_id(pid_t thread_id) {

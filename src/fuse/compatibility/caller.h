@@ -12,6 +12,7 @@
 #include "common/buffer.h"
 #include "common/types.h"
 #include "fuse/client_thread.h"
+#include "fuse/compatibility/proc_files.h"
 
 namespace ldfs {
 
@@ -60,8 +61,9 @@ class CallerReader {
                                   size_t request_length);
   // Returns `range` of the bytes of `vectors`, or fewer if a page is unreadable.
   Task<Buffer> read_data(pid_t thread_id, std::vector<iovec> vectors, ByteRange range);
-  // Returns /proc/TID/maps, or "".
-  Task<std::string> read_memory_map(pid_t thread_id);
+  // These two fail as read_proc_file() does, or with ETIMEDOUT.
+  Task<StatusOr<std::string>> read_file(pid_t thread_id, const char* name);
+  Task<StatusOr<MemoryMap>> read_memory_map(pid_t thread_id);
   // False only if /proc shows that the thread has no descriptor of `inode`.
   Task<bool> may_have_descriptor(pid_t thread_id, InodeId inode);
 

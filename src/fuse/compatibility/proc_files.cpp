@@ -2,9 +2,13 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <linux/capability.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <sstream>
 
@@ -35,6 +39,22 @@ bool does_proc_show_own_pid_namespace() {
            parse_id_list(*status, "NSpid").value_or(std::vector<uint32_t>()).size() <= 1;
   }();
   return result;
+}
+
+bool does_proc_hide_other_users() {
+  const std::string mounts = read_local_file("/proc/self/mounts").value_or("");
+  const size_t begin = mounts.rfind(" /proc proc ");
+  if (begin == std::string::npos) return false;
+  const std::string options = mounts.substr(begin, mounts.find('\n', begin) - begin);
+  if (options.find("hidepid=") == std::string::npos) return false;
+  const size_t gid_position = options.find(",gid=");
+  const gid_t exempt_gid =
+      gid_position == std::string::npos ? 0 : std::stoul(options.substr(gid_position + 5));
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+  syscall(SYS_capget, &header, capabilities.data());
+  return (capabilities[0].effective & CAP_TO_MASK(CAP_SYS_PTRACE)) == 0 &&
+         getegid() != exempt_gid && group_member(exempt_gid) == 0;
 }
 
 }  // namespace
@@ -90,7 +110,7 @@ Status check_caller_visibility(bool serves_other_users) {
                       "the mount cannot examine callers outside its pid namespace; if there are "
                       "any, run it in the host's pid namespace, with the host's /proc");
   }
-  if (serves_other_users && !read_proc_file(1, "status").ok()) {
+  if (serves_other_users && does_proc_hide_other_users()) {
     return make_error(EACCES,
                       "/proc hides the processes of other users (hidepid); give the mount "
                       "CAP_SYS_PTRACE, or the group of the gid option of /proc");

@@ -1,6 +1,5 @@
 #include "fuse/compatibility/ring_guard.h"
 
-#include <absl/strings/str_split.h>
 #include <sys/syscall.h>
 
 #include <bit>
@@ -46,18 +45,12 @@ bool is_full_request(ByteRange range) {
 
 // Returns the mappings of submission entries, or nothing if the memory map is unreadable.
 Task<std::optional<std::vector<iovec>>> find_rings(CallerReader& callers, pid_t thread_id) {
-  const std::string map = co_await callers.read_memory_map(thread_id);
-  if (map.empty()) co_return std::nullopt;
+  const StatusOr<MemoryMap> map = co_await callers.read_memory_map(thread_id);
+  if (!map.ok()) co_return std::nullopt;
   std::vector<iovec> rings;
-  for (const absl::string_view line : absl::StrSplit(map, '\n')) {
-    if (!std::string_view(line.data(), line.size()).ends_with("anon_inode:[io_uring]")) continue;
-    // The fields are the range, the permissions and the offset.
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (std::strtoull(fields[2].c_str(), nullptr, 16) != kEntryMappingOffset) continue;
-    char* separator = nullptr;
-    const uint64_t begin = std::strtoull(fields[0].c_str(), &separator, 16);
-    rings.push_back(
-        {std::bit_cast<void*>(begin), std::strtoull(separator + 1, nullptr, 16) - begin});
+  for (const MemoryMapping& mapping : *map) {
+    if (mapping.path == "anon_inode:[io_uring]" && mapping.file_offset == kEntryMappingOffset)
+      rings.push_back({std::bit_cast<void*>(mapping.begin), mapping.end - mapping.begin});
   }
   co_return rings;
 }

@@ -48,9 +48,10 @@ Task<bool> may_follow_failed_write(FileSystem& file_system, pid_t thread_id, Ino
                                    uint64_t size) {
   if (file_system.get_kernel_cache().classify_write(inode, size) != WriteKind::kUnknown)
     co_return false;
-  const std::string map = co_await file_system.get_callers().read_memory_map(thread_id);
-  co_return map.empty() || map.find("[aio]") != std::string::npos ||
-      map.find("[io_uring]") != std::string::npos;
+  const StatusOr<MemoryMap> map = co_await file_system.get_callers().read_memory_map(thread_id);
+  co_return !map.ok() || std::ranges::any_of(*map, [](const MemoryMapping& mapping) {
+    return mapping.path.starts_with("/[aio]") || mapping.path == "anon_inode:[io_uring]";
+  });
 }
 
 // Removes no bytes. After EINTR, `size` is no longer the cached size, so a repetition succeeds.

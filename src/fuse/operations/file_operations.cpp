@@ -38,6 +38,7 @@ Task<Status> check_free_space(FileSystem& file_system, Capability capability, By
 
 Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags) {
   if (try_open_for_mapping(file_system, request, inode, flags)) co_return OkStatus();
+  LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_opener(request, flags));
   const bool executes = (flags & kExecuteFlag) != 0;
   // The kernel only checks that somebody may execute the file.
   if (executes) {
@@ -85,6 +86,7 @@ Task<Status> serve_open(FileSystem& file_system, FuseRequest& request, InodeId i
 
 Task<Status> serve_create(FileSystem& file_system, FuseRequest& request, Location location,
                           int flags, mode_t mode) {
+  LDFS_CO_RETURN_IF_ERROR(co_await file_system.check_opener(request, flags));
   // If another node has just created a symbolic link here, the kernel must resolve it.
   StatusOr<OpenParameters> parameters = make_open_parameters(flags | O_NOFOLLOW, mode);
   LDFS_CO_RETURN_IF_ERROR(parameters.status());

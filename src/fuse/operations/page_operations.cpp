@@ -10,23 +10,19 @@
 namespace ldfs {
 namespace {
 
-bool has_mapping(const std::string& map, InodeId inode) {
-  for (const absl::string_view line : absl::StrSplit(map, '\n')) {
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 5));
-    // The fifth is the inode. overlayfs can set its high bits.
-    if (fields.size() > 4 && static_cast<uint32_t>(std::strtoull(fields[4].c_str(), nullptr, 10)) ==
-                                 static_cast<uint32_t>(inode))
-      return true;
-  }
-  return false;
+bool has_mapping(const StatusOr<MemoryMap>& map, InodeId inode) {
+  return map.ok() && std::ranges::any_of(*map, [inode](const MemoryMapping& mapping) {
+           // overlayfs can set the high bits.
+           return static_cast<uint32_t>(mapping.inode) == static_cast<uint32_t>(inode);
+         });
 }
 
 // A mount that may not trace a process can often still read its memory map. The page fault of
 // process_vm_readv() comes from the reader, whereas the mapping belongs to a user of `file`.
 Task<bool> may_be_page_fault(CallerReader& callers, pid_t thread_id, OpenFile& file) {
   const InodeId inode = file.get_capability().layout.inode;
-  const std::string map = co_await callers.read_memory_map(thread_id);
-  if (map.empty()) {
+  const StatusOr<MemoryMap> map = co_await callers.read_memory_map(thread_id);
+  if (!map.ok()) {
     file.mark_as_mapped();  // That read may have timed out.
     co_return true;
   }

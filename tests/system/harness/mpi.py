@@ -5,6 +5,7 @@ import os
 from harness.build import LDFS_PROGRAM, REPOSITORY_ROOT
 
 LDFS_RUN = [str(LDFS_PROGRAM), "run", "--"]
+ALLOW_WITHOUT_PRELOAD = ["env", "LDFS_ALLOW_MPI_WITHOUT_PRELOAD=1"]
 # scripts/test.sh installs it. The Makefile of tests/applications reads the variable too.
 OPENMPI5_PREFIX = os.environ.setdefault("OPENMPI5_PREFIX", str(REPOSITORY_ROOT / "build/openmpi5"))
 # The ranks communicate through shared memory and loopback only.

@@ -1,13 +1,14 @@
 """Unmodified MPI-IO, HDF5, netCDF, Fortran, stdio and Python programs, and fio, on two mounts."""
 
+import errno
 import os
 import subprocess
 
 import pytest
 
-from harness.build import REPOSITORY_ROOT
+from harness.build import LDFS_PROGRAM, REPOSITORY_ROOT
 from harness.mount import APPLICATION_DIRECTORY, build_application
-from harness.mpi import LDFS_RUN, make_launcher
+from harness.mpi import ALLOW_WITHOUT_PRELOAD, LDFS_RUN, make_launcher
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
 COMMON_MODES = {
@@ -61,7 +62,7 @@ def test_collective_writes_with_small_gaps(mounts, mpi):
 
 
 def test_romio_data_sieving_aborts_without_ldfs_run(mounts):
-    command = make_mpi_command("mpich", "mpiio")
+    command = [*ALLOW_WITHOUT_PRELOAD, *make_mpi_command("mpich", "mpiio")]
     check_case(command, "contiguous", mounts)
     exit_status, output = run_case(command, "strided", mounts)
     assert exit_status != 0
@@ -69,16 +70,62 @@ def test_romio_data_sieving_aborts_without_ldfs_run(mounts):
     assert (mounts[0] / "checkpoint").stat().st_size == 0
 
 
-@pytest.mark.xfail(reason="K22: ROMIO needs byte-range locks", strict=True, raises=AssertionError)
-def test_romio_completes_strided_writes_without_ldfs_run(mounts):
-    check_case(make_mpi_command("mpich", "mpiio"), "strided", mounts)
+@pytest.mark.parametrize("mpi", MODES)
+def test_rank_without_the_preload_library_cannot_open_for_writing(cluster, start_mount, mpi):
+    mount = start_mount(cluster.config_path)
+    path = mount.path / "checkpoint"
+    program = build_application("mpiio_checkpoint", mpi)
+    assert run_case([*make_launcher(mpi, 2), program], "contiguous", [mount.path])[0] != 0
+    assert not path.exists()
+    assert "start each rank with `ldfs run --`" in mount.read_log()
+    # A container can drop the variable, or keep it without having the library.
+    for options in (["-u", "LD_PRELOAD"], ["LD_PRELOAD=/missing/libldfs_preload.so"]):
+        command = [*make_launcher(mpi, 2), *LDFS_RUN, "env", *options, program]
+        assert run_case(command, "contiguous", [mount.path])[0] != 0
+        assert not path.exists()
+
+
+@pytest.mark.parametrize("linkage", ["shared", "static"])
+def test_only_ranks_with_an_mpi_library_are_refused(cluster, start_mount, tmp_path, linkage):
+    def open_file(path, flags, **variables):
+        command = [program, path, str(flags)]
+        return subprocess.call(command, env={**os.environ, **variables})
+
+    # The string stands for the code of ROMIO in a static program.
+    source = """
+        #include <errno.h>
+        #include <fcntl.h>
+        #include <stdlib.h>
+        const char* name = NAME;
+        int main(int count, char** words) {
+          return open(words[1], atoi(words[2]), 0600) < 0 ? errno : 0;
+        }
+    """
+    options = {
+        "shared": ['-DNAME=""', "-Wl,--no-as-needed", "-lmpich"],
+        "static": ['-DNAME="ADIOI_GEN_WRITECONTIG"'],
+    }
+    mount = start_mount(cluster.config_path).path
+    program, path = mount / "program", mount / "file"
+    command = ["gcc", "-xc", "-o", tmp_path / "program", "-", *options[linkage]]
+    subprocess.run(command, input=source, text=True, check=True)
+    rank = {"PMIX_RANK": "0", "SLURM_STEP_NUM_TASKS": "2"}
+    subprocess.run(["cp", tmp_path / "program", program], env={**os.environ, **rank}, check=True)
+    cluster.connect().open("/source").pwrite(b"data", 0)
+    command = [LDFS_PROGRAM, f"--config={cluster.config_path}", "get", "/source", path]
+    subprocess.run(command, env={**os.environ, **rank}, check=True)
+    assert open_file(path, os.O_RDWR | os.O_TRUNC, **rank) == errno.EPERM
+    assert path.read_bytes() == b"data"
+    assert open_file(path, os.O_RDONLY, **rank) == 0
+    assert open_file(path, os.O_RDWR, **rank, LDFS_ALLOW_MPI_WITHOUT_PRELOAD="1") == 0
+    assert open_file(path, os.O_RDWR, SLURM_JOB_ID="1", SLURM_PROCID="0", SLURM_NTASKS="8") == 0
 
 
 def test_open_mpi_shared_pointer_fails_with_the_package_profile_and_without_ldfs_run(mounts):
     # A job on several nodes cannot use the component "sm".
     script = '. "$0"; OMPI_MCA_sharedfp=$OMPI_MCA_sharedfp,sm exec "$@"'
     shell = ["sh", "-c", script, REPOSITORY_ROOT / "packaging/profile.sh"]
-    command = [*shell, *make_mpi_command("openmpi", "mpiio")]
+    command = [*ALLOW_WITHOUT_PRELOAD, *shell, *make_mpi_command("openmpi", "mpiio")]
     check_case(command, "contiguous", mounts)
     assert run_case(command, "ordered", mounts)[0] != 0
     assert (mounts[0] / "checkpoint").stat().st_size == 0

@@ -18,7 +18,7 @@ import pytest
 from harness.build import LIBRARY_DIRECTORY
 from harness.cluster import set_config_value
 from harness.mount import APPLICATION_DIRECTORY, Mount, build_application
-from harness.mpi import LDFS_RUN, make_launcher
+from harness.mpi import ALLOW_WITHOUT_PRELOAD, LDFS_RUN, make_launcher
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
 # As in library_steps.py.
@@ -422,7 +422,7 @@ def list_unguarded_commands(case):
     open_mpi = [*make_launcher("openmpi", 2), build_application("parallel_steps", "openmpi")]
     deep_binding = ["env", f"NETCDF_DLOPEN_MODE={os.RTLD_DEEPBIND}"]
     commands = {
-        "open_mpi": [*open_mpi, "independent", "read"],
+        "open_mpi": [*ALLOW_WITHOUT_PRELOAD, *open_mpi, "independent", "read"],
         "netcdf": [STEPS_COMMAND[-1], netcdf_case],
         "deep_binding": [*deep_binding, *STEPS_COMMAND, netcdf_case],
         "static_fortran": [*LDFS_RUN, build_application("fortran_steps_static"), "exist", "stream"],

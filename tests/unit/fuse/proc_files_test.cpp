@@ -10,7 +10,8 @@ using testing::FieldsAre;
 using testing::IsEmpty;
 
 TEST(ProcFilesTest, ParsesGroupsOnlyForTheCredentialsOfTheRequest) {
-  const std::string status = "Name:\tGroups: 1\nUid:\t7\t8\t8\t8\nGroups:\t10 4294967294 \nNSpid:\t3\n";
+  const std::string status =
+      "Name:\tGroups: 1\nUid:\t7\t8\t8\t8\nGroups:\t10 4294967294 \nNSpid:\t3\n";
   EXPECT_THAT(*parse_supplementary_gids(status, 8), ElementsAre(10, 4294967294));
   EXPECT_THAT(*parse_supplementary_gids(status, 7), ElementsAre(10, 4294967294));
   EXPECT_EQ(get_errno(parse_supplementary_gids(status, 9).status()), ESRCH);
