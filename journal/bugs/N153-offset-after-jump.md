@@ -24,3 +24,5 @@ Found by an independent test of the clients, as the remainder of [N107](N107-lon
 **Cost.** Two `sigprocmask` calls for each write that reserves a range.
 
 **Tests.** `test_write_ends_when_a_signal_handler_jumps_out_of_it`, and `test_write_of_a_signal_handler_follows_no_hole`, whose case `threaded` is expected to fail.
+
+**Closed in 0.5.0** by the second option of the table; see [the decision](../write-at-the-file-offset.md).

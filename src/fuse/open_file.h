@@ -29,6 +29,18 @@ struct SplitWrite {
   Buffer remainder;  // The bytes from there on that have been written already.
 };
 
+// A call of the preload library, from preload::kAnnounceWrite to its last request.
+struct AnnouncedWrite {
+  preload::WriteAnnouncement announcement;
+  uint64_t remaining_length = 0;     // The kernel has yet to send these bytes.
+  std::shared_ptr<CallStart> start;  // Null before the first request.
+  uint64_t pending_offset = 0;
+  std::string pending_bytes;  // The start of a piece, which the kernel counts as written.
+  // After a failed request, the number of pending bytes before it, and its error.
+  uint64_t lost_length = 0;
+  int error_number = 0;
+};
+
 // Bytes that have been read for a call, although the kernel has yet to ask for them.
 struct ReadRemainder {
   ByteRange call_range;
@@ -90,6 +102,7 @@ class OpenFile {
   }
   void set_split_write(pid_t thread_id, SplitWrite write);
   std::optional<SplitWrite> take_split_write(pid_t thread_id);
+  absl::flat_hash_map<pid_t, AnnouncedWrite>& get_announced_writes() { return announced_writes_; }
   void set_read_remainder(pid_t thread_id, ReadRemainder remainder);
   std::optional<ReadRemainder> take_read_remainder(pid_t thread_id);
   FailedWriteGuard& get_write_guard() { return write_guard_; }
@@ -164,6 +177,7 @@ class OpenFile {
   absl::flat_hash_set<pid_t> refused_writers_;
   absl::flat_hash_set<pid_t> duplicate_closers_;
   absl::flat_hash_map<pid_t, SplitWrite> split_writes_;
+  absl::flat_hash_map<pid_t, AnnouncedWrite> announced_writes_;
   absl::flat_hash_map<pid_t, ReadRemainder> read_remainders_;
   FailedWriteGuard write_guard_;
   RingGuard ring_guard_{mount_.cache.get_own_calls()};

@@ -16,6 +16,7 @@
 #include "preload/guards/fortran_guard.h"
 #include "preload/guards/hdf5_guard.h"
 #include "preload/guards/netcdf_guard.h"
+#include "preload/jump_guard.h"
 #include "preload/kernel_io.h"
 #include "preload/mapping_protocol.h"
 #include "preload/mount_lookup.h"
@@ -58,13 +59,17 @@ static_assert(sizeof(off_t) == sizeof(off64_t), "the functions named *64 share t
 template <auto kInterposer>
 ssize_t run_io_call(const char* name, const void* caller, const IoCall& call, auto... arguments) {
   pthread_testcancel();  // POSIX makes these calls cancellation points, but not ioctl().
-  std::optional<ssize_t> count = try_transfer(call);
+  KernelWrite kernel_write{call};
+  std::optional<ssize_t> count = try_transfer(call, kernel_write);
   if (!count) {
+    const JumpGuard guard(kernel_write);
+    kernel_write.announce_call();
     do {
       count = get_next_function<kInterposer>(name)(call.descriptor, arguments...);
     } while (count == -1 && call.operation == Operation::kWrite &&
              should_repeat_write(call.descriptor));
-    if (call.operation == Operation::kRead) count = check_short_read(call, *count);
+    count = call.operation == Operation::kRead ? check_short_read(call, *count)
+                                               : kernel_write.finish_call(*count);
   }
   if (*count < 0) {
     exit_if_fortran_call(name, call.descriptor, caller);

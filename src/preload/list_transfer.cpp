@@ -80,7 +80,10 @@ extern "C" ssize_t ldfs_preload_transfer_list(int descriptor, Operation operatio
   ssize_t total_count = 0;
   // The first refusal may come from a new mount with the device number of an old one.
   for (int refusal_count = 0; !range_list.empty();) {
-    if (Slot slot(operation, descriptor); refusal_count < 2 && slot.is_acquired()) {
+    DescriptorState state;
+    Attachment* const attachment = find_attachment(operation, descriptor, state);
+    if (Slot slot(operation, descriptor, attachment, state);
+        refusal_count < 2 && slot.is_acquired()) {
       const ssize_t count = slot.transfer_list(range_list, memory);
       if (count >= 0) return total_count + count;
       if (!slot.should_use_kernel()) return -1;

@@ -96,7 +96,7 @@ struct WindowControl {
   // The fields below also apply to kTransfer. This one has bit N - 1 if the library has blocked
   // signal N for this call, so that the kernel does not report it to the mount.
   uint64_t deferred_signals;
-  // The mount raises it to the end of each write. A failure of a window resets it to 0.
+  // The mount sets it to the end of each kTransfer that writes one range.
   uint64_t written_end_offset;
   // Changes with each call. All parts of a write count from the start of its first part.
   uint64_t call_number;
@@ -156,6 +156,23 @@ inline constexpr unsigned kTakeWriteRefusal = _IO(0xd7, 0x6b);
 
 // The calling thread's next close of this description releases no fcntl lock.
 inline constexpr unsigned kAnnounceDuplicateClose = _IO(0xd7, 0x6f);
+
+// Precedes a write() through the kernel that does not append. A mount that cannot trace the caller
+// learns from it where the call ends, and so keeps the pieces whole that the kernel splits.
+struct WriteAnnouncement {
+  uint64_t length = 0;
+  std::array<char, 32> prefix{};  // The first bytes, which identify the call's first request.
+};
+
+// Returns 1 if the mount uses the announcement. A short count then needs kFinishWrite.
+inline constexpr unsigned kAnnounceWrite = _IOW(0xd7, 0x70, WriteAnnouncement);
+
+struct WriteResult {
+  uint64_t lost_length = 0;  // The kernel's count and file offset are too large by this.
+  int64_t error_number = 0;  // Of the write of those bytes, or 0 if it was cancelled.
+};
+
+inline constexpr unsigned kFinishWrite = _IOR(0xd7, 0x71, WriteResult);
 
 // The message with which the mount process answers a connection.
 class AttachMessage {

@@ -112,10 +112,9 @@ Attachment* find_attachment(Operation operation, int descriptor, DescriptorState
   return Attachment::find_or_create(descriptor, state.device);
 }
 
-Slot::Slot(Operation operation, int descriptor)
-    : operation_(operation),
-      descriptor_(descriptor),
-      attachment_(find_attachment(operation, descriptor, state_)) {
+Slot::Slot(Operation operation, int descriptor, Attachment* attachment,
+           const DescriptorState& state)
+    : operation_(operation), descriptor_(descriptor), state_(state), attachment_(attachment) {
   const std::optional<uint32_t> index = attachment_ ? attachment_->acquire_slot() : std::nullopt;
   index_ = index.value_or(0);
   if (!index) {

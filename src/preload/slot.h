@@ -21,7 +21,8 @@ Attachment* find_attachment(Operation operation, int descriptor, DescriptorState
 // Holds a slot of the shared memory region for the duration of one call.
 class Slot {
  public:
-  Slot(Operation operation, int descriptor);
+  // `attachment` and `state` are the results of find_attachment().
+  Slot(Operation operation, int descriptor, Attachment* attachment, const DescriptorState& state);
   Slot(const Slot&) = delete;
   Slot& operator=(const Slot&) = delete;
   ~Slot() { abandon_call(); }
@@ -33,20 +34,14 @@ class Slot {
   bool is_acquired() const { return attachment_ != nullptr; }
   // Those of the descriptor, such as O_APPEND, which the transfers ignore.
   int get_status_flags() const { return state_.status_flags; }
-  bool has_sentinel() const { return state_.has_sentinel; }
   // Protects a call of several system calls from close(), dup2() and signal handlers. Returns false
   // if the descriptor has been replaced already, so that the call must restart. With
   // `needs_duplicate`, the call continues on a duplicate if a handler that is not deferred replaces
   // it. `length` is that of the call.
   bool isolate_call(size_t length, bool needs_duplicate);
   bool should_restart_call() const { return should_restart_call_; }
-  // Whether the descriptor has the file and flags that it had at the start. Leaves errno alone.
-  bool is_descriptor_unchanged() const;
-  int get_descriptor() const { return descriptor_; }
-  // Returns the offset after the last byte that was written since isolate_call(), or 0.
-  uint64_t get_written_end() const { return get_control().written_end_offset; }
   void request_offset_update() { needs_offset_update_ = true; }
-  // If requested, sets the file offset to get_written_end(). It does so only once, because a
+  // If requested, sets the file offset to the end of the append. It does so only once, because a
   // handler can reopen the file at the same descriptor.
   void update_file_offset();
   // Has the result and errno of pread or pwrite.
@@ -60,6 +55,10 @@ class Slot {
  private:
   friend void move_interrupted_call(int descriptor);
 
+  // Whether the descriptor has the file and flags that it had at the start. Leaves errno alone.
+  bool is_descriptor_unchanged() const;
+  // Returns the offset after the last byte that was written since isolate_call(), or 0.
+  uint64_t get_written_end() const { return get_control().written_end_offset; }
   void close_duplicate() const;
   WindowControl& get_control() const { return get_window_control(attachment_->get_slot(index_)); }
   // Returns nothing if a window cannot run `ranges`. It is not inlined, to keep the window off the

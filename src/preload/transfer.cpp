@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <climits>
 #include <span>
+#include <utility>
 
 #include "preload/jump_guard.h"
 #include "preload/kernel_io.h"
@@ -26,27 +27,31 @@ std::span<const iovec> get_vectors(const IoCall& call) {
   return {call.vectors, static_cast<size_t>(call.vector_count)};
 }
 
+bool is_valid_vector(const iovec& vector) {
+  return vector.iov_base != nullptr || vector.iov_len == 0;
+}
+
 // Returns 0 if a vector is invalid or the total exceeds kMaxCallLength.
 size_t compute_total_length(std::span<const iovec> vectors) {
   size_t length = 0;
-  for (const auto& [base, size] : vectors) {
-    if ((!base && size > 0) || size > kMaxCallLength - length) return 0;
-    length += size;
+  for (const iovec& vector : vectors) {
+    if (!is_valid_vector(vector) || vector.iov_len > kMaxCallLength - length) return 0;
+    length += vector.iov_len;
   }
   return length;
 }
 
+// On any kernel.
 bool fits_one_request(std::span<const iovec> vectors) {
   size_t page_count = 0;
   for (const auto& [base, size] : vectors) {
     page_count +=
         (reinterpret_cast<uintptr_t>(base) % kPageSize + size + kPageSize - 1) / kPageSize;
   }
-  if (page_count <= kMinRequestPages) return true;
-  return page_count <= kMaxRequestPages && is_kernel_at_least("4.20");
+  return page_count <= kMinRequestPages;
 }
 
-// Undoes a call that has advanced the file offset by `length` to `end`. If another call has taken
+// Undoes a read that has advanced the file offset by `length` to `end`. If another call has taken
 // the next range, the offset stays, because going back would use that range twice.
 void restore_file_offset(int descriptor, off_t end, off_t length) {
   if (lseek(descriptor, 0, SEEK_CUR) == end &&
@@ -62,45 +67,6 @@ bool can_write_through_kernel(const IoCall& call) {
          limit.rlim_cur == RLIM_INFINITY;
 }
 
-// The range that a write takes from the file offset.
-struct ReservedRange {
-  const Slot& slot;
-  off_t end = -1;
-  off_t length = 0;
-
-  // For a JumpGuard. Returns the part that has not been written, so that the next write follows no
-  // hole. The transfers of a call start in ascending order, and have finished by now.
-  void abandon_call() const {
-    if (end < 0 || !slot.is_descriptor_unchanged()) return;
-    const auto written_end = static_cast<off_t>(slot.get_written_end());
-    restore_file_offset(slot.get_descriptor(), end, std::min(end - written_end, length));
-  }
-};
-
-// One relative lseek reserves the range, so writers that share the offset never overlap.
-std::optional<ssize_t> write_at_file_offset(Slot& slot, MemoryCursor memory, size_t size) {
-  const auto length = static_cast<off_t>(size);
-  ReservedRange range{.slot = slot, .length = length};
-  const JumpGuard guard(range);
-  run_without_handlers([&] {
-    if (slot.is_descriptor_unchanged()) range.end = lseek(slot.get_descriptor(), length, SEEK_CUR);
-  });
-  const off_t end = range.end;
-  if (end < 0) return std::nullopt;
-  // A write through the kernel appends at the offset that its append has left.
-  const bool is_sentinel = end - size >= kMinSentinel;
-  const ssize_t result = is_sentinel ? -1 : slot.transfer_range({end - size, size}, memory);
-  if (result >= 0) return result;
-  const bool uses_kernel = is_sentinel || slot.should_use_kernel();
-  if (!slot.is_descriptor_unchanged()) {
-    if (uses_kernel) errno = EBADF;
-    return -1;
-  }
-  range.end = -1;
-  restore_file_offset(slot.get_descriptor(), end, length);
-  return uses_kernel ? std::nullopt : std::optional(result);
-}
-
 // For a JumpGuard. Sets the file offset after an append.
 struct OffsetUpdate {
   Slot& slot;
@@ -112,13 +78,6 @@ std::optional<ssize_t> transfer_bytes(Slot& slot, const IoCall& call, size_t len
   const MemoryCursor memory(get_vectors(call));
   const bool appends =
       call.operation == Operation::kWrite && is_append(slot.get_status_flags(), call.flags);
-  if (!call.offset && !appends) {
-    // The kernel writes and advances the offset in one step. But without the sentinel, it runs the
-    // node's extending writes one at a time.
-    if (slot.has_sentinel() && can_write_through_kernel(call)) return std::nullopt;
-    if (!slot.isolate_call(length, /*needs_duplicate=*/true)) return std::nullopt;
-    return write_at_file_offset(slot, memory, length);
-  }
   // A short append is one transfer, which precedes a handler's dup2() or falls back to the kernel.
   if ((!call.offset || length > kSlotSize) &&
       !slot.isolate_call(length, /*needs_duplicate=*/!can_write_through_kernel(call)))
@@ -132,9 +91,22 @@ std::optional<ssize_t> transfer_bytes(Slot& slot, const IoCall& call, size_t len
   return result < 0 && slot.should_use_kernel() ? std::nullopt : std::optional(result);
 }
 
-std::optional<ssize_t> run_call(const IoCall& call) {
+// Only the kernel can transfer bytes and advance the file offset in one step.
+bool uses_file_offset(const IoCall& call, int status_flags) {
+  return !call.offset && !is_append(status_flags, call.flags);
+}
+
+std::optional<ssize_t> run_call(const IoCall& call, KernelWrite& kernel_write) {
   for (;;) {
-    Slot slot(call.operation, call.descriptor);
+    DescriptorState state;
+    Attachment* const attachment = find_attachment(call.operation, call.descriptor, state);
+    if (!attachment) return std::nullopt;
+    if (uses_file_offset(call, state.status_flags)) {
+      // Without the sentinel, an untraceable caller's write could be taken for an append.
+      kernel_write.needs_announcement = !state.has_sentinel || !fits_one_request(get_vectors(call));
+      return std::nullopt;
+    }
+    Slot slot(call.operation, call.descriptor, attachment, state);
     const size_t length = slot.is_acquired() ? compute_total_length(get_vectors(call)) : 0;
     if (length == 0) return std::nullopt;
     const JumpGuard guard(slot);
@@ -160,8 +132,7 @@ ReadFailure query_read_failure(const IoCall& call, ssize_t count) {
 
 }  // namespace
 
-std::optional<ssize_t> try_transfer(const IoCall& call) {
-  // Only the kernel can advance a shared file offset by a short count atomically.
+std::optional<ssize_t> try_transfer(const IoCall& call, KernelWrite& kernel_write) {
   if (call.operation == Operation::kRead && !call.offset) return std::nullopt;
   if (call.vectors == nullptr || call.vector_count <= 0 || call.vector_count > IOV_MAX ||
       call.offset.value_or(0) < 0 || (call.flags & ~kSupportedFlags) != 0 ||
@@ -169,9 +140,37 @@ std::optional<ssize_t> try_transfer(const IoCall& call) {
     return std::nullopt;
   }
   const int saved_errno = errno;
-  const std::optional<ssize_t> result = run_call(call);
+  const std::optional<ssize_t> result = run_call(call, kernel_write);
   if (result != -1) errno = saved_errno;
   return result;
+}
+
+void KernelWrite::announce_call() {
+  if (!needs_announcement) return;
+  const int saved_errno = errno;
+  for (const iovec& vector : get_vectors(call))
+    length += std::min(vector.iov_len, kMaxCallLength - length);
+  WriteAnnouncement announcement{.length = length};
+  if (length > 0 && std::ranges::all_of(get_vectors(call), is_valid_vector)) {
+    MemoryCursor(get_vectors(call))
+        .gather_bytes(announcement.prefix.data(), announcement.prefix.size());
+    is_announced = ioctl(call.descriptor, kAnnounceWrite, &announcement) == 1;
+  }
+  errno = saved_errno;
+}
+
+ssize_t KernelWrite::finish_call(ssize_t count) {
+  if (!std::exchange(is_announced, false) || std::cmp_equal(count, length)) return count;
+  const int saved_errno = errno;
+  WriteResult result;
+  if (ioctl(call.descriptor, kFinishWrite, &result) != 0 && count >= 0) return -1;
+  errno = saved_errno;
+  if (result.lost_length == 0) return count;
+  const auto lost_length = static_cast<off_t>(result.lost_length);
+  lseek(call.descriptor, -lost_length, SEEK_CUR);
+  if (count > lost_length) return count - lost_length;
+  errno = result.error_number != 0 ? static_cast<int>(result.error_number) : EINTR;
+  return -1;
 }
 
 ssize_t check_short_read(const IoCall& call, ssize_t count) {

@@ -18,10 +18,25 @@ struct IoCall {
   int flags = 0;
 };
 
+// A write at the file offset, which the kernel runs; see kAnnounceWrite.
+struct KernelWrite {
+  const IoCall& call;
+  bool needs_announcement = false;  // Set by try_transfer().
+  bool is_announced = false;
+  size_t length = 0;
+
+  // Call it before the system call. Leaves errno alone.
+  void announce_call();
+  // Takes the result and errno of the system call, and returns those for the program.
+  ssize_t finish_call(ssize_t count);
+  // For a JumpGuard.
+  void abandon_call() { finish_call(-1); }
+};
+
 // Reads or writes through the mount process, with the result and errno of the system call. Returns
 // nothing, and leaves errno alone, if the call is for the kernel, which gives the usual errors for
 // invalid arguments.
-std::optional<ssize_t> try_transfer(const IoCall& call);
+std::optional<ssize_t> try_transfer(const IoCall& call, KernelWrite& kernel_write);
 
 // Takes the kernel's result of a read. If `count` is short because a part of the call failed on a
 // mount, restores the file offset and returns -1 with that error. Otherwise returns `count`.

@@ -1,7 +1,7 @@
 // The handler of SIGUSR1 reopens and locks a file during a write of the main thread of two.
 //
-// Usage: reopen_in_handler PATH flock|fcntl|append LENGTH
-// The mode append is fcntl with O_APPEND, and checks the offsets of both descriptions.
+// Usage: reopen_in_handler PATH flock|flock_pwrite|fcntl_pwrite|append LENGTH
+// The mode append uses fcntl and O_APPEND, and checks the offsets of both descriptions.
 // Before and after the write, it prints an empty line and reads one.
 // Exit status: 0 if all results are correct, 1 after a wrong result, 2 if the set-up failed.
 #define _GNU_SOURCE
@@ -43,9 +43,9 @@ static void wait_for_test(void) {
 }
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 4) errx(2, "usage: reopen_in_handler PATH flock|fcntl|append LENGTH");
+  if (argument_count != 4) errx(2, "usage: reopen_in_handler PATH MODE LENGTH");
   path = arguments[1];
-  uses_flock = strcmp(arguments[2], "flock") == 0;
+  uses_flock = strstr(arguments[2], "flock") != NULL;
   uses_append = strcmp(arguments[2], "append") == 0;
   const ssize_t length = atol(arguments[3]);
   char* const data = malloc(length);
@@ -59,7 +59,8 @@ int main(int argument_count, char** arguments) {
   open_and_lock_file();
   const int original = uses_append ? dup(descriptor) : -1;
   wait_for_test();
-  const ssize_t count = write(descriptor, data, length);
+  const ssize_t count = strstr(arguments[2], "pwrite") ? pwrite(descriptor, data, length, 0)
+                                                       : write(descriptor, data, length);
   free(data);
   wait_for_test();
   if (count != length || lock_count != 2) errx(1, "count=%zd lock_count=%d", count, lock_count);

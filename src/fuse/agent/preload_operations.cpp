@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "client/deferred_copy.h"
+#include "fuse/operations/split_writes.h"
 
 namespace ldfs {
 namespace {
@@ -172,6 +173,22 @@ Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t
     std::memcpy(&message, input.data(), sizeof(message));
     co_return co_await serve_window_step(file_system, request, file_system.get_file(handle),
                                          message.step);
+  }
+  if (command == preload::kAnnounceWrite && input.size() == sizeof(preload::WriteAnnouncement)) {
+    preload::WriteAnnouncement announcement;
+    std::memcpy(&announcement, input.data(), sizeof(announcement));
+    const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+    const bool is_recorded = co_await record_write_announcement(
+        file_system, request.get_thread_id(), *file, announcement);
+    request.reply_ioctl(is_recorded ? 1 : 0);
+    co_return OkStatus();
+  }
+  if (command == preload::kFinishWrite) {
+    const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+    const StatusOr<preload::WriteResult> result = co_await finish_announced_write(request, *file);
+    LDFS_CO_RETURN_IF_ERROR(result.status());
+    reply_struct(request, *result);
+    co_return OkStatus();
   }
   if (command == preload::kGetOpenGrant) {
     co_return reply_open_grant(file_system, request, *file_system.get_file(handle));

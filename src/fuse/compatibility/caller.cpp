@@ -240,9 +240,13 @@ std::optional<uint64_t> read_file_offset(pid_t thread_id, int descriptor, uint64
   return parse_field(text, "pos:", 10);
 }
 
-bool has_file_size_limit(pid_t thread_id) {
+uint64_t read_file_size_limit(pid_t thread_id) {
   rlimit limit{};
-  return prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
+  return prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
+}
+
+bool has_file_size_limit(pid_t thread_id) {
+  return read_file_size_limit(thread_id) != RLIM_INFINITY;
 }
 
 bool is_io_uring_worker(pid_t thread_id) {

@@ -82,6 +82,9 @@ bool is_io_uring_thread(pid_t thread_id);  // A worker, or the one that polls a 
 bool is_io_uring_worker(pid_t thread_id);
 bool is_program_visible(pid_t thread_id);
 
+// Returns RLIMIT_FSIZE, or RLIM_INFINITY if it is unknown.
+uint64_t read_file_size_limit(pid_t thread_id);
+
 // Returns the file offset, which a running call has not advanced yet, if `descriptor` has `inode`.
 std::optional<uint64_t> read_file_offset(pid_t thread_id, int descriptor, uint64_t inode);
 

@@ -1,6 +1,7 @@
 #include "fuse/operations/write_operations.h"
 
 #include "fuse/compatibility/caller.h"
+#include "fuse/operations/split_writes.h"
 #include "preload/kernel_io.h"
 
 namespace ldfs {
@@ -10,70 +11,6 @@ struct WriteOutcome {
   size_t byte_count = 0;
   bool may_append = false;
 };
-
-// The kernel splits a call with many vectors or pages into several requests. Given the `data` of
-// one at the start of `range`, this returns that range of the call's bytes, or else `data`.
-Task<Buffer> complete_data(FileSystem& file_system, pid_t thread_id, const CallerWrite& call,
-                           Buffer data, ByteRange range) {
-  const size_t length = range.end - range.begin;
-  if (length <= data.size()) co_return data;
-  const Buffer bytes = co_await file_system.get_callers().read_data(thread_id, call.vectors, range);
-  const bool is_valid = bytes.size() == length && bytes.view().starts_with(data.view());
-  co_return is_valid ? bytes : data;
-}
-
-// Returns the range of `call` if it has other requests than that for `range`, or else an empty one.
-ByteRange find_split_range(pid_t thread_id, const std::optional<CallerWrite>& call, InodeId inode,
-                           ByteRange range) {
-  if (!call || call->count_bytes() <= range.size()) return {};
-  const std::optional<uint64_t> offset =
-      call->uses_file_offset ? read_file_offset(thread_id, call->descriptor, inode) : call->offset;
-  if (!offset || *offset > range.begin || range.end > *offset + call->count_bytes()) return {};
-  return {*offset, *offset + call->count_bytes()};
-}
-
-// Extends `data` to the end of its last stripe, or of the call, so that this piece stays atomic.
-// All requests of a call count from the first, so that none replaces a younger write.
-Task<Status> write_whole_pieces(FileSystem& file_system, FuseRequest& request, OpenFile& file,
-                                uint64_t offset, Buffer data, std::optional<CallerWrite> call) {
-  const pid_t thread_id = request.get_thread_id();
-  const FileLayout& layout = file.get_capability().layout;
-  const uint64_t end = offset + data.size();
-  const uint64_t stripe_end = ((end - 1) / layout.stripe_size + 1) * layout.stripe_size;
-  std::optional<SplitWrite> split = file.take_split_write(thread_id);
-  if (!call && (split || data.size() >= preload::kMinRequestPages))
-    call = co_await file_system.get_callers().read_write_call(thread_id, offset);
-  const ByteRange call_range = find_split_range(thread_id, call, layout.inode, {offset, end});
-  IoOptions options{.is_caller_alive = [&request] { return request.is_caller_alive(); }};
-  if (!call || call_range.empty())
-    co_return co_await file.write(data.view(), offset, std::move(options));
-
-  if (split && split->next_offset == offset && call_range.begin < offset &&
-      data.view().starts_with(split->remainder.view().substr(0, data.size()))) {
-    options.is_bulk = true;
-  } else {
-    split = SplitWrite{file.record_call_start(), offset};
-  }
-  if (const size_t written_count = split->remainder.size(); written_count < data.size()) {
-    data = data.slice(written_count, data.size() - written_count);
-    offset += written_count;
-    const uint64_t piece_end = std::min(stripe_end, call_range.end);
-    // RLIMIT_FSIZE can shorten a call.
-    if (end < piece_end && !has_file_size_limit(thread_id)) {
-      data = co_await complete_data(file_system, thread_id, *call, data,
-                                    {offset - call_range.begin, piece_end - call_range.begin});
-    }
-    options.call_start = split->start.get();
-    LDFS_CO_RETURN_IF_ERROR(co_await file.write(data.view(), offset, std::move(options)));
-  } else {
-    data = split->remainder;
-  }
-  if (end < call_range.end) {
-    file.set_split_write(thread_id,
-                         {split->start, end, data.slice(end - offset, offset + data.size() - end)});
-  }
-  co_return OkStatus();
-}
 
 // Acknowledges a later request of a record that has been appended whole.
 Status continue_append(SplitAppend& append, std::string_view data) {
@@ -150,6 +87,14 @@ Task<StatusOr<WriteOutcome>> write_or_append(FileSystem& file_system, FuseReques
     co_return file_system.refuse_request(request, get_errno(status), get_message(status));
   }
   const WriteKind kind = cache.classify_write(inode, offset);
+  std::optional<AnnouncedWrite> announced =
+      take_announced_write(file, request.get_thread_id(), offset, data.view());
+  if (announced && (flags & O_APPEND) == 0 &&
+      (kind == WriteKind::kPositional || kind == WriteKind::kUnknown)) {
+    LDFS_CO_RETURN_IF_ERROR(
+        co_await write_announced_data(request, file, offset, data, *std::move(announced)));
+    co_return WriteOutcome{data.size(), /*may_append=*/false};
+  }
   std::optional<CallerWrite> call;
   if (kind != WriteKind::kPositional)
     call = co_await callers.read_write_call(request.get_thread_id(), offset);

@@ -14,11 +14,12 @@ import pytest
 
 from harness.build import LDFS_PROGRAM, LIBRARY_DIRECTORY
 from harness.cluster import set_config_value
+from harness.mount import WITHOUT_TRACING
 from harness.process import DEFAULT_TIMEOUT, is_stopped, run_ldfs, wait_until
 
 # is_in_region() shows that a call went through shared memory, and not through the kernel.
 PRELUDE = """
-import ctypes, errno, fcntl, os, random, sys, threading
+import ctypes, errno, fcntl, os, random, resource, sys, threading
 path = sys.argv[1]
 
 def list_regions():
@@ -150,7 +151,7 @@ def test_data_calls_use_shared_memory_and_the_kernel_offset(mounts):
         assert is_in_region(b"four")
         assert os.pread(descriptor, 1, 15) == b""
         assert get_error_number(os.pwrite, descriptor, b"x", -1) == errno.EINVAL
-        assert os.writev(descriptor, [b"5"] * 300) == 300 and is_in_region(b"5" * 300)
+        assert os.writev(descriptor, [b"5"] * 300) == 300 and not is_in_region(b"5" * 300)
         assert os.lseek(descriptor, 0, os.SEEK_CUR) == 315
     """
     run_rank(source, mounts[0] / "file")
@@ -215,7 +216,7 @@ def test_threads_and_children_that_share_an_offset_never_overlap(mounts):
 
         def write_records(value):
             for _ in range(10):
-                # With this many vectors, a call goes through shared memory.
+                # With this many vectors, the kernel splits the call.
                 vector_count = 470 if value % 4 else 1
                 os.writev(descriptor, [bytes([value]) * (4700 // vector_count)] * vector_count)
 
@@ -314,23 +315,70 @@ def test_copy_file_range_sees_a_preloaded_extension(mounts):
     assert (mounts[1] / "file.copy").read_bytes() == b"data"
 
 
-@pytest.mark.parametrize("route", ["kernel", "region"])
+@pytest.mark.parametrize(
+    ("route", "prefix"), [("kernel", ()), ("split", ()), ("split", WITHOUT_TRACING), ("region", ())]
+)
 def test_failed_write_keeps_the_offset_and_shows_in_fsync_and_close(
-    cluster, start_mount, start_rank, route
+    cluster, start_mount, start_rank, route, prefix
 ):
     set_config_value(cluster.config_path, "timeout", "3s")
     source = """
         input("\\n")
-        uses_region = sys.argv[2] == "region"
-        function, data = (os.writev, [b"data"] * 300) if uses_region else (os.write, b"data")
-        assert get_error_number(function, descriptor, data) == errno.ETIMEDOUT
-        assert is_in_region(b"data") == uses_region and os.lseek(descriptor, 0, os.SEEK_CUR) == 0
+        calls = {
+            "kernel": lambda: os.write(descriptor, b"data"),
+            "split": lambda: os.writev(descriptor, [b"data"] * 300),
+            "region": lambda: os.pwritev(descriptor, [b"data"] * 300, 0),
+        }
+        assert get_error_number(calls[sys.argv[2]]) == errno.ETIMEDOUT
+        assert is_in_region(b"data") == (sys.argv[2] == "region")
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == 0
         assert get_error_number(os.fsync, descriptor) == errno.ETIMEDOUT
         assert get_error_number(os.close, descriptor) == errno.ETIMEDOUT
     """
-    rank = start_rank(source, start_mount(cluster.config_path).path / "file", route)
+    rank = start_rank(source, start_mount(cluster.config_path, prefix=prefix).path / "file", route)
     cluster.kill(*cluster.get_node_names("server"))
     finish_rank(rank)
+
+
+@pytest.mark.parametrize("prefix", [(), WITHOUT_TRACING], ids=["traceable", "untraceable"])
+@pytest.mark.parametrize(("vector_count", "vector_length"), [(600, 1), (1, 3 << 19)])
+def test_write_at_the_file_offset_keeps_its_pieces_whole(
+    cluster, start_mount, prefix, vector_count, vector_length
+):
+    source = """
+        vector_count, vector_length, offset = map(int, sys.argv[2:])
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40, 1 << 40))
+        for value in b"ab" * 30:
+            os.lseek(descriptor, offset, os.SEEK_SET)
+            count = os.writev(descriptor, [bytes([value]) * vector_length] * vector_count)
+            assert count == vector_count * vector_length
+    """
+    length = vector_count * vector_length
+    offset = (2 << 20) - length - 1
+    path = start_mount(cluster.config_path, prefix=prefix).path / "file"
+    remote = cluster.connect().open("/file")
+    command = make_rank_command(source, path, *map(str, (vector_count, vector_length, offset)))
+    with subprocess.Popen(command) as rank:
+        while rank.poll() is None:
+            piece = remote.pread(1 << 20, max(offset, 1 << 20))
+            assert piece[:1] == piece[-1:]
+    assert rank.returncode == 0
+    assert path.read_bytes() == bytes(offset) + b"b" * length
+
+
+@pytest.mark.parametrize("prefix", [(), WITHOUT_TRACING], ids=["traceable", "untraceable"])
+def test_short_write_stores_exactly_its_count(cluster, start_mount, prefix):
+    source = """
+        limit = 10_000_001
+        resource.setrlimit(resource.RLIMIT_FSIZE, (limit, limit))
+        assert os.write(descriptor, random.Random(1).randbytes(12_000_000)) == limit
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == os.fstat(descriptor).st_size == limit
+        assert get_error_number(os.write, descriptor, b"x") == errno.EFBIG
+        assert os.pwrite(descriptor, b"x", limit) == 1  # This bypasses the kernel's limit.
+    """
+    path = start_mount(cluster.config_path, prefix=prefix).path / "file"
+    run_rank(source, path)
+    assert path.read_bytes() == random.Random(1).randbytes(12_000_000)[:10_000_001] + b"x"
 
 
 def test_killed_mount_fails_calls_and_its_replacement_is_attached(cluster, start_mount, start_rank):

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import itertools
 import re
 import signal
 import subprocess
@@ -14,22 +15,7 @@ from harness.mount_scripts import run_script, start_script
 from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
-WITH_SIZE_LIMIT = ("prlimit", f"--fsize={1 << 40}")  # A short write then bypasses the kernel.
-THREADS_THAT_DEFER_HANDLERS = pytest.mark.parametrize(
-    "threads",
-    [
-        "single",
-        "worker",
-        pytest.param(
-            "threaded",
-            marks=pytest.mark.xfail(
-                reason="N153: the main thread of several runs handlers in mid-call",
-                strict=False,
-                raises=subprocess.CalledProcessError,
-            ),
-        ),
-    ],
-)
+WITH_SIZE_LIMIT = ("prlimit", f"--fsize={1 << 40}")  # The mount then uses no sentinel.
 
 
 def run_shared_descriptor(mode, directory, prefix=(), threads="single"):
@@ -39,8 +25,8 @@ def run_shared_descriptor(mode, directory, prefix=(), threads="single"):
 
 def resume_until_transfer(script):
     def is_in_transfer(path):
-        # The low bits of the commands kTransfer and kAdvanceWindow.
-        return re.match(r"\d+ \w+ 0x\w{4}d76[d9] ", path.read_text())
+        # The low bits of the commands kTransfer and kAdvanceWindow, or a length of 2 or 20 MiB.
+        return re.match(r"\d+ \w+ (0x\w{4}d76[d9]|\w+ 0x(2|14)00000) ", path.read_text())
 
     script.resume()
     tasks = Path(f"/proc/{script.pid}/task")
@@ -82,7 +68,7 @@ def test_write_ends_when_a_signal_handler_jumps_out_of_it(mounts, mode, threads)
     run_shared_descriptor(mode, mounts[0], threads=threads)
 
 
-@THREADS_THAT_DEFER_HANDLERS
+@pytest.mark.parametrize("threads", ["single", "threaded", "worker"])
 def test_write_of_a_signal_handler_follows_no_hole(mounts, threads):
     run_shared_descriptor("write_in_handler", mounts[0], threads=threads)
 
@@ -147,7 +133,7 @@ def reopen_in_handler(cluster, path, mode, length):
 
 def test_handler_that_locks_again_keeps_its_lock_and_no_duplicate(cluster, mounts):
     path = mounts[0] / "file"
-    with reopen_in_handler(cluster, path, "fcntl", 20 << 20) as script:
+    with reopen_in_handler(cluster, path, "fcntl_pwrite", 20 << 20) as script:
         assert is_locked(mounts[1] / "file")
         assert list(map(Path.readlink, Path(f"/proc/{script.pid}/fd").iterdir())).count(path) == 1
         script.resume()
@@ -161,10 +147,15 @@ DUPLICATE_HOLDS_THE_FLOCK = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    "length", [2 << 20, pytest.param(20 << 20, marks=DUPLICATE_HOLDS_THE_FLOCK)]
+    ("mode", "length"),
+    [
+        ("flock", 2 << 20),
+        ("flock", 20 << 20),
+        pytest.param("flock_pwrite", 20 << 20, marks=DUPLICATE_HOLDS_THE_FLOCK),
+    ],
 )
-def test_handler_gets_the_flock_of_the_file_that_it_reopens(cluster, mounts, length):
-    with reopen_in_handler(cluster, mounts[0] / "file", "flock", length) as script:
+def test_handler_gets_the_flock_of_the_file_that_it_reopens(cluster, mounts, mode, length):
+    with reopen_in_handler(cluster, mounts[0] / "file", mode, length) as script:
         script.resume()
         assert script.wait(DEFAULT_TIMEOUT) == 0
     assert (mounts[1] / "file").read_bytes() == b"x" * length
@@ -254,19 +245,16 @@ def test_append_diverts_no_signal_to_another_thread(cluster, mounts):
     assert f"SigBlk:\t{0:016}" in status
 
 
-@pytest.mark.parametrize("length", [1, 20 << 20])
 @pytest.mark.parametrize(
-    "call",
+    ("call", "length"),
     [
-        "close",
-        "dup2",
-        "dup3",
-        "fclose",
-        "freopen",
+        *itertools.product(["close", "dup2", "dup3", "fclose", "freopen"], [1, 20 << 20]),
+        ("close_range", 20 << 20),
         pytest.param(
             "close_range",
+            1,
             marks=pytest.mark.xfail(
-                reason="N31: it does not wait", strict=False, raises=AssertionError
+                reason="N31: it does not wait for an append", strict=False, raises=AssertionError
             ),
         ),
     ],
@@ -484,27 +472,14 @@ def test_exec_during_an_append_keeps_the_fcntl_lock(cluster, mounts):
             fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-def test_write_ignores_the_file_size_limit(mounts):
-    source = """
-        inherited = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
-        signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
-        resource.setrlimit(resource.RLIMIT_FSIZE, (10, 10))
-        for _ in range(2):
-            assert os.write(inherited, b"x" * 100) == 100
-    """
-    run_script(LDFS_RUN, source, mounts[0] / "file")
-    assert (mounts[1] / "file").read_bytes() == b"x" * 200
-
-
-def test_extending_writes_do_not_wait_for_each_other(cluster, start_mount):
+def test_extending_positional_writes_do_not_wait_for_each_other(cluster, start_mount):
     source = """
         os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)  # This ends the sentinel.
         descriptors = [os.open(sys.argv[1], os.O_WRONLY) for _ in range(4)]
         os.write(descriptors[0], b"x")
         wait_for_test()
         for index, descriptor in enumerate(descriptors):
-            os.lseek(descriptor, 10 + index, os.SEEK_SET)
-            threading.Thread(target=os.write, args=(descriptor, b"x")).start()
+            threading.Thread(target=os.pwrite, args=(descriptor, b"x", 10 + index)).start()
     """
     path = start_mount(cluster.config_path, "--timeout=600s").path / "file"
     with start_script(LDFS_RUN, source, path) as script:

@@ -1,0 +1,34 @@
+// The kernel splits a write with many pages or vectors into several requests, at offsets that
+// depend on the caller's memory. These functions write each piece of such a call as a whole.
+#pragma once
+
+#include "fuse/compatibility/caller.h"
+#include "fuse/file_system.h"
+
+namespace ldfs {
+
+// Given the `data` of a request at the start of `range`, returns that range of the bytes of `call`.
+// Returns `data` if the caller's memory is unreadable or has changed.
+Task<Buffer> complete_data(FileSystem& file_system, pid_t thread_id, const CallerWrite& call,
+                           Buffer data, ByteRange range);
+
+// Serves a positional WRITE request. If its call has more requests, this reads their bytes from the
+// caller's memory and writes them at once, up to a stripe boundary.
+Task<Status> write_whole_pieces(FileSystem& file_system, FuseRequest& request, OpenFile& file,
+                                uint64_t offset, Buffer data, std::optional<CallerWrite> call);
+
+// For a caller that the mount cannot trace; see preload::kAnnounceWrite.
+
+// Returns whether the mount needs `announcement`, and has recorded it.
+Task<bool> record_write_announcement(FileSystem& file_system, pid_t thread_id, OpenFile& file,
+                                     preload::WriteAnnouncement announcement);
+// Removes the announced call of `thread_id`, and returns it if the request for `data` is its next.
+std::optional<AnnouncedWrite> take_announced_write(OpenFile& file, pid_t thread_id, uint64_t offset,
+                                                   std::string_view data);
+// Serves a WRITE request of `call`. An incomplete last piece stays pending until the next request.
+Task<Status> write_announced_data(FuseRequest& request, OpenFile& file, uint64_t offset,
+                                  Buffer data, AnnouncedWrite call);
+// Writes the pending bytes of a call that the kernel has ended early.
+Task<StatusOr<preload::WriteResult>> finish_announced_write(FuseRequest& request, OpenFile& file);
+
+}  // namespace ldfs
