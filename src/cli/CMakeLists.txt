@@ -3,7 +3,6 @@ find_package(CLI11 REQUIRED)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(ldfs_cli ${sources})
 set_target_properties(ldfs_cli PROPERTIES OUTPUT_NAME ldfs)
-target_compile_definitions(ldfs_cli PRIVATE LDFS_VERSION="${PROJECT_VERSION}")
 ldfs_precompile_headers(ldfs_cli)
 target_link_libraries(ldfs_cli PRIVATE
   CLI11::CLI11

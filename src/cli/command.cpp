@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cstdio>
 
+#include "common/release.h"
 #include "common/units.h"
 
 namespace ldfs::cli {
@@ -122,7 +123,7 @@ int Command::run_program(int argument_count, char** arguments, void (*add_comman
   Program program;
   CLI::App app("ldfs: a cluster file system for shared-file checkpoints", "ldfs");
   try {
-    app.set_version_flag("--version", "ldfs " LDFS_VERSION);
+    app.set_version_flag("--version", "ldfs " + get_release().version);
     app.require_subcommand(0, 1);
     app.footer(
         format_example("ldfs cluster up demo\n"

@@ -2,6 +2,7 @@
 #include "cli/commands.h"
 #include "cli/loop_action.h"
 #include "common/log.h"
+#include "common/release.h"
 #include "etcd/launcher_client.h"
 #include "node/daemon.h"
 
@@ -20,18 +21,18 @@ void add_run_command(Command group, const std::string& role,
       .add_option("--data-directory", &data_directory,
                   "Overrides data_directory of the configuration file")
       .set_value_name("DIR");
-  command.set_action(
-      make_loop_action([=, &data_directory](EventLoop& loop, const GlobalOptions& options) {
-        if (options.config_path.empty()) {
-          return make_usage_error(fmt::format("--config is required: the node's {}.toml", role));
-        }
-        StatusOr<Config> config = load_config(options.config_path);
-        if (!config.ok()) return config.status();
-        if (!data_directory.empty()) config->data_directory = data_directory;
-        set_log_sink(write_to_stderr);
-        log_info("starting ldfs {} {} on {:?}", LDFS_VERSION, role, config->data_directory);
-        return run_node(loop, *config);
-      }));
+  command.set_action(make_loop_action([=, &data_directory](EventLoop& loop,
+                                                           const GlobalOptions& options) {
+    if (options.config_path.empty()) {
+      return make_usage_error(fmt::format("--config is required: the node's {}.toml", role));
+    }
+    StatusOr<Config> config = load_config(options.config_path);
+    if (!config.ok()) return config.status();
+    if (!data_directory.empty()) config->data_directory = data_directory;
+    set_log_sink(write_to_stderr);
+    log_info("starting ldfs {} {} on {:?}", get_release().version, role, config->data_directory);
+    return run_node(loop, *config);
+  }));
 }
 
 Status remove_manager(EventLoop& loop, const GlobalOptions& options, const std::string& name) {

@@ -12,6 +12,8 @@ uint32_t compute_crc32c(std::string_view bytes, uint32_t previous = 0);
 
 // File data with the checksum that accompanies it from the writer to the reader.
 struct Payload {
+  static constexpr bool kHasFixedLayout = true;
+
   uint32_t checksum = 0;
   Buffer data;
 
@@ -20,6 +22,8 @@ struct Payload {
 
 // A Payload whose data may be borrowed. It has the same encoding.
 struct PayloadView {
+  static constexpr bool kHasFixedLayout = true;
+
   uint32_t checksum = 0;
   BufferView data;
 };

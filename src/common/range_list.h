@@ -13,6 +13,8 @@ inline constexpr size_t kMaxListRanges = 16'384;
 
 // The rows of a RangeList. They have a checksum, since that of a frame leaves out large buffers.
 struct RangeTable {
+  static constexpr bool kHasFixedLayout = true;
+
   Payload rows;
 
   bool operator==(const RangeTable& other) const { return rows.data == other.rows.data; }

@@ -42,6 +42,8 @@ inline constexpr uint32_t kMaxReplicas = 3;
 
 // The position of a record in its group's log. An epoch's first record has index 1.
 struct Version {
+  static constexpr bool kHasFixedLayout = true;
+
   Epoch epoch = 0;
   uint64_t index = 0;
 
@@ -50,6 +52,8 @@ struct Version {
 
 // Identifies one piece across all of its attempts. Request numbers increase within a session.
 struct WriteId {
+  static constexpr bool kHasFixedLayout = true;
+
   SessionId session{};
   uint64_t request_number = 0;
 
@@ -59,6 +63,8 @@ struct WriteId {
 // The half-open interval [begin, end).
 template <typename T>
 struct Interval {
+  static constexpr bool kHasFixedLayout = true;
+
   T begin{};
   T end{};
 

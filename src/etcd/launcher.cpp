@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "etcd/member_files.h"
 #include "etcd/recovery_rule.h"
+#include "protocol/message_rules.h"
 
 namespace ldfs::etcd {
 namespace {
@@ -525,7 +526,7 @@ Status Launcher::handle_request(Connection& connection, const Frame& frame) {
     connection.send_reply(frame.request_id, make_report());
     return OkStatus();
   }
-  if (frame.type != RemoveManagerRequest::kType) return make_error(ENOSYS, "unknown request");
+  if (frame.type != RemoveManagerRequest::kType) return make_unknown_message_error(frame.type);
   const auto request = decode<RemoveManagerRequest>(frame.body);
   if (!request.ok()) return request.status();
   if (std::ranges::count(options_.peers, request->name, &ManagerEndpoints::name) == 0) {

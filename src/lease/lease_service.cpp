@@ -84,8 +84,6 @@ Task<StatusOr<typename Request::Reply>> LeaseService::compute_reply(const Identi
   StatusOr<typename Request::Reply> reply;
   if (peer.role == Role::kServer) {
     reply = co_await call_authority(request);
-  } else if constexpr (std::is_same_v<Request, ReportUnlinkedRequest>) {
-    reply = make_error(EPERM, "only a manager may report unlinked files");
   } else if constexpr (std::is_same_v<Request, UpdateLeaseRequest>) {
     verify_capabilities(options_.cluster_key, peer, request);
     request.credential_id = peer.credential_id;

@@ -13,6 +13,7 @@
 #include "manager/status_report.h"
 #include "manager/store_status.h"
 #include "protocol/data_messages.h"
+#include "protocol/message_rules.h"
 #include "transport/acceptor.h"
 #include "transport/connection_list.h"
 #include "transport/serve_request.h"
@@ -207,28 +208,13 @@ class Manager::Implementation {
                !try_serve<SyncRevocationsRequest>(connection, frame) &&
                !try_serve<SetServerModeRequest>(connection, frame) &&
                !try_serve<AcceptDataLossRequest>(connection, frame)) {
-      connection->send_error(frame.request_id,
-                             make_error(ENOSYS, "a manager does not serve message type {}",
-                                        static_cast<uint16_t>(frame.type)));
+      connection->reject_message(frame);
     }
   }
 
   Status check_request(Role role, MessageType type) const {
+    LDFS_RETURN_IF_ERROR(check_message_sender(type, role));
     if (type == MessageType::kGetStatus) return OkStatus();
-    if ((type == MessageType::kAdmitServer || type == MessageType::kRegisterServer ||
-         type == MessageType::kSyncRevocations) &&
-        role != Role::kServer) {
-      return make_error(EPERM,
-                        "only a server credential may register a server or sync revocations");
-    }
-    if (type == MessageType::kFlushNamespaceCopy && role != Role::kServer) {
-      return make_error(EPERM, "only a manager may flush the copy of the namespace");
-    }
-    if ((type == MessageType::kSetServerMode || type == MessageType::kAcceptDataLoss ||
-         type == MessageType::kRevokeCredential) &&
-        role != Role::kAdmin) {
-      return make_error(EPERM, "only an admin credential may change the cluster");
-    }
     if (store_.get_state().is_rolled_back) return make_rollback_error();
     if (is_serving() && type >= MessageType::kLookup) return check_not_superseded();
     // An admission or a removal can complete a server quorum.

@@ -204,8 +204,7 @@ void NamespaceService::handle_frame(const std::shared_ptr<Connection>& connectio
                                                                                          frame)) {
     return;
   }
-  connection->send_error(frame.request_id, make_error(ENOSYS, "unknown message type {}",
-                                                      static_cast<int>(frame.type)));
+  connection->reject_message(frame);
 }
 
 Task<StatusOr<InodeId>> NamespaceService::allocate_inode_boundary() {

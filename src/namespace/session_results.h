@@ -3,11 +3,25 @@
 #pragma once
 
 #include "common/checksum.h"
+#include "common/release.h"
 #include "namespace/etcd_format.h"
 #include "namespace/transaction_batcher.h"
 #include "protocol/namespace_messages.h"
 
 namespace ldfs {
+
+// Starts the body of a StoredResult. The reply follows in the wire format, because a manager of
+// another release may get the resend.
+struct StoredRequestDigest {
+  MessageType type{};
+  uint32_t release_checksum = 0;
+  uint32_t request_checksum = 0;  // Of the fields that the manager's release knows.
+
+  bool matches(const StoredRequestDigest& other) const {
+    return type == other.type && (release_checksum != other.release_checksum ||
+                                  request_checksum == other.request_checksum);
+  }
+};
 
 // Stores and returns `result`, unless the request already has one: then it discards the writes of
 // `view` and returns the first result.
@@ -27,23 +41,26 @@ StatusOr<Reply> store_first_reply(StoreView& view, const SessionId& session, Req
   if constexpr (requires { request.link_target; }) link_target = request.link_target.value_or("");
   const MutationId id = std::exchange(request.id, {});
   if constexpr (requires { request.timing; }) request.timing.reset();
-  const std::string request_digest =
-      encode(Request::kType) + encode(compute_crc32c(encode(request)));
-  const StatusOr<StoredResult> first = store_first_result(
-      view, session, id,
-      {id.request_number, get_errno(reply.status()),
-       request_digest + (reply.ok() ? encode(*reply) : get_message(reply.status()))});
+  const StoredRequestDigest digest{Request::kType, compute_crc32c(get_release().version),
+                                   compute_crc32c(encode(request))};
+  const std::string digest_bytes = encode(digest);
+  const StatusOr<StoredResult> first =
+      store_first_result(view, session, id,
+                         {id.request_number, get_errno(reply.status()),
+                          digest_bytes + (reply.ok() ? std::string(encode_message(*reply).view())
+                                                     : get_message(reply.status()))});
   if (!first.ok()) {
     view.discard_writes();
     return first.status();
   }
-  if (!first->body.starts_with(request_digest)) {
+  const auto first_digest = decode<StoredRequestDigest>(first->body.substr(0, digest_bytes.size()));
+  if (!first_digest.ok() || !first_digest->matches(digest)) {
     return make_error(EINVAL, "request number {} belongs to a different request",
                       id.request_number);
   }
-  const std::string body = first->body.substr(request_digest.size());
+  const std::string body = first->body.substr(digest_bytes.size());
   if (first->error_number != 0) return make_status(first->error_number, body);
-  reply = decode<Reply>(body);
+  reply = decode<Reply>(MessageBody(Buffer::copy_from(body)));
   if constexpr (requires { reply->link_target; }) {
     if (reply.ok()) reply->link_target = std::move(link_target);
   }

@@ -17,8 +17,10 @@ Credential issue_credential(const ClusterKey& cluster_key, Identity identity) {
 Capability sign_capability(const ClusterKey& cluster_key, const Identity& holder,
                            Capability capability) {
   capability.signature = {};
-  capability.signature = sign_values(cluster_key.key, "capability", cluster_key.cluster_id, holder,
-                                     capability.get_signed_part());
+  std::string signed_bytes;
+  Encoder<std::string, Format::kWire>(signed_bytes).write_fields(capability.get_signed_part());
+  capability.signature =
+      sign_values(cluster_key.key, "capability", cluster_key.cluster_id, holder, signed_bytes);
   return capability;
 }
 

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/codec.h"
 #include "common/status.h"
 #include "common/types.h"
 #include "protocol/layout.h"
@@ -29,6 +30,8 @@ inline constexpr size_t kMaxCredentialGids = 512;
 inline constexpr size_t kMaxNodeNameLength = 64;  // As HOST_NAME_MAX.
 
 struct Identity {
+  static constexpr bool kHasFixedLayout = true;
+
   ClusterId cluster_id = 0;
   uint64_t credential_id = 0;
   Role role = Role::kUser;
@@ -54,6 +57,8 @@ struct ClusterKey {
 };
 
 struct FileOwner {
+  static constexpr bool kHasFixedLayout = true;
+
   uint32_t uid = 0;
   uint32_t gid = 0;
   Duration change_time{};  // Of the file's attributes.
@@ -72,6 +77,7 @@ struct Capability {
   Key signature{};
   // For `ldfs top`. A mount sets it, and it is not signed.
   uint32_t opener_pid = 0;
+  ReceivedLayout received_layout;
 
   Capability get_signed_part() const {
     Capability capability = *this;

@@ -143,13 +143,16 @@ using WriteRequestView = BasicWriteRequest<PayloadView>;
 // primary appends no overlapping record of another write until it has appended this one, this
 // connection or the epoch ends, or kResendReservationLifetime has passed. It answers with
 // Refusal::kConditionFailed if the range has another reservation.
-struct ReserveResendRequest {
+template <typename Write>
+struct BasicReserveResendRequest {
   static constexpr MessageType kType = MessageType::kReserveResend;
   using Reply = ReserveResendReply;
 
-  // Unconditional, and with PayloadSource::kTicket. Servers decode the body as a WriteRequest.
-  WriteRequestView write;
+  // Unconditional, and with PayloadSource::kTicket.
+  Write write;
 };
+
+using ReserveResendRequest = BasicReserveResendRequest<WriteRequestView>;
 
 struct ReadFragment {
   // For a list, the begin of its bounds plus the position in its stream of bytes.

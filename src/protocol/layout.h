@@ -8,6 +8,8 @@ namespace ldfs {
 
 // How a file's stripes map to groups. It never changes.
 struct FileLayout {
+  static constexpr bool kHasFixedLayout = true;
+
   InodeId inode = 0;
   uint32_t stripe_size = kDefaultStripeSize;
   uint32_t group_count = 0;

@@ -5,8 +5,7 @@
 
 namespace ldfs {
 
-inline constexpr uint16_t kWireFormatVersion = 4;
-
+// Each type has a row in the table of message_rules.cpp.
 enum class MessageType : uint16_t {
   // Values below 100 belong to the transport.
   kHello = 1,

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 
+#include "common/release.h"
 #include "runtime/clock.h"
 #include "runtime/network.h"
 
@@ -27,6 +28,7 @@ struct Runtime {
   Clock& clock;
   Network& network;
   Random& random;
+  const Release& release = get_release();  // The simulator mixes releases.
 };
 
 }  // namespace ldfs

@@ -1,6 +1,7 @@
 #include "server/dispatcher.h"
 
 #include "protocol/layout.h"
+#include "protocol/message_rules.h"
 #include "transport/serve_request.h"
 
 namespace ldfs {
@@ -18,11 +19,11 @@ Task<> count_request(std::shared_ptr<Session> session, Task<> request) {
   --session->request_count;
 }
 
-Status check_role(const Session& session, Role required_role, MessageType type) {
-  const Role role = session.connection->get_peer_identity().role;
-  if (role == required_role || role == Role::kServer) return OkStatus();
-  return make_error(EACCES, "the credential's role does not permit message type {}",
-                    static_cast<int>(type));
+StatusOr<WriteRequest> decode_write_request(const Frame& frame) {
+  if (frame.type == MessageType::kWrite) return decode_request<WriteRequest>(frame);
+  auto request = decode_request<BasicReserveResendRequest<WriteRequest>>(frame);
+  if (!request.ok()) return request.status();
+  return std::move(request->write);
 }
 
 }  // namespace
@@ -76,7 +77,7 @@ Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame
   switch (frame.type) {
     case MessageType::kWrite:
     case MessageType::kReserveResend: {
-      StatusOr<WriteRequest> request = decode_request<WriteRequest>(frame);
+      StatusOr<WriteRequest> request = decode_write_request(frame);
       if (!request.ok()) return request.status();
       context_.metrics.submitted_bytes += request->payload.data.size();
       return writes_.handle_write(session, std::move(frame), *std::move(request));
@@ -112,18 +113,14 @@ Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame
     case MessageType::kHeartbeat:
       return call_service<HeartbeatRequest>(session, std::move(frame), *this);
     case MessageType::kGetActivity:
-      LDFS_RETURN_IF_ERROR(check_role(*session, Role::kAdmin, frame.type));
       session->connection->send_reply(
           frame.request_id, GetActivityReply{context_.activity.list_bursts(context_.now())});
       return OkStatus();
     case MessageType::kScrub:
-      LDFS_RETURN_IF_ERROR(check_role(*session, Role::kAdmin, frame.type));
       return call_service<ScrubRequest>(session, std::move(frame), repairer_);
     case MessageType::kScrubShardFiles:
-      LDFS_RETURN_IF_ERROR(check_role(*session, Role::kAdmin, frame.type));
       return call_service<ScrubShardFilesRequest>(session, std::move(frame), repairer_);
     default:
-      LDFS_RETURN_IF_ERROR(check_role(*session, Role::kServer, frame.type));
       return dispatch_server_message(session, std::move(frame));
   }
 }
@@ -161,7 +158,7 @@ Status Dispatcher::dispatch_server_message(const std::shared_ptr<Session>& sessi
     case MessageType::kDeleteInodes:
       return call_service<DeleteInodesRequest>(session, std::move(frame), control_);
     default:
-      return make_error(EINVAL, "unexpected message type {}", static_cast<int>(frame.type));
+      return make_unknown_message_error(frame.type);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "common/probe.h"
 #include "protocol/data_messages.h"
+#include "protocol/message_rules.h"
 #include "transport/serve_request.h"
 
 namespace ldfs {
@@ -127,6 +128,12 @@ void Frontend::handle_frame(Peer& peer, Frame frame) {
   Connection& connection = *peer.shared->connection;
   const Role role = connection.get_peer_identity().role;
   const uint64_t request_id = frame.request_id;
+  if (const Status status = check_message_sender(frame.type, role); !status.ok()) {
+    connection.send_error(request_id, status);
+    // A later release may send notices that are optional.
+    if (request_id == 0 && get_errno(status) != ENOSYS) close_connection(peer.shared->id);
+    return;
+  }
   const uint16_t number = frame.destination.server_number;
   const auto server = number == 0 ? servers_.begin() : servers_.find(number - 1);
   const bool is_served = server != servers_.end();
@@ -164,7 +171,7 @@ Status Frontend::forward_frame(Peer& peer, LocalServer& server, Frame frame) {
   const bool is_split = route->parts.size() > 1 && frame.request_id != 0;
   if (is_split) {
     peer.split_requests[next_part_id_] = {frame.request_id, std::move(route->merge_replies),
-                                          std::vector<Buffer>(route->parts.size())};
+                                          std::vector<MessageBody>(route->parts.size())};
   }
   for (ShardRoute::Part& part : route->parts) {
     frame.body = std::move(part.body);
@@ -175,9 +182,6 @@ Status Frontend::forward_frame(Peer& peer, LocalServer& server, Frame frame) {
 }
 
 Status Frontend::sync_revocations(const Peer& peer, const Frame& frame) {
-  if (is_client(*peer.shared->connection)) {
-    return make_error(EPERM, "only a manager may send revocations");
-  }
   StatusOr<SyncRevocationsRequest> request = decode<SyncRevocationsRequest>(frame.body);
   if (!request.ok()) return request.status();
   on_revocations_(*std::move(request), [this, id = peer.shared->id, request_id = frame.request_id](
@@ -224,7 +228,7 @@ void Frontend::send_to_shard(Peer& peer, Shard& shard, Frame frame) {
               });
 }
 
-void Frontend::finish_part(uint64_t connection_id, uint64_t part_id, StatusOr<Buffer> reply) {
+void Frontend::finish_part(uint64_t connection_id, uint64_t part_id, StatusOr<MessageBody> reply) {
   const auto peer = peers_.find(connection_id);
   if (peer == peers_.end()) return;
   auto& requests = peer->second.split_requests;

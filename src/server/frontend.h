@@ -50,7 +50,7 @@ class Frontend final : private SharedConnection::Owner {
   struct SplitRequest {
     uint64_t request_id = 0;
     ShardRoute::Merger merge_replies;
-    std::vector<Buffer> replies;
+    std::vector<MessageBody> replies;
     size_t reply_count = 0;
   };
   struct Peer {
@@ -68,7 +68,7 @@ class Frontend final : private SharedConnection::Owner {
   Status sync_revocations(const Peer& peer, const Frame& frame);
   Status limit_held_bytes(LocalServer& server, Frame& frame) const;
   void send_to_shard(Peer& peer, Shard& shard, Frame frame);
-  void finish_part(uint64_t connection_id, uint64_t part_id, StatusOr<Buffer> reply) override;
+  void finish_part(uint64_t connection_id, uint64_t part_id, StatusOr<MessageBody> reply) override;
   void poll_memory();
 
   LoopGroup& loops_;

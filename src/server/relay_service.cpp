@@ -46,7 +46,7 @@ Status RelayService::handle_frame(const std::shared_ptr<Session>& session, Frame
     return make_error(EPROTO, "the chunk has {} bytes, expected at most {}", request->bytes.size(),
                       kMaxRelayChunkSize);
   }
-  frame.body = std::move(request->bytes);
+  frame.body = MessageBody(std::move(request->bytes));
   tunnel.writes.push_back(std::move(frame));
   forward_writes(tunnel);
   return OkStatus();
@@ -99,7 +99,7 @@ void RelayService::forward_writes(Tunnel& tunnel) {
       close_tunnel(tunnel, size.status());
       return;
     }
-    frame.body = frame.body.slice(*size, bytes.size() - *size);
+    frame.body = MessageBody(frame.body.slice(*size, bytes.size() - *size));
     if (!frame.body.empty()) break;
     tunnel.session->connection->send_reply(frame.request_id, EmptyReply{});
     tunnel.writes.pop_front();

@@ -37,7 +37,7 @@ void SessionConnection::send_frames(FrameWriter frames) {
               });
 }
 
-void SessionConnection::send_part(uint64_t part_id, StatusOr<Buffer> reply) {
+void SessionConnection::send_part(uint64_t part_id, StatusOr<MessageBody> reply) {
   loops_.send(loop_index_, shared_->loop_index,
               [shared = shared_, part_id, reply = std::move(reply)]() mutable {
                 shared->owner.finish_part(shared->id, part_id, std::move(reply));

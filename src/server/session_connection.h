@@ -16,7 +16,8 @@ struct SharedConnection {
   class Owner {
    public:
     virtual ~Owner() = default;
-    virtual void finish_part(uint64_t connection_id, uint64_t part_id, StatusOr<Buffer> reply) = 0;
+    virtual void finish_part(uint64_t connection_id, uint64_t part_id,
+                             StatusOr<MessageBody> reply) = 0;
     virtual void close_connection(uint64_t connection_id) = 0;
   };
 
@@ -44,7 +45,7 @@ class SessionConnection {
   void send_reply(uint64_t request_id, const Reply& reply) {
     unanswered_request_ids_.erase(request_id);
     if (request_id >= kFirstPartId) {
-      send_part(request_id, Buffer::copy_from(encode(reply)));
+      send_part(request_id, encode_message(reply));
     } else if (request_id != 0) {
       send_frame(MessageType::kReply, request_id, reply);
     }
@@ -74,7 +75,7 @@ class SessionConnection {
     send_frames(std::move(frames));
   }
   void send_frames(FrameWriter frames);
-  void send_part(uint64_t part_id, StatusOr<Buffer> reply);
+  void send_part(uint64_t part_id, StatusOr<MessageBody> reply);
 
   LoopGroup& loops_;
   size_t loop_index_;

@@ -15,6 +15,9 @@ GroupId get_group(const GroupEntry& entry) { return entry.id; }
 GroupId get_group(const ReadRequest& request) {
   return locate_group(request.capability.layout, request.range.begin);
 }
+GroupId get_group(const BasicReserveResendRequest<WriteRequest>& request) {
+  return request.write.group;
+}
 GroupId get_group(const auto& message) { return get_group(message.group); }
 
 template <typename T>
@@ -96,10 +99,11 @@ void merge_reply(ScrubReply& total, const ScrubReply& part) {
 }
 
 template <typename Reply>
-void send_merged_reply(std::span<const Buffer> replies, Connection& connection,
+void send_merged_reply(std::span<const MessageBody> replies, Connection& connection,
                        uint64_t request_id) {
   Reply total = decode<Reply>(replies.front()).value();
-  for (const Buffer& reply : replies.subspan(1)) merge_reply(total, decode<Reply>(reply).value());
+  for (const MessageBody& reply : replies.subspan(1))
+    merge_reply(total, decode<Reply>(reply).value());
   connection.send_reply(request_id, total);
 }
 
@@ -153,7 +157,7 @@ class FrameRouter {
     ShardRoute route{.merge_replies = make_merger(std::move(part_indexes))};
     if (requests.empty()) return route_to_all(std::move(route.merge_replies));
     for (size_t index = 0; index < requests.size(); ++index) {
-      route.parts.push_back({shard_indexes[index], Buffer::copy_from(encode(requests[index]))});
+      route.parts.push_back({shard_indexes[index], encode_message(requests[index])});
     }
     return route;
   }
@@ -164,9 +168,9 @@ class FrameRouter {
                                       std::vector<Result> Reply::*results) const {
     return split_items(items, [results](std::vector<size_t> part_indexes) {
       return [results, part_indexes = std::move(part_indexes)](
-                 std::span<const Buffer> bodies, Connection& connection, uint64_t request_id) {
+                 std::span<const MessageBody> bodies, Connection& connection, uint64_t request_id) {
         std::vector<Reply> replies;
-        for (const Buffer& body : bodies) replies.push_back(decode<Reply>(body).value());
+        for (const MessageBody& body : bodies) replies.push_back(decode<Reply>(body).value());
         Reply total = replies.front();
         (total.*results).clear();
         std::vector<size_t> taken_counts(replies.size());
@@ -190,8 +194,9 @@ StatusOr<ShardRoute> route_frame(const Frame& frame, uint32_t shard_count) {
   if (shard_count == 1) return router.route_to_destination();
   switch (frame.type) {
     case MessageType::kWrite:
-    case MessageType::kReserveResend:
       return router.route_by_group<WriteRequest>();
+    case MessageType::kReserveResend:
+      return router.route_by_group<BasicReserveResendRequest<WriteRequest>>();
     case MessageType::kRead:
       return router.route_by_group<ReadRequest>();
     case MessageType::kReadOverhang:

@@ -13,11 +13,11 @@ class Connection;
 struct ShardRoute {
   struct Part {
     uint32_t shard_index = 0;
-    Buffer body;
+    MessageBody body;
   };
   // Gets the encoded replies in the order of `parts`, and sends the merged reply.
   using Merger =
-      absl::AnyInvocable<void(std::span<const Buffer>, Connection&, uint64_t request_id)>;
+      absl::AnyInvocable<void(std::span<const MessageBody>, Connection&, uint64_t request_id)>;
 
   absl::InlinedVector<Part, 1> parts;
   Merger merge_replies;  // Set if there are several parts.

@@ -28,7 +28,7 @@ StatusOr<std::unique_ptr<Acceptor>> Acceptor::listen(Runtime runtime, AcceptorOp
 void Acceptor::start_handshake(std::unique_ptr<Stream> stream, std::string_view received_bytes) {
   const uint64_t id = next_handshake_id_++;
   const AcceptorHandshake handshake(
-      options_.cluster_key, runtime_.random,
+      options_.cluster_key, runtime_.random, runtime_.release,
       [this](const Identity& identity) { return guard_.check_identity(identity); });
   auto connection =
       Connection::accept(runtime_.clock, std::move(stream), received_bytes, handshake,

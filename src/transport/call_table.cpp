@@ -13,16 +13,15 @@ uint32_t CallTable::allocate_request_id() {
   return last_request_id_;
 }
 
-Task<StatusOr<Buffer>> CallTable::wait_for_reply(Clock& clock, uint32_t request_id,
-                                                 Duration timeout) {
-  const Future<StatusOr<Buffer>> reply(clock);
+Task<StatusOr<MessageBody>> CallTable::wait_for_reply(Clock& clock, uint32_t request_id,
+                                                      Duration timeout) {
+  const Future<StatusOr<MessageBody>> reply(clock);
   auto report_drop = absl::MakeCleanup([reply] {
     if (!reply.is_ready())
       reply.set_value(make_error(ECONNRESET, "the connection was closed locally"));
   });
-  add_call(request_id, [reply, report_drop = std::move(report_drop)](const StatusOr<Buffer>& body) {
-    reply.set_value(body);
-  });
+  add_call(request_id, [reply, report_drop = std::move(report_drop)](
+                           const StatusOr<MessageBody>& body) { reply.set_value(body); });
   const absl::Cleanup remove_call = [&] { calls_.erase(request_id); };
   Timer timer(clock);
   timer.start(timeout, [&] {
@@ -32,7 +31,7 @@ Task<StatusOr<Buffer>> CallTable::wait_for_reply(Clock& clock, uint32_t request_
   co_return co_await reply;
 }
 
-void CallTable::finish_call(uint32_t request_id, const StatusOr<Buffer>& body) {
+void CallTable::finish_call(uint32_t request_id, const StatusOr<MessageBody>& body) {
   if (auto call = calls_.extract(request_id)) call.mapped()(body);
 }
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "common/buffer.h"
+#include "common/codec.h"
 #include "common/status.h"
 #include "runtime/future.h"
 
@@ -11,7 +11,7 @@ namespace ldfs {
 // The unanswered calls of one connection.
 class CallTable {
  public:
-  using ReplyHandler = absl::AnyInvocable<void(const StatusOr<Buffer>&)>;
+  using ReplyHandler = absl::AnyInvocable<void(const StatusOr<MessageBody>&)>;
 
   // Returns a request id that is neither 0 nor in use.
   uint32_t allocate_request_id();
@@ -20,10 +20,10 @@ class CallTable {
   }
   // Adds a call for the duration of the task. Fails with ETIMEDOUT after `timeout`, and with
   // ECONNRESET on drop_calls().
-  Task<StatusOr<Buffer>> wait_for_reply(Clock& clock, uint32_t request_id, Duration timeout);
+  Task<StatusOr<MessageBody>> wait_for_reply(Clock& clock, uint32_t request_id, Duration timeout);
 
   // Does nothing for an unknown `request_id`.
-  void finish_call(uint32_t request_id, const StatusOr<Buffer>& body);
+  void finish_call(uint32_t request_id, const StatusOr<MessageBody>& body);
   // Returns false if no call is left.
   bool fail_next_call(const Status& error);
   // Destroys the handlers without calling them. They may hold the last reference to this table.

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/probe.h"
+#include "protocol/message_rules.h"
 #include "runtime/io_loops.h"
 #include "transport/frame_relay.h"
 #include "transport/handshake_driver.h"
@@ -19,7 +20,7 @@ constexpr size_t kMaxUnsentReplyBytes = kMiB;
 // A larger batch saves few further packets and system calls.
 constexpr size_t kMaxDelayedBytes = 256 * kKiB;
 
-Status decode_error(const Buffer& body) {
+Status decode_error(const MessageBody& body) {
   const auto reply = decode<ErrorReply>(body);
   return reply.ok() ? reply->get_status() : reply.status();
 }
@@ -51,7 +52,8 @@ std::shared_ptr<Connection> Connection::connect(Runtime runtime, const std::stri
                                                 SessionId session_nonce, Handlers handlers,
                                                 Destination destination,
                                                 const std::string& client_name) {
-  const ConnectorHandshake handshake(credential, session_nonce, runtime.random, client_name);
+  const ConnectorHandshake handshake(credential, session_nonce, runtime.random, client_name,
+                                     runtime.release);
   std::shared_ptr<Connection> connection(
       new Connection(runtime.clock, runtime.network.connect(address)));
   connection->handshake_ = std::make_unique<HandshakeState>(runtime.clock, handshake);
@@ -92,6 +94,10 @@ void Connection::set_handlers(Handlers handlers) {
 
 void Connection::send_error(uint64_t request_id, const Status& error) {
   if (request_id != 0) send_frame(MessageType::kError, request_id, ErrorReply::make(error));
+}
+
+void Connection::reject_message(const Frame& frame) {
+  if (frame.request_id != 0) send_error(frame.request_id, make_unknown_message_error(frame.type));
 }
 
 void Connection::send_keepalive() {
@@ -259,6 +265,8 @@ void Connection::dispatch_frame(Frame frame) {
   } else if (frame.type != MessageType::kKeepalive && handlers_ && handlers_->on_message) {
     // The copy keeps the handler alive if it replaces itself.
     std::shared_ptr(handlers_)->on_message(std::move(frame));
+  } else {
+    reject_message(frame);
   }
 }
 
@@ -276,6 +284,7 @@ void Connection::continue_handshake(const Frame& frame) {
   if (const std::string& name = handshake->driver.get_connector()->name; !name.empty()) {
     peer_name_ = std::make_unique<std::string>(name);
   }
+  wire_version_ = handshake->driver.get_connector()->wire_version;
   is_established_ = true;
   if (peer_identity_.role == Role::kServer) {
     read_quantum_ = kServerReadQuantum;

@@ -56,6 +56,9 @@ class Connection final : public std::enable_shared_from_this<Connection>,
     if (request_id != 0) send_frame(MessageType::kReply, request_id, reply);
   }
   void send_error(uint64_t request_id, const Status& error);
+  // For a type that the receiver does not handle. Answers a request with ENOSYS, and ignores a
+  // message that has no reply.
+  void reject_message(const Frame& frame);
   // Sends frames that were encoded elsewhere.
   void send_frames(FrameWriter frames);
 
@@ -75,7 +78,7 @@ class Connection final : public std::enable_shared_from_this<Connection>,
                   std::optional<Destination> destination = std::nullopt) {
     if (is_closed()) return;
     calls_.add_call(send_request(request, destination),
-                    [on_reply = std::move(on_reply)](const StatusOr<Buffer>& body) mutable {
+                    [on_reply = std::move(on_reply)](const StatusOr<MessageBody>& body) mutable {
                       on_reply(decode_reply<Request>(body));
                     });
   }
@@ -98,6 +101,8 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   // Whether the handshake has succeeded. It stays true after a close, so false then means that no
   // frame was transmitted.
   bool is_established() const { return is_established_; }
+  // The version that the handshake has selected, or 0 before that.
+  uint16_t get_wire_version() const { return wire_version_; }
   // Thread-safe. The size of the frames that the kernel has not accepted yet.
   size_t get_unsent_bytes() const;
 
@@ -144,7 +149,7 @@ class Connection final : public std::enable_shared_from_this<Connection>,
     return request_id;
   }
   template <typename Request>
-  static StatusOr<typename Request::Reply> decode_reply(const StatusOr<Buffer>& body) {
+  static StatusOr<typename Request::Reply> decode_reply(const StatusOr<MessageBody>& body) {
     return body.ok() ? decode<typename Request::Reply>(*body) : body.status();
   }
   template <typename Request>
@@ -209,6 +214,7 @@ class Connection final : public std::enable_shared_from_this<Connection>,
 
   std::atomic<size_t> unsent_bytes_ = 0;
   std::atomic<bool> is_closed_ = false;
+  uint16_t wire_version_ = 0;
   bool is_established_ = false;
   bool is_reading_enabled_ = true;
   bool is_flush_pending_ = false;  // A flush is posted, or waits for the stream to be writable.

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/checksum.h"
+#include "common/codec.h"
 #include "common/status.h"
 #include "common/types.h"
 #include "protocol/message_type.h"
@@ -61,7 +62,7 @@ static_assert(std::has_unique_object_representations_v<FrameHeader>);
 struct Frame {
   MessageType type{};
   uint64_t request_id = 0;  // 0 if the sender expects no reply.
-  Buffer body;              // Pass to decode<Message>().
+  MessageBody body;         // Pass to decode<Message>().
   // Counts against AcceptorOptions::request_memory_bytes until the last copy is dropped.
   std::shared_ptr<void> reservation;
   Destination destination;
@@ -69,6 +70,7 @@ struct Frame {
 };
 
 // The body of MessageType::kError. With request id 0 it says why the sender closes the connection.
+// Releases before 0.5.0 can decode it only while it has these two fields.
 struct ErrorReply {
   int32_t code = 0;  // An errno, or a negated Refusal.
   std::string message;

@@ -89,7 +89,8 @@ StatusOr<std::optional<Frame>> FrameReader::take_frame(size_t max_frame_size) {
           burst_size_ > frame_size ? std::max<size_t>(frame_size, large_frame_size_) : frame_size;
     }
   }
-  return Frame{header.type, header.request_id, std::move(body), nullptr, header.destination};
+  return Frame{header.type, header.request_id, MessageBody(std::move(body)), nullptr,
+               header.destination};
 }
 
 std::string_view FrameReader::find_shared_buffer(const Buffer& body) const {

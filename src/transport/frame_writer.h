@@ -16,7 +16,7 @@ class FrameWriter {
   void append_frame(MessageType type, uint64_t request_id, const Body& body,
                     Destination destination = {}) {
     FrameSink sink(*this);
-    Encoder(sink).write(body);
+    Encoder<FrameSink, Format::kWire>(sink).write_fields(body);
     sink.finish_frame(type, request_id, destination);
   }
   // No byte of `other` may have been written.
@@ -39,6 +39,8 @@ class FrameWriter {
 
     void append(std::string_view bytes) { writer_.copied_bytes_.append(bytes); }
     void append(BufferView buffer);
+    char* data() { return writer_.copied_bytes_.data(); }
+    size_t size() const { return writer_.copied_bytes_.size(); }
     void finish_frame(MessageType type, uint32_t request_id, Destination destination);
 
    private:

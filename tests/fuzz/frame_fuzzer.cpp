@@ -49,7 +49,7 @@ std::vector<Frame> read_frames(std::string_view stream, size_t max_read_size) {
   }
 }
 
-void check_handshake_rejects(const Buffer& body) {
+void check_handshake_rejects(const MessageBody& body) {
   constexpr ClusterKey kClusterKey{1, {2}};
   ZeroRandom random;
   AcceptorHandshake acceptor(kClusterKey, random);

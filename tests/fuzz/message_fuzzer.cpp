@@ -1,4 +1,4 @@
-// Decodes the input as every message and reply. What decodes must encode to the same bytes.
+// Decodes the input as every message and reply. The encoding of what decodes must be stable.
 #include "common/codec.h"
 #include "protocol/admin_messages.h"
 #include "protocol/control_messages.h"
@@ -13,11 +13,11 @@ namespace ldfs {
 namespace {
 
 template <typename Message>
-void check_round_trip(const Buffer& input) {
-  Decoder decoder(input);
-  if (Message message{}; decoder.read(message)) {
-    const size_t size = input.size() - decoder.get_remaining_size();
-    LDFS_CHECK(encode(message) == input.view().substr(0, size));
+void check_round_trip(const MessageBody& input) {
+  if (const StatusOr<Message> message = decode<Message>(input); message.ok()) {
+    const MessageBody body = encode_message(*message);
+    LDFS_CHECK(encode_message(decode<Message>(body).value()) == body);
+    if constexpr (KeepsReceivedLayout<Message>) LDFS_CHECK(body == input);
   }
   if constexpr (requires { typename Message::Reply; }) {
     check_round_trip<typename Message::Reply>(input);
@@ -25,12 +25,12 @@ void check_round_trip(const Buffer& input) {
 }
 
 template <typename... Messages>
-void check_round_trips(const Buffer& input) {
+void check_round_trips(const MessageBody& input) {
   (check_round_trip<Messages>(input), ...);
 }
 
-void run_input(const Buffer& input) {
-  check_round_trips<ErrorReply, HelloMessage, ChallengeMessage, ProofMessage>(input);
+void run_input(const MessageBody& input) {
+  check_round_trips<ErrorReply, HelloMessage, ChallengeMessage, ProofMessage, Capability>(input);
   check_round_trips<GetStatusRequest, SetServerModeRequest, AcceptDataLossRequest>(input);
   check_round_trips<RegisterServerRequest, HeartbeatRequest, UpdateMapRequest, SealRequest,
                     PrepareRequest, DeleteInodesRequest, ScrubRequest>(input);
@@ -52,6 +52,7 @@ void run_input(const Buffer& input) {
 
 // NOLINTNEXTLINE(readability-identifier-naming): libFuzzer's entry point.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  ldfs::run_input(ldfs::Buffer::copy_from({reinterpret_cast<const char*>(data), size}));
+  ldfs::run_input(
+      ldfs::MessageBody(ldfs::Buffer::copy_from({reinterpret_cast<const char*>(data), size})));
   return 0;
 }

@@ -111,7 +111,7 @@ Task<Status> RecoveryCollector::read_report(Source& source) {
     if (page->empty()) break;
     bytes += page->view();
   }
-  StatusOr<RecoveryReport> report = decode<RecoveryReport>(bytes);
+  StatusOr<RecoveryReport> report = decode<RecoveryReport>(MessageBody(Buffer::copy_from(bytes)));
   LDFS_CO_RETURN_IF_ERROR(report.status());
 
   const auto& [name, shard_index, shard_count, store_id] = source.offer.value();

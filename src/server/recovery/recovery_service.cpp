@@ -226,9 +226,12 @@ Task<> RecoveryService::watch_managers() {
 Task<bool> RecoveryService::send_offer(Channel& channel) {
   const std::shared_ptr<Connection> connection = channel.get_connection();
   connection->set_handlers({[this, &connection = *connection](const Frame& frame) {
-    start_request<AcceptHistoryRequest>(*this, connection.shared_from_this(), frame);
-    start_request<ReadRecoveryDataRequest>(*this, connection.shared_from_this(), frame);
-    start_request<AddRecoveryRecordRequest>(*this, connection.shared_from_this(), frame);
+    const std::shared_ptr<Connection> peer = connection.shared_from_this();
+    if (!start_request<AcceptHistoryRequest>(*this, peer, frame) &&
+        !start_request<ReadRecoveryDataRequest>(*this, peer, frame) &&
+        !start_request<AddRecoveryRecordRequest>(*this, peer, frame)) {
+      peer->reject_message(frame);
+    }
   }});
   co_return (co_await channel.call(offer_, kRequestTimeout)).ok();
 }
@@ -243,7 +246,7 @@ Task<StatusOr<Payload>> RecoveryService::handle(ReadRecoveryDataRequest request)
     const auto copies = co_await copies_.list_copies();
     LDFS_CO_RETURN_IF_ERROR(copies.status());
     files_.set_frozen(true);
-    report_ = Buffer::copy_from(encode(make_report(*copies)));
+    report_ = encode_message(make_report(*copies));
   }
   if (request.offset >= report_.size()) {
     report_ = {};

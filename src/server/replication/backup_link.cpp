@@ -71,6 +71,10 @@ void BackupLink::check_liveness() {
 }
 
 Status BackupLink::handle_frame(const Frame& frame) {
+  if (frame.type != Acknowledge::kType) {
+    connection_->reject_message(frame);
+    return OkStatus();
+  }
   const auto message = decode<Acknowledge>(frame.body);
   if (!message.ok()) return message.status();
   blocking_time_.reset();

@@ -85,7 +85,7 @@ void MessageProxy::handle_frame(const NetworkFlow& flow, std::span<char> frame) 
   const FrameHeader header = read_header(frame);
   const std::string_view body(frame.data() + sizeof(header), header.body_size);
   ObservedMessage message{flow, header.type, header.type == MessageType::kReply,
-                          Buffer::copy_from(body), header.request_id};
+                          MessageBody(Buffer::copy_from(body)), header.request_id};
   if (message.is_reply || header.type == MessageType::kError) {
     const auto request = request_types_.extract(std::pair(flow.get_id(), header.request_id));
     if (message.is_reply) message.type = request.mapped();

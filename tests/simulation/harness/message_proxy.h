@@ -16,7 +16,7 @@ struct ObservedMessage {
   MessageType type{};  // Of a reply: the type of its request.
   bool is_reply = false;
   // Changes reach the receiver, provided that the network has no short writes.
-  Buffer body;
+  MessageBody body;
   uint64_t request_id = 0;
 
   template <typename Message>

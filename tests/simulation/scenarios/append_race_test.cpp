@@ -363,7 +363,7 @@ TEST_F(AppendRaceTest, LongWriteDoesNotConflictWithItsCopyOfAnOverhang) {
   proxy_->add_observer(
       {.type = MessageType::kRequestGrant, .is_reply = true, .source = &find_primary_at(offset)},
       [&](ObservedMessage& message) {
-        if (delays_grants) message.body = Buffer::copy_from(encode(Grant{.piece_count = 0}));
+        if (delays_grants) message.body = encode_message(Grant{.piece_count = 0});
       });
   const Mutation write = start_write(other_, {0, offset + get_far_range().end});
   other_.client->pause();
@@ -427,7 +427,7 @@ TEST_F(AppendRaceTest, CorruptReplyWithAnOverhangIsRequestedAgain) {
                          if (std::exchange(is_corrupted, true)) return;
                          auto reply = message.decode_body<ReadOverhangReply>();
                          reply.payload.data = Buffer::copy_from(std::string(kPartSize, 'x'));
-                         message.body = Buffer::copy_from(encode(reply));
+                         message.body = encode_message(reply);
                        });
   EXPECT_EQ(wait_for_result(start_append(writer_, 'a')), 0);
   EXPECT_TRUE(is_corrupted);
@@ -500,7 +500,7 @@ TEST_F(AppendRaceTest, KnownFailureDeadTruncateBringsBackAReplacedOverhang) {
   proxy_->add_observer(match_attempts(other_), [](ObservedMessage& message) {
     auto request = message.decode_body<WriteRequest>();
     if (request.range.begin == 0) request.truncate_signal = TruncateSignal::kFinish;
-    message.body = Buffer::copy_from(encode(request));
+    message.body = encode_message(request);
   });
   ASSERT_EQ(wait_for_result(start_truncate(other_, 0, kTimeout)), 0);
   EXPECT_EQ(wait_for_result(start_append(open_file(), 'b', 10)), 0);

@@ -509,7 +509,7 @@ TEST_F(DelayedPieceTest, KnownFailureSlowCopyOfTheAgesMakesAnOlderCallLookYounge
                            record.call_age -= 1s;
                            record.receive_age -= 1s;
                          }
-                         message.body = Buffer::copy_from(encode(reply));
+                         message.body = encode_message(reply);
                        });
   run_for(2s);
   find_member(0).restart();
@@ -565,7 +565,7 @@ TEST_F(DelayedPieceTest, LateTruncateFindsAYoungerWriteBeforeTheRecordOfAnOlderO
   proxy_->add_observer(match_attempts(file_c), [](ObservedMessage& message) {
     auto request = message.decode_body<WriteRequest>();
     request.timing.elapsed = 1s;
-    message.body = Buffer::copy_from(encode(request));
+    message.body = encode_message(request);
   });
   const Mutation truncate = start_truncate(file_a_, 0, kTimeout);
   wait_until_held(attempt);

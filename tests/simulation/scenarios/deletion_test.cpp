@@ -30,7 +30,7 @@ class MissedDeletionTest : public Scenario {
                              begin += UINT32_MAX;
                              end += UINT32_MAX;
                            }
-                           std::ranges::copy(encode(request), message.body.data());
+                           message.body = encode_message(request);
                          });
     require_ok(get_simulator().run_task(
         file_.client->unlink_file(kPath, file_.get_layout().inode, kTimeout)));

@@ -161,7 +161,7 @@ TEST_F(ListIoTest, MalformedTableIsRefused) {
   proxy_->add_observer(match_attempts(file), [](ObservedMessage& message) {
     auto request = message.decode_body<WriteRequest>();
     request.range_table = {make_payload(Buffer::copy_from(encode(std::array{0U, 10U, 5U, 30U})))};
-    message.body = Buffer::copy_from(encode(request));
+    message.body = encode_message(request);
   });
   EXPECT_EQ(wait_for_result(start_list(file, {{0, 10}, {20, 30}})), EINVAL);
   EXPECT_EQ(read_range(file, kStripe).value(), "");

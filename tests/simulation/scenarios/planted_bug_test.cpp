@@ -87,7 +87,7 @@ class PlantedBugTest : public VariantScenario<PlantedBug> {
                          [=](ObservedMessage& message) {
                            auto reply = message.decode_body<WriteReply>();
                            if (reply.conflict) rewrite(*reply.conflict);
-                           message.body = Buffer::copy_from(encode(reply));
+                           message.body = encode_message(reply);
                          });
   }
 
@@ -178,7 +178,7 @@ TEST_P(PlantedBugTest, IgnoredFence) {
     proxy_->add_observer({.type = MessageType::kWrite}, [](ObservedMessage& message) {
       auto request = message.decode_body<WriteRequest>();
       request.fence = {UINT32_MAX, 0};
-      message.body = Buffer::copy_from(encode(request));
+      message.body = encode_message(request);
     });
   }
   const ClientFile file_a = open_file();
@@ -214,7 +214,7 @@ TEST_P(PlantedBugTest, HandoverRunsAsAFailover) {
     proxy_->add_observer({.type = MessageType::kUpdateMap}, [](ObservedMessage& message) {
       auto request = message.decode_body<UpdateMapRequest>();
       for (GroupEntry& group : request.delta.groups) group.failover_epoch = group.epoch;
-      message.body = Buffer::copy_from(encode(request));
+      message.body = encode_message(request);
     });
   }
   const ClientFile file_a = open_file();

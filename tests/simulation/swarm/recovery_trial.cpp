@@ -89,7 +89,7 @@ Status run_rollback_trial(SimulatedCluster& cluster, MessageProxy& proxy) {
                        if (!std::exchange(is_first, false)) return;
                        auto request = message.decode_body<RegisterServerRequest>();
                        request.map_revision = 0;
-                       std::ranges::copy(encode(request), message.body.data());
+                       message.body = encode_message(request);
                      });
   for (ManagerNode& manager : cluster.get_managers()) manager.start();
   simulator.run_for(100ms);

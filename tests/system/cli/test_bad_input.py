@@ -29,6 +29,10 @@ def encode_frame(message_type, body, body_size=None):
     return header + struct.pack("<I", compute_crc32c(header)) + body
 
 
+def encode_versions(wire_version, release):
+    return struct.pack("<HHI", wire_version, wire_version, len(release)) + release
+
+
 @pytest.fixture
 def open_file(cluster):
     """A file of another client, which must still hold its data after the test."""
@@ -48,8 +52,10 @@ def test_malformed_frames(cluster):
             (random.Random(1).randbytes(1000), b"invalid frame header"),
             (encode_frame(HELLO_TYPE, b"", body_size=2**32 - 1), b"exceeds the limit"),
             (encode_frame(HELLO_TYPE, b"ab")[:-1] + b"c", b"checksum"),
-            (encode_frame(HELLO_TYPE, b"\x04\x00short"), b"malformed"),
-            (encode_frame(HELLO_TYPE, b"\x63\x00"), b"version 99"),
+            (encode_frame(HELLO_TYPE, encode_versions(5, b"0.5.0") + b"short"), b"malformed"),
+            (encode_frame(HELLO_TYPE, b"\x05\x00"), b"range of wire versions"),
+            (encode_frame(HELLO_TYPE, b"\x04\x00"), b"ldfs 0.4.0 (wire version 4) is too old"),
+            (encode_frame(HELLO_TYPE, encode_versions(99, b"9.0")), b"99 or later) is too new"),
             (encode_frame(WRITE_TYPE, b""), b"unexpected message type"),
         ]:
             with socket.create_connection(("127.0.0.1", port), DEFAULT_TIMEOUT) as connection:

@@ -6,11 +6,11 @@
 namespace ldfs {
 namespace {
 
-std::string encode_frame(MessageType type, const std::string& body, uint32_t request_id = 0) {
+std::string encode_frame(MessageType type, std::string_view body, uint32_t request_id = 0) {
   FrameHeader header{
       static_cast<uint32_t>(body.size()), type, 0, request_id, {}, compute_crc32c(body)};
   header.header_checksum = header.compute_header_checksum();
-  return encode(header) + body;
+  return encode(header).append(body);
 }
 
 class FaultyPeerTest : public TransportFixture {
@@ -41,8 +41,9 @@ class FaultyPeerTest : public TransportFixture {
 
   // Returns the proof that would complete the handshake.
   std::string start_handshake(Stream& stream) {
-    write_bytes(stream, encode_frame(MessageType::kHello, encode(handshake_.get_hello())));
-    const ProofMessage proof = handshake_.answer_challenge(read_frame(stream).body).value();
+    write_bytes(stream,
+                encode_frame(MessageType::kHello, encode_message(handshake_.get_hello()).view()));
+    const ProofMessage proof = handshake_.answer_challenge(read_frame(stream).body).value().proof;
     return encode_frame(MessageType::kProof, encode(proof));
   }
 
@@ -88,23 +89,15 @@ TEST_P(FaultyPeerTest, RejectsReplayedProof) {
   EXPECT_TRUE(accepted.empty());
 }
 
-TEST_P(FaultyPeerTest, RejectsOtherWireVersion) {
-  AcceptorHandshake server(kClusterKey, server_runtime.random);
-  const auto challenge = server.answer_hello(Buffer::copy_from(encode(uint16_t{99})));
-  EXPECT_EQ(get_errno(challenge.status()), EPROTONOSUPPORT);
-  const Status error = server.answer_hello(Buffer::copy_from(encode(uint16_t{1}))).status();
-  EXPECT_EQ(get_errno(error), EACCES);
-  EXPECT_TRUE(get_message(error).starts_with("wire format version 1 is not supported: expected 4"));
-}
-
 TEST_P(FaultyPeerTest, CredentialSecretAloneDoesNotProveAcceptor) {
   const auto answer_proof_from = [&](const Key& private_key) {
     const HelloMessage& hello = handshake_.get_hello();
     const Key shared_secret = compute_shared_secret(private_key, hello.session_public_key).value();
-    const Key proof =
-        sign_values(make_credential().secret, "acceptor proof", shared_secret, hello, Nonce{});
-    const ChallengeMessage challenge{kClusterKey.cluster_id, {}, proof};
-    return get_errno(handshake_.answer_challenge(Buffer::copy_from(encode(challenge))).status());
+    ChallengeMessage challenge{{}, hello.max_wire_version, kClusterKey.cluster_id};
+    const std::string signed_bytes(encode_message(challenge).view().substr(sizeof(Key)));
+    challenge.proof = sign_values(make_credential().secret, "acceptor proof", shared_secret,
+                                  Buffer(encode_message(hello)), signed_bytes);
+    return get_errno(handshake_.answer_challenge(encode_message(challenge)).status());
   };
   EXPECT_EQ(answer_proof_from(derive_cluster_private_key(kClusterKey)), 0);
   EXPECT_EQ(answer_proof_from(make_credential().secret), EACCES);

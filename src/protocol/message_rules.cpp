@@ -1,0 +1,133 @@
+#include "protocol/message_rules.h"
+
+#include <optional>
+
+#include "protocol/refusal.h"
+
+namespace ldfs {
+namespace {
+
+enum class Senders : uint8_t { kAnyRole, kAdmin, kAdminOrServer, kServer };
+
+struct MessageRule {
+  Senders senders = Senders::kServer;
+  FeatureLevel min_feature_level = kBaseFeatureLevel;
+};
+
+// The switch has no default, so the compiler reports a type without a rule.
+std::optional<MessageRule> find_message_rule(MessageType type) {
+  using enum MessageType;
+  switch (type) {
+    case kHello:
+    case kChallenge:
+    case kProof:
+    case kReply:
+    case kError:
+    case kKeepaliveRequest:
+    case kKeepalive:
+    case kGetFences:
+    case kGetRoutes:
+    case kWrite:
+    case kRead:
+    case kGetSize:
+    case kReserveResend:
+    case kReadOverhang:
+    case kRequestGrant:
+    case kHandoverNotice:
+    case kOpenRelay:
+    case kWriteRelay:
+    case kReadRelay:
+    case kHeartbeat:
+    case kGetStatus:
+    case kGetPath:
+    case kLookup:
+    case kReadDirectory:
+    case kOpen:
+    case kCreateEntry:
+    case kRemoveEntry:
+    case kRename:
+    case kSetAttributes:
+    case kMarkModified:
+    case kReadManagerClock:
+    case kUpdateLease:
+    case kEndLease:
+    case kWatchLocks:
+    case kTestLock:
+      return MessageRule{Senders::kAnyRole};
+    case kSetServerMode:
+    case kAcceptDataLoss:
+    case kRevokeCredential:
+      return MessageRule{Senders::kAdmin};
+    case kScrub:
+    case kScrubShardFiles:
+    case kGetActivity:
+      return MessageRule{Senders::kAdminOrServer};
+    case kOpenReplication:
+    case kAppend:
+    case kAcknowledge:
+    case kCommit:
+    case kConfirmEpochs:
+    case kFetchTail:
+    case kScan:
+    case kFetchRange:
+    case kAnnounceEpoch:
+    case kRequestCredit:
+    case kCompareExtents:
+    case kFetchAges:
+    case kRegisterServer:
+    case kUpdateMap:
+    case kSeal:
+    case kPrepare:
+    case kDeleteInodes:
+    case kAppendNamespaceCopy:
+    case kRemoveNamespaceCopies:
+    case kAddRecoveryRecord:
+    case kOfferRecoveryData:
+    case kReadRecoveryData:
+    case kFindKnownInode:
+    case kAcceptHistory:
+    case kFlushNamespaceCopy:
+    case kGetPositions:
+    case kAdmitServer:
+    case kReportUnlinked:
+    case kSyncRevocations:
+    case kGetLauncherReport:
+    case kRemoveManager:
+      return MessageRule{Senders::kServer};
+  }
+  return std::nullopt;
+}
+
+bool is_role_permitted(Senders senders, Role role) {
+  if (role == Role::kServer) return senders != Senders::kAdmin;
+  if (role == Role::kAdmin) return senders != Senders::kServer;
+  return senders == Senders::kAnyRole;
+}
+
+}  // namespace
+
+Status make_unknown_message_error(MessageType type) {
+  return make_error(ENOSYS, "this node, which runs ldfs {}, does not serve message type {}",
+                    get_release().version, static_cast<int>(type));
+}
+
+Status check_message_sender(MessageType type, Role role) {
+  const std::optional<MessageRule> rule = find_message_rule(type);
+  if (!rule) return make_unknown_message_error(type);
+  if (is_role_permitted(rule->senders, role)) return OkStatus();
+  return make_error(EPERM, "message type {} needs {} credential, but the role is {:?}",
+                    static_cast<int>(type),
+                    rule->senders == Senders::kServer ? "a server" : "an admin",
+                    kRoleNames[static_cast<size_t>(role)]);
+}
+
+Status check_message_level(MessageType type, FeatureLevel feature_level) {
+  const std::optional<MessageRule> rule = find_message_rule(type);
+  if (!rule || rule->min_feature_level <= feature_level) return OkStatus();
+  return make_refusal(Refusal::kBusy,
+                      "message type {} needs feature level {}, but the cluster has level {}; see "
+                      "`ldfs cluster upgrade`",
+                      static_cast<int>(type), rule->min_feature_level, feature_level);
+}
+
+}  // namespace ldfs
