@@ -1,12 +1,13 @@
 """Clusters that earlier versions stored must open, whole.
 
 A fixture is the directory of `ldfs cluster up --servers 3`, with throwaway keys. Never regenerate
-one: add another for each new format version.
+one: add another for each release.
 """
 
 import itertools
 import json
 import subprocess
+import sys
 
 import pytest
 
@@ -114,6 +115,7 @@ EXPECTED_NAMES = {
     1: ["state", "truncated"],
     2: ["list", "log", "state", "truncated"],
     3: ["last", "state", "truncated"],
+    4: ["last", "state", "truncated"],
 }
 
 
@@ -125,14 +127,68 @@ EXPECTED_NAMES = {
     ],
 )
 def test_first_start_keeps_all_files(tmp_path, version, start):
-    """Version 3 is release 0.3.0 with three managers, killed right after it had written `last`."""
+    """Releases 0.3.0, with three managers, and 0.4.0 were killed right after writing `last`."""
     script = f"{{ :\n{START_SCRIPTS[start]}}} >&2" + CHECKPOINT_SCRIPT
     script += "ldfs ls /run; ldfs get /run/truncated -"
-    script += "; ldfs get /run/last -" if version == 3 else ""
-    expected_output = [*EXPECTED_NAMES[version], "hellolast" if version == 3 else "hello"]
+    script += "; ldfs get /run/last -" if version >= 3 else ""
+    expected_output = [*EXPECTED_NAMES[version], "hellolast" if version >= 3 else "hello"]
     assert run_on_fixture(tmp_path, version, script).split() == expected_output
 
 
 def test_managers_recover_from_the_servers_of_format_version_3(tmp_path):
     script = "rm -r cluster/manager-[12]/data" + RECOVERY_SCRIPT + CHECKPOINT_SCRIPT
     assert run_on_fixture(tmp_path, 3, script + "ldfs get /run/truncated -") == "hello"
+
+
+RECORD_SIZE = 3001  # Of appends. Most cross the end of a stripe, which has 4 KiB.
+# The size at which release 0.4.0 ended `overhang`, whose appender died during its seventh record.
+VISIBLE_OVERHANG_SIZE = 20480
+
+
+def make_lines(label, line_count, line_size=1000):
+    lines = (f"{label} {index} ".ljust(line_size - 1, ".") + "\n" for index in range(line_count))
+    return "".join(lines).encode()
+
+
+APPENDS_AROUND_TRUNCATE = make_lines("cut", 2, RECORD_SIZE) + make_lines("later", 4, RECORD_SIZE)
+# The files under /shapes. All except `log_tail` were written before a restart.
+VERSION_4_FILES = {
+    "empty": b"",
+    "small": make_lines("small", 1),
+    "three_stripes": make_lines("three", 10),
+    "all_groups": make_lines("all", 300),
+    "shrunk": make_lines("shrunk", 10),
+    "extended": make_lines("extended", 5).ljust(300_000, b"\0"),
+    "rewritten": bytes(20_000) + make_lines("new", 6),
+    "sparse": b"begin".ljust(5 * 2**20, b"\0") + b"end",
+    "appended": make_lines("appended", 100, RECORD_SIZE),
+    "appended_after_truncate": APPENDS_AROUND_TRUNCATE,
+    "log_tail": APPENDS_AROUND_TRUNCATE,
+    "overhang": make_lines("overhang", 7, RECORD_SIZE),
+}
+APPEND_PROGRAM = """
+import os, pathlib, sys
+from harness.client import Client
+with Client(pathlib.Path("cluster/client.toml")) as client:
+    for name in sys.argv[1:]:
+        client.open(f"/shapes/{name}", os.O_WRONLY | os.O_APPEND).pwrite(b"appended", 0)
+"""
+
+
+@pytest.mark.parametrize("start_script", ["", RECOVERY_SCRIPT], ids=["plain", "recovered"])
+def test_files_of_release_0_4_keep_their_contents_and_sizes(tmp_path, start_script):
+    names = " ".join(VERSION_4_FILES)
+    script = f"""
+for name in {names}; do ldfs get "/shapes/$name" "$name.before"; done
+PYTHONPATH={SYSTEM_TEST_DIRECTORY} {sys.executable} -c '{APPEND_PROGRAM}' {names}
+for name in {names}; do ldfs get "/shapes/$name" "$name.after"; done
+"""
+    run_on_fixture(tmp_path, 4, start_script + CHECKPOINT_SCRIPT + script)
+    for name, expected in VERSION_4_FILES.items():
+        expected_sizes = {len(expected)}
+        if name == "overhang":
+            expected_sizes.add(VISIBLE_OVERHANG_SIZE)
+        contents = (tmp_path / f"{name}.before").read_bytes()
+        assert len(contents) in expected_sizes, name
+        assert expected.startswith(contents), name
+        assert (tmp_path / f"{name}.after").read_bytes() == expected + b"appended", name
