@@ -1,7 +1,4 @@
 // Finds the mutation from which each observed byte of a stripe came.
-//
-// A mutation is a candidate for a byte if it started before the observing call ended, and no
-// acknowledged mutation of that byte lies entirely between the two.
 #pragma once
 
 #include <optional>

@@ -24,6 +24,7 @@ enum class ViolationKind : uint8_t {
   kTimeoutExceeded,   // P4: a call that outlasted its timeout.
   kLateWrite,         // P5: a failed write replaced one that started after the failure.
   kNotLinearizable,   // P6: no order of a stripe's pieces explains the reads.
+  kPartialTruncate,   // P6: no order of all stripes' pieces and the truncates explains them.
   kWrongSize,         // P1, P3: a size or read length that no write or truncate explains.
   kUnreadableData,    // P7: EIO from a read, or ENOENT for a file that was not unlinked.
   kOpenFileDeleted,   // P9: ENOENT on an open file before its client's lease can have expired.
@@ -43,6 +44,10 @@ struct CheckOptions {
   // If false, the cluster had at most planned changes, and only a call that was delayed, and
   // overtaken in its own range by a call that may be younger, may fail with ESTALE.
   bool has_failures = true;
+  // Whether a server may forget an applied call before its timeout, so that a resend gets ESTALE.
+  bool has_short_applied_table = false;
+  // Temporary.
+  bool has_atomic_truncates = std::getenv("LDFS_CHECK_ATOMIC") != nullptr;
   // A write may be younger than another if it started at most this much earlier.
   Duration start_resolution = 250ms;
   // If set, no link to a client delayed a call for longer, and servers failed one at a time.

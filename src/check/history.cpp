@@ -21,6 +21,8 @@ std::string describe_call(const Operation& operation) {
       return fmt::format("read [{}, {})", begin, end);
     case OperationKind::kTruncate:
       return fmt::format("truncate to {}", operation.size);
+    case OperationKind::kExtend:
+      return fmt::format("extend to {}", operation.size);
     case OperationKind::kGetSize:
       return "get size";
     case OperationKind::kOpen:
@@ -42,6 +44,8 @@ std::string describe_call(const Operation& operation) {
 std::string describe_result(const Operation& operation) {
   if (operation.error != 0) return get_error_name(operation.error);
   if (operation.kind == OperationKind::kGetSize) return fmt::format("size {}", operation.size);
+  if (operation.kind == OperationKind::kAppend && operation.size != 0)
+    return fmt::format("end offset {}", operation.size);
   if (!operation.is_read()) return "success";
   return fmt::format("{} bytes", operation.get_content_end() - operation.range.begin);
 }

@@ -28,11 +28,12 @@ enum class OperationKind : uint8_t {
   kGetSize,
   kOpen,    // A successful open for writing that returned `inode`. Recording it is optional.
   kUnlink,  // An unlink of `inode`, or a rename over it.
-  // The writes, reads, truncates and size queries of a file with appends are not checked.
+  // A file with appends and other mutations is checked only if it has few; see race_check.h.
   kAppend,   // Of make_log_record(`tag`, `range.size()`).
   kReadLog,  // A read from offset 0, whose `content` is from summarize_log().
   kLock,     // `size` is 1 for an exclusive lock, and 0 for a shared one.
   kUnlock,
+  kExtend,  // fallocate(): makes the size at least `size`.
 };
 
 // One call, or one range of a list call.
@@ -41,8 +42,9 @@ struct Operation {
   uint32_t client = 0;  // Only for messages.
   InodeId inode = 0;    // Any key of History::stripe_sizes.
   ByteRange range;      // Write and read: the requested range.
-  uint64_t size = 0;    // Truncate: the argument. Get size: the result.
-  uint64_t tag = 0;     // Write: the argument of fill_content(), unique in the history.
+  // Truncate and extend: the argument. Get size: the result. Append: the record's end, if not 0.
+  uint64_t size = 0;
+  uint64_t tag = 0;  // Write: the argument of fill_content(), unique in the history.
   // Read: summarize_content() of the bytes returned, which are fewer than `range` if it was short.
   std::vector<ContentRun> content;
 
@@ -62,9 +64,10 @@ struct Operation {
   uint64_t description = 0;
   std::optional<Duration> open_start;
 
-  bool is_mutation() const {
-    return kind == OperationKind::kWrite || kind == OperationKind::kTruncate;
+  bool is_resize() const {
+    return kind == OperationKind::kTruncate || kind == OperationKind::kExtend;
   }
+  bool is_mutation() const { return kind == OperationKind::kWrite || is_resize(); }
   bool is_read() const { return kind == OperationKind::kRead || kind == OperationKind::kReadLog; }
   // Whether `error` promises that the call changed nothing.
   bool is_rejected() const;

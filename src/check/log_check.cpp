@@ -14,18 +14,25 @@ Status report_calls(const std::string& finding, std::initializer_list<const Oper
 
 class LogCheck {
  public:
-  explicit LogCheck(const std::vector<const Operation*>& operations) {
+  LogCheck(const std::vector<const Operation*>& operations, bool is_atomic)
+      : is_atomic_(is_atomic) {
     for (const Operation* operation : operations) {
       if (operation->kind == OperationKind::kAppend) appends_[operation->tag] = operation;
       if (operation->kind == OperationKind::kReadLog && operation->error == 0) {
         reads_.push_back(operation);
       }
+      if (operation->kind == OperationKind::kGetSize && operation->error == 0 && is_atomic)
+        size_queries_.push_back(operation);
     }
+    if (appends_.empty() || reads_.empty() ||
+        std::ranges::any_of(operations, &Operation::is_mutation))
+      size_queries_.clear();
   }
 
   Status check_calls() {
     for (const Operation* read : reads_) LDFS_RETURN_IF_ERROR(merge_records(*read));
     LDFS_RETURN_IF_ERROR(check_record_order());
+    LDFS_RETURN_IF_ERROR(check_sizes_at_record_ends());
     return check_read_lengths();
   }
 
@@ -35,7 +42,11 @@ class LogCheck {
     uint64_t offset = 0;
     for (size_t index = 0; index < read.content.size(); offset += read.content[index++].length) {
       const auto [length, tag] = read.content[index];
-      if (tag == kIncompleteRecord) break;
+      if (tag == kIncompleteRecord) {
+        if (offset + length == read.range.end || !is_atomic_) break;
+        return report_calls(fmt::format("the file ends inside the record at offset {}", offset),
+                            {&read});
+      }
       const auto found = appends_.find(tag);
       const Operation* append = found == appends_.end() ? nullptr : found->second;
       if (!append || append->range.size() != length || read.end < append->start ||
@@ -45,6 +56,8 @@ class LogCheck {
       }
       if (index == records_.size()) {
         records_.push_back(append);
+        if (append->size != 0 && append->size != offset + length && is_atomic_)
+          return report_calls(fmt::format("offset {} has a moved record", offset), {append, &read});
         if (!record_ends_.emplace(tag, offset + length).second) {
           return report_calls(fmt::format("offset {} repeats a record", offset), {append, &read});
         }
@@ -67,15 +80,29 @@ class LogCheck {
     return OkStatus();
   }
 
-  // A read must include each append that succeeded, and each read that ended, before its start.
+  Status check_sizes_at_record_ends() const {
+    std::set<uint64_t> sizes{0};
+    for (const auto& [tag, end] : record_ends_) sizes.insert(end);
+    for (const Operation* query : size_queries_) {
+      if (query->size < *sizes.rbegin() && !sizes.contains(query->size))
+        return report_calls("a size lies inside a record", {query});
+    }
+    return OkStatus();
+  }
+
+  // A read or size must include each append that succeeded, and each read or size query that ended,
+  // before its start.
   Status check_read_lengths() {
     struct SizeBound {
       const Operation* call = nullptr;
       uint64_t size = 0;
     };
     std::multimap<Duration, SizeBound> bounds;
-    for (const Operation* read : reads_)
-      bounds.insert({read->end, {read, read->get_content_end()}});
+    const auto get_end = [](const Operation* call) {
+      return call->is_read() ? call->get_content_end() : call->size;
+    };
+    std::ranges::copy(size_queries_, std::back_inserter(reads_));
+    for (const Operation* read : reads_) bounds.insert({read->end, {read, get_end(read)}});
     for (const auto& [tag, append] : appends_) {
       if (append->error != 0) continue;
       bounds.insert(
@@ -87,8 +114,9 @@ class LogCheck {
       for (; !bounds.empty() && bounds.begin()->first < read->start; bounds.erase(bounds.begin())) {
         if (bounds.begin()->second.size > highest.size) highest = bounds.begin()->second;
       }
-      if (highest.call && read->get_content_end() < std::min(highest.size, read->range.end)) {
-        return report_calls("a read ends before the bytes of an earlier call",
+      const uint64_t limit = read->is_read() ? read->range.end : kMaxFileSize;
+      if (highest.call && get_end(read) < std::min(highest.size, limit)) {
+        return report_calls("the file ends before the bytes of an earlier call",
                             {highest.call, read});
       }
     }
@@ -97,15 +125,17 @@ class LogCheck {
 
   std::map<uint64_t, const Operation*> appends_;  // By tag.
   std::vector<const Operation*> reads_;
+  std::vector<const Operation*> size_queries_;
+  bool is_atomic_;
   std::vector<const Operation*> records_;     // The appends in file order.
   std::map<uint64_t, uint64_t> record_ends_;  // By tag.
 };
 
 }  // namespace
 
-void check_log(const std::vector<const Operation*>& operations,
+void check_log(const std::vector<const Operation*>& operations, const CheckOptions& options,
                std::vector<Violation>& violations) {
-  const Status status = LogCheck(operations).check_calls();
+  const Status status = LogCheck(operations, options.has_atomic_truncates).check_calls();
   if (!status.ok()) violations.push_back({ViolationKind::kBrokenLog, get_message(status)});
 }
 

@@ -4,8 +4,9 @@
 
 namespace ldfs::check {
 
-// Checks the appends and log reads among the `operations` of one file (P10). Adds at most one
-// violation.
-void check_log(const std::vector<const Operation*>& operations, std::vector<Violation>& violations);
+// Checks the appends, log reads and size queries among the `operations` of one file (P10). Adds at
+// most one violation.
+void check_log(const std::vector<const Operation*>& operations, const CheckOptions& options,
+               std::vector<Violation>& violations);
 
 }  // namespace ldfs::check

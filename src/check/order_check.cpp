@@ -1,5 +1,6 @@
 #include "check/order_check.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
 #include <numeric>
@@ -21,6 +22,7 @@ struct Lifetime {
   uint32_t source = 0;
   uint32_t witness = 0;
   ByteRange range;
+  bool is_size = false;  // StripeHistory::is_size.
 };
 
 enum class Rule : uint8_t {
@@ -37,30 +39,26 @@ struct Reason {
   uint32_t later = 0;
 };
 
-// The graph's nodes are the stripe's mutations followed by its observations.
+// The graph's nodes are the steps of the calls.
 class OrderCheck {
  public:
-  OrderCheck(const StripeHistory& stripe, const std::vector<Attribution>& attributions) {
-    for (const Mutation& mutation : stripe.mutations) add_node(*mutation.operation);
-    for (const Observation& observation : stripe.observations) add_node(*observation.operation);
-
-    const uint32_t mutation_count = stripe.mutations.size();
-    std::vector<bool> is_observed(mutation_count);
-    for (const auto& [observation_index, source, range] : attributions) {
-      const uint32_t index = lifetimes_.size();
-      lifetimes_.push_back({source, mutation_count + observation_index, range});
-      add_edge(source, lifetimes_.back().witness, {Rule::kReadsFrom, index, index});
-      is_observed[source] = true;
+  explicit OrderCheck(std::span<const AttributedStripe> stripes) {
+    absl::flat_hash_set<uint32_t> observed_nodes;
+    for (const auto& [stripe, attributions] : stripes) {
+      for (const Mutation& mutation : stripe->mutations) find_or_add_node(mutation);
+      for (const Attribution& attribution : attributions)
+        observed_nodes.insert(find_or_add_node(stripe->mutations[attribution.mutation_index]));
     }
-    for (uint32_t index = 0; index < lifetimes_.size(); ++index) {
-      const ByteRange source_range = stripe.mutations[lifetimes_[index].source].range;
-      for (const int step : {-1, 1}) add_atomicity_edges(index, source_range, step);
-    }
-    // A failed mutation that nobody observed is taken not to have happened.
-    for (uint32_t source = 0; source < mutation_count; ++source) {
-      if (is_observed[source] || operations_[source]->error == 0) {
-        lifetimes_.push_back({source, source, stripe.mutations[source].range});
+    for (const auto& [stripe, attributions] : stripes) {
+      const uint32_t first_index = lifetimes_.size();
+      add_observed_lifetimes(*stripe, attributions);
+      // A failed mutation that nobody observed in any stripe is taken not to have happened.
+      for (const Mutation& mutation : stripe->mutations) {
+        const uint32_t source = find_or_add_node(mutation);
+        if (observed_nodes.contains(source) || mutation.operation->error == 0)
+          lifetimes_.push_back({source, source, mutation.range, stripe->is_size});
       }
+      stripe_lifetimes_.push_back({first_index, static_cast<uint32_t>(lifetimes_.size())});
     }
   }
 
@@ -68,8 +66,10 @@ class OrderCheck {
     for (int round = 0; round <= kMaxRoundCount; ++round) {
       const uint64_t change_count = graph_.get_change_count();
       if (round > 0) {
-        add_lifetime_edges(Rule::kFailure);
-        add_lifetime_edges(Rule::kExclusion);
+        for (const Interval<uint32_t> indexes : stripe_lifetimes_) {
+          add_lifetime_edges(Rule::kFailure, indexes);
+          add_lifetime_edges(Rule::kExclusion, indexes);
+        }
       }
       const std::vector<uint32_t> contradiction = graph_.propagate_bounds();
       if (!contradiction.empty()) return explain_contradiction(contradiction);
@@ -79,9 +79,33 @@ class OrderCheck {
   }
 
  private:
-  void add_node(const Operation& operation) {
-    operations_.push_back(&operation);
-    graph_.add_node(operation.start, operation.error == 0 ? operation.end : kNever);
+  // `entry` is a Mutation or an Observation.
+  uint32_t find_or_add_node(const auto& entry) {
+    const Operation& operation = *entry.operation;
+    const auto [found, is_new] = nodes_.try_emplace({&operation, entry.step}, operations_.size());
+    if (is_new) {
+      operations_.push_back(&operation);
+      graph_.add_node(operation.start, operation.error == 0 ? operation.end : kNever);
+    }
+    return found->second;
+  }
+
+  void add_observed_lifetimes(const StripeHistory& stripe,
+                              const std::vector<Attribution>& attributions) {
+    const uint32_t first_index = lifetimes_.size();
+    for (const auto& [observation_index, mutation_index, range] : attributions) {
+      const uint32_t index = lifetimes_.size();
+      lifetimes_.push_back({find_or_add_node(stripe.mutations[mutation_index]),
+                            find_or_add_node(stripe.observations[observation_index]), range,
+                            stripe.is_size});
+      add_edge(lifetimes_[index].source, lifetimes_[index].witness,
+               {Rule::kReadsFrom, index, index});
+    }
+    for (uint32_t index = first_index; const Attribution& attribution : attributions) {
+      const ByteRange source_range = stripe.mutations[attribution.mutation_index].range;
+      for (const int step : {-1, 1}) add_atomicity_edges(index, source_range, step, first_index);
+      ++index;
+    }
   }
 
   void add_edge(uint32_t from, uint32_t to, const Reason& reason) {
@@ -89,9 +113,11 @@ class OrderCheck {
   }
 
   // Walks over the neighbours of lifetime `earlier` in its observation, in the direction `step`.
-  void add_atomicity_edges(uint32_t earlier, ByteRange source_range, int step) {
+  void add_atomicity_edges(uint32_t earlier, ByteRange source_range, int step,
+                           uint32_t first_index) {
     const Lifetime& lifetime = lifetimes_[earlier];
-    for (uint32_t later = earlier + step; later < lifetimes_.size(); later += step) {
+    for (uint32_t later = earlier + step; later >= first_index && later < lifetimes_.size();
+         later += step) {
       const Lifetime& neighbour = lifetimes_[later];
       if (neighbour.witness != lifetime.witness || neighbour.source == lifetime.source ||
           !neighbour.range.overlaps(source_range)) {
@@ -116,14 +142,14 @@ class OrderCheck {
 
   // Of the quadratically many edges that `rule` implies, adds for each lifetime the two that narrow
   // it most: from its latest predecessor and, with time negated, to its earliest successor.
-  void add_lifetime_edges(Rule rule) {
+  void add_lifetime_edges(Rule rule, Interval<uint32_t> indexes) {
     std::vector<uint32_t> bounded_indexes;
     std::vector<SweepEntry> predecessors;
     std::vector<SweepEntry> successors;
     std::vector<SweepQuery> predecessor_queries;
     std::vector<SweepQuery> successor_queries;
-    for (uint32_t index = 0; index < lifetimes_.size(); ++index) {
-      const auto& [source, witness, range] = lifetimes_[index];
+    for (uint32_t index = indexes.begin; index < indexes.end; ++index) {
+      const auto& [source, witness, range, is_size] = lifetimes_[index];
       const Duration lower_bound = get_lower_bound(rule, lifetimes_[index]);
       predecessor_queries.push_back({range, lower_bound, source});
       successors.push_back({range, -lower_bound, -graph_.get_latest(source), source});
@@ -137,18 +163,23 @@ class OrderCheck {
     const auto order_lifetimes = [&](uint32_t earlier, uint32_t later) {
       add_edge(lifetimes_[earlier].witness, lifetimes_[later].source, {rule, earlier, later});
     };
-    for (uint32_t index = 0; const auto found : find_maxima(predecessors, predecessor_queries)) {
+    for (uint32_t index = indexes.begin;
+         const auto found : find_maxima(predecessors, predecessor_queries)) {
       if (found) order_lifetimes(bounded_indexes[*found], index);
       ++index;
     }
     for (uint32_t index = 0; const auto found : find_maxima(successors, successor_queries)) {
-      if (found) order_lifetimes(bounded_indexes[index], *found);
+      if (found) order_lifetimes(bounded_indexes[index], indexes.begin + *found);
       ++index;
     }
   }
 
   static std::string describe_lifetime(const Lifetime& lifetime) {
-    const auto& [source, witness, range] = lifetime;
+    const auto& [source, witness, range, is_size] = lifetime;
+    if (is_size) {
+      return source == witness ? fmt::format("#{} changed the size", source)
+                               : fmt::format("#{} found the size that #{} left", witness, source);
+    }
     return source == witness
                ? fmt::format("#{} wrote [{}, {})", source, range.begin, range.end)
                : fmt::format("#{} found #{} in [{}, {})", witness, source, range.begin, range.end);
@@ -193,14 +224,14 @@ class OrderCheck {
   std::vector<const Operation*> operations_;  // By node.
   std::vector<Reason> reasons_;               // By edge.
   std::vector<Lifetime> lifetimes_;
+  std::vector<Interval<uint32_t>> stripe_lifetimes_;  // By stripe: its indexes in `lifetimes_`.
+  absl::flat_hash_map<std::pair<const Operation*, StepId>, uint32_t> nodes_;
 };
 
 }  // namespace
 
-std::optional<Violation> check_order(const StripeHistory& stripe,
-                                     const std::vector<Attribution>& attributions) {
-  if (attributions.empty()) return std::nullopt;
-  return OrderCheck(stripe, attributions).find_violation();
+std::optional<Violation> check_order(std::span<const AttributedStripe> stripes) {
+  return OrderCheck(stripes).find_violation();
 }
 
 }  // namespace ldfs::check

@@ -1,4 +1,5 @@
-// Checks that one order of a stripe's mutations and observations explains all attributions.
+// Checks that one order of the mutations and observations of some stripes explains all
+// attributions.
 #pragma once
 
 #include <optional>
@@ -8,7 +9,7 @@
 
 namespace ldfs::check {
 
-std::optional<Violation> check_order(const StripeHistory& stripe,
-                                     const std::vector<Attribution>& attributions);
+// A step that several `stripes` contain happens at the same instant in all of them.
+std::optional<Violation> check_order(std::span<const AttributedStripe> stripes);
 
 }  // namespace ldfs::check

@@ -77,8 +77,11 @@ void check_results(const std::vector<const Operation*>& operations, uint32_t str
                     fmt::format("a call with a timeout of {} ms ran for {} ms",
                                 operation->timeout / 1ms, operation->elapsed / 1ms));
     }
-    if (operation->is_mutation() && operation->error == ESTALE && !options.has_failures &&
-        !may_be_overtaken(*operation, operations, stripe_size, options.start_resolution)) {
+    if (operation->is_resize() && operation->error == ESTALE && options.has_atomic_truncates &&
+        !options.has_short_applied_table) {
+      add_violation(ViolationKind::kNeedlessEstale, "a truncate or an extension got ESTALE");
+    } else if (operation->is_mutation() && operation->error == ESTALE && !options.has_failures &&
+               !may_be_overtaken(*operation, operations, stripe_size, options.start_resolution)) {
       add_violation(ViolationKind::kNeedlessEstale, "a write or truncate was refused as a retry");
     }
     if (operation->is_read() && operation->error == EIO && !options.is_eio_allowed) {

@@ -10,10 +10,9 @@ std::vector<Interval<Duration>> list_protected_intervals(const History& history,
                                                          const Operation& write, ByteRange stripe,
                                                          std::optional<Duration> max_delay) {
   std::vector<Interval<Duration>> intervals;
-  // This also holds for a truncate, and for a call that failed.
+  // This also holds for a call that failed.
   if (max_delay && write.max_start)
     intervals.push_back({*write.max_start + std::max(*max_delay, kMaxOvertakingTime), kNever});
-  if (write.kind != OperationKind::kWrite) return intervals;
   const auto [first, last] = history.retried_pieces.equal_range(get_pattern(write.tag));
   for (const auto& [pattern, piece] : std::ranges::subrange(first, last)) {
     if (piece.range.overlaps(stripe)) intervals.push_back({piece.failover_time, kNever});
@@ -29,16 +28,18 @@ std::vector<Interval<Duration>> list_protected_intervals(const History& history,
 
 }  // namespace
 
-std::optional<Violation> check_retries(const History& history, const StripeHistory& stripe,
-                                       const std::vector<Attribution>& attributions,
+std::optional<Violation> check_retries(const History& history, const AttributedStripe& attributed,
                                        const CheckOptions& options) {
   if (history.retried_pieces.empty() && !options.max_delay) return std::nullopt;
-  for (const auto& [observation_index, mutation_index, range] : attributions) {
+  const StripeHistory& stripe = *attributed.history;
+  for (const auto& [observation_index, mutation_index, range] : attributed.attributions) {
     const Operation& write = *stripe.mutations[mutation_index].operation;
+    // A truncate takes effect at any instant of its call.
+    if (write.kind != OperationKind::kWrite) continue;
     const Operation& read = *stripe.observations[observation_index].operation;
     for (const auto [begin, end] :
          list_protected_intervals(history, write, stripe.range, options.max_delay)) {
-      for (const auto& [younger, younger_range] : stripe.mutations) {
+      for (const auto& [younger, younger_range, step] : stripe.mutations) {
         if (younger->error != 0 || !younger_range.overlaps(range) || younger->start <= begin ||
             younger->end >= std::min(end, read.start)) {
           continue;

@@ -9,8 +9,7 @@
 namespace ldfs::check {
 
 // A write is known to be a retry from History::retried_pieces or from CheckOptions::max_delay.
-std::optional<Violation> check_retries(const History& history, const StripeHistory& stripe,
-                                       const std::vector<Attribution>& attributions,
+std::optional<Violation> check_retries(const History& history, const AttributedStripe& attributed,
                                        const CheckOptions& options);
 
 }  // namespace ldfs::check

@@ -57,17 +57,21 @@ std::vector<Unexplained> find_unexplained(const std::vector<SizedCall>& queries,
   return unexplained;
 }
 
+// Returns the highest offset at which a hole may end because of `mutation`.
+uint64_t get_max_hole_end(const Operation& mutation, uint32_t stripe_size) {
+  if (mutation.is_resize()) return mutation.size;
+  const auto [begin, end] = mutation.range;
+  return begin < end ? std::max(begin, (end - 1) / stripe_size * stripe_size) : 0;
+}
+
 // The calls of one file, by their role in the three size rules.
 struct SizeRoles {
   void add_mutation(const Operation& operation, uint32_t stripe_size) {
-    if (operation.kind == OperationKind::kWrite) {
-      const auto [begin, end] = operation.range;
-      const uint64_t last_piece_begin = std::max(begin, (end - 1) / stripe_size * stripe_size);
-      if (begin < end) extensions.push_back({&operation, {0, last_piece_begin + 1}});
-      return;
-    }
-    extensions.push_back({&operation, {0, operation.size + 1}});
-    truncates.push_back({&operation, {operation.size, operation.size + 1}});
+    extensions.push_back({&operation, {0, get_max_hole_end(operation, stripe_size) + 1}});
+    if (operation.kind == OperationKind::kWrite) return;
+    resizes.push_back({&operation, {operation.size, operation.size + 1}});
+    if (operation.kind == OperationKind::kExtend) return;
+    truncates.push_back(resizes.back());
     if (operation.error != 0) return;
     acknowledged_truncates.push_back({&operation, {0, kNoLimit}});
     reductions.push_back({&operation, {operation.size + 1, kNoLimit}});
@@ -76,9 +80,7 @@ struct SizeRoles {
   void add_query(const Operation& operation) {
     if (const std::optional<uint64_t> limit = get_size_limit(operation)) {
       upper_bounds.push_back({&operation, {0, *limit + 1}});
-      if (operation.kind == OperationKind::kGetSize || !operation.content.empty()) {
-        exact_sizes.push_back({&operation, {*limit, *limit + 1}});
-      }
+      if (has_exact_size(operation)) exact_sizes.push_back({&operation, {*limit, *limit + 1}});
     }
     if (!operation.content.empty() && operation.content.back().pattern == kZeroPattern) {
       const uint64_t hole_end = operation.get_content_end();
@@ -87,6 +89,7 @@ struct SizeRoles {
   }
 
   std::vector<SizedCall> truncates;               // With the size that they set.
+  std::vector<SizedCall> resizes;                 // The same, and extensions.
   std::vector<SizedCall> acknowledged_truncates;  // With all sizes.
   std::vector<SizedCall> extensions;  // Mutations, with the offsets at which a hole may then end.
   std::vector<SizedCall> reductions;  // Acknowledged truncates, with those at which none may.
@@ -112,6 +115,38 @@ std::optional<uint64_t> get_size_limit(const Operation& operation) {
   return content_end < operation.range.end ? std::optional(content_end) : std::nullopt;
 }
 
+bool has_exact_size(const Operation& operation) {
+  return operation.kind == OperationKind::kGetSize || !operation.content.empty();
+}
+
+std::optional<Violation> check_truncated_holes(const std::vector<const Operation*>& operations,
+                                               std::span<const AttributedStripe> stripes,
+                                               uint32_t stripe_size) {
+  std::vector<SweepEntry> extensions;
+  for (const Operation* call : operations) {
+    if (!call->is_mutation() || call->is_rejected()) continue;
+    extensions.push_back({{0, get_max_hole_end(*call, stripe_size) + 1}, call->start, call->end});
+  }
+  std::vector<Unexplained> holes;
+  std::vector<SweepQuery> queries;
+  for (const auto& [stripe, attributions] : stripes) {
+    for (const auto& [observation_index, mutation_index, range] : attributions) {
+      const Observation& read = stripe->observations[observation_index];
+      const Operation& source = *stripe->mutations[mutation_index].operation;
+      if (read.step >= kLastByteStep || source.kind != OperationKind::kTruncate) continue;
+      holes.push_back({read.operation, &source});
+      queries.push_back(
+          {{range.end, range.end + 1}, std::min(read.operation->end, kNever - 1ns) + 1ns});
+    }
+  }
+  for (size_t index = 0; const auto found : find_maxima(extensions, queries)) {
+    const Unexplained& hole = holes[index++];
+    if (!found || extensions[*found].value < hole.barrier->start)
+      return make_violation("a read returned zeros in a range that a truncate had removed", hole);
+  }
+  return std::nullopt;
+}
+
 std::vector<const Operation*> check_sizes(const std::vector<const Operation*>& operations,
                                           uint32_t stripe_size,
                                           std::vector<Violation>& violations) {
@@ -135,7 +170,7 @@ std::vector<const Operation*> check_sizes(const std::vector<const Operation*>& o
   }
   std::vector<const Operation*> piece_end_calls;
   for (const Unexplained& call :
-       find_unexplained(roles.exact_sizes, roles.truncates, roles.acknowledged_truncates)) {
+       find_unexplained(roles.exact_sizes, roles.resizes, roles.acknowledged_truncates)) {
     piece_end_calls.push_back(call.query);
   }
   return piece_end_calls;

@@ -13,7 +13,7 @@ class StripeSplitter {
 
   void add_write(const Operation& write) {
     visit_pieces(write.range, [&](StripeHistory& stripe, ByteRange piece) {
-      stripe.mutations.push_back({&write, piece});
+      stripe.mutations.push_back({&write, piece, piece.begin / stripe_size_});
     });
   }
 
@@ -23,7 +23,7 @@ class StripeSplitter {
       visit_pieces({offset, offset + run.length}, [&](StripeHistory& stripe, ByteRange piece) {
         std::vector<Observation>& observations = stripe.observations;
         if (observations.empty() || observations.back().operation != &read) {
-          observations.push_back({&read, piece});
+          observations.push_back({&read, piece, {}, piece.begin / stripe_size_});
         }
         observations.back().range.end = piece.end;
         observations.back().runs.push_back({piece, run.pattern});
@@ -34,7 +34,7 @@ class StripeSplitter {
 
   void add_piece_end(const Operation& operation, uint64_t size) {
     visit_pieces({size - 1, size}, [&](StripeHistory& stripe, ByteRange last_byte) {
-      stripe.observations.push_back({&operation, last_byte});
+      stripe.observations.push_back({&operation, last_byte, {}, kLastByteStep});
     });
   }
 

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "check/log_content.h"
+#include "check/race_check.h"
 
 namespace ldfs::check {
 namespace {
@@ -79,7 +80,7 @@ class CheckerTest : public testing::Test {
   }
 
   History history_{.stripe_sizes = {{1, kStripeSize}, {2, kStripeSize}}};
-  CheckOptions options_;
+  CheckOptions options_{.has_atomic_truncates = true};
 };
 
 TEST_F(CheckerTest, P1AcknowledgedBytesMustNotBeMissing) {
@@ -241,16 +242,22 @@ TEST_F(CheckerTest, P3PausedWriteThatFailsReplacesNoYoungerWrite) {
   expect_violation(kStaleRetry);
 }
 
-TEST_F(CheckerTest, P3PausedTruncateCutsNoYoungerWrite) {
+TEST_F(CheckerTest, P5PausedTruncateCutsOnlyWritesThatStartBeforeItsEnd) {
   options_.max_delay = 1s;
-  add_truncate({1, 10}, 0);
+  add_truncate({1, 10}, 0, kNoResult);
   history_.operations.front().max_start = 1s;
   add_write({4, 5}, kB, {0, 100});
   add_read({11, 12}, {0, 100}, {});
-  expect_violation(kStaleRetry);
-  add_truncate({6, 7}, 0);
-  add_read({11, 12}, {0, 100}, {});
-  EXPECT_EQ(get_report(), "");
+  add_write({13, 14}, kC, {0, 100});
+  add_read({15, 16}, {0, 100}, {});
+  expect_violation(kLostWrite);
+}
+
+TEST_F(CheckerTest, P4ResizeNeverGetsEstale) {
+  for (const OperationKind kind : {OperationKind::kTruncate, OperationKind::kExtend}) {
+    add_call(kind, {1, 2}, ESTALE);
+    expect_violation(kNeedlessEstale);
+  }
 }
 
 TEST_F(CheckerTest, P4EstaleNeedsAFailure) {
@@ -358,6 +365,58 @@ TEST_F(CheckerTest, P6ConcurrentReadersMustAgreeOnTheOrderOfPieces) {
   expect_violation(kNotLinearizable);
 }
 
+TEST_F(CheckerTest, P6TruncateThatOneStripeShowsAppliesToAll) {
+  for (const int error : {0, ETIMEDOUT, kNoResult}) {
+    history_.operations.clear();
+    add_write({1, 2}, kA, {0, 2000});
+    add_truncate({3, 20}, 0, error);
+    add_write({3, 20}, kB, {5000, 5001});
+    add_read({4, 5}, {0, 1000}, {{kHole, 1000}});
+    add_read({5, 6}, {1000, 2000}, {{kA, 2000}});
+    add_read({6, 7}, {1000, 2000}, {{kA, 2000}});
+    expect_violation(kPartialTruncate);
+  }
+}
+
+TEST_F(CheckerTest, P6OldSizeMustNotFollowATruncatedStripe) {
+  add_write({1, 2}, kA, {0, 2000});
+  add_truncate({3, 4}, 0, kNoResult);
+  add_read({5, 6}, {0, 3000}, {{kHole, 1000}, {kA, 2000}});
+  expect_violation(kWrongSize);
+  add_read({5, 6}, {0, 1000}, {});
+  add_size({7, 8}, 2000);
+  expect_violation(kNotLinearizable);
+}
+
+TEST_F(CheckerTest, P6ConcurrentTruncatesHaveOneOrder) {
+  add_truncate({1, 2}, 5000);
+  add_truncate({1, 2}, 3000);
+  add_size({3, 4}, 3000);
+  add_size({5, 6}, 5000);
+  expect_violation(kPartialTruncate);
+}
+
+TEST_F(CheckerTest, P5FailedResizeMustNotReplaceALaterSize) {
+  for (const OperationKind kind : {OperationKind::kTruncate, OperationKind::kExtend}) {
+    history_.operations.clear();
+    add_call(kind, {1, 2}, ETIMEDOUT).size = 5000;
+    add_truncate({3, 4}, 100);
+    add_size({5, 6}, 5000);
+    expect_violation(kWrongSize);
+  }
+}
+
+TEST_F(CheckerTest, ExtensionRaisesTheSizeAndChangesNoByte) {
+  add_write({1, 2}, kA, {0, 100});
+  add_call(OperationKind::kExtend, {3, 4}).size = 50;
+  add_call(OperationKind::kExtend, {3, 4}).size = 3000;
+  add_read({5, 6}, {0, 4000}, {{kA, 100}, {kHole, 3000}});
+  add_size({5, 6}, 100);
+  expect_violation(kWrongSize);
+  add_read({5, 6}, {0, 100}, {{kA, 50}, {kHole, 100}});
+  expect_violation(kLostWrite);
+}
+
 TEST_F(CheckerTest, P7AndP8LostDataMustReadAsEio) {
   add_truncate({0, 0}, 100);
   add_write({1, 2}, kA, {0, 100});
@@ -440,14 +499,56 @@ TEST_F(CheckerTest, LogHasEachRecordOnceWholeAndInOrder) {
   const std::string a = make_log_record(kA, 50);
   const std::string b = make_log_record(kB, 50);
   const std::string c = make_log_record(kC, 50);
-  for (const std::string& log :
-       {a, b + a, a + b + b, a + b.substr(0, 30), a + c.substr(0, 30) + b, a + b + '\0'}) {
+  for (const std::string& log : {a, b + a, a + b + b, a + b.substr(0, 30), a + c.substr(0, 30) + b,
+                                 a + b + '\0', a + b + c.substr(0, 30)}) {
     add_log_read(log);
     expect_violation(kBrokenLog);
   }
-  for (const std::string& log : {a + b, a + b + c.substr(0, 30), a + b + c}) add_log_read(log);
+  add_log_read(a + b + c.substr(0, 30));
+  history_.operations.back().range.end = 130;
+  for (const std::string& log : {a + b, a + b + c}) add_log_read(log);
   add_log_read(a + c + b);
   expect_violation(kBrokenLog);
+}
+
+TEST_F(CheckerTest, SizeOfALogIsTheEndOfARecordAndNeverShrinks) {
+  for (uint64_t tag = 1; tag <= kMaxRaceMutationCount + 1; ++tag)
+    add_write({1, 20}, tag, {0, 50}, ETIMEDOUT).kind = OperationKind::kAppend;
+  Operation& read = add_call(OperationKind::kReadLog, {30, 31});
+  read.range = {0, 1000};
+  read.content = summarize_log(make_log_record(kA, 50) + make_log_record(kB, 50));
+  add_size({2, 3}, 50);
+  for (const uint64_t size : {70, 0}) {
+    add_size({4, 5}, size);
+    expect_violation(kBrokenLog);
+  }
+}
+
+TEST_F(CheckerTest, AppendBesideOtherCallsLandsWholeAtTheEnd) {
+  const auto add_file_read = [this](const std::string& bytes) {
+    add_read({10, 11}, {0, 5000}, {}).content = summarize_content(0, bytes);
+  };
+  add_write({1, 2}, kA, {0, 900});
+  add_write({3, 4}, kB, {0, 200}, kNoResult).kind = OperationKind::kAppend;
+  add_truncate({3, 4}, 950, ETIMEDOUT);
+  add_write({5, 6}, kC, {2000, 2100});
+  const std::string prefix = make_bytes(0, {{kA, 900}});
+  const std::string record = make_log_record(kB, 200);
+  const auto complete_file = [](const std::string& bytes) {
+    return bytes + make_bytes(bytes.size(), {{kHole, 2000}, {kC, 2100}});
+  };
+  for (const std::string& bytes :
+       {complete_file(prefix), complete_file(prefix + record), complete_file(prefix) + record,
+        complete_file(prefix + record.substr(0, 50))}) {
+    add_file_read(bytes);
+    EXPECT_EQ(get_report(), "");
+    history_.operations.pop_back();
+  }
+  for (const std::string& bytes :
+       {prefix + record.substr(0, 100), prefix + std::string(100, '\0') + record}) {
+    add_file_read(complete_file(bytes));
+    expect_violation(kNotLinearizable);
+  }
 }
 
 TEST_F(CheckerTest, OnlyAHolderGetsEnolck) {

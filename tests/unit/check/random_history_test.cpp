@@ -19,6 +19,8 @@ struct HistoryShape {
   uint32_t max_cells_per_call = 0;
   // Without, the file has its full size from the start.
   bool has_truncates = false;
+  // A bug: each stripe applies a truncate or an extension at its own instant, or fails alone.
+  bool has_partial_resizes = false;
 
   uint32_t get_stripe_size() const { return cells_per_stripe * cell_size; }
   uint64_t get_file_size() const { return stripe_count * get_stripe_size(); }
@@ -28,8 +30,8 @@ void apply_write(const Operation& write, ByteRange range, std::string& file) {
   fill_content(write.tag, range.begin, std::span(file).subspan(range.begin, range.size()));
 }
 
-// Runs random calls on a correct file in which each stripe is its own group. A call acts on each
-// stripe at a separate random instant.
+// Runs random calls on a correct file in which each stripe is its own group. A call other than a
+// resize acts on each stripe at a separate random instant. A query repeats if it meets a truncate.
 class HistoryGenerator {
  public:
   HistoryGenerator(const HistoryShape& shape, uint64_t seed)
@@ -44,9 +46,11 @@ class HistoryGenerator {
       int64_t& time = client_times[index % shape_.client_count];
       const int64_t duration = draw_below(draw_below(20) == 0 ? 100 : 10);
       calls[index].operation = draw_operation(index, time, duration);
+      int64_t step_time = 0;
       for (uint32_t stripe = 0; stripe < shape_.stripe_count; ++stripe) {
-        steps.emplace(time - max_skew + draw_below(duration + 2 * max_skew + 1),
-                      std::pair(&calls[index], stripe));
+        if (stripe == 0 || !is_atomic(calls[index]))
+          step_time = time - max_skew + draw_below(duration + 2 * max_skew + 1);
+        steps.emplace(step_time, std::pair(&calls[index], stripe));
       }
       time += duration + draw_below(4);
     }
@@ -59,10 +63,16 @@ class HistoryGenerator {
     }
     for (const auto& [time, step] : steps) {
       Call& call = *step.first;
-      if (call.operation.error == 0 || draw_below(2) == 0) run_step(call, step.second);
-      if (++call.step_count == shape_.stripe_count) {
-        history.operations.push_back(finish_call(std::move(call)));
+      if (call.step_count == 0) call.first_truncate_count = truncate_step_count_;
+      if (call.step_count == 0 || !is_atomic(call))
+        call.is_applied = call.operation.error == 0 || draw_below(2) == 0;
+      if (call.is_applied) run_step(call, step.second);
+      if (++call.step_count < shape_.stripe_count) continue;
+      if (!call.operation.is_mutation() && call.first_truncate_count != truncate_step_count_) {
+        call.file_size = 0;
+        for (uint32_t stripe = 0; stripe < shape_.stripe_count; ++stripe) run_step(call, stripe);
       }
+      history.operations.push_back(finish_call(std::move(call)));
     }
     return history;
   }
@@ -73,13 +83,19 @@ class HistoryGenerator {
     uint32_t step_count = 0;
     std::string bytes;
     uint64_t file_size = 0;
+    uint64_t first_truncate_count = 0;
+    bool is_applied = false;
   };
+
+  bool is_atomic(const Call& call) const {
+    return call.operation.is_resize() && !shape_.has_partial_resizes;
+  }
 
   int64_t draw_below(uint64_t limit) { return random_() % limit; }
 
   Operation draw_operation(uint32_t index, int64_t start, int64_t duration) {
     using enum OperationKind;
-    constexpr std::array kKinds{kWrite, kRead, kWrite, kRead, kTruncate, kGetSize};
+    constexpr std::array kKinds{kWrite, kRead, kWrite, kRead, kTruncate, kGetSize, kExtend};
     const uint64_t begin = draw_below(file_.size() / shape_.cell_size) * shape_.cell_size;
     const uint64_t length = (1 + draw_below(shape_.max_cells_per_call)) * shape_.cell_size;
     Operation operation{.kind = kKinds[draw_below(shape_.has_truncates ? kKinds.size() : 2)],
@@ -102,6 +118,9 @@ class HistoryGenerator {
     if (operation.kind == OperationKind::kTruncate) {
       for (uint64_t offset = piece.begin; offset < stripe_range.end; ++offset) file_[offset] = 0;
       sizes_[stripe] = operation.size;
+      ++truncate_step_count_;
+    } else if (operation.kind == OperationKind::kExtend) {
+      sizes_[stripe] = std::max(sizes_[stripe], operation.size);
     } else if (operation.kind == OperationKind::kWrite && !piece.empty()) {
       apply_write(operation, piece, file_);
       sizes_[stripe] = std::max(sizes_[stripe], piece.end);
@@ -125,10 +144,46 @@ class HistoryGenerator {
   std::mt19937_64 random_;
   std::string file_;
   std::vector<uint64_t> sizes_;  // By stripe.
+  uint64_t truncate_step_count_ = 0;
 };
 
-// Tries every order of the calls on one stripe of fixed size. `applied` is a bit set of the calls
-// that produced `file`.
+// Returns false if `call` is a query whose result differs from `file`.
+bool apply_call(const Operation& call, std::string& file) {
+  switch (call.kind) {
+    case OperationKind::kWrite:
+      file.resize(std::max(file.size(), call.range.end));
+      apply_write(call, call.range, file);
+      return true;
+    case OperationKind::kTruncate:
+      file.resize(call.size);
+      return true;
+    case OperationKind::kExtend:
+      file.resize(std::max(file.size(), call.size));
+      return true;
+    case OperationKind::kGetSize:
+      return call.size == file.size();
+    default:
+      const auto [begin, end] = call.range;
+      return call.content ==
+             summarize_content(begin, file.substr(std::min(begin, file.size()), end - begin));
+  }
+}
+
+// Whether P5 forbids that `failed` takes effect after `other`, if that started after the failure.
+bool would_replace(const Operation& failed, const Operation& other) {
+  const auto get_end = [](const Operation& call) {
+    return call.kind == OperationKind::kWrite ? call.range.end : call.size;
+  };
+  if (!other.is_mutation()) return false;
+  if (failed.kind == OperationKind::kTruncate)
+    return other.kind == OperationKind::kTruncate || failed.size < get_end(other);
+  if (other.kind == OperationKind::kTruncate) return other.size < get_end(failed);
+  return failed.kind == other.kind &&
+         (failed.is_resize() ? failed.size == other.size : failed.range.overlaps(other.range));
+}
+
+// Tries every order of calls that are all atomic. `applied` is a bit set of the calls that produced
+// `file`.
 bool has_linearization(const std::vector<Operation>& calls, uint32_t applied,
                        const std::string& file) {
   Duration deadline = kNever;
@@ -137,24 +192,17 @@ bool has_linearization(const std::vector<Operation>& calls, uint32_t applied,
       deadline = std::min(deadline, calls[index].end);
     }
   }
-  const auto breaks_p5 = [&](const Operation& write) {
+  const auto breaks_p5 = [&](const Operation& call) {
     return std::ranges::any_of(calls, [&](const Operation& other) {
-      return (applied >> (&other - calls.data())) % 2 == 1 && other.kind == OperationKind::kWrite &&
-             other.range.overlaps(write.range) && write.end < other.start;
+      return (applied >> (&other - calls.data())) % 2 == 1 && call.end < other.start &&
+             would_replace(call, other);
     });
   };
   const auto can_be_next = [&](const Operation& call) {
     const uint32_t bit = 1U << (&call - calls.data());
     if ((applied & bit) != 0 || call.start > deadline) return false;
     std::string next_file = file;
-    if (call.kind == OperationKind::kWrite) {
-      if (breaks_p5(call)) return false;
-      apply_write(call, call.range, next_file);
-    } else if (call.content !=
-               summarize_content(call.range.begin,
-                                 file.substr(call.range.begin, call.range.size()))) {
-      return false;
-    }
+    if ((call.is_mutation() && breaks_p5(call)) || !apply_call(call, next_file)) return false;
     return has_linearization(calls, applied | bit, next_file);
   };
   return deadline == kNever || std::ranges::any_of(calls, can_be_next);
@@ -170,8 +218,9 @@ Comparison compare_with_search(const HistoryShape& shape) {
   Comparison comparison;
   for (uint64_t seed = 0; seed < 20'000; ++seed) {
     const History history = HistoryGenerator(shape, seed).generate_history(seed % 16);
-    const std::string report = describe_violations(check_history(history));
-    if (has_linearization(history.operations, 0, std::string(shape.get_file_size(), 0))) {
+    const std::string report =
+        describe_violations(check_history(history, {.has_atomic_truncates = true}));
+    if (has_linearization(history.operations, 0, "")) {
       EXPECT_EQ(report, "") << "seed " << seed;
     } else {
       ++comparison.invalid_count;
@@ -206,6 +255,21 @@ TEST(RandomHistoryTest, MissesLittleOnSingleBytes) {
   EXPECT_LE(comparison.missed_count, comparison.invalid_count / 100);
 }
 
+// The misses include the sizes that are not linearizable, but are correct as a maximum of samples.
+TEST(RandomHistoryTest, MissesLittleOnResizesOfSeveralStripes) {
+  for (const bool has_partial_resizes : {false, true}) {
+    const Comparison comparison = compare_with_search({.operation_count = 12,
+                                                       .client_count = 3,
+                                                       .stripe_count = 3,
+                                                       .cells_per_stripe = 2,
+                                                       .cell_size = 8,
+                                                       .max_cells_per_call = 1,
+                                                       .has_truncates = true,
+                                                       .has_partial_resizes = has_partial_resizes});
+    EXPECT_LE(comparison.missed_count, comparison.invalid_count / 20);
+  }
+}
+
 TEST(RandomHistoryTest, AcceptsCorrectHistoriesWithStripesAndTruncates) {
   for (uint32_t seed = 0; seed < 1000; ++seed) {
     const HistoryShape shape{.operation_count = 200,
@@ -216,7 +280,8 @@ TEST(RandomHistoryTest, AcceptsCorrectHistoriesWithStripesAndTruncates) {
                              .max_cells_per_call = 1 + seed % 23,
                              .has_truncates = true};
     const History history = HistoryGenerator(shape, seed).generate_history();
-    ASSERT_EQ(describe_violations(check_history(history)), "") << "seed " << seed;
+    ASSERT_EQ(describe_violations(check_history(history, {.has_atomic_truncates = true})), "")
+        << "seed " << seed;
   }
 }
 
