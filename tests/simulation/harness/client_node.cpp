@@ -60,6 +60,17 @@ Task<StatusOr<ClientFile>> ClientNode::create_file(std::string path, uint32_t st
       {.can_read = true, .can_write = true, .creates = true, .stripe_size = stripe_size});
 }
 
+Task<StatusOr<ClientFile>> ClientNode::open_and_truncate(Location location, InodeId inode,
+                                                         Duration timeout) {
+  RecordedCall call = record_call(inode, {.kind = kTruncate});
+  const Duration start = call.get_operation().start;
+  const auto handle = co_await client_->open_file(
+      {timeout}, std::move(location), {.can_read = true, .can_write = true}, /*truncates=*/true);
+  call.finish(handle.status());
+  if (!handle.ok()) co_return handle.status();
+  co_return ClientFile{this, *handle, recorder_.allocate_tag(), start};
+}
+
 Task<StatusOr<ClientFile>> ClientNode::open_inode(InodeId inode, Duration timeout) {
   const auto file = co_await open_file({.base = inode}, timeout, {.can_read = true});
   if (!file.ok()) record_call(inode, {.kind = kGetSize}).finish(file.status());
@@ -117,6 +128,13 @@ Task<Status> ClientNode::truncate_file(ClientFile file, uint64_t size, Duration 
       client_->truncate(file.handle, size, {timeout}));
 }
 
+Task<Status> ClientNode::extend_file(ClientFile file, uint64_t size, Duration timeout) {
+  co_return co_await run_recorded(
+      file.get_layout().inode,
+      add_description(file, {.kind = kExtend, .size = size, .timeout = timeout}),
+      client_->extend(file.handle, size, {timeout}));
+}
+
 Task<StatusOr<uint64_t>> ClientNode::get_size(ClientFile file, Duration timeout) {
   RecordedCall call = record_call(file.get_layout().inode,
                                   add_description(file, {.kind = kGetSize, .timeout = timeout}));
@@ -133,8 +151,8 @@ Task<Status> ClientNode::append_record(ClientFile file, uint32_t length, Duratio
   std::string record = check::make_log_record(operation.tag, length);
   RecordedCall call = record_call(file.get_layout().inode, add_description(file, operation));
   const StatusOr<uint64_t> end_offset = co_await client_->append(file.handle, record, {timeout});
+  last_append_end_ = call.get_operation().size = end_offset.value_or(0);
   call.finish(end_offset.status());
-  last_append_end_ = end_offset.value_or(0);
   check::fill_content(kUnusedTag, 0, record);
   co_return end_offset.status();
 }

@@ -49,6 +49,8 @@ class ClientNode final : public Node {
                                        OpenParameters parameters = {.can_read = true,
                                                                     .can_write = true});
   Task<StatusOr<ClientFile>> create_file(std::string path, uint32_t stripe_size, Duration timeout);
+  // Opens the existing file `inode` with O_TRUNC. It is recorded as a truncate.
+  Task<StatusOr<ClientFile>> open_and_truncate(Location location, InodeId inode, Duration timeout);
   // Opens for reading. ENOENT is recorded, so that the checker requires an unlink.
   Task<StatusOr<ClientFile>> open_inode(InodeId inode, Duration timeout);
   // `inode` is the file that the call removes.
@@ -62,6 +64,7 @@ class ClientNode final : public Node {
   Task<StatusOr<std::string>> read_range(ClientFile file, ByteRange range, Duration timeout,
                                          bool is_bulk = false);
   Task<Status> truncate_file(ClientFile file, uint64_t size, Duration timeout);
+  Task<Status> extend_file(ClientFile file, uint64_t size, Duration timeout);
   Task<StatusOr<uint64_t>> get_size(ClientFile file, Duration timeout);
   // From then on, reads of the file from offset 0 are recorded as reads of a log.
   Task<Status> append_record(ClientFile file, uint32_t length, Duration timeout);

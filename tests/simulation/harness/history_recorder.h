@@ -14,7 +14,11 @@ class HistoryRecorder {
   const check::History& get_history() const { return history_; }
   void add_file(InodeId inode, uint32_t stripe_size) { history_.stripe_sizes[inode] = stripe_size; }
   void add_log(InodeId inode) { log_inodes_.insert(inode); }
-  bool is_log(InodeId inode) const { return log_inodes_.contains(inode); }
+  // A race has other mutations beside its appends, so it is no log.
+  void add_race(InodeId inode) { race_inodes_.insert(inode); }
+  bool is_log(InodeId inode) const {
+    return log_inodes_.contains(inode) && !race_inodes_.contains(inode);
+  }
   void add_retried_piece(uint64_t pattern, check::RetriedPiece piece) {
     history_.retried_pieces.emplace(pattern, piece);
   }
@@ -36,6 +40,7 @@ class HistoryRecorder {
   const EventQueue& events_;
   check::History history_;
   std::set<InodeId> log_inodes_;
+  std::set<InodeId> race_inodes_;
   Duration last_timestamp_{};
   uint64_t last_tag_ = 0;
 };

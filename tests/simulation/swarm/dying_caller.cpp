@@ -5,18 +5,21 @@ namespace {
 
 constexpr Duration kTimeout = 3s;
 
-Task<> write_until_death(ClientFile file, ByteRange range, uint64_t tag, Duration lifetime) {
+// `operation` is a write or a truncate.
+Task<> run_until_death(ClientFile file, check::Operation operation, Duration lifetime) {
   ClientNode& client = *file.client;
+  operation.timeout = kTimeout;
   // Its destruction without a result records the death.
-  std::unique_ptr<RecordedCall> call(new RecordedCall(client.record_call(
-      file.get_layout().inode,
-      {.kind = check::OperationKind::kWrite, .range = range, .tag = tag, .timeout = kTimeout})));
+  std::unique_ptr<RecordedCall> call(
+      new RecordedCall(client.record_call(file.get_layout().inode, operation)));
   Timer death_timer(client.get_clock());
   death_timer.start(lifetime, [&] { call.reset(); });
-  const std::string content = make_content(tag, range);
-  const Status status = co_await client.get_unrecorded_client().write(
-      file.handle, content, range.begin,
-      {.timeout = kTimeout, .is_caller_alive = [&] { return call != nullptr; }});
+  const std::string content = make_content(operation.tag, operation.range);
+  const IoOptions options{.timeout = kTimeout, .is_caller_alive = [&] { return call != nullptr; }};
+  Client& mount = client.get_unrecorded_client();
+  const Status status = co_await (
+      operation.is_resize() ? mount.truncate(file.handle, operation.size, options)
+                            : mount.write(file.handle, content, operation.range.begin, options));
   if (call) call->finish(status);
 }
 
@@ -37,8 +40,14 @@ Task<> run_dying_callers(SimulatedCluster& cluster, ClientNode& client,
   const ByteRange range{options.workload.stripe_size - 50, options.workload.stripe_size + 50};
   while (file.ok() && simulator.now() + interval < end_time) {
     co_await sleep_for(client.get_clock(), interval - simulator.now() % interval + 1ms);
-    co_await write_until_death(*file, range, cluster.get_recorder().allocate_tag(),
-                               random.draw_duration(0s, random.draw_choice<Duration>({1ms, 50ms})));
+    check::Operation operation{.range = range, .tag = cluster.get_recorder().allocate_tag()};
+    if (check::CheckOptions{}.has_atomic_truncates &&
+        random.draw_bool(std::min(0.5, 5 * options.workload.truncate_probability))) {
+      operation = {.kind = check::OperationKind::kTruncate,
+                   .size = random.draw_below(2 * range.end)};
+    }
+    co_await run_until_death(*file, operation,
+                             random.draw_duration(0s, random.draw_choice<Duration>({1ms, 50ms})));
   }
 }
 

@@ -4,8 +4,8 @@
 
 namespace ldfs {
 
-// For one round, `client` acts as a mount whose callers die during their writes. The history shows
-// the death, while the write continues in the client.
+// For one round, `client` acts as a mount whose callers die during their writes and truncates. The
+// history shows the death, while the call continues in the client.
 Task<> run_dying_callers(SimulatedCluster& cluster, ClientNode& client,
                          const SwarmOptions& options);
 

@@ -32,6 +32,8 @@ Task<> SharedFileWorkload::run_log_burst(ClientNode& client) {
     if (random_.draw_bool(options_.read_probability)) {
       std::ignore = co_await client.read_range(*file, {0, 2 * kMaxLogSize}, kLongTimeout);
     }
+    if (options_.size_query_probability > 0 && random_.draw_bool())
+      std::ignore = co_await client.get_size(*file, kLongTimeout);
   }
   if (log_number == log_number_ && log_size_ >= kMaxLogSize) {
     ++log_number_;

@@ -69,6 +69,21 @@ ClusterOptions draw_cluster_options(SeededRandom& random, const WorkloadOptions&
   return options;
 }
 
+void add_size_changes(SeededRandom& random, SwarmOptions& options) {
+  WorkloadOptions& workload = options.workload;
+  workload.race_probability = random.draw_choice({0.0, 0.3, 1.0});
+  workload.extend_probability = random.draw_choice({0.0, 0.0, 0.02});
+  workload.size_query_probability = random.draw_choice({0.0, 0.1});
+  if (random.draw_bool(0.1)) workload.truncate_probability = 0.4;
+  if (options.mode != SwarmMode::kPlannedChanges)
+    workload.client_fault_probability = random.draw_choice({0.0, 0.03, 0.2});
+  // With 64 groups or fewer, a file of 64 stripes already uses all of them.
+  if (options.mode == SwarmMode::kStandard && workload.race_probability > 0 &&
+      random.draw_bool(0.05)) {
+    options.cluster.manager.groups_per_server = 64 / options.cluster.server_count + 2;
+  }
+}
+
 }  // namespace
 
 SwarmOptions draw_swarm_options(uint64_t seed) {
@@ -126,6 +141,7 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
     options.cluster.server.store.applied_entry_lifetime = StoreOptions{}.applied_entry_lifetime;
   }
   options.workload.deep_list_probability = random.draw_choice({0.0, 0.0, 0.03, 0.2});
+  if (check::CheckOptions{}.has_atomic_truncates) add_size_changes(random, options);
   return options;
 }
 

@@ -254,8 +254,13 @@ SwarmResult run_swarm_seed(uint64_t seed, bool is_verbose) {
   Simulator& simulator = cluster.get_simulator();
   if (is_verbose) simulator.enable_logging();
   const Status liveness = SwarmRun(cluster, options).run_and_check_liveness();
+  const StoreOptions& store = options.cluster.server.store;
+  const bool has_short_applied_table =
+      store.max_applied_entries < StoreOptions{}.max_applied_entries / 100 ||
+      store.applied_entry_lifetime < kLongTimeout || options.mode == SwarmMode::kFullCluster;
   Status status = cluster.check_history({.is_eio_allowed = options.mode == SwarmMode::kDataLoss,
                                          .has_failures = options.mode != SwarmMode::kPlannedChanges,
+                                         .has_short_applied_table = has_short_applied_table,
                                          .max_violations = 3});
   status.Update(liveness);
   const std::vector<check::Operation>& calls = cluster.get_recorder().get_history().operations;

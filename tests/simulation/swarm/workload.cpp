@@ -72,6 +72,10 @@ Task<> Workload::run_worker(ClientNode& client) {
     for (size_t index = 0; index < files.size(); ++index)
       close_if_replaced(files[index], slots_[index]);
     if (!is_enabled_) continue;
+    if (options_.race_probability > 0 && random_.draw_bool(options_.race_probability)) {
+      co_await races_.run_calls(client);
+      co_await races_.finish_race(client);
+    }
     if (random_.draw_bool(options_.append_probability))
       co_await shared_files_.run_log_burst(client);
     if (random_.draw_bool(options_.lock_probability))
@@ -142,12 +146,14 @@ Task<Status> Workload::replace_file(ClientNode& client, FileSlot& slot) {
 Task<Status> Workload::run_call(ClientFile file) {
   ClientNode& client = *file.client;
   const Duration timeout = draw_timeout();
-  if (random_.draw_bool(kSizeQueryProbability)) {
+  if (random_.draw_bool(kSizeQueryProbability + options_.size_query_probability)) {
     co_return (co_await client.get_size(file, timeout)).status();
   }
   if (random_.draw_bool(options_.truncate_probability)) {
     co_return co_await client.truncate_file(file, draw_offset(), timeout);
   }
+  if (options_.extend_probability > 0 && random_.draw_bool(options_.extend_probability))
+    co_return co_await client.extend_file(file, draw_offset(), timeout);
   if (random_.draw_bool(options_.deep_list_probability))
     co_return co_await run_deep_list(file, timeout);
   if (random_.draw_bool(options_.list_probability)) {

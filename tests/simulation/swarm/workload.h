@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/swarm/race_workload.h"
 #include "simulation/swarm/shared_file_workload.h"
 
 namespace ldfs {
@@ -27,6 +28,7 @@ class Workload {
   void set_enabled(bool is_enabled) {
     is_enabled_ = is_enabled;
     shared_files_.set_pauses_enabled(is_enabled);
+    races_.set_faults_enabled(is_enabled);
   }
 
  private:
@@ -54,6 +56,7 @@ class Workload {
   WorkloadOptions options_;
   SeededRandom random_;
   SharedFileWorkload shared_files_{cluster_, options_, random_};
+  RaceWorkload races_{cluster_, options_, random_};
   std::vector<FileSlot> slots_;
   uint64_t path_count_ = 0;
   size_t replacement_count_ = 0;  // In progress.
