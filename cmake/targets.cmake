@@ -1,12 +1,13 @@
-# Adds each directory directly under `parent` that has a CMakeLists.txt. Its name becomes a label of
-# its tests.
+# Adds each directory directly under `parent` that has a CMakeLists.txt. The components of its path
+# become the labels of its tests.
 function(ldfs_add_subdirectories parent)
   file(GLOB list_files CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
   foreach(list_file IN LISTS list_files)
     cmake_path(GET list_file PARENT_PATH directory)
     add_subdirectory(${directory})
-    cmake_path(GET directory FILENAME label)
-    set_property(DIRECTORY ${directory} APPEND PROPERTY LABELS ${label})
+    file(RELATIVE_PATH path ${PROJECT_SOURCE_DIR} ${directory})
+    string(REPLACE "/" ";" labels ${path})
+    set_property(DIRECTORY ${directory} PROPERTY LABELS ${labels})
   endforeach()
 endfunction()
 

@@ -59,6 +59,13 @@ bool may_be_overtaken(const Operation& call, const std::vector<const Operation*>
   });
 }
 
+bool may_get_estale(const Operation& call, const std::vector<const Operation*>& operations,
+                    uint32_t stripe_size, const CheckOptions& options) {
+  if (call.is_resize() && options.has_atomic_truncates) return options.has_short_applied_table;
+  return !call.is_mutation() || options.has_failures ||
+         may_be_overtaken(call, operations, stripe_size, options.start_resolution);
+}
+
 }  // namespace
 
 void check_results(const std::vector<const Operation*>& operations, uint32_t stripe_size,
@@ -77,12 +84,11 @@ void check_results(const std::vector<const Operation*>& operations, uint32_t str
                     fmt::format("a call with a timeout of {} ms ran for {} ms",
                                 operation->timeout / 1ms, operation->elapsed / 1ms));
     }
-    if (operation->is_resize() && operation->error == ESTALE && options.has_atomic_truncates &&
-        !options.has_short_applied_table) {
-      add_violation(ViolationKind::kNeedlessEstale, "a truncate or an extension got ESTALE");
-    } else if (operation->is_mutation() && operation->error == ESTALE && !options.has_failures &&
-               !may_be_overtaken(*operation, operations, stripe_size, options.start_resolution)) {
-      add_violation(ViolationKind::kNeedlessEstale, "a write or truncate was refused as a retry");
+    if (operation->error == ESTALE &&
+        !may_get_estale(*operation, operations, stripe_size, options)) {
+      add_violation(ViolationKind::kNeedlessEstale, operation->is_resize()
+                                                        ? "a truncate or an extension got ESTALE"
+                                                        : "a write was refused as a retry");
     }
     if (operation->is_read() && operation->error == EIO && !options.is_eio_allowed) {
       add_violation(ViolationKind::kUnreadableData, "a read found no valid copy");
