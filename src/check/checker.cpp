@@ -147,7 +147,7 @@ std::string_view get_violation_name(ViolationKind kind) {
     case ViolationKind::kStaleRetry:
       return "stale retry (P3)";
     case ViolationKind::kNeedlessEstale:
-      return "ESTALE without a failure (P4)";
+      return "needless ESTALE (P4)";
     case ViolationKind::kRejectedWrite:
       return "rejected write applied (P4)";
     case ViolationKind::kTimeoutExceeded:

@@ -19,7 +19,7 @@ enum class ViolationKind : uint8_t {
   kStaleRead,         // P3: bytes that an acknowledged write had replaced.
   kResurrectedData,   // P3: truncated bytes, or an unlinked file.
   kStaleRetry,        // P3: a retry replaced a write that started after a failure or a long delay.
-  kNeedlessEstale,    // P4: ESTALE although nothing failed.
+  kNeedlessEstale,    // P4: ESTALE although no call competed for the bytes.
   kRejectedWrite,     // P4: bytes of a write whose error promises that nothing was written.
   kTimeoutExceeded,   // P4: a call that outlasted its timeout.
   kLateWrite,         // P5: a failed write replaced one that started after the failure.
@@ -48,6 +48,9 @@ struct CheckOptions {
   bool has_short_applied_table = false;
   // Temporary.
   bool has_atomic_truncates = std::getenv("LDFS_CHECK_ATOMIC") != nullptr;
+  bool has_conflict_window = std::getenv("LDFS_CHECK_WINDOW") != nullptr;
+  // If set, History::server_start_times is complete, and a group has this many members.
+  std::optional<uint32_t> replica_count;
   // A write may be younger than another if it started at most this much earlier.
   Duration start_resolution = 250ms;
   // If set, no link to a client delayed a call for longer, and servers failed one at a time.

@@ -21,6 +21,11 @@ inline constexpr Duration kNever = Duration::max();
 // drift.
 inline constexpr Duration kMaxOvertakingTime = 1010ms;
 
+// A write never replaces one that started more than this, and 1% of its own duration, after it.
+inline constexpr Duration kMaxOvertakingWindow = 500ms;
+// The same for a piece that is resent after a failure. It includes the drift of the clocks.
+inline constexpr Duration kMaxResendWindow = 10'020us;
+
 enum class OperationKind : uint8_t {
   kWrite,
   kRead,
@@ -101,6 +106,7 @@ struct History {
   std::map<std::string, Duration> first_open_ends;  // By path.
   // Optional, since clients cannot see them. By the pattern of the write.
   std::multimap<uint64_t, RetriedPiece> retried_pieces;
+  std::vector<Duration> server_start_times;  // Optional, and ascending.
 };
 
 // The implicit first operation on every file: a truncate to 0 that precedes all others.

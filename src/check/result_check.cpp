@@ -59,11 +59,32 @@ bool may_be_overtaken(const Operation& call, const std::vector<const Operation*>
   });
 }
 
+// Whether a call with other bytes for the range of `write` may have been running at `time` or
+// later, up to the end of `write`.
+bool has_competitor(const Operation& write, const std::vector<const Operation*>& operations,
+                    Duration time, bool includes_truncates) {
+  return std::ranges::any_of(operations, [&](const Operation* other) {
+    const bool is_truncate = other->kind == OperationKind::kTruncate;
+    return (is_truncate ? includes_truncates : other->tag != write.tag) &&
+           other->start <= write.end && other->end >= time && !other->is_rejected() &&
+           get_modified_range(*other).overlaps(write.range);
+  });
+}
+
 bool may_get_estale(const Operation& call, const std::vector<const Operation*>& operations,
                     uint32_t stripe_size, const CheckOptions& options) {
   if (call.is_resize() && options.has_atomic_truncates) return options.has_short_applied_table;
+  if (call.kind == OperationKind::kWrite && options.has_conflict_window) {
+    if (!options.has_failures) return has_competitor(call, operations, call.start, false);
+    return !call.open_start || has_competitor(call, operations, *call.open_start, true);
+  }
   return !call.is_mutation() || options.has_failures ||
          may_be_overtaken(call, operations, stripe_size, options.start_resolution);
+}
+
+bool has_needless_estale(const Operation& call, const std::vector<const Operation*>& operations,
+                         uint32_t stripe_size, const CheckOptions& options) {
+  return call.error == ESTALE && !may_get_estale(call, operations, stripe_size, options);
 }
 
 }  // namespace
@@ -84,11 +105,8 @@ void check_results(const std::vector<const Operation*>& operations, uint32_t str
                     fmt::format("a call with a timeout of {} ms ran for {} ms",
                                 operation->timeout / 1ms, operation->elapsed / 1ms));
     }
-    if (operation->error == ESTALE &&
-        !may_get_estale(*operation, operations, stripe_size, options)) {
-      add_violation(ViolationKind::kNeedlessEstale, operation->is_resize()
-                                                        ? "a truncate or an extension got ESTALE"
-                                                        : "a write was refused as a retry");
+    if (has_needless_estale(*operation, operations, stripe_size, options)) {
+      add_violation(ViolationKind::kNeedlessEstale, "nothing explains the refusal of a call");
     }
     if (operation->is_read() && operation->error == EIO && !options.is_eio_allowed) {
       add_violation(ViolationKind::kUnreadableData, "a read found no valid copy");

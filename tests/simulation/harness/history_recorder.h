@@ -22,6 +22,7 @@ class HistoryRecorder {
   void add_retried_piece(uint64_t pattern, check::RetriedPiece piece) {
     history_.retried_pieces.emplace(pattern, piece);
   }
+  void record_server_start() { history_.server_start_times.push_back(events_.now()); }
   uint64_t allocate_tag() { return ++last_tag_; }
   // Gives the successful calls of `kind` on `inode` an unknown outcome.
   void mark_as_failed(InodeId inode, check::OperationKind kind) {

@@ -40,6 +40,7 @@ class ServerNode final : public Node {
   // Set if the process has exited by itself since its last start.
   const std::optional<Status>& get_exit_status() const { return exit_status_; }
 
+  void set_start_observer(std::function<void()> observer) { start_observer_ = std::move(observer); }
   void wipe_disk() const {
     log_info("wiping the disk of {}", get_name());
     get_disk().wipe();
@@ -64,6 +65,7 @@ class ServerNode final : public Node {
 
   void start_program() override {
     exit_status_.reset();
+    if (start_observer_) start_observer_();
     loops_.emplace(process_, topology_.loop_count, topology_.max_queue_delay);
     server_.emplace(*loops_, disks_, options_);
     tasks_.spawn(run_server());
@@ -86,6 +88,7 @@ class ServerNode final : public Node {
 
   ServerOptions options_;
   ServerTopology topology_;
+  std::function<void()> start_observer_;
   std::vector<std::unique_ptr<Disk>> disk_views_;
   std::vector<DiskDirectories> disks_;
   std::optional<SimulatedLoopGroup> loops_;

@@ -86,8 +86,10 @@ ServerNode& SimulatedCluster::add_server() {
   }
   server.listen_address = server.advertised_address = get_node_address(server.name);
   server.manager_addresses = manager_addresses_;
-  return start_node(
-      servers_.emplace_back(simulator_, server, options_.topology, options_.decorate_disk));
+  ServerNode& node =
+      servers_.emplace_back(simulator_, server, options_.topology, options_.decorate_disk);
+  node.set_start_observer([this] { recorder_.record_server_start(); });
+  return start_node(node);
 }
 
 ClientNode& SimulatedCluster::add_client(std::optional<Credential> credential) {

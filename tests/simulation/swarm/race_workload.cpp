@@ -44,6 +44,7 @@ Task<> RaceWorkload::finish_race(ClientNode& client) {
     return race->mutation_count == check::kMaxRaceMutationCount && race->worker_count == 0;
   });
   if (found == races_.end()) co_return;
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): `races_` changes meanwhile.
   const std::shared_ptr<Race> race = *found;
   ++race->worker_count;
   const absl::Cleanup leave_race = [&] { --race->worker_count; };

@@ -36,6 +36,8 @@ struct WorkloadOptions {
   // That a burst starts with the calls of a RaceWorkload, and that the client fails in one.
   double race_probability = 0;
   double client_fault_probability = 0;
+  // That a burst starts with a rank of the OverwriteWorkload.
+  double overwrite_probability = 0;
   // Of one call, in addition to those above.
   double extend_probability = 0;
   double size_query_probability = 0;

@@ -261,6 +261,7 @@ SwarmResult run_swarm_seed(uint64_t seed, bool is_verbose) {
   Status status = cluster.check_history({.is_eio_allowed = options.mode == SwarmMode::kDataLoss,
                                          .has_failures = options.mode != SwarmMode::kPlannedChanges,
                                          .has_short_applied_table = has_short_applied_table,
+                                         .replica_count = options.cluster.manager.replicas,
                                          .max_violations = 3});
   status.Update(liveness);
   const std::vector<check::Operation>& calls = cluster.get_recorder().get_history().operations;

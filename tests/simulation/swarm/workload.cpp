@@ -72,6 +72,8 @@ Task<> Workload::run_worker(ClientNode& client) {
     for (size_t index = 0; index < files.size(); ++index)
       close_if_replaced(files[index], slots_[index]);
     if (!is_enabled_) continue;
+    if (options_.overwrite_probability > 0 && random_.draw_bool(options_.overwrite_probability))
+      co_await overwrites_.run_rank(client);
     if (options_.race_probability > 0 && random_.draw_bool(options_.race_probability)) {
       co_await races_.run_calls(client);
       co_await races_.finish_race(client);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/swarm/overwrite_workload.h"
 #include "simulation/swarm/race_workload.h"
 #include "simulation/swarm/shared_file_workload.h"
 
@@ -56,6 +57,7 @@ class Workload {
   WorkloadOptions options_;
   SeededRandom random_;
   SharedFileWorkload shared_files_{cluster_, options_, random_};
+  OverwriteWorkload overwrites_{cluster_, random_};
   RaceWorkload races_{cluster_, options_, random_};
   std::vector<FileSlot> slots_;
   uint64_t path_count_ = 0;

@@ -26,7 +26,7 @@ def main() -> None:
         sys.exit("a trial changes its network and mounts; start it with run_isolated()")
     directory, workload, rate, queue_size, seconds = sys.argv[1:]
     Path(directory).mkdir(parents=True)
-    configuration = ContendedConfiguration(2, "forward", False, workload)
+    configuration = ContendedConfiguration(2, False, workload)
     cluster = IsolatedCluster(Path(directory), configuration)
     cluster.start_nodes()
     cluster.wait_until_health()

@@ -16,7 +16,7 @@ from harness.process import wait_until
 
 
 def main() -> None:
-    cluster = IsolatedCluster(Path(sys.argv[1]), Configuration(2, "forward", False, "mixed"))
+    cluster = IsolatedCluster(Path(sys.argv[1]), Configuration(2, False, "mixed"))
     cluster.add_servers(2, *(f"--manager={cluster.network.addresses[name]}" for name in MANAGERS))
     cluster.start(*MANAGERS)
     cluster.wait_until_health()

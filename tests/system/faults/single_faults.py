@@ -82,7 +82,7 @@ def main() -> None:
     directory, fault_name = Path(sys.argv[1]), sys.argv[4]
     disk_count, replicas = map(int, sys.argv[2:4])
     directory.mkdir(parents=True)
-    cluster = IsolatedCluster(directory, Configuration(replicas, "forward", False, "", disk_count))
+    cluster = IsolatedCluster(directory, Configuration(replicas, False, "", disk_count))
     cluster.start_nodes()
     group_count = GROUPS_PER_DISK * disk_count * len(cluster.servers)
     cluster.wait_until_balanced(group_count)

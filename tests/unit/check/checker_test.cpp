@@ -253,6 +253,32 @@ TEST_F(CheckerTest, P5PausedTruncateCutsOnlyWritesThatStartBeforeItsEnd) {
   expect_violation(kLostWrite);
 }
 
+TEST_F(CheckerTest, P3WriteReplacesNoWriteThatStartedAfterItsWindow) {
+  options_.has_conflict_window = true;
+  options_.replica_count = 2;
+  add_write({1, 11}, kA, {0, 200});
+  add_write({1, 3}, kB, {0, 100}).start = 1600ms;
+  add_write({1, 3}, kC, {100, 200}).start = 1601ms;
+  add_read({12, 13}, {0, 200}, {{kA, 200}});
+  history_.server_start_times = {4s, 5s};
+  EXPECT_EQ(get_report(), "");
+  history_.server_start_times = {0s, 5s};
+  expect_violation(kStaleRetry);
+  add_truncate({4, 5}, 100);
+  add_read({12, 13}, {0, 200}, {{kA, 200}});
+  EXPECT_EQ(get_report(), "");
+}
+
+TEST_F(CheckerTest, P4OverwriteAfterAnOpenAndEqualHeadersNeverGetEstale) {
+  options_.has_conflict_window = true;
+  add_write({1, 2}, kA, {0, 100});
+  add_write({4, 9}, kB, {0, 100});
+  add_write({4, 9}, kC, {100, 200});
+  add_write({4, 9}, kB, {0, 100}, ESTALE).open_start = 2s;
+  add_write({4, 9}, kB, {0, 100}, ESTALE).open_start = 3s;
+  expect_violation(kNeedlessEstale);
+}
+
 TEST_F(CheckerTest, P4ResizeNeverGetsEstale) {
   for (const OperationKind kind : {OperationKind::kTruncate, OperationKind::kExtend}) {
     add_call(kind, {1, 2}, ESTALE);
@@ -311,7 +337,7 @@ TEST_F(EstaleCheckTest, OtherCallMustPossiblyBeApplied) {
 TEST_F(EstaleCheckTest, CallMustBeDelayed) {
   ASSERT_TRUE(is_explained_by(make_write({10, 11}, {100, 200})));
   history_.operations.front().end = 10400ms;
-  EXPECT_THAT(get_report(), testing::HasSubstr("ESTALE without a failure"));
+  EXPECT_THAT(get_report(), testing::HasSubstr("needless ESTALE"));
 }
 
 TEST_F(EstaleCheckTest, OvertakenRangeOfTheSameListExplainsNothing) {

@@ -63,16 +63,8 @@ class HistoryGenerator {
     }
     for (const auto& [time, step] : steps) {
       Call& call = *step.first;
-      if (call.step_count == 0) call.first_truncate_count = truncate_step_count_;
-      if (call.step_count == 0 || !is_atomic(call))
-        call.is_applied = call.operation.error == 0 || draw_below(2) == 0;
-      if (call.is_applied) run_step(call, step.second);
-      if (++call.step_count < shape_.stripe_count) continue;
-      if (!call.operation.is_mutation() && call.first_truncate_count != truncate_step_count_) {
-        call.file_size = 0;
-        for (uint32_t stripe = 0; stripe < shape_.stripe_count; ++stripe) run_step(call, stripe);
-      }
-      history.operations.push_back(finish_call(std::move(call)));
+      if (advance_call(call, step.second))
+        history.operations.push_back(finish_call(std::move(call)));
     }
     return history;
   }
@@ -107,6 +99,20 @@ class HistoryGenerator {
                         .end = (start + duration) * 1ms};
     operation.error = operation.is_mutation() && draw_below(5) == 0 ? ETIMEDOUT : 0;
     return operation;
+  }
+
+  // Returns true after the last step.
+  bool advance_call(Call& call, uint32_t step_stripe) {
+    if (call.step_count == 0) call.first_truncate_count = truncate_step_count_;
+    if (call.step_count == 0 || !is_atomic(call))
+      call.is_applied = call.operation.error == 0 || draw_below(2) == 0;
+    if (call.is_applied) run_step(call, step_stripe);
+    if (++call.step_count < shape_.stripe_count) return false;
+    if (!call.operation.is_mutation() && call.first_truncate_count != truncate_step_count_) {
+      call.file_size = 0;
+      for (uint32_t stripe = 0; stripe < shape_.stripe_count; ++stripe) run_step(call, stripe);
+    }
+    return true;
   }
 
   void run_step(Call& call, uint64_t stripe) {
