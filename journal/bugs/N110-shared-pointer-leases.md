@@ -19,3 +19,19 @@ Found by an independent test of the clients and connectors. After a pause of the
   The manager cannot know when the last rank of a job has ended, since a job outlasts its leases. So a complete record would grow by one entry for each close, without bound.
   Failing every query once the record is full would disable the shared pointer in a directory after 1,024 ordinary uses. Neither was built.
 - **Test.** `NamespaceTest.DirectoryRemembersItsLatestRemovedPointerLogs`; `test_shared_pointer_outlasts_the_leases`, `test_shared_reads_after_the_removal_of_their_log` and `test_failures_and_renames[removed_pointer_log]` in tests/system/test_mpi_io.py.
+
+## 0.5.0: the record fails safe
+
+The limit above was a wrong answer: an evicted removal looked like a log that never existed. Two of its premises were wrong.
+
+- **A close needs no record.** No rank looks for the log after `MPI_File_close`. Rank 0 now marks the log with a mode before it removes it, which costs one request, only in jobs that have a log.
+  So the record holds only removals by other programs.
+- **A full record need not fail every query.** A log's number is now the time of its open, and the record evicts the lowest number. A number below all 1,024 counts as removed. That is correct with any clocks.
+  A spurious error needs 1,024 logs of later opens to be deleted by hand in that directory while the job runs.
+
+The stored format is the same. In a record of 0.4.0, whose numbers are random, about 100 entries lie below today's time and are replaced.
+
+**Not chosen: create the log in every collective open, and never again.** It needs no record at all. But it adds two requests to each open and close, a file that `tar` sees appear and vanish (the failed attempt above),
+and a leftover for each file of a killed job, all for programs that never use the shared pointer.
+
+The removed directory still gives its error. The test is `NamespaceTest.NoRemovedPointerLogIsReportedAsUnremoved`.

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <bit>
+#include <chrono>
 #include <climits>
 #include <cstdio>
 #include <future>
@@ -36,6 +37,7 @@ struct Announcement {
   int access_mode = 0;
   int64_t initial_position = 0;
   uint64_t random_id = 0;
+  uint64_t log_number = 0;
   size_t remainder_hash = 0;
   preload::OpenGrant grant;
   TagAssignment tags;
@@ -147,7 +149,8 @@ void open_on_other_rank(const char* path, MountFile& file, const Announcement& a
 }
 
 std::string get_log_name(const Announcement& announcement) {
-  return std::string(kPointerLogPrefix) + std::to_string(announcement.random_id);
+  return std::string(kPointerLogPrefix) + std::to_string(announcement.log_number) + "-" +
+         std::to_string(announcement.random_id);
 }
 
 void prepare_log_on_first_rank(const char* path, Announcement& announcement, PointerLog& log) {
@@ -160,6 +163,8 @@ void prepare_log_on_first_rank(const char* path, Announcement& announcement, Poi
         "the shared file pointer needs the file's directory to be on its ldfs mount");
   }
   announcement.directory_inode = identity.inode;
+  announcement.log_number =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
   log = PointerLog({std::move(directory), get_log_name(announcement)});
 }
 

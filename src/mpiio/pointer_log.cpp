@@ -27,6 +27,8 @@ FileDescriptor PointerLog::open_name(int flags) {
 }
 
 void PointerLog::remove_name() {
+  // After a failure, the manager only records the removal needlessly.
+  fchmodat(entry_.directory->get(), entry_.name.c_str(), kFinishedLogMode, AT_SYMLINK_NOFOLLOW);
   check_system_call(
       unlinkat(entry_.directory->get(), entry_.name.c_str(), 0) == 0 || errno == ENOENT,
       "unlink of the shared pointer's file");

@@ -9,7 +9,8 @@ void add_log_inode(const PointerLog& log, Reduction& values) {
   if (const auto inode = log.get_inode()) values.set_common_value(static_cast<int64_t>(*inode));
 }
 
-// A log can be replaced unnoticed once the manager has forgotten its removal. This reports it.
+// A log can be replaced unnoticed if a recovery of the managers has lost the record of its
+// removal. This reports it.
 void check_log_inodes(const Reduction& totals) {
   if (totals.minima[0] >= ~totals.minima[1]) return;
   throw_with_message(MPI_ERR_IO, "another process has removed the shared pointer's file");

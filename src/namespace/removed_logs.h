@@ -5,13 +5,15 @@
 
 namespace ldfs {
 
-inline constexpr size_t kMaxRemovedLogCount = 1024;  // Of a directory, which keeps the latest.
+inline constexpr size_t kMaxRemovedLogCount =
+    1024;  // Of a directory, which keeps the highest numbers.
 
 // Holds a vector of the logs' numbers.
 std::string make_removed_logs_key(InodeId directory);
 
-Status record_log_removal(StoreView& view, const EntryName& name);
-// Fails with kUnremovedLogError if `name` is the query for a log that has not been removed.
+Status record_log_removal(StoreView& view, const EntryName& name, uint32_t mode);
+// Fails with kUnremovedLogError if `name` is the query for a log that has certainly not been
+// removed.
 Status answer_log_query(StoreView& view, const EntryName& name);
 
 }  // namespace ldfs

@@ -164,7 +164,7 @@ StatusOr<ConditionalReply> RequestExecutor::execute(const RenameRequest& request
 
   Attributes attributes = source->entry.attributes;
   attributes.change_time = environment_.now;
-  LDFS_RETURN_IF_ERROR(record_log_removal(view_, source->entry.name));
+  LDFS_RETURN_IF_ERROR(record_log_removal(view_, source->entry.name, attributes.mode));
   view_.remove_key(make_entry_key(source->entry.name));
   write_directory_times(source->parent.get_inode(), environment_.now);
   link_entry(target->entry.name, attributes);
@@ -378,7 +378,7 @@ Status RequestExecutor::delete_inode(const NamespaceEntry& entry) {
     view_.remove_key(make_removed_logs_key(inode));
     LDFS_RETURN_IF_ERROR(update_heights(view_, entry.name.parent, 0, std::nullopt));
   }
-  LDFS_RETURN_IF_ERROR(record_log_removal(view_, entry.name));
+  LDFS_RETURN_IF_ERROR(record_log_removal(view_, entry.name, entry.attributes.mode));
   view_.remove_key(make_entry_key(entry.name));
   if (entry.attributes.is_regular_file()) {
     Attributes attributes = entry.attributes;

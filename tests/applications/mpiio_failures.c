@@ -1,6 +1,7 @@
 // Usage: mpiio_failures CASE PATH...
 // Checks MPI-IO after failed calls and changes of names. main() lists the cases.
 #include <errno.h>
+#include <glob.h>
 #include <libgen.h>
 #include <limits.h>
 #include <stdarg.h>
@@ -197,19 +198,33 @@ static void check_removed_pointer_log(void) {
   }
 }
 
-static int is_log_removal_evicted;
+// Ordinary use must not fill the directory's record of removed logs.
+static void check_unrecorded_close(void) {
+  enter_parent_directory();
+  MPI_File file = create_file(MPI_MODE_RDWR);
+  CHECK(MPI_File_write_shared(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE));
+  glob_t logs;
+  EXPECT(glob(".ldfs-shared-pointer-*", 0, NULL, &logs) == 0 && logs.gl_pathc == 1);
+  CHECK(MPI_File_close(&file));
+  char query[256];
+  snprintf(query, sizeof(query), "%s?", logs.gl_pathv[0]);
+  EXPECT(access(logs.gl_pathv[0], F_OK) != 0 && errno == ENOENT);
+  EXPECT(access(query, F_OK) != 0 && errno == ENODATA);
+  globfree(&logs);
+}
 
-// Answers the query for a removed log as a manager does after 1,024 further removals.
+static int is_log_removal_lost;
+
+// Answers the query for a removed log as a manager does that has lost the record.
 int faccessat(int directory, const char* name, int mode, int flags) {
-  if (!is_log_removal_evicted)
+  if (!is_log_removal_lost)
     return (int)syscall(flags ? SYS_faccessat2 : SYS_faccessat, directory, name, mode, flags);
   errno = ENODATA;
   return -1;
 }
 
-// The manager keeps only the latest 1,024 removals, so rank 1 starts a second log (N110). The file
-// contains "0123".
-static void check_evicted_log_removal(void) {
+// Rank 1 starts a second log, which the close must report. The file contains "0123".
+static void check_lost_log_removal(void) {
   enter_parent_directory();
   MPI_File file;
   CHECK(try_open(MPI_MODE_RDONLY, &file));
@@ -220,9 +235,8 @@ static void check_evicted_log_removal(void) {
   }
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 1) {
-    is_log_removal_evicted = 1;
+    is_log_removal_lost = 1;
     CHECK(MPI_File_read_shared(file, &value, 1, MPI_CHAR, MPI_STATUS_IGNORE));
-    EXPECT(value == '0');  // The correct result is '1' or an error.
   }
   EXPECT_CLASS(MPI_File_close(&file), MPI_ERR_IO);
 }
@@ -472,7 +486,8 @@ int main(int argc, char** argv) {
       {"write_after_failed_read", check_write_after_failed_read, MPI_THREAD_SINGLE},
       {"repetition_of_failed_read", check_repetition_of_failed_read, MPI_THREAD_SINGLE},
       {"pointer_after_failure", check_pointer_after_failure, MPI_THREAD_SINGLE},
-      {"evicted_log_removal", check_evicted_log_removal, MPI_THREAD_SINGLE},
+      {"lost_log_removal", check_lost_log_removal, MPI_THREAD_SINGLE},
+      {"unrecorded_close", check_unrecorded_close, MPI_THREAD_SINGLE},
       {"removed_pointer_log", check_removed_pointer_log, MPI_THREAD_SINGLE},
       {"lease_expiry", check_shared_pointer_after_lease_expiry, MPI_THREAD_SINGLE},
       {"read_only_open", check_read_only_open, MPI_THREAD_SINGLE},

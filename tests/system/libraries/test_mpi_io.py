@@ -202,9 +202,13 @@ def test_shared_reads_after_the_removal_of_their_log(mounts):
     check_semantics("mpich", "shared_reads_after_removal", mounts, "mpiio_failures")
 
 
-def test_known_failure_only_close_reports_a_second_log(mounts):
+def test_close_leaves_no_record_of_its_log(mounts):
+    check_semantics("mpich", "unrecorded_close", mounts, "mpiio_failures")
+
+
+def test_close_reports_a_second_log_if_the_record_is_lost(mounts):
     (mounts[0] / "file").write_text("0123")
-    check_semantics("mpich", "evicted_log_removal", mounts, "mpiio_failures")
+    check_semantics("mpich", "lost_log_removal", mounts, "mpiio_failures")
 
 
 @pytest.mark.xfail(reason="N110: the record of removed logs ends with the directory", strict=True)

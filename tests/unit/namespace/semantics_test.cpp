@@ -136,23 +136,26 @@ TEST_F(NamespaceTest, RemovalLeavesOnlyDeletionRecordsAndUnlinkedFiles) {
   EXPECT_FALSE(parse_deletion_record_key("namespace/deleted/1x").ok());
 }
 
-TEST_F(NamespaceTest, DirectoryRemembersItsLatestRemovedPointerLogs) {
+TEST_F(NamespaceTest, NoRemovedPointerLogIsReportedAsUnremoved) {
   ASSERT_EQ(make_directory("/a"), 0);
-  for (size_t number = 0; number <= kMaxRemovedLogCount; ++number) {
+  // The even numbers from 2, out of order as with different clocks.
+  constexpr size_t kLogCount = kMaxRemovedLogCount + 7;
+  for (size_t index = 0; index < kLogCount; ++index) {
     for (const char* directory : {"", "/a/"}) {
-      const std::string path = fmt::format("{}{}{}", directory, kPointerLogPrefix, number);
+      const size_t number = 2 + 2 * (index * 100 % kLogCount);
+      const std::string path = fmt::format("{}{}{}-5", directory, kPointerLogPrefix, number);
       ASSERT_EQ(create_file(path), 0);
       ASSERT_EQ(unlink_file(path), 0);
     }
   }
   const auto query_log = [&](size_t number) {
-    const std::string name = fmt::format("{}{}{}", kPointerLogPrefix, number, kLogQuerySuffix);
-    return look_up(name);
+    return look_up(fmt::format("{}{}-5{}", kPointerLogPrefix, number, kLogQuerySuffix));
   };
-  EXPECT_EQ(query_log(0), kUnremovedLogError);
-  EXPECT_EQ(query_log(1), ENOENT);
-  EXPECT_EQ(query_log(kMaxRemovedLogCount), ENOENT);
-  EXPECT_EQ(query_log(kMaxRemovedLogCount + 1), kUnremovedLogError);
+  for (size_t number = 2; number <= 2 * kLogCount; number += 2) {
+    EXPECT_EQ(query_log(number), ENOENT) << number;
+    const bool is_evicted = number <= 2 * (kLogCount - kMaxRemovedLogCount);
+    EXPECT_EQ(query_log(number + 1), is_evicted ? ENOENT : kUnremovedLogError) << number;
+  }
   EXPECT_EQ(count_keys(kRemovedLogsKeyPrefix), 2U);
   EXPECT_EQ(remove_directory("/a"), 0);
   EXPECT_EQ(count_keys(kRemovedLogsKeyPrefix), 1U);
