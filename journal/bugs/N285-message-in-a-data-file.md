@@ -11,3 +11,10 @@ Found by an independent check of the library guards. The HDF5 guard caused it, s
 - **Test.** `test_fatal_message_overwrites_no_data_file` in tests/system/test_library_failures.py, and `test_error_message_overwrites_no_data_file` in tests/system/test_mpi_io.py.
 
 An independent check confirmed the cost: after `freopen` of standard error with mode `a+`, `w+` or `ae`, a guard ends the program without a message, unlike in 0.3.0. The fix stays, because the old bug destroyed data.
+
+## 0.5.0
+
+The rule now admits only what is known to be a log: a terminal, pipe or socket; the write-only file with which the program was started; or a write-only file with `O_APPEND` and without `FD_CLOEXEC` that replaces an open standard error.
+The message is written with `RWF_APPEND`, so it overwrites no byte even then. Every other message goes to syslog, where the mount logs too, instead of being dropped.
+
+**Not chosen: only descriptors with `O_APPEND`.** `./model 2>log` would then end with status 1 and an empty log. A write-only file that the parent passes as descriptor 2 is standard error by definition: the loader and libc write to it too.

@@ -8,12 +8,11 @@
 #include <bit>
 #include <chrono>
 #include <climits>
-#include <cstdio>
 #include <future>
 
 #include "common/pointer_log_name.h"
 #include "mpiio/background_thread.h"
-#include "preload/guards/fatal_error.h"
+#include "preload/messages.h"
 #include "preload/mount_lookup.h"
 #include "preload/mpi_backend.h"
 
@@ -88,12 +87,10 @@ void wait_for_other_ranks(MPI_Comm communicator, int rank, const char* path) {
   std::promise<void> arrival;
   std::thread watchdog = start_background_thread([&, future = arrival.get_future()] {
     if (future.wait_for(delay) == std::future_status::ready || has_warned.test_and_set()) return;
-    if (!preload::may_standard_error_be_data_file()) {
-      std::fprintf(stderr,
-                   "ldfs: MPI_File_open of %s has waited %d s on rank %d for the other ranks. It "
-                   "cannot return unless every rank was started under `ldfs run`.\n",
-                   path, static_cast<int>(delay.count()), rank);
-    }
+    preload::print_message(
+        "MPI_File_open of %s has waited %d s on rank %d for the other ranks. It "
+        "cannot return unless every rank was started under `ldfs run`.",
+        path, static_cast<int>(delay.count()), rank);
   });
   const int result = PMPI_Barrier(communicator);
   arrival.set_value();

@@ -2,11 +2,10 @@
 
 #include <array>
 #include <cerrno>
-#include <cstdio>
 #include <cstring>
 
 #include "mpiio/error_handlers.h"
-#include "preload/guards/fatal_error.h"
+#include "preload/messages.h"
 
 #ifdef MPICH
 // MPICH exports this for ROMIO. Its MPI_Add_error_code loses the text of a predefined class.
@@ -83,9 +82,7 @@ int report_result(MPI_File handle, const std::string& path, int error_class) {
   int error_code = error_class;
   if (std::string message = take_message(); !message.empty()) {
     message = path + ": " + message;
-    if (!preload::may_standard_error_be_data_file()) {
-      std::fprintf(stderr, "ldfs: MPI-IO on %s\n", message.c_str());
-    }
+    preload::print_message("MPI-IO on %s", message.c_str());
     error_code = make_error_code(error_class, message);
   }
   return handle == MPI_FILE_NULL ? error_code : call_error_handler(handle, error_code);

@@ -4,12 +4,11 @@
 #include <strings.h>
 #include <unistd.h>
 
-#include <cstdio>
 #include <cstdlib>
 
 #include "mpiio/collective.h"
 #include "mpiio/hdf5_reads.h"
-#include "preload/guards/fatal_error.h"
+#include "preload/messages.h"
 
 namespace ldfs::mpiio {
 namespace {
@@ -94,14 +93,12 @@ void File::record_result(const DataCall& call, const Access& access, const auto&
 void File::check_io_result(const SavedError& error) const {
   if (error.error_class == MPI_SUCCESS) return;
   if (const bool is_hdf5 = is_called_by_hdf5(); is_hdf5 || is_called_by_pnetcdf()) {
-    if (!preload::may_standard_error_be_data_file()) {
-      std::fprintf(stderr,
-                   "ldfs: MPI-IO on %s: %s; aborting the job, because %s could corrupt the file or "
-                   "deadlock\n",
-                   file_.path.c_str(),
-                   error.message.empty() ? "a read or write failed" : error.message.c_str(),
-                   is_hdf5 ? "HDF5" : "PnetCDF");
-    }
+    preload::print_message(
+        "MPI-IO on %s: %s; aborting the job, because %s could corrupt the file or "
+        "deadlock",
+        file_.path.c_str(),
+        error.message.empty() ? "a read or write failed" : error.message.c_str(),
+        is_hdf5 ? "HDF5" : "PnetCDF");
     // MPICH calls exit(), and HDF5's exit handler would flush the file.
     std::atexit([] { _exit(EXIT_FAILURE); });
     PMPI_Abort(communicator_->get(), EXIT_FAILURE);

@@ -3,12 +3,8 @@
 #include <sys/mman.h>
 
 #include <bit>
-#include <cerrno>
-#include <cstring>
 
-#include "common/file_descriptor.h"
-#include "common/thread_cancellation.h"
-#include "preload/mount_lookup.h"
+#include "preload/shared_region.h"
 
 namespace ldfs::preload {
 namespace {
@@ -32,31 +28,6 @@ AttachmentTable* get_table() {
   return process_table;
 }
 
-FileDescriptor receive_region(const Endpoint& endpoint, RegionToken& token) {
-  const FileDescriptor connection(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
-  const auto* address = reinterpret_cast<const sockaddr*>(&endpoint.address);
-  if (TEMP_FAILURE_RETRY(connect(connection.get(), address, sizeof(sockaddr_un))) != 0) return {};
-  AttachMessage message(token);
-  const ssize_t size =
-      TEMP_FAILURE_RETRY(recvmsg(connection.get(), message.get_header(), MSG_CMSG_CLOEXEC));
-  const cmsghdr* control = CMSG_FIRSTHDR(message.get_header());
-  if (size != sizeof(token) || !control) return {};
-  int descriptor = -1;
-  std::memcpy(&descriptor, CMSG_DATA(control), sizeof(descriptor));
-  return FileDescriptor(descriptor);
-}
-
-char* attach_to_mount(const Endpoint& endpoint, RegionToken& token) {
-  const ThreadCancellationGuard guard;
-  if (endpoint.protocol_id != kProtocolId) return nullptr;
-  const FileDescriptor memory = receive_region(endpoint, token);
-  void* region = mmap(nullptr, kRegionSize, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
-  if (region == MAP_FAILED) return nullptr;
-  madvise(region, kRegionSize, MADV_DONTFORK);
-  madvise(region, kRegionSize, MADV_DONTDUMP);
-  return static_cast<char*>(region);
-}
-
 }  // namespace
 
 Attachment* Attachment::find_or_create(int descriptor, uint32_t device) {
@@ -65,12 +36,9 @@ Attachment* Attachment::find_or_create(int descriptor, uint32_t device) {
   for (Attachment& entry : *table) {
     uint32_t unused = 0;
     if (entry.device_ == unused && entry.device_.compare_exchange_strong(unused, device)) {
-      Endpoint endpoint;
-      if (ioctl(descriptor, kGetEndpoint, &endpoint) == 0) {
-        entry.region_ = attach_to_mount(endpoint, entry.token_);
-      } else {
-        entry.is_other_file_system_ = errno == ENOTTY || !is_mount_descriptor(descriptor);
-      }
+      const std::optional<char*> region = attach_to_mount(descriptor, entry.token_);
+      entry.is_other_file_system_ = !region;
+      entry.region_ = region.value_or(nullptr);
     }
     if (entry.device_ == device) return entry.is_other_file_system_ ? nullptr : &entry;
   }

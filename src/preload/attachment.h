@@ -18,7 +18,7 @@ class Attachment {
 
   const RegionToken& get_token() const { return token_; }
   char* get_slot(uint32_t index) const { return region_ + index * kSlotStride; }
-  // Also returns nothing without a region, as in another network or pid namespace.
+  // Also returns nothing without a region.
   std::optional<uint32_t> acquire_slot();
   void release_slot(uint32_t index);
   // For a device number that now belongs to another mount. The region stays mapped, because other

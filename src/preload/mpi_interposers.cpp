@@ -4,13 +4,16 @@
 #include <dlfcn.h>
 #include <pthread.h>
 
+#include <array>
 #include <atomic>
+#include <cstdio>
+#include <cstdlib>
 #include <cstring>
 #include <string_view>
 #include <tuple>
 
-#include "preload/guards/fatal_error.h"
 #include "preload/guards/loaded_objects.h"
+#include "preload/messages.h"
 #include "preload/mount_lookup.h"
 #include "preload/mpi_backend.h"
 

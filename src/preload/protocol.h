@@ -1,10 +1,17 @@
 // The interface between libldfs_preload.so and the mount process.
 //
-// A process attaches once to each mount: it gets the name of a socket with kGetEndpoint, connects,
-// and receives a token and the descriptor of a shared memory region. Each transfer is then one
-// kTransfer ioctl on the application's own descriptor, with the data in the region. So the kernel
-// resolves the descriptor and enforces its access mode, and neither side tracks descriptors. A call
-// that exceeds its slot is a series of kAdvanceWindow ioctls.
+// A process attaches once to each mount: it agrees on a version with kNegotiate, and shares a
+// memory region with kAttach. If the mount may not open the process's descriptors, the process
+// receives a region from the socket of kGetEndpoint instead, which only the mount's network
+// namespace reaches.
+//
+// Each transfer is then one kTransfer ioctl on the application's own descriptor, with the data in
+// the region. So the kernel resolves the descriptor and enforces its access mode, and neither side
+// tracks descriptors. A call that exceeds its slot is a series of kAdvanceWindow ioctls.
+//
+// The argument of an ioctl can gain fields at its end, for which 0 means the former behaviour. The
+// mount ignores the size in a command: it takes missing fields for 0, and answers unknown ones with
+// 0. A field or command that the other side must not ignore needs a new version.
 #pragma once
 
 #include <pthread.h>
@@ -12,6 +19,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <algorithm>
 #include <array>
 #include <bitset>
 #include <cstddef>
@@ -19,7 +27,30 @@
 
 namespace ldfs::preload {
 
-// Changes with the protocol. Its bytes spell "ldfspre4".
+struct VersionRange {
+  uint32_t min_version = 0;
+  uint32_t max_version = 0;
+};
+
+// Release 0.4.0 has version 4. Version 5 adds kNegotiate, kAttach, kAnnounceWrite and kFinishWrite.
+inline constexpr VersionRange kSupportedVersions{4, 5};
+
+// Returns the highest version in both ranges, or 0.
+constexpr uint32_t select_version(VersionRange first, VersionRange second) {
+  const uint32_t version = std::min(first.max_version, second.max_version);
+  return version >= std::max(first.min_version, second.min_version) ? version : 0;
+}
+
+// The library's as input, and the mount's as output.
+struct Greeting {
+  VersionRange versions;
+  std::array<char, 32> release{};  // Such as "0.5.0", with a final zero byte.
+};
+
+// Returns the result of select_version().
+inline constexpr unsigned kNegotiate = _IOWR(0xd7, 0x72, Greeting);
+
+// Identifies the layout of the socket's regions. Its bytes spell "ldfspre4".
 inline constexpr uint64_t kProtocolId = 0x346572707366646c;
 
 // A region has one slot for each concurrent call. Only the pages that are used take memory.
@@ -33,6 +64,15 @@ inline constexpr size_t kRegionSize = kSlotStride * kSlotCount;
 
 // Random and secret, since it gives access to a region.
 using RegionToken = std::array<uint64_t, 2>;
+
+// `descriptor` is a memfd of kRegionSize bytes with F_SEAL_SHRINK, which starts with `token`.
+struct RegionOffer {
+  RegionToken token{};
+  int64_t descriptor = -1;
+};
+
+// The mount opens the caller's descriptor through /proc, which no namespace of the caller hides.
+inline constexpr unsigned kAttach = _IOW(0xd7, 0x73, RegionOffer);
 
 struct Endpoint {
   uint64_t protocol_id = 0;
@@ -96,7 +136,7 @@ struct WindowControl {
   // The fields below also apply to kTransfer. This one has bit N - 1 if the library has blocked
   // signal N for this call, so that the kernel does not report it to the mount.
   uint64_t deferred_signals;
-  // The mount sets it to the end of each kTransfer that writes one range.
+  // The mount raises it to the end of each write. A failure of a window resets it to 0.
   uint64_t written_end_offset;
   // Changes with each call. All parts of a write count from the start of its first part.
   uint64_t call_number;
@@ -174,7 +214,7 @@ struct WriteResult {
 
 inline constexpr unsigned kFinishWrite = _IOR(0xd7, 0x71, WriteResult);
 
-// The message with which the mount process answers a connection.
+// The message with which the mount process answers a connection to its socket.
 class AttachMessage {
  public:
   explicit AttachMessage(RegionToken& token) : vector_{token.data(), sizeof(token)} {}

@@ -8,11 +8,11 @@
 #include <cstring>
 
 #include "preload/descriptor_lock.h"
-#include "preload/guards/fatal_error.h"
 #include "preload/guards/fortran_guard.h"
 #include "preload/guards/hdf5_guard.h"
 #include "preload/guards/loaded_objects.h"
 #include "preload/guards/netcdf_guard.h"
+#include "preload/messages.h"
 #include "preload/mount_lookup.h"
 #include "preload/next_function.h"
 #include "preload/path_errors.h"

@@ -1,8 +1,13 @@
 #include "fuse/agent/preload_operations.h"
 
+#include <array>
+#include <bit>
 #include <cstring>
+#include <string>
+#include <utility>
 
 #include "client/deferred_copy.h"
+#include "common/log.h"
 #include "fuse/operations/split_writes.h"
 
 namespace ldfs {
@@ -10,10 +15,39 @@ namespace {
 
 static_assert(preload::kSlotSize >= kMaxStripeSize);
 
-void reply_struct(FuseRequest& request, const auto& output) {
-  request.reply_ioctl(0,
-                      Buffer::copy_from({reinterpret_cast<const char*>(&output), sizeof(output)}));
-}
+// Identifies a command whatever the size of its argument.
+constexpr unsigned remove_size(unsigned command) { return command & ~unsigned{IOCSIZE_MASK}; }
+
+// The argument of an ioctl, whose struct can have more or fewer fields than this release's.
+class IoctlArgument {
+ public:
+  IoctlArgument(FuseRequest& request, unsigned command, std::string input)
+      : request_(request), output_size_(_IOC_SIZE(command)), input_(std::move(input)) {}
+
+  template <typename Struct>
+  Struct read_input() const {
+    std::array<char, sizeof(Struct)> bytes{};
+    input_.copy(bytes.data(), bytes.size());
+    return std::bit_cast<Struct>(bytes);
+  }
+
+  Status send_reply(const auto& output, size_t result = 0) const {
+    std::string bytes(reinterpret_cast<const char*>(&output), sizeof(output));
+    bytes.resize(output_size_);
+    request_.reply_ioctl(result, Buffer::copy_from(bytes));
+    return OkStatus();
+  }
+
+  template <typename Struct>
+  Status send_result(const StatusOr<Struct>& output) const {
+    return output.ok() ? send_reply(*output) : output.status();
+  }
+
+ private:
+  FuseRequest& request_;
+  size_t output_size_;
+  std::string input_;
+};
 
 StatusOr<std::shared_ptr<PreloadRegion>> find_region(FileSystem& file_system, const OpenFile& file,
                                                      const auto& message) {
@@ -29,8 +63,10 @@ StatusOr<std::shared_ptr<PreloadRegion>> find_region(FileSystem& file_system, co
   return region;
 }
 
-Task<Status> serve_window_step(FileSystem& file_system, FuseRequest& request,
-                               std::shared_ptr<OpenFile> file, preload::WindowStep step) {
+Task<StatusOr<preload::WindowMessage>> serve_window_step(FileSystem& file_system,
+                                                         FuseRequest& request,
+                                                         std::shared_ptr<OpenFile> file,
+                                                         preload::WindowStep step) {
   const auto region = find_region(file_system, *file, step);
   LDFS_CO_RETURN_IF_ERROR(region.status());
   request.watch_blocked_signals((*region)->get_control(step.slot_index).deferred_signals);
@@ -38,8 +74,7 @@ Task<Status> serve_window_step(FileSystem& file_system, FuseRequest& request,
   const StatusOr<preload::WindowProgress> progress =
       co_await window.advance(request, file_system.get_kernel_cache(), std::move(file), step);
   LDFS_CO_RETURN_IF_ERROR(progress.status());
-  reply_struct(request, preload::WindowMessage{.progress = *progress});
-  co_return OkStatus();
+  co_return preload::WindowMessage{.progress = *progress};
 }
 
 // Returns null unless `transfer` is one of several parts of a write.
@@ -137,7 +172,8 @@ Task<Status> serve_transfer(FileSystem& file_system, FuseRequest& request, Prelo
              : serve_range_write(file_system, request, region, file, transfer);
 }
 
-Status reply_open_grant(FileSystem& file_system, FuseRequest& request, const OpenFile& file) {
+StatusOr<preload::OpenGrant> issue_open_grant(FileSystem& file_system, FuseRequest& request,
+                                              const OpenFile& file) {
   const std::optional<User> user = file_system.make_context(request).user;
   if (user && user->uid != file.get_capability().opener_uid) {
     return make_error(EPERM, "uid {} did not open this descriptor", user->uid);
@@ -151,68 +187,77 @@ Status reply_open_grant(FileSystem& file_system, FuseRequest& request, const Ope
   preload::OpenGrant grant{.stripe_size = opened.capability.layout.stripe_size};
   LDFS_CHECK(OpenGrants::is_grant(name) && name.size() < grant.name.size());
   std::ranges::copy(name, grant.name.begin());
-  reply_struct(request, grant);
-  return OkStatus();
+  return grant;
+}
+
+Status negotiate_version(const IoctlArgument& argument) {
+  const auto library = argument.read_input<preload::Greeting>();
+  const preload::Greeting mount{preload::kSupportedVersions, {LDFS_VERSION}};
+  const uint32_t version = preload::select_version(library.versions, mount.versions);
+  if (version == 0) {
+    log_warning(
+        "a process gets no shared memory, because its preload library of ldfs {:?} has the "
+        "protocol "
+        "versions {} to {}, and this mount {} to {}: install the client of ldfs {} for that "
+        "process",
+        std::string_view(library.release.data(),
+                         strnlen(library.release.data(), library.release.size())),
+        library.versions.min_version, library.versions.max_version, mount.versions.min_version,
+        mount.versions.max_version, LDFS_VERSION);
+  }
+  return argument.send_reply(mount, version);
 }
 
 }  // namespace
 
 Task<Status> serve_ioctl(FileSystem& file_system, FuseRequest& request, uint64_t handle,
                          unsigned command, std::string input) {
-  file_system.get_file(handle)->add_process_locks(request.get_thread_id());
-  if (command == preload::kTransfer && input.size() == sizeof(preload::Transfer)) {
-    preload::Transfer transfer;
-    std::memcpy(&transfer, input.data(), sizeof(transfer));
-    const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
-    const auto region = find_region(file_system, *file, transfer);
-    LDFS_CO_RETURN_IF_ERROR(region.status());
-    co_return co_await serve_transfer(file_system, request, **region, *file, transfer);
+  const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+  const pid_t thread_id = request.get_thread_id();
+  PreloadRegions& regions = file_system.get_preload_regions();
+  const IoctlArgument argument(request, command, std::move(input));
+  file->add_process_locks(thread_id);
+  switch (remove_size(command)) {
+    case remove_size(preload::kTransfer): {
+      const auto transfer = argument.read_input<preload::Transfer>();
+      const auto region = find_region(file_system, *file, transfer);
+      LDFS_CO_RETURN_IF_ERROR(region.status());
+      co_return co_await serve_transfer(file_system, request, **region, *file, transfer);
+    }
+    case remove_size(preload::kAdvanceWindow):
+      co_return argument.send_result(co_await serve_window_step(
+          file_system, request, file, argument.read_input<preload::WindowMessage>().step));
+    case remove_size(preload::kAnnounceWrite): {
+      const bool is_recorded = co_await record_write_announcement(
+          file_system, thread_id, *file, argument.read_input<preload::WriteAnnouncement>());
+      request.reply_ioctl(is_recorded ? 1 : 0);
+      co_return OkStatus();
+    }
+    case remove_size(preload::kFinishWrite):
+      co_return argument.send_result(co_await finish_announced_write(request, *file));
+    case remove_size(preload::kGetOpenGrant):
+      co_return argument.send_result(issue_open_grant(file_system, request, *file));
+    case remove_size(preload::kTakeWriteRefusal):
+      request.reply_ioctl(file->take_write_refusal(thread_id) ? 1 : 0);
+      co_return OkStatus();
+    case remove_size(preload::kAnnounceDuplicateClose):
+      file->announce_duplicate_close(thread_id);
+      request.reply_ioctl(0);
+      co_return OkStatus();
+    case remove_size(preload::kGetReadFailure):
+      co_return argument.send_reply(file->get_read_failure(thread_id));
+    case remove_size(preload::kNegotiate):
+      co_return negotiate_version(argument);
+    case remove_size(preload::kAttach):
+      LDFS_CO_RETURN_IF_ERROR(
+          regions.attach_offered_region(thread_id, argument.read_input<preload::RegionOffer>()));
+      request.reply_ioctl(0);
+      co_return OkStatus();
+    case remove_size(preload::kGetEndpoint):
+      co_return argument.send_result(regions.open_endpoint());
+    default:
+      co_return make_error(ENOTTY, "unknown ioctl {:#x}", command);
   }
-  if (command == preload::kAdvanceWindow && input.size() == sizeof(preload::WindowMessage)) {
-    preload::WindowMessage message;
-    std::memcpy(&message, input.data(), sizeof(message));
-    co_return co_await serve_window_step(file_system, request, file_system.get_file(handle),
-                                         message.step);
-  }
-  if (command == preload::kAnnounceWrite && input.size() == sizeof(preload::WriteAnnouncement)) {
-    preload::WriteAnnouncement announcement;
-    std::memcpy(&announcement, input.data(), sizeof(announcement));
-    const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
-    const bool is_recorded = co_await record_write_announcement(
-        file_system, request.get_thread_id(), *file, announcement);
-    request.reply_ioctl(is_recorded ? 1 : 0);
-    co_return OkStatus();
-  }
-  if (command == preload::kFinishWrite) {
-    const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
-    const StatusOr<preload::WriteResult> result = co_await finish_announced_write(request, *file);
-    LDFS_CO_RETURN_IF_ERROR(result.status());
-    reply_struct(request, *result);
-    co_return OkStatus();
-  }
-  if (command == preload::kGetOpenGrant) {
-    co_return reply_open_grant(file_system, request, *file_system.get_file(handle));
-  }
-  if (command == preload::kTakeWriteRefusal) {
-    request.reply_ioctl(
-        file_system.get_file(handle)->take_write_refusal(request.get_thread_id()) ? 1 : 0);
-    co_return OkStatus();
-  }
-  if (command == preload::kAnnounceDuplicateClose) {
-    file_system.get_file(handle)->announce_duplicate_close(request.get_thread_id());
-    request.reply_ioctl(0);
-    co_return OkStatus();
-  }
-  if (command == preload::kGetReadFailure) {
-    reply_struct(request, file_system.get_file(handle)->get_read_failure(request.get_thread_id()));
-    co_return OkStatus();
-  }
-  if (command != preload::kGetEndpoint)
-    co_return make_error(ENOTTY, "unknown ioctl {:#x}", command);
-  const StatusOr<preload::Endpoint> endpoint = file_system.get_preload_regions().open_endpoint();
-  LDFS_CO_RETURN_IF_ERROR(endpoint.status());
-  reply_struct(request, *endpoint);
-  co_return OkStatus();
 }
 
 }  // namespace ldfs

@@ -3,11 +3,16 @@
 #include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <csignal>
 #include <cstring>
+#include <optional>
+#include <utility>
 
 #include "common/log.h"
+#include "fuse/compatibility/caller.h"
 
 namespace ldfs {
 namespace {
@@ -16,11 +21,40 @@ constexpr size_t kMaxAttachedProcesses = 4096;
 // Linux 4.18 has no pidfd to wait on.
 constexpr Duration kExitCheckInterval = 1s;
 
-// The seals keep the other process from causing SIGBUS in this one.
+FileDescriptor create_memory() {
+  return FileDescriptor(memfd_create("ldfs-preload", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+}
+
+// Sends no request to a file system.
+std::optional<dev_t> read_device(const FileDescriptor& file) {
+  struct statx status;
+  if (statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) != 0)
+    return std::nullopt;
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+// The caller chooses the descriptor, so this opens it only once it is known to be a memfd. Opening
+// another file could block, or use privileges that the caller lacks.
+StatusOr<FileDescriptor> open_offered_memory(pid_t thread_id, int64_t descriptor) {
+  const std::string path = fmt::format("/proc/{}/fd/{}", thread_id, descriptor);
+  const FileDescriptor file(open(path.c_str(), O_PATH | O_CLOEXEC));
+  if (!file.is_open()) return make_system_error(fmt::format("cannot open {}", path));
+  const std::optional<dev_t> device = read_device(file);
+  if (!device || device != read_device(create_memory()))
+    return make_error(EINVAL, "{} is no memfd", path);
+  FileDescriptor memory(open(fmt::format("/proc/thread-self/fd/{}", file.get()).c_str(),
+                             O_RDWR | O_CLOEXEC | O_NONBLOCK));
+  if (!memory.is_open()) return make_system_error(fmt::format("cannot reopen {}", path));
+  return memory;
+}
+
 StatusOr<std::shared_ptr<PreloadRegion>> map_region(Clock& clock, const FileDescriptor& memory) {
-  if (!memory.is_open() || ftruncate(memory.get(), preload::kRegionSize) != 0 ||
-      fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
-    return make_system_error("cannot create shared memory");
+  // The seal keeps the other process from causing SIGBUS in this one.
+  const int seals = fcntl(memory.get(), F_GET_SEALS);
+  if (seals < 0 || (seals & F_SEAL_SHRINK) == 0 ||
+      std::cmp_less(lseek(memory.get(), 0, SEEK_END), preload::kRegionSize)) {
+    return make_error(EINVAL, "the region lacks F_SEAL_SHRINK, or has less than {} bytes",
+                      preload::kRegionSize);
   }
   void* region =
       mmap(nullptr, preload::kRegionSize, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
@@ -79,32 +113,54 @@ std::shared_ptr<PreloadRegion> PreloadRegions::find_region(
 void PreloadRegions::accept_connection() {
   const FileDescriptor connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
   if (!connection.is_open() && errno == EAGAIN) return;
-  const Status status =
-      connection.is_open() ? attach_process(connection.get()) : make_system_error("accept");
-  if (!status.ok()) log_warning("a process runs without preloading: {}", get_message(status));
+  const Status status = connection.is_open() ? attach_connected_process(connection.get())
+                                             : make_system_error("accept");
+  if (!status.ok()) log_warning("a process gets no shared memory: {}", get_message(status));
   if (connection.is_open()) return;
   // This releases the waiting processes, and the next one reopens the endpoint.
   listener_watch_.reset();
   listener_ = {};
 }
 
-Status PreloadRegions::attach_process(int connection) {
+Status PreloadRegions::attach_offered_region(pid_t thread_id, const preload::RegionOffer& offer) {
+  const StatusOr<FileDescriptor> memory = open_offered_memory(thread_id, offer.descriptor);
+  LDFS_RETURN_IF_ERROR(memory.status());
+  const auto region = map_region(loop_.get_runtime().clock, *memory);
+  LDFS_RETURN_IF_ERROR(region.status());
+  // This shows that the memory is the caller's, even if /proc belongs to another pid namespace.
+  if (std::memcmp((*region)->get_slot(0), offer.token.data(), sizeof(offer.token)) != 0 ||
+      regions_.contains(offer.token)) {
+    return make_error(EINVAL, "the region does not start with an unused token");
+  }
+  return add_region(static_cast<pid_t>(read_process_id(thread_id)), offer.token, *region);
+}
+
+Status PreloadRegions::attach_connected_process(int connection) {
   ucred peer{};
   socklen_t size = sizeof(peer);
   getsockopt(connection, SOL_SOCKET, SO_PEERCRED, &peer, &size);
-  if (peer.pid == 0) return make_error(ESRCH, "it is in another pid namespace");
-  detach_process(peer.pid);
-  if (processes_.size() >= kMaxAttachedProcesses) {
-    return make_error(EMFILE, "{} processes are attached already", processes_.size());
+  const FileDescriptor memory = create_memory();
+  if (!memory.is_open() || ftruncate(memory.get(), preload::kRegionSize) != 0 ||
+      fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
+    return make_system_error("cannot create shared memory");
   }
-  const FileDescriptor memory(memfd_create("ldfs-preload", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   const auto region = map_region(loop_.get_runtime().clock, memory);
   LDFS_RETURN_IF_ERROR(region.status());
   Random& random = loop_.get_runtime().random;
   const preload::RegionToken token{random.generate_uint64(), random.generate_uint64()};
-  LDFS_RETURN_IF_ERROR(send_region(connection, token, memory.get()));
-  regions_.emplace(token, *region);
-  processes_.emplace(peer.pid, token);
+  LDFS_RETURN_IF_ERROR(add_region(peer.pid, token, *region));
+  return send_region(connection, token, memory.get());
+}
+
+Status PreloadRegions::add_region(pid_t pid, const preload::RegionToken& token,
+                                  const std::shared_ptr<PreloadRegion>& region) {
+  if (pid == 0) return make_error(ESRCH, "it is outside the mount's pid namespace");
+  detach_process(pid);
+  if (processes_.size() >= kMaxAttachedProcesses) {
+    return make_error(EUSERS, "{} processes are attached already", processes_.size());
+  }
+  regions_.emplace(token, region);
+  processes_.emplace(pid, token);
   if (!exit_check_timer_.is_pending()) schedule_exit_check();
   return OkStatus();
 }

@@ -37,6 +37,8 @@ class PreloadRegions {
   explicit PreloadRegions(EventLoop& loop)
       : loop_(loop), exit_check_timer_(loop.get_runtime().clock) {}
 
+  // Maps the memory that `thread_id` offers; see preload::kAttach.
+  Status attach_offered_region(pid_t thread_id, const preload::RegionOffer& offer);
   // Starts listening on first use.
   StatusOr<preload::Endpoint> open_endpoint();
   // Returns null for an unknown token. The region stays mapped while the pointer exists.
@@ -46,7 +48,10 @@ class PreloadRegions {
 
  private:
   void accept_connection();
-  Status attach_process(int connection);
+  Status attach_connected_process(int connection);
+  // Replaces the region of process `pid`.
+  Status add_region(pid_t pid, const preload::RegionToken& token,
+                    const std::shared_ptr<PreloadRegion>& region);
   void detach_process(pid_t pid);
   void schedule_exit_check();
 

@@ -49,6 +49,7 @@ Task<StatusOr<preload::WindowProgress>> PreloadWindow::advance(const FuseRequest
     if (is_call_running) return;
     transfers_.cancel_all();
     state_ = {};
+    get_control().written_end_offset = 0;
   };
   state_.first_error.Update(start_transfers(file, step));
   while (!should_reply()) co_await finished_condition_.wait();
@@ -58,6 +59,7 @@ Task<StatusOr<preload::WindowProgress>> PreloadWindow::advance(const FuseRequest
                                          .stripe_size = layout.stripe_size,
                                          .error_number = get_errno(state_.first_error)};
   if (const uint64_t end_offset = std::exchange(state_.written_end_offset, 0); end_offset > 0) {
+    get_control().written_end_offset = std::max(get_control().written_end_offset, end_offset);
     co_await cache.raise_size(layout.inode, end_offset);
   }
   is_call_running = progress.error_number == 0;

@@ -1,13 +1,14 @@
 #include "preload/guards/fortran_guard.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <cerrno>
 #include <cstring>
 
-#include "preload/guards/fatal_error.h"
 #include "preload/guards/loaded_objects.h"
+#include "preload/messages.h"
 #include "preload/mount_lookup.h"
 #include "preload/path_errors.h"
 

@@ -7,8 +7,8 @@
 #include <cstring>
 #include <thread>
 
-#include "preload/guards/fatal_error.h"
 #include "preload/guards/loaded_objects.h"
+#include "preload/messages.h"
 #include "preload/mount_lookup.h"
 #include "preload/path_errors.h"
 

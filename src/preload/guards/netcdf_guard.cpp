@@ -3,8 +3,8 @@
 #include <cerrno>
 #include <cstring>
 
-#include "preload/guards/fatal_error.h"
 #include "preload/guards/loaded_objects.h"
+#include "preload/messages.h"
 #include "preload/mount_lookup.h"
 
 namespace ldfs::preload {

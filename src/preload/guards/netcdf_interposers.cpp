@@ -7,12 +7,13 @@
 
 #include <cerrno>
 #include <cstdio>
+#include <cstdlib>
 #include <new>
 #include <utility>
 
-#include "preload/guards/fatal_error.h"
 #include "preload/guards/loaded_objects.h"
 #include "preload/lookup_interposers.h"
+#include "preload/messages.h"
 #include "preload/mount_lookup.h"
 #include "preload/region_buffer.h"
 

@@ -98,7 +98,9 @@ def test_untraceable_sendfile_during_stat_stops_at_the_end_of_the_file(cluster, 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
 def test_preload_library_refreshes_the_size_without_shared_memory(mounts):
-    check_cached_size(mounts, ["unshare", "--net", *LDFS_RUN], "remote_extension", "mmap")
+    # The size limit excludes a region of the process's own, and the namespace one of the mount's.
+    prefix = ["unshare", "--net", "prlimit", f"--fsize={100 << 20}", *LDFS_RUN]
+    check_cached_size(mounts, prefix, "remote_extension", "mmap")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability of a mount")

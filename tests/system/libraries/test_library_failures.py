@@ -7,6 +7,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import sysconfig
 import tempfile
@@ -631,25 +632,21 @@ def test_denied_local_lookup_fits_a_small_stack(tmp_path):
     assert subprocess.call(command, cwd=tmp_path, timeout=DEFAULT_TIMEOUT) == 0
 
 
-AMBIGUOUS_FILE = pytest.mark.xfail(
-    reason="N285: a log and a data file are opened alike", strict=True, raises=AssertionError
-)
-
-
 @pytest.mark.parametrize(
-    ("redirection", "flags", "has_message"),
+    ("redirection", "flags", "is_log"),
     [
         ("2>&-", os.O_RDWR, False),
         ("2>&-", os.O_WRONLY, False),
+        ("2>&-", os.O_WRONLY | os.O_APPEND, False),
         ("", os.O_RDWR, False),
-        ("", os.O_WRONLY | os.O_CLOEXEC, False),
-        ("", os.O_WRONLY, True),
-        ("2<>file", os.O_RDWR, True),
-        pytest.param("", os.O_WRONLY, False, marks=AMBIGUOUS_FILE, id="ambiguous_data"),
-        pytest.param("", os.O_RDWR, True, marks=AMBIGUOUS_FILE, id="ambiguous_log"),
+        ("", os.O_WRONLY, False),
+        ("", os.O_WRONLY | os.O_APPEND | os.O_CLOEXEC, False),
+        ("", os.O_WRONLY | os.O_APPEND, True),
+        ("2<>file", os.O_RDWR, False),
+        ("2>>file", os.O_WRONLY, True),
     ],
 )
-def test_fatal_message_overwrites_no_data_file(tmp_path, redirection, flags, has_message):
+def test_fatal_message_overwrites_no_data_file(tmp_path, redirection, flags, is_log):
     source = f"""if True:
         import ctypes, os
         ctypes.CDLL(None).close(2)
@@ -657,12 +654,20 @@ def test_fatal_message_overwrites_no_data_file(tmp_path, redirection, flags, has
         print("opened", flush=True)
         ctypes.CDLL(None).nc_open(b"other", 0, None)  # This is fatal without netCDF."""
     (tmp_path / "file").write_bytes(b"values")
-    command = [*LDFS_RUN, "sh", "-c", f'exec /usr/bin/python3 -c "$0" {redirection}', source]
-    result = subprocess.run(
-        command, cwd=tmp_path, capture_output=True, timeout=DEFAULT_TIMEOUT, check=False
-    )
-    assert (result.returncode, result.stdout) == (1, b"opened\n")
-    assert (tmp_path / "file").read_bytes()[:9] == (b"ldfs: no " if has_message else b"values")
+    (tmp_path / "dev").mkdir()
+    # In a private mount namespace, /dev/log is this test's socket.
+    script = f'mount --bind dev /dev && exec /usr/bin/python3 -c "$0" {redirection}'
+    command = ["unshare", "--mount", *LDFS_RUN, "sh", "-c", script, source]
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as syslog:
+        with contextlib.chdir(tmp_path):  # The path of a socket is short.
+            syslog.bind("dev/log")
+        result = subprocess.run(
+            command, cwd=tmp_path, capture_output=True, timeout=DEFAULT_TIMEOUT, check=False
+        )
+        assert (result.returncode, result.stdout) == (1, b"opened\n")
+        message = b"ldfs: no loaded library defines nc__open\n"
+        assert (tmp_path / "file").read_bytes() == b"values" + message * is_log
+        assert is_log or syslog.recv(100) == b"<11>" + message
 
 
 def make_run_prefix(library_path):

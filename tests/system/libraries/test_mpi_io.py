@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import set_config_value
-from harness.mount import APPLICATION_DIRECTORY, build_application
+from harness.mount import APPLICATION_DIRECTORY, WITHOUT_TRACING, build_application
 from harness.mpi import LAUNCHERS, LDFS_RUN, OPENMPI5_PREFIX, make_launcher
 from harness.process import DEFAULT_TIMEOUT, wait_until
 
@@ -129,10 +129,11 @@ def test_open_after_a_lazy_unmount(mounts, mpi):
     check_semantics(mpi, "detached_mount", mounts[:1], "mpiio_failures", DETACH_COMMAND=command)
 
 
-def test_list_without_a_slot_combines_short_vectors(mounts):
+def test_list_without_a_slot_combines_short_vectors(cluster, start_mount):
+    mount = start_mount(cluster.config_path, prefix=WITHOUT_TRACING)
     command = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
     command += [*make_launcher("mpich", 1), *LDFS_RUN, build_application("mpiio_failures")]
-    command += ["short_vectors", mounts[0] / "file"]
+    command += ["short_vectors", mount.path / "file"]
     subprocess.run(command, stdin=subprocess.DEVNULL, timeout=DEFAULT_TIMEOUT, check=True)
 
 
