@@ -9,3 +9,16 @@
 - **Test:** `LeaseTest.BackupThatLacksTheLeaseOfAHolderIsRefused`, `BackupRestoresNoExpiredLock` and `FirstLockWaitsUntilServersHaveRecordedIt`. `LeaseTest.KnownFailureBackupLacksAHolderThatNoServerHasSeen` shows the remainder.
 - **On the real programs:** With a paused holder, the manager restarted from a backup without its lease. A second client got `EIO`; with 0.3.0 it got the lock (one run each).
 - **Why the rest stays:** If no server has recorded the lock, the restored managers and all servers are in the same state as if it had never been granted. So they must grant it again, unless first locks wait for the servers, which is the failed attempt above.
+
+## The remainder, closed for 0.5.0
+
+A lock never needed the copy of the namespace, only the revision in the servers' positions. `RevisionRecorder` now sends that alone to all running servers,
+and waits without a timeout for a set that intersects every quorum. The position's file is preallocated, so full file systems do not matter, and no lock
+waits for a rewrite of the copy ([N252](N252-first-lock-waits-for-the-copy.md)). The key `leases/locking_change` is no longer written.
+
+- **Rejected:** `FlushLevel::kReplicated` for the old flush. It stops first locks on full file systems, and HDF5 locks each file that it reads.
+- **Rejected:** Only the strict rule. With one of two servers down, it stops the restore of an HDF5 checkpoint. So one quorum suffices for a first lock
+  if the leader has ever seen a server of every quorum accept its ballot. That set contains a server of each quorum that an earlier run used, so older data
+  is refused before it reaches this condition. An expiry keeps the strict rule, because the reclaim of a restored lease waits for nothing.
+- **Cost:** One sync on each server for each batch of first locks. First locks wait while `replicas` domains are down and fewer run, or if the leader has restarted since one of two servers failed.
+- **Test:** `FirstLockWaitsWhileNoServerCanRecordIt`, `FirstLockWorksOnFullFileSystems` and `BackupGrantsNoLockThatOnlyTheAbsentServerHasRecorded`.

@@ -8,3 +8,14 @@
 - **Why the rest stays:** With one of two servers, each side sees exactly what it would see if the other side had been destroyed. In that case the majority must serve reads, and so must the side that ran `manager remove`. No message crosses the partition, so no rule can stop one side without stopping it after a real loss.
 - **Cost:** While a manager is absent, opens, lookups, new locks and removals wait if fewer than `replicas` domains run and at least as many do not. A manager that starts while another is absent serves 3 s later. With that few domains and all managers, a removal takes up to 0.75 s.
 - **Test:** `test_isolated_trial[current_minority]`, `[outdated_minority]` and `test_removed_manager_gives_no_stale_listing`, with a real partition. `ManagerHistoryTest.ManagersWithAnAbsentPeerServeOnlyWhileServersConfirmThem` and `RestartWithAnAbsentPeerOutlastsItsConfirmations`. `test_removed_manager_with_one_of_two_servers_gives_no_stale_listing` is an expected failure.
+
+## The remainder, closed for 0.5.0
+
+"Why the rest stays" is true, but it chose a wrong answer over a delay. A confirmation now needs a set of servers that intersects every quorum:
+`replicas` domains, or all servers that are not removed. The former alternative, a quorum, is deleted.
+
+- **Cost:** With a manager down and fewer than `replicas` domains running, the namespace waits until one returns or the lost servers are removed.
+- **Rejected:** A majority of the domains would keep three hosts with three replicas serving after the loss of one. It does not intersect the quorum that
+  accepts a new ballot, so a server that changes sides later confirms both for 3 s. It would need a timer for each server.
+- **Rejected:** Letting the side with etcd's majority keep the old rule. A wrong `manager remove` followed by a wrong `server remove` then gives two serving sides.
+- **Test:** `ManagersWithAnAbsentPeerNeedBothOfTwoServers`. The system test now expects that neither side answers.

@@ -299,12 +299,6 @@ Task<Status> LeaseAuthority::allow_locks(const UpdateLeaseRequest& request) {
   co_return OkStatus();
 }
 
-// The servers then refuse older data of the managers, which would lack the lease of a holder, or
-// restore one that has expired.
-Task<> LeaseAuthority::flush_locking_leases() const {
-  return hooks_.flush_namespace_copy(FlushLevel::kRunningServers);
-}
-
 // No request waits for the flush, because its client would send no renewal meanwhile.
 void LeaseAuthority::start_lease_flush(LeaseId id, Lease& lease) {
   lease.awaits_flush = true;
@@ -313,7 +307,8 @@ void LeaseAuthority::start_lease_flush(LeaseId id, Lease& lease) {
 }
 
 Task<> LeaseAuthority::finish_lease_flush(LeaseId id) {
-  co_await flush_locking_leases();
+  // Older data of the managers would lack the lease, and pass its locks to another.
+  co_await hooks_.record_revision(RecordLevel::kOneQuorum);
   if (Lease* lease = find_lease(id)) {
     lease->awaits_flush = false;
     lease->lock_event.notify_all();
@@ -339,10 +334,11 @@ Task<> LeaseAuthority::end_lease(LeaseId id) {
                      kBatchInterval - runtime_.clock.now().time_since_epoch() % kBatchInterval);
   auto found = leases_.find(id);
   const bool loses_locks = found != leases_.end() && may_hold_locks(id, found->second);
-  while (!(co_await store_.remove_lease(id, loses_locks)).ok()) {
+  while (!(co_await store_.remove_lease(id)).ok()) {
     co_await sleep_for(runtime_.clock, kRetryDelay);
   }
-  if (loses_locks) co_await flush_locking_leases();
+  // Older data of the managers would let the client reclaim its locks.
+  if (loses_locks) co_await hooks_.record_revision(RecordLevel::kEveryQuorum);
   found = leases_.find(id);
   if (found == leases_.end()) co_return;
   release_locks(id, found->second);

@@ -28,6 +28,8 @@ struct DeletionHooks {
   // Waits until the servers' copy of the namespace has the earlier changes. Otherwise `ldfs manager
   // recover` would lose a name that was moved from a deleted file to a new one, or a LongestLease.
   std::function<Task<>(FlushLevel)> flush_namespace_copy;
+  // Waits until servers have the revision of the earlier changes, and so refuse older data.
+  std::function<Task<>(RecordLevel)> record_revision;
   // Tells the servers about inodes whose deletion records are committed.
   std::function<Task<>(InodeSet)> announce_deletions;
 };
@@ -68,7 +70,7 @@ class LeaseAuthority {
     std::set<LockKey> changed_keys;
     std::map<LockKey, LockUpdate> undecided_updates;  // They wait for the end of the grace period.
     bool may_have_locks = false;                      // The store says so.
-    bool awaits_flush = false;  // It gets no new lock until flush_locking_lease() ends.
+    bool awaits_flush = false;  // It gets no new lock until finish_lease_flush() ends.
     bool is_ending = false;
     bool is_stored = true;  // False during an adoption.
     // Set by the first change of the marker since the renewal. Until then the client may rely on
@@ -101,7 +103,6 @@ class LeaseAuthority {
   Task<Status> allow_locks(const UpdateLeaseRequest& request);
   void start_lease_flush(LeaseId id, Lease& lease);
   Task<> finish_lease_flush(LeaseId id);
-  Task<> flush_locking_leases() const;
   Task<> expire_lease(LeaseId id, Lease& lease);
   Task<> end_lease(LeaseId id);
   void release_files(Lease& lease);

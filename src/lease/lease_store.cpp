@@ -45,11 +45,6 @@ Status write_lease(StoreView& view, const char* prefix, LeaseId lease,
   return OkStatus();
 }
 
-// The key is never read, so the change log gets each write although the value stays the same.
-void record_locking_change(StoreView& view) {
-  view.put_key(std::string(kLockingChangeKey), encode_stored_value(true));
-}
-
 }  // namespace
 
 Transaction::Put make_placeholder_lease(Duration duration) {
@@ -119,18 +114,16 @@ Task<Status> LeaseStore::store_lease(LeaseId lease, LeaseRecord record) {
     Status status = write_lease(view, kBlockKeyPrefix, lease, record.duration);
     if (record.may_have_locks) {
       status.Update(write_lease(view, kLockingKeyPrefix, lease, record.duration));
-      record_locking_change(view);
     }
     if (!status.ok()) view.discard_writes();
     return status;
   });
 }
 
-Task<Status> LeaseStore::remove_lease(LeaseId lease, bool loses_locks) {
+Task<Status> LeaseStore::remove_lease(LeaseId lease) {
   return run_in_term([=](StoreView& view) {
     Status status = write_lease(view, kBlockKeyPrefix, lease, std::nullopt);
     status.Update(write_lease(view, kLockingKeyPrefix, lease, std::nullopt));
-    if (loses_locks) record_locking_change(view);
     if (!status.ok()) view.discard_writes();
     return status;
   });

@@ -47,9 +47,8 @@ class LeaseStore {
   Task<Status> store_longest_lease(LongestLease longest_lease);
   // Consecutive leases share a key, so that the start of a job writes few keys.
   LeaseId generate_lease_id(Random& random);
-  // With `record.may_have_locks` or `loses_locks`, these two also write kLockingChangeKey.
   Task<Status> store_lease(LeaseId lease, LeaseRecord record);
-  Task<Status> remove_lease(LeaseId lease, bool loses_locks);
+  Task<Status> remove_lease(LeaseId lease);
 
   Task<StatusOr<std::vector<UnlinkedFile>>> list_unlinked_files();
   // Returns those of `inodes` that this call deleted.

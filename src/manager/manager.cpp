@@ -8,6 +8,7 @@
 #include "manager/recovery/allocation_check.h"
 #include "manager/recovery/copy_flusher.h"
 #include "manager/recovery/history_guard.h"
+#include "manager/recovery/revision_recorder.h"
 #include "manager/revocation_service.h"
 #include "manager/server_registry.h"
 #include "manager/status_report.h"
@@ -121,6 +122,8 @@ class Manager::Implementation {
   DeletionHooks make_deletion_hooks() {
     return {.flush_namespace_copy =
                 [this](FlushLevel level) { return copier_.value().flush_changes(level); },
+            .record_revision =
+                [this](RecordLevel level) { return recorder_.value().record_revision(level); },
             .announce_deletions =
                 [this](InodeSet inodes) {
                   return announce_deletions(runtime_.clock, monitor_, std::move(inodes),
@@ -170,11 +173,13 @@ class Manager::Implementation {
           PlacementController::Dependencies{runtime_.clock, options_, key_value_store_, store_,
                                             monitor_, election_, namespace_service_, counters_});
       copier_.emplace(runtime_.clock, options_, key_value_store_, store_, monitor_);
+      recorder_.emplace(runtime_.clock, options_, store_, monitor_, history_guard_);
     } else if (!should_lead && controller_) {
       log_info("manager {:?} no longer leads placement", options_.name);
       controller_.reset();
       flusher_.set_leader("", nullptr);
       copier_.reset();
+      recorder_.reset();
     }
     flusher_.set_leader(election_.get_leader_name(), copier_ ? &*copier_ : nullptr);
     if (!should_lead) {
@@ -413,7 +418,9 @@ class Manager::Implementation {
     if (const Status refusal = check_not_superseded(); is_serving() && !refusal.ok()) {
       status.health = Health::kUnavailable;
       status.problems.push_back(
-          {get_message(refusal), "wait, or start the managers and servers that are down"});
+          {get_message(refusal),
+           "wait, or start the managers and servers that are down; run `ldfs server remove NAME` "
+           "for a server that is gone for good"});
     }
     if (auto problem = find_needed_removed_server()) {
       status.health = Health::kUnavailable;
@@ -445,6 +452,7 @@ class Manager::Implementation {
   NamespaceService namespace_service_;
   std::optional<PlacementController> controller_;
   std::optional<NamespaceCopier> copier_;
+  std::optional<RevisionRecorder> recorder_;
   ConnectionList connections_{options_.max_client_connections,
                               std::bind_front(&Implementation::dispatch, this)};
   std::unique_ptr<Acceptor> acceptor_;

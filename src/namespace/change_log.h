@@ -9,12 +9,10 @@ namespace ldfs {
 inline constexpr std::string_view kChangeLogPrefix = "namespace/changes/";
 inline constexpr std::string_view kRevokedCredentialsKey = "credentials/revoked";
 inline constexpr std::string_view kLongestLeaseKey = "leases/longest";
-// A recovery ignores it. Its writes only raise the revision that the servers have seen.
-inline constexpr std::string_view kLockingChangeKey = "leases/locking_change";
 // All other keys of the namespace are temporary, or can be derived from these.
 inline constexpr std::array kCopiedKeyPrefixes{
-    kEntryKeyPrefix,  kTimesKeyPrefix,   kInodeCounterKey,  kRevokedCredentialsKey,
-    kLongestLeaseKey, kLockingChangeKey, kSessionKeyPrefix, kRemovedLogsKeyPrefix};
+    kEntryKeyPrefix,  kTimesKeyPrefix,   kInodeCounterKey,     kRevokedCredentialsKey,
+    kLongestLeaseKey, kSessionKeyPrefix, kRemovedLogsKeyPrefix};
 
 bool is_copied_key(std::string_view key);
 

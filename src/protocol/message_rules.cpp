@@ -81,6 +81,7 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kDeleteInodes:
     case kAppendNamespaceCopy:
     case kRemoveNamespaceCopies:
+    case kRaiseStoreRevision:
     case kAddRecoveryRecord:
     case kOfferRecoveryData:
     case kReadRecoveryData:

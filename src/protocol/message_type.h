@@ -69,6 +69,7 @@ enum class MessageType : uint16_t {
   kFlushNamespaceCopy = 317,
   kGetPositions = 318,
   kAdmitServer = 319,
+  kRaiseStoreRevision = 320,
 
   // Administrator to manager: admin_messages.h.
   kGetStatus = 400,

@@ -24,6 +24,21 @@ struct AppendNamespaceCopyRequest {
   Revision store_revision = 0;  // No change in the copy is later.
 };
 
+// From the leading manager. The server syncs `store_revision` as part of its HistoryPosition.
+struct RaiseStoreRevisionRequest {
+  static constexpr MessageType kType = MessageType::kRaiseStoreRevision;
+  using Reply = EmptyReply;
+
+  Revision store_revision = 0;
+};
+
+// Which servers must have a revision. The levels differ only while fewer than `replicas` failure
+// domains store it.
+enum class RecordLevel : uint8_t {
+  kOneQuorum,    // Managers with older data can serve, but never reach this level.
+  kEveryQuorum,  // Managers with older data cannot serve.
+};
+
 enum class FlushLevel : uint8_t {
   kRunningServers,        // As many failure domains as run and have space, even none.
   kReplicatedUnlessFull,  // Only deletions can make space on full file systems.

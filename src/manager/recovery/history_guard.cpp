@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
+#include <functional>
 #include <set>
 
 #include "common/log.h"
@@ -39,6 +40,15 @@ std::string format_server_names(std::vector<std::string> names) {
   return absl::StrJoin(names, ", ");
 }
 
+size_t count_domains(const PlacementState& state, ServerPredicate is_included, size_t max_count) {
+  std::set<std::string_view> domains;
+  for (const auto& [entry, mode] : state.servers) {
+    if (mode != ServerMode::kRemoved && is_included(entry.id)) domains.insert(entry.failure_domain);
+    if (domains.size() >= max_count) break;
+  }
+  return domains.size();
+}
+
 // A run keeps its first end, so that the commits of outdated data cannot make it look current.
 StoredHistory end_run(const PlacementStore& store) {
   StoredHistory lineage = store.get_state().lineage;
@@ -56,16 +66,14 @@ bool has_been_registered(const std::vector<HistoryPosition>& positions) {
   });
 }
 
-bool excludes_other_managers(const PlacementState& state, uint32_t replicas,
-                             absl::FunctionRef<bool(ServerId)> is_included) {
-  std::set<std::string_view> included_domains;
-  std::set<std::string_view> other_domains;
-  for (const auto& [entry, mode] : state.servers) {
-    if (mode == ServerMode::kRemoved) continue;
-    (is_included(entry.id) ? included_domains : other_domains).insert(entry.failure_domain);
-    if (included_domains.size() >= replicas) return true;
-  }
-  return other_domains.size() < replicas;
+bool is_quorum(const PlacementState& state, uint32_t replicas, ServerPredicate is_included) {
+  return count_domains(state, std::not_fn(is_included), replicas) < replicas;
+}
+
+bool intersects_every_quorum(const PlacementState& state, uint32_t replicas,
+                             ServerPredicate is_included) {
+  return count_domains(state, is_included, replicas) >= replicas ||
+         count_domains(state, std::not_fn(is_included), 1) == 0;
 }
 
 Task<Status> end_manager_run(Clock& clock, KeyValueStore& store, ClusterId cluster_id) {
@@ -178,17 +186,22 @@ Status HistoryGuard::check_not_superseded(TimePoint acceptance_time,
         ERESTART, "another manager does not answer, so this one serves only {} s after its start",
         kConfirmationValidity / 1s);
   }
+  if (is_confirmed_since(min_time)) return OkStatus();
+  return make_error(ERESTART,
+                    "neither all managers nor servers in {} failure domains confirm that the data "
+                    "of manager {:?} is current",
+                    state_.get_replicas(options_.replicas), options_.name);
+}
+
+bool HistoryGuard::has_seen_every_quorum() const { return is_confirmed_since(TimePoint::min()); }
+
+bool HistoryGuard::is_confirmed_since(TimePoint min_time) const {
   const auto has_confirmed = [&](ServerId server) {
     const auto found = confirmations_.find(server);
     return found != confirmations_.end() && found->second.first == state_.lineage.history.ballot &&
            found->second.second >= min_time;
   };
-  const uint32_t replicas = state_.get_replicas(options_.replicas);
-  if (excludes_other_managers(state_, replicas, has_confirmed)) return OkStatus();
-  return make_error(ERESTART,
-                    "neither all managers nor servers in {} failure domains confirm that the data "
-                    "of manager {:?} is current",
-                    replicas, options_.name);
+  return intersects_every_quorum(state_, state_.get_replicas(options_.replicas), has_confirmed);
 }
 
 bool HistoryGuard::is_disk_registering(const Member& member) const {

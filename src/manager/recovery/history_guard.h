@@ -20,10 +20,13 @@ Task<Status> end_manager_run(Clock& clock, KeyValueStore& store, ClusterId clust
 // Returns whether the disk whose shards have `positions` has served in the cluster.
 bool has_been_registered(const std::vector<HistoryPosition>& positions);
 
-// Returns whether the servers that `is_included` rejects are too few for other managers: either for
-// a server quorum, or for the `replicas` copies of a change.
-bool excludes_other_managers(const PlacementState& state, uint32_t replicas,
-                             absl::FunctionRef<bool(ServerId)> is_included);
+// These two consider the servers that `is_included` accepts, and ignore the removed ones.
+using ServerPredicate = absl::FunctionRef<bool(ServerId)>;
+// Returns whether the other servers are in fewer than `replicas` failure domains.
+bool is_quorum(const PlacementState& state, uint32_t replicas, ServerPredicate is_included);
+// Returns whether they are in `replicas` failure domains, or are all servers.
+bool intersects_every_quorum(const PlacementState& state, uint32_t replicas,
+                             ServerPredicate is_included);
 
 class HistoryGuard {
  public:
@@ -36,6 +39,9 @@ class HistoryGuard {
   // Fails if managers that this one does not reach may serve another copy of the data. A server
   // quorum had accepted the current ballot by `acceptance_time`.
   Status check_not_superseded(TimePoint acceptance_time, TimePoint peer_confirmation_time) const;
+  // Returns whether a server of every quorum has accepted the current ballot, at any time. The data
+  // then also has each change that only one quorum has stored.
+  bool has_seen_every_quorum() const;
   // Names the servers that are refused, and those that a server quorum still needs.
   std::vector<Problem> list_problems() const;
 
@@ -49,6 +55,7 @@ class HistoryGuard {
  private:
   using DiskReports = std::map<std::string, DiskReport>;  // By server name.
 
+  bool is_confirmed_since(TimePoint min_time) const;
   Status add_report(const std::string& name, DiskReport report);
   Task<Status> verify_reports(const DiskReports& reports);
   std::optional<StoredHistory> plan_next_phase(const DiskReports& reports);

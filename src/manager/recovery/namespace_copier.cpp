@@ -78,7 +78,7 @@ Task<> NamespaceCopier::flush_changes(FlushLevel level) {
 }
 
 bool NamespaceCopier::reaches_every_quorum() const {
-  return excludes_other_managers(placement_.get_state(), get_replicas(), [&](ServerId server) {
+  return intersects_every_quorum(placement_.get_state(), get_replicas(), [&](ServerId server) {
     return monitor_.get_view()[server].is_answering();
   });
 }

@@ -20,7 +20,8 @@ constexpr Duration kSyncRetryDelay = 100ms;
 bool needs_current_ballot(MessageType type) {
   using enum MessageType;
   return type == kUpdateMap || type == kSeal || type == kPrepare || type == kDeleteInodes ||
-         type == kAppendNamespaceCopy || type == kRemoveNamespaceCopies;
+         type == kAppendNamespaceCopy || type == kRemoveNamespaceCopies ||
+         type == kRaiseStoreRevision;
 }
 
 Task<Status> discard_reply(Task<StatusOr<EmptyReply>> call) { co_return (co_await call).status(); }
@@ -84,6 +85,7 @@ bool RecoveryService::try_serve(Session& session, const Frame& frame) {
          start_request<AddRecoveryRecordRequest>(*this, session.connection, frame) ||
          start_request<FindKnownInodeRequest>(*this, session.connection, frame) ||
          start_request<AppendNamespaceCopyRequest>(*this, session.connection, frame) ||
+         start_request<RaiseStoreRevisionRequest>(*this, session.connection, frame) ||
          start_request<RemoveNamespaceCopiesRequest>(copies_, session.connection, frame);
 }
 
@@ -141,6 +143,11 @@ Task<StatusOr<EmptyReply>> RecoveryService::handle(AppendNamespaceCopyRequest re
   for (const Status& status : co_await wait_for_all(runtime_.clock, std::move(writes))) {
     LDFS_CO_RETURN_IF_ERROR(status);
   }
+  co_return EmptyReply{};
+}
+
+Task<StatusOr<EmptyReply>> RecoveryService::handle(RaiseStoreRevisionRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(co_await history_.raise_store_revision(request.store_revision));
   co_return EmptyReply{};
 }
 

@@ -51,6 +51,7 @@ class RecoveryService {
   // The highest revision on the disk. The store's own may be a second old, the journal's is not.
   Revision get_map_revision() const;
   Task<StatusOr<EmptyReply>> handle(AppendNamespaceCopyRequest request);
+  Task<StatusOr<EmptyReply>> handle(RaiseStoreRevisionRequest request);
   Task<StatusOr<uint64_t>> verify_namespace_copy();
   Task<> watch_managers();
   Task<bool> send_offer(Channel& channel);

@@ -1,6 +1,7 @@
 #include "simulation/harness/manager_loss.h"
 
 #include "manager/recovery/history_guard.h"
+#include "namespace/etcd_format.h"
 
 namespace ldfs {
 
@@ -8,6 +9,16 @@ void lose_manager_data(SimulatedCluster& cluster) {
   log_info("losing the data of all managers");
   for (ManagerNode& manager : cluster.get_managers()) manager.kill();
   cluster.get_simulator().get_database().replace_contents({}, 1);
+}
+
+void enlarge_namespace_copy(SimulatedCluster& cluster, uint64_t byte_count) {
+  constexpr uint64_t kRecordSize = 40 * kKiB;
+  const std::string value =
+      encode_stored_value(SessionRecord{.results = {{.body = std::string(kRecordSize, 'x')}}});
+  for (uint64_t index = 0; index < byte_count / kRecordSize; ++index) {
+    cluster.get_simulator().get_database().apply_transaction(
+        {.puts = {{make_session_key({index, 0}), value}}});
+  }
 }
 
 Status restart_managers_from(SimulatedCluster& cluster, const KeyValueDatabase& backup) {

@@ -292,7 +292,7 @@ TEST_F(LeaseTest, BackupThatLacksTheLeaseOfAHolderIsRefused) {
 
 TEST_F(LeaseTest, FirstLockWaitsUntilServersHaveRecordedIt) {
   run_for(2 * kLease);
-  HeldMessages& frames = proxy_->hold_messages({.type = MessageType::kAppendNamespaceCopy}, 100);
+  HeldMessages& frames = proxy_->hold_messages({.type = MessageType::kRaiseStoreRevision}, 100);
   const auto lock = start_lock(holder_, {kExclusive});
   run_for(2s);
   ASSERT_FALSE(lock->has_value());
@@ -304,31 +304,77 @@ TEST_F(LeaseTest, FirstLockWaitsUntilServersHaveRecordedIt) {
   EXPECT_EQ(wait_for_errno(lock), 0);
 }
 
-// N252. The lock should be granted within a second.
-TEST_F(LeaseTest, KnownFailureFirstLockWaitsForARewriteOfTheNamespaceCopy) {
+// The new copy has 16 frames, and takes 4 s.
+TEST_F(LeaseTest, FirstLockDoesNotWaitForARewriteOfTheNamespaceCopy) {
   run_for(2 * kLease);
-  HeldMessages& frames = proxy_->hold_messages({.type = MessageType::kAppendNamespaceCopy}, 100);
-  for (ServerNode& server : cluster_->get_servers()) server.restart();
-  wait_until_held(frames);
+  enlarge_namespace_copy(*cluster_, 16 * kMiB);
+  size_t frame_count = 0;
+  bool is_complete = false;
+  proxy_->add_observer({MessageType::kAppendNamespaceCopy}, [&](const ObservedMessage& message) {
+    ++frame_count;
+    is_complete |= message.decode_body<AppendNamespaceCopyRequest>().is_complete;
+  });
+  for (ServerNode& server : cluster_->get_servers()) {
+    get_network().set_link_rate(find_leader().get_host(), server.get_host(), 4 * kMiB);
+    server.restart();
+  }
+  wait_until("a new copy starts", [&] { return frame_count != 0; });
   const auto lock = start_lock(holder_, {kExclusive});
   run_for(1s);
-  EXPECT_FALSE(lock->has_value());
-  frames.release();
+  EXPECT_TRUE(lock->has_value());
+  EXPECT_FALSE(is_complete);
   EXPECT_EQ(wait_for_errno(lock), 0);
 }
 
-// N162. The correct result is an error.
-TEST_F(LeaseTest, KnownFailureBackupLacksAHolderThatNoServerHasSeen) {
+TEST_F(LeaseTest, FirstLockWaitsWhileNoServerCanRecordIt) {
   run_for(2 * kLease);
   const KeyValueDatabase backup = get_simulator().get_database();
   const ClientFile holder = open_file();
   for (const ServerNode& server : cluster_->get_servers()) partition_from_managers(server);
-  ASSERT_EQ(try_lock(holder, kExclusive), 0);
+  ASSERT_EQ(try_lock(holder, kExclusive), ETIMEDOUT);
   holder.client->pause();
   for (ServerNode& server : cluster_->get_servers()) server.restart();
   require_ok(restart_managers_from(*cluster_, backup));
   get_network().heal_all();
   EXPECT_EQ(wait_for_lock(other_), 0);
+}
+
+TEST_F(LeaseTest, FirstLockWorksOnFullFileSystems) {
+  run_for(2 * kLease);
+  const KeyValueDatabase backup = get_simulator().get_database();
+  const ClientFile holder = open_file();
+  for (ServerNode& server : cluster_->get_servers()) server.get_disk().get_options().capacity = 0;
+  ASSERT_EQ(try_lock(holder, kExclusive), 0);
+  require_ok(restart_managers_from(*cluster_, backup));
+  EXPECT_NE(wait_for_lock(other_), 0);
+  for (ServerNode& server : cluster_->get_servers()) {
+    server.get_disk().get_options().capacity = SimulatedDiskOptions().capacity;
+  }
+  lose_manager_data(*cluster_);
+  require_ok(recover_managers(*cluster_).status());
+}
+
+// Each of the two servers is a quorum by itself.
+class TwoServerLeaseTest : public LeaseTest {
+ protected:
+  TwoServerLeaseTest() { options_.server_count = 2; }
+};
+
+TEST_F(TwoServerLeaseTest, BackupGrantsNoLockThatOnlyTheAbsentServerHasRecorded) {
+  run_for(2 * kLease);
+  const KeyValueDatabase backup = get_simulator().get_database();
+  const ClientFile holder = open_file();
+  ServerNode& first = cluster_->get_servers().front();
+  ServerNode& second = cluster_->get_servers().back();
+  partition_from_managers(second);
+  ASSERT_EQ(try_lock(holder, kExclusive), 0);
+  holder.client->pause();
+  first.kill();
+  require_ok(restart_managers_from(*cluster_, backup));
+  get_network().heal_all();
+  EXPECT_EQ(wait_for_lock(other_), ETIMEDOUT);
+  first.start();
+  EXPECT_NE(wait_for_lock(other_), 0);
 }
 
 TEST_F(LeaseTest, UpgradeReportsTheLossOfTheSharedLock) {
@@ -361,6 +407,7 @@ TEST_F(LeaseTest, BackupRestoresNoExpiredLock) {
 // K46. The correct result is 0.
 TEST_F(LeaseTest, KnownFailureLockOfADeadClientStaysWhileGroupZeroIsNotWritable) {
   ASSERT_EQ(try_lock(holder_, kExclusive), 0);
+  ASSERT_EQ(try_lock(other_, kExclusive), EAGAIN);  // A first request needs the servers.
   holder_.client->lose_power();
   for (ServerNode& server : cluster_->get_servers()) server.kill();
   run_for(3 * kLease);
@@ -478,11 +525,12 @@ TEST_F(LeaseTest, HolderKeepsItsMarkerIfANewLeaderHasNotReadIt) {
 }
 
 TEST_F(LeaseTest, HolderGetsAMarkerThatTheLeaderReadsLate) {
-  for (ServerNode& server : cluster_->get_servers()) server.pause();
+  HeldMessages& reads = proxy_->hold_messages({.type = MessageType::kGetSize}, SIZE_MAX);
   find_leader().restart();
   const auto lock = start_lock(holder_, {kExclusive, true});
   ASSERT_EQ(wait_for_errno(lock), 0);
-  for (ServerNode& server : cluster_->get_servers()) server.resume();
+  wait_until_held(reads);
+  reads.release();
   run_for(3s);
   for (ManagerNode& manager : cluster_->get_managers()) manager.pause();
   run_for(2 * kLease);

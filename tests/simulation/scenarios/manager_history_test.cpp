@@ -350,6 +350,25 @@ TEST_F(ManagerHistoryTest, ManagersWithAnAbsentPeerServeOnlyWhileServersConfirmT
   write_range(file);  // Its lock has not expired.
 }
 
+// The other server could confirm a manager that has wrongly removed its peers.
+TEST_F(ManagerHistoryTest, ManagersWithAnAbsentPeerNeedBothOfTwoServers) {
+  for (const size_t index : {2, 3}) {
+    get_server(index).kill();
+    run_for(2s);
+    set_mode(get_server(index), ServerMode::kRemoved, /*accepts_data_loss=*/true);
+    run_for(1min);
+  }
+  ASSERT_EQ(make_directory("/directory"), 0);
+  lose_peer_confirmations();
+  run_for(5s);
+  EXPECT_EQ(look_up("/directory"), 0);
+  get_server(1).kill();
+  run_for(5s);
+  EXPECT_EQ(look_up("/directory"), ETIMEDOUT);
+  set_mode(get_server(1), ServerMode::kRemoved);
+  EXPECT_EQ(look_up("/directory"), 0);
+}
+
 TEST_F(ManagerHistoryTest, RestartWithAnAbsentPeerOutlastsItsConfirmations) {
   lose_peer_confirmations();
   run_for(10s);

@@ -9,6 +9,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from faults.hosts import Configuration, IsolatedCluster
 from harness.build import LDFS_PROGRAM
 from harness.cluster import copy_directory, set_config_value
@@ -83,7 +85,7 @@ def remove_majority_in_partition(cluster: IsolatedCluster, *, is_minority_curren
 def list_on_removed_manager(cluster: IsolatedCluster, *, splits_servers: bool = False) -> None:
     """Stores in `listing` what a removed manager without links to servers lists after a mkdir.
 
-    With `splits_servers`, each side reaches one of two servers, and the change is a removal.
+    With `splits_servers`, each side reaches one of two servers, and a removal must fail.
     """
 
     def run_on_host(name: str, *arguments: str, check: bool = True) -> str:
@@ -100,11 +102,17 @@ def list_on_removed_manager(cluster: IsolatedCluster, *, splits_servers: bool = 
     if splits_servers:
         links.append((minority, "server-1"))
     cluster.network.drop_packets("partition", [*links, *((other, name) for name, other in links)])
+    log_size = len(cluster.read_log(minority))
     for name in majority:
         run_on_host(minority, "manager", "remove", name)
-    run_on_host(minority, *(("rm", "/file") if splits_servers else ("mkdir", "/later")))
     config_path = Path(shutil.copy(cluster.config_path, cluster.directory / "short-timeout.toml"))
     set_config_value(config_path, "timeout", "10s")
+    if splits_servers:
+        wait_until(lambda: "has accepted ballot" in cluster.read_log(minority)[log_size:], "the minority runs")
+        with pytest.raises(subprocess.CalledProcessError):
+            run_on_host(minority, "rm", f"--config={config_path}", "/file")
+    else:
+        run_on_host(minority, "mkdir", "/later")
     listing = run_on_host(majority[0], "ls", f"--config={config_path}", "/", check=False)
     (cluster.directory / "listing").write_text(listing)
 

@@ -103,9 +103,6 @@ def test_removed_manager_gives_no_stale_listing(tmp_path):
     assert (tmp_path / "listing").read_text().split() in ([], ["file", "later"])
 
 
-@pytest.mark.xfail(
-    reason="N9: each side of a partition has a server quorum", strict=True, raises=AssertionError
-)
 def test_removed_manager_with_one_of_two_servers_gives_no_stale_listing(tmp_path):
     run_isolated("faults.manager_trials", "split_servers", tmp_path)
     assert (tmp_path / "listing").read_text() == ""
