@@ -16,7 +16,8 @@ constexpr Duration kMaxCopyAge = 1min;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kFlushRetryDelay = 250ms;
 constexpr int kRewritesPerSpaceRetry = 10;
-// How long a frame that `replicas` holders have waits for the extra one, before that is dropped.
+// An update waits this long in total for the extra holder, or as long as it took otherwise, and
+// then drops it.
 constexpr Duration kMinExtraHolderTimeout = 500ms;
 // A new copy also replaces one that a disk has damaged unnoticed.
 constexpr Duration kMaxCopyLifetime = 6h;
@@ -144,7 +145,8 @@ Task<> NamespaceCopier::run() {
   Duration retry_delay = std::min(kRetryDelay, interval);
   for (TimePoint due_time = clock_.now() + retry_delay;;) {
     co_await wait_for_update(due_time);
-    const TimePoint start_time = clock_.now();
+    const TimePoint start_time = update_start_time_ = clock_.now();
+    extra_holder_delay_ = 0s;
     ++started_update_;
     is_out_of_space_ = false;
     Status status = co_await update_copy(/*is_periodic=*/start_time >= due_time);
@@ -188,8 +190,9 @@ Task<Status> NamespaceCopier::update_copy(bool is_periodic) {
            (server.mode != ServerMode::kActive && !contains_server(candidates, holder.server));
   });
   // Changes wait for a new copy, so no flush starts one only to restore the extra holder.
-  const bool lacks_holder =
-      holders_.size() < candidates.size() && (is_periodic || holders_.size() < get_replicas());
+  const bool may_add_extra_holder = is_periodic && clock_.now() >= start_time_ + retry_delay;
+  const bool lacks_holder = holders_.size() < candidates.size() &&
+                            (may_add_extra_holder || holders_.size() < get_replicas());
   const bool is_new = initial_size_ == 0 || lacks_holder || damaged_id_ == id_ ||
                       size_ > 2 * initial_size_ + kMinRewriteBytes ||
                       clock_.now() - start_time_ > kMaxCopyLifetime;
@@ -304,7 +307,6 @@ Task<Status> NamespaceCopier::move_change_log() {
 }
 
 Task<std::vector<Status>> NamespaceCopier::call_holders(const AppendNamespaceCopyRequest& request) {
-  const TimePoint start_time = clock_.now();
   std::vector<Status> results(holders_.size(), make_error(ETIME, "it is slower than the others"));
   size_t pending_count = results.size();
   Condition call_finished(clock_);
@@ -321,7 +323,11 @@ Task<std::vector<Status>> NamespaceCopier::call_holders(const AppendNamespaceCop
     co_await call_finished.wait();
   }
   if (pending_count != 0) {
-    co_await call_finished.wait_for(std::max(kMinExtraHolderTimeout, clock_.now() - start_time));
+    const TimePoint start_time = clock_.now();
+    const Duration max_delay =
+        std::max(kMinExtraHolderTimeout, start_time - update_start_time_ - extra_holder_delay_);
+    co_await call_finished.wait_for(std::max<Duration>(max_delay - extra_holder_delay_, 0s));
+    extra_holder_delay_ += clock_.now() - start_time;
   }
   co_return results;
 }

@@ -81,6 +81,8 @@ class NamespaceCopier {
   std::map<ServerId, TimePoint> failure_times_;
   std::map<ServerId, TimePoint> space_failure_times_;
   std::map<ServerId, TimePoint> timeout_times_;  // Of the last append that got no reply.
+  TimePoint update_start_time_;                  // Of the running update.
+  Duration extra_holder_delay_{};  // How long that update has waited for the extra holder.
   TimePoint update_time_;
   Status status_;
   Status holder_failure_;  // The last one.

@@ -86,12 +86,7 @@ TEST_F(ManagerHistoryTest, ResendAfterARecoveryGetsItsFirstResult) {
 }
 
 TEST_F(ManagerHistoryTest, CopyTakesSessionsThatExceedOneMessage) {
-  const std::string value =
-      encode_stored_value(SessionRecord{.results = {{.body = std::string(40 * kKiB, 'x')}}});
-  for (uint64_t index = 0; index < 1700; ++index) {
-    get_simulator().get_database().apply_transaction(
-        {.puts = {{make_session_key({index, 0}), value}}});
-  }
+  enlarge_namespace_copy(*cluster_, 68000 * kKiB);
   for (ManagerNode& manager : cluster_->get_managers()) manager.restart();
   ASSERT_EQ(get_simulator().run_task(get_names().rename_entry({}, {kPath}, {"/restart"})),
             OkStatus());
@@ -726,6 +721,19 @@ TEST_F(ManagerHistoryTest, SlowHolderDelaysOnlyOneChange) {
     disk_options = original_options;
     run_for(20s);
   }
+}
+
+// The slow server takes 0.3 s for each of 60 frames.
+TEST_F(ManagerHistoryTest, ChangeDoesNotWaitForAWholeCopyOnASlowLink) {
+  get_server(3).kill();
+  enlarge_namespace_copy(*cluster_, 60 * kMiB);
+  for (ManagerNode& manager : cluster_->get_managers()) {
+    get_network().set_link_rate(manager.get_host(), get_server(2).get_host(),
+                                3 * kMiB + 500 * kKiB);
+    manager.restart();
+  }
+  EXPECT_EQ(get_simulator().run_task(get_names().rename_entry({10s}, {kPath}, {"/restart"})),
+            OkStatus());
 }
 
 TEST_F(ManagerHistoryTest, FullServerDoesNotMakeEachChangeRewriteTheCopy) {
