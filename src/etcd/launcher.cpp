@@ -387,6 +387,7 @@ Task<Status> Launcher::watch_membership() {
     const bool has_quorum =
         clock.now() - quorum_time < kQuorumLossFactor * options_.election_timeout;
     member_.get_health().has_quorum = has_quorum;
+    if (!has_quorum) co_await member_.pause_if_stalled_leader();
     if (!has_quorum && co_await is_restart_needed(reports, hang_start_time)) {
       co_return make_error(EAGAIN, "the member was stopped because it cannot regain a quorum");
     }

@@ -1,5 +1,8 @@
 #include "etcd/local_member.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include "common/log.h"
 #include "etcd/member_files.h"
 
 namespace ldfs::etcd {
@@ -13,6 +16,8 @@ constexpr Duration kRestartDelay = 500ms;
 constexpr Duration kShutdownTimeout = 2s;
 // A member that serves has loaded its files, so it gets only this part of the start timeout.
 constexpr int kServingTimeoutDivisor = 4;
+// In election timeouts. A follower campaigns after one to two.
+constexpr int kLeaderPauseFactor = 4;
 
 // A damaged database can make etcd loop forever, or skip every new log entry.
 Duration compute_start_timeout(const LauncherOptions& options, const fs::path& member_directory) {
@@ -113,6 +118,24 @@ Task<Status> LocalMember::verify_first_member(fs::path member_directory, Revisio
   if (!is_running()) LDFS_CO_RETURN_IF_ERROR(check_free_space(member_directory));
   co_return has_failed_on_data() ? make_error(kDamageErrno, "etcd fails to load its files")
                                  : make_status(EAGAIN, get_message(status));
+}
+
+// Heartbeats keep the leadership while appends are lost. A transfer needs a follower with the whole
+// log, and a member that is stopped loses its vote.
+Task<> LocalMember::pause_if_stalled_leader() {
+  if (options_.peers.empty() || !co_await is_leader()) co_return;
+  if ((co_await membership_.check_quorum(options_.local.get_client_url())).ok()) co_return;
+  if (!co_await is_leader()) co_return;
+  log_warning("the etcd member leads but commits nothing; pausing it to cause an election");
+  process_.set_paused(true);
+  const absl::Cleanup resume = [this] { process_.set_paused(false); };
+  co_await sleep_for(runtime_.clock, kLeaderPauseFactor * options_.election_timeout);
+}
+
+Task<bool> LocalMember::is_leader() {
+  const StatusOr<MemberStatus> status =
+      co_await membership_.get_status(options_.local.get_client_url());
+  co_return status.ok() && status->leader_id == status->id;
 }
 
 Task<Status> LocalMember::maintain_data() {

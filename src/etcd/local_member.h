@@ -31,6 +31,8 @@ class LocalMember {
   // has every record and at least `min_revision`. Fails with kDamageErrno if its data is unusable,
   // and with ETIME if it does not start in time, which proves nothing about its data.
   Task<Status> verify_first_member(std::filesystem::path member_directory, Revision min_revision);
+  // If the member leads but commits nothing, pauses it so that its peers elect another leader.
+  Task<> pause_if_stalled_leader();
   // Audits the current member and reclaims its space. Returns the first damage.
   Task<Status> maintain_data();
 
@@ -42,6 +44,7 @@ class LocalMember {
   KeyValueStore& get_store() { return store_; }
 
  private:
+  Task<bool> is_leader();
   Task<Status> wait_until_applying(Duration serving_timeout);
 
   Runtime runtime_;

@@ -123,6 +123,10 @@ void MemberProcess::request_stop() const {
   if (pid_ != 0) ::kill(pid_, SIGTERM);
 }
 
+void MemberProcess::set_paused(bool is_paused) const {
+  if (pid_ != 0) ::kill(pid_, is_paused ? SIGSTOP : SIGCONT);
+}
+
 void MemberProcess::kill() {
   if (pid_ == 0) return;
   ::kill(pid_, SIGKILL);

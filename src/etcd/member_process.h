@@ -25,6 +25,8 @@ class MemberProcess {
   bool has_exited_with_error() const;
   // Sends SIGTERM, on which a leader first transfers its leadership.
   void request_stop() const;
+  // Sends SIGSTOP or SIGCONT.
+  void set_paused(bool is_paused) const;
   // Returns once the process has exited.
   void kill();
 

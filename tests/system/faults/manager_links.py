@@ -93,17 +93,32 @@ def start_with_slow_name_server(cluster: IsolatedCluster) -> None:
     name_server.delay_seconds = 0
 
 
-def cut_link_to_leader(cluster: IsolatedCluster, ports: str = "") -> None:
+def start_and_find_leader(cluster: IsolatedCluster) -> str:
+    """Return the manager whose etcd member leads."""
+
     def is_leader(name: str) -> bool:
         status = call_etcd(cluster.directory / name, "maintenance/status")
         return bool(status.get("leader") == status["header"]["member_id"])
 
+    start_nodes(cluster, [cluster.network.addresses[name] for name in MANAGERS], "200ms")
+    cluster.wait_until_health()
+    return wait_until(lambda: list(filter(is_leader, MANAGERS)), "etcd has a leader")[0]
+
+
+def drop_large_packets_of_leader(cluster: IsolatedCluster) -> None:
+    """Heartbeats still pass, but the log entry of a long name does not."""
+    leader = start_and_find_leader(cluster)
+    peers = [name for name in MANAGERS if name != leader]
+    links = [link for peer in peers for link in ((leader, peer), (peer, leader))]
+    cluster.network.drop_packets("large", links, min_size=1000)
+    cluster.run("mkdir", "/" + "d" * 255)
+
+
+def cut_link_to_leader(cluster: IsolatedCluster, ports: str = "") -> None:
     def is_ready(name: str) -> bool:
         return scrape_metrics(cluster.directory / name)["ldfs_manager_ready"] == 1
 
-    start_nodes(cluster, [cluster.network.addresses[name] for name in MANAGERS], "200ms")
-    cluster.wait_until_health()
-    leader = wait_until(lambda: list(filter(is_leader, MANAGERS)), "etcd has a leader")[0]
+    leader = start_and_find_leader(cluster)
     follower, other = (name for name in MANAGERS if name != leader)
     links = [(leader, follower), (follower, leader)]
     cluster.network.drop_packets("leader", links, destination_ports=ports)
@@ -127,6 +142,7 @@ def main() -> None:
             "silent_name_server": start_with_silent_name_server,
             "slow_name_server": start_with_slow_name_server,
             "leader_link": cut_link_to_leader,
+            "leader_large_packets": drop_large_packets_of_leader,
             "leader_peer_port": filter_peer_port,
         }
         trials[trial](cluster)

@@ -85,7 +85,9 @@ def test_isolated_trial(tmp_path, trial):
     run_isolated("faults.manager_trials", trial, tmp_path)
 
 
-@pytest.mark.parametrize("trial", ["silent_name_server", "leader_link", "leader_peer_port"])
+@pytest.mark.parametrize(
+    "trial", ["silent_name_server", "leader_link", "leader_large_packets", "leader_peer_port"]
+)
 def test_two_managers_serve_after_a_network_fault(tmp_path, trial):
     run_isolated("faults.manager_links", trial, tmp_path / "cluster")
 
