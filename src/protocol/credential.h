@@ -88,6 +88,11 @@ struct Capability {
 };
 
 // Sets `identity.cluster_id` from `cluster_key`.
+// Returns whether a peer has answered that the credential is revoked or has expired.
+inline bool is_credential_rejection(const Status& status) {
+  return get_errno(status) == EKEYREJECTED || get_errno(status) == EKEYEXPIRED;
+}
+
 Credential issue_credential(const ClusterKey& cluster_key, Identity identity);
 // Returns `capability` with a signature that binds it to `holder` and the cluster.
 Capability sign_capability(const ClusterKey& cluster_key, const Identity& holder,

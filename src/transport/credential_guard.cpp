@@ -16,7 +16,7 @@ Status CredentialGuard::check_identity(const Identity& identity) const {
     return make_error(EKEYREJECTED, "credential {:016x} is revoked", identity.credential_id);
   }
   if (identity.expiry_time && clock_.get_wall_time().time_since_epoch() >= *identity.expiry_time) {
-    return make_error(EKEYREJECTED, "credential {:016x} expired at {}", identity.credential_id,
+    return make_error(EKEYEXPIRED, "credential {:016x} expired at {}", identity.credential_id,
                       format_time(*identity.expiry_time));
   }
   return OkStatus();

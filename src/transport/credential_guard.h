@@ -13,7 +13,7 @@ class CredentialGuard {
  public:
   explicit CredentialGuard(Clock& clock) : clock_(clock), expiry_timer_(clock) {}
 
-  // Fails with EKEYREJECTED.
+  // Fails with EKEYREJECTED if the credential is revoked, and with EKEYEXPIRED if it has expired.
   Status check_identity(const Identity& identity) const;
   // Fails `connection` once its credential has expired or is revoked.
   void watch_connection(const std::shared_ptr<Connection>& connection);

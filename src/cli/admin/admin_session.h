@@ -16,7 +16,7 @@ struct ManagerAnswer {
   bool is_running = false;  // It has completed the handshake, and has not closed the connection.
 
   bool is_credential_refused() const {
-    return get_errno(status.status()) == EKEYREJECTED || get_errno(status.status()) == EACCES;
+    return is_credential_rejection(status.status()) || get_errno(status.status()) == EACCES;
   }
 };
 

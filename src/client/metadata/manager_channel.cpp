@@ -19,7 +19,7 @@ bool is_retryable(const Status& status) {
 // On an open connection, EACCES is a file's permission.
 bool is_refusal(const Connection& connection, const Status& status) {
   const int error_number = get_errno(status);
-  return error_number == EIO || error_number == EPROTONOSUPPORT ||
+  return error_number == EIO || error_number == EPROTONOSUPPORT || error_number == EKEYEXPIRED ||
          (error_number == EACCES && connection.is_closed());
 }
 
@@ -114,7 +114,7 @@ void ManagerChannel::CallFailures::add_result(size_t address_index, const Connec
 }
 
 Status ManagerChannel::CallFailures::convert_refusal(const Status& refusal) const {
-  if (get_errno(refusal) != EKEYREJECTED && get_errno(refusal) != EACCES) return refusal;
+  if (!is_credential_rejection(refusal) && get_errno(refusal) != EACCES) return refusal;
   Status status = make_status(has_sent_mutation ? EIO : EACCES, get_message(refusal));
   status.SetPayload(kRefusalPayloadKey, {});
   return status;

@@ -35,7 +35,7 @@ ServerPool::~ServerPool() {
 
 Status ServerPool::check_credential(std::optional<ServerId> primary) const {
   const auto is_rejected = [](const Link& link) {
-    return get_errno(link.last_failure) == EKEYREJECTED;
+    return is_credential_rejection(link.last_failure);
   };
   const auto may_accept = [](const Link& link) {
     return (link.connection && link.connection->is_established()) ||
