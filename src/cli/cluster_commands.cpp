@@ -72,6 +72,26 @@ struct InitArguments {
   std::string data_root = "/var/lib/ldfs";
 };
 
+// Failover needs a majority of the managers. Of three, one rack and one more host take that away.
+void suggest_five_managers(const DeploymentPlan& plan) {
+  constexpr size_t kManagerCount = 5;
+  // A domain with one server is a host, not a rack.
+  std::map<std::string_view, size_t> server_counts;
+  for (const NodePlan& server : plan.servers) ++server_counts[server.failure_domain];
+  const size_t rack_count = std::ranges::count_if(
+      server_counts, [](const auto& entry) { return !entry.first.empty() && entry.second > 1; });
+  if (rack_count < kManagerCount || plan.managers.empty() ||
+      plan.managers.size() >= kManagerCount) {
+    return;
+  }
+  fmt::print(
+      "The servers are in {} racks, but the number of managers is {}. Repeat this command with "
+      "five\n"
+      "managers in different racks, so that failover survives the loss of a rack and of one "
+      "more.\n",
+      rack_count, plan.managers.size());
+}
+
 Status initialize_cluster(const fs::path& directory, const InitArguments& arguments,
                           Random& random) {
   const auto managers = parse_host_list(arguments.managers);
@@ -83,6 +103,7 @@ Status initialize_cluster(const fs::path& directory, const InitArguments& argume
                             arguments.data_root};
   const StatusOr<std::vector<std::string>> names = write_deployment(directory, plan, random);
   if (!names.ok()) return names.status();
+  suggest_five_managers(plan);
   if (names->empty()) {
     fmt::print("{} already has these nodes.\n", directory.string());
     return OkStatus();
@@ -104,7 +125,8 @@ void add_init_command(Command cluster) {
   auto& arguments = command.create_arguments<InitArguments>();
   command
       .add_option("--manager", &arguments.managers.entries,
-                  "HOST[:PORT][,data=DIR] of a manager; give three, or one for a trial")
+                  "HOST[:PORT][,data=DIR] of a manager; give three, five for five or more racks, "
+                  "or one for a trial")
       .set_value_name("NODE");
   command
       .add_option("--server", &arguments.servers.entries,

@@ -256,6 +256,20 @@ def test_init_accepts_disks_up_to_the_limit(tmp_path):
         init_cluster(128)
 
 
+def test_init_suggests_five_managers(tmp_path):
+    def init_cluster(rack_count, manager_count):
+        managers = [f"--manager=admin{index}" for index in range(manager_count)]
+        servers = [
+            f"--server=store{index},domain=rack{index // 2}" for index in range(2 * rack_count)
+        ]
+        return run_ldfs("cluster", "init", tmp_path, *managers, *servers).stdout
+
+    assert "racks" not in init_cluster(4, 3)
+    assert "5 racks, but the number of managers is 3" in init_cluster(5, 3)
+    assert "racks" not in init_cluster(5, 5)
+    assert (tmp_path / "manager-4/manager.toml").exists()
+
+
 def test_a_servers_file_may_have_crlf_a_byte_order_mark_and_comments(tmp_path):
     lines = ["# disks", "Store1 data=/mnt/a", "", " store1:7420\tdata=/mnt/b # second", "[::1]"]
     (tmp_path / "servers").write_text("\r\n".join(lines), encoding="utf-8-sig")
