@@ -136,7 +136,7 @@ def filter_peer_port(cluster: IsolatedCluster) -> None:
 
 def main() -> None:
     trial, directory = sys.argv[1:]
-    cluster = IsolatedCluster(Path(directory), Configuration(2, "forward", False, "mixed"))
+    cluster = IsolatedCluster(Path(directory), Configuration(2, False, "mixed"))
     try:
         trials: dict[str, Callable[[IsolatedCluster], None]] = {
             "silent_name_server": start_with_silent_name_server,

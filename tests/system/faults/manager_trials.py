@@ -108,7 +108,10 @@ def list_on_removed_manager(cluster: IsolatedCluster, *, splits_servers: bool = 
     config_path = Path(shutil.copy(cluster.config_path, cluster.directory / "short-timeout.toml"))
     set_config_value(config_path, "timeout", "10s")
     if splits_servers:
-        wait_until(lambda: "has accepted ballot" in cluster.read_log(minority)[log_size:], "the minority runs")
+        wait_until(
+            lambda: "has accepted ballot" in cluster.read_log(minority)[log_size:],
+            "the minority runs",
+        )
         with pytest.raises(subprocess.CalledProcessError):
             run_on_host(minority, "rm", f"--config={config_path}", "/file")
     else:
@@ -119,7 +122,7 @@ def list_on_removed_manager(cluster: IsolatedCluster, *, splits_servers: bool = 
 
 def main() -> None:
     trial, directory = sys.argv[1:]
-    cluster = IsolatedCluster(Path(directory), Configuration(2, "forward", False, "mixed"))
+    cluster = IsolatedCluster(Path(directory), Configuration(2, False, "mixed"))
     try:
         cluster.add_servers(
             2 if trial == "split_servers" else 3,
