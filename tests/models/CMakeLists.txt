@@ -29,3 +29,19 @@ foreach(variant COMMIT_OUT_OF_ORDER SEAL_ONE_BACKUP END_AT_LAST_RECORD CONFIRM_W
                 NO_CONFIRMATION)
   ldfs_add_model_test(backup_choice ${variant} 1)
 endforeach()
+
+ldfs_add_model_test(namespace_journal ALL_RULES 0)
+ldfs_add_model_test(namespace_journal RESERVED_GROUP 0)
+foreach(variant UNCONDITIONAL_APPEND NO_LOOKUP_ROUND NO_CHANGE_ROUND NO_END_CHECK KEEP_UNCOMMITTED
+                NO_STORED_RESULTS VOTE_BEFORE_APPEND OPEN_WITHOUT_FRAME VOTE_WITH_OLD_CACHE
+                REJOIN_FROM_MANAGERS FENCE_BEFORE_MAP FENCE_ONE_MANAGER NO_FENCE NO_CACHE_RESET
+                TWO_COPIES RESERVED_GROUP_DEGRADED RESERVED_GROUP_NO_ROUND
+                REACH_LOOKUP_WITHOUT_GROUP REACH_CHANGE_AFTER_LOSS)
+  ldfs_add_model_test(namespace_journal ${variant} 1)
+endforeach()
+
+ldfs_add_model_test(namespace_deletion ALL_RULES 0)
+foreach(variant APPEND_AFTER_LATER_TERM OPEN_WITHOUT_FRAME OPEN_BEFORE_REPLAY CONFIRM_BEFORE_UNLINK
+                NO_CONFIRMATION NO_GRACE_PERIOD REACH_OPEN_WITHOUT_FRAME)
+  ldfs_add_model_test(namespace_deletion ${variant} 1)
+endforeach()
