@@ -1,0 +1,96 @@
+#include "manager/request_dispatcher.h"
+
+#include <functional>
+
+#include "protocol/message_rules.h"
+#include "transport/serve_request.h"
+
+namespace ldfs {
+
+RequestDispatcher::RequestDispatcher(ManagerContext& context, RoleController& role,
+                                     RevocationService& revocations, StatusService& status)
+    : context_(context),
+      role_(role),
+      revocations_(revocations),
+      status_(status),
+      registry_(context.store, context.monitor),
+      admin_(context, role, registry_, revocations) {}
+
+void RequestDispatcher::dispatch_frame(const std::shared_ptr<Connection>& connection,
+                                       const Frame& frame) {
+  ++request_count_;
+  const Status status = check_request(connection->get_peer_identity().role, frame.type);
+  if (!status.ok()) {
+    connection->send_error(frame.request_id, status);
+  } else if (!start_request(connection, frame)) {
+    connection->reject_message(frame);
+  }
+}
+
+Status RequestDispatcher::check_request(Role role, MessageType type) const {
+  LDFS_RETURN_IF_ERROR(check_message_sender(type, role));
+  if (type == MessageType::kGetStatus) return OkStatus();
+  if (context_.get_state().is_rolled_back) return make_rollback_error();
+  if (role_.is_serving() && type >= MessageType::kLookup) return role_.check_not_superseded();
+  // An admission or a removal can complete a server quorum.
+  if (role_.is_serving() || (role_.has_started() && (type == MessageType::kAdmitServer ||
+                                                     type == MessageType::kSetServerMode))) {
+    return OkStatus();
+  }
+  return make_error(
+      EAGAIN, "manager {:?} {}", context_.options.name,
+      role_.has_started() ? "waits for a server quorum; see `ldfs status`" : "is starting");
+}
+
+template <typename Request, typename Handler>
+bool RequestDispatcher::try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame,
+                                  Handler handle) {
+  if (frame.type != Request::kType) return false;
+  tasks_.spawn(serve_request<Request>(connection, frame, std::move(handle)));
+  return true;
+}
+
+template <typename... Requests, typename Service>
+bool RequestDispatcher::try_service(const std::shared_ptr<Connection>& connection,
+                                    const Frame& frame, Service& service) {
+  const auto handle = [&service](auto request) {
+    return service.handle_request(std::move(request));
+  };
+  return (try_serve<Requests>(connection, frame, handle) || ...);
+}
+
+bool RequestDispatcher::start_request(const std::shared_ptr<Connection>& connection,
+                                      const Frame& frame) {
+  if (frame.type >= MessageType::kLookup) {
+    if (!role_.get_lease_service().try_serve(connection, frame)) {
+      role_.get_namespace_service().handle_frame(connection, frame);
+    }
+    return true;
+  }
+  return try_service<GetStatusRequest>(connection, frame, status_) ||
+         try_service<SyncRevocationsRequest>(connection, frame, revocations_) ||
+         try_service<SetServerModeRequest, RevokeCredentialRequest, AcceptDataLossRequest>(
+             connection, frame, admin_) ||
+         try_serve<GetRoutesRequest>(connection, frame,
+                                     std::bind_front(&RequestDispatcher::get_routes, this)) ||
+         try_serve<FlushNamespaceCopyRequest>(
+             connection, frame, std::bind_front(&RequestDispatcher::flush_copy, this)) ||
+         try_serve<RegisterServerRequest>(
+             connection, frame, std::bind_front(&ServerRegistry::register_server, &registry_)) ||
+         try_serve<AdmitServerRequest>(
+             connection, frame,
+             std::bind_front(&HistoryGuard::admit_server, &context_.history_guard));
+}
+
+// The copy may be a round old, and it still serves while etcd is down. Servers have newer routes.
+Task<StatusOr<RouteDelta>> RequestDispatcher::get_routes(GetRoutesRequest request) {
+  co_return context_.get_state().map.get_routes(request.known_revision);
+}
+
+Task<StatusOr<FlushNamespaceCopyReply>> RequestDispatcher::flush_copy(
+    FlushNamespaceCopyRequest request) {
+  if (request.includes_server_modes) LDFS_CO_RETURN_IF_ERROR(co_await context_.store.refresh());
+  co_return co_await role_.get_flusher().handle_request(request);
+}
+
+}  // namespace ldfs

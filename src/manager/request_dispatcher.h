@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "manager/admin_service.h"
+#include "manager/status_service.h"
+#include "protocol/data_messages.h"
+#include "transport/connection.h"
+
+namespace ldfs {
+
+// Refuses the requests that a manager may not serve now, and passes the others to their services.
+class RequestDispatcher {
+ public:
+  // All arguments outlive the dispatcher.
+  RequestDispatcher(ManagerContext& context, RoleController& role, RevocationService& revocations,
+                    StatusService& status);
+
+  void dispatch_frame(const std::shared_ptr<Connection>& connection, const Frame& frame);
+  uint64_t get_request_count() const { return request_count_; }
+
+ private:
+  Status check_request(Role role, MessageType type) const;
+  // Returns false if no service takes the frame.
+  bool start_request(const std::shared_ptr<Connection>& connection, const Frame& frame);
+  template <typename Request, typename Handler>
+  bool try_serve(const std::shared_ptr<Connection>& connection, const Frame& frame, Handler handle);
+  template <typename... Requests, typename Service>
+  bool try_service(const std::shared_ptr<Connection>& connection, const Frame& frame,
+                   Service& service);
+
+  Task<StatusOr<RouteDelta>> get_routes(GetRoutesRequest request);
+  Task<StatusOr<FlushNamespaceCopyReply>> flush_copy(FlushNamespaceCopyRequest request);
+
+  ManagerContext& context_;
+  RoleController& role_;
+  RevocationService& revocations_;
+  StatusService& status_;
+  ServerRegistry registry_;
+  AdminService admin_;
+  uint64_t request_count_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace ldfs

@@ -1,0 +1,167 @@
+#include "manager/role_controller.h"
+
+#include <functional>
+#include <set>
+
+#include "common/log.h"
+
+namespace ldfs {
+
+LeaderServices::LeaderServices(ManagerContext& context, const LeaderElection& election,
+                               NamespaceService& namespace_service)
+    : controller({context.runtime.clock, context.options, context.key_value_store, context.store,
+                  context.monitor, election, namespace_service, context.counters}),
+      copier(context.runtime.clock, context.options, context.key_value_store, context.store,
+             context.monitor),
+      recorder(context.runtime.clock, context.options, context.store, context.monitor,
+               context.history_guard) {}
+
+RoleController::RoleController(ManagerContext& context, RevocationService& revocations,
+                               Manager::BallotHandler on_ballot)
+    : context_(context),
+      revocations_(revocations),
+      on_ballot_(std::move(on_ballot)),
+      allocation_guard_(context.runtime, context.key_value_store, context.store, context.monitor),
+      election_(clock_, context.key_value_store, context.options),
+      flusher_(context.runtime, context.options),
+      lease_service_(context.runtime, context.key_value_store, make_lease_options(),
+                     make_deletion_hooks()),
+      namespace_service_(context.runtime, context.key_value_store, context.options.cluster_key,
+                         make_namespace_hooks(), context.options.namespace_service) {}
+
+Task<Status> RoleController::run() {
+  Condition verification_finished(clock_);
+  TaskGroup verification;
+  while (true) {
+    if (verification.empty()) verification.spawn(update_store_status(verification_finished));
+    // A refresh queues behind the leader's placement transactions, so a renewal that waited for
+    // it could miss `leader_timeout`. The leader then uses the previous result.
+    if (!verification.empty()) {
+      co_await verification_finished.wait_for(election_.get_round_interval() / 4);
+    }
+    while (!verification.empty() && !(leader_ && store_status_.ok())) {
+      co_await verification_finished.wait();
+    }
+    if (get_errno(store_status_) == EPROTO) co_return store_status_;
+    if (store_status_.ok() && is_serving()) {
+      co_await election_.run_round(
+          std::ranges::count_if(context_.monitor.get_view(), &ServerView::is_answering));
+    }
+    update_role();
+    const bool awaits_servers = store_status_.ok() && !is_serving();
+    co_await sleep_for(clock_, election_.get_round_interval() / (awaits_servers ? 5 : 1));
+  }
+}
+
+// Nothing is served until a server quorum has confirmed that the data is current (P8).
+Task<Status> RoleController::verify_store() {
+  if (!has_started_) {
+    LDFS_CO_RETURN_IF_ERROR(co_await context_.store.refresh());
+    co_await context_.monitor.poll_all_servers();
+    LDFS_CO_RETURN_IF_ERROR(co_await allocation_guard_.start());
+    LDFS_CO_RETURN_IF_ERROR(co_await revocations_.sync_lists());
+    has_started_ = true;
+  }
+  LDFS_CO_RETURN_IF_ERROR(co_await context_.history_guard.verify_history());
+  if (!context_.get_state().is_current() || is_serving()) co_return OkStatus();
+  const Ballot ballot = context_.get_state().lineage.history.ballot;
+  if (on_ballot_) LDFS_CO_RETURN_IF_ERROR(on_ballot_(ballot));
+  co_await context_.monitor.poll_all_servers();  // The heartbeats tell the servers the ballot.
+  serving_ballot_ = ballot;
+  acceptance_time_ = clock_.now();
+  co_return OkStatus();
+}
+
+Task<> RoleController::update_store_status(Condition& finished) {
+  store_status_ = co_await verify_store();
+  finished.notify_all();
+}
+
+void RoleController::update_role() {
+  const bool should_lead = election_.is_leader() && is_serving();
+  if (should_lead && !leader_) {
+    log_info("manager {:?} leads placement", context_.options.name);
+    leader_.emplace(context_, election_, namespace_service_);
+  } else if (!should_lead && leader_) {
+    log_info("manager {:?} no longer leads placement", context_.options.name);
+    flusher_.set_leader("", nullptr);
+    leader_.reset();
+  }
+  flusher_.set_leader(election_.get_leader_name(), leader_ ? &leader_->copier : nullptr);
+  if (!should_lead) {
+    lease_service_.follow_leader(election_.get_leader_name());
+  } else if (check_not_superseded().ok()) {
+    lease_service_.take_lead();
+  } else {
+    lease_service_.follow_leader("");  // No lease may expire while renewals are refused.
+  }
+  schedule_planning();
+}
+
+void RoleController::schedule_planning() {
+  if (leader_) leader_->controller.schedule_planning();
+}
+
+bool RoleController::is_serving() const {
+  const PlacementState& state = context_.get_state();
+  return state.is_current() && state.lineage.history.ballot == serving_ballot_;
+}
+
+Status RoleController::check_not_superseded() const {
+  return context_.history_guard.check_not_superseded(
+      acceptance_time_, context_.key_value_store.get_health().peer_confirmation_time);
+}
+
+Status RoleController::check_replication() const {
+  const uint32_t replicas = context_.get_replicas();
+  std::set<std::string_view> domains;
+  for (const ServerView& server : context_.monitor.get_view()) {
+    if (server.is_answering() && server.mode == ServerMode::kActive) {
+      domains.insert(server.failure_domain);
+    }
+    if (domains.size() >= replicas) return OkStatus();
+  }
+  // Only the leader's links matter, so a follower does not hold the request.
+  return make_error(leader_ ? EINPROGRESS : ERESTART,
+                    "the change needs servers in {} failure domains, but {} run", replicas,
+                    domains.size());
+}
+
+LeaseOptions RoleController::make_lease_options() {
+  const ManagerOptions& options = context_.options;
+  return {options.cluster_key,    options.manager_addresses,
+          options.lease_duration, 2 * options.leader_timeout,
+          options.lease_limits,   [this] { return is_marker_discarded(); }};
+}
+
+// Only the leader calls them.
+DeletionHooks RoleController::make_deletion_hooks() {
+  return {.flush_namespace_copy =
+              [this](FlushLevel level) { return leader_.value().copier.flush_changes(level); },
+          .record_revision =
+              [this](RecordLevel level) { return leader_.value().recorder.record_revision(level); },
+          .announce_deletions =
+              [this](InodeSet inodes) {
+                return announce_deletions(clock_, context_.monitor, std::move(inodes),
+                                          context_.options.failure_timeout / 2);
+              }};
+}
+
+NamespaceHooks RoleController::make_namespace_hooks() {
+  return {
+      .get_group_count = [this] { return context_.get_state().get_started_group_count(); },
+      .on_files_unlinked = std::bind_front(&LeaseService::report_unlinked_files, &lease_service_),
+      .flush_changes = std::bind_front(&RoleController::flush_changes, this),
+      .check_replication = [this] { return check_replication(); }};
+}
+
+Task<Status> RoleController::flush_changes(FlushLevel level) {
+  co_return (co_await flusher_.flush_changes({level})).status();
+}
+
+bool RoleController::is_marker_discarded() const {
+  const std::vector<GroupEntry>& groups = context_.get_state().map.get_groups();
+  return !groups.empty() && groups.front().first_inode > ExpiryMarker::kLayout.inode;
+}
+
+}  // namespace ldfs
