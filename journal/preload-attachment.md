@@ -26,3 +26,9 @@ If both ways fail, the library prints both errors and the remedy, once for each 
 Both sides send a range of versions and their release, and use the highest common version. Without one, the library prints the release to install, and the mount logs it.
 The size of an argument is part of an ioctl's number, so a struct with one more field used to be an unknown command. The mount now ignores that size, fills missing fields with zeros, and pads or cuts its reply.
 So a field for which 0 is the former behaviour needs no new version. A library before 0.4.0 still falls back silently, because it never tells the mount its version.
+
+## The packaged library in an older container
+
+Debian's build of `libldfs_preload.so` needs glibc 2.35, through `_dl_find_object` in libgcc's unwinder and the symbols that glibc 2.34 moved. The portable build of the same sources needs 2.28, and links in seconds.
+Putting it into the package would not help, though. In a container the `ldfs` command and the MPI-IO backends must load too, and Debian's builds of those need glibc 2.34 and its own shared libraries. The package's build would also
+depend on a conda-forge toolchain of 1.2 GB. So the package stays as it is, and the manual binds the client archive into containers. With negotiated versions, that archive need not have the mount's release.

@@ -18,3 +18,5 @@ Found by an independent check of the fix of N220. Release 0.3.0 has it too.
 - **Open: a source without permission.** HDF5 tries several paths for a source, and programs work whose first path is inaccessible. A guard cannot tell which attempt is the last. The error is the right answer of any file system.
 - **Test.** In tests/system/test_repeated_calls.py: `test_locked_source_of_a_virtual_dataset_does_not_read_as_fill_values`, `test_source_that_stays_locked_ends_the_program_only_on_a_mount`,
   `test_hdf5_hides_no_descriptor_limit_or_interruption` and `test_virtual_dataset_gives_its_values_or_an_error_at_each_descriptor_limit`. `test_unguarded_failure_of_a_virtual_source_gives_an_error` is expected to fail.
+
+**0.5.0.** Both open cases are errors that ldfs returns correctly and HDF5 drops, so they get no guard; see [the decision](../bypassed-libraries.md).

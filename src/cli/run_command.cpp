@@ -9,7 +9,7 @@
 #include "cli/commands.h"
 #include "cli/installation.h"
 #include "common/local_file.h"
-#include "preload/mpi_backend.h"
+#include "preload/mpi_environment.h"
 
 namespace ldfs::cli {
 namespace {
@@ -73,6 +73,17 @@ Status prepend_option(const char* variable_name, std::string_view option) {
                       /*overwrites=*/true);
 }
 
+// A list of allowed components is the user's choice, and stays.
+Status exclude_unsafe_shared_pointer() {
+  const std::string value = get_variable(preload::kSharedPointerVariable);
+  if (preload::excludes_unsafe_shared_pointer(value) || !(value.empty() || value.starts_with('^')))
+    return OkStatus();
+  return set_variable(
+      preload::kSharedPointerVariable,
+      fmt::format("{}{}", value.empty() ? "^" : value + ",", preload::kUnsafeSharedPointer),
+      /*overwrites=*/true);
+}
+
 Status execute_command(std::vector<std::string> command) {
   const auto prefix = get_installation_prefix();
   LDFS_RETURN_IF_ERROR(prefix.status());
@@ -83,9 +94,10 @@ Status execute_command(std::vector<std::string> command) {
   // These protect code that the preload library cannot reach; see docs/mpi-io.md.
   const std::string hints_path = *prefix / preload::kFallbackHintsPath;
   LDFS_RETURN_IF_ERROR(open_local_file(hints_path, O_RDONLY).status());
-  LDFS_RETURN_IF_ERROR(set_variable("ROMIO_HINTS", hints_path, /*overwrites=*/false));
-  // By default, PnetCDF 1.15 does not use MPI-IO.
-  LDFS_RETURN_IF_ERROR(prepend_option("PNETCDF_HINTS", "nc_driver=mpiio;"));
+  LDFS_RETURN_IF_ERROR(set_variable(preload::kRomioVariable, hints_path, /*overwrites=*/false));
+  LDFS_RETURN_IF_ERROR(exclude_unsafe_shared_pointer());
+  LDFS_RETURN_IF_ERROR(
+      prepend_option(preload::kPnetcdfVariable, fmt::format("{};", preload::kPnetcdfDriverHint)));
   // A shared libasan refuses to follow a library that might replace malloc(). Ours does not.
   LDFS_RETURN_IF_ERROR(prepend_option("ASAN_OPTIONS", "verify_asan_link_order=0:"));
   if (is_static_program(find_program(command.front()))) {

@@ -19,6 +19,7 @@
 #include "preload/guards/fortran_guard.h"
 #include "preload/guards/hdf5_guard.h"
 #include "preload/guards/loaded_objects.h"
+#include "preload/guards/mpi_io_guard.h"
 #include "preload/mount_lookup.h"
 #include "preload/path_errors.h"
 
@@ -125,6 +126,9 @@ int run_lookup(const LookupCall& call, const auto& run_attempt) {
 int run_open(LookupCall call, int flags, va_list arguments) {
   const bool creates = (flags & O_CREAT) != 0;
   const mode_t mode = creates || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(arguments, mode_t) : 0;
+  const Protection* const protection =
+      find_missing_protection(call.function.get_name(), flags, call.caller);
+  const int open_flags = protection ? flags & ~O_TRUNC : flags;
   call.open_flags = flags;
   call.is_used_by_hdf5 = !creates;
   auto* const next = call.function.get_next<int(const char*, int, ...)>();
@@ -133,11 +137,12 @@ int run_open(LookupCall call, int flags, va_list arguments) {
       errno = error_number;
       return -1;
     }
-    return next ? next(call.path, flags, mode)
-                : syscall(SYS_openat, AT_FDCWD, call.path, flags, mode);
+    return next ? next(call.path, open_flags, mode)
+                : syscall(SYS_openat, AT_FDCWD, call.path, open_flags, mode);
   });
-  if (descriptor >= 0) record_opened_descriptor(descriptor, flags);
-  return descriptor;
+  if (descriptor < 0) return descriptor;
+  record_opened_descriptor(descriptor, flags);
+  return protection ? finish_unprotected_open(*protection, descriptor, flags) : descriptor;
 }
 
 // `flags` are those of fstatat().

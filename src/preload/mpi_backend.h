@@ -43,9 +43,6 @@
 
 namespace ldfs::preload {
 
-// Relative to the installation prefix.
-inline constexpr const char* kFallbackHintsPath = "share/ldfs/romio-hints";
-
 // The result of a backend's "open" for a file that the MPI library must open.
 inline constexpr int kNotOnMount = -1;
 

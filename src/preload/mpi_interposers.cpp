@@ -7,15 +7,16 @@
 #include <array>
 #include <atomic>
 #include <cstdio>
-#include <cstdlib>
 #include <cstring>
 #include <string_view>
 #include <tuple>
 
 #include "preload/guards/loaded_objects.h"
+#include "preload/guards/mpi_io_guard.h"
 #include "preload/messages.h"
 #include "preload/mount_lookup.h"
 #include "preload/mpi_backend.h"
+#include "preload/next_function.h"
 
 namespace ldfs::preload {
 namespace {
@@ -73,14 +74,6 @@ const char* load_backend() {
   if (!initialize) return dlerror();
   reinterpret_cast<decltype(&ldfs_mpiio_initialize)>(initialize)(mpi_library, &backend);
   return "";
-}
-
-// `ldfs run` sets these hints for a statically linked ROMIO, whose calls never arrive here. They
-// would slow down other file systems.
-void remove_fallback_hints() {
-  const char* const path = std::getenv("ROMIO_HINTS");
-  if (path != nullptr && std::string_view(path).ends_with(kFallbackHintsPath))
-    unsetenv("ROMIO_HINTS");
 }
 
 bool has_backend() {
@@ -233,6 +226,14 @@ int run_call(MpiCall call, int (*route)(MpiCall&)) {
 // NOLINTBEGIN(misc-use-anonymous-namespace): a namespace would not hide a function with C linkage.
 #pragma GCC visibility push(default)
 extern "C" {
+// The loader takes the caller's search path and $ORIGIN from the return address.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): libc uses reserved names.
+void* dlopen(const char* path, int flags) noexcept {
+  if ((flags & RTLD_DEEPBIND) != 0) ldfs::preload::record_deep_binding();
+  const auto next = ldfs::preload::get_next_function<dlopen>("dlopen");
+  [[clang::musttail]] return next(path, flags);
+}
+
 LDFS_DEFINE_NAMES(File_open, route_open)
 LDFS_DEFINE_NAMES(File_close, route_close)
 LDFS_DEFINE_NAMES(File_create_errhandler, route_to_backend)

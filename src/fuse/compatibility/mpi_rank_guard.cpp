@@ -6,10 +6,13 @@
 #include <array>
 #include <fstream>
 
+#include "preload/mpi_environment.h"
+
 namespace ldfs {
 namespace {
 
-constexpr std::string_view kOptOutVariable = "LDFS_ALLOW_MPI_WITHOUT_PRELOAD";
+using preload::kOptOutVariable;
+
 constexpr const char* kPreloadLibraryName = "libldfs_preload.so";
 
 // Set by the mpiexec of Open MPI, MPICH and Intel MPI, MVAPICH, and Cray.
@@ -42,11 +45,15 @@ bool maps_library(const MemoryMap& map, std::string_view prefix) {
   });
 }
 
-// A fully static program cannot load the library, so `ldfs run` protects it with ROMIO's hints.
+// A fully static program cannot load the library, so `ldfs run` protects it with variables.
 bool has_variables_of_ldfs_run(std::string_view environment) {
-  return find_variable(environment, "ROMIO_HINTS") &&
-         find_variable(environment, "LD_PRELOAD").value_or("").find(kPreloadLibraryName) !=
-             std::string_view::npos;
+  const auto get_value = [environment](const char* name) {
+    return find_variable(environment, name).value_or("");
+  };
+  return get_value("LD_PRELOAD").find(kPreloadLibraryName) != std::string_view::npos &&
+         preload::has_fallback_hints(get_value(preload::kRomioVariable)) &&
+         preload::excludes_unsafe_shared_pointer(get_value(preload::kSharedPointerVariable)) &&
+         preload::selects_mpi_io_driver(get_value(preload::kPnetcdfVariable));
 }
 
 bool contains_mpi_io_marker(std::string_view bytes) {
@@ -89,7 +96,8 @@ Task<Status> MpiRankGuard::check_writer(pid_t thread_id) {
       EPERM,
       "an open for writing by a rank of an MPI job without {}, whose MPI-IO could overwrite the "
       "bytes of other ranks; start each rank with `ldfs run --`, inside its container if it has "
-      "one, or set {}=1 in its environment to accept that risk",
+      "one, and for a static program do not override ROMIO_HINTS, OMPI_MCA_sharedfp or PnetCDF's "
+      "nc_driver; or set {}=1 in its environment to accept that risk",
       kPreloadLibraryName, kOptOutVariable);
 }
 

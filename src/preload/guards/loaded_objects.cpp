@@ -19,15 +19,6 @@
 namespace ldfs::preload {
 namespace {
 
-// For each GuardedLibrary, a constant of every copy, also a static one in a stripped program. The
-// last two are in error messages: a prefix of function names, and the default driver's source file.
-constexpr auto kMarkers = std::to_array<std::string_view>(
-    {"GFORTRAN_UNBUFFERED_PRECONNECTED", "fatal Fortran runtime error", "NetCDF: Not a valid ID",
-     "numpy.ndarray", "ncmpio_", "H5FDsec2.c"});
-// For each GuardedLibrary, the start of the name of a function that every copy calls.
-constexpr std::array<std::string_view, kMarkers.size()> kImportPrefixes{
-    "ftruncate", "ftruncate", "unlink", "PyErr_", "MPI_", "ftruncate"};
-
 // Calls `visit` for each loaded object until it returns true.
 template <typename Visitor>
 void visit_objects(Visitor visit) {
@@ -105,7 +96,7 @@ struct Program {
   uintptr_t begin = UINTPTR_MAX;
   uintptr_t end = 0;
   pid_t process_id = 0;
-  std::optional<std::array<bool, kMarkers.size()>> has_markers;  // Set only on a mount.
+  std::optional<std::array<bool, kLibrarySignatures.size()>> has_markers;  // Set only on a mount.
 };
 constinit Program program;
 constinit std::atomic<bool> is_program_recorded = false;
@@ -136,10 +127,10 @@ constinit std::atomic<int (*)(const void*, FoundObject*)> find_object_without_lo
     program.end = std::max(program.end, begin + segment.p_memsz);
   }
   if (is_program_on_mount()) {
-    program.has_markers = std::array<bool, kMarkers.size()>{};
-    std::ranges::transform(kMarkers, program.has_markers->begin(), [](std::string_view marker) {
-      return has_marker(program.object, marker);
-    });
+    program.has_markers = std::array<bool, kLibrarySignatures.size()>{};
+    std::ranges::transform(
+        kLibrarySignatures, program.has_markers->begin(),
+        [](const LibrarySignature& library) { return has_marker(program.object, library.marker); });
   }
   program.process_id = getpid();
   is_program_recorded = true;
@@ -322,7 +313,8 @@ uint64_t hash_object(const dl_phdr_info& object) {
 
 // For each GuardedLibrary, the hashes of searched objects, plus 1 if they contain it. A search
 // takes milliseconds, and healthy programs get EACCES often.
-constinit std::array<std::array<std::atomic<uint64_t>, 31>, kMarkers.size()> search_results{};
+constinit std::array<std::array<std::atomic<uint64_t>, 31>, kLibrarySignatures.size()>
+    search_results{};
 
 // Calls `visit` for each return address, from the innermost, until it returns true. backtrace()
 // would load libgcc_s, which allocates memory.
@@ -382,8 +374,8 @@ bool contains_library(const void* address, GuardedLibrary library) {
     const uint64_t hash = hash_object(object);
     std::atomic<uint64_t>& entry = search_results[index][hash % search_results[index].size()];
     if (const uint64_t result = entry ^ hash; result <= 1) return result == 1;
-    const bool is_found =
-        !lacks_symbol_prefix(object, kImportPrefixes[index]) && has_marker(object, kMarkers[index]);
+    const auto& [marker, import_prefix] = kLibrarySignatures[index];
+    const bool is_found = !lacks_symbol_prefix(object, import_prefix) && has_marker(object, marker);
     entry = hash + (is_found ? 1 : 0);
     return is_found;
   });

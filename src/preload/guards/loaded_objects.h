@@ -3,9 +3,9 @@
 
 #include <string_view>
 
-namespace ldfs::preload {
+#include "preload/guards/guarded_libraries.h"
 
-enum class GuardedLibrary { kGfortran, kFlang, kNetcdf, kNumpy, kPnetcdf, kHdf5 };
+namespace ldfs::preload {
 
 // Returns a dlopen() handle of the library whose `symbol` the code at `caller` would use without
 // the preload library, or null.

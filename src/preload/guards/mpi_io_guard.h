@@ -1,0 +1,23 @@
+// The guard of MPI-IO implementations that bypass the preload library; see mpi_environment.h.
+#pragma once
+
+namespace ldfs::preload {
+
+struct Protection;
+
+// Returns null unless the code at `caller`, which passes `flags` to the libc open `function`, is
+// such an implementation, opens for writing, and has lost its variable. Leaves errno alone.
+const Protection* find_missing_protection(const char* function, int flags, const void* caller);
+
+// Takes the `descriptor` of such a call, which must have been opened without O_TRUNC. On a mount,
+// closes it, prints the remedy and fails with EPERM. Otherwise applies O_TRUNC of `flags`.
+int finish_unprotected_open(const Protection& protection, int descriptor, int flags);
+
+// To be called once MPI-IO calls arrive from a shared MPI library. Removes the hints of `ldfs run`
+// for ROMIO, which would slow down other file systems, unless other calls can bypass this library.
+void remove_fallback_hints();
+
+// To be called before a dlopen() with RTLD_DEEPBIND.
+void record_deep_binding();
+
+}  // namespace ldfs::preload
