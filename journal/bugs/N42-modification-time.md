@@ -15,3 +15,5 @@ An independent test showed that a late update replaced the time of a later `utim
 **Open.** The time is still lost if the client reaches no server either, or if that server restarts during the outage, as it is when a client is killed. A client has no disk, so a complete fix needs a time in each record of the servers. The managers could update the time when a lease expires, but they keep leases in memory, so a restart loses the list of open files. A durable record would add a commit to each rank's close. Failing `close` would break the promise that open files work without managers.
 
 **Tests.** `test_close_without_a_manager_updates_the_time_later`, `test_unmount_in_a_manager_outage_keeps_the_modification_time`, `test_exit_in_a_manager_outage_keeps_the_modification_time`, `test_terminated_mount_keeps_the_modification_time` and `ModificationTimeTest`, whose `KnownFailure*` shows the remainder.
+
+**Later.** [Reports from the servers](../modification-times.md) have replaced this mechanism.

@@ -10,12 +10,13 @@ constexpr Duration kCloseTimeout = 1s;
 // The data is durable already, so closing succeeds while the managers are down.
 Task<Status> close_file(Client& session, ldfs_file& file, Duration timeout) {
   Status status;
-  if (file.is_modified && file.file.capability.can_write) {
-    status = (co_await session.get_modifications().mark_modified(file.file.capability, timeout))
-                 .status();
+  if (file.write_time && file.file.capability.can_write) {
+    status =
+        (co_await session.get_namespace().mark_modified(file.file.capability, timeout,
+                                                        /*clears_set_id=*/false, *file.write_time))
+            .status();
   }
   file.file = {};
-  if (get_errno(status) == ETIMEDOUT) file.state.lock()->lease_keeper.notify_pending_times();
   if (get_errno(status) != ETIMEDOUT) co_await session.get_leases().flush_changes(timeout);
   co_return status;
 }
@@ -49,14 +50,15 @@ int ldfs_open_striped(ldfs_client* client, const char* path, int flags, mode_t m
   });
   if (!opened.ok()) return report_status(opened.status());
   opened->appends = (flags & O_APPEND) != 0;
-  *file = new ldfs_file{{client->state}, std::move(*opened), truncates};
+  *file = new ldfs_file{{client->state}, std::move(*opened)};
+  if (truncates) (*file)->write_time = (*state)->client.get_clock().now();
   return 0;
 }
 
 ssize_t ldfs_pwrite(ldfs_file* file, const void* buffer, size_t length, uint64_t offset) {
   if (!buffer && length > 0) return report_null_argument("buffer");
   const Status status = run_file_call(file, [&](Client& session, const IoOptions& options) {
-    file->is_modified = true;
+    file->write_time = session.get_clock().now();
     return session.write(file->file, {static_cast<const char*>(buffer), length}, offset, options);
   });
   return status.ok() ? static_cast<ssize_t>(length) : report_status(status);
@@ -72,7 +74,7 @@ ssize_t ldfs_pread(ldfs_file* file, void* buffer, size_t length, uint64_t offset
 
 int ldfs_ftruncate(ldfs_file* file, uint64_t size) {
   return report_status(run_file_call(file, [&](Client& session, const IoOptions& options) {
-    file->is_modified = true;
+    file->write_time = session.get_clock().now();
     return session.truncate(file->file, size, options);
   }));
 }

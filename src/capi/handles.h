@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 
 #include "capi/lease_keeper.h"
 #include "client/client.h"
@@ -60,7 +61,7 @@ struct ldfs_client : ldfs::capi::Handle {
 
 struct ldfs_file : ldfs::capi::Handle {
   ldfs::FileHandle file;
-  std::atomic<bool> is_modified = false;
+  std::optional<ldfs::TimePoint> write_time;  // The start of the last write or truncate.
   ldfs::LockLoss lock_loss;
 };
 

@@ -6,7 +6,6 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kExitTimeout = 1s;
-constexpr Duration kStopCheckInterval = 100ms;
 
 // The started keepers of this process. Never destroyed, and replaced in a child of fork().
 struct KeeperRegistry {
@@ -60,40 +59,19 @@ void LeaseKeeper::request_stop() {
 void LeaseKeeper::wait_until_stopped(TimePoint deadline) {
   std::unique_lock lock(mutex_);
   state_changed_.wait_until(lock, deadline, [this] { return is_stopped_; });
-  state_changed_.wait_until(
-      lock, deadline + ModificationMarker::kFinalTimeout + ModificationMarker::kForwardingTimeout,
-      [this] { return is_stopped_ || !has_pending_times_; });
 }
 
 void LeaseKeeper::renew_until_stopped() {
   for (Duration idle_time = kMinRenewalInterval;;) {
     std::unique_lock lock(mutex_);
-    state_changed_.wait_for(lock, idle_time, [this] { return is_stopping_ || has_pending_times_; });
+    state_changed_.wait_for(lock, idle_time, [this] { return is_stopping_; });
     if (is_stopping_) break;
     lock.unlock();
-    idle_time = loop_.run_task([this] { return run_due_requests(); });
+    idle_time = loop_.run_task([this] { return client_.get_leases().wait_until_idle(); });
   }
   end_lease();
-  loop_
-      .run_task([this] {
-        return client_.get_modifications().finish_updates(ModificationMarker::kFinalTimeout);
-      })
-      .IgnoreError();
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
-  state_changed_.notify_all();
-}
-
-Task<Duration> LeaseKeeper::run_due_requests() {
-  const Status status = co_await client_.get_modifications().wait_for_updates(kStopCheckInterval);
-  notify_pending_times();
-  if (!status.ok()) co_return 0s;
-  co_return co_await client_.get_leases().wait_until_idle();
-}
-
-void LeaseKeeper::notify_pending_times() {
-  const std::lock_guard lock(mutex_);
-  has_pending_times_ = client_.get_modifications().has_pending_updates();
   state_changed_.notify_all();
 }
 

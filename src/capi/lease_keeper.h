@@ -5,9 +5,8 @@
 
 namespace ldfs {
 
-// Runs a client's event loop whenever its lease is due for renewal or a modification time is
-// pending, also while the application makes no call. Ends the lease on destruction, and when the
-// process calls exit().
+// Runs a client's event loop whenever its lease is due for renewal, also while the application
+// makes no call. Ends the lease on destruction, and when the process calls exit().
 class LeaseKeeper {
  public:
   LeaseKeeper(SharedLoop& loop, Client& client) : loop_(loop), client_(client) {}
@@ -17,17 +16,12 @@ class LeaseKeeper {
 
   // Starts the thread, unless it is running. Fails with EAGAIN.
   Status start();
-  // For a task of the loop, after the set of pending modification times has changed.
-  void notify_pending_times();
   // Makes the thread end the lease and exit.
   void request_stop();
-  // Pending modification times extend `deadline`.
   void wait_until_stopped(TimePoint deadline);
 
  private:
   void renew_until_stopped();
-  // Returns the time after which to call it again.
-  Task<Duration> run_due_requests();
   void end_lease();
 
   SharedLoop& loop_;
@@ -35,7 +29,6 @@ class LeaseKeeper {
   std::mutex mutex_;
   std::condition_variable state_changed_;
   bool is_stopping_ = false;
-  bool has_pending_times_ = false;
   bool is_stopped_ = false;
   std::thread thread_;
 };

@@ -103,7 +103,7 @@ class ListRunner {
     if (io.operation == LDFS_READ) {
       co_return co_await state_.client.read(io.file->file, {data, io.length}, io.offset, options);
     }
-    io.file->is_modified = true;
+    io.file->write_time = state_.client.get_clock().now();
     LDFS_CO_RETURN_IF_ERROR(
         co_await state_.client.write(io.file->file, {data, io.length}, io.offset, options));
     co_return io.length;
@@ -115,7 +115,7 @@ class ListRunner {
     if (io.operation == LDFS_READ) {
       co_return co_await state_.client.read_list(io.file->file, ranges, options);
     }
-    io.file->is_modified = true;
+    io.file->write_time = state_.client.get_clock().now();
     LDFS_CO_RETURN_IF_ERROR(co_await state_.client.write_list(io.file->file, ranges, options));
     co_return kMaxFileSize;
   }

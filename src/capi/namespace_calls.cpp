@@ -56,10 +56,7 @@ Task<StatusOr<ldfs_attributes>> read_file_attributes(Client& session, IoOptions 
 }
 
 Task<Status> change_mode(Client& session, Duration timeout, std::string path, mode_t mode) {
-  const TimePoint deadline = session.get_clock().now() + timeout;
-  LDFS_CO_RETURN_IF_ERROR(co_await session.get_modifications().wait_for_updates(timeout));
-  co_return (co_await session.get_namespace().set_attributes({deadline - session.get_clock().now()},
-                                                             {path}, {.mode = mode}))
+  co_return (co_await session.get_namespace().set_attributes({timeout}, {path}, {.mode = mode}))
       .status();
 }
 

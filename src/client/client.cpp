@@ -90,7 +90,6 @@ struct Client::Components {
   ClientOptions options;
   NamespaceClient names;
   Router router;
-  ModificationMarker modifications{clock, names, router};
   SizeQuerier sizes{router};
   LeaseClient leases{clock, names.get_channel(), sizes};
   Writer writer{router};
@@ -105,8 +104,6 @@ Client::~Client() = default;
 NamespaceClient& Client::get_namespace() { return components_->names; }
 
 Clock& Client::get_clock() { return components_->clock; }
-
-ModificationMarker& Client::get_modifications() { return components_->modifications; }
 
 LeaseClient& Client::get_leases() { return components_->leases; }
 

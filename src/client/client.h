@@ -9,7 +9,6 @@
 #include "client/data/write_at_end.h"
 #include "client/file_handle.h"
 #include "client/leases/lease_client.h"
-#include "client/metadata/modification_marker.h"
 #include "client/metadata/namespace_client.h"
 
 namespace ldfs {
@@ -27,7 +26,6 @@ class Client {
   Clock& get_clock();
   CallStart record_call_start();  // For IoOptions::call_start.
   NamespaceClient& get_namespace();
-  ModificationMarker& get_modifications();
   LeaseClient& get_leases();
 
   // NamespaceClient::open_file(), finish_open() and O_TRUNC.

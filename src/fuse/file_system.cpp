@@ -181,8 +181,9 @@ Task<> FileSystem::try_update_modification_time(std::shared_ptr<OpenFile> file) 
   OpenInode& inode = file->get_inode();
   const uint64_t change_count = inode.change_count;
   if (change_count == inode.marked_change_count || !file->get_capability().can_write) co_return;
-  const StatusOr<Attributes> attributes = co_await get_modifications().mark_modified(
-      file->get_capability(), get_optional_call_timeout(), inode.has_unprivileged_writer);
+  const StatusOr<Attributes> attributes =
+      co_await get_namespace().mark_modified(file->get_capability(), get_optional_call_timeout(),
+                                             inode.has_unprivileged_writer, inode.change_time);
   record_optional_call(attributes.status());
   if (attributes.ok()) {
     inode.attributes = *attributes;

@@ -30,7 +30,6 @@ class FileSystem {
 
   NamespaceClient& get_namespace() { return client_.get_namespace(); }
   LeaseClient& get_leases() { return client_.get_leases(); }
-  ModificationMarker& get_modifications() { return client_.get_modifications(); }
   Duration get_timeout() const { return timeout_; }
   Clock& get_clock() { return clock_; }
   IoLoops& get_io_loops() { return io_loops_; }

@@ -20,8 +20,6 @@ namespace ldfs {
 namespace {
 
 constexpr Duration kConnectTimeout = 10s;
-// Nothing waits for the process after an unmount, so it can outlast an outage of the managers.
-constexpr Duration kTimeoutAfterUnmount = 1h;
 constexpr size_t kCoresPerLoop = 4;
 constexpr size_t kMaxLoopCount = 7;
 
@@ -49,21 +47,6 @@ fuse_session* create_session(bool allows_other_users, SessionState& state) {
   fuse_session* session = fuse_session_new(&parsed, &operations, sizeof(operations), &state);
   fuse_opt_free_args(&parsed);
   return session;
-}
-
-Task<> wait_and_stop_loop(EventLoop& loop, ModificationMarker& modifications, Duration timeout) {
-  (co_await modifications.finish_updates(timeout)).IgnoreError();
-  loop.stop();
-}
-
-// A signal ends the wait.
-void send_modification_times(EventLoop& loop, ModificationMarker& modifications, Duration timeout) {
-  if (!modifications.has_pending_updates()) return;
-  TaskGroup tasks;
-  tasks.spawn(wait_and_stop_loop(loop, modifications, timeout));
-  loop.run();
-  if (modifications.has_pending_updates())
-    log_error("no manager or server has accepted the modification times of some closed files");
 }
 
 // Returns after an unmount, or when the main loop of `group` is stopped.
@@ -96,9 +79,6 @@ Status serve_requests(ThreadedLoopGroup& group, fuse_session* session, const Cli
 
   is_stopping = true;
   loop.run_task(state.file_system->shut_down());
-  send_modification_times(
-      loop, state.file_system->get_modifications(),
-      get_errno(status) == ENODEV ? kTimeoutAfterUnmount : ModificationMarker::kFinalTimeout);
   reader.stop();
   io_loops.wait_for_work();
   // This releases the threads of the file system that wait for the kernel.

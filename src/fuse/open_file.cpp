@@ -105,6 +105,7 @@ Task<Result> OpenFile::run_change(ChangeKind kind, IoOptions options, Change cha
   std::optional<Status> status;
   const absl::Cleanup record_outcome = [&] {
     ++inode_->change_count;
+    inode_->change_time = mount_.clock.now();
     if (!status) {
       status = report_failure(
           make_error(EIO, "inode {}: a change was cancelled", file_.capability.layout.inode));

@@ -58,6 +58,7 @@ struct OpenInode {
   // The number of writes and size changes, and how many of them the modification time reflects.
   uint64_t change_count = 0;
   uint64_t marked_change_count = 0;
+  TimePoint change_time;    // The end of the last of them.
   bool is_created = false;  // By its last open.
   bool has_unprivileged_writer = false;
   absl::flat_hash_set<uint64_t> executing_handles;

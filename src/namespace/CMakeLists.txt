@@ -1,1 +1,1 @@
-ldfs_add_library(ldfs_namespace ldfs_transport absl::flat_hash_map absl::strings)
+ldfs_add_library(ldfs_namespace ldfs_transport absl::btree absl::flat_hash_map absl::strings)

@@ -5,6 +5,7 @@
 #include "namespace/request_executor.h"
 #include "namespace/session_results.h"
 #include "namespace/unlinked_files.h"
+#include "namespace/write_report_queue.h"
 #include "transport/serve_request.h"
 
 namespace ldfs {
@@ -96,6 +97,37 @@ class NamespaceService::Implementation {
     co_return ReadManagerClockReply{clock_.now().time_since_epoch()};
   }
 
+  Task<StatusOr<EmptyReply>> compute_reply(const Connection& /*connection*/,
+                                           ReportWritesRequest request) {
+    LDFS_CO_RETURN_IF_ERROR(co_await write_reports_.add_report(std::move(request)));
+    co_return EmptyReply{};
+  }
+
+  void record_time_change(const SetAttributesRequest& request, const StatusOr<Attributes>& reply) {
+    if (reply.ok() && reply->is_regular_file() && request.changes.modification_time)
+      time_changes_.add_change(*reply, clock_.now());
+  }
+
+  Task<Status> record_write(InodeId inode, LastWrite write) {
+    const Identity identity{.role = Role::kServer};
+    const User user;
+    bool yields_to_removals = true;
+    const auto operation = [&](StoreView& view) {
+      return RequestExecutor(view, {.cluster_key = cluster_key_,
+                                    .identity = identity,
+                                    .user = user,
+                                    .listings = listings_,
+                                    .now = clock_.get_wall_time().time_since_epoch(),
+                                    .yields_to_removals = yields_to_removals})
+          .record_write(inode, write, time_changes_, clock_.now());
+    };
+    const Status status = co_await batcher_.execute(operation);
+    if (get_errno(status) != EINPROGRESS) co_return status;
+    co_await sleep_for(clock_, kMaxPendingRemovalTime);
+    yields_to_removals = false;
+    co_return co_await batcher_.execute(operation);
+  }
+
   template <typename Request>
   Task<StatusOr<typename Request::Reply>> compute_reply(const Connection& connection,
                                                         Request request) {
@@ -158,6 +190,7 @@ class NamespaceService::Implementation {
                hooks_.get_group_count(), inode_block_index, store_.get_health().is_full(),
                wait_time < kMaxPendingRemovalTime, call_age});
     StatusOr<typename Request::Reply> reply = executor.execute(request);
+    if constexpr (std::is_same_v<Request, SetAttributesRequest>) record_time_change(request, reply);
     // A change that cannot be acknowledged must not take effect.
     if (reply.ok() && hooks_.check_replication &&
         get_flush_level(request, *reply) > FlushLevel::kRunningServers) {
@@ -182,6 +215,8 @@ class NamespaceService::Implementation {
   // Keeps large reads out of the other requests' transactions.
   TransactionBatcher listing_batcher_;
   ListingCursors listings_;
+  RecentTimeChanges time_changes_;
+  WriteReportQueue write_reports_{clock_, std::bind_front(&Implementation::record_write, this)};
   std::vector<UnlinkedFile> unlinked_files_;
   DeferredCall unlink_report_;
   TaskGroup tasks_;
@@ -197,11 +232,11 @@ NamespaceService::~NamespaceService() = default;
 
 void NamespaceService::handle_frame(const std::shared_ptr<Connection>& connection,
                                     const Frame& frame) {
-  if (implementation_
-          ->dispatch_frame<LookupRequest, ReadDirectoryRequest, OpenRequest, CreateEntryRequest,
-                           RemoveEntryRequest, RenameRequest, SetAttributesRequest,
-                           MarkModifiedRequest, GetPathRequest, ReadManagerClockRequest>(connection,
-                                                                                         frame)) {
+  if (implementation_->dispatch_frame<LookupRequest, ReadDirectoryRequest, OpenRequest,
+                                      CreateEntryRequest, RemoveEntryRequest, RenameRequest,
+                                      SetAttributesRequest, MarkModifiedRequest,
+                                      ReportWritesRequest, GetPathRequest, ReadManagerClockRequest>(
+          connection, frame)) {
     return;
   }
   connection->reject_message(frame);

@@ -194,23 +194,24 @@ StatusOr<Attributes> RequestExecutor::execute(const MarkModifiedRequest& request
   StatusOr<NamespaceEntry> entry = resolver_.read_inode(capability.layout.inode);
   LDFS_RETURN_IF_ERROR(entry.status());
   LDFS_RETURN_IF_ERROR(check_no_pending_removal(*entry));
-  // A mode that was set since the open may be newer than the writes.
-  const bool is_unchanged = entry->attributes.change_time == capability.owner.change_time;
   const bool is_unprivileged =
-      request.is_unprivileged_writer ||
-      (environment_.identity.role == Role::kUser && environment_.user.uid != 0);
-  if (request.clears_set_id || (is_unchanged && is_unprivileged)) {
-    entry->attributes.mode &= ~(S_ISUID | S_ISGID);
-  }
-  // Only a late update depends on the agreement of the managers' wall clocks.
-  const Duration close_time =
-      request.delay ? environment_.now - environment_.call_age - *request.delay : environment_.now;
-  if (!request.delay || is_unchanged || close_time > entry->attributes.modification_update_time) {
-    entry->attributes.modification_time = entry->attributes.modification_update_time = close_time;
-  }
-  entry->attributes.change_time = environment_.now;
+      environment_.identity.role == Role::kUser && environment_.user.uid != 0;
+  apply_close(request, is_unprivileged, environment_.call_age, environment_.now, entry->attributes);
   write_attributes(entry->name, entry->attributes);
   return entry->attributes;
+}
+
+Status RequestExecutor::record_write(InodeId inode, const LastWrite& write,
+                                     const RecentTimeChanges& changes, TimePoint now) {
+  StatusOr<NamespaceEntry> entry = resolver_.read_inode(inode);
+  LDFS_RETURN_IF_ERROR(entry.status());
+  if (!entry->attributes.is_regular_file() ||
+      !apply_reported_write(write, changes, {now, environment_.now}, entry->attributes)) {
+    return OkStatus();
+  }
+  LDFS_RETURN_IF_ERROR(check_no_pending_removal(*entry));
+  write_attributes(entry->name, entry->attributes);
+  return OkStatus();
 }
 
 StatusOr<GetPathReply> RequestExecutor::execute(const GetPathRequest& request) {

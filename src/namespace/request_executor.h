@@ -1,6 +1,7 @@
 #pragma once
 
 #include "namespace/listing_cursors.h"
+#include "namespace/modification_times.h"
 #include "namespace/path_resolver.h"
 #include "protocol/activity_messages.h"
 
@@ -35,6 +36,9 @@ class RequestExecutor {
   StatusOr<Attributes> execute(const SetAttributesRequest& request);
   StatusOr<Attributes> execute(const MarkModifiedRequest& request);
   StatusOr<GetPathReply> execute(const GetPathRequest& request);
+  // For a ReportWritesRequest.
+  Status record_write(InodeId inode, const LastWrite& write, const RecentTimeChanges& changes,
+                      TimePoint now);
 
  private:
   // Returns the attributes of `entry`, with the current times if it is a directory.

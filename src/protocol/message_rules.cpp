@@ -75,6 +75,7 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kCompareExtents:
     case kFetchAges:
     case kRegisterServer:
+    case kReportWrites:
     case kUpdateMap:
     case kSeal:
     case kPrepare:

@@ -90,6 +90,7 @@ enum class MessageType : uint16_t {
   kSetAttributes = 506,
   kMarkModified = 507,
   kReadManagerClock = 508,
+  kReportWrites = 509,  // From a server.
 
   // Client to manager, and between managers: lease_messages.h.
   kUpdateLease = 520,

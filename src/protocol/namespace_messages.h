@@ -66,7 +66,7 @@ struct Attributes {
   std::string link_target;
   bool is_unlinked = false;
   InodeToken token = 0;
-  Duration modification_update_time{};  // Of the close or call that last set `modification_time`.
+  Duration modification_update_time{};  // When `modification_time` was last set.
 
   bool is_regular_file() const { return S_ISREG(mode); }
   bool is_directory() const { return S_ISDIR(mode); }
@@ -226,15 +226,18 @@ struct ReadManagerClockRequest {
   using Reply = ReadManagerClockReply;
 };
 
+inline bool is_valid_age(Duration age) { return age >= 0s && age < Duration::max() / 4; }
+
 // Relates a call to the manager's clock, so that a request that the network delays replaces no
 // change of a younger call. call_with_timing() sets it.
 struct CallTiming {
   Duration manager_time{};  // From a ReadManagerClockRequest on the same connection.
   Duration min_age{};       // Of the call, at `manager_time`.
   Duration min_timeout{};   // What remained of the call's timeout then.
+  Duration max_age{};
 
   bool is_valid() const {
-    return manager_time >= 0s && min_age >= 0s && min_age < Duration::max() / 4;
+    return manager_time >= 0s && is_valid_age(min_age) && is_valid_age(max_age);
   }
 };
 
@@ -249,22 +252,44 @@ struct SetAttributesRequest {
   std::optional<CallTiming> timing;
 };
 
-// Sets the modification time of a file that was written through `capability` to the current time.
-// A server also takes it, replies with empty attributes, and forwards it once a manager answers.
+// Sets the modification time of a file that was written through `capability` to the current time,
+// so that it is final when a close returns. If it fails, the servers' ReportWritesRequest follows.
 struct MarkModifiedRequest {
   static constexpr MessageType kType = MessageType::kMarkModified;
   using Reply = Attributes;
 
   Capability capability;
   bool clears_set_id = false;  // For a writer other than the superuser.
-  // Set for a late update: the time from the close to the start of the call. It then sets the time
-  // of the close, unless a later close or call has set the modification time.
-  std::optional<Duration> delay;
-  // A server sets it in place of the writer's user credential.
-  bool is_unprivileged_writer = false;
+  // From the last write to the start of the call. A time that a user has set since then stays.
+  Duration write_age{};
   std::optional<CallTiming> timing;
 
-  bool is_valid() const { return !delay || (*delay >= 0s && *delay < Duration::max() / 4); }
+  bool is_valid() const { return is_valid_age(write_age); }
+};
+
+// A backup does not know the writer. The maximum stands for several writers.
+enum class WriterKind : uint8_t { kUnknown, kSuperuser, kUnprivileged };
+
+// A shard's last write to one file.
+struct ReportedWrite {
+  InodeId inode = 0;
+  // The latest FileOwner::change_time of the writers. If the file still has it, they opened it
+  // after all changes of its attributes.
+  Duration open_change_time{};
+  std::optional<Duration> age;    // At the start of the call. Empty after a restart of the server.
+  Duration restored_wall_time{};  // Without `age`: the time of the write on the server's clock.
+  WriterKind writer = WriterKind::kUnknown;
+
+  bool is_valid() const { return is_valid_age(age.value_or(0s)); }
+};
+
+// From a server. The reply follows the update of the files' modification times.
+struct ReportWritesRequest {
+  static constexpr MessageType kType = MessageType::kReportWrites;
+  using Reply = EmptyReply;
+
+  std::vector<ReportedWrite> writes;
+  std::optional<CallTiming> timing;
 };
 
 }  // namespace ldfs

@@ -1,2 +1,2 @@
-ldfs_add_library(ldfs_server ldfs_activity ldfs_ordering ldfs_replication ldfs_storage
-                 ldfs_transport)
+ldfs_add_library(ldfs_server ldfs_activity ldfs_client ldfs_ordering ldfs_replication
+                 ldfs_storage ldfs_transport)

@@ -103,13 +103,6 @@ Status Dispatcher::dispatch(const std::shared_ptr<Session>& session, Frame frame
     case MessageType::kWriteRelay:
     case MessageType::kReadRelay:
       return relays_.handle_frame(session, std::move(frame));
-    case MessageType::kMarkModified: {
-      const auto request = decode_request<MarkModifiedRequest>(frame);
-      LDFS_RETURN_IF_ERROR(request.status());
-      LDFS_RETURN_IF_ERROR(modifications_.add_request(*session, *request));
-      session->connection->send_reply(frame.request_id, Attributes{});
-      return OkStatus();
-    }
     case MessageType::kHeartbeat:
       return call_service<HeartbeatRequest>(session, std::move(frame), *this);
     case MessageType::kGetActivity:

@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "server/control_service.h"
-#include "server/modification_forwarder.h"
 #include "server/read/read_service.h"
 #include "server/relay_service.h"
 #include "server/replication/backfiller.h"
@@ -52,7 +51,6 @@ class Dispatcher {
   ControlService control_;
   Backfiller backfiller_;
   RelayService relays_{context_, groups_};
-  ModificationForwarder modifications_{context_};
   bool is_stopping_ = false;
   uint32_t waiting_client_count_ = 0;
   GroupStall longest_stall_;

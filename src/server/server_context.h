@@ -10,6 +10,7 @@
 #include "server/recovery/recovery_service.h"
 #include "server/server_metrics.h"
 #include "server/server_options.h"
+#include "server/write_reporter.h"
 #include "storage/store.h"
 
 namespace ldfs {
@@ -25,6 +26,7 @@ struct ServerContext {
   Store& store;
   RecoveryService& recovery;
   WriteAgeFile& age_file;
+  WriteReporter& write_reporter;
   ServerMetrics& metrics;
   GrantScheduler& grant_scheduler;  // Shared by the disk's shards.
   CreditPool credit_pool;
@@ -42,10 +44,11 @@ struct ServerContext {
   ServerTime get_server_time(TimePoint time) const {
     return {self.boot_id, time.time_since_epoch()};
   }
-  // Counts a successful read or write in the metrics and in `activity`.
+  // Counts a successful read or write in the metrics and in `activity`, and reports a write.
   void count_request(const Session& session, const Capability& capability, Access access,
                      uint64_t byte_count, Interval<TimePoint> time) {
     const bool is_write = access == Access::kWrite;
+    if (is_write) write_reporter.add_primary_write(capability);
     (is_write ? metrics.written_bytes : metrics.read_bytes) += byte_count;
     (is_write ? metrics.write_latency : metrics.read_latency).add_sample(time.end - time.begin);
     const SessionConnection& peer = *session.connection;

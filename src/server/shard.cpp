@@ -43,6 +43,9 @@ Task<StatusOr<Shard::StoredState>> Shard::open_store(uint32_t shard_count) {
   age_file_ = std::make_unique<WriteAgeFile>(runtime_.clock, store_->get_disk(),
                                              store_->get_disk_id(), options_);
   co_await age_file_->load_file();
+  write_reporter_ = std::make_unique<WriteReporter>(runtime_, store_->get_disk(),
+                                                    store_->get_disk_id(), options_, credential_);
+  co_await write_reporter_->load_file();
   co_return StoredState{store_->get_disk_id(), recovery_->get_position()};
 }
 
@@ -55,14 +58,15 @@ Task<HistoryPosition> Shard::get_position() { co_return recovery_->get_position(
 void Shard::start_serving(Member self, const MapDelta& map) {
   dispatcher_ = std::make_unique<Dispatcher>(
       ServerContext{runtime_, options_, credential_, self, *store_, *recovery_, *age_file_,
-                    metrics_, *grant_scheduler_, CreditPool{options_.replication_window_bytes},
-                    shard_index_},
+                    *write_reporter_, metrics_, *grant_scheduler_,
+                    CreditPool{options_.replication_window_bytes}, shard_index_},
       map);
 }
 
 Task<Status> Shard::hand_over() {
   co_await dispatcher_->hand_over();
   co_await age_file_->save_ages();
+  co_await write_reporter_->save_file();
   co_return co_await store_->try_sync();
 }
 
@@ -70,6 +74,7 @@ void Shard::shut_down() {
   calls_.cancel_all();
   age_file_.reset();
   dispatcher_.reset();
+  write_reporter_.reset();
   recovery_.reset();
   store_.reset();
   for (const auto& [id, session] : std::map(sessions_.begin(), sessions_.end())) {

@@ -15,6 +15,7 @@ namespace ldfs {
 
 class Dispatcher;
 class WriteAgeFile;
+class WriteReporter;
 
 // A store and the services of its groups. Only its own loop uses it, except where noted.
 class Shard {
@@ -80,6 +81,7 @@ class Shard {
   std::unique_ptr<Store> store_;
   std::unique_ptr<RecoveryService> recovery_;
   std::unique_ptr<WriteAgeFile> age_file_;
+  std::unique_ptr<WriteReporter> write_reporter_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Session>> sessions_;  // By connection id.
   std::unique_ptr<Dispatcher> dispatcher_;  // Null unless the shard serves.
   TaskGroup calls_;

@@ -21,8 +21,10 @@ Task<StatusOr<typename Request::Reply>> call_with_timing(Clock& clock, Connectio
     reading = co_await connection.call(ReadManagerClockRequest{}, deadline - send_time);
   }
   LDFS_CO_RETURN_IF_ERROR(reading.status());
-  const Duration timeout = deadline - clock.now();
-  request.timing = {reading->time, send_time - start_time, timeout - (timeout / kDriftDivisor)};
+  const TimePoint reply_time = clock.now();
+  const Duration timeout = deadline - reply_time;
+  request.timing = {reading->time, send_time - start_time, timeout - (timeout / kDriftDivisor),
+                    reply_time - start_time};
   co_return co_await connection.call(request, timeout);
 }
 

@@ -40,8 +40,8 @@ void run_input(const MessageBody& input) {
   check_round_trips<UpdateLeaseRequest, EndLeaseRequest, WatchLocksRequest, TestLockRequest,
                     ReportUnlinkedRequest>(input);
   check_round_trips<LookupRequest, ReadDirectoryRequest, OpenRequest, CreateEntryRequest,
-                    RemoveEntryRequest, RenameRequest, SetAttributesRequest, MarkModifiedRequest>(
-      input);
+                    RemoveEntryRequest, RenameRequest, SetAttributesRequest, MarkModifiedRequest,
+                    ReportWritesRequest>(input);
   check_round_trips<OpenReplication, AnnounceEpoch, Append, Commit, Acknowledge, RequestCredit,
                     ConfirmEpochsRequest, FetchTailRequest, ScanRequest, FetchRangeRequest,
                     CompareExtentsRequest, FetchAgesRequest>(input);

@@ -101,10 +101,18 @@ Task<StatusOr<OpenReply>> NamespaceClient::open_file(CallContext context, Locati
 
 Task<StatusOr<Attributes>> NamespaceClient::mark_modified(Capability capability, Duration timeout,
                                                           bool clears_set_id,
-                                                          std::optional<Duration> delay) {
-  return send_shared(modifications_,
-                     MarkModifiedRequest{capability.get_signed_part(), clears_set_id, delay},
-                     timeout);
+                                                          TimePoint write_time) {
+  const MarkModifiedRequest request{capability.get_signed_part(), clears_set_id};
+  const std::string key = encode(request);
+  TimePoint& last_time = write_times_.try_emplace(key, write_time).first->second;
+  last_time = std::max(last_time, write_time);
+  co_return co_await modifications_.run_call(
+      key, clock_.now() + timeout, [this, request, key](TimePoint deadline) {
+        const TimePoint now = clock_.now();
+        MarkModifiedRequest timed_request = request;
+        timed_request.write_age = now - std::min(now, write_times_.extract(key).mapped());
+        return send_request(timed_request, deadline - now);
+      });
 }
 
 Task<StatusOr<Attributes>> NamespaceClient::make_directory(CallContext context, Location location,

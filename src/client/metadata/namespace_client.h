@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "client/call_coalescer.h"
@@ -53,10 +54,10 @@ class NamespaceClient {
                                       OpenParameters parameters);
   // Updates the modification time. Call it when closing a file that was written or truncated, with
   // a short timeout, and ignore a failure: closing must work while the managers are down.
-  // `delay` is that of MarkModifiedRequest.
+  // The servers then report the writes. A time that a user has set after `write_time` stays.
   Task<StatusOr<Attributes>> mark_modified(Capability capability, Duration timeout,
                                            bool clears_set_id = false,
-                                           std::optional<Duration> delay = std::nullopt);
+                                           TimePoint write_time = TimePoint::max());
 
   Task<StatusOr<Attributes>> make_directory(CallContext context, Location location, uint32_t mode);
   Task<StatusOr<Attributes>> make_symbolic_link(CallContext context, Location location,
@@ -101,6 +102,7 @@ class NamespaceClient {
   Coalescer<LookupReply> lookups_{clock_};
   Coalescer<OpenReply> opens_{clock_};
   Coalescer<Attributes> modifications_{clock_};
+  std::map<std::string, TimePoint> write_times_;  // Of the next request for each of its keys.
 };
 
 }  // namespace ldfs

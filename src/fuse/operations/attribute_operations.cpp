@@ -130,8 +130,6 @@ Task<Status> change_attributes(FileSystem& file_system, FuseRequest& request, In
                                AttributeChanges changes) {
   NamespaceClient& names = file_system.get_namespace();
   const CallContext context = file_system.make_context(request);
-  LDFS_CO_RETURN_IF_ERROR(
-      co_await file_system.get_modifications().wait_for_updates(context.timeout, inode));
   const StatusOr<LookupReply> entry = co_await names.look_up(context, {.base = inode});
   LDFS_CO_RETURN_IF_ERROR(entry.status());
   const pid_t thread_id = request.get_thread_id();

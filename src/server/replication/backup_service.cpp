@@ -99,6 +99,7 @@ void BackupService::store_record(PrimaryLink& link, Append message) {
     const TimePoint now = context_.now();
     groups_.get_state(group).ages.add_record(version, message.record.write_id, now - message.age,
                                              now, message.record.extent);
+    context_.write_reporter.add_backup_write(message.record.extent.inode);
     context_.metrics.replicated_bytes += data_size;
     last_sequence_ = context_.store.append(std::move(message.record),
                                            get_max_write_delay(message.is_bulk, message.age));

@@ -70,7 +70,7 @@ def test_exit_in_a_manager_outage_keeps_the_modification_time(cluster, start_mou
         file.truncate(1)
         cluster.kill("manager-0")
     cluster.start("manager-0")
-    wait_until(lambda: path.stat().st_mtime > 1, "a server has forwarded the update")
+    wait_until(lambda: path.stat().st_mtime > 1, "the servers have reported the write")
 
 
 def test_terminated_mount_keeps_the_modification_time(cluster, start_mount):
@@ -82,4 +82,4 @@ def test_terminated_mount_keeps_the_modification_time(cluster, start_mount):
         cluster.kill("manager-0")
     mount.unmount()
     cluster.start("manager-0")
-    wait_until(lambda: path.stat().st_mtime > 1, "a server has forwarded the update")
+    wait_until(lambda: path.stat().st_mtime > 1, "the servers have reported the write")

@@ -119,8 +119,20 @@ def test_unmount_in_a_manager_outage_keeps_the_modification_time(cluster, start_
         cluster.kill("manager-0")
         file.write(b"data")
     subprocess.run(["fusermount3", "-u", mount.path], check=True)
-    with pytest.raises(subprocess.TimeoutExpired):
-        mount.process.wait(14)  # The timeout after a signal, and that of the lease's end.
-    cluster.start("manager-0")
     assert mount.process.wait(DEFAULT_TIMEOUT) == 0
-    assert (other_mount.path / "file").stat().st_mtime > 1
+    cluster.start("manager-0")
+    other_path = other_mount.path / "file"
+    wait_until(lambda: other_path.stat().st_mtime > 1, "the servers have reported the write")
+
+
+def test_write_of_a_killed_mount_updates_the_modification_time(cluster, start_mount):
+    mount, other_mount = (start_mount(cluster.config_path) for _ in range(2))
+    path, other_path = mount.path / "file", other_mount.path / "file"
+    path.write_bytes(b"old")
+    with path.open("r+b", buffering=0) as file:
+        os.utime(other_path, (1, 1))
+        file.write(b"new")
+        mount.kill()
+        with pytest.raises(OSError, match="not connected|connection abort"):
+            file.close()
+    wait_until(lambda: other_path.stat().st_mtime > 1, "the servers have reported the write")
