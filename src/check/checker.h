@@ -48,7 +48,7 @@ struct CheckOptions {
   bool has_short_applied_table = false;
   // Temporary.
   bool has_atomic_truncates = std::getenv("LDFS_CHECK_ATOMIC") != nullptr;
-  bool has_conflict_window = std::getenv("LDFS_CHECK_WINDOW") != nullptr;
+  bool has_conflict_window = true;
   // If set, History::server_start_times is complete, and a group has this many members.
   std::optional<uint32_t> replica_count;
   // A write may be younger than another if it started at most this much earlier.

@@ -4,12 +4,17 @@
 #include <numeric>
 #include <ranges>
 
+#include "ordering/conflict_rule.h"
+
 namespace ldfs {
 namespace {
 
 constexpr size_t kMaxExactEntries = 1024;
-constexpr size_t kMaxCoarseEntries = 1024;
-constexpr Duration kCoarseResolution = 100ms;
+// A coarse entry is at most this wide, or this fraction of its age. A group that is busy for a day
+// has about 4,000.
+constexpr Duration kMinCoarseResolution = 2ms;
+constexpr int kCoarseResolutionDivisor = 2 * kClockErrorDivisor;
+constexpr size_t kCoarseMergeInterval = 256;
 constexpr Duration kMinBoundResolution = 1ms;
 
 Version get_next_version(Version version) { return {version.epoch, version.index + 1}; }
@@ -19,6 +24,19 @@ void sort_unique(auto& entries, auto key, auto time) {
   std::ranges::sort(entries, {},
                     [&](const auto& entry) { return std::pair(entry.*key, entry.*time); });
   entries.erase(std::ranges::unique(entries, {}, key).begin(), entries.end());
+}
+
+// Returns the local times between which an event lies whose `age` another process has measured.
+Interval<TimePoint> convert_age(Duration age, TimePoint now, Duration round_trip) {
+  const Duration drift = age / kClockDriftDivisor;
+  return {now - round_trip - age - drift, now - age + drift};
+}
+
+void merge_data_age(ConflictAges& ages, Duration age, Duration error) {
+  const Duration max_age =
+      ages.age ? std::min(*ages.age + ages.age_error, age + error) : age + error;
+  ages.age = std::min(ages.age.value_or(age), age);
+  ages.age_error = max_age - *ages.age;
 }
 
 }  // namespace
@@ -32,60 +50,80 @@ void WriteAges::add_record(Version version, const WriteId& write_id, TimePoint s
   // The source of add_entries() may have been ahead of this process.
   if (!exact_entries_.empty() && version <= exact_entries_.back().version) return;
   ++change_count_;
-  exact_entries_.push_back({version, write_id, start_time, now, extent.inode, extent.range.begin});
+  exact_entries_.push_back(
+      {version, write_id, start_time, now, 0s, extent.inode, extent.range.begin});
   if (extent.kind == ExtentKind::kTombstone) {
     std::erase_if(tombstone_entries_, [&](const ExactEntry& entry) {
       return entry.inode == extent.inode && entry.offset >= extent.range.begin;
     });
     tombstone_entries_.push_back(exact_entries_.back());
   }
-  evict_entries();
+  evict_entries(now);
 }
 
-void WriteAges::evict_entries() {
+void WriteAges::evict_entries(TimePoint now) {
   if (tombstone_entries_.size() > kMaxExactEntries) {
     tombstone_entries_.erase(tombstone_entries_.begin(),
                              tombstone_entries_.end() - kMaxExactEntries / 2);
   }
   for (; exact_entries_.size() > kMaxExactEntries; exact_entries_.pop_front())
     add_coarse_entry(exact_entries_.front());
-  for (; coarse_entries_.size() > kMaxCoarseEntries; coarse_entries_.pop_front()) {
-    coarse_entries_[1].first = coarse_entries_[0].first;
-    coarse_entries_[1].first_receive_time = coarse_entries_[0].first_receive_time;
+  if (coarse_entries_.size() >= merged_coarse_count_ + kCoarseMergeInterval)
+    merge_coarse_entries(now);
+}
+
+void WriteAges::merge_coarse_entries(TimePoint now) {
+  size_t last_index = 0;
+  for (const CoarseEntry& entry : coarse_entries_ | std::views::drop(1)) {
+    const CoarseEntry& last = coarse_entries_[last_index];
+    const CoarseEntry merged{std::min(last.first, entry.first), entry.last,
+                             std::min(last.first_receive_time, entry.first_receive_time),
+                             entry.last_receive_time};
+    const bool is_narrow = merged.last_receive_time - merged.first_receive_time <=
+                           (now - entry.last_receive_time) / kCoarseResolutionDivisor;
+    if (!is_narrow) ++last_index;
+    coarse_entries_[last_index] = is_narrow ? merged : entry;
   }
+  merged_coarse_count_ = last_index + 1;
+  coarse_entries_.resize(merged_coarse_count_);
 }
 
 std::optional<RecordAge> WriteAges::find_record_age(Version version, TimePoint now) const {
   const ExactEntry* entry = find_exact_entry(version);
   if (entry == nullptr) return std::nullopt;
-  return RecordAge{version, entry->write_id, now - entry->start_time, now - entry->receive_time};
+  return RecordAge{version, entry->write_id, now - entry->start_time, now - entry->receive_time,
+                   entry->error};
 }
 
 FetchAgesReply WriteAges::list_entries(TimePoint now) const {
   FetchAgesReply reply;
-  for (const auto& [version, write_id, start_time, receive_time, inode, offset, last_write] :
-       exact_entries_)
-    reply.records.push_back({version, write_id, now - start_time, now - receive_time});
-  for (const auto& [version, write_id, start_time, receive_time, inode, offset, last_write] :
-       tombstone_entries_)
-    reply.tombstones.push_back({version, write_id, now - start_time, now - receive_time});
+  const auto make_age = [now](const ExactEntry& entry) {
+    return RecordAge{entry.version, entry.write_id, now - entry.start_time,
+                     now - entry.receive_time, entry.error};
+  };
+  std::ranges::transform(exact_entries_, std::back_inserter(reply.records), make_age);
+  std::ranges::transform(tombstone_entries_, std::back_inserter(reply.tombstones), make_age);
   for (const auto& [first, last, first_time, last_time] : coarse_entries_)
     reply.ranges.push_back({first, last, now - first_time, now - last_time});
   return reply;
 }
 
-void WriteAges::add_entries(const FetchAgesReply& entries, TimePoint now) {
+void WriteAges::add_entries(const FetchAgesReply& entries, TimePoint now, Duration round_trip) {
   ++change_count_;
-  for (const auto& [version, write_id, call_age, receive_age] : entries.records)
-    exact_entries_.push_back({version, write_id, now - call_age, now - receive_age});
-  for (const auto& [version, write_id, call_age, receive_age] : entries.tombstones)
-    tombstone_entries_.push_back({version, write_id, now - call_age, now - receive_age});
+  const auto convert = [&](Duration age) { return convert_age(age, now, round_trip); };
+  const auto make_entry = [&](const RecordAge& age) {
+    const auto [min_start_time, start_time] = convert(age.call_age);
+    return ExactEntry{age.version, age.write_id, start_time, convert(age.receive_age).end,
+                      age.error + (start_time - min_start_time)};
+  };
+  std::ranges::transform(entries.records, std::back_inserter(exact_entries_), make_entry);
+  std::ranges::transform(entries.tombstones, std::back_inserter(tombstone_entries_), make_entry);
   for (const auto& [first, last, first_age, last_age] : entries.ranges)
-    coarse_entries_.push_back({first, last, now - first_age, now - last_age});
+    coarse_entries_.push_back({first, last, convert(first_age).begin, convert(last_age).end});
   sort_unique(exact_entries_, &ExactEntry::version, &ExactEntry::start_time);
   sort_unique(tombstone_entries_, &ExactEntry::version, &ExactEntry::start_time);
   sort_unique(coarse_entries_, &CoarseEntry::last, &CoarseEntry::last_receive_time);
-  evict_entries();
+  evict_entries(now);
 }
 
 const WriteAges::ExactEntry* WriteAges::find_exact_entry(Version version) const {
@@ -97,13 +135,20 @@ const WriteAges::ExactEntry* WriteAges::find_exact_entry(Version version) const 
   return entry != nullptr ? entry : find_entry(tombstone_entries_);
 }
 
+const WriteAges::CoarseEntry* WriteAges::find_coarse_entry(Version version) const {
+  const auto entry = std::ranges::lower_bound(coarse_entries_, version, {}, &CoarseEntry::last);
+  return entry != coarse_entries_.end() && entry->first <= version ? &*entry : nullptr;
+}
+
 // A coarse entry uses receive times: a record's receipt follows the start of the calls behind all
 // lower versions, also of those in the entry's range that this process never received.
 void WriteAges::add_coarse_entry(const ExactEntry& entry) {
   if (!coarse_entries_.empty() && entry.version <= coarse_entries_.back().last) return;
+  const TimePoint min_time = entry.receive_time - entry.error;
   if (coarse_entries_.empty() ||
-      entry.receive_time - coarse_entries_.back().first_receive_time > kCoarseResolution) {
-    coarse_entries_.push_back({.first = entry.version, .first_receive_time = entry.receive_time});
+      std::chrono::abs(min_time - coarse_entries_.back().first_receive_time) >
+          kMinCoarseResolution) {
+    coarse_entries_.push_back({.first = entry.version, .first_receive_time = min_time});
   }
   coarse_entries_.back().last = entry.version;
   coarse_entries_.back().last_receive_time = entry.receive_time;
@@ -152,7 +197,7 @@ std::vector<AgeBound> WriteAges::list_bounds(TimePoint now) const {
 Duration WriteAges::get_order_age(Version version, TimePoint now) const {
   TimePoint time = now;
   const auto bound = std::ranges::upper_bound(bounds_, version, {}, &TimeBound::end);
-  if (bound != bounds_.end()) time = std::min(time, bound->time);
+  if (bound != bounds_.end()) time = std::min(time, convert_age(now - bound->time, now, 0s).end);
   const auto coarse = std::ranges::lower_bound(coarse_entries_, version, {}, &CoarseEntry::last);
   if (coarse != coarse_entries_.end()) time = std::min(time, coarse->last_receive_time);
   const auto exact = std::ranges::lower_bound(exact_entries_, version, {}, &ExactEntry::version);
@@ -216,38 +261,38 @@ TimePoint WriteAges::get_start_time(Version version, TimePoint now) const {
   return now - get_order_age(version, now);
 }
 
-void WriteAges::merge_into(Conflict& conflict, Version version, const WriteId& caller,
+void WriteAges::merge_into(ConflictAges& ages, Version version, const WriteId& caller,
                            TimePoint now) const {
+  const ExactEntry* exact = find_exact_entry(version);
+  if (exact == nullptr) return merge_all_into(ages, version, now);
+  if (exact->write_id.session == caller.session &&
+      exact->write_id.request_number < caller.request_number) {
+    return;
+  }
+  // The time before the receipt was measured on other clocks.
+  const Duration drift = (exact->receive_time - exact->start_time) / kClockDriftDivisor;
+  merge_data_age(ages, now - exact->start_time - drift, exact->error + drift);
+}
+
+void WriteAges::merge_all_into(ConflictAges& ages, Version version, TimePoint now) const {
+  const Duration age = get_order_age(version, now);
+  const auto bound = std::ranges::upper_bound(bounds_, version, {}, &TimeBound::end);
   if (const ExactEntry* exact = find_exact_entry(version)) {
-    const bool is_own_earlier_call = exact->write_id.session == caller.session &&
-                                     exact->write_id.request_number < caller.request_number;
-    // A tombstone also stands for the one that it has replaced, whose call may be younger.
-    if (is_own_earlier_call && !is_known_tombstone(version)) return;
-    merge_age(conflict.age, now - exact->start_time);
-    // An extension stands for the call whose start it has inherited.
-    merge_age(conflict.max_age,
-              now - (is_known_tombstone(version) ? exact->start_time : exact->receive_time));
+    merge_data_age(ages, age, exact->error);
+  } else if (const CoarseEntry* coarse = find_coarse_entry(version)) {
+    merge_data_age(ages, age, std::max<Duration>(now - coarse->first_receive_time - age, 0s));
+  } else if (bound != bounds_.end() && bound->is_measured) {
+    merge_data_age(ages, age, 0s);
   } else {
-    merge_all_into(conflict, version, now);
+    merge_age(ages.recovered_age, age);
   }
 }
 
-void WriteAges::merge_all_into(Conflict& conflict, Version version, TimePoint now) const {
+void WriteAges::merge_tombstone_into(ConflictAges& ages, Version version, TimePoint now) const {
   if (const ExactEntry* exact = find_exact_entry(version)) {
-    merge_age(conflict.age, now - exact->receive_time);
-    merge_age(conflict.max_age, now - exact->receive_time);
-    return;
-  }
-  const auto coarse = std::ranges::lower_bound(coarse_entries_, version, {}, &CoarseEntry::last);
-  if (coarse != coarse_entries_.end() && coarse->first <= version) {
-    merge_age(conflict.age, get_order_age(version, now));
-    merge_age(conflict.max_age, now - coarse->first_receive_time);
-  } else {
-    const Duration age = get_order_age(version, now);
-    const auto bound = std::ranges::upper_bound(bounds_, version, {}, &TimeBound::end);
-    const bool is_measured = bound != bounds_.end() && bound->is_measured;
-    merge_age(is_measured ? conflict.age : conflict.recovered_age, age);
-    merge_age(conflict.max_age, (age * 5 / 4) + kCoarseResolution);  // See list_bounds().
+    merge_age(ages.tombstone_age, now - exact->start_time + exact->error);
+  } else if (const CoarseEntry* coarse = find_coarse_entry(version)) {
+    merge_age(ages.tombstone_age, now - coarse->first_receive_time);
   }
 }
 

@@ -12,8 +12,8 @@ namespace ldfs {
 void merge_age(std::optional<Duration>& age, Duration candidate);
 
 // Upper bounds on the times at which the calls behind one group's records started, in bounded
-// memory. Recent records and recent tombstones have exact entries; older ones share a coarser,
-// later bound.
+// memory. Recent records and recent tombstones have exact entries; older ones share entries whose
+// width is at most 0.5% of their age.
 class WriteAges {
  public:
   // Notes a record that this process received as a member. Versions must increase.
@@ -24,9 +24,10 @@ class WriteAges {
   // Returns all that this process knows, for the members of the next epoch. It understates an age
   // by at most a fifth, so its size is logarithmic in the age of the oldest record.
   std::vector<AgeBound> list_bounds(TimePoint now) const;
-  // These two copy the entries to a process that has joined the group.
+  // These two copy the entries to a process that has joined the group. `entries` were listed at
+  // most `round_trip` before `now`.
   FetchAgesReply list_entries(TimePoint now) const;
-  void add_entries(const FetchAgesReply& entries, TimePoint now);
+  void add_entries(const FetchAgesReply& entries, TimePoint now, Duration round_trip = 0s);
   std::optional<RecordAge> find_record_age(Version version, TimePoint now) const;
   // Counts the calls of add_record() and add_bounds().
   uint64_t get_change_count() const { return change_count_; }
@@ -42,11 +43,13 @@ class WriteAges {
   // Returns an upper bound on the start of the call behind the record at `version`.
   TimePoint get_start_time(Version version, TimePoint now) const;
 
-  // Merges the age of the record at `version` into `conflict`, unless that record is known to be
-  // data from `caller`'s session with a lower request number.
-  void merge_into(Conflict& conflict, Version version, const WriteId& caller, TimePoint now) const;
+  // Merges the age of the record at `version` into `ages`, unless that record is known to be data
+  // from `caller`'s session with a lower request number.
+  void merge_into(ConflictAges& ages, Version version, const WriteId& caller, TimePoint now) const;
   // The same for any records up to `version`, whose calls may have started in any order.
-  void merge_all_into(Conflict& conflict, Version version, TimePoint now) const;
+  void merge_all_into(ConflictAges& ages, Version version, TimePoint now) const;
+  // The same for a record that is known to be a tombstone.
+  void merge_tombstone_into(ConflictAges& ages, Version version, TimePoint now) const;
 
  private:
   struct ExactEntry {
@@ -54,6 +57,7 @@ class WriteAges {
     WriteId write_id;
     TimePoint start_time;
     TimePoint receive_time;
+    Duration error{};   // By how much copies may have advanced the two times.
     InodeId inode = 0;  // 0 in a copied entry.
     uint64_t offset = 0;
     std::optional<Version> last_write;  // From record_size_change().
@@ -73,7 +77,9 @@ class WriteAges {
 
   static std::vector<TimeBound> reduce_bounds(std::vector<TimeBound> bounds, TimePoint now);
   void add_coarse_entry(const ExactEntry& entry);
-  void evict_entries();
+  void evict_entries(TimePoint now);
+  void merge_coarse_entries(TimePoint now);
+  const CoarseEntry* find_coarse_entry(Version version) const;
   const ExactEntry* find_exact_entry(Version version) const;
 
   std::deque<ExactEntry> exact_entries_;
@@ -81,6 +87,7 @@ class WriteAges {
   std::vector<ExactEntry> tombstone_entries_;
   std::deque<CoarseEntry> coarse_entries_;  // Sorted by `last`. Copied ones may overlap others.
   std::vector<TimeBound> bounds_;           // Both fields increase.
+  size_t merged_coarse_count_ = 0;          // After the last merge_coarse_entries().
   uint64_t change_count_ = 0;
 };
 

@@ -1,4 +1,5 @@
 // The parts of the write messages that decide whether a piece may replace newer records.
+// ordering/conflict_rule.h has the rule.
 #pragma once
 
 #include <optional>
@@ -11,6 +12,13 @@ namespace ldfs {
 
 inline constexpr Duration kTicketLifetime = 500ms;
 inline constexpr Duration kResendReservationLifetime = 5s;
+
+// A piece that is not late may replace the data of a call that started this much after its own.
+inline constexpr Duration kOvertakingWindow = 10ms;
+// It may also replace the data of a call that the clocks cannot order, if that call provably
+// started at most kMaxClockError after its own, plus one part in kClockErrorDivisor of its own age.
+inline constexpr Duration kMaxClockError = 500ms;
+inline constexpr int kClockErrorDivisor = 100;
 
 // A time on the monotonic clock of one server process.
 struct ServerTime {
@@ -30,43 +38,47 @@ struct OwnPiece {
 // What an attempt tells the primary about its call.
 struct WriteTiming {
   Duration elapsed{};  // Since the call started.
-  // An upper bound on the start of the call, which unlike `elapsed` is independent of this
-  // request's delay. Another process ignores it.
+  // Bounds on the start of the call, which unlike `elapsed` are independent of this request's
+  // delay. Another process ignores them.
+  std::optional<ServerTime> min_start_time;
   std::optional<ServerTime> max_start_time;
   // The session's requests with lower numbers are those of calls that started earlier.
   uint64_t first_request_number = 0;
-  // Up to kMaxOwnPieces pieces of the same list, whose records a Conflict's ages leave out.
+  // Up to kMaxOwnPieces pieces of the same list, whose records a Conflict leaves out.
   std::vector<OwnPiece> own_pieces;
-  std::optional<ServerTime> fence_time;  // For WriteReply::requested_fences.
+  bool requests_fences = false;  // For WriteReply::requested_fences, as of `min_start_time`.
 };
 
-// Ages are lower bounds on the time since the youngest conflicting call started.
+// How long ago the calls behind some records started. Each field is the minimum over the records
+// that it covers, and is empty if there are none.
+struct ConflictAges {
+  // A lower bound, over the data records whose times some member has measured.
+  std::optional<Duration> age;
+  // By how much `age` may be too low because the primary has rounded or copied those times.
+  Duration age_error{};
+  // A lower bound, over the data records whose times were lost in a restart of all members.
+  std::optional<Duration> recovered_age;
+  // Over the tombstones whose times are known, including the error.
+  std::optional<Duration> tombstone_age;
+  // Since the last record whose write id has expired was ordered. Empty unless the request has an
+  // unanswered attempt, which may have appended such a record.
+  std::optional<Duration> expired_age;
+};
+
 struct Conflict {
   uint64_t ticket = 0;
   // Whether the next attempt may leave out the payload.
   bool is_payload_retained = false;
-  // Over the records whose times some member has measured. Empty if none.
-  std::optional<Duration> age;
-  // Over the other records, whose times were lost in a restart of all members. Empty if none.
-  std::optional<Duration> recovered_age;
+  ConflictAges ages;  // Of the records above the request's fence.
   // Since the group's last failover. Empty if the request's fence is more recent.
   std::optional<Duration> failover_age;
-  // Since the last record whose write id has expired was ordered. Empty unless the request has an
-  // unanswered attempt, which may have appended such a record.
-  std::optional<Duration> expired_age;
-  Version fence;  // The group's last version when the ages were measured.
-  // The lowest upper bound on the time since a conflicting record was ordered. So some conflicting
-  // call had not returned that long ago. Empty if there is none.
-  std::optional<Duration> max_age;
-  std::optional<Duration> ticket_age;  // Over the overlapping tickets. Empty if none.
-  // For each of the request's `compared_ranges`, the lower of `age` and `recovered_age`.
-  std::vector<std::optional<Duration>> range_ages;
-  bool has_only_tombstones = false;  // Whether that is known. False for a truncate.
+  Version fence;        // The group's last version when the ages were measured.
+  Version start_fence;  // A version that was ordered by WriteTiming::min_start_time.
+  // A lower bound on the age of the calls with overlapping tickets. Empty if there are none.
+  std::optional<Duration> ticket_age;
+  std::vector<ConflictAges> range_ages;  // For each of the request's `compared_ranges`.
   // For `accepts_equal_bytes`: ascending indexes of `compared_ranges` that are known to conflict.
   std::vector<uint32_t> differing_ranges;
-  // For a truncate: a lower bound on the age of each conflicting call, other than truncates and
-  // extensions. Empty if there is none.
-  std::optional<Duration> write_age;
 };
 
 struct ReserveResendReply {

@@ -64,7 +64,7 @@ struct WriteReply {
   std::optional<uint64_t> append_offset;
   Version record_version;  // Unless there is a conflict.
   ServerTime server_time;  // At which the ages in `conflict` hold.
-  // For each of the server's active groups, a version that was ordered by `fence_time`.
+  // For each of the server's active groups, a version that was ordered before the call started.
   std::vector<GroupVersion> requested_fences;
   // The offset of an overhang that appenders no longer find, because this record follows it.
   // Without `may_hide_overhang`, the piece is refused instead, with an empty `conflict`.

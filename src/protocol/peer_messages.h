@@ -116,6 +116,7 @@ struct RecordAge {
   WriteId write_id;
   Duration call_age{};
   Duration receive_age{};
+  Duration error{};  // By how much earlier copies may have lowered the two ages.
 };
 
 // The records from `first` to `last` were received between these ages.

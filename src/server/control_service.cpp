@@ -222,13 +222,15 @@ Task<Status> ControlService::copy_tail(TailCopy tail) {
        ++next.index) {
     if (has_record(group, next)) continue;
     const FetchTailRequest request{group, next, tail.end_index};
+    const TimePoint send_time = context_.now();
     StatusOr<FetchTailReply> reply =
         co_await channels_.call(tail.source, request, kFetchTailTimeout);
     if (!reply.ok()) co_return reply.status();
     // Another manager may have fixed a lower end index meanwhile.
     if (!is_current(tail.group))
       co_return make_error(ESTALE, "epoch {} has ended", tail.group.epoch);
-    groups_.get_state(group).ages.add_entries({std::move(reply->ages)}, context_.now());
+    groups_.get_state(group).ages.add_entries({std::move(reply->ages)}, context_.now(),
+                                              context_.now() - send_time);
     for (Record& record : reply->records) {
       if (has_record(group, record.extent.version)) continue;
       if (!record.extent.has_valid_payload()) {

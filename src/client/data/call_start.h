@@ -17,9 +17,11 @@ class CallStart {
  public:
   struct GroupState {
     GroupId group = 0;
-    bool is_active = false;  // As in RouteTable.
+    // As in RouteTable.
+    bool is_active = false;
+    std::optional<ServerId> primary;
     Version fence;
-    std::optional<Version> bulk_fence;  // It was ordered before get_delay_time().
+    std::optional<Version> bulk_fence;  // It was ordered before the call started.
   };
 
   // `groups` are those that the call may modify.
@@ -28,27 +30,27 @@ class CallStart {
             uint64_t next_request_number)
       : time_(now), first_request_number_(next_request_number) {
     for (const GroupId group : groups)
-      groups_.push_back({group, routes.is_active(group), routes.get_fence(group)});
+      groups_.push_back(
+          {group, routes.is_active(group), routes.find_primary(group), routes.get_fence(group)});
     if (!std::ranges::is_sorted(groups)) std::ranges::sort(groups_, {}, &GroupState::group);
   }
 
   TimePoint get_time() const { return time_; }
   // The session's requests with lower numbers are those of earlier calls.
   uint64_t get_first_request_number() const { return first_request_number_; }
-  // The call is delayed from this time on.
-  TimePoint get_delay_time() const { return time_ + kTicketLifetime; }
 
   GroupState* find_group(GroupId group) {
     auto* const state = std::ranges::lower_bound(groups_, group, {}, &GroupState::group);
     return state != groups_.end() && state->group == group ? state : nullptr;
   }
 
-  // Updates `group` if it was not active or the call overlaps itself, unless the call is delayed.
+  // Updates `group` if it was not active or the call overlaps itself, as load_fence() does.
   void load_missing_fence(const RouteTable& routes, GroupId group, TimePoint now) {
     if (!find_group(group)->is_active || has_overlaps_) load_fence(routes, group, now);
   }
+  // Does nothing after kOvertakingWindow, because the fence would cover younger calls.
   void load_fence(const RouteTable& routes, GroupId group, TimePoint now) {
-    if (now >= get_delay_time()) return;
+    if (now >= time_ + kOvertakingWindow) return;
     GroupState& state = *find_group(group);
     state.is_active = routes.is_active(group);
     state.fence = routes.get_fence(group);

@@ -9,12 +9,9 @@ namespace {
 constexpr Duration kTicketWait = kTicketLifetime + kTicketLifetime / kClockDriftDivisor;
 // A call with a shorter timeout may overrun it by kTicketWait, or else it could never overwrite.
 constexpr Duration kMinStrictTimeout = 4 * kTicketLifetime;
-constexpr uint32_t kMaxOpenComparisons = 4;
-
-std::optional<Duration> select_younger(std::optional<Duration> left,
-                                       std::optional<Duration> right) {
-  return left && right ? std::min(left, right) : std::max(left, right);
-}
+constexpr uint32_t kMaxOpenComparisons = 2;
+// A client notices within this time that a server does not accept its connection.
+constexpr Duration kOutageDetectionTime = 500ms;
 
 }  // namespace
 
@@ -46,8 +43,7 @@ Task<Status> PieceWriter::write_piece() {
   while (true) {
     LDFS_CO_RETURN_IF_ERROR(co_await route_.wait_for_primary());
     // A reservation would expire in the queue, and so would a ticket that the attempt depends on.
-    const bool needs_ticket =
-        ticket_ && !ticket_->requires_fence && request_.fence < first_conflict_fence_;
+    const bool needs_ticket = ticket_ && ticket_->is_needed;
     const bool needs_grant =
         request_.is_bulk && needs_payload() && !needs_ticket && !reservation_.is_resend_pending();
     if (needs_grant && !co_await route_.wait_for_grant(request_.payload.data.size())) continue;
@@ -60,6 +56,7 @@ Task<Status> PieceWriter::write_piece() {
     const TimePoint send_time = clock_.now();
     const StatusOr<WriteReply> reply = co_await route_.send_attempt(std::move(attempt));
     if (!reply.ok()) {
+      failed_attempt_time_ = send_time;
       LDFS_CO_RETURN_IF_ERROR(co_await handle_failure(reply.status()));
       continue;
     }
@@ -73,7 +70,7 @@ Task<Status> PieceWriter::write_piece() {
       }
     }
     if (!reply->conflict) co_return OkStatus();
-    const Status status = handle_conflict({*reply->conflict, send_time, reply->server_time.time});
+    const Status status = handle_conflict(*reply->conflict, reply->server_time.time);
     if (get_errno(status) == ESTALE && call_.options.refused_ranges != nullptr) {
       overtaken_parts_.insert(overtaken_parts_.end(), parts_.begin(), parts_.end());
       co_return OkStatus();
@@ -82,20 +79,12 @@ Task<Status> PieceWriter::write_piece() {
   }
 }
 
-// Bulk pieces wait in the client even on a healthy cluster. So that long calls which start together
-// do not fail each other, they count from their first transmission, until their call is delayed.
-// The fence of that time saves a conflict, after which the payload might be sent twice.
+// The fence of the call's start saves a conflict, after which the payload might be sent twice.
 void PieceWriter::record_first_transmission() {
-  if (start_limit_ != TimePoint::max() || request_.is_conditional) return;
+  if (first_attempt_time_) return;
+  first_attempt_time_ = clock_.now();
+  if (request_.is_conditional) return;
   call_.start.record_piece(request_);
-  start_limit_ = call_.start.get_time();
-  if (!request_.is_bulk) return;
-  start_limit_ = std::min(clock_.now(), call_.start.get_delay_time());
-  const Version fence = router_.get_routes().get_fence(request_.group);
-  if (start_limit_ < call_.start.get_delay_time() && fence.epoch == request_.fence.epoch &&
-      !route_.has_seen_disconnect()) {
-    request_.fence = fence;
-  }
   const std::optional<Version> bulk_fence = call_.start.find_group(request_.group)->bulk_fence;
   request_.fence = std::max(request_.fence, bulk_fence.value_or(Version{}));
 }
@@ -114,15 +103,16 @@ void PieceWriter::record_reply(const WriteReply& reply, TimePoint send_time) {
 WriteRequestView PieceWriter::prepare_attempt() {
   if (conflict_connection_ && conflict_connection_ != route_.get_connection()) {
     ticket_.reset();
-    is_resent_ = true;
+    failed_attempt_time_ = clock_.now();
   }
   WriteRequestView attempt = request_;
   attempt.low_water_mark = call_.low_water_mark;
   attempt.timing.first_request_number = call_.start.get_first_request_number();
   attempt.timing.elapsed += clock_.now() - call_.start_time;
   attempt.timing.max_start_time = get_server_clock().find_upper_bound(call_.start.get_time());
-  if (request_.is_bulk && !call_.start.find_group(request_.group)->bulk_fence)
-    attempt.timing.fence_time = get_server_clock().find_lower_bound(call_.start.get_delay_time());
+  attempt.timing.min_start_time = get_server_clock().find_lower_bound(call_.start.get_time());
+  attempt.timing.requests_fences =
+      request_.is_bulk && !call_.start.find_group(request_.group)->bulk_fence;
   if (ticket_) {
     attempt.ticket = ticket_->number;
     attempt.requires_fence = ticket_->requires_fence;
@@ -137,95 +127,95 @@ WriteRequestView PieceWriter::prepare_attempt() {
   return attempt;
 }
 
-bool PieceWriter::has_started_before(const ReceivedConflict& conflict, std::optional<Duration> age,
-                                     TimePoint time) const {
-  return !age ||
-         is_provably_older(*age, conflict.server_time - get_server_clock().get_lower_bound(time));
+PieceState PieceWriter::get_state(const Conflict& conflict, Duration server_time) const {
+  const ServerClock& clock = get_server_clock();
+  const bool has_failed_over =
+      conflict.failover_age &&
+      *conflict.failover_age <=
+          server_time - clock.get_lower_bound(first_attempt_time_.value_or(call_.start_time));
+  PieceState state{.min_age = server_time - clock.get_upper_bound(call_.start.get_time()),
+                   .max_age = server_time - clock.get_lower_bound(call_.start.get_time()),
+                   .is_late = is_known_late_ || has_failed_over ||
+                              reservation_.has_lost_attempt() || route_.has_seen_disconnect(),
+                   .has_started_in_outage = has_started_in_outage(),
+                   .can_compare_again = open_comparison_count_ < kMaxOpenComparisons};
+  // The primary tells a truncate only when the last conflicting record was ordered.
+  if (request_.is_truncate && !state.is_late && state.max_age < kTicketLifetime)
+    state.min_age = state.max_age = 0s;
+  return state;
 }
 
-Status PieceWriter::handle_conflict(const ReceivedConflict& conflict) {
+// A client that has only lost its connection, or was paused before it could try another, has no
+// reason to assume an outage. An attempt that fails after it may have met a second one.
+bool PieceWriter::has_started_in_outage() const {
+  const CallStart::GroupState& group = *call_.start.find_group(request_.group);
+  if (!group.primary) return failed_attempt_time_ == TimePoint::min();
+  const Interval<TimePoint> outage = router_.get_pool().get_last_outage(*group.primary);
+  const TimePoint start_time = call_.start.get_time();
+  return outage.begin <= start_time + (group.is_active ? 0s : kOutageDetectionTime) &&
+         std::max(start_time, failed_attempt_time_) <= outage.end;
+}
+
+Status PieceWriter::handle_conflict(const Conflict& conflict, Duration server_time) {
   const TimePoint now = clock_.now();
-  if (++request_.conflict_count == 1) first_conflict_fence_ = conflict.fence;
+  ++request_.conflict_count;
   ticket_.reset();
   is_comparison_pending_ = false;
   conflict_connection_ = route_.get_connection();
   if (request_.is_conditional)
     return make_refusal(Refusal::kConditionFailed, "the range has been written");
 
-  if (const std::optional<Duration> age = get_limiting_age(conflict);
-      !has_started_before(conflict, age, call_.start_time)) {
-    // The margin for clock drift soon exceeds the barrier between O_TRUNC and a checkpoint.
-    if (conflict.has_only_tombstones && !conflict.expired_age)
-      return handle_delayed_conflict(conflict);
-    return repeat_comparison(conflict, *age > conflict.send_time - call_.start_time,
-                             call_.start_time);
+  start_fence_ = std::max(start_fence_, conflict.start_fence);
+  const PieceState state = get_state(conflict, server_time);
+  const ConflictAction action = decide_conflict(state, conflict.ages);
+  if (action == ConflictAction::kRefuse) return handle_refusal(conflict, state);
+  if (action == ConflictAction::kCompareAgain) {
+    ++open_comparison_count_;
+    return repeat_comparison();
   }
-  const bool is_delayed = now >= call_.start.get_delay_time();
-  // Thousands of ranks may open with O_TRUNC and then set the size, which delays them all.
-  const bool cuts_no_younger_write =
-      request_.is_truncate && has_started_before(conflict, conflict.write_age, start_limit_);
-  if (is_delayed && !cuts_no_younger_write &&
-      !has_started_before(conflict, get_record_age(conflict), start_limit_))
-    return handle_delayed_conflict(conflict);
   // A ticket would stay valid after the younger call's append.
-  const bool requires_fence =
-      (is_delayed && !has_started_before(conflict, conflict.ticket_age, start_limit_)) ||
-      (is_late(conflict) && !has_started_before(conflict, conflict.ticket_age, call_.start_time));
+  const bool requires_fence = !may_follow_ticket(state, conflict.ticket_age);
+  const bool is_delayed = now >= call_.start.get_time() + kTicketLifetime;
   if (is_delayed || requires_fence) {
     hit_probe<"client.fence_raised">();
-    is_known_late_ = is_late(conflict);
+    is_known_late_ = state.is_late;
     request_.fence = std::max(request_.fence, conflict.fence);
   }
 
   const TimePoint expiry_time = now + kTicketWait;
   if (requires_fence || expiry_time <= deadline_ || call_.options.timeout < kMinStrictTimeout) {
-    ticket_ =
-        HeldTicket{conflict.ticket, conflict.is_payload_retained, expiry_time, requires_fence};
+    ticket_ = HeldTicket{conflict.ticket, conflict.is_payload_retained, expiry_time, requires_fence,
+                         request_.fence < conflict.fence};
   } else if (!is_delayed) {
     return make_error(ETIMEDOUT, "timed out after {} conflicts", request_.conflict_count);
   }
   return OkStatus();
 }
 
-// If all recent messages were slow, a call that returned just before this one, such as an open with
-// O_TRUNC, is not provably older. It precedes the first conflict, and no comparison shows it to be
-// younger.
-Status PieceWriter::handle_delayed_conflict(const ReceivedConflict& conflict) {
-  const Duration min_elapsed =
-      conflict.server_time - get_server_clock().get_upper_bound(start_limit_);
-  // The bounds on the age of an old record can be seconds apart.
-  const bool is_overtaken = conflict.max_age.value_or(0s) < min_elapsed ||
-                            get_record_age(conflict).value_or(0s) + kTicketLifetime < min_elapsed;
-  if (is_overtaken || open_comparison_count_ == 0 || request_.fence >= first_conflict_fence_)
-    return repeat_comparison(conflict, !is_overtaken, start_limit_);
-  hit_probe<"client.fence_raised_to_first_conflict">();
-  is_known_late_ = is_late(conflict);
-  request_.fence = first_conflict_fence_;
+Status PieceWriter::repeat_comparison() {
+  hit_probe<"client.age_comparison_repeated">();
+  request_.timing.own_pieces = call_.start.list_own_pieces(request_);
+  is_comparison_pending_ = true;
   return OkStatus();
 }
 
-Status PieceWriter::repeat_comparison(const ReceivedConflict& conflict, bool is_open,
-                                      TimePoint limit) {
+Status PieceWriter::handle_refusal(const Conflict& conflict, const PieceState& state) {
   const bool has_part_ages = conflict.range_ages.size() == parts_.size();
-  const auto old_pieces =
-      std::exchange(request_.timing.own_pieces, call_.start.list_own_pieces(request_));
-  if ((is_open && ++open_comparison_count_ < kMaxOpenComparisons) ||
-      request_.timing.own_pieces != old_pieces || (has_comparable_parts() && !has_part_ages)) {
-    hit_probe<"client.age_comparison_repeated">();
-    is_comparison_pending_ = true;
-    return OkStatus();
+  if (request_.timing.own_pieces != call_.start.list_own_pieces(request_) ||
+      (has_comparable_parts() && !has_part_ages)) {
+    return repeat_comparison();
   }
   hit_probe<"client.stale_write_refused">();
-  if (has_part_ages && remove_overtaken_parts(conflict, limit)) return OkStatus();
+  if (has_part_ages && remove_overtaken_parts(conflict, state)) return OkStatus();
   return make_stale_write_error();
 }
 
 // The write id stays, so at most one of the piece's forms is applied.
-bool PieceWriter::remove_overtaken_parts(const ReceivedConflict& conflict, TimePoint limit) {
+bool PieceWriter::remove_overtaken_parts(const Conflict& conflict, const PieceState& state) {
   whole_piece_fence_ = get_fence();
   const std::vector<IoRange> old_parts = std::exchange(parts_, {});
   for (size_t index = 0; index < old_parts.size(); ++index) {
-    if (has_started_before(conflict, conflict.range_ages[index], limit)) {
+    if (decide_conflict(state, conflict.range_ages[index]) != ConflictAction::kRefuse) {
       parts_.push_back(old_parts[index]);
     } else {
       overtaken_parts_.push_back(old_parts[index]);
@@ -237,30 +227,7 @@ bool PieceWriter::remove_overtaken_parts(const ReceivedConflict& conflict, TimeP
   return true;
 }
 
-bool PieceWriter::is_late(const ReceivedConflict& conflict) const {
-  return is_known_late_ || reservation_.has_lost_attempt() || route_.has_seen_disconnect() ||
-         !has_started_before(conflict, conflict.failover_age, call_.start_time);
-}
-
-// A call that starts in an outage of all members must be able to overwrite the records whose times
-// are lost in that outage.
-std::optional<Duration> PieceWriter::get_record_age(const Conflict& conflict) const {
-  return is_resent_ || call_.start.find_group(request_.group)->is_active
-             ? select_younger(conflict.age, conflict.recovered_age)
-             : conflict.age;
-}
-
-std::optional<Duration> PieceWriter::get_limiting_age(const Conflict& conflict) const {
-  std::optional<Duration> age = get_record_age(conflict);
-  if (!is_known_late_ && !reservation_.has_lost_attempt() && !route_.has_seen_disconnect()) {
-    // The piece is not late if the last failover preceded its call.
-    age = age && conflict.failover_age ? std::max(age, conflict.failover_age) : std::nullopt;
-  }
-  return select_younger(age, conflict.expired_age);
-}
-
 Task<Status> PieceWriter::handle_failure(Status error) {
-  is_resent_ = true;
   const std::optional<Refusal> refusal = find_refusal(error);
   if (!route_.is_answered() || refusal == Refusal::kInterrupted)
     request_.has_unanswered_attempt = true;

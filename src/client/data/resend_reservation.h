@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/routing/server_clock.h"
+#include "protocol/data_messages.h"
 #include "transport/connection.h"
 
 namespace ldfs {

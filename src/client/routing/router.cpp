@@ -106,6 +106,7 @@ Task<> Router::wait_for_fences(absl::btree_set<ServerId> servers, TimePoint dead
     while (pool_.has_fence_query(server) && clock_.now() < deadline) {
       co_await pool_.get_change_condition().wait_for(deadline - clock_.now());
     }
+    if (pool_.has_fence_query(server)) pool_.record_outage(server);
   }
 }
 

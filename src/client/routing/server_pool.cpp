@@ -101,12 +101,19 @@ void ServerPool::record_fences(ServerId sender, Revision map_revision,
                                std::span<const GroupVersion> fences) {
   // A reply may be processed after its connection has ended, and must not activate a group then.
   if (!links_[sender].connection || !links_[sender].connection->is_established()) return;
+  TimePoint& outage_end = links_[sender].outage.end;
+  if (outage_end == TimePoint::max()) outage_end = runtime_.clock.now();
   for (const auto& [group, fence] : fences) routes_.record_fence(sender, group, fence);
   if (map_revision > std::max(routes_.get_revision(), requested_revision_) &&
       !has_route_query(sender)) {
     requested_revision_ = map_revision;
     query_routes(sender, 0s);
   }
+}
+
+void ServerPool::record_outage(ServerId server) {
+  Interval<TimePoint>& outage = links_[server].outage;
+  if (outage.end != TimePoint::max()) outage = {runtime_.clock.now(), TimePoint::max()};
 }
 
 Connection& ServerPool::connect(ServerId server) {
@@ -313,6 +320,7 @@ void ServerPool::check_liveness(ServerId server) {
     link.prober.reset();
     return;
   }
+  if (is_silent(server) && !link.connection->is_established()) record_outage(server);
   if (!link.prober) {
     // A piece has one reservation, so the candidates of two probers would cancel each other's.
     for (Link& sibling : links_) {
@@ -363,6 +371,7 @@ void ServerPool::reset_connection(ServerId server, const Status& reason, bool is
     link.has_fence_query = false;
     link.has_route_query = false;
     routes_.deactivate_server(id);
+    if (!connection->is_established()) record_outage(id);
     handlers_.on_disconnect(id, !is_planned && connection->is_established());
   }
   changed_.notify_all();

@@ -57,10 +57,11 @@ void Backfiller::start_age_copy(GroupId group) {
 
 // The bounds that come with an epoch change are too loose to order calls that started seconds ago.
 Task<> Backfiller::copy_ages(GroupId group, ServerId source) {
+  const TimePoint send_time = context_.now();
   const auto ages = co_await channels_.call(source, FetchAgesRequest{group}, kPageTimeout);
   if (ages.ok()) {
     GroupState& state = groups_.get_state(group);
-    state.ages.add_entries(*ages, context_.now());
+    state.ages.add_entries(*ages, context_.now(), context_.now() - send_time);
     state.age_sources.clear();
   } else {
     co_await sleep_for(context_.runtime.clock, kRetryDelay);

@@ -121,11 +121,8 @@ class WriteOrderer {
   bool is_truncate_or_extension(const WriteAttempt& attempt);
   Outcome send_no_space_error(const WriteAttempt& attempt);
   void reserve_resend(const WriteAttempt& attempt, const NewerRecords& newer);
-  // Returns a conflict that has only the ages of the records at `newer_versions`.
-  Conflict find_record_ages(const WriteAttempt& attempt, const std::vector<Version>& newer_versions,
-                            TimePoint now) const;
-  // Returns an element of Conflict::range_ages.
-  std::optional<Duration> find_range_age(const WriteAttempt& attempt, ByteRange range);
+  ConflictAges find_record_ages(const WriteAttempt& attempt,
+                                const std::vector<Version>& newer_versions, TimePoint now) const;
   void send_conflict(const WriteAttempt& attempt, const std::vector<Version>& newer_versions);
   Task<> load_index(WriteAttempt attempt);
 

@@ -47,8 +47,8 @@ void WriteOrderer::reserve_resend(const WriteAttempt& attempt, const NewerRecord
                                failover_age && *failover_age <= attempt.request.timing.elapsed};
   if (!reply.is_late && !newer.has_own_uncommitted &&
       !context_.store.find_applied(group_, attempt.write_id)) {
-    const Conflict conflict = find_record_ages(attempt, newer.versions, context_.now());
-    for (const auto& age : {conflict.age, conflict.recovered_age, conflict.expired_age}) {
+    const ConflictAges ages = find_record_ages(attempt, newer.versions, context_.now());
+    for (const auto& age : {ages.age, ages.recovered_age, ages.expired_age}) {
       if (age) merge_age(reply.age, *age);
     }
     reply.is_overtaken = reply.age && *reply.age <= attempt.request.timing.elapsed;
@@ -67,11 +67,13 @@ void WriteOrderer::reserve_resend(const WriteAttempt& attempt, const NewerRecord
   attempt.session->connection->send_reply(attempt.request_id, reply);
 }
 
-Conflict WriteOrderer::find_record_ages(const WriteAttempt& attempt,
-                                        const std::vector<Version>& newer_versions,
-                                        TimePoint now) const {
+ConflictAges WriteOrderer::find_record_ages(const WriteAttempt& attempt,
+                                            const std::vector<Version>& newer_versions,
+                                            TimePoint now) const {
   const WriteAges& ages = groups_.get_state(group_).ages;
-  Conflict conflict;
+  const WriteTiming& timing = attempt.request.timing;
+  const std::optional<FileSize> file = context_.store.find_file_size(group_, attempt.target.inode);
+  ConflictAges result;
   for (const Version version : newer_versions) {
     const std::optional<RecordAge> record = ages.find_record_age(version, now);
     const auto is_record_of = [&](const OwnPiece& piece) {
@@ -79,32 +81,21 @@ Conflict WriteOrderer::find_record_ages(const WriteAttempt& attempt,
              (record &&
               record->write_id == WriteId{attempt.write_id.session, piece.request_number});
     };
-    if (std::ranges::any_of(attempt.request.timing.own_pieces, is_record_of)) continue;
-    // For a truncate, the store lists only the highest version.
+    if (std::ranges::any_of(timing.own_pieces, is_record_of)) continue;
     if (attempt.request.is_truncate) {
-      ages.merge_all_into(conflict, version, now);
+      // The store lists only the highest version.
+      const Version last_write = ages.find_last_write(version);
+      if (last_write > attempt.request.fence) ages.merge_all_into(result, last_write, now);
+    } else if (ages.is_known_tombstone(version) || (file && version == file->newest_tombstone)) {
+      ages.merge_tombstone_into(result, version, now);
     } else {
-      ages.merge_into(conflict, version,
-                      {attempt.write_id.session, attempt.request.timing.first_request_number}, now);
+      ages.merge_into(result, version, {attempt.write_id.session, timing.first_request_number},
+                      now);
     }
   }
-  if (attempt.request.is_truncate && !newer_versions.empty()) {
-    const Version last_write = ages.find_last_write(std::ranges::max(newer_versions));
-    if (last_write > attempt.request.fence)
-      conflict.write_age = ages.get_order_age(last_write, now);
-  }
-  if (!newer_versions.empty() && may_have_expired(attempt.request)) {
-    conflict.expired_age = ages.get_order_age(context_.store.get_expired_version(group_), now);
-  }
-  return conflict;
-}
-
-std::optional<Duration> WriteOrderer::find_range_age(const WriteAttempt& attempt, ByteRange range) {
-  const auto newer = find_records_above_fence(attempt, {attempt.target.inode, range});
-  if (!newer) return 0s;
-  Conflict conflict = find_record_ages(attempt, newer->versions, context_.now());
-  if (conflict.recovered_age) merge_age(conflict.age, *conflict.recovered_age);
-  return conflict.age;
+  if (!newer_versions.empty() && may_have_expired(attempt.request))
+    result.expired_age = ages.get_order_age(context_.store.get_expired_version(group_), now);
+  return result;
 }
 
 void WriteOrderer::send_conflict(const WriteAttempt& attempt,
@@ -114,21 +105,23 @@ void WriteOrderer::send_conflict(const WriteAttempt& attempt,
   const WriteRequest& request = attempt.request;
   // These lower bounds must not be measured after `now`.
   const std::optional<Duration> failover_age = groups_.find_failover_age(group_, request.fence);
-  std::vector<std::optional<Duration>> range_ages(request.compared_ranges.size());
-  std::ranges::transform(request.compared_ranges, range_ages.begin(),
-                         [&](ByteRange range) { return find_range_age(attempt, range); });
+  std::vector<ConflictAges> range_ages;
+  for (const ByteRange range : request.compared_ranges) {
+    const auto newer = find_records_above_fence(attempt, {attempt.target.inode, range});
+    range_ages.push_back(newer ? find_record_ages(attempt, newer->versions, context_.now())
+                               : ConflictAges{.age = 0s});
+  }
   const TimePoint now = context_.now();
-  Conflict conflict = find_record_ages(attempt, newer_versions, now);
-  conflict.failover_age = failover_age;
-  conflict.range_ages = std::move(range_ages);
-  conflict.ticket = ++last_ticket_number_;
-  conflict.fence = get_fence();
-  const std::optional<FileSize> file = context_.store.find_file_size(group_, attempt.target.inode);
-  conflict.has_only_tombstones =
-      !request.is_truncate && std::ranges::all_of(newer_versions, [&](Version version) {
-        return (file && version == file->newest_tombstone) ||
-               groups_.get_state(group_).ages.is_known_tombstone(version);
-      });
+  Conflict conflict{.ticket = ++last_ticket_number_,
+                    .ages = find_record_ages(attempt, newer_versions, now),
+                    .failover_age = failover_age,
+                    .fence = get_fence(),
+                    .range_ages = std::move(range_ages)};
+  if (const auto start = request.timing.min_start_time;
+      start && start->boot_id == context_.self.boot_id) {
+    conflict.start_fence = std::min(
+        conflict.fence, groups_.get_state(group_).ages.find_version_at(TimePoint(start->time)));
+  }
   tickets_.merge_into(conflict, attempt.target, attempt.write_id, now,
                       request.timing.first_request_number);
 

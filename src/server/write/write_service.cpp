@@ -163,8 +163,8 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
   } else if (groups_.is_primary(attempt.request.group)) {
     reply.fences = {{attempt.request.group, get_fence(attempt.request.group)}};
   }
-  if (const auto time = attempt.request.timing.fence_time;
-      time && time->boot_id == context_.self.boot_id) {
+  if (const auto time = attempt.request.timing.min_start_time;
+      attempt.request.timing.requests_fences && time && time->boot_id == context_.self.boot_id) {
     reply.requested_fences = list_fences();
     for (auto& [group, fence] : reply.requested_fences) {
       if (TimePoint(time->time) >= now) break;
@@ -176,7 +176,7 @@ void WriteService::send_reply(const WriteAttempt& attempt, std::optional<Conflic
   const auto is_concurrent = [&](std::optional<Duration> age) {
     return age && *age < now - attempt.get_start_time() + kConcurrencyMargin;
   };
-  if (conflict && (is_concurrent(conflict->age) || is_concurrent(conflict->ticket_age))) {
+  if (conflict && (is_concurrent(conflict->ages.age) || is_concurrent(conflict->ticket_age))) {
     groups_.get_state(attempt.request.group).conflict_expiry_time = now + kConflictRetentionTime;
   }
   if (!conflict && attempt.request.truncate_signal == TruncateSignal::kNone) {

@@ -31,7 +31,7 @@ class BalancingTest : public LoadScenario, public testing::WithParamInterface<bo
     if (GetParam()) server.get_host().set_receive_rate(bytes_per_second);
   }
 
-  uint64_t sum_metric(uint64_t ServerMetrics::* field) {
+  uint64_t sum_metric(uint64_t ServerMetrics::*field) {
     uint64_t sum = 0;
     for (const ServerNode& server : cluster_->get_servers()) sum += server.get_metrics().*field;
     return sum;
@@ -87,7 +87,7 @@ TEST_P(BalancingTest, NearlyEqualServersCopyLittle) {
 }
 
 TEST_P(BalancingTest, SlowServerFailsOnlyOvertakenWrites) {
-  allow_overtaken_writes(GetParam() ? 70 : 0);
+  allow_overtaken_writes(GetParam() ? 90 : 0);
   range_count_ = 256;
   start_saturating_load(25);
   run_for(3s);

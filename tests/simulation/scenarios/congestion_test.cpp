@@ -81,7 +81,7 @@ TEST_F(DelayedWriteTest, OverlappingCallsOfOneClientBothSucceed) {
   EXPECT_EQ(wait_for_result(b), 0);
 }
 
-TEST_F(DelayedWriteTest, HandoverBetweenTheReservationAndTheResendFailsNoWrite) {
+TEST_F(DelayedWriteTest, HandoverBetweenTheReservationAndTheResendKeepsTheYoungerWrite) {
   const ClientFile file_a = open_file();
   HeldMessages& attempts = proxy_->hold_messages(match_attempts(file_a), 2);
   const Mutation a = start_write(file_a);
@@ -92,7 +92,8 @@ TEST_F(DelayedWriteTest, HandoverBetweenTheReservationAndTheResendFailsNoWrite) 
   EXPECT_EQ(wait_for_result(b), 0);
   attempts.release();
 
-  EXPECT_EQ(wait_for_result(a), 0);
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
 }
 
 TEST_F(DelayedWriteTest, ShortageOfReadMemoryClosesNoDelayedWritersConnection) {
@@ -143,6 +144,7 @@ TEST_F(DelayedWriteTest, StoppingServerWaitsUntilItsCloseReasonHasArrived) {
   const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
   const Mutation a = start_write(file_a);
   wait_until_held(attempt);
+  run_for(2 * kOvertakingWindow);
   const Mutation b = write_range(open_file());
   file_a.client->get_host().set_extra_latency(700ms);
   const Duration stop_time = get_simulator().now();
@@ -155,7 +157,7 @@ TEST_F(DelayedWriteTest, StoppingServerWaitsUntilItsCloseReasonHasArrived) {
   EXPECT_TRUE(is_stored(b));
 }
 
-// Call B overtakes call A, whose delay is under the 500 ms in which it may still succeed. Each
+// Call B overtakes call A, and starts inside its window, so that A may still succeed. Each
 // known failure has a control without its trigger, and its correct result is that of the control.
 class ShortDelayTest : public Scenario {
  protected:
@@ -170,7 +172,7 @@ class ShortDelayTest : public Scenario {
     HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
     const Mutation a = start_write(file_a_);
     wait_until_held(attempt);
-    run_for(10ms);
+    run_for(kOvertakingWindow / 2);
     write_range(file_b_);
     delay();
     attempt.release();
@@ -207,7 +209,7 @@ class ShortDelayTest : public Scenario {
       start_read(file_b_);
       run_for(840ms);
       a = start_write(file_a_, kNeighborRange);
-      run_for(10ms);
+      run_for(kOvertakingWindow / 2);
       write_range(file_b_, kNeighborRange);
       run_for(400ms);
       reply.release();

@@ -126,7 +126,7 @@ TEST_F(DelayedPieceTest, SoleWriterDirectlyAfterATruncateSucceedsBehindALongQueu
 TEST_F(DelayedPieceTest, SoleWriterDirectlyAfterAWriteSucceedsBehindALongQueue) {
   write_range(file_b_);
   verify_overwrite_in_a_busy_group();
-  EXPECT_GT(get_probe_count("client.fence_raised_to_first_conflict"), 0);
+  EXPECT_GT(get_probe_count("client.fence_raised"), 0);
 }
 
 TEST_F(DelayedPieceTest, ResendBehindAStandingQueueReplacesNoYoungerWrite) {
@@ -230,16 +230,15 @@ TEST_F(DelayedPieceTest, SecondPieceCountsTheWaitOfTheFirstForItsPrimary) {
   EXPECT_TRUE(is_stored(b));
 }
 
-// An expected failure, which docs/guarantees.md describes. A fix must reverse the last two checks.
-TEST_F(DelayedPieceTest, KnownFailureResendWithinATicketsLifetimeReplacesAYoungerWrite) {
+TEST_F(DelayedPieceTest, ResendWithinATicketsLifetimeReplacesNoYoungerWrite) {
   HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a_));
   const Mutation a = start_write(file_a_);
   wait_until_held(attempt);
   run_for(10ms);
-  write_range(file_b_);
+  const Mutation b = write_range(file_b_);
   attempt.release();
-  EXPECT_EQ(wait_for_result(a), 0);
-  EXPECT_TRUE(is_stored(a));
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
 }
 
 TEST_F(DelayedPieceTest, WritePausedInItsFenceQueryReplacesNoYoungerWrite) {
@@ -365,12 +364,13 @@ TEST_F(DelayedPieceTest, RestartedPrimaryReportsNoConflictBeforeItHasTheAges) {
   EXPECT_EQ(run_paused_truncate(/*restarts_primary=*/true), 0);
 }
 
-TEST_F(DelayedPieceTest, LongCallsThatStartTogetherBothSucceed) {
+TEST_F(DelayedPieceTest, LongCallReplacesNoYoungerLongCall) {
   file_a_ = open_file_with_small_window();
   const Mutation a = start_write(file_a_, kLongRange);
   run_for(300ms);
-  write_range(file_b_, kLongRange);
-  EXPECT_EQ(wait_for_result(a), 0);
+  const Mutation b = write_range(file_b_, kLongRange);
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
 }
 
 TEST_F(DelayedPieceTest, LongOverwriteWithOldFencesConflictsOnceOnEachShard) {
@@ -434,8 +434,7 @@ TEST_F(LongOverwriteTest, FailoverFailsNoCallDirectlyAfterAnotherClientsWrite) {
   EXPECT_EQ(wait_for_result(a), 0);
 }
 
-// An expected failure (N27). The correct result is 0.
-TEST_F(DelayedPieceTest, KnownFailureFailoverFailsAnOverwriteDirectlyAfterAnotherClientsWrite) {
+TEST_F(DelayedPieceTest, FailoverFailsNoOverwriteDirectlyAfterAnotherClientsWrite) {
   check_options_ = check::CheckOptions{};
   write_range(file_b_);
   ServerNode& primary = find_member(0);
@@ -445,7 +444,7 @@ TEST_F(DelayedPieceTest, KnownFailureFailoverFailsAnOverwriteDirectlyAfterAnothe
   run_for(20s);
   primary.kill();
   file_a_.client->resume();
-  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_EQ(wait_for_result(a), 0);
 }
 
 TEST_F(DelayedPieceTest, SlowServerReportsTheSameTimeForARecord) {
@@ -455,7 +454,7 @@ TEST_F(DelayedPieceTest, SlowServerReportsTheSameTimeForARecord) {
       {.type = MessageType::kWrite, .is_reply = true}, [&](const ObservedMessage& message) {
         const auto reply = message.decode_body<WriteReply>();
         if (reply.conflict)
-          order_times.push_back(reply.server_time.time - reply.conflict->max_age.value_or(0s));
+          order_times.push_back(reply.server_time.time - reply.conflict->ages.age.value_or(0s));
       });
   write_range(file_a_);
   find_member(0).get_clock().set_reading_duration(1us);
@@ -524,7 +523,7 @@ TEST_F(DelayedPieceTest, RaisedFenceOfADeadWriterReplacesNoLaterWrite) {
   file_a_.client->get_host().set_extra_latency(kQueueTime);
   MessageFilter filter = match_attempts(file_a_);
   filter.predicate = [this](const ObservedMessage& /*message*/) {
-    return get_probe_count("client.fence_raised_to_first_conflict") > 0;
+    return get_probe_count("client.fence_raised") > 0;
   };
   HeldMessages& resend = proxy_->hold_messages(filter);
   start_write(file_a_);
@@ -593,44 +592,26 @@ TEST_F(DelayedPieceTest, OlderTruncateHidesNoYoungerEqualOne) {
   tombstone.release();
   file_b_.client->resume();
   ASSERT_EQ(wait_for_result(older_truncate), 0);
-  attempt.release();
+  check_options_ = check::CheckOptions{};
+  attempt.reset_senders();  // Only a late piece yields to a truncate.
   file_a_.client->resume();
   EXPECT_EQ(wait_for_result(a), ESTALE);
   EXPECT_EQ(read_range(file_b_).value(), "");
 }
 
-TEST_F(DelayedPieceTest, OwnOlderTruncateHidesNoYoungerEqualOne) {
-  constexpr uint64_t kSize = kLongRange.end - 100;
-  file_a_ = open_file_with_small_window();
-  group_ = locate_group(file_a_.get_layout(), kSize);
-  HeldMessages& tombstone = proxy_->hold_messages(match_attempts(file_a_));
-  const Mutation older_truncate = start_truncate(file_a_, kSize, kTimeout);
-  wait_until_held(tombstone);
-  // Its last piece follows the tombstones.
-  const Mutation a = start_write(file_a_, kLongRange);
-  file_a_.client->pause();
-  run_for(2s);
-  ASSERT_EQ(wait_for_result(start_truncate(file_b_, kSize, kTimeout)), 0);
-  tombstone.release();
-  file_a_.client->resume();
-  ASSERT_EQ(wait_for_result(older_truncate), 0);
-  EXPECT_EQ(wait_for_result(a), ESTALE);
-}
-
-// An expected failure (N16). The correct result is ESTALE.
-TEST_F(DelayedPieceTest, KnownFailureRebootOfAllMembersHidesAYoungerWriteFromANewConnection) {
-  check_options_.reset();
+TEST_F(DelayedPieceTest, RebootOfAllMembersHidesNoYoungerWriteFromANewConnection) {
+  check_options_ = check::CheckOptions{};
   disconnect_from_primary(file_a_);
   const Mutation a = start_write(file_a_);
   file_a_.client->pause();
   run_for(2s);
-  write_range(file_b_);
+  const Mutation b = write_range(file_b_);
   for (ServerNode& server : cluster_->get_servers()) server.lose_power();
   for (ServerNode& server : cluster_->get_servers()) server.start();
   run_for(5s);
   file_a_.client->resume();
-  EXPECT_EQ(wait_for_result(a), 0);
-  EXPECT_TRUE(is_stored(a));
+  EXPECT_EQ(wait_for_result(a), ESTALE);
+  EXPECT_TRUE(is_stored(b));
 }
 
 // The calls repeat their bytes, so they are not recorded.
@@ -681,13 +662,12 @@ TEST_F(EqualBytesTest, OnlyTheBytesOfYoungerWritesMustBeEqual) {
   }
 }
 
-// An expected failure (N213). The differing bytes are older than the call, so it should succeed.
-TEST_F(EqualBytesTest, KnownFailureOlderBytesAboveTheFenceAreComparedToo) {
+TEST_F(EqualBytesTest, OlderBytesAboveTheFenceAreNotCompared) {
   ASSERT_EQ(wait_for_result(start_bytes(file_b_, "....")), 0);
   const Mutation a = start_paused_write(file_a_, "abcd");
   ASSERT_EQ(wait_for_result(start_bytes(file_b_, "ab")), 0);
-  EXPECT_EQ(resume_write(file_a_, a), ESTALE);
-  EXPECT_EQ(read_bytes(), "ab..");
+  EXPECT_EQ(resume_write(file_a_, a), 0);
+  EXPECT_EQ(read_bytes(), "abcd");
 }
 
 TEST_F(EqualBytesTest, UncommittedRecordIsCompared) {

@@ -27,8 +27,8 @@ class LoadScenario : public Scenario {
     run_for(1s);
   }
 
-  // Up to `max_count` writes may get ESTALE, if the history shows that each was delayed and
-  // overtaken. journal/bugs/N106-needless-estale.md has the measured counts.
+  // Up to `max_count` writes may get ESTALE, if the history shows that each was
+  // overtaken. journal/conflict-rule.md has the measured counts.
   void allow_overtaken_writes(uint64_t max_count) {
     check_options_ = check::CheckOptions{.has_failures = false};
     max_stale_write_count_ = max_count;

@@ -92,11 +92,11 @@ class PlantedBugTest : public VariantScenario<PlantedBug> {
   }
 
   // A is sent to a paused primary, B to its successor, and the former primary then redirects A. The
-  // planted bug is that a redirection by a live server never makes a piece late.
+  // planted bug is that a redirected piece takes each record for an older one.
   void redirect_write_after_failover() {
     start_cluster();
     rewrite_conflicts_if_planted([](Conflict& conflict) {
-      if (conflict.failover_age) conflict.failover_age = 1h;
+      if (conflict.failover_age) conflict.ages.age = 1h;
     });
     const ClientFile file_a = open_file();
     HeldMessages& routes = proxy_->hold_messages(
@@ -127,7 +127,7 @@ LDFS_INSTANTIATE_VARIANTS(PlantedBugTest, testing::Values(PlantedBug{{"Planted"}
 TEST_P(PlantedBugTest, PausedWriterReplacesAYoungerWrite) {
   start_cluster();
   rewrite_conflicts_if_planted([](Conflict& conflict) {
-    if (conflict.age) conflict.age = 1h;
+    if (conflict.ages.age) conflict.ages.age = 1h;
   });
   const ClientFile file_a = open_file();
   const ClientFile file_b = open_file();
@@ -206,24 +206,18 @@ TEST_P(PlantedBugTest, IgnoredFailoverAsClientsSeeIt) {
   expect_violation_if_planted(check::ViolationKind::kStaleRetry, history);
 }
 
-// The planted bug is that the redirection after a handover makes a piece late.
-TEST_P(PlantedBugTest, HandoverRunsAsAFailover) {
+// The planted bug is that a primary takes each record for one that it has just ordered.
+TEST_P(PlantedBugTest, OldRecordLooksYoung) {
   start_cluster();
   check_options_ = {.has_failures = false};
-  if (variant_.is_planted) {
-    proxy_->add_observer({.type = MessageType::kUpdateMap}, [](ObservedMessage& message) {
-      auto request = message.decode_body<UpdateMapRequest>();
-      for (GroupEntry& group : request.delta.groups) group.failover_epoch = group.epoch;
-      message.body = encode_message(request);
-    });
-  }
+  rewrite_conflicts_if_planted([](Conflict& conflict) {
+    conflict.ages.age = 0s;
+    conflict.start_fence = {};
+  });
   const ClientFile file_a = open_file();
-  const HeldMessages& attempt = proxy_->hold_messages(match_attempts(file_a));
-  const Mutation a = start_write(file_a);
-  wait_until_held(attempt);
   write_range(open_file());
-  find_member(0).request_stop();
-  wait_for_result(a);
+  file_a.client->get_host().set_extra_latency(50ms);
+  EXPECT_EQ(wait_for_result(start_write(file_a)), variant_.is_planted ? ESTALE : 0);
 
   expect_violation_if_planted(check::ViolationKind::kNeedlessEstale);
 }

@@ -297,6 +297,7 @@ class EstaleCheckTest : public CheckerTest {
  protected:
   // Whether `other` explains the ESTALE of a write of [100, 200) from 10 s to 20 s.
   bool is_explained_by(Operation other) {
+    options_.has_conflict_window = false;
     options_.has_failures = false;
     history_.operations.clear();
     add_write({10, 20}, kA, {100, 200}, ESTALE).elapsed = 10s;

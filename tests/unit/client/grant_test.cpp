@@ -86,7 +86,7 @@ TEST_F(GrantTest, PieceWithTheEarliestDeadlineGoesFirst) {
 
 TEST_F(GrantTest, TicketedAttemptNeedsNoGrant) {
   start_bulk_write();
-  primary.wait_for_write().send_reply({.conflict = Conflict{7, true, 0s}});
+  primary.wait_for_write().send_reply({.conflict = Conflict{7, true, {0s}}});
   EXPECT_EQ(primary.wait_for_write().ticket, 7);
 }
 

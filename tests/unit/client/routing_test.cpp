@@ -50,7 +50,8 @@ class ReservationTest : public ScriptedClusterTest {
 
 TEST_F(ReservationTest, ReservedResendIsNotLate) {
   hold_write().send_reply({.age = 1h});
-  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  primary.wait_for_write().send_reply(
+      {.conflict = Conflict{.ticket = 7, .ages = {.tombstone_age = 0s}}});
   EXPECT_EQ(primary.wait_for_write().ticket, 7);
 }
 
@@ -58,7 +59,7 @@ TEST_F(ReservationTest, ResendIsLateAfterItsReservationHasExpired) {
   hold_write().send_reply();
   const auto resent = primary.wait_for_write();
   simulator.run_for(kResendReservationLifetime);
-  resent.send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  resent.send_reply({.conflict = Conflict{.ticket = 7, .ages = {.tombstone_age = 0s}}});
   EXPECT_EQ(wait_for_errno(result), ESTALE);
 }
 
@@ -73,7 +74,8 @@ TEST_F(ReservationTest, RedirectedReservationIsRepeatedOnTheSameConnection) {
 
 TEST_F(ReservationTest, ResendIsLateIfThePrimarySaysSo) {
   hold_write().send_reply({.is_late = true});
-  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  primary.wait_for_write().send_reply(
+      {.conflict = Conflict{.ticket = 7, .ages = {.tombstone_age = 0s}}});
   EXPECT_EQ(wait_for_errno(result), ESTALE);
 }
 

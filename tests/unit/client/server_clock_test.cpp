@@ -2,30 +2,40 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace ldfs {
 namespace {
 
-constexpr TimePoint kStart{1h};
+constexpr BootId kBootId = 1;
 
-TEST(ServerClockTest, KeepsTheFastestRequestAndTheFastestReply) {
-  ServerClock clock;
-  EXPECT_FALSE(clock.find_upper_bound(kStart));
-  // The server's clock is at 10 s at kStart.
-  clock.record_reply({kStart, kStart + 1s}, {1, 10001ms});
-  clock.record_reply({kStart + 1s, kStart + 2s}, {1, 11999ms});
-  clock.record_reply({kStart + 2s, kStart + 4s}, {1, 13s});
-  EXPECT_EQ(clock.get_upper_bound(kStart + 5s), 15001ms + 10ms);
-  EXPECT_EQ(clock.get_lower_bound(kStart + 5s), 14999ms - 6ms);
+Duration read_server_clock(TimePoint time) {
+  return 1h + time.time_since_epoch() + (time.time_since_epoch() / 1000);
 }
 
-TEST(ServerClockTest, ForgetsAnotherProcessAndAClockThatHasStopped) {
-  for (const ServerTime reading : {ServerTime{2, 20s}, {1, 10s}, {1, 60s}}) {
-    ServerClock clock;
-    clock.record_reply({kStart, kStart}, {1, 10s});
-    clock.record_reply({kStart + 9s, kStart + 11s}, reading);
-    EXPECT_EQ(clock.get_upper_bound(kStart + 9s), reading.time);
-    EXPECT_EQ(clock.get_lower_bound(kStart + 11s), reading.time);
+TEST(ServerClockTest, BoundsAtAnOldTimeStayCorrectAndNarrow) {
+  std::mt19937_64 random(1);
+  const auto draw_delay = [&] { return 1us * static_cast<int64_t>(random() % 1000); };
+  ServerClock clock;
+  const TimePoint end_time(600s);
+  for (TimePoint time; time < end_time; time += 10ms) {
+    clock.record_reply({time - draw_delay(), time + draw_delay()},
+                       {kBootId, read_server_clock(time)});
   }
+  for (TimePoint time; time < end_time; time += 777ms) {
+    ASSERT_LE(clock.get_lower_bound(time), read_server_clock(time));
+    ASSERT_GE(clock.get_upper_bound(time), read_server_clock(time));
+    ASSERT_LE(clock.get_upper_bound(time) - clock.get_lower_bound(time),
+              3ms + (end_time - time) / 1500);
+  }
+}
+
+TEST(ServerClockTest, ContradictingReadingReplacesAllSamples) {
+  ServerClock clock;
+  clock.record_reply({TimePoint(1s), TimePoint(1s)}, {kBootId, 1s});
+  clock.record_reply({TimePoint(2s), TimePoint(2s)}, {kBootId, 10s});
+  EXPECT_EQ(clock.get_lower_bound(TimePoint(1s)), 8998ms);
+  EXPECT_EQ(clock.get_upper_bound(TimePoint(1s)), 9002ms);
 }
 
 }  // namespace

@@ -24,7 +24,7 @@ TEST_F(WriteTest, RequestNumbersAndFencesAreThoseOfTheStartOfTheCall) {
     EXPECT_EQ(piece.request_number, number);
     EXPECT_EQ(piece.low_water_mark, 1);
     EXPECT_EQ(piece.fence, (Version{1, number <= 32 ? 0U : 1U}));
-    EXPECT_EQ(piece.timing.fence_time.has_value(), number <= 32);
+    EXPECT_EQ(piece.timing.requests_fences, number <= 32);
     piece.send_reply({.fences = {{0, {1, number}}}, .requested_fences = {{0, {1, 1}}}});
     simulator.run_for(10ms);
   }
@@ -56,21 +56,22 @@ TEST_F(WriteTest, ResendKeepsItsFenceAndRequestNumber) {
 
 TEST_F(WriteTest, TimelyPieceReturnsItsTicketWithoutTheRetainedPayload) {
   start_write();
-  primary.wait_for_write().send_reply({.conflict = Conflict{7, true, 0s}});
+  primary.wait_for_write().send_reply({.conflict = Conflict{7, true, {0s}}});
   const auto ticketed = primary.wait_for_write();
   EXPECT_EQ(ticketed.ticket, 7);
   EXPECT_EQ(ticketed.payload_source, PayloadSource::kTicket);
   EXPECT_TRUE(ticketed.payload.data.empty());
-  ticketed.send_reply({.conflict = Conflict{8, false, 0s}});
+  ticketed.send_reply({.conflict = Conflict{8, false, {0s}}});
   EXPECT_EQ(primary.wait_for_write().payload.data.view(), "data");
 }
 
 TEST_F(WriteTest, LatePieceOverwritesOnlyOlderCalls) {
   const auto result = start_write();
-  force_resend().send_reply({.conflict = Conflict{.ticket = 7, .age = 1s}});
+  force_resend().send_reply({.conflict = Conflict{.ticket = 7, .ages = {.age = 1s}}});
   const auto ticketed = primary.wait_for_write();
   EXPECT_EQ(ticketed.ticket, 7);
-  ticketed.send_reply({.conflict = Conflict{.ticket = 8, .age = 1s, .recovered_age = 50ms}});
+  ticketed.send_reply(
+      {.conflict = Conflict{.ticket = 8, .ages = {.age = 1s, .recovered_age = 50ms}}});
   EXPECT_EQ(wait_for_errno(result), ESTALE);
 }
 
@@ -79,12 +80,12 @@ TEST_F(WriteTest, RefusedPieceIsLateOnlyIfAFailoverMayHaveFollowedItsStart) {
   for (const Refusal refusal : {Refusal::kBusy, Refusal::kNotPrimary, Refusal::kInterrupted}) {
     primary.wait_for_write().send_refusal(refusal);
   }
-  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .ages = {.age = 0s}}});
   primary.wait_for_write().send_reply(
-      {.conflict = Conflict{.ticket = 8, .age = 0s, .failover_age = 10s}});
+      {.conflict = Conflict{.ticket = 8, .ages = {.age = 0s}, .failover_age = 10s}});
   const auto ticketed = primary.wait_for_write();
   EXPECT_EQ(ticketed.ticket, 8);
-  ticketed.send_reply({.conflict = Conflict{.ticket = 9, .age = 0s, .failover_age = 0s}});
+  ticketed.send_reply({.conflict = Conflict{.ticket = 9, .ages = {.age = 0s}, .failover_age = 0s}});
   EXPECT_EQ(wait_for_errno(result), ESTALE);
 }
 
@@ -93,7 +94,7 @@ TEST_F(WriteTest, OrderlyStopDoesNotMakeAPieceLate) {
   const auto attempt = primary.wait_for_write();
   attempt.connection->close_with_error(make_refusal(Refusal::kServerStopped, "stopped"));
   hand_over();
-  backup.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  backup.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .ages = {.age = 0s}}});
   EXPECT_EQ(backup.wait_for_write().ticket, 7);
 }
 
@@ -104,14 +105,14 @@ TEST_F(WriteTest, TicketOfAStoppedServerDelaysNoResend) {
   primary.wait_for_write().connection->close_with_error(
       make_refusal(Refusal::kServerStopped, "stopped"));
   hand_over();
-  backup.wait_for_write().send_reply({.conflict = Conflict{.ticket = 8, .age = 0s}});
+  backup.wait_for_write().send_reply({.conflict = Conflict{.ticket = 8, .ages = {.age = 0s}}});
   EXPECT_EQ(backup.wait_for_write().ticket, 8);
 }
 
 TEST_F(WriteTest, LatePiecePassesAYoungerTicketButNoNewerRecord) {
   start_write();
   force_resend().send_reply(
-      {.conflict = Conflict{.ticket = 7, .age = 1s, .fence = {1, 5}, .ticket_age = 0s}});
+      {.conflict = Conflict{.ticket = 7, .ages = {.age = 1s}, .fence = {1, 5}, .ticket_age = 0s}});
   const auto resent = primary.wait_for_write();
   EXPECT_TRUE(resent.requires_fence);
   EXPECT_EQ(resent.fence, (Version{1, 5}));
@@ -122,7 +123,7 @@ TEST_F(WriteTest, DelayedPieceReplacesNoRecordThatMayBeSecondsYounger) {
   const auto attempt = primary.wait_for_write();
   client_process.pause();
   simulator.run_for(15s);
-  const Conflict conflict{.ticket = 7, .recovered_age = 13s, .fence = {1, 5}, .max_age = 16s};
+  const Conflict conflict{.ticket = 7, .ages = {.recovered_age = 13s}, .fence = {1, 5}};
   attempt.send_reply({.conflict = conflict, .server_time = {.time = 15s}});
   client_process.resume();
   simulator.run_for(10ms);
@@ -134,7 +135,7 @@ TEST_F(WriteTest, PieceStaysLateWhenItsRaisedFenceHidesTheFailover) {
   const auto result = start_write();
   primary.wait_for_write().send_reply(
       {.conflict = Conflict{.ticket = 7, .failover_age = 0s, .fence = {2, 5}, .ticket_age = 0s}});
-  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 8, .age = 0s}});
+  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 8, .ages = {.age = 0s}}});
   simulator.run_for(10ms);
   ASSERT_TRUE(result.is_ready());
   EXPECT_EQ(wait_for_errno(result), ESTALE);
@@ -144,7 +145,7 @@ TEST_F(WriteTest, OrderlyRestartOfThePrimaryDoesNotMakeAPieceLate) {
   start_write();
   primary.wait_for_write().connection->close_with_error(
       make_refusal(Refusal::kServerStopped, "stopped"));
-  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .ages = {.age = 0s}}});
   EXPECT_EQ(primary.wait_for_write().ticket, 7);
 }
 
@@ -159,7 +160,8 @@ TEST_F(WriteTest, FailedConnectionAttemptAfterAnOrderlyStopDoesNotMakeAPieceLate
     flow.get_reverse().reset();
   simulator.run_for(50ms);
   primary.process.resume();
-  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  primary.wait_for_write().send_reply(
+      {.conflict = Conflict{.ticket = 7, .ages = {.tombstone_age = 0s}}});
   EXPECT_EQ(primary.wait_for_write().ticket, 7);
 }
 
@@ -172,7 +174,8 @@ TEST_F(WriteTest, RefusalThatArrivesWithAnOrderlyStopDoesNotMakeAPieceLate) {
   hand_over();
   simulator.run_for(10ms);
   client_process.resume();
-  backup.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .age = 0s}});
+  backup.wait_for_write().send_reply(
+      {.conflict = Conflict{.ticket = 7, .ages = {.tombstone_age = 0s}}});
   EXPECT_EQ(backup.wait_for_write().ticket, 7);
 }
 
@@ -180,10 +183,10 @@ TEST_F(WriteTest, PieceFailsIfItsOwnWriteIdMayHaveExpired) {
   const auto result = start_write();
   primary.wait_for_write().send_refusal(Refusal::kInterrupted);
   primary.wait_for_write().send_reply(
-      {.conflict = Conflict{.ticket = 7, .age = 1h, .expired_age = 1h}});
+      {.conflict = Conflict{.ticket = 7, .ages = {.age = 1h, .expired_age = 1h}}});
   const auto ticketed = primary.wait_for_write();
   EXPECT_EQ(ticketed.ticket, 7);
-  ticketed.send_reply({.conflict = Conflict{.ticket = 8, .age = 1h, .expired_age = 0s}});
+  ticketed.send_reply({.conflict = Conflict{.ticket = 8, .ages = {.age = 1h, .expired_age = 0s}}});
   EXPECT_EQ(wait_for_errno(result), ESTALE);
 }
 
@@ -193,10 +196,10 @@ TEST_F(WriteTest, LatePieceAsksAgainAfterASlowReply) {
   simulator.run_for(1s);
   // No earlier reply has a time on this clock.
   resent.send_reply(
-      {.conflict = Conflict{.ticket = 7, .age = 500ms}, .server_time = {.boot_id = 1}});
+      {.conflict = Conflict{.ticket = 7, .ages = {.age = 500ms}}, .server_time = {.boot_id = 1}});
   const auto repeated = primary.wait_for_write();
   EXPECT_EQ(repeated.ticket, 0);
-  repeated.send_reply({.conflict = Conflict{.ticket = 8, .age = 1500ms}});
+  repeated.send_reply({.conflict = Conflict{.ticket = 8, .ages = {.age = 1500ms}}});
   EXPECT_EQ(primary.wait_for_write().ticket, 8);
 }
 
@@ -204,15 +207,19 @@ TEST_F(WriteTest, FirstTransmissionWaitsForAnActivePrimaryAndReplacesOnlyRecover
   primary.is_active = false;
   primary.reset_connections();
   simulator.run_for(1s);
+  primary.process.pause();
   const auto result = start_write();
+  simulator.run_for(1s);
+  primary.process.resume();
   simulator.run_for(1s);
   primary.reset_connections();
   EXPECT_EQ(primary.get_queued_count(MessageType::kWrite), 0);
   primary.is_active = true;
-  primary.wait_for_write().send_reply({.conflict = Conflict{.ticket = 7, .recovered_age = 0s}});
+  primary.wait_for_write().send_reply(
+      {.conflict = Conflict{.ticket = 7, .ages = {.recovered_age = 0s}}});
   const auto ticketed = primary.wait_for_write();
   EXPECT_EQ(ticketed.ticket, 7);
-  ticketed.send_reply({.conflict = Conflict{.ticket = 8, .age = 0s}});
+  ticketed.send_reply({.conflict = Conflict{.ticket = 8, .ages = {.age = 0s}}});
   EXPECT_EQ(wait_for_errno(result), ESTALE);
 }
 

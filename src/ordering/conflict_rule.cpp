@@ -1,0 +1,53 @@
+#include "ordering/conflict_rule.h"
+
+#include <algorithm>
+
+namespace ldfs {
+namespace {
+
+Duration get_window(const PieceState& piece) { return piece.is_late ? 0s : kOvertakingWindow; }
+
+// The drift of the clocks and the rounding of the records' times both grow with the call's age.
+Duration get_max_error(const PieceState& piece) {
+  return piece.is_late ? kOvertakingWindow : kMaxClockError + (piece.min_age / kClockErrorDivisor);
+}
+
+// Whether a call that is at least `age` old provably started at most `delay` after that of `piece`.
+bool has_started_within(const PieceState& piece, Duration age, Duration delay) {
+  return age + delay > piece.max_age;
+}
+
+ConflictAction compare_data(const PieceState& piece, Duration age, Duration age_error) {
+  if (has_started_within(piece, age, get_window(piece))) return ConflictAction::kReplace;
+  if (piece.can_compare_again && age + age_error + get_window(piece) > piece.min_age)
+    return ConflictAction::kCompareAgain;
+  const bool may_be_older = age + age_error > piece.min_age;
+  return may_be_older && has_started_within(piece, age, get_max_error(piece))
+             ? ConflictAction::kReplace
+             : ConflictAction::kRefuse;
+}
+
+}  // namespace
+
+ConflictAction decide_conflict(const PieceState& piece, const ConflictAges& ages) {
+  // The piece itself may have been applied, and a second append would break P6.
+  if (ages.expired_age && !has_started_within(piece, *ages.expired_age, 0s)) {
+    return piece.can_compare_again && *ages.expired_age > piece.min_age
+               ? ConflictAction::kCompareAgain
+               : ConflictAction::kRefuse;
+  }
+  // Replacing a tombstone loses no data, so it takes a proof that the truncate is younger.
+  if (piece.is_late && ages.tombstone_age && *ages.tombstone_age < piece.min_age)
+    return ConflictAction::kRefuse;
+  ConflictAction action = ConflictAction::kReplace;
+  if (ages.age) action = compare_data(piece, *ages.age, ages.age_error);
+  if (ages.recovered_age && !piece.has_started_in_outage)
+    action = std::max(action, compare_data(piece, *ages.recovered_age, 0s));
+  return action;
+}
+
+bool may_follow_ticket(const PieceState& piece, std::optional<Duration> ticket_age) {
+  return !ticket_age || has_started_within(piece, *ticket_age, get_window(piece));
+}
+
+}  // namespace ldfs
