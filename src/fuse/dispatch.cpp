@@ -27,6 +27,10 @@ Task<> run_operation(fuse_req_t raw_request, Arguments... arguments) {
   FileSystem& file_system = get_file_system(raw_request);
   FuseRequest request(raw_request, file_system.get_clock(), file_system.get_kernel_cache(),
                       file_system.get_io_loops());
+  if (KernelCache& cache = file_system.get_kernel_cache();
+      !cache.get_probe().has_probed_replies() && !cache.is_own_thread(request.get_thread_id())) {
+    co_await cache.get_probe().probe_replies();
+  }
   const Status status =
       co_await request.run_interruptibly(kOperation(file_system, request, std::move(arguments)...));
   file_system.log_unknown_groups(request, status);
@@ -97,6 +101,12 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     fuse_reply_none(request);
   };
   operations.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    KernelCache& cache = get_file_system(request).get_kernel_cache();
+    if (inode == kRootInode && cache.get_own_calls().is_probing(fuse_req_ctx(request)->pid)) {
+      const struct stat status = cache.get_probe().answer_reply_probe();
+      fuse_reply_attr(request, &status, /*attr_timeout=*/0);
+      return;
+    }
     start_query<serve_getattr>(request, inode, file ? std::optional(file->fh) : std::nullopt);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int field_mask,
@@ -168,7 +178,9 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
                        fuse_file_info* file) {
     const FilePosition position{file->fh, offset};
     if (file->fh == SpliceGuard::kOwnHandle) {
-      fuse_reply_buf(request, "", 1);  // Only OwnCalls::kProbeInode is read.
+      // Only OwnCalls::kProbeInode is read.
+      const char byte = KernelProbe::get_probe_byte(/*is_page_read=*/file->lock_owner == 0);
+      fuse_reply_buf(request, &byte, 1);
     } else if (file->lock_owner == 0) {
       start_operation<serve_page_read>(request, position, length, file->flags);
     } else {

@@ -181,7 +181,7 @@ class OpenFile {
   absl::flat_hash_map<pid_t, AnnouncedWrite> announced_writes_;
   absl::flat_hash_map<pid_t, ReadRemainder> read_remainders_;
   FailedWriteGuard write_guard_;
-  RingGuard ring_guard_{mount_.cache.get_own_calls()};
+  RingGuard ring_guard_{mount_.cache.get_probe()};
   LockLoss lock_loss_;
   pid_t opener_process_id_ = 0;
   pid_t mapper_process_id_ = 0;

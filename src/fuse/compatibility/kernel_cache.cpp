@@ -2,13 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <linux/fuse.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
-#include <unistd.h>
 
-#include <cstring>
-
+#include "fuse/compatibility/notifications.h"
 #include "preload/kernel_io.h"
 
 namespace ldfs {
@@ -33,34 +29,9 @@ uint64_t generate_sentinel(Random& random) {
          kWriterSentinelBits;
 }
 
-// No notification sets the size alone. A store of the last byte raises it before it copies that
-// byte, so a null source raises the size, fails with EFAULT and leaves no data in the page cache.
-ssize_t send_size_notification(int device, InodeId inode, uint64_t size) {
-  struct {
-    fuse_out_header header;
-    fuse_notify_store_out store;
-  } message{{sizeof(message) + 1, FUSE_NOTIFY_STORE}, {inode, size - 1, 1}};
-  const std::array<iovec, 2> parts = {{{&message, sizeof(message)}, {nullptr, 1}}};
-  return writev(device, parts.data(), parts.size());
-}
-
-// Without `page_offset`, from which it drops the pages, it never blocks.
-ssize_t send_invalidation(int device, InodeId inode, std::optional<int64_t> page_offset = {}) {
-  const struct {
-    fuse_out_header header;
-    fuse_notify_inval_inode_out range;
-  } message{{sizeof(message), FUSE_NOTIFY_INVAL_INODE},
-            {.ino = inode, .off = page_offset.value_or(-1)}};
-  return write(device, &message, sizeof(message));
-}
-
 bool is_executable(const Attributes& attributes) {
   return (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
 }
-
-// Since Linux 5.8, the kernel discards the attributes of a reply whose request precedes an
-// invalidation.
-bool does_invalidation_discard_replies() { return preload::is_kernel_at_least("5.8"); }
 
 }  // namespace
 
@@ -70,10 +41,10 @@ KernelCache::KernelCache(EventLoop& loop, CallerReader& callers, int device,
       callers_(callers),
       device_(device),
       first_sentinel_(generate_sentinel(loop.get_runtime().random)),
-      can_discard_replies_(does_invalidation_discard_replies()),
       size_adjusted_(clock_),
       notifier_(loop, kMaxNotifierCount),
-      own_calls_(loop, device, mount_point) {}
+      own_calls_(loop, device, mount_point),
+      probe_(clock_, own_calls_, device, mount_point) {}
 
 void KernelCache::add_reference(const Attributes& attributes) {
   const InodeId inode = attributes.layout.inode;
@@ -169,15 +140,15 @@ Task<> KernelCache::prepare_handle(InodeId inode, uint64_t handle, bool is_only_
     if (state.is_writable) {
       ++entry->sentinel;
     } else {
-      send_invalidation(device_, inode);
+      invalidate_attributes(device_, inode);
     }
     const uint64_t sentinel = align_sentinel(inode);
     send_size_notification(device_, inode, sentinel);
     record_reported_size(inode, sentinel);
-  } else if (is_only_handle && is_only_writer && can_discard_replies_ &&
+  } else if (is_only_handle && is_only_writer && can_discard_replies() &&
              entry->append_offsets.get_min() < entry->last_size) {
     // No write has found one of the earlier sizes.
-    send_invalidation(device_, inode);
+    invalidate_attributes(device_, inode);
     send_size_notification(device_, inode, entry->last_size);
     entry->append_offsets.raise_to(entry->last_size);
   }
@@ -235,11 +206,11 @@ bool KernelCache::try_discard_reply(const Attributes& attributes, uint64_t size,
   // Only an own call shows when it has finished lowering the size of an open file.
   const bool may_lower = lowerings_.contains(inode) ||
                          (entry->may_be_raised && entry->is_adjusting && has_read_pages(inode));
-  if (may_lower && !is_own_thread(thread_id)) send_invalidation(device_, inode);
+  if (may_lower && !is_own_thread(thread_id)) invalidate_attributes(device_, inode);
   if (!entry->is_raised() || size >= kMinSentinel || !should_use_sentinel(inode)) return false;
   // execve() checks the cached mode.
   if (is_executable(attributes) && !entry->is_executable && !has_writer(inode)) return false;
-  const bool is_discarded = can_discard_replies_ && send_invalidation(device_, inode) >= 0;
+  const bool is_discarded = can_discard_replies() && invalidate_attributes(device_, inode);
   if (is_discarded) start_adjustment(inode);  // A reader's sentinel follows the size.
   return is_discarded;
 }
@@ -431,7 +402,7 @@ Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
     if (entry && entry->notification_count > 0) --entry->notification_count;
   };
   // An earlier reply could lower the size after a notification that did not have to raise it.
-  send_invalidation(device_, inode);
+  invalidate_attributes(device_, inode);
   const bool is_lowering = entry->is_lowering;
   if (is_readable(inode)) {
     co_await run_notification(
@@ -487,14 +458,14 @@ Task<Status> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id
 
 // On a kernel that discards no replies, sendfile and splice bypass the page cache.
 Task<Status> KernelCache::lower_size_for_page_read(InodeId inode) {
-  if (!can_discard_replies_) co_return OkStatus();
+  if (!can_discard_replies()) co_return OkStatus();
   const auto finish_lowering = start_lowering(inode);
   co_return co_await lower_size({inode});
 }
 
 // Only a reply can lower the size, and the kernel does not say whether it has taken one.
 Task<Status> KernelCache::lower_size(OwnCalls::Target target) {
-  send_invalidation(device_, target.inode);  // No earlier reply can raise the size afterwards.
+  invalidate_attributes(device_, target.inode);  // No earlier reply can raise the size afterwards.
   const TimePoint start_time = clock_.now();
   for (Duration elapsed{}; elapsed < OwnCalls::kTimeout; elapsed = clock_.now() - start_time) {
     co_await own_calls_.query_attributes(target, kPollInterval + elapsed);
@@ -579,7 +550,7 @@ std::optional<InodeId> KernelCache::resolve_own_name(pid_t thread_id, const char
   // The reply would lower the size that a write has raised meanwhile.
   if (own_calls_.is_changing_attributes(thread_id) && !needs_adjustment(*inode))
     return std::nullopt;
-  send_invalidation(device_, *inode);
+  invalidate_attributes(device_, *inode);
   return inode;
 }
 
@@ -603,12 +574,14 @@ Task<> KernelCache::drop_padding(InodeId inode) {
   if (state == open_states_.end() || state->second.padding_offset >= get_last_size(inode))
     co_return;
   const uint64_t padding_number = state->second.padding_number;
-  co_await run_notification([this, inode, offset = state->second.padding_offset] {
-    send_invalidation(device_, inode, offset);
-  });
+  co_await drop_page_range(inode, {state->second.padding_offset, kMaxFileSize});
   state = open_states_.find(inode);
   if (state != open_states_.end() && state->second.padding_number == padding_number)
     state->second.padding_offset = UINT64_MAX;
+}
+
+Task<> KernelCache::drop_page_range(InodeId inode, ByteRange range) {
+  return run_notification([this, inode, range] { invalidate_pages(device_, inode, range); });
 }
 
 Task<> KernelCache::drop_pages(InodeId inode) {

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "fuse/compatibility/caller.h"
+#include "fuse/compatibility/kernel_probe.h"
 #include "fuse/compatibility/own_calls.h"
 #include "fuse/compatibility/size_set.h"
 #include "protocol/namespace_messages.h"
@@ -73,7 +74,7 @@ class KernelCache {
   // Whether the node appends to the file or maps it. The cached size can then be of any age.
   bool is_appended_or_mapped(InodeId inode) const;
   bool has_writer(InodeId inode) const { return !open_states_.at(inode).writing_handles.empty(); }
-  bool can_discard_replies() const { return can_discard_replies_; }
+  bool can_discard_replies() const { return probe_.get_features().can_discard_replies; }
   bool has_reference(InodeId inode) const { return entries_.contains(inode); }
 
   // Returns the size for the reply to a CREATE request, given the real `size`.
@@ -135,6 +136,7 @@ class KernelCache {
   void record_request(pid_t thread_id) { lowering_lookups_.erase(thread_id); }
 
   OwnCalls& get_own_calls() { return own_calls_; }
+  KernelProbe& get_probe() { return probe_; }
   // Whether this object has sent a request. Answer it at once with get_last_size().
   bool is_own_thread(pid_t thread_id) const { return own_calls_.is_own_thread(thread_id); }
   // Returns the inode that the `name` of such a LOOKUP stands for.
@@ -146,6 +148,8 @@ class KernelCache {
   void record_padding(InodeId inode, uint64_t offset);
   // Removes those pages if the file has grown. Call it before anything raises the cached size.
   Task<> drop_padding(InodeId inode);
+  // Removes the pages that overlap `range`, also from mappings, except their private changes.
+  Task<> drop_page_range(InodeId inode, ByteRange range);
   // Removes the pages that mappings have read from the page cache, where sendfile could find them.
   Task<> drop_pages(InodeId inode);
 
@@ -239,7 +243,6 @@ class KernelCache {
   CallerReader& callers_;
   int device_;
   uint64_t first_sentinel_;
-  bool can_discard_replies_;
   absl::flat_hash_map<InodeId, Entry> entries_;
   absl::flat_hash_map<InodeId, Directory> directories_;
   absl::flat_hash_map<InodeId, OpenState> open_states_;
@@ -251,6 +254,7 @@ class KernelCache {
   std::atomic<size_t> running_notification_count_ = 0;
   WorkerPool notifier_;
   OwnCalls own_calls_;
+  KernelProbe probe_;
   TaskGroup tasks_;
 };
 

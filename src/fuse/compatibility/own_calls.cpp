@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
-#include <liburing.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -19,22 +18,6 @@ constexpr size_t kQueryThreadCount = 16;
 
 int open_directory(const std::string& path) {
   return open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
-}
-
-// Returns whether the read has succeeded.
-bool read_byte_through_ring(int descriptor) {
-  io_uring ring{};
-  if (io_uring_queue_init(1, &ring, 0) != 0) return false;
-  static char byte = 0;
-  io_uring_prep_read(io_uring_get_sqe(&ring), descriptor, &byte, 1, /*offset=*/UINT64_MAX);
-  io_uring_cqe* completion = nullptr;
-  if (io_uring_submit(&ring) == 1) {
-    while (io_uring_wait_cqe(&ring, &completion) == -EINTR) {
-    }
-  }
-  const bool is_read = completion != nullptr && completion->res == 1;
-  io_uring_queue_exit(&ring);
-  return is_read;
 }
 
 }  // namespace
@@ -134,17 +117,8 @@ Task<> OwnCalls::reopen_file(InodeId inode) {
   co_await run_with_timeout(clock_, run_call(open_thread_, {inode}, reopen), kTimeout, false);
 }
 
-Task<bool> OwnCalls::probe_ring_offset(bool is_direct) {
-  if (probe_results_.contains(is_direct)) co_return probe_results_[is_direct];
-  const auto probe = [is_direct](int directory, const char* name) -> std::optional<bool> {
-    const FileDescriptor file(openat(directory, name, O_CLOEXEC | (is_direct ? O_DIRECT : 0)));
-    if (!read_byte_through_ring(file.get())) return std::nullopt;
-    return lseek(file.get(), 0, SEEK_CUR) == 1;
-  };
-  const std::optional<bool> result = co_await run_with_timeout(
-      clock_, run_call(probe_thread_, {kProbeInode}, probe), kTimeout, std::nullopt);
-  if (result) probe_results_[is_direct] = *result;
-  co_return result.value_or(false);
+Task<bool> OwnCalls::run_probe(const Target& target, Probe probe) {
+  return run_call(probe_thread_, target, probe);
 }
 
 bool OwnCalls::is_querying_attributes(pid_t thread_id) const {
@@ -157,7 +131,7 @@ bool OwnCalls::is_own_thread(pid_t thread_id) const {
   return is_changing_attributes(thread_id) || is_querying_attributes(thread_id) ||
          thread_id == size_thread_.get_thread_id() || thread_id == open_thread_.get_thread_id() ||
          thread_id == directory_thread_.get_thread_id() ||
-         thread_id == probe_thread_.get_thread_id();
+         is_probing(thread_id);
 }
 
 std::optional<InodeId> OwnCalls::parse_name(std::string_view name) {

@@ -27,7 +27,7 @@ class OwnCalls {
 
   struct Target {
     InodeId inode = 0;
-    std::string descriptor_path;  // In /proc, or empty. It works without the directory.
+    std::string descriptor_path;  // Absolute, or empty. It works without the directory.
   };
 
   // `device` is the descriptor of /dev/fuse.
@@ -54,14 +54,15 @@ class OwnCalls {
   // Opens and closes the file, on which the kernel drops its pages.
   Task<> reopen_file(InodeId inode);
 
-  // Returns whether a read through io_uring has advanced the file offset, with O_DIRECT if
-  // `is_direct`. Kernels of one version number differ in that.
-  Task<bool> probe_ring_offset(bool is_direct);
+  // Returns the result of `probe`, which gets a directory and a path in it. It has no timeout.
+  using Probe = bool (*)(int directory, const char* name);
+  Task<bool> run_probe(const Target& target, Probe probe);
 
   bool is_own_thread(pid_t thread_id) const;
   bool is_changing_attributes(pid_t thread_id) const {
     return thread_id == change_thread_.get_thread_id();
   }
+  bool is_probing(pid_t thread_id) const { return thread_id == probe_thread_.get_thread_id(); }
   bool is_querying_attributes(pid_t thread_id) const;
   // Returns the inode that the `name` in such a thread's LOOKUP request stands for.
   static std::optional<InodeId> parse_name(std::string_view name);
@@ -89,7 +90,6 @@ class OwnCalls {
   std::deque<QueryThread> query_threads_;
   ClientThread size_thread_;
   ClientThread open_thread_;
-  absl::flat_hash_map<bool, bool> probe_results_;  // By `is_direct`.
   ClientThread probe_thread_;
 };
 

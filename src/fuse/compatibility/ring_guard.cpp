@@ -88,11 +88,6 @@ Task<std::vector<iovec>> read_vectors(CallerReader& callers, pid_t thread_id, Ri
   co_return vectors;
 }
 
-bool may_keep_offset(const IoRequest& request) {
-  static const bool is_always_asynchronous = preload::is_kernel_at_least("6.13");
-  return is_always_asynchronous || (request.status_flags & O_DIRECT) != 0;
-}
-
 // io_uring can issue a read at the end of any system call, such as the read of a pipe.
 bool may_read_through_ring(const IoRequest& request, const SystemCall& call) {
   if (!is_read_call(call)) return call.number != SYS_io_submit && call.number != SYS_execve;
@@ -101,8 +96,10 @@ bool may_read_through_ring(const IoRequest& request, const SystemCall& call) {
 
 }  // namespace
 
-Task<bool> RingGuard::does_offset_advance(const IoRequest& request) {
-  return own_calls_.probe_ring_offset(/*is_direct=*/(request.status_flags & O_DIRECT) != 0);
+bool RingGuard::has_offset_fault(const IoRequest& request) const {
+  const KernelFeatures& features = probe_.get_features();
+  return (request.status_flags & O_DIRECT) != 0 ? features.has_direct_ring_offset_fault
+                                                : features.has_ring_offset_fault;
 }
 
 Task<Status> RingGuard::check_file_offset(CallerReader& callers, IoRequest request, bool is_write) {
@@ -115,8 +112,7 @@ Task<Status> RingGuard::check_file_offset(CallerReader& callers, IoRequest reque
            (entry.has_fixed_file() ||
             read_file_offset(request.thread_id, entry.descriptor, request.inode) == offset);
   };
-  if (std::ranges::any_of(entries, has_offset) || std::ranges::none_of(entries, uses_file_offset) ||
-      co_await does_offset_advance(request))
+  if (std::ranges::any_of(entries, has_offset) || std::ranges::none_of(entries, uses_file_offset))
     co_return OkStatus();
   co_return make_status(EOPNOTSUPP, "an io_uring call at the file offset, which would not advance");
 }
@@ -141,7 +137,8 @@ Task<std::optional<CallerWrite>> find_ring_write(CallerReader& callers, IoReques
 }
 
 Task<StatusOr<SystemCall>> RingGuard::check_read(CallerReader& callers, IoRequest request) {
-  if (!may_keep_offset(request)) co_return SystemCall{};
+  if (!probe_.has_probed_reads()) co_await probe_.probe_reads();
+  if (!has_offset_fault(request)) co_return SystemCall{};
   const SystemCall call = co_await callers.read_system_call(request.thread_id);
   // A failed continuation leaves the call with its short count. Any other call can be repeated.
   if (co_await is_continuation(callers, request, call))
@@ -155,7 +152,8 @@ Task<StatusOr<SystemCall>> RingGuard::check_read(CallerReader& callers, IoReques
 
 // Only with O_DIRECT does the submitting thread run a write itself.
 Task<Status> RingGuard::check_write(CallerReader& callers, IoRequest request) {
-  if (!may_keep_offset(request)) co_return OkStatus();
+  if (!probe_.has_probed_reads()) co_await probe_.probe_reads();
+  if (!has_offset_fault(request)) co_return OkStatus();
   if (is_ring_thread(request.thread_id) ||
       ((request.status_flags & O_DIRECT) != 0 &&
        (co_await callers.read_system_call(request.thread_id)).number == kRingEnterCall)) {
@@ -165,7 +163,7 @@ Task<Status> RingGuard::check_write(CallerReader& callers, IoRequest request) {
 }
 
 void RingGuard::record_read(const IoRequest& request, const SystemCall& call, size_t count) {
-  if (!may_keep_offset(request)) return;
+  if (!has_offset_fault(request)) return;
   const auto [offset, requested_end] = request.range;
   // A request of many vectors can have any length. But a count of 0 usually starts a call.
   const bool may_have_any_length = call.is_identified && count > 0;
@@ -212,8 +210,7 @@ Task<bool> RingGuard::is_continuation(CallerReader& callers, IoRequest request, 
     co_return false;
   }
   const auto rings = co_await find_rings(callers, request.thread_id);
-  if (rings ? rings->empty() : !read.remaining_length) co_return false;
-  co_return !co_await does_offset_advance(request);
+  co_return rings ? !rings->empty() : read.remaining_length.has_value();
 }
 
 }  // namespace ldfs

@@ -7,7 +7,7 @@
 #include <deque>
 
 #include "fuse/compatibility/caller.h"
-#include "fuse/compatibility/own_calls.h"
+#include "fuse/compatibility/kernel_probe.h"
 
 namespace ldfs {
 
@@ -26,10 +26,10 @@ Task<std::optional<CallerWrite>> find_ring_write(CallerReader& callers, IoReques
 
 // On some kernels, asynchronous direct I/O on FUSE does not advance the call's offset. So io_uring
 // continues a short read at its original offset, and leaves the file offset unchanged. This refuses
-// such requests of one file description, unless a probe shows that the kernel has no such fault.
+// such requests of one file description. It does nothing if the probe has found no such fault.
 class RingGuard {
  public:
-  explicit RingGuard(OwnCalls& own_calls) : own_calls_(own_calls) {}
+  explicit RingGuard(KernelProbe& probe) : probe_(probe) {}
 
   // Returns the caller's system call, for record_read().
   Task<StatusOr<SystemCall>> check_read(CallerReader& callers, IoRequest request);
@@ -53,12 +53,12 @@ class RingGuard {
     bool is_full = false;  // Its last request.
   };
 
-  Task<bool> does_offset_advance(const IoRequest& request);
+  bool has_offset_fault(const IoRequest& request) const;
   Task<Status> check_file_offset(CallerReader& callers, IoRequest request, bool is_write);
   bool is_ring_thread(pid_t thread_id);
   Task<bool> is_continuation(CallerReader& callers, IoRequest request, SystemCall call);
 
-  OwnCalls& own_calls_;
+  KernelProbe& probe_;
   // For each thread, its last requests if they may be the first ones of a running call.
   absl::flat_hash_map<pid_t, RunningRead> running_reads_;
   std::deque<ShortRead> short_reads_;  // The oldest is first.
