@@ -208,8 +208,9 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.ioctl = [](fuse_req_t request, fuse_ino_t, unsigned command, void*,
                         fuse_file_info* file, unsigned, const void* input, size_t input_size,
                         size_t) {
-    if (command == preload::kAnnounceMapping) {
-      start_operation<serve_mapping_announcement>(request, file->fh);
+    if (command == preload::kAnnounceMapping || command == preload::kAnnouncePrivateMapping) {
+      start_operation<serve_mapping_announcement>(request, file->fh,
+                                                  command == preload::kAnnounceMapping);
       return;
     }
     start_operation<serve_ioctl>(request, file->fh, command,

@@ -107,9 +107,12 @@ class OpenFile {
   void set_read_remainder(pid_t thread_id, ReadRemainder remainder);
   std::optional<ReadRemainder> take_read_remainder(pid_t thread_id);
   FailedWriteGuard& get_write_guard() { return write_guard_; }
-  // Whether an unidentified page read has had an unreadable memory map.
-  bool may_be_mapped() const { return may_be_mapped_; }
-  void mark_as_mapped() { may_be_mapped_ = true; }
+  // Whether this description is known to have been mapped.
+  bool is_mapped() const { return is_mapped_; }
+  void mark_as_mapped() { is_mapped_ = true; }
+  // Whether it has read the start of an ELF file, as the dynamic loader does before its mmap().
+  bool has_read_elf_header() const { return has_read_elf_header_; }
+  void record_elf_header_read() { has_read_elf_header_ = true; }
   pid_t get_opener_process_id() const { return opener_process_id_; }
   void set_opener_process_id(pid_t process_id) { opener_process_id_ = process_id; }
   // The last process that was found to map the file, or 0.
@@ -147,7 +150,6 @@ class OpenFile {
   Task<Status> write(std::string_view data, uint64_t offset, IoOptions options = {});
   Task<StatusOr<uint64_t>> append(std::string_view data, std::function<bool()> is_caller_alive);
   Task<StatusOr<WriteAtEndResult>> write_at_end(std::string_view data, uint64_t offset,
-                                                HolePolicy hole_policy,
                                                 std::function<bool()> is_caller_alive);
   // These two set the timeout. A single range is a plain call, so it counts as a sequential one.
   Task<StatusOr<uint64_t>> read_list(std::span<const IoRange> ranges, IoOptions options);
@@ -185,7 +187,8 @@ class OpenFile {
   LockLoss lock_loss_;
   pid_t opener_process_id_ = 0;
   pid_t mapper_process_id_ = 0;
-  bool may_be_mapped_ = false;
+  bool is_mapped_ = false;
+  bool has_read_elf_header_ = false;
 };
 
 }  // namespace ldfs

@@ -173,6 +173,8 @@ void* run_mmap(decltype(&mmap) next, void* address, size_t length, int protectio
     return next(address, length, protection, flags, descriptor, offset);
   if (!refresh_cached_size(descriptor)) return MAP_FAILED;
   void* result = next(address, length, protection, flags, descriptor, offset);
+  if (result != MAP_FAILED && protection != PROT_NONE && is_on_mount(Operation::kRead, descriptor))
+    ioctl(descriptor, kAnnouncePrivateMapping);
   if (result != MAP_FAILED || errno != ENODEV || (protection & PROT_WRITE) != 0) return result;
   const ThreadCancellationGuard guard;
   const FileDescriptor file = reopen_for_mapping(descriptor);

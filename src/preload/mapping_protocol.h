@@ -16,4 +16,8 @@ inline constexpr unsigned kAnnounceMapping = _IO(0xd7, 0x69);
 // They tell the reopen from the thread's other opens, such as those of a signal handler.
 inline constexpr int kMappingOpenFlags = O_RDONLY | O_ASYNC | O_DSYNC | O_NONBLOCK;
 
+// Follows a private mapping. The mount then serves the descriptor's page reads, even if /proc
+// shows neither the caller's system call nor its memory map.
+inline constexpr unsigned kAnnouncePrivateMapping = _IO(0xd7, 0x60);
+
 }  // namespace ldfs::preload

@@ -206,8 +206,8 @@ Task<StatusOr<MemoryMap>> CallerReader::read_memory_map(pid_t thread_id) {
                           make_status(ETIMEDOUT, "a read of /proc has timed out"));
 }
 
-Task<bool> CallerReader::may_have_descriptor(pid_t thread_id, InodeId inode) {
-  const auto search_descriptors = [=] {
+Task<std::optional<bool>> CallerReader::find_descriptor(pid_t thread_id, InodeId inode) {
+  const auto search_descriptors = [=]() -> std::optional<bool> {
     if (is_io_uring_thread(thread_id)) return true;  // A registered file needs none.
     std::error_code error;
     for (std::filesystem::directory_iterator entry(get_proc_path(thread_id, "fd").value_or(""),
@@ -217,15 +217,15 @@ Task<bool> CallerReader::may_have_descriptor(pid_t thread_id, InodeId inode) {
       if (statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
                 &status) != 0 &&
           errno != ENOENT) {
-        return true;
+        return std::nullopt;
       }
       // overlayfs shows another device, and can set the inode's high bits.
       if (S_ISREG(status.stx_mode) && static_cast<uint32_t>(status.stx_ino ^ inode) == 0)
         return true;
     }
-    return static_cast<bool>(error);
+    return error ? std::nullopt : std::optional(false);
   };
-  return run_with_timeout(clock_, call_readers_.run(search_descriptors), kReadTimeout, true);
+  return run_with_timeout(clock_, call_readers_.run(search_descriptors), kReadTimeout, std::nullopt);
 }
 
 int read_status_flags(pid_t thread_id, int descriptor) {

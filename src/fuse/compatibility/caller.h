@@ -64,8 +64,8 @@ class CallerReader {
   // These two fail as read_proc_file() does, or with ETIMEDOUT.
   Task<StatusOr<std::string>> read_file(pid_t thread_id, const char* name);
   Task<StatusOr<MemoryMap>> read_memory_map(pid_t thread_id);
-  // False only if /proc shows that the thread has no descriptor of `inode`.
-  Task<bool> may_have_descriptor(pid_t thread_id, InodeId inode);
+  // Returns whether the thread has a descriptor of `inode`, unless /proc does not show that.
+  Task<std::optional<bool>> find_descriptor(pid_t thread_id, InodeId inode);
 
  private:
   Clock& clock_;

@@ -171,10 +171,6 @@ void KernelCache::require_exact_size(InodeId inode) {
   start_adjustment(inode);
 }
 
-bool KernelCache::is_appended_or_mapped(InodeId inode) const {
-  return open_states_.at(inode).is_appended_or_mapped();
-}
-
 uint64_t KernelCache::choose_created_size(InodeId inode, uint64_t size) {
   // An inode that the kernel does not know yet has no lseek.
   return !find_entry(inode) && size < kMinSentinel && should_use_sentinel(inode) ? first_sentinel_

@@ -71,8 +71,6 @@ class KernelCache {
   // offset, and a mapping would have no end.
   void require_exact_size(InodeId inode);
 
-  // Whether the node appends to the file or maps it. The cached size can then be of any age.
-  bool is_appended_or_mapped(InodeId inode) const;
   bool has_writer(InodeId inode) const { return !open_states_.at(inode).writing_handles.empty(); }
   bool can_discard_replies() const { return probe_.get_features().can_discard_replies; }
   bool has_reference(InodeId inode) const { return entries_.contains(inode); }
@@ -215,8 +213,9 @@ class KernelCache {
     absl::flat_hash_set<uint64_t> writing_handles;
     absl::flat_hash_set<uint64_t> appending_handles;
 
-    bool is_appended_or_mapped() const { return is_size_pinned || !appending_handles.empty(); }
-    bool needs_exact_size() const { return has_size_limit || is_appended_or_mapped(); }
+    bool needs_exact_size() const {
+      return has_size_limit || is_size_pinned || !appending_handles.empty();
+    }
   };
 
   // Returns null unless the kernel has a reference to `inode`.

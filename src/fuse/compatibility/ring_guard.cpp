@@ -55,15 +55,16 @@ Task<std::optional<std::vector<iovec>>> find_rings(CallerReader& callers, pid_t 
   co_return rings;
 }
 
-// Returns the reads or writes that may be those of the request's file. The process can reuse an
-// entry as soon as it has submitted it, and finished ones remain.
-Task<std::vector<RingEntry>> read_entries(CallerReader& callers, IoRequest request, bool is_write) {
+// Returns the reads or writes in `rings` that may be those of the request's file, or nothing if a
+// ring is unreadable. The process can reuse an entry as soon as it has submitted it, and finished
+// ones remain.
+Task<std::optional<std::vector<RingEntry>>> read_entries(CallerReader& callers, IoRequest request,
+                                                         std::vector<iovec> rings, bool is_write) {
   std::vector<RingEntry> entries;
   absl::flat_hash_map<int, bool> is_same_file;
-  const auto rings = co_await find_rings(callers, request.thread_id);
-  for (const iovec& ring : rings.value_or(std::vector<iovec>())) {
+  for (const iovec& ring : rings) {
     const Buffer bytes = co_await callers.read_data(request.thread_id, {ring}, {0, ring.iov_len});
-    if (bytes.size() < ring.iov_len) co_return std::vector<RingEntry>();
+    if (bytes.size() < ring.iov_len) co_return std::nullopt;
     for (size_t position = 0; position < bytes.size(); position += sizeof(RingEntry)) {
       RingEntry entry{};
       std::memcpy(&entry, bytes.data() + position, sizeof(entry));
@@ -104,7 +105,15 @@ bool RingGuard::has_offset_fault(const IoRequest& request) const {
 
 Task<Status> RingGuard::check_file_offset(CallerReader& callers, IoRequest request, bool is_write) {
   const uint64_t offset = request.range.begin;
-  const std::vector<RingEntry> entries = co_await read_entries(callers, request, is_write);
+  const auto rings = (co_await find_rings(callers, request.thread_id)).value_or(std::vector<iovec>());
+  const auto entries = co_await read_entries(callers, request, rings, is_write);
+  if (!entries || (rings.empty() && is_ring_thread(request.thread_id))) {
+    if (is_write && (request.status_flags & O_APPEND) != 0) co_return OkStatus();
+    co_return make_status(EOPNOTSUPP,
+                          "a call that may use io_uring at the file offset, which would not "
+                          "advance; the mount must be able to trace the caller: run it as root, "
+                          "or set kernel.yama.ptrace_scope to 0");
+  }
   const auto has_offset = [&](const RingEntry& entry) { return entry.offset == offset; };
   const auto uses_file_offset = [&](const RingEntry& entry) {
     return entry.offset == kUsesFileOffset &&
@@ -112,14 +121,16 @@ Task<Status> RingGuard::check_file_offset(CallerReader& callers, IoRequest reque
            (entry.has_fixed_file() ||
             read_file_offset(request.thread_id, entry.descriptor, request.inode) == offset);
   };
-  if (std::ranges::any_of(entries, has_offset) || std::ranges::none_of(entries, uses_file_offset))
+  if (std::ranges::any_of(*entries, has_offset) || std::ranges::none_of(*entries, uses_file_offset))
     co_return OkStatus();
   co_return make_status(EOPNOTSUPP, "an io_uring call at the file offset, which would not advance");
 }
 
 Task<std::optional<CallerWrite>> find_ring_write(CallerReader& callers, IoRequest request,
                                                  std::string_view data) {
-  const std::vector<RingEntry> entries = co_await read_entries(callers, request, /*is_write=*/true);
+  const auto rings = (co_await find_rings(callers, request.thread_id)).value_or(std::vector<iovec>());
+  const auto entries = (co_await read_entries(callers, request, rings, /*is_write=*/true))
+                           .value_or(std::vector<RingEntry>());
   const auto appends = [&](const RingEntry& entry) {
     return preload::is_append(request.status_flags, entry.call_flags);
   };
@@ -143,8 +154,12 @@ Task<StatusOr<SystemCall>> RingGuard::check_read(CallerReader& callers, IoReques
   // A failed continuation leaves the call with its short count. Any other call can be repeated.
   if (co_await is_continuation(callers, request, call))
     co_return make_status(EINTR, "io_uring would return these bytes twice");
+  // A ring's read from an untraceable thread equals read(), and many runtimes have an idle ring.
+  // Its first use of the file offset returns the right bytes, so only a repetition is examined.
+  const bool is_repeated = unidentified_offsets_.contains(request.range.begin);
+  if (!call.is_identified) unidentified_offsets_.add(request.range.begin, request.range.begin);
   if (call.is_identified ? !is_read_call(call) && may_read_through_ring(request, call)
-                         : is_ring_thread(request.thread_id)) {
+                         : is_repeated || is_ring_thread(request.thread_id)) {
     LDFS_CO_RETURN_IF_ERROR(co_await check_file_offset(callers, request, /*is_write=*/false));
   }
   co_return call;
@@ -154,9 +169,12 @@ Task<StatusOr<SystemCall>> RingGuard::check_read(CallerReader& callers, IoReques
 Task<Status> RingGuard::check_write(CallerReader& callers, IoRequest request) {
   if (!probe_.has_probed_reads()) co_await probe_.probe_reads();
   if (!has_offset_fault(request)) co_return OkStatus();
-  if (is_ring_thread(request.thread_id) ||
-      ((request.status_flags & O_DIRECT) != 0 &&
-       (co_await callers.read_system_call(request.thread_id)).number == kRingEnterCall)) {
+  bool may_use_ring = is_ring_thread(request.thread_id);
+  if (!may_use_ring && (request.status_flags & O_DIRECT) != 0) {
+    const SystemCall call = co_await callers.read_system_call(request.thread_id);
+    may_use_ring = !call.is_identified || call.number == kRingEnterCall;
+  }
+  if (may_use_ring) {
     co_return co_await check_file_offset(callers, request, /*is_write=*/true);
   }
   co_return OkStatus();

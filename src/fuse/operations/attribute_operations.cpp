@@ -44,14 +44,8 @@ AttributeChanges convert_changes(const struct stat& values, int field_mask) {
 
 // Whether an unidentified truncate can be the kernel's own despite its announcement, which
 // getxattr() also makes, and which all threads of other pid namespaces share.
-Task<bool> may_follow_failed_write(FileSystem& file_system, pid_t thread_id, InodeId inode,
-                                   uint64_t size) {
-  if (file_system.get_kernel_cache().classify_write(inode, size) != WriteKind::kUnknown)
-    co_return false;
-  const StatusOr<MemoryMap> map = co_await file_system.get_callers().read_memory_map(thread_id);
-  co_return !map.ok() || std::ranges::any_of(*map, [](const MemoryMapping& mapping) {
-    return mapping.path.starts_with("/[aio]") || mapping.path == "anon_inode:[io_uring]";
-  });
+bool may_follow_failed_write(KernelCache& cache, InodeId inode, uint64_t size) {
+  return cache.classify_write(inode, size) == WriteKind::kUnknown;
 }
 
 // Removes no bytes. After EINTR, `size` is no longer the cached size, so a repetition succeeds.
@@ -82,8 +76,7 @@ Task<Status> truncate_descriptor(FileSystem& file_system, FuseRequest& request,
   file->add_process_locks(request.get_thread_id());
   Status status;
   if (call.number != SYS_ftruncate &&
-      co_await may_follow_failed_write(file_system, request.get_thread_id(),
-                                       attributes.layout.inode, size)) {
+      may_follow_failed_write(file_system.get_kernel_cache(), attributes.layout.inode, size)) {
     status = co_await resize_without_loss(file_system, request, *file, size);
   } else {
     status = co_await file->truncate(size);

@@ -1,6 +1,7 @@
 #include "fuse/operations/file_operations.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <elf.h>
 
 #include "fuse/compatibility/split_read.h"
 #include "fuse/operations/attribute_operations.h"
@@ -138,6 +139,7 @@ Task<Status> serve_read(FileSystem& file_system, FuseRequest& request, FilePosit
       co_await read_whole_pieces(file_system.get_callers(), *file, io_request, *call);
   if (bytes.ok()) {
     count = bytes->size();
+    if (offset == 0 && bytes->view().starts_with(ELFMAG)) file->record_elf_header_read();
     request.reply_data(*bytes);
   } else {
     count = bytes.status();

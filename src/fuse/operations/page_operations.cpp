@@ -19,13 +19,12 @@ bool has_mapping(const StatusOr<MemoryMap>& map, InodeId inode) {
 
 // A mount that may not trace a process can often still read its memory map. The page fault of
 // process_vm_readv() comes from the reader, whereas the mapping belongs to a user of `file`.
-Task<bool> may_be_page_fault(CallerReader& callers, pid_t thread_id, OpenFile& file) {
+Task<bool> is_file_mapped(CallerReader& callers, pid_t thread_id, OpenFile& file) {
   const InodeId inode = file.get_capability().layout.inode;
   const StatusOr<MemoryMap> map = co_await callers.read_memory_map(thread_id);
-  if (!map.ok()) {
-    file.mark_as_mapped();  // That read may have timed out.
-    co_return true;
-  }
+  // Another thread's mmap() has the lock of the map, and waits for this page.
+  if (get_errno(map.status()) == ETIMEDOUT) file.mark_as_mapped();
+  if (file.is_mapped() || (!map.ok() && file.has_read_elf_header())) co_return true;
   if (has_mapping(map, inode)) {
     file.set_mapper_process_id(static_cast<pid_t>(read_process_id(thread_id)));
     co_return true;
@@ -44,6 +43,21 @@ bool may_be_overlay_read(const std::string& mount_point, pid_t thread_id, int fl
     if (position != line.npos && line.find(mount_point, position) != line.npos) return true;
   }
   return false;
+}
+
+// Whether the page read of an unidentified call needs a page cache, unlike a copy. Its request
+// does not show that, so this returns false without evidence.
+Task<bool> needs_page_cache(FileSystem& file_system, pid_t thread_id, uint64_t handle, int flags) {
+  const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
+  if ((flags & kExecuteFlag) != 0 || FileSystem::is_mapping_handle(handle) || file->is_mapped())
+    co_return true;
+  CallerReader& callers = file_system.get_callers();
+  if (co_await is_file_mapped(callers, thread_id, *file)) co_return true;
+  // Unlike a copy-up of overlayfs or a fault in another process, a copy needs a descriptor.
+  const std::optional<bool> has_descriptor =
+      co_await callers.find_descriptor(thread_id, file->get_capability().layout.inode);
+  co_return has_descriptor ? !*has_descriptor
+                           : may_be_overlay_read(file_system.get_mount_point(), thread_id, flags);
 }
 
 // The kernel pads a short reply with zeros, which a copy would return up to the cached size. So
@@ -98,19 +112,19 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
   const std::shared_ptr<OpenFile> file = file_system.get_file(position.handle);
   const Capability& capability = file->get_capability();
   const InodeId inode = capability.layout.inode;
-  if (!call.is_identified && !file->may_be_mapped() &&
-      !may_be_overlay_read(file_system.get_mount_point(), request.get_thread_id(), flags)) {
-    // Unlike a copy-up of overlayfs or a fault in another process, a copy needs a descriptor.
-    CallerReader& callers = file_system.get_callers();
-    if (!co_await may_be_page_fault(callers, request.get_thread_id(), *file) &&
-        co_await callers.may_have_descriptor(request.get_thread_id(), inode)) {
-      co_return file_system.refuse_request(
-          request, EINVAL, "a copy through the page cache, which would return outdated bytes");
-    }
-  }
   KernelCache& cache = file_system.get_kernel_cache();
   SizeReporter& sizes = file_system.get_sizes();
-  co_await file_system.get_splice_guard().add_inode(inode);
+  co_await cache.get_probe().probe_reads();
+  if (cache.get_probe().get_features().does_splice_use_page_cache) {
+    if (!call.is_identified &&
+        !co_await needs_page_cache(file_system, request.get_thread_id(), position.handle, flags)) {
+      co_return file_system.refuse_request(
+          request, EINVAL,
+          "a page read that may belong to sendfile or splice, which would return outdated bytes; "
+          "for a mapping, use `ldfs run`, or run the mount as root in the host's pid namespace");
+    }
+    co_await file_system.get_splice_guard().add_inode(inode);
+  }
   // The last size is about to replace the sentinel.
   if (cache.should_use_sentinel(inode) && !(co_await sizes.query_size_for_cache(capability)).ok() &&
       cache.is_size_unknown(inode)) {
@@ -125,11 +139,14 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
 }
 
 Task<Status> serve_mapping_announcement(FileSystem& file_system, FuseRequest& request,
-                                        uint64_t handle) {
+                                        uint64_t handle, bool is_shared) {
   const std::shared_ptr<OpenFile> file = file_system.get_file(handle);
   if (!file->get_capability().can_read) co_return make_error(EACCES, "the descriptor cannot read");
-  file->get_inode().announced_mappings.emplace(
-      std::pair(request.get_uid(), request.get_thread_id()), handle);
+  file->mark_as_mapped();
+  if (is_shared) {
+    file->get_inode().announced_mappings.emplace(
+        std::pair(request.get_uid(), request.get_thread_id()), handle);
+  }
   request.reply_ioctl(0);
   co_return OkStatus();
 }

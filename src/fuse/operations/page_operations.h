@@ -11,7 +11,7 @@ Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, File
 
 // The two steps of preload/mapping_protocol.h. The second returns false for any other open.
 Task<Status> serve_mapping_announcement(FileSystem& file_system, FuseRequest& request,
-                                        uint64_t handle);
+                                        uint64_t handle, bool is_shared);
 bool try_open_for_mapping(FileSystem& file_system, FuseRequest& request, InodeId inode, int flags);
 
 }  // namespace ldfs

@@ -48,22 +48,15 @@ Task<Status> append_data(FileSystem& file_system, FuseRequest& request, OpenFile
   co_return OkStatus();
 }
 
-// For a write that may be positional or an append at the cached size. It is applied only as far as
-// it replaces no data, and where possible only if both readings agree. See
-// journal/sentinel-size.md.
+// For a write that may be positional or an append at the cached size. It is applied only if both
+// readings agree: if `offset` is the end of the file. See journal/untraceable-callers.md.
 Task<StatusOr<WriteOutcome>> write_ambiguous_data(FileSystem& file_system, FuseRequest& request,
                                                   OpenFile& file, uint64_t offset, Buffer data) {
   const InodeId inode = file.get_capability().layout.inode;
   KernelCache& cache = file_system.get_kernel_cache();
-  // An untraceable rank of a checkpoint writes at the cached size while other nodes extend the
-  // file.
-  const HolePolicy hole_policy =
-      cache.is_appended_or_mapped(inode) || is_io_uring_thread(request.get_thread_id())
-          ? HolePolicy::kRefuse
-          : HolePolicy::kFill;
   request.mark_as_unrepeatable();
   const StatusOr<WriteAtEndResult> result = co_await file.write_at_end(
-      data.view(), offset, hole_policy, [&request] { return request.is_caller_alive(); });
+      data.view(), offset, [&request] { return request.is_caller_alive(); });
   LDFS_CO_RETURN_IF_ERROR(result.status());
   if (result->byte_count > 0) co_return WriteOutcome{result->byte_count, /*may_append=*/true};
   const bool is_repeatable = co_await cache.correct_size(inode, result->file_size, offset);

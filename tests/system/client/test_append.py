@@ -12,7 +12,7 @@ from textwrap import dedent
 import pytest
 
 from harness.build import LIBRARY_DIRECTORY
-from harness.mount import KERNEL_VERSION
+from harness.mount import has_rwf_noappend
 from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT
 
@@ -184,7 +184,7 @@ def test_record_from_a_mapping_of_the_same_mount_stays_whole(mounts):
     )
 
 
-@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+@pytest.mark.skipif(not has_rwf_noappend(), reason="RWF_NOAPPEND needs Linux 6.9")
 @pytest.mark.parametrize("prefix", [[], LDFS_RUN], ids=["mount", "preload"])
 def test_rwf_noappend_writes_at_its_offset(mounts, prefix):
     source = """

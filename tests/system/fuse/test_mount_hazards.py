@@ -16,9 +16,11 @@ from pathlib import Path
 import pytest
 
 from harness.mount import (
+    IN_PID_NAMESPACE,
     KERNEL_VERSION,
     WITHOUT_TRACING,
     build_application,
+    has_rwf_noappend,
     wait_until_size_is_raised,
 )
 from harness.mpi import LDFS_RUN
@@ -176,7 +178,6 @@ def test_rwf_append_of_an_untraceable_caller_does_not_overwrite(untraceable_desc
         assert os.pread(remote, MIB, 0) == expected
 
 
-@pytest.mark.skipif(KERNEL_VERSION < (5, 8), reason="each stat lowers the cached size briefly")
 def test_untraceable_appends_of_two_nodes_survive_stat_and_open(untraceable_mounts):
     (untraceable_mounts[0] / "log").touch()
 
@@ -233,7 +234,7 @@ def test_append_under_a_file_size_limit(mounts):
     subprocess.run([sys.executable, "-c", source, mounts[0] / "file"], check=True)
 
 
-@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+@pytest.mark.skipif(not has_rwf_noappend(), reason="RWF_NOAPPEND needs Linux 6.9")
 def test_asynchronous_rwf_noappend_writes_at_its_offset(mounts, descriptors):
     os.write(descriptors[1], RECORD)
     assert run_asynchronous_call("overwrite", mounts[0] / "file", lambda: None) == 4096
@@ -340,9 +341,6 @@ def test_failed_asynchronous_write_does_not_truncate(
     cluster.resume(*paused_servers)
     assert "refused the kernel's truncate" in short_timeout_mount.read_log()
     assert file.pread(MIB, 4 * MIB) == RECORD
-
-
-IN_PID_NAMESPACE = ("unshare", "--pid", "--kill-child")  # All callers then have thread id 0.
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can restrict a mount")

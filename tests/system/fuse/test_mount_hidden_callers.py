@@ -1,16 +1,19 @@
 """A mount whose /proc does not show its callers."""
 
+import errno
 import os
+import shutil
 import subprocess
 
 import pytest
 
-from harness.mount import WITHOUT_TRACING
+from harness.mount import IN_PID_NAMESPACE, WITHOUT_TRACING
+from harness.mount_scripts import run_script
+from harness.mpi import LDFS_RUN
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can restrict a mount")
 
 GROUP_ID = 77
-IN_PID_NAMESPACE = ("unshare", "--pid", "--kill-child")
 # The mount's private /proc does not propagate, whereas its mount point does.
 REPLACE_PROC = 'mount --make-private /proc && mount -t proc -o "$0" proc /proc && exec "$@"'
 WITH_HIDEPID = (
@@ -53,3 +56,35 @@ def test_call_fails_only_if_it_depends_on_unknown_groups(start_hidden_mount, pre
     assert not is_allowed("cat group_only")
     assert "supplementary groups are unknown" in mount.read_log()
     assert "run the mount in the host's pid namespace" in mount.read_log()
+
+
+def test_copy_of_a_hidden_caller_returns_no_old_pages(cluster, start_hidden_mount, without_fanotify):
+    remote = cluster.connect().open("/file")
+    remote.pwrite(b"old", 0)
+    mount = start_hidden_mount([*IN_PID_NAMESPACE, *without_fanotify])
+    with (mount.path / "file").open("rb") as file, open(os.memfd_create("copy"), "w+b") as copy:
+        for data in (b"one", b"two"):
+            remote.pwrite(data, 0)
+            try:
+                os.sendfile(copy.fileno(), file.fileno(), 0, 3)
+            except OSError as error:
+                assert error.errno == errno.EINVAL
+                assert "may belong to sendfile" in mount.read_log()
+            else:
+                assert os.pread(copy.fileno(), 6, 0).endswith(data)
+
+
+def test_hidden_caller_runs_programs_and_libraries_and_maps_under_ldfs_run(start_hidden_mount):
+    source = """
+        assert ctypes.CDLL(sys.argv[1] + "/library.so").zlibVersion() != 0
+        descriptor = os.open(sys.argv[1] + "/file", os.O_RDONLY)
+        for flags in (mmap.MAP_PRIVATE, mmap.MAP_SHARED):
+            assert mmap.mmap(descriptor, 0, flags, mmap.PROT_READ)[:] == b"data"
+    """
+    path = start_hidden_mount(IN_PID_NAMESPACE).path
+    shutil.copy("/bin/true", path)
+    assert subprocess.call([path / "true"]) == 0
+    library_path = subprocess.check_output(["gcc", "-print-file-name=libz.so.1"], text=True)
+    shutil.copy(library_path.strip(), path / "library.so")
+    (path / "file").write_bytes(b"data")
+    run_script(LDFS_RUN, source, path)

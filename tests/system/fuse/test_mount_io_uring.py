@@ -34,25 +34,24 @@ def run_program(program, *arguments, **options):
     )
 
 
-def expect_failure_if_untraceable(request, reason):
-    """Only on a kernel with the fault, where a traceable call at the file offset is refused."""
+def is_ring_refused(request):
+    """Whether the mount is untraceable, and the kernel refuses a call at the file offset."""
     if "untraceable" not in request.node.name:
-        return
+        return False
     probe_path = request.getfixturevalue("mounts")[0] / "probe"
     probe_path.write_bytes(b"a")
-    if run_program(request.getfixturevalue("ring_read"), "plain", probe_path, -1, 1) != [1]:
-        request.applymarker(pytest.mark.xfail(reason=f"N119: {reason}", raises=AssertionError))
+    return run_program(request.getfixturevalue("ring_read"), "plain", probe_path, -1, 1) != [1]
 
 
 @pytest.mark.parametrize("mode", ["plain", "vectors", "linked"])
 def test_read_stops_at_the_end_of_the_file(request, path, ring_read, mode):
-    if mode == "vectors":
-        expect_failure_if_untraceable(request, "the continuation equals a repeated pread")
+    errors = {-errno.EOPNOTSUPP} if is_ring_refused(request) else set()
     for size in (5000, MIB, 3 * MIB // 2):
         path.write_bytes(b"x" * size)
         lengths = [size + 3192, size + 3192, 3192, 2 * size, size, 10**6, 4 * MIB, 4 * MIB]
-        expected = [min(size, length) for length in lengths]
-        assert run_program(ring_read, mode, path, 0, *lengths) == expected
+        results = run_program(ring_read, mode, path, 0, *lengths)
+        for length, result in zip(lengths, results, strict=True):
+            assert result in {min(size, length), *errors}
 
 
 def test_pread_that_resembles_a_continuation_succeeds(path):
@@ -64,8 +63,7 @@ def test_pread_that_resembles_a_continuation_succeeds(path):
             assert libc.pread(file.fileno(), buffer, length, ctypes.c_long(0)) == min(length, 5000)
 
 
-def test_call_at_the_file_offset_advances_it_or_fails(request, path, ring_read):
-    expect_failure_if_untraceable(request, "the request equals one at an explicit offset")
+def test_call_at_the_file_offset_advances_it_or_fails(path, ring_read):
     with path.open("w+b", buffering=0) as file:
         file.write(b"a")
         arguments = [build_application("flagged_write"), "io_uring", file.fileno(), -1, 0]
@@ -73,31 +71,16 @@ def test_call_at_the_file_offset_advances_it_or_fails(request, path, ring_read):
         file.write(b"c")
     assert (result, path.read_bytes()) in [(1, b"abc"), (-errno.EOPNOTSUPP, b"ac")]
     path.write_bytes(b"abc")
-    assert run_program(ring_read, "plain", path, -1, 2, 2) in [[2, 1], [-errno.EOPNOTSUPP] * 2]
-
-
-def start_mount_with_probe_result(cluster, start_mount, library, offset):
-    """Start a mount that finds `offset` as the file offset after its own io_uring read."""
-    source = f"""
-        #include <sys/syscall.h>
-        long syscall(long, ...);
-        long lseek(int descriptor, long offset, int whence) {{
-          if (offset == 0 && whence == 1) return {offset};
-          return syscall(SYS_lseek, descriptor, offset, whence);
-        }}
-        long lseek64(int, long, int) __attribute__((alias("lseek")));
-    """
-    command = ["clang-19", "-shared", "-fPIC", "-xc", "-o", library, "-"]
-    subprocess.run(command, input=source, text=True, check=True)
-    return start_mount(cluster.config_path, prefix=["env", f"LD_PRELOAD={library}"]).path
+    error = -errno.EOPNOTSUPP
+    assert run_program(ring_read, "plain", path, -1, 2, 2) in [[2, 1], [error, error], [2, error]]
 
 
 def test_calls_are_refused_only_on_a_kernel_that_keeps_the_offset(
-    cluster, start_mount, tmp_path, ring_read
+    cluster, start_mount, mock_ring_probe, ring_read
 ):
     refusing, accepting = (
-        start_mount_with_probe_result(cluster, start_mount, tmp_path / f"mock_{offset}.so", offset)
-        for offset in (0, 1)
+        start_mount(cluster.config_path, prefix=mock_ring_probe(has_fault=has_fault)).path
+        for has_fault in (True, False)
     )
     mount = start_mount(cluster.config_path).path
     (mount / "file").write_bytes(b"abc")
@@ -108,3 +91,22 @@ def test_calls_are_refused_only_on_a_kernel_that_keeps_the_offset(
     errors = [-errno.EOPNOTSUPP] * 2
     assert read_twice(refusing) == errors != read_twice(accepting)
     assert read_twice(mount) == ([2, 1] if read_twice(accepting) == [2, 1] else errors)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability of a mount")
+def test_untraceable_ring_is_refused_on_a_kernel_that_keeps_the_offset(
+    cluster, start_mount, mock_ring_probe, ring_read
+):
+    prefix = [*WITHOUT_TRACING, *mock_ring_probe(has_fault=True)]
+    mount = start_mount(cluster.config_path, prefix=prefix)
+    path = mount.path / "file"
+    with path.open("w+b", buffering=0) as file:
+        file.write(b"abc")
+        arguments = [build_application("flagged_write"), "io_uring", file.fileno(), -1, 0]
+        assert run_program(*arguments, input=b"d", pass_fds=[file.fileno()]) == [-errno.EOPNOTSUPP]
+        # This process has no ring.
+        assert [os.pread(file.fileno(), 2, 0) for _ in range(2)] == [b"ab", b"ab"]
+    assert path.read_bytes() == b"abc"
+    assert "ptrace_scope" in mount.read_log()
+    # On such a kernel, two reads at the file offset send these requests.
+    assert run_program(ring_read, "plain", path, 0, 2, 2) == [2, -errno.EOPNOTSUPP]

@@ -12,23 +12,12 @@ from pathlib import Path
 
 import pytest
 
-from harness.mount import WITHOUT_TRACING, build_application, is_size_raised
+from harness.mount import RWF_NOAPPEND, WITHOUT_TRACING, build_application, is_size_raised
 from harness.mount_scripts import run_script, start_script
 from harness.mpi import LDFS_RUN
 from harness.process import DEFAULT_TIMEOUT, wait_for_exit, wait_until
 
 MIB = 1 << 20
-RWF_NOAPPEND = 0x20
-# Makes a mount by root behave as one without CAP_SYS_ADMIN.
-NO_FANOTIFY_SOURCE = "int fanotify_init(unsigned flags, unsigned event_flags) { return -1; }"
-
-
-@pytest.fixture
-def without_fanotify(tmp_path):
-    library = tmp_path / "no_fanotify.so"
-    command = ["clang-19", "-shared", "-fPIC", "-xc", "-o", library, "-"]
-    subprocess.run(command, input=NO_FANOTIFY_SOURCE, text=True, check=True)
-    return ["env", f"LD_PRELOAD={library}"]
 
 
 def expect_failure(reason):

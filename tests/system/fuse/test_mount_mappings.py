@@ -188,3 +188,33 @@ def test_preload_library_refreshes_size_and_pages(mounts):
         assert os.read(read_end, 3) in (b"", b"new")
     """
     run_mapping_script(LDFS_RUN, source, *mounts)
+
+
+def test_shared_mapping_shows_a_write_of_its_node_at_once(mounts):
+    source = """
+        address = map_file(local)
+        for contents in (b"one", b"two", b"end"):
+            assert ctypes.string_at(address, 3) != contents
+            os.pwrite(local, contents, 0)
+            assert ctypes.string_at(address, 3) == contents
+    """
+    run_mapping_script(LDFS_RUN, source, *mounts)
+
+
+@pytest.mark.sanitizer
+def test_shared_mapping_shows_a_remote_write_after_a_lock_or_a_delay(mounts):
+    source = """
+        import time
+        address = map_file(local)
+        assert ctypes.string_at(address, 3) == b"old"
+        os.pwrite(remote, b"one", 0)
+        fcntl.flock(local, fcntl.LOCK_SH)
+        assert ctypes.string_at(address, 3) == b"one"
+        os.close(local)
+        for contents in (b"two", b"end"):
+            assert ctypes.string_at(address, 3) != contents
+            os.pwrite(remote, contents, 0)
+            while ctypes.string_at(address, 3) != contents:  # The script has a timeout.
+                time.sleep(0.05)
+    """
+    run_mapping_script(LDFS_RUN, source, *mounts)

@@ -26,12 +26,10 @@ YAMA_SOURCE = """
 
 
 @pytest.fixture
-def path(request, cluster, start_mount, tmp_path):
+def path(request, cluster, start_mount, make_mock_prefix):
     prefix = WITHOUT_TRACING
     if getattr(request, "param", None) == "yama":
-        command = ["clang-19", "-shared", "-fPIC", "-xc", "-o", tmp_path / "yama.so", "-"]
-        subprocess.run(command, input=YAMA_SOURCE, text=True, check=True)
-        prefix = ("env", f"LD_PRELOAD={tmp_path}/yama.so")
+        prefix = make_mock_prefix(YAMA_SOURCE)
     path = start_mount(cluster.config_path, prefix=prefix).path / "lower" / "file"
     path.parent.mkdir()
     path.write_bytes(b"data")
@@ -44,6 +42,7 @@ def path(request, cluster, start_mount, tmp_path):
         pytest.param("no_capability", (), "child", id="plain"),
         pytest.param("no_capability", LDFS_RUN, "child", id="preload"),
         pytest.param("no_capability", (), "parent", id="inherited", marks=KNOWN_FAILURE),
+        pytest.param("no_capability", LDFS_RUN, "parent", id="inherited_with_preload"),
         pytest.param("yama", (), "closing_parent", id="inherited_by_the_mapper_only"),
     ],
     indirect=["path"],

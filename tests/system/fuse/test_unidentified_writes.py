@@ -1,7 +1,6 @@
 """Writes whose flags the mount cannot read, while the kernel's cached size is a real size."""
 
 import contextlib
-import ctypes
 import errno
 import mmap
 import os
@@ -17,9 +16,10 @@ from pathlib import Path
 import pytest
 
 from harness.mount import (
-    KERNEL_VERSION,
+    RWF_NOAPPEND,
     WITHOUT_TRACING,
     build_application,
+    has_rwf_noappend,
     is_size_raised,
     wait_until_size_is_raised,
 )
@@ -29,7 +29,6 @@ from harness.process import DEFAULT_TIMEOUT, wait_until
 MIB = 1 << 20
 HEADER = b"header\n"
 RECORD = bytes(range(1, 227)) * 208  # 47,008 bytes.
-RWF_NOAPPEND = 0x20
 # In the first two, a checkpoint's rank may write at the cached size.
 STATES = ["seek", "size_limit", "appender", "mapping"]
 STUCK_WRITER = """
@@ -147,18 +146,12 @@ def test_append_does_not_overwrite_remote_data(file, state):
     assert file.read_contents() == HEADER + RECORD + b"appended"
 
 
-@pytest.mark.parametrize("state", ["appender", "mapping"])
+@pytest.mark.parametrize("state", STATES)
 def test_append_follows_a_remote_hole(file, state):
     file.enter_state(state)
     os.pwrite(file.remote, RECORD, MIB)
     file.write_after_refusal(b"one", 0, os.RWF_APPEND)
     assert file.read_contents() == HEADER.ljust(MIB, b"\0") + RECORD + b"one"
-
-
-@pytest.mark.parametrize("state", STATES[:2])
-@pytest.mark.parametrize("file", ["io_uring", "untraceable_io_uring"], indirect=True)
-def test_io_uring_append_follows_a_remote_hole(file, state):
-    test_append_follows_a_remote_hole(file, state)
 
 
 @pytest.mark.parametrize("state", STATES)
@@ -197,8 +190,8 @@ def test_rank_writes_at_the_cached_size_below_remote_records(file, state, is_pre
     os.pwrite(file.remote, RECORD, len(HEADER + data))
     if is_presized:
         os.ftruncate(file.remote, len(HEADER + data + RECORD))
-    if file.interface == "io_uring" and not file.is_traceable:
-        # The request equals that of test_io_uring_append_follows_a_remote_hole.
+    if not file.is_traceable:
+        # The request equals that of test_append_follows_a_remote_hole.
         file.write_after_refusal(data, len(HEADER))
     else:
         assert file.write_once(data, len(HEADER)) == len(data)
@@ -246,7 +239,7 @@ def test_closed_appender_does_not_refuse_a_write(file):
     assert file.write_once(b"x", len(HEADER)) == 1
 
 
-@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+@pytest.mark.skipif(not has_rwf_noappend(), reason="RWF_NOAPPEND needs Linux 6.9")
 def test_rwf_noappend_beyond_the_cached_size_writes_at_its_offset(file):
     file.local = file.open_descriptor(file.path, os.O_WRONLY | os.O_APPEND)
     assert file.write_once(b"x", 100, RWF_NOAPPEND) == 1
@@ -285,20 +278,18 @@ def test_concurrent_appends_and_seeks_of_two_nodes_lose_nothing(cluster, start_m
 
 
 @pytest.mark.parametrize("state", ["sentinel", "size_limit"])
-def test_checkpoint_with_seeks_needs_no_repeated_write(cluster, start_mount, state):
+def test_checkpoint_with_seeks_is_exact_if_refused_writes_are_repeated(cluster, start_mount, state):
     if os.geteuid() != 0:
         pytest.skip("only root can start a mount with fewer capabilities")
     rank_count, record_count = 6, 150
-    libc = ctypes.CDLL(None, use_errno=True)  # Unlike os.pwrite(), it repeats no call.
-    libc.pwrite.argtypes = [ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_int64]
     records = [random.Random(index).randbytes(len(RECORD)) for index in range(record_count)]
 
     def write_records(descriptor, rank):
         for index in range(rank, record_count, rank_count):
             os.lseek(descriptor, 0, os.SEEK_END)
             offset = len(HEADER) + index * len(RECORD)
-            count = libc.pwrite(descriptor, records[index], len(RECORD), offset)
-            assert count == len(RECORD), os.strerror(ctypes.get_errno())
+            # Python repeats a call after EINTR.
+            assert os.pwrite(descriptor, records[index], offset) == len(RECORD)
 
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(rank_count) as executor:
         file = SharedFile(cluster, start_mount, stack, "pwritev2", WITHOUT_TRACING)

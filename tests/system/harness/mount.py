@@ -14,6 +14,16 @@ APPLICATION_DIRECTORY = REPOSITORY_ROOT / "tests/applications"
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
 # For a mount that may not trace the other processes of root, since they have more capabilities.
 WITHOUT_TRACING = ("setpriv", "--bounding-set=-sys_ptrace")
+IN_PID_NAMESPACE = ("unshare", "--pid", "--kill-child")  # All callers then have thread id 0.
+RWF_NOAPPEND = 0x20
+
+
+def has_rwf_noappend() -> bool:
+    with open(os.memfd_create("probe"), "wb") as file:
+        try:
+            return os.pwritev(file.fileno(), [b"x"], 0, RWF_NOAPPEND) == 1
+        except OSError:
+            return False
 
 
 def is_mounted(path: Path) -> bool:

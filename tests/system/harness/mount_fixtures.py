@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import subprocess
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
@@ -37,3 +38,41 @@ def descriptors(mounts: list[Path]) -> Iterator[tuple[int, int]]:
     """Descriptors of one empty file on two mounts. A write to one outdates the other's size."""
     with (mounts[0] / "file").open("w+b") as local, (mounts[1] / "file").open("r+b") as remote:
         yield local.fileno(), remote.fileno()
+
+
+@pytest.fixture
+def make_mock_prefix(tmp_path: Path) -> Callable[[str], list[str]]:
+    """Return a function that takes C source, and returns a command prefix that preloads it."""
+    indexes = itertools.count()
+
+    def make(source: str) -> list[str]:
+        library = tmp_path / f"mock-{next(indexes)}.so"
+        command = ["clang-19", "-shared", "-fPIC", "-xc", "-o", str(library), "-"]
+        subprocess.run(command, input=source, text=True, check=True)
+        return ["env", f"LD_PRELOAD={library}"]
+
+    return make
+
+
+@pytest.fixture
+def without_fanotify(make_mock_prefix: Callable[[str], list[str]]) -> list[str]:
+    """A prefix that makes a mount by root behave as one without CAP_SYS_ADMIN."""
+    return make_mock_prefix("int fanotify_init(unsigned flags, unsigned mode) { return -1; }")
+
+
+@pytest.fixture
+def mock_ring_probe(make_mock_prefix: Callable[[str], list[str]]) -> Callable[..., list[str]]:
+    """Return a function that returns a prefix which sets the result of the io_uring probe."""
+
+    def make(*, has_fault: bool) -> list[str]:
+        return make_mock_prefix(f"""
+            #include <sys/syscall.h>
+            long syscall(long, ...);
+            long lseek(int descriptor, long offset, int whence) {{
+              if (offset == 0 && whence == 1) return {0 if has_fault else 1};
+              return syscall(SYS_lseek, descriptor, offset, whence);
+            }}
+            long lseek64(int, long, int) __attribute__((alias("lseek")));
+        """)
+
+    return make
