@@ -17,3 +17,5 @@ An independent check still found zeros in 3% of the copies on a loaded machine, 
 **Cost.** Each untraceable page read reads the memory map. It also refused valid reads; see [N152](N152-refused-page-reads.md). One notification follows the first extension after a read of the last page.
 
 **Tests.** `test_copy_of_a_growing_file_to_another_mount_has_no_zeros`, and the untraceable case of `test_copy_to_another_mount_without_fanotify_returns_no_old_pages`.
+
+Release 0.5.0 replaces the guesses for untraceable callers by errors; see [the decision](../untraceable-callers.md).

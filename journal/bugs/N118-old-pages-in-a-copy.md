@@ -13,3 +13,5 @@ Found by an independent test of the clients.
 **Cost.** One `mmap` for each preloaded copy.
 
 **Test.** `test_copy_to_another_mount_without_fanotify_returns_no_old_pages`.
+
+Release 0.5.0 replaces the guesses for untraceable callers by errors; see [the decision](../untraceable-callers.md).

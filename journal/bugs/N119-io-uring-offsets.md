@@ -21,3 +21,5 @@ A first version looked at the queue only for a description's first call or a rep
 **Cost.** Each read through the kernel reads `/proc`, and each request of a ring reads the process's memory map and queues. The speed was not measured.
 
 **Tests.** `test_mount_io_uring.py`.
+
+Release 0.5.0 replaces the guesses for untraceable callers by errors; see [the decision](../untraceable-callers.md).

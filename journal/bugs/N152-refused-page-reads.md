@@ -21,3 +21,5 @@ The refusal stays, since the bug that it replaced was worse: on every mount that
 **Cost.** Each `open` reads the caller's process id, and a refused copy reads two memory maps and lists its descriptors. The open case of N101 now includes a descriptor whose opener maps the file, and one with `O_NOATIME` beside such an overlayfs.
 
 **Tests.** `test_mount_untraceable_pages.py`.
+
+Release 0.5.0 replaces the guesses for untraceable callers by errors; see [the decision](../untraceable-callers.md).

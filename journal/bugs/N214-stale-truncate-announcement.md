@@ -11,3 +11,5 @@ Suspected by an independent test of the clients, and reproduced during this fix.
 **Cost.** Such an `ftruncate` takes a size query, and can give `EINTR` once after another node has extended the file.
 
 **Test.** `test_getxattr_lets_no_failed_write_truncate`.
+
+Release 0.5.0 replaces the guesses for untraceable callers by errors; see [the decision](../untraceable-callers.md).

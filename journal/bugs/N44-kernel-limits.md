@@ -29,3 +29,5 @@ A second version filled that buffer one stripe at a time, and stopped at a cance
 **Cost.** Users in the kernel see the sentinel for readers too ([N216](N216-kernel-readers.md)). Each write through the kernel and each read-only open reads `/proc` on another thread; the speed was not measured. Untraceable io_uring gets `EINTR` more often; see [K41](K41-eintr-for-io-uring.md).
 
 **Tests.** `test_mount_kernel_limits.py`, `test_unidentified_writes.py`, `test_mount_failed_writes.py`.
+
+Release 0.5.0 replaces the guesses for untraceable callers by errors; see [the decision](../untraceable-callers.md).

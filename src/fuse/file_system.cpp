@@ -119,6 +119,7 @@ Task<Status> FileSystem::check_write_exclusion(const OpenInode& inode) {
 uint64_t FileSystem::add_mapping_handle(uint64_t handle) {
   const std::shared_ptr<OpenFile> file = get_file(handle);
   ++file->get_inode().handle_count;
+  ++file->get_inode().mapping_handle_count;
   mapped_handles_.insert(handle);
   return files_.emplace(kMappingHandleBase + next_handle_++, file).first->first;
 }
@@ -127,6 +128,7 @@ void FileSystem::remove_file(uint64_t handle) {
   OpenInode& inode = get_file(handle)->get_inode();
   std::erase_if(inode.announced_mappings,
                 [&](const auto& entry) { return entry.second == handle; });
+  if (is_mapping_handle(handle)) --inode.mapping_handle_count;
   inode.executing_handles.erase(handle);
   inode.locking_handles.erase(handle);
   kernel_cache_.get_own_calls().remove_handle(handle);

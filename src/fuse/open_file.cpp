@@ -173,21 +173,25 @@ Task<StatusOr<uint64_t>> OpenFile::read_list(std::span<const IoRange> ranges, Io
 }
 
 Task<Status> OpenFile::write_list(std::span<const IoRange> ranges, IoOptions options) {
+  uint64_t begin_offset = kMaxFileSize;
   uint64_t end_offset = 0;
   for (const IoRange& range : ranges) {
     if (const Status status = check_offset(range.offset); !status.ok()) {
       write_error_.Update(status);
       co_return status;
     }
-    if (!range.bytes.empty()) end_offset = std::max(end_offset, range.get_range().end);
+    if (range.bytes.empty()) continue;
+    begin_offset = std::min(begin_offset, range.offset);
+    end_offset = std::max(end_offset, range.get_range().end);
   }
   const auto change = [&](const FileHandle& file, const IoOptions& call_options) {
     if (ranges.size() != 1) return mount_.client.write_list(file, ranges, call_options);
     return mount_.client.write(file, {ranges[0].bytes.data(), ranges[0].bytes.size()},
                                ranges[0].offset, call_options);
   };
-  LDFS_CO_RETURN_IF_ERROR(
-      co_await run_change<Status>(ChangeKind::kWrite, std::move(options), change));
+  const Status status = co_await run_change<Status>(ChangeKind::kWrite, std::move(options), change);
+  if (inode_->mapping_handle_count > 0) co_await refresh_shared_mappings({begin_offset, end_offset});
+  LDFS_CO_RETURN_IF_ERROR(status);
   record_min_size(end_offset);
   co_return OkStatus();
 }
@@ -209,6 +213,11 @@ Task<Status> OpenFile::extend(uint64_t size) {
   LDFS_CO_RETURN_IF_ERROR(co_await run_change<Status>(ChangeKind::kResize, {}, change));
   record_min_size(size);
   co_return OkStatus();
+}
+
+Task<> OpenFile::refresh_shared_mappings(ByteRange range) {
+  if (inode_->mapping_handle_count == 0 || range.begin >= range.end) co_return;
+  co_await mount_.cache.drop_page_range(file_.capability.layout.inode, range);
 }
 
 IoOptions OpenFile::complete_options(IoOptions options) const {

@@ -63,6 +63,8 @@ struct OpenInode {
   bool has_unprivileged_writer = false;
   absl::flat_hash_set<uint64_t> executing_handles;
   absl::flat_hash_set<uint64_t> locking_handles;  // Some of their locks may have ended.
+  size_t mapping_handle_count = 0;  // Each belongs to a shared mapping.
+  bool is_polled = false;           // By poll_shared_mappings().
   TruncateGuard truncate_guard;
   SplitAppend split_append;
   // The handles that a user's thread is about to map. Threads of other pid namespaces share id 0.
@@ -156,6 +158,8 @@ class OpenFile {
   Task<Status> write_list(std::span<const IoRange> ranges, IoOptions options);
   Task<Status> truncate(uint64_t size);
   Task<Status> extend(uint64_t size);
+  // Makes the shared mappings of this node read `range` again.
+  Task<> refresh_shared_mappings(ByteRange range = {0, kMaxFileSize});
 
  private:
   enum class ChangeKind : uint8_t { kWrite, kResize };

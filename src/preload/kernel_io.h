@@ -3,19 +3,12 @@
 
 #include <fcntl.h>
 #include <sys/uio.h>
-#include <sys/utsname.h>
 
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <span>
 
 namespace ldfs::preload {
-
-inline bool is_kernel_at_least(const char* version) {
-  utsname system{};
-  return uname(&system) == 0 && strverscmp(system.release, version) >= 0;
-}
 
 // The kernel shortens a longer call.
 inline constexpr size_t kMaxCallLength = 0x7ffff000;

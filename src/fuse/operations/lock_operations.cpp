@@ -43,6 +43,10 @@ Task<Status> set_lock(FileSystem& file_system, FuseRequest& request, uint64_t ha
     file->get_inode().lock_process_ids[key] = read_process_id(request.get_thread_id());
     file->add_process_locks(request.get_thread_id());
   }
+  if (lock.mode != LockMode::kUnlocked) {
+    request.ignore_signals();  // The lock has been granted.
+    co_await file->refresh_shared_mappings();
+  }
   co_return OkStatus();
 }
 

@@ -10,6 +10,9 @@
 namespace ldfs {
 namespace {
 
+constexpr Duration kMappingPollInterval = 1s;
+constexpr Duration kMappingPollTimeout = 3s;
+
 bool has_mapping(const StatusOr<MemoryMap>& map, InodeId inode) {
   return map.ok() && std::ranges::any_of(*map, [inode](const MemoryMapping& mapping) {
            // overlayfs can set the high bits.
@@ -90,6 +93,29 @@ Task<StatusOr<size_t>> read_pages(FileSystem& file_system, OpenFile& file, std::
   co_return make_error(ETIMEDOUT, "inode {} grew during each read of its last page", inode);
 }
 
+// Other nodes send no invalidations, but their writes advance the file's times. Without an answer
+// from a manager, this assumes a change. See journal/shared-mappings.md.
+Task<> poll_shared_mappings(FileSystem& file_system, std::shared_ptr<OpenInode> open_inode) {
+  const auto get_times = [](const Attributes& attributes) {
+    return std::pair(attributes.modification_time, attributes.change_time);
+  };
+  const InodeId inode = open_inode->attributes.layout.inode;
+  KernelCache& cache = file_system.get_kernel_cache();
+  auto times = get_times(open_inode->attributes);
+  while (true) {
+    co_await sleep_for(file_system.get_clock(), kMappingPollInterval);
+    if (open_inode->mapping_handle_count == 0) break;
+    const StatusOr<LookupReply> entry =
+        co_await file_system.get_namespace().look_up({kMappingPollTimeout}, {.base = inode});
+    if (entry.ok() && get_times(entry->attributes) == times) continue;
+    if (entry.ok()) times = get_times(entry->attributes);
+    co_await cache.drop_page_range(inode, {0, kMaxFileSize});
+    if ((co_await file_system.get_sizes().query_size_for_cache(open_inode->capability)).ok())
+      co_await cache.refresh_size(inode);
+  }
+  open_inode->is_polled = false;
+}
+
 }  // namespace
 
 Task<Status> serve_page_read(FileSystem& file_system, FuseRequest& request, FilePosition position,
@@ -160,6 +186,8 @@ bool try_open_for_mapping(FileSystem& file_system, FuseRequest& request, InodeId
       open_inode->announced_mappings.extract({request.get_uid(), request.get_thread_id()});
   if (!announcement) return false;
   const uint64_t handle = file_system.add_mapping_handle(announcement.mapped());
+  if (!std::exchange(open_inode->is_polled, true))
+    file_system.spawn_operation(poll_shared_mappings(file_system, open_inode));
   if (!request.reply_open(handle, /*has_direct_io=*/false)) file_system.remove_file(handle);
   return true;
 }
