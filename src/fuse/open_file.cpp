@@ -190,7 +190,8 @@ Task<Status> OpenFile::write_list(std::span<const IoRange> ranges, IoOptions opt
                                ranges[0].offset, call_options);
   };
   const Status status = co_await run_change<Status>(ChangeKind::kWrite, std::move(options), change);
-  if (inode_->mapping_handle_count > 0) co_await refresh_shared_mappings({begin_offset, end_offset});
+  if (inode_->mapping_handle_count > 0)
+    co_await refresh_shared_mappings({begin_offset, end_offset});
   LDFS_CO_RETURN_IF_ERROR(status);
   record_min_size(end_offset);
   co_return OkStatus();

@@ -63,8 +63,8 @@ struct OpenInode {
   bool has_unprivileged_writer = false;
   absl::flat_hash_set<uint64_t> executing_handles;
   absl::flat_hash_set<uint64_t> locking_handles;  // Some of their locks may have ended.
-  size_t mapping_handle_count = 0;  // Each belongs to a shared mapping.
-  bool is_polled = false;           // By poll_shared_mappings().
+  size_t mapping_handle_count = 0;                // Each belongs to a shared mapping.
+  bool is_polled = false;                         // By poll_shared_mappings().
   TruncateGuard truncate_guard;
   SplitAppend split_append;
   // The handles that a user's thread is about to map. Threads of other pid namespaces share id 0.

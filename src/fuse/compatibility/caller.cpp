@@ -225,7 +225,8 @@ Task<std::optional<bool>> CallerReader::find_descriptor(pid_t thread_id, InodeId
     }
     return error ? std::nullopt : std::optional(false);
   };
-  return run_with_timeout(clock_, call_readers_.run(search_descriptors), kReadTimeout, std::nullopt);
+  return run_with_timeout(clock_, call_readers_.run(search_descriptors), kReadTimeout,
+                          std::nullopt);
 }
 
 int read_status_flags(pid_t thread_id, int descriptor) {

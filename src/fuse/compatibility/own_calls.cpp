@@ -130,8 +130,7 @@ bool OwnCalls::is_querying_attributes(pid_t thread_id) const {
 bool OwnCalls::is_own_thread(pid_t thread_id) const {
   return is_changing_attributes(thread_id) || is_querying_attributes(thread_id) ||
          thread_id == size_thread_.get_thread_id() || thread_id == open_thread_.get_thread_id() ||
-         thread_id == directory_thread_.get_thread_id() ||
-         is_probing(thread_id);
+         thread_id == directory_thread_.get_thread_id() || is_probing(thread_id);
 }
 
 std::optional<InodeId> OwnCalls::parse_name(std::string_view name) {

@@ -105,7 +105,8 @@ bool RingGuard::has_offset_fault(const IoRequest& request) const {
 
 Task<Status> RingGuard::check_file_offset(CallerReader& callers, IoRequest request, bool is_write) {
   const uint64_t offset = request.range.begin;
-  const auto rings = (co_await find_rings(callers, request.thread_id)).value_or(std::vector<iovec>());
+  const auto rings =
+      (co_await find_rings(callers, request.thread_id)).value_or(std::vector<iovec>());
   const auto entries = co_await read_entries(callers, request, rings, is_write);
   if (!entries || (rings.empty() && is_ring_thread(request.thread_id))) {
     if (is_write && (request.status_flags & O_APPEND) != 0) co_return OkStatus();
@@ -128,7 +129,8 @@ Task<Status> RingGuard::check_file_offset(CallerReader& callers, IoRequest reque
 
 Task<std::optional<CallerWrite>> find_ring_write(CallerReader& callers, IoRequest request,
                                                  std::string_view data) {
-  const auto rings = (co_await find_rings(callers, request.thread_id)).value_or(std::vector<iovec>());
+  const auto rings =
+      (co_await find_rings(callers, request.thread_id)).value_or(std::vector<iovec>());
   const auto entries = (co_await read_entries(callers, request, rings, /*is_write=*/true))
                            .value_or(std::vector<RingEntry>());
   const auto appends = [&](const RingEntry& entry) {

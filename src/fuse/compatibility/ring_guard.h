@@ -63,7 +63,7 @@ class RingGuard {
   // For each thread, its last requests if they may be the first ones of a running call.
   absl::flat_hash_map<pid_t, RunningRead> running_reads_;
   std::deque<ShortRead> short_reads_;  // The oldest is first.
-  SizeSet unidentified_offsets_;  // At which unidentified reads have started.
+  SizeSet unidentified_offsets_;       // At which unidentified reads have started.
   absl::flat_hash_map<pid_t, bool> is_ring_thread_;
 };
 

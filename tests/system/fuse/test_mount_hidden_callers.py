@@ -58,11 +58,16 @@ def test_call_fails_only_if_it_depends_on_unknown_groups(start_hidden_mount, pre
     assert "run the mount in the host's pid namespace" in mount.read_log()
 
 
-def test_copy_of_a_hidden_caller_returns_no_old_pages(cluster, start_hidden_mount, without_fanotify):
+def test_copy_of_a_hidden_caller_returns_no_old_pages(
+    cluster, start_hidden_mount, without_fanotify
+):
     remote = cluster.connect().open("/file")
     remote.pwrite(b"old", 0)
     mount = start_hidden_mount([*IN_PID_NAMESPACE, *without_fanotify])
-    with (mount.path / "file").open("rb") as file, open(os.memfd_create("copy"), "w+b") as copy:
+    with (
+        (mount.path / "file").open("rb") as file,
+        os.fdopen(os.memfd_create("copy"), "w+b") as copy,
+    ):
         for data in (b"one", b"two"):
             remote.pwrite(data, 0)
             try:

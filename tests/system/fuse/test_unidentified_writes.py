@@ -128,10 +128,13 @@ class SharedFile:
 
 
 @pytest.fixture(params=["io_uring", "untraceable_io_uring", "untraceable"])
-def file(request, cluster, start_mount):
+def file(request, cluster, start_mount, mock_ring_probe):
     prefix = WITHOUT_TRACING if "untraceable" in request.param else ()
     if prefix and os.geteuid() != 0:
         pytest.skip("only root can start a mount with fewer capabilities")
+    if request.param == "untraceable_io_uring":
+        # These calls pass an offset, so they are right on kernels that would refuse them too.
+        prefix = (*prefix, *mock_ring_probe(has_fault=False))
     interface = "io_uring" if "io_uring" in request.param else "pwritev2"
     with contextlib.ExitStack() as stack:
         yield SharedFile(cluster, start_mount, stack, interface, prefix)

@@ -19,7 +19,7 @@ RWF_NOAPPEND = 0x20
 
 
 def has_rwf_noappend() -> bool:
-    with open(os.memfd_create("probe"), "wb") as file:
+    with os.fdopen(os.memfd_create("probe"), "wb") as file:
         try:
             return os.pwritev(file.fileno(), [b"x"], 0, RWF_NOAPPEND) == 1
         except OSError:
