@@ -211,7 +211,7 @@ TEST_P(PlantedBugTest, OldRecordLooksYoung) {
   start_cluster();
   check_options_ = {.has_failures = false};
   rewrite_conflicts_if_planted([](Conflict& conflict) {
-    conflict.ages.age = 0s;
+    if (conflict.ages.age) conflict.ages.age = 0s;
     conflict.start_fence = {};
   });
   const ClientFile file_a = open_file();
