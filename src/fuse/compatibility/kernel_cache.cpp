@@ -18,17 +18,6 @@ constexpr Duration kPollInterval = 1ms;
 // The request that waits can hold a lock that the lowering needs.
 constexpr Duration kMaxLoweringDelay = 1s;
 
-// FIONREAD returns the low 32 bits of the cached size minus the file offset. Below 1 GiB these make
-// it negative, on which libstdc++ uses fstat.
-constexpr uint32_t kWriterSentinelBits = 0xc0000000;
-// Each change of those bits can add 4 GiB.
-constexpr uint64_t kMaxAlignedSentinel = kMinSentinel / 4 * 7;
-
-uint64_t generate_sentinel(Random& random) {
-  return ((kMinSentinel + (random.generate_uint64() % (kMinSentinel / 2))) >> 32U << 32U) |
-         kWriterSentinelBits;
-}
-
 bool is_executable(const Attributes& attributes) {
   return (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
 }
@@ -40,7 +29,7 @@ KernelCache::KernelCache(EventLoop& loop, CallerReader& callers, int device,
     : clock_(loop.get_runtime().clock),
       callers_(callers),
       device_(device),
-      first_sentinel_(generate_sentinel(loop.get_runtime().random)),
+      first_sentinel_(CachedSize::make_first_sentinel(loop.get_runtime().random.generate_uint64())),
       size_adjusted_(clock_),
       notifier_(loop, kMaxNotifierCount),
       own_calls_(loop, device, mount_point),
@@ -49,7 +38,7 @@ KernelCache::KernelCache(EventLoop& loop, CallerReader& callers, int device,
 void KernelCache::add_reference(const Attributes& attributes) {
   const InodeId inode = attributes.layout.inode;
   if (attributes.is_regular_file()) {
-    const Entry new_entry{.sentinel = first_sentinel_, .is_executable = is_executable(attributes)};
+    const Entry new_entry{.size = CachedSize(first_sentinel_), .is_executable = is_executable(attributes)};
     ++entries_.try_emplace(inode, new_entry).first->second.reference_count;
   } else if (S_ISDIR(attributes.mode)) {
     Directory& directory = directories_[inode];
@@ -74,20 +63,14 @@ Attributes* KernelCache::find_directory(InodeId inode) {
 }
 
 void KernelCache::record_open(InodeId inode, uint64_t handle, HandleUse use) {
-  OpenState& state = open_states_[inode];
-  state.is_readable |= use.can_read;
-  state.is_sentinel_requested |= use.can_read && is_size_unknown(inode);
-  if (!use.can_write) return;
-  state.is_writable = true;
-  // Under RLIMIT_FSIZE, the kernel would answer an append at the sentinel with SIGXFSZ.
-  state.has_size_limit |= use.has_size_limit;
-  state.writing_handles.insert(handle);
-  if (use.appends) state.appending_handles.insert(handle);
+  FileUse& file_use = open_states_[inode].use;
+  file_use.add_handle(handle, use);
+  if (use.can_read && is_size_unknown(inode)) file_use.request_sentinel();
 }
 
 void KernelCache::request_sentinel(InodeId inode) {
   const Entry* entry = find_entry(inode);
-  if (!entry || !entry->has_32_bit_opener) open_states_.at(inode).is_sentinel_requested = true;
+  if (!entry || !entry->has_32_bit_opener) open_states_.at(inode).use.request_sentinel();
 }
 
 void KernelCache::record_32_bit_opener(InodeId inode) {
@@ -97,7 +80,7 @@ void KernelCache::record_32_bit_opener(InodeId inode) {
 Task<Status> KernelCache::prepare_32_bit_open(InodeId inode) {
   Entry* entry = find_entry(inode);
   const bool is_first = entry != nullptr && !std::exchange(entry->has_32_bit_opener, true);
-  if (entry && open_states_.contains(inode) && (entry->may_be_raised || should_use_sentinel(inode)))
+  if (entry && open_states_.contains(inode) && (entry->size.may_be_sentinel() || should_use_sentinel(inode)))
     require_exact_size(inode);
   const TimePoint deadline = clock_.now() + kMaxLoweringDelay;
   for (; entry != nullptr && entry->is_adjusting && clock_.now() < deadline;
@@ -105,52 +88,43 @@ Task<Status> KernelCache::prepare_32_bit_open(InodeId inode) {
     co_await size_adjusted_.wait_for(deadline - clock_.now());
   }
   // The kernel discards the reply if a reader has raised the size since the request.
-  if (is_first && entry && entry->may_be_raised)
+  if (is_first && entry && entry->size.may_be_sentinel())
     co_return make_error(ESTALE, "inode {} may keep its sentinel", inode);
   co_return OkStatus();
 }
 
 void KernelCache::record_release(InodeId inode, uint64_t handle) {
-  OpenState& state = open_states_.at(inode);
-  state.writing_handles.erase(handle);
-  if (state.appending_handles.erase(handle) == 0) return;
-  state.is_writable = !state.writing_handles.empty();
-  start_adjustment(inode);
+  if (open_states_.at(inode).use.remove_handle(handle)) start_adjustment(inode);
 }
 
 void KernelCache::record_last_release(InodeId inode) {
   open_states_.erase(inode);
-  Entry* entry = find_entry(inode);
-  if (entry && entry->notification_count == 0) entry->max_raised_size = 0;
+  if (Entry* entry = find_entry(inode)) entry->size.record_end_of_writes();
 }
 
 Task<> KernelCache::prepare_handle(InodeId inode, uint64_t handle, bool is_only_handle) {
   Entry* entry = find_entry(inode);
   if (!entry) co_return;
-  const OpenState& state = open_states_.at(inode);
-  const bool is_only_writer =
-      state.writing_handles.size() == 1 && state.writing_handles.contains(handle);
+  const FileUse& use = get_use(inode);
+  CachedSize& size = entry->size;
   // Of the writers, only the first waits for a raise, because no write can delay it.
   const bool waits_for_raise =
-      is_only_writer || (state.is_sentinel_requested &&
-                         (entry->is_size_unknown || get_sentinel_misalignment(inode) != 0));
+      use.is_only_writer(handle) ||
+      (use.is_sentinel_requested() && (entry->is_size_unknown || !size.is_sentinel_aligned(use)));
   // Without another handle, no lseek is running and no page is being read.
   if (is_only_handle && should_use_sentinel(inode) && needs_adjustment(inode)) {
-    // Each of these makes the kernel discard the earlier replies.
-    if (state.is_writable) {
-      ++entry->sentinel;
-    } else {
-      invalidate_attributes(device_, inode);
-    }
-    const uint64_t sentinel = align_sentinel(inode);
+    // An invalidation, or a higher sentinel, makes the kernel discard the earlier replies.
+    if (!use.is_writable()) invalidate_attributes(device_, inode);
+    const uint64_t sentinel =
+        use.is_writable() ? size.advance_sentinel(use) : size.align_sentinel(use);
     send_size_notification(device_, inode, sentinel);
-    record_reported_size(inode, sentinel);
-  } else if (is_only_handle && is_only_writer && can_discard_replies() &&
-             entry->append_offsets.get_min() < entry->last_size) {
+    size.record_reply(sentinel);
+  } else if (is_only_handle && use.is_only_writer(handle) && can_discard_replies() &&
+             size.may_append_below(size.get_file_size())) {
     // No write has found one of the earlier sizes.
     invalidate_attributes(device_, inode);
-    send_size_notification(device_, inode, entry->last_size);
-    entry->append_offsets.raise_to(entry->last_size);
+    send_size_notification(device_, inode, size.get_file_size());
+    size.record_raise_under_lock(size.get_file_size());
   }
   start_adjustment(inode);
   const TimePoint deadline = clock_.now() + OwnCalls::kTimeout;
@@ -167,26 +141,21 @@ Task<> KernelCache::prepare_handle(InodeId inode, uint64_t handle, bool is_only_
 }
 
 void KernelCache::require_exact_size(InodeId inode) {
-  open_states_.at(inode).is_size_pinned = true;
+  open_states_.at(inode).use.require_exact_size();
   start_adjustment(inode);
 }
 
 uint64_t KernelCache::choose_created_size(InodeId inode, uint64_t size) {
   // An inode that the kernel does not know yet has no lseek.
-  return !find_entry(inode) && size < kMinSentinel && should_use_sentinel(inode) ? first_sentinel_
+  return !find_entry(inode) && get_use(inode).should_use_sentinel(size) ? first_sentinel_
                                                                                  : size;
 }
 
 uint64_t KernelCache::choose_changed_size(InodeId inode, uint64_t size, pid_t thread_id) {
   Entry* entry = find_entry(inode);
   if (!entry) return size;
-  entry->last_size = size;
-  entry->may_be_raised = should_use_sentinel(inode);
   entry->is_lowering = own_calls_.is_changing_attributes(thread_id);
-  entry->is_size_too_large = false;
-  if (entry->notification_count == 0) entry->max_raised_size = 0;
-  entry->append_offsets = {};  // record_reported_size() follows.
-  return entry->may_be_raised ? align_sentinel(inode) : size;
+  return entry->size.choose_changed_size(size, get_use(inode));
 }
 
 bool KernelCache::try_discard_reply(const Attributes& attributes, uint64_t size, pid_t thread_id,
@@ -194,16 +163,16 @@ bool KernelCache::try_discard_reply(const Attributes& attributes, uint64_t size,
   const InodeId inode = attributes.layout.inode;
   const Entry* entry = find_entry(inode);
   if (!entry) return false;
-  if (entry->may_be_raised && !open_states_.contains(inode) && is_lookup) {
+  if (entry->size.may_be_sentinel() && !open_states_.contains(inode) && is_lookup) {
     absl::erase_if(lowering_lookups_,
                    [&](const auto& lookup) { return lookup.second.deadline <= clock_.now(); });
     lowering_lookups_[thread_id] = {inode, size, clock_.now() + kMaxLoweringDelay};
   }
   // Only an own call shows when it has finished lowering the size of an open file.
   const bool may_lower = lowerings_.contains(inode) ||
-                         (entry->may_be_raised && entry->is_adjusting && has_read_pages(inode));
+                         (entry->size.may_be_sentinel() && entry->is_adjusting && has_read_pages(inode));
   if (may_lower && !is_own_thread(thread_id)) invalidate_attributes(device_, inode);
-  if (!entry->is_raised() || size >= kMinSentinel || !should_use_sentinel(inode)) return false;
+  if (!entry->size.is_raised() || size >= kMinSentinel || !should_use_sentinel(inode)) return false;
   // execve() checks the cached mode.
   if (is_executable(attributes) && !entry->is_executable && !has_writer(inode)) return false;
   const bool is_discarded = can_discard_replies() && invalidate_attributes(device_, inode);
@@ -219,21 +188,12 @@ void KernelCache::record_reported_mode(const Attributes& attributes) {
 void KernelCache::record_reported_size(InodeId inode, uint64_t size) {
   Entry* entry = find_entry(inode);
   if (!entry) return;
-  ++entry->report_count;
-  if (size == entry->sentinel) {
-    entry->min_size = size;
-    entry->append_offsets.assign(size);
-    entry->may_be_raised = true;
-    return;
-  }
-  if (entry->report_count == 1) entry->last_size = size;
-  entry->min_size = std::min(entry->min_size, size);
-  entry->append_offsets.add(size, std::max(size, entry->max_raised_size));
-  start_adjustment(inode);
+  entry->size.record_reply(size);
+  if (!entry->size.is_sentinel(size)) start_adjustment(inode);
 }
 
 void KernelCache::record_min_file_size(InodeId inode, uint64_t size) {
-  if (Entry* entry = find_entry(inode)) entry->last_size = std::max(entry->last_size, size);
+  if (Entry* entry = find_entry(inode)) entry->size.set_file_size(std::max(entry->size.get_file_size(), size));
   for (auto [query, end] = size_queries_.equal_range(inode); query != end; ++query) {
     query->second.write_end = std::max(query->second.write_end, size);
   }
@@ -251,7 +211,7 @@ Task<StatusOr<uint64_t>> KernelCache::run_size_query(InodeId inode,
     earlier->second.is_outdated = true;
   }
   if (Entry* entry = find_entry(inode)) {
-    entry->last_size = std::max(*size, position->second.write_end);
+    entry->size.set_file_size(std::max(*size, position->second.write_end));
     entry->is_size_unknown = false;
   }
   co_return size;
@@ -267,30 +227,27 @@ bool KernelCache::is_size_unknown(InodeId inode) {
 }
 
 void KernelCache::record_unreported_size(InodeId inode, uint64_t size) {
-  if (may_exceed(inode, size)) find_entry(inode)->is_size_too_large = true;
+  if (may_exceed(inode, size)) find_entry(inode)->size.record_excess();
 }
 
 bool KernelCache::may_exceed(InodeId inode, uint64_t size) {
   const Entry* entry = find_entry(inode);
-  return entry != nullptr && (entry->may_be_raised || entry->append_offsets.get_max() > size);
+  return entry != nullptr && entry->size.may_exceed(size);
 }
 
 bool KernelCache::is_sentinel(InodeId inode, uint64_t offset) {
   const Entry* entry = offset >= first_sentinel_ ? find_entry(inode) : nullptr;
-  return entry != nullptr && offset <= entry->sentinel;
+  return entry != nullptr && entry->size.is_sentinel(offset);
 }
 
 uint64_t KernelCache::get_last_size(InodeId inode) {
   const Entry* entry = find_entry(inode);
-  return entry ? entry->last_size : 0;
+  return entry ? entry->size.get_file_size() : 0;
 }
 
 WriteKind KernelCache::classify_write(InodeId inode, uint64_t offset) {
   const Entry* entry = find_entry(inode);
-  if (!entry) return WriteKind::kUnknown;
-  if (offset == entry->sentinel) return WriteKind::kAppend;
-  if (is_sentinel(inode, offset)) return WriteKind::kInvalid;
-  return entry->append_offsets.contains(offset) ? WriteKind::kUnknown : WriteKind::kPositional;
+  return entry ? entry->size.classify_write(offset) : WriteKind::kUnknown;
 }
 
 Task<> KernelCache::finish_write(InodeId inode, uint64_t end, size_t length, bool may_append) {
@@ -298,11 +255,7 @@ Task<> KernelCache::finish_write(InodeId inode, uint64_t end, size_t length, boo
   co_await drop_padding(inode);
   Entry* entry = find_entry(inode);
   if (!entry) co_return;
-  if (end - length == entry->sentinel) {
-    entry->sentinel = end;
-    entry->may_be_raised = true;
-  }
-  record_extension(inode, end);
+  entry->size.record_write(end, length);
   // After a possible append, only an adjustment shows that the call has ended.
   if (!may_append && needs_adjustment(inode) && should_use_sentinel(inode)) {
     co_await raise_to_sentinel(inode);
@@ -313,13 +266,13 @@ Task<> KernelCache::finish_write(InodeId inode, uint64_t end, size_t length, boo
 Task<bool> KernelCache::correct_size(InodeId inode, uint64_t size, uint64_t offset) {
   Entry* entry = find_entry(inode);
   if (!entry) co_return false;
-  entry->last_size = size;
+  entry->size.set_file_size(size);
   if (should_use_sentinel(inode)) {
     co_await raise_to_sentinel(inode);
   } else if (size > offset) {
     co_await raise_under_lock(inode, size);
   } else {
-    entry->is_size_too_large = true;
+    entry->size.record_excess();
     start_adjustment(inode);
     co_return !entry->has_failed_adjustment;
   }
@@ -327,46 +280,22 @@ Task<bool> KernelCache::correct_size(InodeId inode, uint64_t size, uint64_t offs
 }
 
 void KernelCache::record_extension(InodeId inode, uint64_t end) {
-  Entry* entry = find_entry(inode);
-  if (!entry) return;
-  // `min_size` stays, because the kernel raises the size only when the caller's thread runs again.
-  entry->append_offsets.raise_to(end);
-  record_possible_extension(inode, end);
+  if (Entry* entry = find_entry(inode)) entry->size.record_extension(end);
 }
 
 void KernelCache::record_possible_extension(InodeId inode, uint64_t end) {
-  Entry* entry = find_entry(inode);
-  if (!entry) return;
-  if (end > entry->append_offsets.get_min()) entry->append_offsets.add(end, end);
-  if (end != entry->sentinel) entry->max_raised_size = std::max(entry->max_raised_size, end);
+  if (Entry* entry = find_entry(inode)) entry->size.record_possible_extension(end);
 }
 
+// Only a notification that raises the size makes the kernel discard the earlier replies.
 Task<> KernelCache::raise_to_sentinel(InodeId inode) {
-  Entry* entry = find_entry(inode);
-  entry->may_be_raised = true;
-  // Only a notification that raises the size makes the kernel discard the earlier replies.
-  ++entry->sentinel;
-  return raise_under_lock(inode, align_sentinel(inode));
-}
-
-uint32_t KernelCache::get_sentinel_misalignment(InodeId inode) {
-  const Entry& entry = entries_.at(inode);
-  if (entry.sentinel >= kMaxAlignedSentinel) return 0;
-  if (!open_states_.at(inode).is_writable) return entry.last_size - entry.sentinel;
-  return entry.has_reader_sentinel ? kWriterSentinelBits - entry.sentinel : 0;
-}
-
-uint64_t KernelCache::align_sentinel(InodeId inode) {
-  Entry& entry = entries_.at(inode);
-  entry.sentinel += get_sentinel_misalignment(inode);
-  entry.has_reader_sentinel = !open_states_.at(inode).is_writable;
-  return entry.sentinel;
+  return raise_under_lock(inode, find_entry(inode)->size.advance_sentinel(get_use(inode)));
 }
 
 Task<> KernelCache::raise_under_lock(InodeId inode, uint64_t size) {
   co_await notify_size(inode, size);
   Entry* entry = find_entry(inode);
-  if (entry && entry->min_size >= size) entry->append_offsets.raise_to(size);
+  if (entry && entry->size.is_at_least(size)) entry->size.record_raise_under_lock(size);
 }
 
 Task<> KernelCache::raise_size(InodeId inode, uint64_t size) {
@@ -376,40 +305,36 @@ Task<> KernelCache::raise_size(InodeId inode, uint64_t size) {
 
 Task<> KernelCache::refresh_size(InodeId inode) {
   if (!open_states_.contains(inode)) co_return;
-  if (is_readable(inode)) co_await wait_for_lowering_lookups(inode);
+  if (get_use(inode).is_readable()) co_await wait_for_lowering_lookups(inode);
   co_await wait_for_lowering(inode);
   const Entry* entry = find_entry(inode);
   for (; entry != nullptr && entry->is_lowering; entry = find_entry(inode)) {
     co_await size_adjusted_.wait();
   }
-  if (entry == nullptr || entry->min_size >= entry->last_size) co_return;
+  if (entry == nullptr || entry->size.is_at_least(entry->size.get_file_size())) co_return;
   co_await notify_size(inode, get_last_size(inode));
 }
 
 Task<> KernelCache::notify_size(InodeId inode, uint64_t size) {
   co_await drop_padding(inode);
   Entry* entry = find_entry(inode);
-  if (!entry || entry->min_size >= size) co_return;
-  const uint64_t report_count = entry->report_count;
-  record_possible_extension(inode, size);
-  ++entry->notification_count;
-  const absl::Cleanup finish_notification = [&] {
+  if (!entry || entry->size.is_at_least(size)) co_return;
+  uint64_t min_size = 0;  // If this task is cancelled.
+  const absl::Cleanup finish = [&, reply_count = entry->size.start_notification(size)] {
     entry = find_entry(inode);
-    if (entry && entry->notification_count > 0) --entry->notification_count;
+    if (entry) entry->size.finish_notification(min_size, reply_count);
   };
   // An earlier reply could lower the size after a notification that did not have to raise it.
   invalidate_attributes(device_, inode);
   const bool is_lowering = entry->is_lowering;
-  if (is_readable(inode)) {
+  // A notification locks a page, whose holder may be waiting for the reply to a read.
+  if (get_use(inode).is_readable()) {
     co_await run_notification(
         [this, inode, size] { send_size_notification(device_, inode, size); });
   } else {
     send_size_notification(device_, inode, size);
   }
-  // A reply in the meantime may have lowered the size again.
-  entry = find_entry(inode);
-  if (entry && entry->report_count == report_count && !is_lowering)
-    entry->min_size = std::max(entry->min_size, size);
+  if (!is_lowering) min_size = size;
 }
 
 Task<> KernelCache::run_notification(std::function<void()> send) {
@@ -431,7 +356,7 @@ Task<Status> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id
   Entry* entry = find_entry(inode);
   if (!entry) co_return OkStatus();
   // The call has the inode's lock, so no write is in progress.
-  if (entry->notification_count == 0) entry->max_raised_size = 0;
+  entry->size.record_end_of_writes();
   const bool may_be_too_large = may_exceed(inode, size);
   if (may_be_too_large || should_use_sentinel(inode)) {
     const auto finish_lowering = start_lowering(inode);
@@ -496,25 +421,18 @@ bool KernelCache::has_read_pages(InodeId inode) const {
   return state != open_states_.end() && state->second.has_read_pages;
 }
 
-bool KernelCache::is_readable(InodeId inode) const {
+const FileUse& KernelCache::get_use(InodeId inode) const {
   const auto state = open_states_.find(inode);
-  return state != open_states_.end() && state->second.is_readable;
+  return state == open_states_.end() ? closed_use_ : state->second.use;
 }
 
 bool KernelCache::should_use_sentinel(InodeId inode) {
-  const auto state = open_states_.find(inode);
-  return state != open_states_.end() &&
-         (state->second.is_writable || state->second.is_sentinel_requested) &&
-         !state->second.needs_exact_size() && get_last_size(inode) < kMinSentinel;
+  return get_use(inode).should_use_sentinel(get_last_size(inode));
 }
 
 bool KernelCache::needs_adjustment(InodeId inode) {
   const Entry* entry = find_entry(inode);
-  const auto state = open_states_.find(inode);
-  if (entry == nullptr || state == open_states_.end()) return false;
-  if (state->second.needs_exact_size()) return entry->may_be_raised || entry->is_size_too_large;
-  return should_use_sentinel(inode) &&
-         (!entry->is_raised() || get_sentinel_misalignment(inode) != 0);
+  return entry != nullptr && entry->size.needs_adjustment(get_use(inode));
 }
 
 void KernelCache::start_adjustment(InodeId inode) {

@@ -1,48 +1,25 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <functional>
 #include <map>
 #include <set>
 
+#include "fuse/compatibility/cached_size.h"
 #include "fuse/compatibility/caller.h"
 #include "fuse/compatibility/kernel_probe.h"
 #include "fuse/compatibility/own_calls.h"
-#include "fuse/compatibility/size_set.h"
 #include "protocol/namespace_messages.h"
 
 namespace ldfs {
 
-// What the offset of a WRITE request shows about its call.
-enum class WriteKind : uint8_t {
-  kPositional,  // It is not the cached size.
-  kAppend,      // It is the sentinel.
-  kInvalid,     // It is an earlier sentinel, which an append has left as a file offset.
-  kUnknown,     // It may be the cached size.
-};
-
-// How a handle was opened.
-struct HandleUse {
-  bool can_read = false;
-  bool can_write = false;
-  bool appends = false;         // It has O_APPEND.
-  bool has_size_limit = false;  // Its opener has a finite RLIMIT_FSIZE.
-};
-
-// Tracks and corrects what the kernel caches about files.
+// Tracks and corrects what the kernel caches about files: their pages, and their CachedSize.
 //
-// Despite direct I/O and zero timeouts, the kernel keeps each file's size. It ends copies and
-// asynchronous reads there, appends there, and returns it from lseek(SEEK_END). It takes the size
-// from a reply only if it has taken no other since it sent the request, and does not say which.
-//
-// While a file is open for writing, its cached size is kept at a *sentinel*: a huge random offset.
-// An append then shows by its offset, and the kernel runs extending writes in parallel. The replies
-// to stat and lookups carry the real size, but the kernel is made to discard it. lseek(SEEK_END)
-// lowers the cached size. It is raised again only under the inode's lock, which that call holds
-// too.
+// The replies to stat and lookups carry the real size, but while the sentinel is in use, the kernel
+// is made to discard it. lseek(SEEK_END) lowers the cached size. It is raised again only under the
+// inode's lock, which that call holds too.
 class KernelCache {
  public:
   // `device` is the descriptor of /dev/fuse.
@@ -71,7 +48,7 @@ class KernelCache {
   // offset, and a mapping would have no end.
   void require_exact_size(InodeId inode);
 
-  bool has_writer(InodeId inode) const { return !open_states_.at(inode).writing_handles.empty(); }
+  bool has_writer(InodeId inode) const { return get_use(inode).has_writer(); }
   bool can_discard_replies() const { return probe_.get_features().can_discard_replies; }
   bool has_reference(InodeId inode) const { return entries_.contains(inode); }
 
@@ -156,31 +133,17 @@ class KernelCache {
 
  private:
   struct Entry {
+    CachedSize size;
     uint64_t reference_count = 0;
-    uint64_t last_size = 0;
-    uint64_t min_size = UINT64_MAX;  // A lower bound of the cached size.
-    // The cached sizes that a write can have found, if it has its inode lock now or takes it before
-    // the next reply. So a raise without the lock removes none.
-    SizeSet append_offsets;
-    // The highest real size that a write or a notification may still set after a smaller reply.
-    uint64_t max_raised_size = 0;
-    uint32_t notification_count = 0;  // Of those in progress.
     uint64_t adjustment_count = 0;
-    uint64_t report_count = 0;
-    uint64_t sentinel = 0;  // Each append there advances it.
-    bool has_reader_sentinel = false;
-    bool may_be_raised =
-        false;                  // To the sentinel, since the last adjustment that lowered the size.
-    bool is_adjusting = false;  // adjust_size() runs.
-    bool has_failed_adjustment = false;  // The last one.
-    bool is_size_too_large = false;      // As a query has shown since the last adjustment.
+    bool is_adjusting = false;  // True while adjust_size() runs.
+    // True if the last adjust_size() left the kernel's cached size incorrect.
+    bool has_failed_adjustment = false;
     bool is_lowering = false;  // The kernel may have yet to apply the size from an adjustment.
     bool is_size_unknown = false;
     bool has_pages = false;
     bool has_32_bit_opener = false;
     bool is_executable = false;  // In the last reply that the kernel may have taken.
-
-    bool is_raised() const { return append_offsets.get_min() >= sentinel; }
   };
 
   struct SizeQuery {
@@ -200,36 +163,20 @@ class KernelCache {
   };
 
   struct OpenState {
-    // A notification locks a page, whose holder may be waiting for the reply to a read. So those
-    // for a readable inode need another thread.
-    bool is_readable = false;
-    bool is_writable = false;
-    bool is_sentinel_requested = false;
-    bool has_size_limit = false;
+    FileUse use;
     bool has_read_pages = false;
-    bool is_size_pinned = false;           // By require_exact_size().
     uint64_t padding_offset = UINT64_MAX;  // The lowest of record_padding().
     uint64_t padding_number = 0;           // `padding_count_` after its last call.
-    absl::flat_hash_set<uint64_t> writing_handles;
-    absl::flat_hash_set<uint64_t> appending_handles;
-
-    bool needs_exact_size() const {
-      return has_size_limit || is_size_pinned || !appending_handles.empty();
-    }
   };
 
   // Returns null unless the kernel has a reference to `inode`.
   Entry* find_entry(InodeId inode);
-  bool is_readable(InodeId inode) const;
+  const FileUse& get_use(InodeId inode) const;
   bool has_read_pages(InodeId inode) const;
   bool needs_adjustment(InodeId inode);
   void start_adjustment(InodeId inode);
   Task<> adjust_size(InodeId inode);
   Task<> raise_to_sentinel(InodeId inode);
-  // Without a writer, the sentinel has the low 32 bits of the file's size, so FIONREAD is exact.
-  uint32_t get_sentinel_misalignment(InodeId inode);
-  // Adds that to the sentinel, and returns it. No append may be in progress.
-  uint64_t align_sentinel(InodeId inode);
   Task<> notify_size(InodeId inode, uint64_t size);
   // For a notification that can wait for a page.
   Task<> run_notification(std::function<void()> send);
@@ -245,6 +192,7 @@ class KernelCache {
   absl::flat_hash_map<InodeId, Entry> entries_;
   absl::flat_hash_map<InodeId, Directory> directories_;
   absl::flat_hash_map<InodeId, OpenState> open_states_;
+  FileUse closed_use_;
   std::multimap<InodeId, SizeQuery> size_queries_;  // The running ones, the oldest first.
   std::multiset<InodeId> lowerings_;
   absl::flat_hash_map<pid_t, LoweringLookup> lowering_lookups_;
