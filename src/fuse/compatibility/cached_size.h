@@ -119,7 +119,8 @@ class CachedSize {
 
   // These two enclose a notification of `size`. The first returns `reply_count` for the second.
   uint64_t start_notification(uint64_t size);
-  // `size` is 0 if the kernel may have lowered the cached size since for another cause than a reply.
+  // `size` is 0 if the kernel may have lowered the cached size since for another cause than a
+  // reply.
   void finish_notification(uint64_t size, uint64_t reply_count);
 
  private:

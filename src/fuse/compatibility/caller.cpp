@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/aio_abi.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -88,17 +87,7 @@ SystemCall parse_system_call(const std::string& text) {
   return std::strtoull(position, nullptr, 16) == 0 ? SystemCall{} : call;
 }
 
-uint64_t parse_field(const std::string& status, std::string_view label, int base = 16) {
-  const size_t position = status.find(label);
-  if (position == std::string::npos) return 0;
-  return std::strtoull(&status[position + label.size()], nullptr, base);
-}
-
 }  // namespace
-
-std::string read_thread_file(pid_t thread_id, std::string_view name) {
-  return read_proc_file(thread_id, name).value_or("");
-}
 
 CallerReader::CallerReader(EventLoop& loop, int device)
     : clock_(loop.get_runtime().clock),
@@ -227,59 +216,6 @@ Task<std::optional<bool>> CallerReader::find_descriptor(pid_t thread_id, InodeId
   };
   return run_with_timeout(clock_, call_readers_.run(search_descriptors), kReadTimeout,
                           std::nullopt);
-}
-
-int read_status_flags(pid_t thread_id, int descriptor) {
-  const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
-  return static_cast<int>(parse_field(text, "\nflags:", 8));
-}
-
-std::optional<uint64_t> read_file_offset(pid_t thread_id, int descriptor, uint64_t inode) {
-  const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
-  const uint64_t shown_inode = parse_field(text, "\nino:", 10);  // Since Linux 5.14.
-  if (text.empty() || (shown_inode != 0 && shown_inode != inode)) return std::nullopt;
-  return parse_field(text, "pos:", 10);
-}
-
-uint64_t read_file_size_limit(pid_t thread_id) {
-  rlimit limit{};
-  return prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
-}
-
-bool has_file_size_limit(pid_t thread_id) {
-  return read_file_size_limit(thread_id) != RLIM_INFINITY;
-}
-
-bool is_io_uring_worker(pid_t thread_id) {
-  return read_thread_file(thread_id, "comm").starts_with("iou-wrk");
-}
-
-bool is_io_uring_thread(pid_t thread_id) {
-  return read_thread_file(thread_id, "comm").starts_with("iou-");
-}
-
-bool is_program_visible(pid_t thread_id) {
-  char character = 0;
-  return readlink(get_proc_path(thread_id, "exe").value_or("").c_str(), &character, 1) == 1;
-}
-
-uint32_t read_process_id(pid_t thread_id) {
-  return parse_field(read_thread_file(thread_id, "status"), "\nTgid:", 10);
-}
-
-SignalMasks read_signal_masks(pid_t thread_id, uint64_t deferred_signals) {
-  const std::string status = read_thread_file(thread_id, "status");
-  uint64_t process_signals = parse_field(status, "\nShdPnd:");
-  if ((process_signals & deferred_signals) != 0) {
-    // The kernel gives a process's signal to its main thread, unless that blocks it or has exited.
-    const auto process_id = static_cast<pid_t>(parse_field(status, "\nTgid:", 10));
-    const std::string main_status = read_thread_file(process_id, "status");
-    if (main_status.find("\nState:\tZ") == std::string::npos)
-      process_signals &= ~deferred_signals | parse_field(main_status, "\nSigBlk:");
-  }
-  return {.pending = (parse_field(status, "\nSigPnd:") | process_signals) &
-                     (~parse_field(status, "\nSigBlk:") | deferred_signals),
-          .caught_or_ignored = parse_field(status, "\nSigCgt:") | parse_field(status, "\nSigIgn:")};
 }
 
 }  // namespace ldfs

@@ -74,30 +74,4 @@ class CallerReader {
   ClientThread memory_reader_;
 };
 
-// These return "", 0 or false if /proc does not show the thread.
-std::string read_thread_file(pid_t thread_id, std::string_view name);
-int read_status_flags(pid_t thread_id, int descriptor);
-bool has_file_size_limit(pid_t thread_id);
-bool is_io_uring_thread(pid_t thread_id);  // A worker, or the one that polls a queue.
-bool is_io_uring_worker(pid_t thread_id);
-bool is_program_visible(pid_t thread_id);
-
-// Returns RLIMIT_FSIZE, or RLIM_INFINITY if it is unknown.
-uint64_t read_file_size_limit(pid_t thread_id);
-
-// Returns the file offset, which a running call has not advanced yet, if `descriptor` has `inode`.
-std::optional<uint64_t> read_file_offset(pid_t thread_id, int descriptor, uint64_t inode);
-
-constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
-struct SignalMasks {
-  // Those that the thread will receive when its call returns. The kernel turns a fatal signal
-  // without a core dump into SIGKILL.
-  uint64_t pending = 0;
-  uint64_t caught_or_ignored = 0;
-};
-// `deferred_signals` count as not blocked.
-SignalMasks read_signal_masks(pid_t thread_id, uint64_t deferred_signals = 0);
-// Returns 0 for a thread in another pid namespace.
-uint32_t read_process_id(pid_t thread_id);
-
 }  // namespace ldfs

@@ -38,7 +38,8 @@ KernelCache::KernelCache(EventLoop& loop, CallerReader& callers, int device,
 void KernelCache::add_reference(const Attributes& attributes) {
   const InodeId inode = attributes.layout.inode;
   if (attributes.is_regular_file()) {
-    const Entry new_entry{.size = CachedSize(first_sentinel_), .is_executable = is_executable(attributes)};
+    const Entry new_entry{.size = CachedSize(first_sentinel_),
+                          .is_executable = is_executable(attributes)};
     ++entries_.try_emplace(inode, new_entry).first->second.reference_count;
   } else if (S_ISDIR(attributes.mode)) {
     Directory& directory = directories_[inode];
@@ -80,7 +81,8 @@ void KernelCache::record_32_bit_opener(InodeId inode) {
 Task<Status> KernelCache::prepare_32_bit_open(InodeId inode) {
   Entry* entry = find_entry(inode);
   const bool is_first = entry != nullptr && !std::exchange(entry->has_32_bit_opener, true);
-  if (entry && open_states_.contains(inode) && (entry->size.may_be_sentinel() || should_use_sentinel(inode)))
+  if (entry && open_states_.contains(inode) &&
+      (entry->size.may_be_sentinel() || should_use_sentinel(inode)))
     require_exact_size(inode);
   const TimePoint deadline = clock_.now() + kMaxLoweringDelay;
   for (; entry != nullptr && entry->is_adjusting && clock_.now() < deadline;
@@ -147,8 +149,7 @@ void KernelCache::require_exact_size(InodeId inode) {
 
 uint64_t KernelCache::choose_created_size(InodeId inode, uint64_t size) {
   // An inode that the kernel does not know yet has no lseek.
-  return !find_entry(inode) && get_use(inode).should_use_sentinel(size) ? first_sentinel_
-                                                                                 : size;
+  return !find_entry(inode) && get_use(inode).should_use_sentinel(size) ? first_sentinel_ : size;
 }
 
 uint64_t KernelCache::choose_changed_size(InodeId inode, uint64_t size, pid_t thread_id) {
@@ -169,8 +170,9 @@ bool KernelCache::try_discard_reply(const Attributes& attributes, uint64_t size,
     lowering_lookups_[thread_id] = {inode, size, clock_.now() + kMaxLoweringDelay};
   }
   // Only an own call shows when it has finished lowering the size of an open file.
-  const bool may_lower = lowerings_.contains(inode) ||
-                         (entry->size.may_be_sentinel() && entry->is_adjusting && has_read_pages(inode));
+  const bool may_lower =
+      lowerings_.contains(inode) ||
+      (entry->size.may_be_sentinel() && entry->is_adjusting && has_read_pages(inode));
   if (may_lower && !is_own_thread(thread_id)) invalidate_attributes(device_, inode);
   if (!entry->size.is_raised() || size >= kMinSentinel || !should_use_sentinel(inode)) return false;
   // execve() checks the cached mode.
@@ -193,7 +195,8 @@ void KernelCache::record_reported_size(InodeId inode, uint64_t size) {
 }
 
 void KernelCache::record_min_file_size(InodeId inode, uint64_t size) {
-  if (Entry* entry = find_entry(inode)) entry->size.set_file_size(std::max(entry->size.get_file_size(), size));
+  if (Entry* entry = find_entry(inode))
+    entry->size.set_file_size(std::max(entry->size.get_file_size(), size));
   for (auto [query, end] = size_queries_.equal_range(inode); query != end; ++query) {
     query->second.write_end = std::max(query->second.write_end, size);
   }
@@ -367,7 +370,8 @@ Task<Status> KernelCache::set_size(InodeId inode, uint64_t size, pid_t thread_id
     if (should_use_sentinel(inode) && (read_status_flags(thread_id, descriptor) & O_APPEND) != 0)
       require_exact_size(inode);
     // The kernel may discard the reply of this call too. dup2() may have replaced the descriptor.
-    const OwnCalls::Target target{inode, fmt::format("/proc/{}/fd/{}", thread_id, descriptor)};
+    const OwnCalls::Target target{
+        inode, get_proc_path(thread_id, fmt::format("fd/{}", descriptor)).value_or("")};
     if (may_be_too_large && (descriptor < 0 || !(co_await lower_size(target)).ok())) {
       LDFS_CO_RETURN_IF_ERROR(co_await lower_size({inode}));
     }

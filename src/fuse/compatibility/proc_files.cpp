@@ -3,12 +3,14 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <linux/capability.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <optional>
 #include <sstream>
 
@@ -55,6 +57,16 @@ bool does_proc_hide_other_users() {
   syscall(SYS_capget, &header, capabilities.data());
   return (capabilities[0].effective & CAP_TO_MASK(CAP_SYS_PTRACE)) == 0 &&
          getegid() != exempt_gid && group_member(exempt_gid) == 0;
+}
+
+uint64_t parse_field(const std::string& status, std::string_view label, int base = 16) {
+  const size_t position = status.find(label);
+  if (position == std::string::npos) return 0;
+  return std::strtoull(&status[position + label.size()], nullptr, base);
+}
+
+std::string read_text_or_empty(pid_t thread_id, std::string_view name) {
+  return read_proc_file(thread_id, name).value_or("");
 }
 
 }  // namespace
@@ -116,6 +128,61 @@ Status check_caller_visibility(bool serves_other_users) {
                       "CAP_SYS_PTRACE, or the group of the gid option of /proc");
   }
   return OkStatus();
+}
+
+int read_status_flags(pid_t thread_id, int descriptor) {
+  const std::string text = read_text_or_empty(thread_id, fmt::format("fdinfo/{}", descriptor));
+  return static_cast<int>(parse_field(text, "\nflags:", 8));
+}
+
+std::optional<uint64_t> read_file_offset(pid_t thread_id, int descriptor, uint64_t inode) {
+  const std::string text = read_text_or_empty(thread_id, fmt::format("fdinfo/{}", descriptor));
+  const uint64_t shown_inode = parse_field(text, "\nino:", 10);  // Since Linux 5.14.
+  if (text.empty() || (shown_inode != 0 && shown_inode != inode)) return std::nullopt;
+  return parse_field(text, "pos:", 10);
+}
+
+uint64_t read_file_size_limit(pid_t thread_id) {
+  rlimit limit{};
+  // With the id 0, prlimit() would return the limit of this process.
+  return thread_id != 0 && prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 ? limit.rlim_cur
+                                                                                  : RLIM_INFINITY;
+}
+
+bool has_file_size_limit(pid_t thread_id) {
+  return read_file_size_limit(thread_id) != RLIM_INFINITY;
+}
+
+bool is_io_uring_worker(pid_t thread_id) {
+  return read_text_or_empty(thread_id, "comm").starts_with("iou-wrk");
+}
+
+bool is_io_uring_thread(pid_t thread_id) {
+  return read_text_or_empty(thread_id, "comm").starts_with("iou-");
+}
+
+bool is_program_visible(pid_t thread_id) {
+  char character = 0;
+  return readlink(get_proc_path(thread_id, "exe").value_or("").c_str(), &character, 1) == 1;
+}
+
+uint32_t read_process_id(pid_t thread_id) {
+  return parse_field(read_text_or_empty(thread_id, "status"), "\nTgid:", 10);
+}
+
+SignalMasks read_signal_masks(pid_t thread_id, uint64_t deferred_signals) {
+  const std::string status = read_text_or_empty(thread_id, "status");
+  uint64_t process_signals = parse_field(status, "\nShdPnd:");
+  if ((process_signals & deferred_signals) != 0) {
+    // The kernel gives a process's signal to its main thread, unless that blocks it or has exited.
+    const auto process_id = static_cast<pid_t>(parse_field(status, "\nTgid:", 10));
+    const std::string main_status = read_text_or_empty(process_id, "status");
+    if (main_status.find("\nState:\tZ") == std::string::npos)
+      process_signals &= ~deferred_signals | parse_field(main_status, "\nSigBlk:");
+  }
+  return {.pending = (parse_field(status, "\nSigPnd:") | process_signals) &
+                     (~parse_field(status, "\nSigBlk:") | deferred_signals),
+          .caught_or_ignored = parse_field(status, "\nSigCgt:") | parse_field(status, "\nSigIgn:")};
 }
 
 }  // namespace ldfs

@@ -1,8 +1,10 @@
-// The mount's interface to /proc. Each function reports why /proc does not show a thread.
+// The mount's interface to /proc. A StatusOr result has the reason why /proc does not show a
+// thread.
 #pragma once
 
 #include <sys/types.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,5 +37,31 @@ MemoryMap parse_memory_map(std::string_view text);
 
 // Fails, with the remedy in its message, if /proc can hide callers of a mount of this process.
 Status check_caller_visibility(bool serves_other_users);
+
+// The remaining functions serve decisions that have a safe default, and return that default if
+// /proc does not show the thread: 0 or false, unless they state another.
+int read_status_flags(pid_t thread_id, int descriptor);
+bool has_file_size_limit(pid_t thread_id);
+bool is_io_uring_thread(pid_t thread_id);  // A worker, or the one that polls a queue.
+bool is_io_uring_worker(pid_t thread_id);
+bool is_program_visible(pid_t thread_id);
+
+// Returns RLIMIT_FSIZE, or RLIM_INFINITY if it is unknown.
+uint64_t read_file_size_limit(pid_t thread_id);
+
+// Returns the file offset, which a running call has not advanced yet, if `descriptor` has `inode`.
+std::optional<uint64_t> read_file_offset(pid_t thread_id, int descriptor, uint64_t inode);
+
+constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
+struct SignalMasks {
+  // Those that the thread will receive when its call returns. The kernel turns a fatal signal
+  // without a core dump into SIGKILL.
+  uint64_t pending = 0;
+  uint64_t caught_or_ignored = 0;
+};
+// `deferred_signals` count as not blocked.
+SignalMasks read_signal_masks(pid_t thread_id, uint64_t deferred_signals = 0);
+// Returns 0 for a thread in another pid namespace.
+uint32_t read_process_id(pid_t thread_id);
 
 }  // namespace ldfs

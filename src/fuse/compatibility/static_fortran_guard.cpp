@@ -39,7 +39,8 @@ FortranRuntime find_marker(std::string_view bytes) {
 
 bool lacks_preload_library(pid_t thread_id) {
   const auto names_library = [&](std::string_view file_name) {
-    return absl::StrContains(read_thread_file(thread_id, file_name), "libldfs_preload.so");
+    return absl::StrContains(read_proc_file(thread_id, file_name).value_or(""),
+                             "libldfs_preload.so");
   };
   return names_library("environ") && !names_library("maps");
 }
@@ -149,7 +150,7 @@ Task<> StaticFortranGuard::handle_query_failure(pid_t thread_id, Status status) 
 
 FortranRuntime StaticFortranGuard::find_static_runtime(pid_t thread_id) {
   if (!lacks_preload_library(thread_id)) return kNone;
-  const std::string path = fmt::format("/proc/{}/exe", thread_id);
+  const std::string path = get_proc_path(thread_id, "exe").value_or("");
   FortranRuntime runtime = kNone;
   if (getxattr(path.c_str(), kRuntimeAttribute, &runtime, sizeof(runtime)) > 0) return runtime;
   struct stat status{};

@@ -40,7 +40,7 @@ Task<bool> is_file_mapped(CallerReader& callers, pid_t thread_id, OpenFile& file
 // overlayfs requires that such a file does not change, so its pages cannot be outdated.
 bool may_be_overlay_read(const std::string& mount_point, pid_t thread_id, int flags) {
   if ((flags & O_NOATIME) == 0) return false;
-  const std::string mounts = read_thread_file(thread_id, "mountinfo");
+  const std::string mounts = read_proc_file(thread_id, "mountinfo").value_or("");
   for (const absl::string_view line : absl::StrSplit(mounts, '\n')) {
     const size_t position = line.find(" - overlay ");
     if (position != line.npos && line.find(mount_point, position) != line.npos) return true;

@@ -214,7 +214,6 @@ def test_shared_mapping_shows_a_remote_write_after_a_lock_or_a_delay(mounts):
         for contents in (b"two", b"end"):
             assert ctypes.string_at(address, 3) != contents
             os.pwrite(remote, contents, 0)
-            os.fsync(remote)
             while ctypes.string_at(address, 3) != contents:  # The script has a timeout.
                 time.sleep(0.05)
     """
