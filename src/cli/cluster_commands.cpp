@@ -152,12 +152,13 @@ void add_init_command(Command cluster) {
 }  // namespace
 
 void add_cluster_commands(Command root) {
-  Command cluster =
-      root.add_command("cluster", "Create, start and stop clusters", "ldfs cluster up demo");
+  Command cluster = root.add_command("cluster", "Create, start, stop and upgrade clusters",
+                                     "ldfs cluster up demo");
   add_up_command(cluster);
   add_start_command(cluster);
   add_down_command(cluster);
   add_init_command(cluster);
+  add_upgrade_command(cluster);
 }
 
 }  // namespace ldfs::cli

@@ -21,5 +21,6 @@ void add_scrub_command(Command root);
 void add_server_commands(Command root);
 void add_status_commands(Command root);
 void add_top_command(Command root);
+void add_upgrade_command(Command cluster);
 
 }  // namespace ldfs::cli

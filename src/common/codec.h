@@ -261,9 +261,9 @@ StatusOr<T> decode_input(const Buffer& input) {
   if constexpr (kFormat == Format::kWire) {
     is_decoded = decoder.read_fields(value);
   } else {
-    is_decoded = decoder.read(value);
+    is_decoded = decoder.read(value) && decoder.get_remaining_size() == 0;
   }
-  if (!is_decoded || decoder.get_remaining_size() != 0) {
+  if (!is_decoded) {
     return make_error(EBADMSG, "malformed encoding at byte {} of {}",
                       input.size() - decoder.get_remaining_size(), input.size());
   }
@@ -286,7 +286,8 @@ MessageBody encode_message(const Message& message) {
   return MessageBody(Buffer::copy_from(bytes));
 }
 
-// Each overload fails with EBADMSG unless `input` is exactly one valid T.
+// Each overload fails with EBADMSG unless `input` is one valid T. Only a message may have further
+// bytes.
 template <typename T>
 StatusOr<T> decode(const MessageBody& input) {
   return decode_input<Format::kWire, T>(input);

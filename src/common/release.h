@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string>
 
+#include "common/status.h"
+
 namespace ldfs {
 
 // Gates the messages, map fields and stored formats that an earlier release does not know.
@@ -12,6 +14,7 @@ using FeatureLevel = uint32_t;
 // The level of release 0.5.0, and of all data of earlier releases.
 inline constexpr FeatureLevel kBaseFeatureLevel = 1;
 
+// Heartbeats and registrations carry it.
 struct Release {
   std::string version;  // As in `ldfs --version`.
   uint16_t min_wire_version = 0;
@@ -21,5 +24,8 @@ struct Release {
 
 // Returns the release of this build.
 const Release& get_release();
+
+// Fails with EPROTO, and says what to install, unless `release` supports `feature_level`.
+Status check_feature_level(const Release& release, FeatureLevel feature_level);
 
 }  // namespace ldfs

@@ -9,8 +9,9 @@ ManagerContext::ManagerContext(Runtime process_runtime, KeyValueStore& etcd_stor
     : runtime(process_runtime),
       options(std::move(manager_options)),
       key_value_store(etcd_store),
-      store(runtime.clock, key_value_store, options.cluster_key.cluster_id,
-            [this] { monitor.handle_state_change(); }),
+      store(
+          runtime.clock, key_value_store, options.cluster_key.cluster_id,
+          [this] { monitor.handle_state_change(); }, runtime.release),
       monitor(runtime, options, store.get_state(), std::move(on_server_change)),
       history_guard(runtime, options, store, monitor) {
   monitor.set_position_handler(std::bind_front(&HistoryGuard::handle_positions, &history_guard));

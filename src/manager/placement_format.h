@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/release.h"
 #include "protocol/manager_history.h"
 #include "protocol/stored_structs.h"
 
@@ -21,6 +22,11 @@ struct StoredPlacementHead {
   ClusterId cluster_id = 0;
   Revision map_revision = 0;
   bool is_rolled_back = false;
+};
+
+// Absent at kBaseFeatureLevel. It has this form in every version.
+struct StoredFeatureLevel {
+  FeatureLevel feature_level = kBaseFeatureLevel;
 };
 
 enum class RunPhase : uint8_t {

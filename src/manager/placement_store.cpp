@@ -13,6 +13,7 @@ constexpr const char* kHeadKey = "placement/head";
 constexpr const char* kTargetsKey = "placement/targets";
 constexpr const char* kWeightsKey = "placement/weights";
 constexpr const char* kHistoryKey = "placement/history";
+constexpr const char* kFeatureLevelKey = "placement/feature_level";
 constexpr const char* kServerDirectory = "placement/servers";
 constexpr const char* kGroupDirectory = "placement/groups";
 
@@ -134,6 +135,10 @@ std::vector<Transaction::Put> make_puts(const StateChange& change) {
     puts.push_back({kWeightsKey, encode(list_weights(*change.targets))});
   }
   if (change.lineage) puts.push_back({kHistoryKey, encode(*change.lineage)});
+  if (change.feature_level > kBaseFeatureLevel) {
+    puts.push_back(
+        {kFeatureLevelKey, encode(StoredFeatureLevel{change.feature_level.value_or(0)})});
+  }
   return puts;
 }
 
@@ -143,12 +148,14 @@ struct ChangedEntries {
   std::set<GroupId> groups;
   bool has_targets = false;
   bool has_lineage = false;
+  bool has_feature_level = false;
 
   bool try_insert(const StateChange& change) {
     if (change.servers_unchanged_since && !server_names.empty()) return false;
     return (!change.server || server_names.insert(change.server->entry.name).second) &&
            (!change.group || groups.insert(change.group->id).second) &&
            (!change.targets || !std::exchange(has_targets, true)) &&
+           (!change.feature_level || !std::exchange(has_feature_level, true)) &&
            (!change.lineage || !std::exchange(has_lineage, true));
   }
 };
@@ -176,8 +183,9 @@ Status make_rollback_error() {
 }
 
 std::vector<Transaction::Put> encode_placement(const PlacementState& state, ClusterId cluster_id) {
-  std::vector<Transaction::Put> puts =
-      make_puts({.targets = state.targets, .lineage = state.lineage});
+  std::vector<Transaction::Put> puts = make_puts({.targets = state.targets,
+                                                  .lineage = state.lineage,
+                                                  .feature_level = state.map.get_feature_level()});
   puts.push_back({kHeadKey, encode(StoredPlacementHead{.cluster_id = cluster_id,
                                                        .map_revision = state.map.get_revision()})});
   for (const ServerRecord& server : state.servers) {
@@ -190,11 +198,12 @@ std::vector<Transaction::Put> encode_placement(const PlacementState& state, Clus
 }
 
 PlacementStore::PlacementStore(Clock& clock, KeyValueStore& store, ClusterId cluster_id,
-                               Callback on_change)
+                               Callback on_change, const Release& release)
     : clock_(clock),
       store_(store),
       cluster_id_(cluster_id),
       on_change_(std::move(on_change)),
+      release_(release),
       has_requests_(clock) {
   tasks_.spawn(process_requests());
 }
@@ -253,16 +262,22 @@ Task<Status> PlacementStore::load_if_changed() {
                                          make_directory_read(kServerDirectory),
                                          make_directory_read(kGroupDirectory),
                                          {kWeightsKey},
-                                         {kHistoryKey}}});
+                                         {kHistoryKey},
+                                         {kFeatureLevelKey}}});
   co_return snapshot.ok() ? adopt_snapshot(*snapshot) : snapshot.status();
 }
 
 Status PlacementStore::adopt_snapshot(const TransactionResult& snapshot) {
+  // First, because a higher level may have changed the format of any other value.
+  StatusOr<StoredFeatureLevel> level = StoredFeatureLevel{};
+  if (!snapshot.reads[6].empty()) level = decode_value<StoredFeatureLevel>(snapshot.reads[6][0]);
+  LDFS_RETURN_IF_ERROR(level.status());
+  LDFS_RETURN_IF_ERROR(check_feature_level(release_, level->feature_level));
   const StatusOr<StoredPlacementHead> head = decode_head(snapshot.reads[0], cluster_id_);
   if (!head.ok()) return head.status();
   std::vector<TargetTable> tables;
   std::vector<ServerRecord> servers;
-  MapDelta delta{.revision = head->map_revision};
+  MapDelta delta{.revision = head->map_revision, .feature_level = level->feature_level};
   LDFS_RETURN_IF_ERROR(decode_values<StoredTargetTable>(snapshot.reads[1], tables));
   if (!tables.empty() && !snapshot.reads[4].empty()) {
     LDFS_RETURN_IF_ERROR(
@@ -359,6 +374,7 @@ bool PlacementStore::is_current(const StateChange& change) const {
       change.group->revision != state_.map.get_groups()[change.group->id].revision) {
     return false;
   }
+  if (change.feature_level && change.feature_level <= state_.map.get_feature_level()) return false;
   if (change.lineage && change.lineage->revision != state_.lineage.revision) return false;
   return !change.targets || change.targets->revision == state_.targets.revision;
 }
@@ -370,6 +386,7 @@ void PlacementStore::apply_batch(const std::vector<PendingChange>& batch) {
     if (change.group) delta.groups.push_back(*change.group);
     if (change.targets) state_.targets = *change.targets;
     if (change.lineage) state_.lineage = *change.lineage;
+    if (change.feature_level) delta.feature_level = *change.feature_level;
     if (!change.server) continue;
     const ServerEntry& entry = delta.servers.emplace_back(change.server->entry);
     if (entry.id == state_.servers.size()) state_.servers.emplace_back();

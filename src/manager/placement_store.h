@@ -46,6 +46,7 @@ struct StateChange {
   std::optional<StoredHistory> lineage;
   // If set, the change also needs every other server record to be unchanged since this revision.
   std::optional<Revision> servers_unchanged_since;
+  std::optional<FeatureLevel> feature_level;  // Must be above the stored one.
 };
 
 Status make_rollback_error();
@@ -57,14 +58,15 @@ std::vector<Transaction::Put> encode_placement(const PlacementState& state, Clus
 class PlacementStore {
  public:
   // `on_change` runs right after each change of the copy.
-  PlacementStore(Clock& clock, KeyValueStore& store, ClusterId cluster_id, Callback on_change);
+  PlacementStore(Clock& clock, KeyValueStore& store, ClusterId cluster_id, Callback on_change,
+                 const Release& release = get_release());
 
   const PlacementState& get_state() const { return state_; }
   // The store's revision is that of the last refresh().
   Revisions get_revisions() const { return {state_.map.get_revision(), store_revision_}; }
 
   // Adds every change that was committed before the call. Fails with EPROTO if the store is of
-  // another cluster or format.
+  // another cluster or format, or has a feature level that the release lacks.
   Task<Status> refresh();
   // Fails with ESTALE if the change is based on an outdated entry. After other errors it may still
   // take effect.
@@ -96,6 +98,7 @@ class PlacementStore {
   KeyValueStore& store_;
   ClusterId cluster_id_;
   Callback on_change_;
+  const Release& release_;
   PlacementState state_;
   Revision head_revision_ = 0;  // The store's revision of the head key.
   Revision store_revision_ = 0;

@@ -29,7 +29,8 @@ void RequestDispatcher::dispatch_frame(const std::shared_ptr<Connection>& connec
 
 Status RequestDispatcher::check_request(Role role, MessageType type) const {
   LDFS_RETURN_IF_ERROR(check_message_sender(type, role));
-  if (type == MessageType::kGetStatus) return OkStatus();
+  LDFS_RETURN_IF_ERROR(check_message_level(type, context_.get_state().map.get_feature_level()));
+  if (type == MessageType::kGetStatus || type == MessageType::kGetRelease) return OkStatus();
   if (context_.get_state().is_rolled_back) return make_rollback_error();
   if (role_.is_serving() && type >= MessageType::kLookup) return role_.check_not_superseded();
   // An admission or a removal can complete a server quorum.
@@ -68,6 +69,7 @@ bool RequestDispatcher::start_request(const std::shared_ptr<Connection>& connect
     return true;
   }
   return try_service<GetStatusRequest>(connection, frame, status_) ||
+         upgrader_.try_serve(connection, frame) ||
          try_service<SyncRevocationsRequest>(connection, frame, revocations_) ||
          try_service<SetServerModeRequest, RevokeCredentialRequest, AcceptDataLossRequest>(
              connection, frame, admin_) ||

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "manager/admin_service.h"
+#include "manager/cluster_upgrader.h"
 #include "manager/status_service.h"
 #include "protocol/data_messages.h"
 #include "transport/connection.h"
@@ -38,6 +39,7 @@ class RequestDispatcher {
   StatusService& status_;
   ServerRegistry registry_;
   AdminService admin_;
+  ClusterUpgrader upgrader_{context_};
   uint64_t request_count_ = 0;
   TaskGroup tasks_;
 };

@@ -68,7 +68,11 @@ Task<> ServerMonitor::poll_all_servers() {
 }
 
 void ServerMonitor::handle_heartbeat(ServerId server, HeartbeatReply heartbeat) {
-  if (const Status status = servers_[server].position_status; !status.ok()) {
+  // The level may have risen while the server was removed, or while it restarted.
+  Status status = check_feature_level(heartbeat.release, state_.map.get_feature_level());
+  status.Update(servers_[server].position_status);
+  if (!status.ok()) {
+    view_[server].heartbeat.release = heartbeat.release;
     handle_failure(server, status);
     return;
   }

@@ -151,6 +151,10 @@ Task<StatusOr<RegisterServerReply>> ServerRegistry::register_server(RegisterServ
   const PlacementState& state = store_.get_state();
   while (true) {
     LDFS_CO_RETURN_IF_ERROR(co_await store_.verify_revision(request.map_revision));
+    if (const Status status = check_feature_level(request.release, state.map.get_feature_level());
+        !status.ok()) {
+      co_return make_status(EPERM, get_message(status));
+    }
     LDFS_CO_RETURN_IF_ERROR(co_await check_name_is_free(request));
     const ServerRecord* stored = state.find_server(request.name);
     if (stored != nullptr && matches_record(request, *stored)) {

@@ -24,6 +24,7 @@ class StatusBuilder {
   ClusterStatus build_status(const Status& store_status) && {
     status_.manager_name = options_.name;
     status_.map_revision = state_.map.get_revision();
+    status_.feature_level = state_.map.get_feature_level();
     status_.replicas = state_.get_replicas(options_.replicas);
     status_.writable_bytes = compute_writable_bytes(view_, status_.replicas);
     for (const ServerRecord& server : state_.servers) add_server(server);
@@ -57,7 +58,8 @@ class StatusBuilder {
                                .capacity_bytes = heartbeat.capacity_bytes,
                                .used_bytes = heartbeat.used_bytes,
                                .available_bytes = heartbeat.available_bytes,
-                               .live_bytes = view.get_live_bytes()});
+                               .live_bytes = view.get_live_bytes(),
+                               .version = heartbeat.release.version});
     if (!view.is_answering()) return;
     live_domains_.insert(view.failure_domain);
     status_.used_bytes += heartbeat.used_bytes;

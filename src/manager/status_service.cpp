@@ -90,6 +90,7 @@ ClusterStatus StatusService::build_status(const PlacementState& state,
   add_store_health(context_.key_value_store.get_health(), status);
   const NamespaceCopier* copier = find_copier();
   status.is_leader = copier != nullptr && store_status.ok();
+  status.manager_version = context_.runtime.release.version;
   status.failover_count = context_.counters.failover_count;
   if (status.health == Health::kOk && copier != nullptr && !copier->has_first_copy()) {
     status.health = Health::kDegraded;

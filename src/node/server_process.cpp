@@ -34,14 +34,6 @@ StatusOr<std::set<uint32_t>> find_shard_counts(const fs::path& directory) {
   return counts;
 }
 
-// A program that knows only disk format 1 would take a directory of shards for an empty disk. It
-// refuses one with this file, which has nothing but the format version.
-Status write_format_marker(const fs::path& directory) {
-  std::error_code error;
-  if (fs::exists(directory / "identity", error)) return OkStatus();
-  return write_private_file(directory / "identity", storage::encode_envelope("").view());
-}
-
 fs::path get_shard_directory(const fs::path& directory, uint32_t index, uint32_t shard_count) {
   return shard_count == 1 ? directory : directory / get_shard_name(index, shard_count);
 }
@@ -128,7 +120,6 @@ DiskDirectories ServerProcess::open_shards(const fs::path& directory, size_t dis
       add_context(check_directory(directory, shard_count, config.server.cluster_key.cluster_id,
                                   get_disk_server_name(config.server.name, disk_index)),
                   fmt::format("{:?}", directory.string())));
-  if (shard_count > 1) LDFS_RETURN_IF_ERROR(write_format_marker(directory));
   std::vector<ShardDirectory> shards;
   for (uint32_t index = 0; index < shard_count; ++index) {
     const size_t loop_index = shard_disks_.size() % loops_->size();

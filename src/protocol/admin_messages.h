@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/release.h"
 #include "common/types.h"
 #include "protocol/message_type.h"
 
@@ -51,6 +52,7 @@ struct ServerStatus {
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
   uint64_t live_bytes = 0;  // File data alone, without garbage that awaits compaction.
+  std::string version;      // Of its release. Empty if it has answered no heartbeat.
 };
 
 // Each group counts in `total` and in at most one other field.
@@ -92,6 +94,8 @@ struct ClusterStatus {
   uint64_t metadata_bytes = 0;
   uint64_t metadata_limit_bytes = 0;
   std::vector<std::string> removed_managers;
+  FeatureLevel feature_level = kBaseFeatureLevel;
+  std::string manager_version;
 };
 
 // Every manager answers, from heartbeats that it sends after the request arrives. Only the leader

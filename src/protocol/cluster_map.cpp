@@ -41,13 +41,14 @@ std::vector<GroupId> ClusterMap::apply_delta(const MapDelta& delta) {
   for (const GroupEntry& group : delta.groups) {
     if (store_if_newer(groups_, group)) changed_groups.push_back(group.id);
   }
+  feature_level_ = std::max(feature_level_, delta.feature_level);
   if (delta.base_revision <= revision_) revision_ = std::max(revision_, delta.revision);
   return changed_groups;
 }
 
 MapDelta ClusterMap::get_delta(Revision base_revision) const {
   return {base_revision, revision_, select_newer(servers_, base_revision),
-          select_newer(groups_, base_revision)};
+          select_newer(groups_, base_revision), feature_level_};
 }
 
 RouteDelta ClusterMap::get_routes(Revision base_revision) const {

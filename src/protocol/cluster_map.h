@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/release.h"
 #include "common/types.h"
 
 namespace ldfs {
@@ -85,6 +86,7 @@ struct MapDelta {
   Revision revision = 0;
   std::vector<ServerEntry> servers;
   std::vector<GroupEntry> groups;
+  FeatureLevel feature_level = kBaseFeatureLevel;
 };
 
 struct GroupRoute {
@@ -116,6 +118,8 @@ class ClusterMap {
  public:
   // The map has every change up to this revision. Single entries may be newer.
   Revision get_revision() const { return revision_; }
+  // It never decreases.
+  FeatureLevel get_feature_level() const { return feature_level_; }
   // Indexed by id. An entry that has not arrived yet has revision 0.
   const std::vector<ServerEntry>& get_servers() const { return servers_; }
   const std::vector<GroupEntry>& get_groups() const { return groups_; }
@@ -128,6 +132,7 @@ class ClusterMap {
 
  private:
   Revision revision_ = 0;
+  FeatureLevel feature_level_ = kBaseFeatureLevel;
   std::vector<ServerEntry> servers_;
   std::vector<GroupEntry> groups_;
 };

@@ -34,6 +34,7 @@ struct RegisterServerRequest {
   // The highest map revision on the server's disk. A manager whose stored map is older has lost
   // state, and must neither answer nor change the map.
   Revision map_revision = 0;
+  Release release = get_release();
 };
 
 // The state of a group of which the server is a member (with any boot id) or a holder.
@@ -103,6 +104,7 @@ struct HeartbeatReply {
   GroupStall longest_stall;  // That those clients have reported in the last second.
   std::vector<GroupReport> groups;
   std::vector<PeerReport> peers;
+  Release release;
 };
 
 // The leading manager polls each server. Any role may send it, for `ldfs status`.

@@ -24,6 +24,8 @@ namespace ldfs {
 inline constexpr uint64_t kMaxAppendOffset = kMaxFileSize - (2 * uint64_t{kMaxStripeSize});
 
 struct GroupVersion {
+  static constexpr bool kHasFixedLayout = true;
+
   GroupId group = 0;
   Version version;
 };

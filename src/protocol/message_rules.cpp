@@ -54,6 +54,7 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kWatchLocks:
     case kTestLock:
       return MessageRule{Senders::kAnyRole};
+    case kUpgradeCluster:
     case kSetServerMode:
     case kAcceptDataLoss:
     case kRevokeCredential:
@@ -92,6 +93,7 @@ std::optional<MessageRule> find_message_rule(MessageType type) {
     case kGetPositions:
     case kAdmitServer:
     case kReportUnlinked:
+    case kGetRelease:
     case kSyncRevocations:
     case kGetLauncherReport:
     case kRemoveManager:

@@ -103,6 +103,10 @@ enum class MessageType : uint16_t {
   kSyncRevocations = 330,
   kRevokeCredential = 420,
 
+  // Feature levels: upgrade_messages.h.
+  kGetRelease = 340,
+  kUpgradeCluster = 430,
+
   // To the launchers of etcd members: etcd/launcher_messages.h.
   kGetLauncherReport = 600,
   kRemoveManager = 601,

@@ -5,6 +5,7 @@
 
 #include "common/checksum.h"
 #include "common/interval_set.h"
+#include "common/release.h"
 #include "protocol/manager_history.h"
 #include "protocol/message_type.h"
 #include "protocol/recovery_format.h"
@@ -156,6 +157,7 @@ struct RecoveryReport {
   HistoryPosition position;
   std::vector<GroupContents> groups;
   std::vector<NamespaceCopyId> copies;  // The complete ones.
+  FeatureLevel feature_level = kBaseFeatureLevel;
 };
 
 // Returns the next bytes of a namespace copy or, without `copy`, of the encoded RecoveryReport.

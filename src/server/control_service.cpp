@@ -111,6 +111,8 @@ std::pair<HeartbeatReply, ControlService::SyncedStates> ControlService::describe
 }
 
 Task<StatusOr<UpdateMapReply>> ControlService::handle(UpdateMapRequest request) {
+  LDFS_CO_RETURN_IF_ERROR(
+      check_feature_level(context_.runtime.release, request.delta.feature_level));
   for (const GroupEntry& entry : request.delta.groups) {
     const GroupEntry& known = groups_.get_entry(entry.id);
     if (entry.revision > known.revision && entry.epoch < known.epoch) {

@@ -95,7 +95,8 @@ Task<Status> DiskServer::start() {
       .name = options_.name,
       .address = options_.advertised_address,
       .failure_domain = options_.failure_domain,
-      .boot_id = make_boot_id(runtime_.random.generate_uint64(), shards_.size())};
+      .boot_id = make_boot_id(runtime_.random.generate_uint64(), shards_.size()),
+      .release = runtime_.release};
   // Each store derives its reserves from the total of the disk.
   auto next_space = shard_spaces_.begin();
   for (Shard* shard : shards_) {

@@ -180,6 +180,7 @@ Task<StatusOr<HeartbeatReply>> Dispatcher::handle(HeartbeatRequest request) {
   StatusOr<HeartbeatReply> reply = co_await control_.handle(request);
   if (!reply.ok()) co_return reply;
   reply->is_stopping = is_stopping_;
+  reply->release = context_.runtime.release;
   reply->waiting_client_count = waiting_client_count_;
   if (context_.now() < stall_expiry_time_) reply->longest_stall = longest_stall_;
   PeerReports reports = writes_.get_peer_reports();

@@ -130,8 +130,7 @@ void Frontend::handle_frame(Peer& peer, Frame frame) {
   const uint64_t request_id = frame.request_id;
   if (const Status status = check_message_sender(frame.type, role); !status.ok()) {
     connection.send_error(request_id, status);
-    // A later release may send notices that are optional.
-    if (request_id == 0 && get_errno(status) != ENOSYS) close_connection(peer.shared->id);
+    if (request_id == 0) close_connection(peer.shared->id);
     return;
   }
   const uint16_t number = frame.destination.server_number;

@@ -54,6 +54,7 @@ bool GroupTable::has_many_spares(GroupId group) const {
 
 void GroupTable::apply_delta(const MapDelta& delta) {
   const Revision old_revision = map_.get_revision();
+  context_.recovery.get_feature_level_file().raise_level(delta.feature_level);
   context_.recovery.record_servers(delta.servers);
   for (const ServerEntry& server : delta.servers) failure_domains_.insert(server.failure_domain);
   for (const GroupId group : map_.apply_delta(delta)) {

@@ -1,5 +1,6 @@
 #include "server/shard.h"
 
+#include "protocol/message_rules.h"
 #include "server/dispatcher.h"
 #include "server/write/write_age_file.h"
 
@@ -101,16 +102,22 @@ void Shard::handle_frame(const std::shared_ptr<SharedConnection>& connection, Fr
   if (peer.is_closed()) return;
   const uint64_t request_id = frame.request_id;
   if (request_id != 0) peer.add_request(request_id);
-  if (dispatcher_ && recovery_->try_serve(*session, frame)) return;
   const Role role = peer.get_peer_identity().role;
-  const Status status = dispatcher_ ? dispatcher_->dispatch(session, std::move(frame))
-                                    : make_unavailable_error(frame.type);
+  const Status status =
+      dispatcher_ ? serve_frame(session, std::move(frame)) : make_unavailable_error(frame.type);
   if (status.ok()) return;
   if (request_id != 0) {
     peer.send_error(request_id, status);
   } else if (dispatcher_ || role == Role::kServer) {
     peer.close();
   }
+}
+
+Status Shard::serve_frame(const std::shared_ptr<Session>& session, Frame frame) {
+  LDFS_RETURN_IF_ERROR(
+      check_message_level(frame.type, recovery_->get_feature_level_file().get_level()));
+  if (recovery_->try_serve(*session, frame)) return OkStatus();
+  return dispatcher_->dispatch(session, std::move(frame));
 }
 
 void Shard::close_session(uint64_t connection_id) {

@@ -62,6 +62,7 @@ class Shard {
   ServerMetrics get_metrics() const;
 
  private:
+  Status serve_frame(const std::shared_ptr<Session>& session, Frame frame);
   template <typename Result>
   Task<> return_result(Task<Result> task, Future<Result> future) {
     Result result = co_await task;

@@ -1,11 +1,18 @@
 // Decodes the input as every message and reply. The encoding of what decodes must be stable.
 #include "common/codec.h"
+#include "etcd/launcher_messages.h"
+#include "protocol/activity_messages.h"
 #include "protocol/admin_messages.h"
 #include "protocol/control_messages.h"
 #include "protocol/data_messages.h"
+#include "protocol/grant_messages.h"
 #include "protocol/lease_messages.h"
 #include "protocol/namespace_messages.h"
 #include "protocol/peer_messages.h"
+#include "protocol/recovery_messages.h"
+#include "protocol/relay_messages.h"
+#include "protocol/revocation_messages.h"
+#include "protocol/upgrade_messages.h"
 #include "transport/frame.h"
 #include "transport/handshake.h"
 
@@ -45,6 +52,17 @@ void run_input(const MessageBody& input) {
   check_round_trips<OpenReplication, AnnounceEpoch, Append, Commit, Acknowledge, RequestCredit,
                     ConfirmEpochsRequest, FetchTailRequest, ScanRequest, FetchRangeRequest,
                     CompareExtentsRequest, FetchAgesRequest>(input);
+  check_round_trips<etcd::GetLauncherReportRequest, etcd::RemoveManagerRequest>(input);
+  check_round_trips<GetActivityRequest, GetPathRequest, ScrubShardFilesRequest, HandoverNotice,
+                    RequestGrant, ReadManagerClockRequest>(input);
+  check_round_trips<AppendNamespaceCopyRequest, RaiseStoreRevisionRequest,
+                    FlushNamespaceCopyRequest, AcceptHistoryRequest, GetPositionsRequest,
+                    AdmitServerRequest, RemoveNamespaceCopiesRequest, AddRecoveryRecordRequest,
+                    FindKnownInodeRequest, OfferRecoveryDataRequest, ReadRecoveryDataRequest,
+                    RecoveryReport>(input);
+  check_round_trips<OpenRelayRequest, WriteRelayRequest, ReadRelayRequest>(input);
+  check_round_trips<SyncRevocationsRequest, RevokeCredentialRequest, GetReleaseRequest,
+                    UpgradeClusterRequest>(input);
 }
 
 }  // namespace

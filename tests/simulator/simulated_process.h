@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "runtime/runtime.h"
+#include "simulator/next_release_network.h"
 #include "simulator/simulated_clock.h"
 #include "simulator/simulated_disk.h"
 #include "simulator/simulated_network.h"
@@ -22,6 +23,8 @@ class SimulatedProcess {
   SimulatedClock& get_clock() { return clock_; }
   SeededRandom& get_random() { return random_; }
   SimulatedHost& get_host() { return host_; }
+  // For the next program that starts: get_release() or make_next_release().
+  void set_release(Release release) { release_ = std::move(release); }
   // Creates the disk on first use.
   SimulatedDisk& get_disk(size_t index = 0);
 
@@ -46,7 +49,9 @@ class SimulatedProcess {
   SimulatedClock clock_;
   SimulatedHost host_;
   std::deque<SimulatedDisk> disks_;
-  Runtime runtime_{clock_, host_, random_};
+  Release release_ = get_release();
+  NextReleaseNetwork network_{host_, release_};
+  Runtime runtime_{clock_, network_, random_, release_};
 };
 
 }  // namespace ldfs

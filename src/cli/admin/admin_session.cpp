@@ -46,6 +46,11 @@ Problem describe_down_manager(const ManagerAnswer& manager) {
             "get a new credential with `ldfs credential issue`; if other managers accept this one, "
             "check that manager's clock and cluster key"};
   }
+  if (manager.is_release_refused()) {
+    return {fmt::format("the manager at {} refuses this client's release: {}", manager.address,
+                        get_message(manager.status.status())),
+            "install the manager's release on this host"};
+  }
   if (manager.is_removed) {
     return {fmt::format("{} is removed, so the namespace has one copy fewer", name),
             "start it, or its replacement, with " + format_start_commands(name)};
@@ -71,7 +76,9 @@ void choose_status(ClusterReport& report) {
   });
   report.status = best->status.value_or(ClusterStatus{});
   report.error = add_context(best->status.status(), "no manager answers");
-  const auto refusal = std::ranges::find_if(report.managers, &ManagerAnswer::is_credential_refused);
+  const auto refusal = std::ranges::find_if(report.managers, [](const ManagerAnswer& answer) {
+    return answer.is_credential_refused() || answer.is_release_refused();
+  });
   if (!report.error.ok() && refusal != report.managers.end()) {
     report.error = refusal->status.status();
   } else if (!report.error.ok()) {

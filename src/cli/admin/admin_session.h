@@ -18,6 +18,7 @@ struct ManagerAnswer {
   bool is_credential_refused() const {
     return is_credential_rejection(status.status()) || get_errno(status.status()) == EACCES;
   }
+  bool is_release_refused() const { return get_errno(status.status()) == EPROTONOSUPPORT; }
 };
 
 struct ClusterReport {

@@ -11,10 +11,15 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 std::string get_manager_state(const ManagerAnswer& manager) {
-  if (manager.is_credential_refused()) return "unknown";
+  if (manager.is_credential_refused() || manager.is_release_refused()) return "unknown";
   if (manager.is_removed) return "removed";
   if (!manager.status.ok()) return manager.is_running ? "unready" : "down";
   return manager.status->is_leader ? "leader" : "up";
+}
+
+// Empty if the manager has not answered.
+std::string get_manager_version(const ManagerAnswer& manager) {
+  return manager.status.ok() ? manager.status->manager_version : "";
 }
 
 template <typename Space>
@@ -29,6 +34,7 @@ Json convert_to_json(const ClusterReport& report) {
   const ClusterStatus& status = report.status;
   Json object = add_space({{"health", get_name(status.health)},
                            {"replicas", status.replicas},
+                           {"feature_level", status.feature_level},
                            {"map_revision", status.map_revision},
                            {"metadata_bytes", status.metadata_bytes},
                            {"metadata_limit_bytes", status.metadata_limit_bytes},
@@ -41,7 +47,8 @@ Json convert_to_json(const ClusterReport& report) {
   for (const ManagerAnswer& manager : report.managers) {
     object["managers"].push_back({{"name", manager.name},
                                   {"address", manager.address},
-                                  {"state", get_manager_state(manager)}});
+                                  {"state", get_manager_state(manager)},
+                                  {"version", get_manager_version(manager)}});
   }
   for (const ServerStatus& server : status.servers) {
     object["servers"].push_back(add_space({{"name", server.name},
@@ -49,6 +56,7 @@ Json convert_to_json(const ClusterReport& report) {
                                            {"failure_domain", server.failure_domain},
                                            {"state", get_name(server.state)},
                                            {"mode", get_name(server.mode)},
+                                           {"version", server.version},
                                            {"primary_count", server.primary_count},
                                            {"member_count", server.member_count},
                                            {"holder_count", server.holder_count},
@@ -71,22 +79,25 @@ void print_summary(const ClusterStatus& status) {
              format_size(status.capacity_bytes));
   fmt::print("metadata: {} of {}\n", format_size(status.metadata_bytes),
              format_size(status.metadata_limit_bytes));
+  fmt::print("features: level {}\n", status.feature_level);
   if (status.backfill_remaining_bytes == 0) return;
   fmt::print("backfill: {} left to copy\n", format_size(status.backfill_remaining_bytes));
 }
 
 void print_nodes(const ClusterReport& report) {
-  Table managers{{"MANAGER", "ADDRESS", "STATE"}};
+  Table managers{{"MANAGER", "ADDRESS", "STATE", "VERSION"}};
   for (const ManagerAnswer& manager : report.managers) {
-    managers.push_back({manager.name, manager.address, get_manager_state(manager)});
+    managers.push_back(
+        {manager.name, manager.address, get_manager_state(manager), get_manager_version(manager)});
   }
   Table servers{{"SERVER", "ADDRESS", "DOMAIN", "STATE", "MODE", "GROUPS", "PRIMARY", "DATA",
-                 "USED", "AVAILABLE"}};
+                 "USED", "AVAILABLE", "VERSION"}};
   for (const ServerStatus& server : report.status.servers) {
     servers.push_back({server.name, server.address, server.failure_domain, get_name(server.state),
                        get_name(server.mode), std::to_string(server.member_count),
                        std::to_string(server.primary_count), format_size(server.live_bytes),
-                       format_size(server.used_bytes), format_size(server.available_bytes)});
+                       format_size(server.used_bytes), format_size(server.available_bytes),
+                       server.version});
   }
   std::ranges::sort(servers.begin() + 1, servers.end(), {}, [](const auto& row) {
     return std::pair(row.front().size(), row.front());  // "server-9" before "server-10".

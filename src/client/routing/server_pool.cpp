@@ -132,8 +132,8 @@ Connection& ServerPool::connect(ServerId server) {
 }
 
 std::shared_ptr<Connection> ServerPool::open_connection(ServerId server, Network& network) {
-  return Connection::connect({runtime_.clock, network, runtime_.random}, links_[server].address,
-                             options_.config.credential, session_nonce_, {},
+  return Connection::connect({runtime_.clock, network, runtime_.random, runtime_.release},
+                             links_[server].address, options_.config.credential, session_nonce_, {},
                              Destination::make(server), options_.config.client_name);
 }
 

@@ -22,6 +22,7 @@ Task<StatusOr<RecoveredState>> recover_manager_state(Runtime runtime, RecoveryOp
   RecoveryCollector collector(runtime, options);
   StatusOr<CollectedState> collected = co_await collector.collect_state();
   LDFS_CO_RETURN_IF_ERROR(collected.status());
+  LDFS_CO_RETURN_IF_ERROR(check_feature_level(runtime.release, collected->feature_level));
   std::optional<CopiedValues> values;
   if (collected->image) values = std::move(collected->image->values);
   StatusOr<RebuiltNamespace> names = rebuild_namespace(

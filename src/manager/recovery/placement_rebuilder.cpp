@@ -150,7 +150,8 @@ StatusOr<PlacementState> rebuild_placement(const CollectedState& collected,
                                            InodeId boundary_inode) {
   auto servers = rebuild_servers(collected);
   LDFS_RETURN_IF_ERROR(servers.status());
-  MapDelta map{.revision = collected.map_revision + kRevisionMargin};
+  MapDelta map{.revision = collected.map_revision + kRevisionMargin,
+               .feature_level = collected.feature_level};
   std::set<ServerId> present_servers;
   std::map<GroupId, std::vector<GroupCopy>> copies;
   for (const auto& [entry, mode] : *servers) {

@@ -136,6 +136,7 @@ Task<Status> RecoveryCollector::read_report(Source& source) {
     if (run.end == ManagerRun().end) continue;
     state_.map_revision = std::max(state_.map_revision, run.end.map_revision);
   }
+  state_.feature_level = std::max(state_.feature_level, report->feature_level);
   disk.positions.push_back(report->position);
   histories_.try_emplace(report->history.ballot, report->history);
   // The shard has reconnected or restarted, and the new report replaces its list of copies.

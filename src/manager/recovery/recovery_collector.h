@@ -38,6 +38,7 @@ struct CollectedState {
   std::map<std::string, CollectedDisk> disks;  // By server name.
   std::optional<NamespaceImage> image;         // The newest.
   ManagerHistory history;  // It contains all positions, and has the highest ballot.
+  FeatureLevel feature_level = kBaseFeatureLevel;  // The highest of any shard.
 };
 
 // Listens in the place of a manager, where the servers' shards offer their data.

@@ -38,6 +38,7 @@ RecoveryService::RecoveryService(Runtime runtime, Disk& disk, Store& store,
       journal_(runtime.clock, disk),
       deletion_reserve_(runtime.clock, disk, journal_),
       history_(runtime.clock, disk),
+      feature_level_file_(runtime.clock, disk),
       copies_(runtime.clock, disk),
       files_(runtime, journal_, credential, options.name) {
   for (const std::string& address : options.manager_addresses) {
@@ -46,6 +47,8 @@ RecoveryService::RecoveryService(Runtime runtime, Disk& disk, Store& store,
 }
 
 Task<Status> RecoveryService::start() {
+  LDFS_CO_RETURN_IF_ERROR(co_await feature_level_file_.load_file());
+  LDFS_CO_RETURN_IF_ERROR(check_feature_level(runtime_.release, feature_level_file_.get_level()));
   LDFS_CO_RETURN_IF_ERROR(co_await journal_.load_file());
   LDFS_CO_RETURN_IF_ERROR(co_await deletion_reserve_.load_file());
   LDFS_CO_RETURN_IF_ERROR(co_await history_.load_file());
@@ -274,6 +277,7 @@ RecoveryReport RecoveryService::make_report(std::vector<NamespaceCopyId> copies)
       report.groups.back().pending_versions.push_back(record->extent.version);
     }
   }
+  report.feature_level = feature_level_file_.get_level();
   return report;
 }
 

@@ -5,6 +5,7 @@
 #include "common/record.h"
 #include "protocol/cluster_map.h"
 #include "server/recovery/deletion_reserve.h"
+#include "server/recovery/feature_level_file.h"
 #include "server/recovery/file_recorder.h"
 #include "server/recovery/history_file.h"
 #include "server/recovery/namespace_copy_store.h"
@@ -45,6 +46,7 @@ class RecoveryService {
   // Returns whether `entry`, which a peer may have sent, belongs to the accepted history.
   bool is_in_history(const GroupEntry& entry) const;
   Task<StatusOr<EmptyReply>> handle(AcceptHistoryRequest request);
+  FeatureLevelFile& get_feature_level_file() { return feature_level_file_; }
   FileRecorder& get_files() { return files_; }
 
  private:
@@ -69,6 +71,7 @@ class RecoveryService {
   RecoveryJournal journal_;
   DeletionReserve deletion_reserve_;
   HistoryFile history_;
+  FeatureLevelFile feature_level_file_;
   NamespaceCopyStore copies_;
   FileRecorder files_;
   std::deque<Channel> manager_channels_;

@@ -1,5 +1,6 @@
 #include "simulation/harness/message_proxy.h"
 
+#include "simulator/next_release_network.h"
 #include "transport/frame.h"
 
 namespace ldfs {
@@ -11,8 +12,13 @@ FrameHeader read_header(std::span<const char> frame) {
   return header;
 }
 
-void replace_body(std::span<char> frame, std::string_view body) {
+void replace_body(std::span<char> frame, std::string body) {
   FrameHeader header = read_header(frame);
+  // Decoding and encoding the message has dropped these.
+  const std::string_view old_body(frame.data() + sizeof(header), header.body_size);
+  while (body.size() < old_body.size() && old_body.substr(body.size()).starts_with(kUnknownField)) {
+    body += kUnknownField;
+  }
   LDFS_CHECK(header.body_size == body.size(), "old_size={} new_size={}", header.body_size,
              body.size());
   // In a frame with unchecked ranges, only changes within these go unnoticed.
@@ -95,7 +101,7 @@ void MessageProxy::handle_frame(const NetworkFlow& flow, std::span<char> frame) 
   for (const auto& [filter, observer] : observers_) {
     if (!filter.matches(message)) continue;
     observer(message);
-    if (message.body.view() != body) replace_body(frame, message.body.view());
+    if (message.body.view() != body) replace_body(frame, std::string(message.body.view()));
   }
 }
 

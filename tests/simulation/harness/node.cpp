@@ -8,6 +8,10 @@ void Node::start() {
   if (std::exchange(is_running_, true)) return;
   log_info("starting {}", get_name());
   process_.restore_power();
+  if (is_next_start_upgraded_) {
+    process_.set_release(*is_next_start_upgraded_ ? make_next_release() : get_release());
+    is_next_start_upgraded_ = !*is_next_start_upgraded_;
+  }
   start_program();
 }
 

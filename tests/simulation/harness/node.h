@@ -29,6 +29,8 @@ class Node {
   uint32_t get_power_loss_count() const { return power_loss_count_; }
   void pause();
   void resume();
+  // From now on, each start changes between this release and the next one.
+  void alternate_releases(bool starts_with_next) { is_next_start_upgraded_ = starts_with_next; }
 
  protected:
   virtual void start_program() = 0;
@@ -42,6 +44,7 @@ class Node {
   bool is_running_ = false;
   Duration pause_start_{};
   uint32_t power_loss_count_ = 0;
+  std::optional<bool> is_next_start_upgraded_;
 };
 
 }  // namespace ldfs

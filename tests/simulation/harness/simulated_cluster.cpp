@@ -50,6 +50,7 @@ std::string get_node_address(const std::string& name) { return name + ":7000"; }
 
 template <typename NodeType>
 NodeType& SimulatedCluster::start_node(NodeType& node) {
+  if (options_.mixes_releases) node.alternate_releases(nodes_.size() % 2 == 1);
   nodes_.push_back(&node);
   node.start();
   return node;
@@ -155,7 +156,8 @@ StatusOr<ScrubReply> SimulatedCluster::scrub_servers() {
 ClusterMap SimulatedCluster::load_map() {
   Clock& clock = admin_process_.get_clock();
   SimulatedKeyValueStore key_value_store(simulator_.get_database(), clock);
-  PlacementStore store(clock, key_value_store, cluster_key_.cluster_id, [] {});
+  const Release release = make_next_release();
+  PlacementStore store(clock, key_value_store, cluster_key_.cluster_id, [] {}, release);
   const Status status = simulator_.run_task(store.refresh());
   LDFS_CHECK(status.ok(), "{}", get_message(status));
   return store.get_state().map;

@@ -27,6 +27,7 @@ struct ClusterOptions {
   uint32_t client_loop_count = 1;  // A mount has several.
   DiskDecorator decorate_disk;
   ServerTopology topology;
+  bool mixes_releases = false;  // See Node::alternate_releases().
 };
 
 // The methods that return a Status run the simulation, so they must not be called from an event.

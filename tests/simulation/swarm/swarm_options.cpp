@@ -144,6 +144,7 @@ SwarmOptions draw_swarm_options(uint64_t seed) {
   if (check::CheckOptions{}.has_atomic_truncates) add_size_changes(random, options);
   if (check::CheckOptions{}.has_conflict_window)
     options.workload.overwrite_probability = random.draw_choice({0.0, 0.0, 0.8});
+  options.cluster.mixes_releases = random.draw_bool(0.2);
   return options;
 }
 
@@ -154,12 +155,12 @@ std::string describe_options(const SwarmOptions& options) {
   return fmt::format(
       "mode={} replicas={} servers={} managers={} clients={} stripe_size={} "
       "capacity_bytes={} "
-      "segment_bytes={} memory_budget_bytes={} loops={} disks={} shards={}",
+      "segment_bytes={} memory_budget_bytes={} loops={} disks={} shards={} mixes_releases={}",
       kModeNames.at(static_cast<size_t>(options.mode)), cluster.manager.replicas,
       cluster.server_count, cluster.manager_count, options.workload.client_count,
       options.workload.stripe_size, store.capacity_bytes, store.segment_bytes,
       store.memory_budget_bytes, cluster.topology.loop_count, cluster.topology.disk_count,
-      cluster.topology.shard_count);
+      cluster.topology.shard_count, cluster.mixes_releases);
 }
 
 }  // namespace ldfs

@@ -31,7 +31,6 @@ def test_disk_fails_under_load_without_a_failed_write(start_cluster):
     cluster.wait_until_balanced(group_count=64)
     failing_directory = cluster.get_data_directory("server-0") / "second"
     assert {path.name for path in failing_directory.iterdir()} == {
-        "identity",
         "shard-0-of-2",
         "shard-1-of-2",
     }
