@@ -4,10 +4,10 @@
 
 #include <cstring>
 
-#include "fuse/agent/preload_operations.h"
 #include "fuse/operations/attribute_operations.h"
 #include "fuse/operations/directory_operations.h"
 #include "fuse/operations/file_operations.h"
+#include "fuse/operations/ioctl_operations.h"
 #include "fuse/operations/lock_operations.h"
 #include "fuse/operations/page_operations.h"
 #include "fuse/operations/write_operations.h"

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fuse/agent/preload_regions.h"
+#include "agent/preload_regions.h"
 #include "fuse/compatibility/mpi_rank_guard.h"
 #include "fuse/compatibility/node_aliases.h"
 #include "fuse/compatibility/recent_lookups.h"

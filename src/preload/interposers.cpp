@@ -13,9 +13,8 @@
 
 #include "common/file_descriptor.h"
 #include "common/thread_cancellation.h"
-#include "preload/guards/fortran_guard.h"
 #include "preload/guards/hdf5_guard.h"
-#include "preload/guards/netcdf_guard.h"
+#include "preload/guards/hidden_errors.h"
 #include "preload/jump_guard.h"
 #include "preload/kernel_io.h"
 #include "preload/mapping_protocol.h"
@@ -71,11 +70,7 @@ ssize_t run_io_call(const char* name, const void* caller, const IoCall& call, au
     count = call.operation == Operation::kRead ? check_short_read(call, *count)
                                                : kernel_write.finish_call(*count);
   }
-  if (*count < 0) {
-    exit_if_fortran_call(name, call.descriptor, caller);
-    exit_if_netcdf_call(name, call.descriptor, caller);
-    exit_if_hdf5_call(name, call.descriptor, caller);
-  }
+  if (*count < 0) exit_if_error_is_hidden(name, call.descriptor, caller);
   return *count;
 }
 
@@ -99,9 +94,7 @@ int run_fstat(const char* name, void* next_address, const void* caller, int desc
   for (;;) {
     const int result = next ? next(version..., descriptor, status)
                             : static_cast<int>(syscall(SYS_fstat, descriptor, status));
-    if (result >= 0) return result;
-    exit_if_fortran_call(name, descriptor, caller);
-    if (!check_hdf5_query(name, descriptor, caller)) return result;
+    if (result >= 0 || !check_hdf5_query(name, descriptor, caller)) return result;
   }
 }
 
@@ -111,10 +104,7 @@ int run_truncate(const char* name, const void* caller, int descriptor, off_t siz
   do {
     result = get_next_function<kInterposer>(name)(descriptor, size);
   } while (result < 0 && should_repeat_write(descriptor));
-  if (result < 0) {
-    exit_if_fortran_call(name, descriptor, caller);
-    exit_if_hdf5_call(name, descriptor, caller);
-  }
+  if (result < 0) exit_if_error_is_hidden(name, descriptor, caller);
   return result;
 }
 

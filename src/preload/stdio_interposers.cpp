@@ -11,7 +11,6 @@
 #include "preload/guards/fortran_guard.h"
 #include "preload/guards/hdf5_guard.h"
 #include "preload/guards/loaded_objects.h"
-#include "preload/guards/netcdf_guard.h"
 #include "preload/messages.h"
 #include "preload/mount_lookup.h"
 #include "preload/next_function.h"
@@ -50,7 +49,8 @@ FILE* open_stream(const char* name, const void* caller, const char* path, const 
   }
   if (stream != nullptr || mode[0] != 'w') return stream;
   const int error_number = errno;
-  if (!is_path_error(error_number) && is_netcdf_code(skip_interposers(name, caller)) &&
+  if (!is_path_error(error_number) &&
+      contains_library(skip_interposers(name, caller), GuardedLibrary::kNetcdf) &&
       is_mount_failure(path, error_number)) {
     exit_with_error("cannot create %s: %s. Ending the program, because netCDF would hide that.",
                     path, std::strerror(error_number));
@@ -80,7 +80,7 @@ int close_stream(FILE* stream, const void* caller) {
   if (ferror(stream) != 0 && is_mount_descriptor(fileno(stream))) {
     caller = skip_interposers("fclose", caller);
     const char* library = nullptr;
-    if (is_netcdf_code(caller)) {
+    if (contains_library(caller, GuardedLibrary::kNetcdf)) {
       library = "netCDF";
     } else if (!has_numpy_reported && contains_library(caller, GuardedLibrary::kNumpy)) {
       library = "numpy";

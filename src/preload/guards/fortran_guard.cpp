@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "preload/guards/hidden_errors.h"
 #include "preload/guards/loaded_objects.h"
 #include "preload/messages.h"
 #include "preload/mount_lookup.h"
@@ -26,6 +27,8 @@ bool has_closed_standard_descriptor() {
                              [](int descriptor) { return fcntl(descriptor, F_GETFD) < 0; });
 }
 
+}  // namespace
+
 bool is_fortran_call(int descriptor, const void* caller) {
   // With a static libgfortran, this excludes most files of the program's C code.
   const bool can_be_gfortran_unit =
@@ -36,24 +39,9 @@ bool is_fortran_call(int descriptor, const void* caller) {
          contains_library(caller, GuardedLibrary::kFlang);
 }
 
-}  // namespace
-
 void record_opened_descriptor(int descriptor, int flags) {
   if (descriptor <= STDERR_FILENO && (flags & O_CLOEXEC) != 0)
     has_opened_standard_descriptor = true;
-}
-
-void exit_if_fortran_call(const char* function, int descriptor, const void* caller) {
-  const int error_number = errno;
-  // The runtimes repeat the call after EINTR.
-  if (error_number != EINTR && error_number != EAGAIN && is_mount_descriptor(descriptor) &&
-      is_fortran_call(descriptor, skip_interposers(function, caller))) {
-    exit_with_error(
-        "Fortran %s of %s failed: %s. Ending the program, because its runtime could hide the "
-        "error, and then return or write the bytes of other records.",
-        function, read_descriptor_path(descriptor).data(), std::strerror(error_number));
-  }
-  errno = error_number;
 }
 
 bool check_fortran_seek(const char* function, int descriptor, const void* caller) {
@@ -61,7 +49,7 @@ bool check_fortran_seek(const char* function, int descriptor, const void* caller
   const bool is_guarded = is_fortran_call(descriptor, skip_interposers(function, caller)) &&
                           is_mount_descriptor(descriptor);
   errno = error_number;
-  if (is_guarded) exit_if_fortran_call(function, descriptor, caller);
+  if (is_guarded) exit_if_error_is_hidden(function, descriptor, caller);
   return is_guarded && error_number == EINTR;
 }
 

@@ -4,9 +4,9 @@
 #include <array>
 #include <cerrno>
 #include <chrono>
-#include <cstring>
 #include <thread>
 
+#include "preload/guards/hidden_errors.h"
 #include "preload/guards/loaded_objects.h"
 #include "preload/messages.h"
 #include "preload/mount_lookup.h"
@@ -38,25 +38,13 @@ bool is_serial_hdf5_driver(const void* caller) {
                               [&](const char* name) { return is_driver_function(caller, name); }));
 }
 
-void exit_if_hdf5_call(const char* function, int descriptor, const void* caller) {
-  const int error_number = errno;
-  // The drivers repeat the call after EINTR. EBADF means a write to a read-only file.
-  if (error_number != EINTR && error_number != EBADF && error_number != EAGAIN &&
-      is_mount_descriptor(descriptor) &&
-      is_serial_hdf5_driver(skip_interposers(function, caller))) {
-    exit_with_error("%s of %s failed: %s. Ending the program, because HDF5 could hide the error.",
-                    function, read_descriptor_path(descriptor).data(), std::strerror(error_number));
-  }
-  errno = error_number;
-}
-
 bool is_hdf5_lookup(const void* caller, int error_number) {
   return is_descriptor_limit(error_number) ? is_reading_dataset(caller)
                                            : is_serial_hdf5_driver(caller);
 }
 
 bool check_hdf5_query(const char* function, int descriptor, const void* caller) {
-  exit_if_hdf5_call(function, descriptor, caller);
+  exit_if_error_is_hidden(function, descriptor, caller);
   if (errno != EINTR) return false;
   const bool repeats =
       is_mount_descriptor(descriptor) && is_serial_hdf5_driver(skip_interposers(function, caller));

@@ -6,17 +6,11 @@ namespace ldfs::preload {
 // That is any call of a shared HDF5. In the program, only the drivers' callbacks are recognized.
 bool is_serial_hdf5_driver(const void* caller);
 
-// As exit_if_fortran_call(), for those drivers. After a failed read, HDF5 takes its old buffer for
-// the bytes at the new offset. After a failed write of a filtered chunk, the next flush succeeds
-// without storing it. netCDF ignores some of HDF5's errors, and h5py takes some for absent objects.
-// If a source of a virtual dataset cannot be opened, HDF5 returns fill values.
-void exit_if_hdf5_call(const char* function, int descriptor, const void* caller);
-
 // Whether HDF5 at `caller` could hide `error_number`, which is no path error, of a call on a path.
 bool is_hdf5_lookup(const void* caller, int error_number);
 
-// As exit_if_hdf5_call(), for fstat() and fseek(), which HDF5 does not repeat after EINTR. Returns
-// whether to repeat the call.
+// As exit_if_error_is_hidden(), for fstat() and fseek(), which HDF5 does not repeat after EINTR.
+// Returns whether to repeat the call.
 bool check_hdf5_query(const char* function, int descriptor, const void* caller);
 
 // As check_hdf5_query(), for flock(). It also waits for a locked source of a virtual dataset, and

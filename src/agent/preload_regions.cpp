@@ -1,4 +1,4 @@
-#include "fuse/agent/preload_regions.h"
+#include "agent/preload_regions.h"
 
 #include <fcntl.h>
 #include <sys/epoll.h>
@@ -12,7 +12,6 @@
 #include <utility>
 
 #include "common/log.h"
-#include "fuse/compatibility/caller.h"
 
 namespace ldfs {
 namespace {
@@ -104,12 +103,6 @@ StatusOr<preload::Endpoint> PreloadRegions::open_endpoint() {
   return endpoint_;
 }
 
-std::shared_ptr<PreloadRegion> PreloadRegions::find_region(
-    const preload::RegionToken& token) const {
-  const auto found = regions_.find(token);
-  return found == regions_.end() ? nullptr : found->second;
-}
-
 void PreloadRegions::accept_connection() {
   const FileDescriptor connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
   if (!connection.is_open() && errno == EAGAIN) return;
@@ -122,7 +115,8 @@ void PreloadRegions::accept_connection() {
   listener_ = {};
 }
 
-Status PreloadRegions::attach_offered_region(pid_t thread_id, const preload::RegionOffer& offer) {
+Status PreloadRegions::attach_offered_region(pid_t process_id, pid_t thread_id,
+                                             const preload::RegionOffer& offer) {
   const StatusOr<FileDescriptor> memory = open_offered_memory(thread_id, offer.descriptor);
   LDFS_RETURN_IF_ERROR(memory.status());
   const auto region = map_region(loop_.get_runtime().clock, *memory);
@@ -132,7 +126,7 @@ Status PreloadRegions::attach_offered_region(pid_t thread_id, const preload::Reg
       regions_.contains(offer.token)) {
     return make_error(EINVAL, "the region does not start with an unused token");
   }
-  return add_region(static_cast<pid_t>(read_process_id(thread_id)), offer.token, *region);
+  return add_region(process_id, offer.token, *region);
 }
 
 Status PreloadRegions::attach_connected_process(int connection) {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "fuse/agent/preload_lists.h"
-#include "fuse/fuse_request.h"
+#include "agent/preload_lists.h"
 
 namespace ldfs {
 
@@ -13,15 +12,15 @@ class PreloadWindow {
   PreloadWindow(Clock& clock, char* slot) : slot_(slot), finished_condition_(clock) {}
 
   // Starts the transfers of `step` and waits as it asks. Cancelling this cancels all transfers.
-  Task<StatusOr<preload::WindowProgress>> advance(const FuseRequest& request, KernelCache& cache,
-                                                  std::shared_ptr<OpenFile> file,
-                                                  const preload::WindowStep& step);
+  Task<StatusOr<preload::WindowProgress>> advance(std::shared_ptr<AgentFile> file,
+                                                  const preload::WindowStep& step,
+                                                  LivenessCheck is_caller_alive);
   // Returns the start of the slot's running call. The first part of a call records it.
-  std::shared_ptr<CallStart> get_call_start(const OpenFile& file);
+  std::shared_ptr<CallStart> get_call_start(const AgentFile& file);
 
  private:
-  Status start_transfers(const std::shared_ptr<OpenFile>& file, const preload::WindowStep& step);
-  Task<> run_transfer(std::shared_ptr<OpenFile> file, preload::Operation operation, size_t index,
+  Status start_transfers(const std::shared_ptr<AgentFile>& file, const preload::WindowStep& step);
+  Task<> run_transfer(std::shared_ptr<AgentFile> file, preload::Operation operation, size_t index,
                       PreloadList list);
   bool is_caller_alive() const;
   bool should_reply() const;
@@ -40,7 +39,7 @@ class PreloadWindow {
   State state_;
   uint64_t call_number_ = 0;
   std::shared_ptr<CallStart> call_start_;
-  const FuseRequest* waiting_request_ = nullptr;
+  LivenessCheck is_waiting_caller_alive_;  // Null between two steps.
   size_t min_finished_count_ = 0;
   Condition finished_condition_;
   TaskGroup transfers_;

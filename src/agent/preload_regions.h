@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "agent/preload_window.h"
 #include "common/file_descriptor.h"
-#include "fuse/agent/preload_window.h"
 #include "preload/protocol.h"
 #include "runtime/event_loop.h"
 
@@ -37,12 +37,23 @@ class PreloadRegions {
   explicit PreloadRegions(EventLoop& loop)
       : loop_(loop), exit_check_timer_(loop.get_runtime().clock) {}
 
-  // Maps the memory that `thread_id` offers; see preload::kAttach.
-  Status attach_offered_region(pid_t thread_id, const preload::RegionOffer& offer);
+  // Maps the memory that `thread_id` of `process_id` offers; see preload::kAttach.
+  Status attach_offered_region(pid_t process_id, pid_t thread_id,
+                               const preload::RegionOffer& offer);
   // Starts listening on first use.
   StatusOr<preload::Endpoint> open_endpoint();
-  // Returns null for an unknown token. The region stays mapped while the pointer exists.
-  std::shared_ptr<PreloadRegion> find_region(const preload::RegionToken& token) const;
+  // Checks a preload::Transfer or WindowStep that has arrived on `file`, and returns its region,
+  // which stays mapped while the pointer exists.
+  StatusOr<std::shared_ptr<PreloadRegion>> find_region(const auto& message,
+                                                       const AgentFile& file) const {
+    const auto found = regions_.find(message.token);
+    if (found == regions_.end()) return make_error(ENXIO, "unknown region token");
+    if (message.slot_index >= preload::kSlotCount || message.operation > preload::Operation::kWrite)
+      return make_error(EINVAL, "invalid slot_index or operation");
+    if (message.inode != file.get_layout().inode)
+      return make_error(EXDEV, "the descriptor no longer refers to inode {}", message.inode);
+    return found->second;
+  }
   // Drops all regions, which cancels the transfers of their windows.
   void detach_processes();
 

@@ -1,4 +1,4 @@
-#include "fuse/agent/preload_lists.h"
+#include "agent/preload_lists.h"
 
 #include <cstring>
 
@@ -23,7 +23,7 @@ StatusOr<PreloadList> parse_preload_list(std::span<char> memory, size_t range_co
   return list;
 }
 
-Task<StatusOr<PreloadListResult>> run_preload_list(OpenFile& file, preload::Operation operation,
+Task<StatusOr<PreloadListResult>> run_preload_list(AgentFile& file, preload::Operation operation,
                                                    const PreloadList& list, IoOptions options) {
   PreloadListResult result;
   if (operation == preload::Operation::kWrite) {

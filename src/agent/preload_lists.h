@@ -2,7 +2,8 @@
 // bytes.
 #pragma once
 
-#include "fuse/open_file.h"
+#include "agent/agent_file.h"
+#include "preload/protocol.h"
 
 namespace ldfs {
 
@@ -20,7 +21,7 @@ struct PreloadListResult {
 StatusOr<PreloadList> parse_preload_list(std::span<char> memory, size_t range_count);
 
 // A read shortens the ranges in the table that pass the end of the file.
-Task<StatusOr<PreloadListResult>> run_preload_list(OpenFile& file, preload::Operation operation,
+Task<StatusOr<PreloadListResult>> run_preload_list(AgentFile& file, preload::Operation operation,
                                                    const PreloadList& list, IoOptions options);
 
 }  // namespace ldfs
