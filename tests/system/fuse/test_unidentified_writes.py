@@ -307,11 +307,25 @@ def test_preload_library_repeats_a_refused_write(cluster, start_mount):
     with contextlib.ExitStack() as stack:
         file = SharedFile(cluster, start_mount, stack, "pwritev2", WITHOUT_TRACING)
         file.enter_state("appender")
-        os.lseek(file.local, len(HEADER), os.SEEK_SET)
         os.pwrite(file.remote, b"remote", len(HEADER))
-        source = f"import ctypes; assert ctypes.CDLL(None).write({file.local}, b'x', 1) == 1"
-        # In another network namespace, the library gets no shared memory and uses the kernel.
+        arguments = f"{file.local}, b'x', 1, ctypes.c_long({len(HEADER)})"
+        source = f"import ctypes; assert ctypes.CDLL(None).pwrite({arguments}) == 1"
+        # This mount cannot share memory with another network namespace, so the call uses FUSE.
         command = ["unshare", "--net", *LDFS_RUN, sys.executable, "-c", source]
         subprocess.run(command, pass_fds=[file.local], check=True)
         assert "refused a write" in file.mount.read_log()
+        assert file.read_contents() == HEADER + b"xemote"
+
+
+def test_announced_write_at_the_cached_size_is_not_refused(cluster, start_mount):
+    if os.geteuid() != 0:
+        pytest.skip("only root can start a mount with fewer capabilities")
+    with contextlib.ExitStack() as stack:
+        file = SharedFile(cluster, start_mount, stack, "pwritev2", WITHOUT_TRACING)
+        file.enter_state("appender")
+        os.lseek(file.local, len(HEADER), os.SEEK_SET)
+        os.pwrite(file.remote, b"remote", len(HEADER))
+        source = f"import ctypes; assert ctypes.CDLL(None).write({file.local}, b'x', 1) == 1"
+        subprocess.run([*LDFS_RUN, sys.executable, "-c", source], pass_fds=[file.local], check=True)
+        assert "refused a write" not in file.mount.read_log()
         assert file.read_contents() == HEADER + b"xemote"

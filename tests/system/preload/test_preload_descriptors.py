@@ -340,6 +340,8 @@ def test_child_process_does_not_wait_for_a_write_of_its_parent(cluster, mounts):
 def test_only_its_own_close_ends_a_lock_that_is_taken_during_an_append(cluster, mounts, call):
     source = """
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        for operation in (fcntl.LOCK_EX, fcntl.LOCK_UN):  # A mount's first lock needs the servers.
+            fcntl.lockf(descriptor, operation)
         second = os.open(sys.argv[1], os.O_WRONLY) if sys.argv[2] == "reopen" else None
         os.set_inheritable(descriptor, True)
         thread = threading.Thread(target=os.write, args=(descriptor, b"x"))
@@ -401,6 +403,8 @@ def test_lock_follows_the_closes_during_an_append(
 
         descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         os.set_inheritable(descriptor, True)
+        for operation in (fcntl.LOCK_EX, fcntl.LOCK_UN):  # A mount's first lock needs the servers.
+            fcntl.lockf(descriptor, operation)
         unlock_request = struct.pack("hhqqi4x", fcntl.F_UNLCK, 0, 0, 0, 0)
         steps = {
             "lock": lambda: fcntl.lockf(descriptor, fcntl.LOCK_EX),
