@@ -4,12 +4,14 @@
 
 #include <climits>
 
+#include "preload/protocol.h"
 #include "protocol/cryptography.h"
 
 namespace ldfs {
 namespace {
 
 constexpr std::string_view kPrefix = ".ldfs-grant-";
+constexpr size_t kMaxGrantSize = (sizeof(preload::OpenGrant::name) - 1 - kPrefix.size()) / 2;
 // A rank that is later, or whose node's clock differs by more, opens the file by its path.
 constexpr Duration kGrantLifetime = 5s;
 
@@ -23,7 +25,9 @@ std::string OpenGrants::issue_grant(OpenReply opened, const User& user) const {
   Grant grant{std::move(opened), user.uid, compute_user_digest(user),
               clock_.get_wall_time().time_since_epoch() + kGrantLifetime};
   grant.signature = compute_signature(grant);
-  return std::string(kPrefix) + absl::BytesToHexString(encode(grant));
+  // The fields that a later manager adds to the capability may not fit. The truncated grant is then
+  // invalid, and the other ranks open the file by its path.
+  return std::string(kPrefix) + absl::BytesToHexString(encode(grant).substr(0, kMaxGrantSize));
 }
 
 StatusOr<Attributes> OpenGrants::present_grant(std::string_view name, pid_t thread_id,

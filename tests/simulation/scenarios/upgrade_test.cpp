@@ -4,6 +4,7 @@
 #include "protocol/upgrade_messages.h"
 #include "simulation/harness/manager_loss.h"
 #include "simulation/scenarios/load_scenario.h"
+#include "transport/acceptor.h"
 
 namespace ldfs {
 namespace {
@@ -175,6 +176,31 @@ TEST_F(UpgradeTest, UnknownRequestGetsEnosysAndKeepsConnection) {
     EXPECT_EQ(get_errno(reply.status()), ENOSYS);
     require_ok(get_simulator().run_task(connection->call(GetRoutesRequest{}, kTimeout)).status());
   }
+}
+
+TEST_F(UpgradeTest, UnknownRequestOnReplicationLinkGetsEnosys) {
+  start_cluster();
+  const ClientFile file = open_file();
+  write_range(file);
+  ServerNode& backup = find_member(1);
+  for (ManagerNode& manager : cluster_->get_managers()) manager.pause();
+  backup.kill();
+  std::vector<std::shared_ptr<Connection>> connections;
+  std::shared_ptr<Connection> link;
+  const auto add_connection = [&](const std::shared_ptr<Connection>& connection) {
+    connection->set_handlers({[&, index = connections.size()](const Frame& frame) {
+      if (!link && frame.type == MessageType::kOpenReplication) link = connections[index];
+    }});
+    connections.push_back(connection);
+  };
+  const auto acceptor = Acceptor::listen(
+      backup.get_process().get_runtime(),
+      {get_node_address(backup.get_name()), backup.get_options().cluster_key}, add_connection);
+  require_ok(acceptor.status());
+  wait_until("a replication link", [&] { return link != nullptr; });
+  const auto reply = get_simulator().run_task(link->call(UnknownRequest{}, kTimeout));
+  EXPECT_EQ(get_errno(reply.status()), ENOSYS);
+  EXPECT_FALSE(link->is_closed());
 }
 
 }  // namespace

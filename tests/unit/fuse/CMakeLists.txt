@@ -1,1 +1,1 @@
-ldfs_add_test(fuse_test ldfs_fuse)
+ldfs_add_test(fuse_test ldfs_fuse ldfs_simulator)
