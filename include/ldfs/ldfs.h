@@ -4,7 +4,7 @@
  * truncate, bytes outside its range are unchanged. Inside the range:
  *   EINVAL, EBADF, EFBIG, EACCES   Nothing was written.
  *   ETIMEDOUT                      The outcome is unknown; the range may be partly written.
- *   ESTALE                         A retry met a newer write; the range may be partly written.
+ *   ESTALE                         A newer write overtook it; the range may be partly written.
  *   ENOSPC, EIO, ENOLCK            The range may be partly written.
  *   ENOENT                         The file was unlinked, and the client's lease has expired.
  *

@@ -20,7 +20,7 @@ ldfs_add_model_test(backup_read NO_CONFIRMATION 1)
 ldfs_add_model_test(handover ALL_RULES 0)
 ldfs_add_model_test(handover REPLACEMENT 0)
 foreach(variant REFUSAL_IS_LATE NO_FAILOVER_CHECK NO_END_INDEX NO_CANCELLATION NO_OVERLAP_CHECK
-                NO_RESERVATION NO_EXPIRY_CHECK NO_DELAY_CHECK NEWEST_FENCE NO_REQUIRED_FENCE)
+                NO_RESERVATION NO_EXPIRY_CHECK WINDOW_UNTIL_DELAY NEWEST_FENCE NO_REQUIRED_FENCE)
   ldfs_add_model_test(handover ${variant} 1)
 endforeach()
 

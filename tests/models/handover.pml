@@ -2,17 +2,18 @@
  *
  * Each epoch has its own primary and one backup. The model has the fences, the applied table,
  * tickets, uncommitted tails, refusals, lost attempts and lost replies, and one replacement of a
- * connection with its resend reservation. The first call is older, and may become delayed.
- * Ages are exact here; tests/unit/replication checks the bounds that stand in for them.
+ * connection with its resend reservation. The first call is older, and the second starts inside or
+ * outside its window. The older call may be delayed at each conflict, and then raises its fence.
+ * Ages are exact here; tests/unit/ordering checks the bounds that stand in for them.
  *
  * Each of these variants changes one rule, and must violate an assertion:
  * -DREFUSAL_IS_LATE   every redirection makes a piece late, as in release 0.2.0
  * -DNO_FAILOVER_CHECK no redirection makes a piece late
  * -DNO_END_INDEX      a former primary without the end index reports its tail as discarded
  * -DNO_CANCELLATION   an append leaves earlier tickets valid
- * -DNO_DELAY_CHECK    a delayed piece always uses its ticket, as in release 0.3.0
+ * -DWINDOW_UNTIL_DELAY a piece replaces any call until it is delayed, as in release 0.4.0
  * -DNEWEST_FENCE      a delayed piece raises its fence above that of its conflict
- * -DNO_REQUIRED_FENCE a late or delayed piece uses its ticket although a younger call has one
+ * -DNO_REQUIRED_FENCE a piece uses its ticket although a call that it must not replace has one
  * -DNO_OVERLAP_CHECK  a resend is reserved although the younger call has passed it
  * -DNO_RESERVATION    a reservation does not delay the younger call
  * -DNO_EXPIRY_CHECK   a resend is not late after its reservation has expired */
@@ -41,10 +42,10 @@
 #else
 #define CANCELS_TICKETS true
 #endif
-#ifdef NO_DELAY_CHECK
-#define CHECKS_DELAY false
+#ifdef WINDOW_UNTIL_DELAY
+#define IS_OUTSIDE_WINDOW (is_outside_window && is_delayed)
 #else
-#define CHECKS_DELAY true
+#define IS_OUTSIDE_WINDOW is_outside_window
 #endif
 #ifdef NO_REQUIRED_FENCE
 #define REQUIRES_FENCE false
@@ -101,6 +102,7 @@ bool reply_has_ticket;  /* Whether the older call's conflict had a ticket of the
 /* The older call's last conflict: its fence, and whether the piece was delayed by then. */
 byte reply_fence;
 bool is_delayed;
+bool is_outside_window;  /* The younger call has started after the window of the older one. */
 
 /* An attempt of the older call that its client has abandoned, and that may still arrive. */
 bool has_stray;
@@ -126,7 +128,7 @@ inline append_record(id, number, is_waiting) {
   assert(id == YOUNGER || !is_applied(YOUNGER) ||
          !(is_waiting -> appended_after_failure : started_after_failure));
   assert(id == YOUNGER || !is_applied(YOUNGER) || !(is_waiting && has_replaced && has_passed_resend));
-  assert(id == YOUNGER || !is_applied(YOUNGER) || !is_delayed);
+  assert(id == YOUNGER || !is_applied(YOUNGER) || !is_outside_window);
   if
   :: id == YOUNGER ->
      appended_after_failure = has_failure[OLDER];
@@ -235,6 +237,9 @@ end:
        :: is_primary_sealed
        :: is_backup_sealed -> last_index = backup_index
        fi;
+       /* The next epoch's versions are above those of the discarded records. */
+       fence[OLDER] = (fence[OLDER] > last_index -> last_index : fence[OLDER]);
+       reply_fence = (reply_fence > last_index -> last_index : reply_fence);
        backup_index = last_index;
        commit_index = last_index;
        epoch++;
@@ -262,11 +267,15 @@ end:
 active [2] proctype write_piece() {
   byte id = _pid - 1;
   byte conflict_count;
-  bool is_late, requires_fence;
+  bool is_late, must_yield, requires_fence;
   atomic {
     id == OLDER || has_started[OLDER];
     has_started[id] = true;
     started_after_failure = id == YOUNGER && has_failure[OLDER];
+    if
+    :: id == YOUNGER -> is_outside_window = true
+    :: skip
+    fi;
     if
     :: route_epoch[id] = epoch; fence[id] = last_index
     :: route_epoch[id] = epoch; fence[id] = -1
@@ -347,16 +356,24 @@ end:
        :: id == OLDER -> is_delayed = true
        :: skip
        fi;
-       is_late = is_late || (CHECKS_DELAY && id == OLDER && is_delayed);
+       must_yield = is_late || IS_OUTSIDE_WINDOW;  /* decide_conflict() */
+       is_late = false;
        if
-       :: is_late && reply_has_younger[id] -> assert(has_failure[id] || is_delayed); break  /* ESTALE */
+       :: must_yield && reply_has_younger[id] -> assert(has_failure[id] || is_outside_window); break  /* ESTALE */
        :: conflict_count > MAX_CONFLICTS -> break  /* ETIMEDOUT */
        :: else ->
           /* Without the priorities of tickets, requiring the fence is the same as having none. */
-          requires_fence = REQUIRES_FENCE && id == OLDER && is_late && reply_has_ticket;
-          fence[id] = (requires_fence || (CHECKS_DELAY && id == OLDER && is_delayed) -> RAISED_FENCE : fence[id]);
+          requires_fence = REQUIRES_FENCE && id == OLDER && must_yield && reply_has_ticket;
+          fence[id] = (requires_fence || (id == OLDER && is_delayed) -> RAISED_FENCE : fence[id]);
           held_ticket[id] = (requires_fence -> 0 : reply_ticket[id]);
           requires_fence = false;
+          must_yield = false;
+          /* These only reduce the number of states. */
+          is_delayed = is_delayed && id != OLDER;
+          reply_fence = (id == OLDER -> 0 : reply_fence);
+          reply_ticket[id] = 0;
+          reply_has_younger[id] = false;
+          reply_has_failover[id] = false;
           reply_has_ticket = reply_has_ticket && id != OLDER;
           is_in_flight[id] = true;
           reply[id] = PENDING
