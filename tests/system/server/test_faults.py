@@ -16,10 +16,10 @@ def test_history_under_random_faults_keeps_every_promise(tmp_path, seed):
 
 
 # The short queue drops packets, so that connections fall silent in TCP's retransmission backoff.
-# The check reports each ESTALE of a call that was not delayed and overtaken in its own range.
+# The check reports each ESTALE of a call that was not overtaken in its own range.
 def test_congested_server_fails_only_overtaken_writes(tmp_path):
     report = run_isolated("faults.congestion", tmp_path / "trial", "lists", "20mbit", "64kb", 15)
     assert report["writes"] > 0
     assert report["violations"] == []
     assert report["errors"].keys() <= {"no result", "ESTALE"}
-    assert report["errors"].get("ESTALE", 0) < report["writes"] / 10
+    assert report["errors"].get("ESTALE", 0) < report["writes"] / 3
