@@ -54,6 +54,7 @@ void SimulatedNetwork::heal_all() {
   isolated_hosts_.clear();
   partitions_.clear();
   small_packet_links_.clear();
+  loss_probabilities_.clear();
   retransmit_blocked();
 }
 
@@ -77,6 +78,12 @@ Duration SimulatedNetwork::add_transfer(SimulatedHost& source, SimulatedHost& de
                    destination.total_limit_.add_transfer(now, size),
                    destination.receive_limit_.add_transfer(now, size),
                    link == link_limits_.end() ? now : link->second.add_transfer(now, size)});
+}
+
+double SimulatedNetwork::get_loss_probability(const SimulatedHost& source,
+                                              const SimulatedHost& destination) const {
+  const auto found = loss_probabilities_.find(std::pair(&source, &destination));
+  return found == loss_probabilities_.end() ? 0 : found->second;
 }
 
 void SimulatedNetwork::retransmit_blocked() {

@@ -105,6 +105,12 @@ class SimulatedNetwork {
                      uint64_t bytes_per_second) {
     link_limits_[{&source, &destination}].bytes_per_second = bytes_per_second;
   }
+  // Each packet between the two hosts is lost with `probability`, in both directions. TCP hides a
+  // loss as a delay of the connection. Only heal_all() or another call ends it.
+  void set_packet_loss(const SimulatedHost& first, const SimulatedHost& second,
+                       double probability) {
+    loss_probabilities_[{&first, &second}] = loss_probabilities_[{&second, &first}] = probability;
+  }
 
  private:
   friend class SimulatedHost;
@@ -121,6 +127,7 @@ class SimulatedNetwork {
   }
   // Returns when the bytes have passed all rate limits between the hosts.
   Duration add_transfer(SimulatedHost& source, SimulatedHost& destination, size_t size);
+  double get_loss_probability(const SimulatedHost& source, const SimulatedHost& destination) const;
   void retransmit_blocked();
 
   EventQueue& events_;
@@ -135,6 +142,8 @@ class SimulatedNetwork {
   absl::flat_hash_set<std::pair<const SimulatedHost*, const SimulatedHost*>> small_packet_links_;
   absl::flat_hash_map<std::pair<const SimulatedHost*, const SimulatedHost*>, RateLimit>
       link_limits_;
+  absl::flat_hash_map<std::pair<const SimulatedHost*, const SimulatedHost*>, double>
+      loss_probabilities_;
   absl::flat_hash_set<const SimulatedHost*> isolated_hosts_;
   std::vector<std::shared_ptr<SimulatedSocket>> blocked_receivers_;
 };

@@ -17,6 +17,7 @@ constexpr size_t kMaxUnqueuedSize = 1500;
 // Linux's first retransmission timeouts. Both double with each attempt.
 constexpr Duration kMinRetransmissionTimeout = 200ms;
 constexpr Duration kSynTimeout = 1s;
+constexpr Duration kMaxRetransmissionTimeout = 120s;
 
 }  // namespace
 
@@ -62,6 +63,7 @@ std::unique_ptr<Stream> SimulatedSocket::connect(SimulatedHost& source, Simulate
   acceptor.peer_ = &initiator;
   acceptor.binding_ = &binding;
   acceptor.state_ = State::kAccepting;
+  acceptor.add_loss_delay(1);
   acceptor.schedule_arrival();
   return initiator.open_stream();
 }
@@ -175,6 +177,7 @@ StatusOr<size_t> SimulatedSocket::write(std::span<const std::string_view> source
       peer_->last_arrival_time_ =
           std::max(peer_->last_arrival_time_, network.add_transfer(*host_, *peer_->host_, size));
     }
+    peer_->add_loss_delay((size + kMaxUnqueuedSize - 1) / kMaxUnqueuedSize);
     peer_->schedule_arrival();
     if (network.interceptor_) network.interceptor_(get_outgoing_flow(), accepted);
   }
@@ -192,6 +195,27 @@ std::unique_ptr<Stream> SimulatedSocket::open_stream() {
 
 void SimulatedSocket::send_reset() {
   if (!std::exchange(peer_->is_reset_sent_, true)) peer_->schedule_arrival();
+}
+
+// The first retransmission of data takes a round trip, as a fast retransmit or a tail loss probe
+// does. Each further one waits for a timeout, which a lost acknowledgement causes too.
+void SimulatedSocket::add_loss_delay(size_t packet_count) {
+  SimulatedNetwork& network = get_network();
+  const double probability = network.get_loss_probability(*peer_->host_, *host_);
+  if (probability == 0) return;
+  const double round_trip_probability = 1 - ((1 - probability) * (1 - probability));
+  const bool is_connecting = state_ == State::kAccepting || state_ == State::kConnecting;
+  Duration delay{};
+  for (size_t packet = 0; packet < packet_count; ++packet) {
+    if (!network.random_.draw_bool(probability)) continue;
+    delay += is_connecting ? kSynTimeout : 2 * network.options_.max_latency;
+    for (Duration timeout = is_connecting ? 2 * kSynTimeout : kMinRetransmissionTimeout;
+         timeout < kMaxRetransmissionTimeout && network.random_.draw_bool(round_trip_probability);
+         timeout *= 2) {
+      delay += timeout;
+    }
+  }
+  last_arrival_time_ = std::max(last_arrival_time_, network.events_.now()) + delay;
 }
 
 void SimulatedSocket::schedule_arrival() {
@@ -237,6 +261,7 @@ void SimulatedSocket::accept_connection() {
     return;
   }
   state_ = State::kEstablished;
+  peer_->add_loss_delay(1);
   peer_->schedule_arrival();
   get_network().events_.schedule(
       0ns,

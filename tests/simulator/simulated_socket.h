@@ -40,6 +40,8 @@ class SimulatedSocket {
 
   std::unique_ptr<Stream> open_stream();
   void send_reset();
+  // Delays the incoming flow by the retransmissions that `packet_count` packets need.
+  void add_loss_delay(size_t packet_count);
   // Schedules the arrival of everything that the peer has sent so far.
   void schedule_arrival();
   void deliver_arrivals();

@@ -2,6 +2,7 @@
 
 #include "simulation/runner/seed_runner.h"
 #include "simulation/swarm/balancing_run.h"
+#include "simulation/swarm/degradation_run.h"
 #include "simulation/swarm/saturation_run.h"
 #include "simulation/swarm/scale_run.h"
 
@@ -26,6 +27,18 @@ void add_checkpoint_options(CLI::App& command, ldfs::CheckpointOptions& options)
   add_option("--slow-server-speed", options.slow_server_speed, 0.01, 1);
   add_option("--stalls-per-second", options.stalls_per_second, 0, 5);
   add_option("--manager-cpu-load", options.manager_cpu_load, 0, 0.9);
+}
+
+void add_degradation_options(CLI::App& command, ldfs::DegradationOptions& options) {
+  using enum ldfs::DegradedPart;
+  add_checkpoint_options(command, options.checkpoint);
+  const std::map<std::string, ldfs::DegradedPart> parts{
+      {"server", kServer}, {"link", kServerLink}, {"client", kClientLink}, {"racks", kRackLinks}};
+  command.add_option("--part", options.part)->transform(CLI::CheckedTransformer(parts));
+  command.add_option("--loss", options.loss_probability)->check(CLI::Range(0.0, 1.0));
+  command.add_option("--speed", options.speed_fraction)->check(CLI::Range(0.0001, 1.0));
+  command.add_option("--start", options.start_fraction)->check(CLI::Range(0.0, 0.9));
+  command.add_option("--max-ratio", options.max_time_ratio);
 }
 
 }  // namespace
@@ -66,12 +79,19 @@ int main(int argc, char** argv) {
   add_checkpoint_options(
       *app.add_subcommand("saturation", "Compare runs with and without control on noisy hosts"),
       saturation);
+  ldfs::DegradationOptions degradation;
+  CLI::App& degradation_command = *app.add_subcommand(
+      "degradation", "Write and restore a checkpoint beside a lossy or slow server or link");
+  add_degradation_options(degradation_command, degradation);
   CLI11_PARSE(app, argc, argv);
 
   if (app.get_subcommands().empty()) return ldfs::run_seeds(options) ? EXIT_SUCCESS : EXIT_FAILURE;
   scale.seed = balancing.seed = saturation.seed = options.first_seed;
   scale.is_verbose = balancing.is_verbose = saturation.is_verbose = options.is_verbose;
+  degradation.checkpoint.seed = options.first_seed;
+  degradation.checkpoint.is_verbose = options.is_verbose;
   const ldfs::Status status = [&] {
+    if (degradation_command.parsed()) return ldfs::run_degradation_test(degradation);
     if (scale_command.parsed()) return ldfs::run_scale_test(scale);
     if (balancing_command.parsed()) return ldfs::run_balancing_test(balancing);
     return ldfs::run_saturation_test(saturation);

@@ -22,6 +22,7 @@ ClusterOptions make_cluster_options(const CheckpointOptions& options) {
   ClusterOptions cluster{.seed = options.seed,
                          .server_count = options.server_count,
                          .manager_count = options.manager_cpu_load > 0 ? 3U : 1U,
+                         .rack_count = options.rack_count,
                          .manager = {},
                          .topology = {.loop_count = 1, .shard_count = 1}};
   cluster.server.store = {.capacity_bytes = options.capacity_bytes,
@@ -249,6 +250,11 @@ Status CheckpointCluster::finish_calls() {
 
 void CheckpointCluster::kill_random_server() {
   random_.draw_element(cluster_.get_servers()).kill();
+}
+
+void CheckpointCluster::scale_speed(size_t index, double factor) {
+  speeds_[index] *= factor;
+  update_speeds();
 }
 
 Status CheckpointCluster::restart_cluster() {

@@ -8,6 +8,7 @@ namespace ldfs {
 struct CheckpointOptions {
   uint64_t seed = 1;
   uint32_t server_count = 336;
+  uint32_t rack_count = 0;  // As in ClusterOptions.
   uint32_t client_count = 64;
   uint32_t writer_count = 16'000;
   uint32_t list_length = 1;  // The records of one call.
@@ -70,6 +71,8 @@ class CheckpointCluster {
   Status finish_calls();
 
   void kill_random_server();
+  // Multiplies the speed of the server with `index` by `factor`.
+  void scale_speed(size_t index, double factor);
   // Kills and starts all servers and managers, and waits until all data has its copies.
   Status restart_cluster();
 

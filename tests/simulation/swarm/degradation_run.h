@@ -1,0 +1,38 @@
+#pragma once
+
+#include "simulation/swarm/checkpoint_cluster.h"
+
+namespace ldfs {
+
+enum class DegradedPart : uint8_t {
+  kServer,      // All links of one server.
+  kServerLink,  // The link between two servers.
+  kClientLink,  // The link between one client and one server.
+  kRackLinks,   // All links between the servers of two racks.
+};
+
+struct DegradationOptions {
+  CheckpointOptions checkpoint{.server_count = 16,
+                               .rack_count = 4,
+                               .client_count = 8,
+                               .writer_count = 64,
+                               .list_length = 64,
+                               .checkpoint_seconds = 8,
+                               .speed_spread = 0,
+                               .speed_drift = 0,
+                               .slow_server_speed = 1};
+  DegradedPart part = DegradedPart::kServer;
+  double loss_probability = 0;  // Of each packet, in both directions.
+  // Of a server's speed. For a part that consists of links, of each link's share of that speed.
+  double speed_fraction = 1;
+  double start_fraction = 0.3;  // The time of the fault, as a fraction of `checkpoint_seconds`.
+  double max_time_ratio = 1.25;
+};
+
+// Writes a checkpoint on equal servers, during which `options.part` becomes lossy or slow, and
+// restores it while the fault lasts. Fails on a failed call, a wrong byte, a checkpoint that takes
+// over `max_time_ratio` times its ideal, an eviction of a healthy server, or an epoch change
+// without a fault. The ideal leaves out a lossy server.
+Status run_degradation_test(const DegradationOptions& options);
+
+}  // namespace ldfs
