@@ -45,6 +45,8 @@ class CapacityEstimator {
     int queued_round_count = 0;   // From the first of those.
     Duration initial_delay{};     // In the first of those.
     double peak_rate = 0;         // A decaying maximum of `mean_rate` over those.
+    double sustained_rate = 0;    // A mean over about ten rounds.
+    bool is_equal = false;        // It keeps up with peers that have queues too.
     TimePoint resume_time;
     // Since it was last saturated, counting only the time in which another server was.
     Duration unsaturated_time{};
@@ -52,6 +54,7 @@ class CapacityEstimator {
 
   // Returns the delay from which a queue counts as long.
   Duration compute_max_delay(std::span<const LoadSample> samples, Duration History::* field) const;
+  void mark_equal_servers(std::span<const LoadSample> samples);
   void update_estimate(ServerId server, const LoadSample& sample, bool has_slow_links,
                        bool has_long_queue);
   void update_optimistic_rates(std::span<const LoadSample> samples, Duration elapsed);
@@ -62,6 +65,7 @@ class CapacityEstimator {
   std::vector<CapacityEstimate> estimates_;
   double peak_cluster_rate_ = 0;
   double cluster_rate_ = 0;
+  Duration cluster_delay_{};  // A decaying maximum of the median delay.
   // The mean duration of the long queues that ended without a move. It is high on noisy hosts.
   double transient_round_count_ = 0;
 };
