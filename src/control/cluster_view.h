@@ -10,6 +10,9 @@
 
 namespace ldfs {
 
+// Of the probe that an evicted server must pass before it returns.
+enum class ProbeState : uint8_t { kNone, kDue, kPassed };
+
 struct ServerView {
   std::string name;
   std::string failure_domain;
@@ -20,11 +23,15 @@ struct ServerView {
   bool refuses_connections = false;              // The last heartbeat failed with ECONNREFUSED.
   // The heartbeat intervals that it has let pass without answering this manager or another server.
   uint32_t silent_round_count = 0;
-  // These five are set only on the leader.
+  // These eight are set only on the leader.
   double relative_capacity = 1;  // Below 1 if it is known to be slower than the average server.
   bool is_stalled = false;
+  std::string eviction_reason;  // Empty unless the EvictionTable has set `is_stalled`.
+  ProbeState probe_state = ProbeState::kNone;
   bool is_isolated = false;  // No other server reaches it. It implies `is_stalled`.
   bool is_slow = false;
+  // In this busy period a role has returned to it, because its substitute lacked the space.
+  bool is_needed_for_space = false;
   // It leaves the groups of these servers, because its link to them has stalled.
   std::vector<ServerId> unreachable_partners;
   // It answers heartbeats, but left a map update unanswered.

@@ -20,17 +20,18 @@ void LoadMeter::add_reports(const ClusterView& view) {
   reporters_.resize(view.size());
   late_countdowns_.resize(view.size());
   samples_.assign(view.size(), {});
+  link_samples_.clear();
   double total_rate = 0;
   double waiting_bytes = 0;
   for (ServerId primary = 0; primary < view.size(); ++primary) {
-    Reporter& reporter = reporters_[primary];
+    const Reporter& reporter = reporters_[primary];
     const bool is_late =
         view[primary].is_answering() && view[primary].heartbeat.report_time == reporter.report_time;
     int& countdown = late_countdowns_[primary];
     countdown = is_late ? kLateRoundMemory : std::max(countdown - 1, 0);
     samples_[primary].is_late = is_late;
     samples_[primary].was_late = countdown > 0;
-    add_report(reporter, view[primary]);
+    add_report(primary, view[primary]);
     samples_[primary].is_silent = view[primary].silent_round_count != 0;
     samples_[primary].rate += reporter.submit_rate + reporter.backfill_rate;
     total_rate += reporter.read_rate + reporter.submit_rate;
@@ -49,7 +50,8 @@ void LoadMeter::add_reports(const ClusterView& view) {
   attribute_delays();
 }
 
-void LoadMeter::add_report(Reporter& reporter, const ServerView& server) {
+void LoadMeter::add_report(ServerId id, const ServerView& server) {
+  Reporter& reporter = reporters_[id];
   const HeartbeatReply& heartbeat = server.heartbeat;
   if (!server.is_answering()) {
     reporter = {};
@@ -64,6 +66,7 @@ void LoadMeter::add_report(Reporter& reporter, const ServerView& server) {
   if (last.boot_id != reporter.boot_id) return;
   const double seconds = convert_to_seconds(reporter.report_time - last.report_time);
   reporter.read_rate = static_cast<double>(reporter.read_bytes - last.read_bytes) / seconds;
+  uint64_t forwarded_bytes = 0;
   reporter.submit_rate =
       static_cast<double>(reporter.submitted_bytes - last.submitted_bytes) / seconds;
   reporter.backfill_rate =
@@ -76,16 +79,26 @@ void LoadMeter::add_report(Reporter& reporter, const ServerView& server) {
     const auto found = std::ranges::lower_bound(last.peers, peer.server, {}, &PeerReport::server);
     const PeerReport base =
         found != last.peers.end() && found->server == peer.server ? *found : PeerReport{};
-    samples_[peer.server].has_progress |=
-        peer.record_count > base.record_count || peer.confirmation_count > base.confirmation_count;
+    LinkSample link{.primary = id, .backup = peer.server, .stall_time = peer.stall_time};
+    if (peer.record_count > base.record_count) {
+      const uint64_t record_count = peer.record_count - base.record_count;
+      link.completed_bytes = peer.byte_count - base.byte_count;
+      link.latency = (peer.total_latency - base.total_latency) / record_count;
+      reporter.links.push_back({peer.server, static_cast<double>(link.completed_bytes) / seconds,
+                                static_cast<double>(record_count) / seconds, *link.latency});
+      forwarded_bytes += link.completed_bytes;
+      samples_[peer.server].completed_bytes += link.completed_bytes;
+    } else if (peer.confirmation_count > base.confirmation_count) {
+      link.latency = 0s;
+    }
+    samples_[peer.server].has_progress |= link.latency.has_value();
     samples_[peer.server].is_awaited |= peer.stall_time > 0s;
-    if (peer.record_count <= base.record_count) continue;
-    const uint64_t record_count = peer.record_count - base.record_count;
-    reporter.links.push_back({peer.server,
-                              static_cast<double>(peer.byte_count - base.byte_count) / seconds,
-                              static_cast<double>(record_count) / seconds,
-                              (peer.total_latency - base.total_latency) / record_count});
+    if (link.latency || link.stall_time > 0s) link_samples_.push_back(link);
   }
+  // After a handover it spends its time on writes that it refuses.
+  samples_[id].completed_bytes +=
+      (reporter.read_bytes - last.read_bytes) +
+      std::max(forwarded_bytes, reporter.submitted_bytes - last.submitted_bytes);
 }
 
 // A link's latency is the backup's delay in receiving and storing, plus the primary's in sending.

@@ -1,9 +1,11 @@
 // Derives each server's rate and replication delay from the primaries' reports on their backups.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "control/cluster_view.h"
+#include "control/control_options.h"
 
 namespace ldfs {
 
@@ -25,6 +27,8 @@ struct LoadSample {
   // The bytes that it takes in a second, and those that it forwards times kForwardingCost.
   // It includes backfill, which after a checkpoint shows whether a slow server has recovered.
   double rate = 0;
+  // Since the previous round: its clients' bytes, and those that it has acknowledged as a backup.
+  uint64_t completed_bytes = 0;
   // The part of its links' latency that is due to this server. 0 if it had no records.
   Duration delay{};
   // Of all its links. If its network drops packets, a few retransmission timeouts dominate it.
@@ -41,6 +45,16 @@ struct LoadSample {
   bool is_silent = false;  // See ServerView::silent_round_count.
 };
 
+// A link that had work since the primary's previous report. The link to itself is its disk.
+struct LinkSample {
+  ServerId primary = 0;
+  ServerId backup = 0;
+  // The mean of the acknowledged records, or 0 for confirmations alone. Unset without an answer.
+  std::optional<Duration> latency;
+  Duration stall_time{};
+  uint64_t completed_bytes = 0;
+};
+
 class LoadMeter {
  public:
   // Call it once in each heartbeat round.
@@ -48,8 +62,13 @@ class LoadMeter {
 
   // Indexed by ServerId.
   std::span<const LoadSample> get_samples() const { return samples_; }
+  // Of the servers that have reported in this round.
+  std::span<const LinkSample> get_link_samples() const { return link_samples_; }
   // What clients write and read, in bytes a second for the average server.
   double get_client_rate() const { return client_rate_; }
+  bool is_busy(const ControlOptions& options) const {
+    return client_rate_ >= options.busy_bytes_per_second;
+  }
   // The bytes that wait for a grant or a backup, divided by the rate of all servers.
   Duration get_client_delay() const { return client_delay_; }
 
@@ -77,13 +96,14 @@ class LoadMeter {
     double backlog_bytes = 0;
   };
 
-  void add_report(Reporter& reporter, const ServerView& server);
+  void add_report(ServerId id, const ServerView& server);
   void attribute_delays();
 
   // These three are indexed by ServerId.
   std::vector<Reporter> reporters_;
   std::vector<int> late_countdowns_;  // The rounds for which `was_late` stays set.
   std::vector<LoadSample> samples_;
+  std::vector<LinkSample> link_samples_;
   double client_rate_ = 0;
   Duration client_delay_{};
 };

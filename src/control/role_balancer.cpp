@@ -76,12 +76,12 @@ void RoleBalancer::start_busy_period(GroupPlacement placement, TimePoint now) {
 
 bool RoleBalancer::update_busy_period(GroupPlacement placement, TimePoint now) {
   const bool was_busy = now < busy_period_end_;
-  if (meter_.get_client_rate() >= options_.busy_bytes_per_second ||
-      (was_busy && has_waiting_clients(view_))) {
+  if (meter_.is_busy(options_) || (was_busy && has_waiting_clients(view_))) {
     if (!was_busy) start_busy_period(placement, now);
     busy_period_end_ = std::max(busy_period_end_, now + options_.idle_time);
   } else if (!was_busy) {
     std::ranges::fill(assignments_, RoleAssignment{});
+    for (ServerView& server : view_) server.is_needed_for_space = false;
     return false;
   }
   double queue_length = 0;
@@ -157,6 +157,7 @@ void RoleBalancer::return_borrowed_space(GroupPlacement placement) {
       RoleAssignment& assignment = assignments_[report.group];
       if (assignment.is_substitute(server) && !std::exchange(has_returned_role, true)) {
         hit_probe<"manager.borrowed_space_returned">();
+        view_[assignment.substitution->relieved_server].is_needed_for_space = true;
         assignment.substitution.reset();
         assignment.is_pending = true;
       }

@@ -38,6 +38,9 @@ Task<StatusOr<typename Request::Reply>> EpochChanger::call_server(ServerId serve
 }
 
 Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, EpochPlan plan) {
+  std::vector<ServerId> trusted_servers = list_servers(plan.members);
+  for (const Member& member : plan.servers_to_seal) trusted_servers.push_back(member.server);
+  std::erase_if(trusted_servers, [&](ServerId id) { return context.view[id].is_stalled; });
   // Only a successor in etcd ends a seal, and the leader's last renewal may precede a loss of the
   // quorum.
   if (!plan.is_failover && context.group.epoch != 0) {
@@ -53,7 +56,8 @@ Task<EpochChanger::Outcome> EpochChanger::change_epoch(PlanningContext context, 
       co_return Outcome{
           add_context(status, context.view[member.server].name), {member.server}, false};
   }
-  Change change{context, std::move(plan)};
+  Change change{
+      .context = context, .plan = std::move(plan), .trusted_servers = std::move(trusted_servers)};
   co_await seal_primary(change);
   Status status = co_await seal_epoch(change);
   if (status.ok() && change.plan.only_marks_empty) {
@@ -204,6 +208,7 @@ Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
     hit_probe<"manager.tail_discarded">();
     tail.end_index = find_min_end_index(tail, change.seals);
   }
+  LDFS_CO_RETURN_IF_ERROR(check_evictions(change, tail));
   std::vector<Future<Answer<PrepareResult>>> answers;
   for (const Member& member : change.plan.members) {
     const bool is_empty = tail.commit_index == tail.end_index;
@@ -218,6 +223,12 @@ Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
   if (change.plan.is_failover && !change.plan.is_retry) {
     spare_timer.start(spare_timeout_, [&] { fail_pending_spares(change, answers); });
   }
+  // The members wait for the source of the tail without knowing that it is evicted.
+  const auto position = abandon_callbacks_.emplace(abandon_callbacks_.end(), tail.source, [&] {
+    if (!absl::c_linear_search(change.trusted_servers, tail.source)) return;
+    for (const auto& answer : answers) answer.set_value(std::nullopt);
+  });
+  const absl::Cleanup cleanup = [&] { abandon_callbacks_.erase(position); };
   std::vector<Member> members;  // The complete ones first.
   std::vector<Member> incomplete;
   for (size_t index = 0; index < answers.size(); ++index) {
@@ -225,6 +236,7 @@ Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
     const Answer<PrepareResult> answer = co_await answers[index];
     if (!answer || answer->first != member || !answer->second.is_prepared) {
       hit_probe<"manager.prepare_failed">();
+      LDFS_CO_RETURN_IF_ERROR(check_evictions(change, tail));
       change.failed_servers.push_back(member.server);
       co_return make_error(EHOSTDOWN, "server {:?} did not copy records ({}, {}] of epoch {}",
                            change.context.view[member.server].name, tail.commit_index,
@@ -243,6 +255,19 @@ Task<StatusOr<GroupEntry>> EpochChanger::prepare_members(Change& change) {
   std::ranges::partition(successor.holders,
                          [&](ServerId holder) { return change.context.view[holder].is_healthy(); });
   co_return successor;
+}
+
+Status EpochChanger::check_evictions(Change& change, const TailCopy& tail) {
+  for (const ServerId id : change.trusted_servers) {
+    const ServerView& server = change.context.view[id];
+    if (!server.is_stalled || (id != tail.source && !contains_server(change.plan.members, id))) {
+      continue;
+    }
+    hit_probe<"manager.change_abandoned">();
+    change.failed_servers.push_back(id);
+    return make_error(EHOSTDOWN, "server {:?} was evicted meanwhile", server.name);
+  }
+  return OkStatus();
 }
 
 void EpochChanger::fail_pending_spares(const Change& change,

@@ -42,6 +42,8 @@ class EpochChanger {
     EpochPlan plan;
     std::vector<SealAnswer> seals;
     std::vector<ServerId> failed_servers;
+    // Those of the plan's servers that were not evicted when it was made.
+    std::vector<ServerId> trusted_servers;
     bool is_handover = false;  // The primary has sealed the epoch.
   };
 
@@ -54,6 +56,8 @@ class EpochChanger {
   Task<Status> start_read_only_epoch(Change& change);
   Task<Status> start_writable_epoch(Change& change);
   Task<StatusOr<GroupEntry>> prepare_members(Change& change);
+  // Returns an error if a member of the plan, or the source of `tail`, was evicted meanwhile.
+  static Status check_evictions(Change& change, const TailCopy& tail);
   // `answers` is in the order of the plan's members.
   static void fail_pending_spares(const Change& change,
                                   std::span<const Future<Answer<PrepareResult>>> answers);

@@ -10,6 +10,15 @@ constexpr size_t kMaxPeerCount = 3;
 // One peer cannot tell an isolated server from a broken link.
 constexpr size_t kMinPeerCount = 2;
 constexpr Duration kMinQueueLatency = kLargeProbeTimeout / 8;
+// Together the bursts have enough packets that a lossy link needs a retransmission timeout.
+constexpr size_t kBurstProbeCount = 16;
+constexpr int kBurstCount = 6;
+// An evicted server may take this many times as long for a burst as a healthy one, plus a margin
+// below TCP's shortest retransmission timeout.
+constexpr int kBurstTimeRatio = 3;
+// In an idle cluster a slow server is worth its space, if all its bursts take about as long.
+constexpr int kIdleBurstTimeRatio = 12;
+constexpr Duration kBurstTimeMargin = 150ms;
 
 }  // namespace
 
@@ -20,7 +29,8 @@ LinkProber::LinkProber(Clock& clock, ServerMonitor& monitor, Duration timeout, H
       timeout_(timeout),
       handlers_(std::move(handlers)) {}
 
-void LinkProber::start_probes() {
+void LinkProber::start_probes(bool is_busy) {
+  is_busy_ = is_busy;
   progress_.resize(view_.size());
   for (ServerId id = 0; id < view_.size(); ++id) {
     const LoadSample& sample = monitor_.get_meter().get_samples()[id];
@@ -31,6 +41,10 @@ void LinkProber::start_probes() {
     }
     if (!view_[id].is_answering()) view_[id].is_isolated = false;
     if (view_[id].is_healthy()) start_backfill_probes(id);
+    if (view_[id].probe_state == ProbeState::kDue &&
+        !std::exchange(progress_[id].is_measuring, true)) {
+      tasks_.spawn(measure_evicted_server(id));
+    }
   }
   for (const ServerId id : find_suspects()) {
     if (id < view_.size() && view_[id].is_answering() &&
@@ -159,6 +173,53 @@ Task<> LinkProber::check_isolation(ServerId server) {
                            : "no other server reaches it");
   view_[server].is_isolated = view_[server].is_stalled = true;
   handlers_.on_isolation(server);
+}
+
+Task<std::optional<Duration>> LinkProber::measure_link(ServerId caller, ServerId target) {
+  const TimePoint start_time = clock_.now();
+  std::vector<Task<bool>> probes;
+  while (probes.size() < kBurstProbeCount) {
+    probes.push_back(probe_link(caller, target, /*is_large=*/true));
+  }
+  const std::vector<bool> answers = co_await wait_for_all(clock_, std::move(probes));
+  if (std::ranges::count(answers, false) != 0) co_return std::nullopt;
+  co_return clock_.now() - start_time;
+}
+
+// After a long burst the peer measures a healthy server, so that the cluster's load does not count.
+Task<bool> LinkProber::compare_links(ServerId peer, ServerId server) {
+  const std::vector<ServerId> others = select_peers(peer, view_[server].address);
+  Duration min_time = Duration::max();
+  Duration max_time{};
+  for (int burst = 0; burst < kBurstCount; ++burst) {
+    const std::optional<Duration> time = co_await measure_link(peer, server);
+    if (!time) co_return false;
+    min_time = std::min(min_time, *time);
+    max_time = std::max(max_time, *time);
+  }
+  if (max_time <= kBurstTimeMargin || others.empty()) co_return true;
+  const Duration healthy_time = (co_await measure_link(peer, others.front())).value_or(0s);
+  const Duration slowness_allowance =
+      is_busy_ ? 0s : std::min(min_time, (kIdleBurstTimeRatio - kBurstTimeRatio) * healthy_time);
+  co_return max_time <= kBurstTimeMargin + (kBurstTimeRatio * healthy_time) + slowness_allowance;
+}
+
+// One bad link does not count against the server, since it can be excluded by itself.
+Task<> LinkProber::measure_evicted_server(ServerId server) {
+  const std::vector<ServerId> peers = select_peers(server, view_[server].address);
+  const size_t max_failure_count = peers.size() / 2;
+  size_t failure_count = 0;
+  for (const ServerId peer : peers) {
+    if (!co_await compare_links(peer, server) && ++failure_count > max_failure_count) break;
+  }
+  if (failure_count > max_failure_count) {
+    hit_probe<"manager.evicted_server_failed_probe">();
+    progress_[server].peer_offset += kMaxPeerCount;
+    co_await sleep_for(clock_, timeout_);
+  } else if (view_[server].probe_state == ProbeState::kDue) {
+    view_[server].probe_state = ProbeState::kPassed;
+  }
+  progress_[server].is_measuring = false;
 }
 
 Task<> LinkProber::check_backfill_link(ServerId server, ServerId source) {

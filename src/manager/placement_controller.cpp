@@ -60,7 +60,9 @@ PlacementController::PlacementController(const Dependencies& dependencies)
 PlacementController::~PlacementController() {
   monitor_.set_round_handler(nullptr);
   for (ServerView& server : view_) {
-    server.is_stalled = server.is_isolated = server.is_slow = false;
+    server.is_stalled = server.is_isolated = server.is_slow = server.is_needed_for_space = false;
+    server.eviction_reason.clear();
+    server.probe_state = ProbeState::kNone;
     server.relative_capacity = 1;
     server.unreachable_partners.clear();
     server.boot_id_with_deletions.reset();
@@ -80,13 +82,13 @@ void PlacementController::handle_round() {
   counters_.eviction_count += suspicions.server_count;
   counters_.link_exclusion_count += suspicions.link_count;
   if (suspicions.server_count != 0) epoch_changer_.abandon_stalled_servers();
-  link_prober_.start_probes();
+  link_prober_.start_probes(monitor_.get_meter().is_busy(options_.control));
   counters_.moved_role_count += balancer_.update_assignments(get_placement(), now);
   schedule_planning();
 }
 
 void PlacementController::handle_isolation(ServerId server) {
-  ++counters_.eviction_count;
+  if (view_[server].eviction_reason.empty()) ++counters_.eviction_count;
   epoch_changer_.abandon_stalled_servers();
   // The spares of its groups have failed only because they could not reach it.
   for (GroupId group = 0; group < progress_.size(); ++group) {

@@ -36,6 +36,7 @@ class StatusBuilder {
       for (const ServerRecord& server : state_.servers) describe_server(server.entry.id);
       describe_stalled_calls();
       describe_stalled_link();
+      describe_excluded_links();
     }
 
     const GroupCounts& counts = status_.groups;
@@ -305,6 +306,26 @@ class StatusBuilder {
                 "failure domain");
   }
 
+  static std::string describe_eviction(const ServerView& server) {
+    if (server.is_isolated) return ": other servers do not reach it, or only with small packets";
+    if (server.eviction_reason.empty()) return {};
+    return fmt::format(
+        ": {}{}", server.eviction_reason,
+        server.probe_state == ProbeState::kDue ? ", and it has passed no probe since" : "");
+  }
+
+  void describe_excluded_links() {
+    for (const ServerView& server : view_) {
+      if (!server.is_healthy() || server.unreachable_partners.empty()) continue;
+      std::vector<std::string_view> names;
+      names.reserve(server.unreachable_partners.size());
+      for (const ServerId id : server.unreachable_partners) names.push_back(view_[id].name);
+      add_problem(fmt::format("server {} shares no group with {}, because their link has stalled",
+                              server.name, fmt::join(names, ", ")),
+                  "check the network between them; the link is tried again by itself");
+    }
+  }
+
   void describe_server(ServerId id) {
     const ServerStatus& server = status_.servers[id];
     const std::string& name = server.name;
@@ -329,8 +350,8 @@ class StatusBuilder {
                               "`ldfs server remove {}`",
                               describe_restart(id), name));
     } else if (server.state == ServerState::kSlow || server.state == ServerState::kStalled) {
-      add_problem(fmt::format("server {} is {}, and other servers stand in for it", name,
-                              get_name(server.state)),
+      add_problem(fmt::format("server {} is {}, and other servers stand in for it{}", name,
+                              get_name(server.state), describe_eviction(view_[id])),
                   fmt::format("check its disk, CPU and network; it gets its groups back by itself "
                               "unless you run `ldfs server drain {}`",
                               name));

@@ -27,6 +27,11 @@ if(NOT LDFS_SANITIZERS)
     add_test(NAME Swarm.SmallSaturationRun${seed} COMMAND ldfs_simulate --seed ${seed} saturation
              --servers 16 --clients 8 --writers 192 --seconds 12)
   endforeach()
+  foreach(fault IN ITEMS "LossyServer;--loss;0.25" "SlowServer;--speed;0.02"
+                         "LossyRacks;--part;racks;--loss;0.5")
+    list(POP_FRONT fault name)
+    add_test(NAME Swarm.Degradation${name} COMMAND ldfs_simulate degradation ${fault})
+  endforeach()
   # K57: on some schedules it misses a limit. A failed call or a wrong history still fails the test.
   add_test(NAME Swarm.KnownFailureBalancingOf12Servers COMMAND ldfs_simulate --seed 5 balancing
            --servers 12 --clients 8 --writers 575 --seconds 8)

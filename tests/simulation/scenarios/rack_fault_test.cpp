@@ -27,16 +27,11 @@ class RackFaultTest : public LastingFaultScenario {
 };
 
 TEST_F(RackFaultTest, WritesBypassBrokenLinks) {
-  EXPECT_EQ(write_during_fault(&SimulatedNetwork::partition, 30s), OkStatus());
+  EXPECT_EQ(write_during_fault(&SimulatedNetwork::partition, 3s), OkStatus());
 }
 
 TEST_F(RackFaultTest, WritesBypassLinksThatDropLargePackets) {
-  EXPECT_EQ(write_during_fault(&SimulatedNetwork::drop_large_packets, 30s), OkStatus());
-}
-
-// N222. The correct result is 0.
-TEST_F(RackFaultTest, KnownFailureBrokenLinksStallWritesForTenSeconds) {
-  EXPECT_EQ(get_errno(write_during_fault(&SimulatedNetwork::partition, 8s)), ETIMEDOUT);
+  EXPECT_EQ(write_during_fault(&SimulatedNetwork::drop_large_packets, 3s), OkStatus());
 }
 
 }  // namespace

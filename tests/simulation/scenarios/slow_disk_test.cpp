@@ -27,11 +27,14 @@ class SlowDiskTest : public LoadScenario {
       writes.push_back(start_write(file, {offset, offset + 1000}));
       run_for(250ms);
     }
+    eviction_count_under_load_ = get_counters().eviction_count;
     int failed_count = 0;
     for (const Mutation& write : writes) failed_count += wait_for_result(write) == 0 ? 0 : 1;
     set_disk_latency(1ms);
     return failed_count;
   }
+
+  uint64_t eviction_count_under_load_ = 0;
 };
 
 TEST_F(SlowDiskTest, SealedGroupsBecomeWritableAfterAFailover) {
@@ -39,8 +42,15 @@ TEST_F(SlowDiskTest, SealedGroupsBecomeWritableAfterAFailover) {
   EXPECT_EQ(count_failed_writes(6s), 0);
 }
 
+TEST_F(SlowDiskTest, NoServerIsEvictedWhileAllHaveQueues) {
+  count_failed_writes(10s);
+  EXPECT_EQ(eviction_count_under_load_, 0);
+}
+
 // N196. The correct count is 0.
-TEST_F(SlowDiskTest, KnownFailureDisksAreEvictedInTurn) { EXPECT_GT(count_failed_writes(10s), 0); }
+TEST_F(SlowDiskTest, KnownFailureWritesTimeOutDuringAFailover) {
+  EXPECT_GT(count_failed_writes(10s), 0);
+}
 
 }  // namespace
 }  // namespace ldfs

@@ -65,7 +65,11 @@ Status run_balancing_test(const CheckpointOptions& options) {
   LDFS_RETURN_IF_ERROR(cluster.restart_cluster());
   LDFS_RETURN_IF_ERROR(restore_checkpoint(cluster));
   const CheckpointTotals totals = cluster.sum_totals();
-  cluster.check_limit("the eviction count", static_cast<double>(totals.eviction_count), 0);
+  // Only a server with at most a tenth of the speed may be evicted, and only once.
+  const uint32_t slow_server_count =
+      (options.server_count + options.slow_server_interval - 8) / options.slow_server_interval;
+  cluster.check_limit("the eviction count", static_cast<double>(totals.eviction_count),
+                      options.slow_server_speed <= 0.1 ? slow_server_count : 0);
   cluster.check_limit("the link exclusion count", static_cast<double>(totals.link_exclusion_count),
                       0);
   return cluster.check_results();

@@ -29,6 +29,7 @@ struct StallDetectorTest : testing::Test {
           continue;
         }
         view[id].silent_round_count = 0;
+        if (view[id].probe_state == ProbeState::kDue) view[id].probe_state = ProbeState::kPassed;
         if (id < late_server_count) continue;
         view[id].heartbeat.report_time = now.time_since_epoch();
         view[id].heartbeat.submitted_bytes += submitted_bytes_per_round;
@@ -46,6 +47,7 @@ struct StallDetectorTest : testing::Test {
   void advance_report(PeerReport& peer) const {
     if (peer.record_count != 0) {
       ++peer.record_count;
+      peer.byte_count += kMiB;
       peer.total_latency += record_latency;
     } else if (peer.confirmation_count != 0) {
       ++peer.confirmation_count;
@@ -58,7 +60,7 @@ struct StallDetectorTest : testing::Test {
     silent_servers = {server};
     const size_t count = run_for(duration);
     silent_servers.clear();
-    run_for(kRound);
+    run_for(2 * kRound);
     EXPECT_FALSE(view[server].is_stalled);
     return count;
   }
@@ -129,21 +131,16 @@ TEST_F(StallDetectorTest, SilenceMustExceedFourTimesTheClientsDelay) {
   EXPECT_EQ(pause_server(2, 600ms), 1);
 }
 
-TEST_F(StallDetectorTest, LinkToAServerThatAnswersNoneOfSeveralHasALongerTimeout) {
+TEST_F(StallDetectorTest, ServerThatAnswersNoneOfSeveralIsEvictedInsteadOfItsLinks) {
   for (const ServerId primary : {0, 1, 2}) view[primary].heartbeat.peers = {{.server = 3}};
   view[5].heartbeat.peers = {{.server = 5}, {.server = 6}, {.server = 7}};
   EXPECT_EQ(run_for(400ms), 1);
-  EXPECT_TRUE(view[5].is_stalled);
+  EXPECT_EQ(view[5].eviction_reason, "its disk stalled for 400 ms");
   view[5].heartbeat.peers.clear();
-  EXPECT_EQ(run_for(1500ms), 0);
-  EXPECT_EQ(run_for(kRound), 3);
-}
-
-TEST_F(StallDetectorTest, LinkTimeoutIsInverseToAServersKnownCapacity) {
-  view[3].relative_capacity = 0.5;
-  view[0].heartbeat.peers = {{.server = 3}};
-  EXPECT_EQ(run_for(700ms), 0);
+  EXPECT_EQ(run_for(200ms), 0);
   EXPECT_EQ(run_for(kRound), 1);
+  EXPECT_TRUE(view[3].is_stalled);
+  EXPECT_TRUE(view[3].unreachable_partners.empty());
 }
 
 TEST_F(StallDetectorTest, SlowServerWhoseOtherLinksAnswerHasTheUsualLinkTimeout) {
@@ -175,19 +172,18 @@ TEST_F(StallDetectorTest, LinkToASlowServerHasALongerTimeout) {
   EXPECT_EQ(run_for(kRound), 1);
 }
 
-TEST_F(StallDetectorTest, StalledLinksCountAgainstTheirCommonEndAndOnlyAStalledDiskEvicts) {
+TEST_F(StallDetectorTest, StalledLinksToOneDomainCountAgainstTheirCommonEnd) {
   for (ServerId partner = 10; partner < 20; ++partner) {
+    view[partner].failure_domain = view[partner + 10].failure_domain = "rack";
     view[3].heartbeat.peers.push_back({.server = partner});
     view[partner + 10].heartbeat.peers = {{.server = 4}};
   }
   view[0].heartbeat.peers = {{.server = 3, .record_count = 1}, {.server = 4, .record_count = 1}};
-  view[5].heartbeat.peers = {{.server = 5}};
-  EXPECT_EQ(run_for(500ms), 21);
+  EXPECT_EQ(run_for(500ms), 20);
   for (const ServerId server : {3, 4}) {
     EXPECT_FALSE(view[server].is_stalled);
     EXPECT_EQ(view[server].unreachable_partners.size(), 10);
   }
-  EXPECT_TRUE(view[5].is_stalled);
 }
 
 TEST_F(StallDetectorTest, SilenceOfSeveralServersSuspendsSuspicionsForASecond) {
@@ -198,18 +194,12 @@ TEST_F(StallDetectorTest, SilenceOfSeveralServersSuspendsSuspicionsForASecond) {
   EXPECT_EQ(run_for(kRound), 4);
 }
 
-TEST_F(StallDetectorTest, StalledLinksOfOverAQuarterOfTheServersCauseNoSuspicion) {
-  for (ServerId server = 0; server < 65; ++server) {
-    view[server].heartbeat.peers = {{.server = 100 + server}};
+TEST_F(StallDetectorTest, StalledLinksOfMostServersAreExcusedForOnlyTenSeconds) {
+  for (ServerId server = 0; server < view.size(); ++server) {
+    view[server].heartbeat.peers = {{.server = static_cast<ServerId>((server + 1) % view.size())}};
   }
-  EXPECT_EQ(run_for(2s), 0);
-}
-
-TEST_F(StallDetectorTest, OverloadExcusesStalledLinksForOnlyTenSeconds) {
-  for (ServerId server = 0; server < 65; ++server) {
-    view[server].heartbeat.peers = {{.server = 100 + server}};
-  }
-  EXPECT_EQ(run_for(10s), 65);
+  EXPECT_EQ(run_for(9900ms), 0);
+  EXPECT_EQ(run_for(kRound), view.size());
 }
 
 TEST_F(StallDetectorTest, EarlierDelayExcusesAStalledLinkForOnlyTenSeconds) {

@@ -1,0 +1,75 @@
+// Compares each server with its peers: by how long its links make records wait, and by the work
+// that it completes.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <deque>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "control/load_meter.h"
+
+namespace ldfs {
+
+// A link's lag is the latency of its last records, or its present stall time if that is longer.
+struct ServerLag {
+  // The lag that most of its links have, to most failure domains. So the fault of one partner or
+  // of one other domain does not count. It is 0 while too few of its links have been used.
+  Duration lag{};
+  // The longest lag among its links that have work, or the age of its last heartbeat.
+  Duration active_lag{};
+  // A decaying maximum of LoadSample::delay, which only acknowledged records set.
+  Duration recent_delay{};
+  double work_rate = 0;  // Its completed bytes in a second, over the last kWorkWindow.
+};
+
+inline constexpr Duration kWorkWindow = 800ms;
+
+class LagMeter {
+ public:
+  // Call it once in each heartbeat round, after `meter`. Links of unhealthy servers are forgotten.
+  void add_samples(const ClusterView& view, const LoadMeter& meter, TimePoint now);
+
+  const ServerLag& get_lag(ServerId server) const { return lags_[server]; }
+  // The medians over the healthy servers: of the longest of `lag`, `recent_delay` and the stall
+  // time of the disk, and of `recent_delay` alone.
+  Duration get_median_lag() const { return median_lag_; }
+  Duration get_median_delay() const { return median_delay_; }
+  // The median `work_rate` of the healthy servers, now and at its highest.
+  double get_median_rate() const { return median_rate_; }
+  double get_peak_median_rate() const { return peak_median_rate_; }
+  // Returns the work of `link` as a fraction of the average link's at the peak median rate.
+  double get_work_fraction(const LinkSample& link) const;
+
+ private:
+  struct Direction {
+    Duration latency{};
+    Duration lag{};
+    TimePoint sample_time;
+    double work_rate = 0;  // A mean that decays over kWorkWindow.
+  };
+
+  struct WorkTotals {
+    TimePoint time;
+    std::vector<uint64_t> completed_bytes;  // Indexed by ServerId.
+  };
+
+  void update_links(const ClusterView& view, std::span<const LinkSample> samples, TimePoint now);
+  void update_server_lags(const ClusterView& view);
+  void update_work(const ClusterView& view, std::span<const LoadSample> samples, TimePoint now);
+  void update_medians(const ClusterView& view);
+
+  // The lower ServerId is first in the key, and is the primary of the first direction.
+  absl::btree_map<std::pair<ServerId, ServerId>, std::array<Direction, 2>> links_;
+  std::vector<ServerLag> lags_;  // Indexed by ServerId.
+  std::deque<WorkTotals> work_totals_;
+  double median_rate_ = 0;
+  double peak_median_rate_ = 0;
+  Duration median_lag_{};
+  Duration median_delay_{};
+};
+
+}  // namespace ldfs
