@@ -22,12 +22,13 @@ ProgressLine::~ProgressLine() {
   if (draw_time_ != start_time_) std::cerr << kEraseLine;
 }
 
-void ProgressLine::show_bytes(uint64_t done_bytes, uint64_t total_bytes) {
+void ProgressLine::show_bytes(uint64_t done_bytes, uint64_t total_bytes,
+                              const std::string& prefix) {
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time_;
   if (!is_terminal_ || elapsed < kRedrawInterval) return;
   const auto rate = static_cast<uint64_t>(static_cast<double>(done_bytes) / elapsed.count());
   const std::string total = total_bytes == 0 ? "" : " of " + format_size(total_bytes);
-  show_text(fmt::format("{}{}, {}/s", format_size(done_bytes), total, format_size(rate)));
+  show_text(fmt::format("{}{}{}, {}/s", prefix, format_size(done_bytes), total, format_size(rate)));
 }
 
 void ProgressLine::show_text(const std::string& text) {
@@ -35,6 +36,10 @@ void ProgressLine::show_text(const std::string& text) {
   if (!is_terminal_ || now - draw_time_ < kRedrawInterval) return;
   draw_time_ = now;
   std::cerr << fmt::format("{}{}: {}", kEraseLine, label_, text);
+}
+
+void ProgressLine::print_message(const std::string& message) {
+  std::cerr << fmt::format("{}{}\n", draw_time_ == start_time_ ? "" : kEraseLine, message);
 }
 
 }  // namespace ldfs::cli

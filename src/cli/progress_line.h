@@ -16,8 +16,10 @@ class ProgressLine {
   ~ProgressLine();
 
   // Shows the amount and the mean rate. `total_bytes` is 0 if it is unknown.
-  void show_bytes(uint64_t done_bytes, uint64_t total_bytes);
+  void show_bytes(uint64_t done_bytes, uint64_t total_bytes, const std::string& prefix = "");
   void show_text(const std::string& text);
+  // Prints a line that stays, also if standard error is no terminal.
+  void print_message(const std::string& message);
 
  private:
   std::string label_;

@@ -13,6 +13,7 @@ Action make_file_action(std::function<Task<Status>(const FileSession&)> create_t
         if (!config.ok()) return config.status();
         Client client(loop.get_runtime(), {*config});
         const FileSession session{.loop = loop,
+                                  .config = *config,
                                   .client = client,
                                   .names = client.get_namespace(),
                                   .context = {config->timeout},
@@ -36,12 +37,13 @@ Task<StatusOr<std::string>> resolve_target_path(const FileSession& session, std:
   co_return (target / std::filesystem::path(source).filename()).string();
 }
 
-Task<StatusOr<std::vector<DirectoryEntry>>> read_whole_directory(const FileSession& session,
+Task<StatusOr<std::vector<DirectoryEntry>>> read_whole_directory(NamespaceClient& names,
+                                                                 CallContext context,
                                                                  Location location) {
   std::vector<DirectoryEntry> entries;
   while (true) {
-    auto page = co_await session.names.read_directory(session.context, location,
-                                                      entries.empty() ? "" : entries.back().name);
+    auto page = co_await names.read_directory(context, location,
+                                              entries.empty() ? "" : entries.back().name);
     if (!page.ok()) co_return page.status();
     std::ranges::move(page->entries, std::back_inserter(entries));
     if (!page->has_more) co_return entries;

@@ -9,6 +9,7 @@ namespace ldfs::cli {
 // What a file command needs to reach the cluster.
 struct FileSession {
   EventLoop& loop;
+  const ClientConfig& config;
   Client& client;
   NamespaceClient& names;
   CallContext context;
@@ -34,7 +35,8 @@ Arguments& set_file_action(Command command,
 Task<StatusOr<std::string>> resolve_target_path(const FileSession& session, std::string source,
                                                 std::string target);
 
-Task<StatusOr<std::vector<DirectoryEntry>>> read_whole_directory(const FileSession& session,
+Task<StatusOr<std::vector<DirectoryEntry>>> read_whole_directory(NamespaceClient& names,
+                                                                 CallContext context,
                                                                  Location location);
 
 // Prefixes an error of the namespace, which names only the component that failed.

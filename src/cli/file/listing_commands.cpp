@@ -126,8 +126,8 @@ Task<Status> list_entries(const FileSession& session, const ListingArguments& ar
   std::vector<Entry> entries;
   std::string prefix;
   if (found->attributes.is_directory()) {
-    const auto children =
-        co_await read_whole_directory(session, {.base = found->attributes.layout.inode});
+    const auto children = co_await read_whole_directory(session.names, session.context,
+                                                        {.base = found->attributes.layout.inode});
     if (!children.ok()) co_return add_path_context(children.status(), arguments.path);
     for (const DirectoryEntry& child : *children)
       entries.emplace_back(child.name, child.attributes);

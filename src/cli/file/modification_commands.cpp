@@ -65,8 +65,8 @@ Task<Status> remove_tree(const FileSession& session, Location location, Attribut
     co_return co_await session.names.unlink_file(session.context, location);
   }
   const InodeId inode = attributes.layout.inode;
-  const auto children =
-      co_await read_whole_directory(session, {.base = inode, .base_token = attributes.token});
+  const auto children = co_await read_whole_directory(
+      session.names, session.context, {.base = inode, .base_token = attributes.token});
   if (!children.ok()) co_return children.status();
   for (const DirectoryEntry& child : *children) {
     const Status status =

@@ -9,6 +9,7 @@
 #include "cli/file/file_session.h"
 #include "cli/file/interrupt_watch.h"
 #include "cli/file/local_stream.h"
+#include "cli/tree/tree_transfer.h"
 #include "common/local_file.h"
 
 namespace ldfs::cli {
@@ -19,14 +20,28 @@ namespace fs = std::filesystem;
 constexpr uint32_t kPermissionBits = 0777;
 constexpr uint32_t kDefaultMode = 0666;
 constexpr Duration kCleanupTimeout = 5s;
+constexpr int64_t kMaxJobCount = 1024;
 
 struct TransferArguments {
   std::string local_path;
   std::string path;
   uint64_t stripe_size = kDefaultStripeSize;
+  bool is_recursive = false;
+  CopyOptions tree_options;
 
+  bool has_tree_options() const { return is_recursive || tree_options != CopyOptions{}; }
   bool uses_standard_stream() const { return local_path == "-"; }
 };
+
+Task<Status> copy_recursively(const FileSession& session, const TransferArguments& arguments,
+                              bool is_upload) {
+  if (!arguments.is_recursive) co_return make_usage_error("--verify and --jobs need -r");
+  if (arguments.uses_standard_stream())
+    co_return make_usage_error("-r cannot copy a stream; write ./- for a file of that name");
+  co_return co_await transfer_tree(
+      session, {is_upload, arguments.local_path, arguments.path,
+                static_cast<uint32_t>(arguments.stripe_size), arguments.tree_options});
+}
 
 std::string generate_temporary_path(const FileSession& session, fs::path target) {
   return target.replace_filename(
@@ -105,6 +120,8 @@ Task<Status> put_file(const FileSession& session, const TransferArguments& argum
   if (arguments.stripe_size < kMinStripeSize || arguments.stripe_size > kMaxStripeSize) {
     co_return make_usage_error("--stripe-size must be from 4KiB to 4MiB");
   }
+  if (arguments.has_tree_options())
+    co_return co_await copy_recursively(session, arguments, /*is_upload=*/true);
   const bool is_stdin = arguments.uses_standard_stream();
   auto file = is_stdin ? FileDescriptor(dup(STDIN_FILENO))
                        : open_local_file(arguments.local_path, O_RDONLY);
@@ -112,7 +129,7 @@ Task<Status> put_file(const FileSession& session, const TransferArguments& argum
   struct stat attributes{};
   if (fstat(file->get(), &attributes) != 0) co_return make_system_error("stat the source");
   if (S_ISDIR(attributes.st_mode)) {
-    co_return make_error(EISDIR, "{:?} is a directory", arguments.local_path);
+    co_return make_error(EISDIR, "{:?} is a directory; -r copies it", arguments.local_path);
   }
   const bool is_regular = S_ISREG(attributes.st_mode);
 
@@ -230,6 +247,8 @@ std::optional<int> find_inherited_descriptor(const fs::path& path) {
 }
 
 Task<Status> get_file(const FileSession& session, const TransferArguments& arguments) {
+  if (arguments.has_tree_options())
+    co_return co_await copy_recursively(session, arguments, /*is_upload=*/false);
   const auto file =
       co_await session.client.open_file(session.context, {arguments.path}, {.can_read = true});
   if (!file.ok()) co_return file.status();
@@ -274,25 +293,41 @@ Task<Status> get_file(const FileSession& session, const TransferArguments& argum
   co_return co_await download_atomically(download, target, mode);
 }
 
+void add_tree_options(Command command, TransferArguments& arguments) {
+  command.add_flag("-r,--recursive", &arguments.is_recursive,
+                   "Copy a tree in parallel, with its modes, times, links and holes; a repeated "
+                   "command resumes");
+  command.add_flag("--verify", &arguments.tree_options.verifies,
+                   "With -r, read each copy back and compare it, also those of an earlier command");
+  command
+      .add_option("-j,--jobs", &arguments.tree_options.job_count,
+                  "With -r, the files or parts of files to copy at once")
+      .set_range(1, kMaxJobCount);
+}
+
 }  // namespace
 
 void add_transfer_commands(Command root) {
-  Command put = root.add_command("put", "Copy a local file into the cluster",
-                                 "ldfs put state.bin /state\ntar -c input | ldfs put - /input.tar");
+  Command put = root.add_command("put", "Copy a local file or tree into the cluster",
+                                 "ldfs put state.bin /state\ntar -c input | ldfs put - /input.tar\n"
+                                 "ldfs put -r --verify run-42 /run-42");
   auto& put_arguments = set_file_action(put, put_file);
   put.add_option("LOCAL", &put_arguments.local_path, "The source, or - for standard input")
       .set_required();
   put.add_option("PATH", &put_arguments.path, "The file to create or replace, or its directory")
       .set_required();
   put.add_size_option("--stripe-size", &put_arguments.stripe_size, "Stripe size of the new file");
+  add_tree_options(put, put_arguments);
 
-  Command get = root.add_command("get", "Copy a file out of the cluster",
-                                 "ldfs get /state state.bin\nldfs get /input.tar - | tar -x");
+  Command get = root.add_command("get", "Copy a file or tree out of the cluster",
+                                 "ldfs get /state state.bin\nldfs get /input.tar - | tar -x\n"
+                                 "ldfs get -r --jobs 64 /run-42 /archive/run-42");
   auto& get_arguments = set_file_action(get, get_file);
   get.add_option("PATH", &get_arguments.path, "The source").set_required();
   get.add_option("LOCAL", &get_arguments.local_path,
                  "The file to create or replace, its directory, or - for standard output")
       .set_required();
+  add_tree_options(get, get_arguments);
 }
 
 }  // namespace ldfs::cli

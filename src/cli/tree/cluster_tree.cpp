@@ -1,0 +1,201 @@
+#include "cli/tree/cluster_tree.h"
+
+#include <vector>
+
+#include "cli/file/file_session.h"
+
+namespace ldfs::cli {
+namespace {
+
+EntryStatus convert_status(const Attributes& attributes, uint64_t size = 0) {
+  return {attributes.layout.inode,
+          attributes.mode,
+          attributes.uid,
+          attributes.gid,
+          attributes.access_time,
+          attributes.modification_time,
+          size,
+          attributes.link_target};
+}
+
+std::optional<TimeChange> convert_time(std::optional<Duration> time) {
+  return time ? std::optional(TimeChange{false, *time}) : std::nullopt;
+}
+
+template <typename Call>
+std::invoke_result_t<Call, Client&, const FileHandle&, IoOptions> load_routes_and_call(
+    Client& client, FileHandle file, Duration timeout, Call call) {
+  LDFS_CO_RETURN_IF_ERROR(co_await client.prepare_file(file.capability, /*is_created=*/true,
+                                                       client.get_clock().now() + timeout));
+  co_return co_await call(client, file, IoOptions{timeout});
+}
+
+// Runs `call(client, file, options)` on any client.
+template <typename Call>
+auto run_file_call(const ClusterAccess& access, const Capability& capability, Call call) {
+  return access.clients.run_call([&](Client& client) {
+    return load_routes_and_call(client, {capability}, access.timeout, call);
+  });
+}
+
+StatusOr<uint64_t> query_size(const ClusterAccess& access, const Capability& capability) {
+  return run_file_call(access, capability, std::mem_fn(&Client::get_size));
+}
+
+// It has no lease, since all clients use it. So its calls fail once the file is removed.
+class ClusterFile final : public TreeFile {
+ public:
+  ClusterFile(ClusterAccess access, const OpenReply& opened, uint64_t size)
+      : access_(access),
+        capability_(opened.capability),
+        status_(convert_status(opened.attributes, size)) {}
+
+  const EntryStatus& get_initial_status() const override { return status_; }
+  uint64_t skip_hole(uint64_t offset) override { return offset; }
+
+  StatusOr<size_t> read(uint64_t offset, std::span<char> destination) override {
+    return run_file_call(access_, capability_,
+                         [&](Client& client, const FileHandle& file, IoOptions options) {
+                           return client.read(file, destination, offset, std::move(options));
+                         });
+  }
+
+  Status write(uint64_t offset, std::string_view data, std::span<const ByteRange> ranges) override {
+    std::vector<IoRange> list;
+    for (const ByteRange& range : ranges) {
+      list.push_back(
+          make_write_range(data.substr(range.begin - offset, range.size()), range.begin));
+      if (range.end == status_.size) has_last_byte_ = true;
+    }
+    return run_file_call(access_, capability_,
+                         [&](Client& client, const FileHandle& file, IoOptions options) {
+                           return client.write_list(file, list, std::move(options));
+                         });
+  }
+
+  Status finish_writes() override {
+    if (has_last_byte_ || status_.size == 0) return OkStatus();
+    return run_file_call(access_, capability_,
+                         [&](Client& client, const FileHandle& file, IoOptions options) {
+                           return client.extend(file, status_.size, std::move(options));
+                         });
+  }
+
+ private:
+  ClusterAccess access_;
+  Capability capability_;
+  EntryStatus status_;
+  std::atomic<bool> has_last_byte_ = false;
+};
+
+class ClusterDirectory final : public TreeDirectory {
+ public:
+  // With inode 0, it is the base directory.
+  ClusterDirectory(ClusterAccess access, InodeId inode, InodeToken token)
+      : access_(access), inode_(inode), token_(token) {}
+
+  StatusOr<Listing> list_entries() override {
+    const auto entries = access_.clients.run_call([&](Client& client) {
+      return read_whole_directory(client.get_namespace(), {access_.timeout}, locate_entry("."));
+    });
+    LDFS_RETURN_IF_ERROR(entries.status());
+    Listing listing;
+    for (const auto& [name, attributes] : *entries)
+      listing.emplace(name, convert_status(attributes));
+    return listing;
+  }
+
+  StatusOr<EntryStatus> read_status(const std::string& name) override {
+    const auto entry = call_manager(&NamespaceClient::look_up, name, is_base());
+    LDFS_RETURN_IF_ERROR(entry.status());
+    if (!entry->attributes.is_regular_file()) return convert_status(entry->attributes);
+    const StatusOr<uint64_t> size = query_size(access_, entry->capability);
+    LDFS_RETURN_IF_ERROR(size.status());
+    return convert_status(entry->attributes, *size);
+  }
+
+  Status change_status(const std::string& name, const StatusChanges& changes) override {
+    const AttributeChanges converted{changes.permissions, changes.uid, changes.gid,
+                                     convert_time(changes.access_time),
+                                     convert_time(changes.modification_time)};
+    return call_manager(&NamespaceClient::set_attributes, name, converted).status();
+  }
+
+  StatusOr<std::shared_ptr<TreeDirectory>> open_directory(const std::string& name) override {
+    const auto entry = call_manager(&NamespaceClient::look_up, name, is_base());
+    LDFS_RETURN_IF_ERROR(entry.status());
+    const Attributes& attributes = entry->attributes;
+    if (!attributes.is_directory()) return make_error(ENOTDIR, "it is not a directory");
+    return std::make_shared<ClusterDirectory>(access_, attributes.layout.inode, attributes.token);
+  }
+
+  StatusOr<std::unique_ptr<TreeFile>> open_file(const std::string& name) override {
+    const auto opened =
+        call_manager(&NamespaceClient::open_file, name,
+                     OpenParameters{.can_read = true, .follows_last_link = is_base()});
+    LDFS_RETURN_IF_ERROR(opened.status());
+    const StatusOr<uint64_t> size = query_size(access_, opened->capability);
+    LDFS_RETURN_IF_ERROR(size.status());
+    return std::make_unique<ClusterFile>(access_, *opened, *size);
+  }
+
+  Status create_directory(const std::string& name, uint32_t permissions) override {
+    return call_manager(&NamespaceClient::make_directory, name, permissions).status();
+  }
+
+  StatusOr<std::unique_ptr<TreeFile>> create_file(const std::string& name, uint64_t size) override {
+    const OpenParameters parameters{.can_read = true,
+                                    .can_write = true,
+                                    .creates = true,
+                                    .is_exclusive = true,
+                                    .mode = S_IRUSR | S_IWUSR,
+                                    .stripe_size = access_.stripe_size};
+    const auto opened = call_manager(&NamespaceClient::open_file, name, parameters);
+    LDFS_RETURN_IF_ERROR(opened.status());
+    return std::make_unique<ClusterFile>(access_, *opened, size);
+  }
+
+  Status create_link(const std::string& name, const std::string& target) override {
+    return call_manager(&NamespaceClient::make_symbolic_link, name, target).status();
+  }
+
+  Status rename_entry(const std::string& name, const std::string& new_name) override {
+    return access_.clients.run_call([&](Client& client) {
+      return client.get_namespace().rename_entry({access_.timeout}, locate_entry(name),
+                                                 locate_entry(new_name));
+    });
+  }
+
+  Status remove_file(const std::string& name) override {
+    return access_.clients.run_call([&](Client& client) {
+      return client.get_namespace().unlink_file({access_.timeout}, locate_entry(name));
+    });
+  }
+
+ private:
+  bool is_base() const { return inode_ == 0; }
+  Location locate_entry(const std::string& name) const {
+    return {name == "." && !is_base() ? "" : name, inode_, token_};
+  }
+
+  template <typename Reply, typename Parameter>
+  Reply call_manager(Task<Reply> (NamespaceClient::*method)(CallContext, Location, Parameter),
+                     const std::string& name,
+                     const std::type_identity_t<Parameter>& argument) const {
+    return access_.clients.run_call([&](Client& client) {
+      return (client.get_namespace().*method)({access_.timeout}, locate_entry(name), argument);
+    });
+  }
+
+  ClusterAccess access_;
+  InodeId inode_;
+  InodeToken token_;
+};
+
+}  // namespace
+
+std::shared_ptr<TreeDirectory> open_cluster_base(ClusterAccess access) {
+  return std::make_shared<ClusterDirectory>(access, /*inode=*/0, /*token=*/0);
+}
+
+}  // namespace ldfs::cli

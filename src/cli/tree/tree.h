@@ -1,0 +1,79 @@
+// The local file system and the cluster, as `put -r` and `get -r` use them. Calls block, and may
+// run on several threads at once. Their errors do not name the path.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "common/status.h"
+#include "common/types.h"
+
+namespace ldfs::cli {
+
+struct EntryStatus {
+  uint64_t inode = 0;
+  uint32_t mode = 0;  // As st_mode.
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  Duration access_time{};
+  Duration modification_time{};
+  uint64_t size = 0;  // Of a regular file. A listing need not have it.
+  std::string link_target;
+};
+
+// Empty fields stay as they are.
+struct StatusChanges {
+  std::optional<uint32_t> permissions;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<Duration> access_time;
+  std::optional<Duration> modification_time;
+};
+
+using Listing = std::map<std::string, EntryStatus>;
+
+// An open regular file.
+class TreeFile {
+ public:
+  virtual ~TreeFile() = default;
+
+  virtual const EntryStatus& get_initial_status() const = 0;
+  // Returns the first offset from `offset` on that may not be in a hole, or at least the size.
+  virtual uint64_t skip_hole(uint64_t offset) = 0;
+  // The result is short only at the end of the file.
+  virtual StatusOr<size_t> read(uint64_t offset, std::span<char> destination) = 0;
+  // Writes the `ranges` of the file from `data`, which holds the bytes from `offset` on. The
+  // address of `data`, `offset` and the start of each range are multiples of kBlockSize.
+  virtual Status write(uint64_t offset, std::string_view data,
+                       std::span<const ByteRange> ranges) = 0;
+  // Gives a new file its size, and makes its bytes durable. Reads then come from the storage.
+  virtual Status finish_writes() = 0;
+};
+
+// An open directory. No call follows a symbolic link in `name`, unless this is a base directory.
+// There, a name may be a path.
+class TreeDirectory {
+ public:
+  virtual ~TreeDirectory() = default;
+
+  virtual StatusOr<Listing> list_entries() = 0;
+  // In these two, "." is the directory itself.
+  virtual StatusOr<EntryStatus> read_status(const std::string& name) = 0;
+  virtual Status change_status(const std::string& name, const StatusChanges& changes) = 0;
+  virtual StatusOr<std::shared_ptr<TreeDirectory>> open_directory(const std::string& name) = 0;
+  virtual StatusOr<std::unique_ptr<TreeFile>> open_file(const std::string& name) = 0;
+  // These three fail with EEXIST. A new file has mode 0600.
+  virtual Status create_directory(const std::string& name, uint32_t permissions) = 0;
+  virtual StatusOr<std::unique_ptr<TreeFile>> create_file(const std::string& name,
+                                                          uint64_t size) = 0;
+  virtual Status create_link(const std::string& name, const std::string& target) = 0;
+  virtual Status rename_entry(const std::string& name, const std::string& new_name) = 0;
+  virtual Status remove_file(const std::string& name) = 0;
+};
+
+}  // namespace ldfs::cli

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+
+#include "cli/tree/job_stack.h"
+#include "cli/tree/tree.h"
+
+namespace ldfs::cli {
+
+struct CopyOptions {
+  uint32_t job_count = 64;
+  bool verifies = false;
+
+  bool operator==(const CopyOptions&) const = default;
+};
+
+struct CopyProgress {
+  std::atomic<uint64_t> found_entry_count = 0;
+  std::atomic<uint64_t> finished_entry_count = 0;
+  std::atomic<uint64_t> copied_bytes = 0;
+};
+
+// Copies a tree with several threads. A file gets its name only once it is complete, and it then
+// has its source's size and modification time. A file that has both already is not written again.
+class TreeCopier {
+ public:
+  // Gets the error of each entry that fails, on any thread.
+  using ErrorHandler = std::function<void(const Status&)>;
+
+  TreeCopier(CopyOptions options, ErrorHandler on_error)
+      : options_(options), on_error_(std::move(on_error)) {}
+
+  // Blocks. It continues after the failure of an entry, unless the others would fail as well.
+  Status copy_tree(std::shared_ptr<TreeDirectory> source_base, const std::string& source_path,
+                   TreeDirectory& target_base, const std::string& target_path);
+  // These two are thread-safe. After stop_copy(), the temporary files are removed.
+  void stop_copy(const Status& reason);
+  const CopyProgress& get_progress() const { return progress_; }
+
+ private:
+  struct DirectoryPair;
+  struct Entry;
+  struct FileCopy;
+  using FileStep = void (TreeCopier::*)(const std::shared_ptr<FileCopy>&);
+  using PartFunction = Status (*)(TreeFile&, TreeFile&, ByteRange);
+
+  void copy_entry(Entry entry);
+  Status copy_directory(const Entry& entry, const std::shared_ptr<TreeDirectory>& existing_target);
+  void finish_directory(const DirectoryPair& directories);
+  Status copy_link(const Entry& entry);
+
+  // The steps of a regular file. Each runs the next one, unless it has started jobs that do.
+  void check_existing_file(const std::shared_ptr<FileCopy>& copy);
+  void keep_existing_file(const std::shared_ptr<FileCopy>& copy);
+  void write_file(const std::shared_ptr<FileCopy>& copy);
+  void sync_file(const std::shared_ptr<FileCopy>& copy);
+  void publish_file(const std::shared_ptr<FileCopy>& copy);
+  // Applies `function` to each part that has data, and then runs `next_step`, also after an error.
+  void process_parts(const std::shared_ptr<FileCopy>& copy, PartFunction function,
+                     FileStep next_step);
+  void run_part_job(const std::shared_ptr<FileCopy>& copy, PartFunction function,
+                    FileStep next_step);
+
+  void finish_entry(const Entry& entry, const Status& status);
+  void report_failure(const std::string& path, const Status& status);
+
+  CopyOptions options_;
+  ErrorHandler on_error_;
+  CopyProgress progress_;
+  JobStack jobs_;
+  uint64_t target_root_inode_ = 0;
+  std::atomic<bool> is_stopping_ = false;
+  std::mutex mutex_;  // Guards the members below.
+  Status stop_reason_;
+  uint64_t failure_count_ = 0;
+};
+
+}  // namespace ldfs::cli

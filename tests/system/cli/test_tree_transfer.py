@@ -1,0 +1,214 @@
+"""`ldfs put -r` and `get -r`, and round trips with rsync and tar."""
+
+import os
+import pty
+import random
+import signal
+import subprocess
+
+import pytest
+
+from harness.build import LDFS_PROGRAM
+from harness.process import DEFAULT_TIMEOUT, wait_until
+
+MIB = 1 << 20
+ODD_NAMES = ["with space", "line\nbreak", "-r", "{}", "x" * 255, os.fsdecode(b"\xff\xfe")]
+
+
+@pytest.fixture
+def tree(tmp_path):
+    generator = random.Random(1)
+    root = tmp_path / "tree"
+    (root / "sub/empty").mkdir(parents=True)
+    for name in [*ODD_NAMES, "sub/small", ".ldfs-partial-0123456789abcdef"]:
+        (root / name).write_bytes(generator.randbytes(generator.randrange(1, 50_000)))
+    (root / "empty").touch(0o400)
+    (root / "large").write_bytes(generator.randbytes(13 * MIB + 1))
+    with (root / "sparse").open("wb") as file:
+        os.pwrite(file.fileno(), b"record", 9 * MIB + 4095)
+        file.truncate(30 * MIB + 5)
+    (root / "link").symlink_to("sub")
+    (root / "dangling").symlink_to("../missing")
+    if os.geteuid() == 0:
+        for name in ("link", "sub", "large"):
+            os.lchown(root / name, 1234, 4321)
+    (root / "large").chmod(0o4750)
+    (root / "sub").chmod(0o2555)
+    for index, path in enumerate([root, *sorted(root.rglob("*"))]):
+        os.utime(path, ns=(1, (index - 1) * 10**17 + 123), follow_symlinks=False)
+    return root
+
+
+def describe_tree(root):
+    entries = {}
+    for path in [root, *root.rglob("*")]:
+        status = path.lstat()
+        contents = None
+        if path.is_symlink():
+            contents = path.readlink()
+        elif path.is_file():
+            contents = hash(path.read_bytes())
+        attributes = status.st_mode, status.st_uid, status.st_gid, status.st_mtime_ns
+        entries[path.relative_to(root)] = (*attributes, contents)
+    return entries
+
+
+def list_versions(root):
+    paths = (path for path in root.rglob("*") if path.is_symlink() or path.is_file())
+    return {path: (path.lstat().st_ino, path.lstat().st_ctime_ns) for path in paths}
+
+
+def list_temporary_files(directory):
+    return list(directory.glob(".ldfs-partial-*-*"))
+
+
+@pytest.mark.sanitizer
+def test_round_trip_is_identical_and_a_repetition_writes_nothing(cluster, mounts, tree, tmp_path):
+    stored, copy = mounts[0] / "stored", tmp_path / "copy"
+    cluster.run("put", "-r", "--verify", tree, "/stored")
+    cluster.run("get", "-r", "--verify", "--jobs", 3, "/stored", copy)
+    assert describe_tree(tree) == describe_tree(stored) == describe_tree(copy)
+    assert (copy / "sparse").stat().st_blocks * 512 < MIB
+    versions = list_versions(stored), list_versions(copy)
+    for options in ([], ["--verify"]):
+        cluster.run("put", "-r", *options, tree, "/stored")
+        cluster.run("get", "-r", *options, "/stored", copy)
+    assert list_versions(stored) == versions[0]
+    assert list_versions(copy) == versions[1]
+
+    (tree / "sub/small").write_bytes(b"changed")
+    (tree / "added").write_bytes(b"added")
+    (tree / "empty").chmod(0o444)
+    (tree / "link").unlink()
+    (tree / "link").symlink_to("large")
+    cluster.run("put", "-r", tree, "/stored")
+    cluster.run("get", "-r", "/stored", copy)
+    assert describe_tree(tree) == describe_tree(copy)
+    assert list_versions(copy)[copy / "large"] == versions[1][copy / "large"]
+
+
+def test_put_keeps_holes_that_exceed_the_capacity(cluster, tmp_path):
+    with (tmp_path / "sparse").open("wb") as file:
+        os.pwrite(file.fileno(), b"record", 1 << 40)
+    cluster.run("put", "-r", tmp_path / "sparse", "/")
+    assert cluster.run_json("stat", "/sparse")["size"] == (1 << 40) + 6
+
+
+def test_verify_replaces_a_damaged_copy(cluster, tree, tmp_path):
+    copy = tmp_path / "copy"
+    cluster.run("put", "-r", tree, "/stored")
+    cluster.run("get", "-r", "/stored", copy)
+    for name, size in (("sparse", None), ("large", MIB)):
+        status = (copy / name).stat()
+        with (copy / name).open("r+b") as file:
+            os.pwrite(file.fileno(), b"damage", 20 * MIB)
+            file.truncate(size or status.st_size)
+        os.utime(copy / name, ns=(status.st_atime_ns, status.st_mtime_ns))
+    result = cluster.run("get", "-r", "--verify", "/stored", copy)
+    assert f'"/stored/sparse": the copy differs at offset {20 * MIB}' in result.stderr
+    assert describe_tree(copy) == describe_tree(tree)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT], ids=["kill", "int"])
+def test_interrupted_put_resumes(cluster, mounts, tmp_path, signal_number):
+    source, stored = tmp_path / "source", mounts[0] / "stored"
+    source.mkdir()
+    for index in range(5):
+        (source / f"{index:03}").write_bytes(bytes([index % 255 + 1]) * 47_008)
+    with (source / "last").open("wb") as file:
+        file.truncate(1 << 43)  # Its verification does not end.
+    command = [LDFS_PROGRAM, "put", "-r", "--verify", "--jobs", "1", source, "/stored"]
+    with subprocess.Popen(command, env=cluster.environment) as process:
+        wait_until((stored / "004").exists, "put has copied the small files")
+        wait_until(lambda: list_temporary_files(stored), "put has created the last file")
+        process.send_signal(signal_number)
+        assert process.wait(DEFAULT_TIMEOUT) == (1 if signal_number == signal.SIGINT else -9)
+    assert len(list_temporary_files(stored)) == (signal_number == signal.SIGKILL)
+    assert not (stored / "last").exists()
+    os.truncate(source / "last", 10)
+    inodes = {path: path.stat().st_ino for path in stored.glob("[0-9]*")}
+    cluster.run("put", "-r", source, "/stored")
+    assert describe_tree(stored) == describe_tree(source)
+    assert {path: path.stat().st_ino for path in inodes} == inodes
+
+
+def test_existing_directory_gets_the_copy_unless_it_is_one(cluster, tree, tmp_path):
+    cluster.run("mkdir", "/archive")
+    for _ in range(2):
+        cluster.run("put", "-r", tree, "/archive")
+        assert cluster.run("ls", "/archive").stdout.split() == ["tree"]
+    cluster.run("get", "-r", "/archive/tree/.", tmp_path / "copy")
+    assert describe_tree(tmp_path / "copy") == describe_tree(tree)
+
+    cluster.run("mkdir", "/other")
+    cluster.run("put", "-", "/other/large", input="unrelated")
+    assert "earlier copy" in cluster.run("put", "-r", tree, "/other", expected_status=1).stderr
+    cluster.run("put", "-r", tree, "/other/.")
+    assert cluster.run("ls", "/other").stdout.split() == ["large", "tree"]
+    assert cluster.run("get", "/other/large", "-").stdout == "unrelated"
+
+
+def test_failed_entries_are_named_and_the_others_are_copied(cluster, tree, tmp_path):
+    os.mkfifo(tree / "fifo")
+    result = cluster.run("put", "-r", tree, "/stored", expected_status=1)
+    assert f'"{tree}/fifo": it is not a regular file' in result.stderr
+    copy, outside = tmp_path / "copy", tmp_path / "outside"
+    outside.mkdir()
+    (copy / "large").mkdir(parents=True)
+    (copy / "sub").symlink_to(outside)
+    result = cluster.run("get", "-r", "/stored/.", copy, expected_status=1)
+    assert "2 entries failed" in result.stderr
+    assert list(outside.iterdir()) == []
+    assert (copy / "sparse").read_bytes() == (tree / "sparse").read_bytes()
+    assert "missing" in cluster.run("get", "-r", "/missing", copy, expected_status=1).stderr
+    (tmp_path / "stdout").symlink_to("/proc/self/fd/1")
+    cluster.run("get", "-r", "/stored/large", tmp_path / "stdout", expected_status=1)
+    assert (tmp_path / "stdout").is_symlink()
+    cluster.run("put", "--verify", tree / "large", "/", expected_status=2)
+    cluster.run("put", "-r", "--jobs", 0, tree, "/", expected_status=2)
+
+
+def test_failed_write_leaves_no_file(cluster, tree, tmp_path):
+    cluster.run("put", "-r", tree, "/stored")
+    command = ["prlimit", f"--fsize={MIB}", LDFS_PROGRAM, "get", "-r", "/stored", tmp_path / "copy"]
+    assert subprocess.run(command, env=cluster.environment, check=False).returncode == 1
+    assert not (tmp_path / "copy/large").exists()
+    assert list_temporary_files(tmp_path / "copy") == []
+
+
+def test_copy_into_itself_ends(cluster, mounts):
+    (mounts[0] / "tree/sub").mkdir(parents=True)
+    result = cluster.run("put", "-r", mounts[0] / "tree", "/tree/sub/copy", expected_status=1)
+    assert "into itself" in result.stderr
+
+
+def test_progress_is_shown_on_a_terminal(cluster, tree):
+    controller, terminal = pty.openpty()
+    cluster.pause("manager-0")
+    command = [LDFS_PROGRAM, "put", "-r", tree, "/stored"]
+    with subprocess.Popen(command, env=cluster.environment, stderr=terminal) as process:
+        os.close(terminal)
+        text = os.read(controller, 4096)
+        cluster.resume("manager-0")
+        assert process.wait(DEFAULT_TIMEOUT) == 0
+    os.close(controller)
+    assert b"put: 0 of 0 entries" in text
+
+
+def test_rsync_tar_and_cp_keep_times_after_the_reports_of_their_writes(mounts, tree, tmp_path):
+    commands = {
+        "rsync": 'rsync -aS "$0/" "$1"',
+        "tar": 'mkdir "$1" && tar -C "$0" --format=posix -cS . | tar -C "$1" --warning=none -xp',
+        "cp": 'cp -a "$0" "$1"',
+    }
+    for name, command in commands.items():
+        subprocess.run(["sh", "-c", command, tree, mounts[0] / name], check=True)
+    marker = mounts[0] / "marker"
+    with marker.open("wb", buffering=0) as file:
+        for _ in range(2):  # All shards have reported by the second update.
+            os.utime(marker, (1, 1))
+            file.write(b"x")
+            wait_until(lambda: marker.stat().st_mtime > 1, "the servers have reported the write")
+    for name, command in commands.items():
+        subprocess.run(["sh", "-c", command, mounts[1] / name, tmp_path / name], check=True)
+        assert describe_tree(tmp_path / name) == describe_tree(tree), name
