@@ -45,7 +45,9 @@ The Fortran program writes six arrays of 64 MiB to an unformatted stream, after 
 | 47 KB records | Disk | 23, 34, 41, 8 | 31, 38, 45, 24 |
 
 Short writes already used the kernel, and do not change. **One long stream is 2 to 3 times slower, and 6 times for an untraceable caller.** The window overlapped the
-rank's copy with the transfers. Now the copy of a batch, its write and the kernel's eight requests run one after the other. That was not profiled.
+rank's copy with the transfers. Now the copy of a batch, its write and the kernel's eight requests run one after the other. Under `strace` at a load average of 50, a batch took 2 ms to copy, 16 to 29 ms to write, and 7 ms for its other requests.
+The write waits for the slowest of its eight pieces, while the window kept eight running. Skipping `/proc` for requests whose bytes are already written gave 332 to 417 MiB/s against 299 to 409; that is within the noise, and drops a check, so it was left out.
+A larger batch would take that much memory for each writing thread of the node.
 To overlap them, a batch must keep running between two requests, when nothing shows that the caller is alive (P5). The robust mutex of a slot would show it;
 see [the queue](shared-memory-queue.md).
 
