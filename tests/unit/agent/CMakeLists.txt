@@ -1,0 +1,1 @@
+ldfs_add_test(agent_test ldfs_agent)
