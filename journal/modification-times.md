@@ -20,6 +20,8 @@
 
 **The close still updates the time.** Without that, a program that reads the time after its close would see it change a second later. It now carries the age of its last write, so that it keeps a time that another node has set since.
 
+**Measured.** One run with 4 servers on a loaded host: 16,384 open files were written once within 2.2 s, and all their times changed, after 3.0 s in the median and 4.1 s at most. The scale run of the simulator used to require that a checkpoint sends the managers no request. It still does for all other requests, and bounds those of the reports by the number of shards and the time.
+
 **Deleted.** `ModificationMarker`, `ModificationForwarder`, and the waits at unmount, `ldfs_disconnect`, `exit` and `chmod`.
 
 **Tests.** `ModificationTimeTest`, and `test_write_of_a_killed_mount_updates_the_modification_time`.

@@ -30,7 +30,8 @@ class Manager::Implementation {
   }
 
   ManagerMetrics get_metrics() const {
-    return {context_.counters, dispatcher_.get_request_count(), connections_.size(),
+    return {context_.counters, dispatcher_.get_request_count(),
+            dispatcher_.get_report_request_count(), connections_.size(),
             status_.build_status(context_.get_state(), role_.get_store_status())};
   }
 

@@ -17,6 +17,7 @@ struct PlacementCounters {
 struct ManagerMetrics {
   PlacementCounters counters;
   uint64_t request_count = 0;
+  uint64_t report_request_count = 0;  // The part that serves the servers' reports of writes.
   uint64_t connection_count = 0;
   ClusterStatus status;  // As of the latest heartbeats.
 };

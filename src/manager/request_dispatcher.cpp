@@ -19,6 +19,10 @@ RequestDispatcher::RequestDispatcher(ManagerContext& context, RoleController& ro
 void RequestDispatcher::dispatch_frame(const std::shared_ptr<Connection>& connection,
                                        const Frame& frame) {
   ++request_count_;
+  if (connection->get_peer_identity().role == Role::kServer &&
+      (frame.type == MessageType::kReportWrites || frame.type == MessageType::kReadManagerClock)) {
+    ++report_request_count_;
+  }
   const Status status = check_request(connection->get_peer_identity().role, frame.type);
   if (!status.ok()) {
     connection->send_error(frame.request_id, status);

@@ -19,6 +19,7 @@ class RequestDispatcher {
 
   void dispatch_frame(const std::shared_ptr<Connection>& connection, const Frame& frame);
   uint64_t get_request_count() const { return request_count_; }
+  uint64_t get_report_request_count() const { return report_request_count_; }
 
  private:
   Status check_request(Role role, MessageType type) const;
@@ -41,6 +42,7 @@ class RequestDispatcher {
   AdminService admin_;
   ClusterUpgrader upgrader_{context_};
   uint64_t request_count_ = 0;
+  uint64_t report_request_count_ = 0;
   TaskGroup tasks_;
 };
 

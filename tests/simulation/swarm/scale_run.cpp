@@ -34,6 +34,7 @@ class ScaleRun {
   Status run_phases() {
     LDFS_RETURN_IF_ERROR(cluster_.wait_until_healthy());
     LDFS_RETURN_IF_ERROR(run_phase("open", files_.size(), &ScaleRun::open_checkpoint));
+    const Duration write_start_time = simulator_.now();
     const uint64_t initial_request_count = count_manager_requests();
     LDFS_RETURN_IF_ERROR(run_phase("checkpoint", writer_count_, &ScaleRun::write_records));
     LDFS_RETURN_IF_ERROR(check_manager_requests(initial_request_count));
@@ -42,6 +43,7 @@ class ScaleRun {
     LDFS_RETURN_IF_ERROR(run_phase("failure", writer_count_, &ScaleRun::write_records));
     // A client asks a manager for routes only if the server that it asked has failed too.
     LDFS_RETURN_IF_ERROR(check_manager_requests(initial_request_count + files_.size()));
+    LDFS_RETURN_IF_ERROR(check_write_reports(simulator_.now() - write_start_time));
     LDFS_RETURN_IF_ERROR(check_epoch_changes());
     LDFS_RETURN_IF_ERROR(run_phase("restore", files_.size(), &ScaleRun::read_block));
     return cluster_.check_history();
@@ -113,12 +115,27 @@ class ScaleRun {
     return make_error(EIO, "{} epoch changes, expected at most {}", count, max_count);
   }
 
+  // Without those of check_write_reports().
   uint64_t count_manager_requests() {
     uint64_t request_count = 0;
     for (const ManagerNode& manager : cluster_.get_managers()) {
-      request_count += manager.get_metrics().request_count;
+      const ManagerMetrics metrics = manager.get_metrics();
+      request_count += metrics.request_count - metrics.report_request_count;
     }
     return request_count;
+  }
+
+  // Each shard sends a report and up to two clock readings in 2 s, whatever the number of clients.
+  Status check_write_reports(Duration duration) {
+    uint64_t count = 0;
+    for (const ManagerNode& manager : cluster_.get_managers())
+      count += manager.get_metrics().report_request_count;
+    const uint64_t shard_count = uint64_t{options_.server_count} * ServerTopology().shard_count;
+    const uint64_t max_count = 3 * shard_count * (1 + (duration / 2s));
+    fmt::print("report_requests={}\n", count);
+    if (count <= max_count) return OkStatus();
+    return make_error(EIO, "{} requests for reports of writes, expected at most {}", count,
+                      max_count);
   }
 
   Status check_manager_requests(uint64_t max_request_count) {

@@ -77,6 +77,7 @@ def test_other_mount_sees_names_and_attributes_at_once(mounts):
     assert not local.exists()
     space = os.statvfs(mounts[0])
     assert 0 < space.f_bavail <= space.f_blocks
+    assert 0 < space.f_favail <= space.f_files
 
 
 def test_mknod_creates_only_regular_files(mounts):
